@@ -1,0 +1,6 @@
+//go:build !planted
+
+package planted
+
+// On reports whether the bug is switched on: never, in this build.
+func On(Bug) bool { return false }

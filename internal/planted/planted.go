@@ -1,0 +1,23 @@
+// Package planted holds the switches of deliberate bugs, which exist to show
+// that the project's checks can fail.
+//
+// In an ordinary build On is constant false and the bugs are compiled away.
+// With -tags planted, the environment variable COPPICE_PLANTED names one.
+package planted
+
+// Bug names one deliberate mistake.
+type Bug string
+
+// The bugs that the fault tests must catch.
+const (
+	AnswerBeforeSwing Bug = "answer-before-swing"
+	RefuseEarly       Bug = "refuse-early"
+	SkipRecheck       Bug = "skip-recheck"
+	SkipCycleCheck    Bug = "skip-cycle-check"
+	DropDeleteGuard   Bug = "drop-delete-guard"
+	ApplyRetryTwice   Bug = "apply-retry-twice"
+	IgnorePins        Bug = "ignore-pins"
+	VoteFromOldDisk   Bug = "vote-from-old-disk"
+	ReadWhenDeposed   Bug = "read-when-deposed"
+	MissingIsEmpty    Bug = "missing-is-empty"
+)
