@@ -1,0 +1,84 @@
+// Package api is the contract between clients and servers: the protobuf
+// messages, their limits, the rules for paths, and the one error type.
+package api
+
+import (
+	"strings"
+	"time"
+)
+
+// Limits on requests. Whatever exceeds one is refused as INVALID.
+const (
+	MaxName     = 255      // bytes in one element of a path
+	MaxPath     = 64 << 10 // bytes in a path
+	MaxTarget   = 4 << 10  // bytes in a symlink's target, or a reference's key
+	MaxAttrs    = 4 << 10  // bytes in one entry's attributes, names included
+	MaxInline   = 64 << 10 // bytes in a body that travels with its Put
+	MaxChunk    = 5 << 30  // bytes in a chunk
+	MaxChunks   = 80_000   // chunks in a file
+	MaxParts    = 256      // chunks signed at a time
+	MaxOps      = 10_000   // operations in a Write, or paths in a Stat
+	MaxWrite    = 4 << 20  // encoded bytes in a Write
+	MaxFrame    = 64 << 20 // encoded bytes in a gRPC message
+	MaxInFlight = 4096     // unanswered requests in a session; the server reads no more meanwhile
+	MaxLease    = 7 * 24 * time.Hour
+	ClientSize  = 16 // bytes in Write.client
+)
+
+// CheckPath accepts "/" and absolute paths whose every element is a valid name.
+// Nothing is cleaned up: a path with "//", "." or ".." is a mistake.
+func CheckPath(path string) error {
+	switch {
+	case path == "/":
+		return nil
+	case len(path) > MaxPath:
+		return Errorf(Code_INVALID, path[:MaxName], "the path is over %d bytes", MaxPath)
+	case !strings.HasPrefix(path, "/"):
+		return Errorf(Code_INVALID, path, "the path does not start with /")
+	}
+	for name := range strings.SplitSeq(path[1:], "/") {
+		if why := badName(name); why != "" {
+			return Errorf(Code_INVALID, path, "%s", why)
+		}
+	}
+	return nil
+}
+
+// CheckName accepts what may be one element of a path.
+func CheckName(name string) error {
+	why := badName(name)
+	if strings.Contains(name, "/") {
+		why = "a name cannot hold /"
+	}
+	if why != "" {
+		return Errorf(Code_INVALID, name[:min(len(name), MaxName)], "%s", why)
+	}
+	return nil
+}
+
+func badName(name string) string {
+	switch {
+	case name == "":
+		return "a name cannot be empty"
+	case name == "." || name == "..":
+		return "a name cannot be . or .."
+	case len(name) > MaxName:
+		return "a name cannot be over 255 bytes"
+	case strings.IndexByte(name, 0) >= 0:
+		return "a name cannot hold NUL"
+	}
+	return ""
+}
+
+// Within reports whether path is dir or lies beneath it. Both must be valid.
+func Within(path, dir string) bool {
+	return dir == "/" || strings.HasPrefix(path, dir) && (len(path) == len(dir) || path[len(dir)] == '/')
+}
+
+// Join appends a name, or a relative path, to a valid path.
+func Join(dir, name string) string {
+	if dir == "/" {
+		return dir + name
+	}
+	return dir + "/" + name
+}

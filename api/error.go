@@ -1,0 +1,120 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// meanings has each code's words, and the nearest gRPC code.
+var meanings = map[Code]struct {
+	text string
+	grpc codes.Code
+}{
+	Code_OK:            {"ok", codes.OK},
+	Code_INTERNAL:      {"internal error", codes.Internal},
+	Code_INVALID:       {"invalid request", codes.InvalidArgument},
+	Code_NOT_FOUND:     {"not found", codes.NotFound},
+	Code_EXISTS:        {"already exists", codes.AlreadyExists},
+	Code_CONFLICT:      {"precondition failed", codes.FailedPrecondition},
+	Code_CYCLE:         {"would make a cycle", codes.FailedPrecondition},
+	Code_UNAVAILABLE:   {"unavailable", codes.Unavailable},
+	Code_UNKNOWN:       {"outcome unknown", codes.Unknown},
+	Code_DENIED:        {"denied", codes.PermissionDenied},
+	Code_CORRUPT:       {"corrupt", codes.DataLoss},
+	Code_EXPIRED:       {"expired", codes.OutOfRange},
+	Code_OVER_QUOTA:    {"over quota", codes.ResourceExhausted},
+	Code_OVERLOADED:    {"overloaded", codes.Unavailable},
+	Code_NOT_DIRECTORY: {"not a directory", codes.FailedPrecondition},
+	Code_IS_DIRECTORY:  {"is a directory", codes.FailedPrecondition},
+	Code_NOT_EMPTY:     {"directory not empty", codes.FailedPrecondition},
+}
+
+// Error makes a Code usable as the target of errors.Is.
+func (c Code) Error() string {
+	if m, ok := meanings[c]; ok {
+		return m.text
+	}
+	return c.String()
+}
+
+// Errorf makes an Error. The path may be empty.
+func Errorf(code Code, path, format string, args ...any) *Error {
+	return &Error{Code: code, Path: path, Detail: fmt.Sprintf(format, args...)}
+}
+
+// Error reads as "op path: code: detail", less what is empty.
+func (e *Error) Error() string {
+	text := e.GetCode().Error()
+	if subject := strings.TrimSpace(e.GetOp() + " " + e.GetPath()); subject != "" {
+		text = subject + ": " + text
+	}
+	if e.GetDetail() != "" {
+		text += ": " + e.GetDetail()
+	}
+	return text
+}
+
+// Unwrap returns the code, for errors.Is.
+func (e *Error) Unwrap() error { return e.GetCode() }
+
+// GRPCStatus lets an Error cross a gRPC call whole.
+func (e *Error) GRPCStatus() *status.Status {
+	s := status.New(meanings[e.GetCode()].grpc, strings.ToValidUTF8(e.Error(), "?"))
+	if detailed, err := s.WithDetails(e); err == nil {
+		return detailed
+	}
+	return s
+}
+
+// AsError finds the Error in err, also on the far side of a gRPC call. A broken
+// connection or an ended context is UNAVAILABLE, which is true of reads only:
+// whoever sent a write must decide for itself whether it may have landed.
+func AsError(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e
+	}
+	if code, ok := errors.AsType[Code](err); ok {
+		return &Error{Code: code}
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return &Error{Code: Code_UNAVAILABLE, Detail: err.Error()}
+	}
+	if s, ok := status.FromError(err); ok {
+		return fromStatus(s)
+	}
+	return &Error{Code: Code_INTERNAL, Detail: err.Error()}
+}
+
+func fromStatus(s *status.Status) *Error {
+	for _, detail := range s.Details() {
+		if e, ok := detail.(*Error); ok {
+			return e
+		}
+	}
+	code := Code_INTERNAL
+	switch s.Code() {
+	case codes.Unavailable, codes.Canceled, codes.DeadlineExceeded:
+		code = Code_UNAVAILABLE
+	case codes.Unauthenticated, codes.PermissionDenied:
+		code = Code_DENIED
+	case codes.InvalidArgument, codes.ResourceExhausted:
+		code = Code_INVALID
+	}
+	return &Error{Code: code, Detail: s.Message()}
+}
+
+// CodeOf returns the code of any error, and OK for nil.
+func CodeOf(err error) Code { return AsError(err).GetCode() }
+
+// Transient reports whether the same request may fare better later or elsewhere.
+func (c Code) Transient() bool {
+	return c == Code_UNAVAILABLE || c == Code_UNKNOWN || c == Code_OVERLOADED
+}
