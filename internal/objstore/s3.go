@@ -1,0 +1,262 @@
+package objstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// requestTimeout ends a request whose peer vanished without a word.
+	requestTimeout = 2 * time.Minute
+	// maxGet bounds what one Get holds in memory, whatever length the store claims.
+	maxGet = 1 << 30
+	// maxDelete is the most keys that S3 takes in one request.
+	maxDelete = 1000
+)
+
+// S3 is a Store and a Signer on any server that speaks the S3 protocol. It
+// sends each request once: wrap it in Hedge and Retry.
+type S3 struct {
+	bucket    string
+	prefix    string
+	endpoints []*endpoint
+	transport *http.Transport
+}
+
+// OpenS3 prepares a client. It does not contact the store.
+func OpenS3(ctx context.Context, cfg S3Config) (*S3, error) {
+	if cfg.Bucket == "" {
+		return nil, errors.New("open store: no bucket given")
+	}
+	s := &S3{bucket: cfg.Bucket, transport: newTransport()}
+	if prefix := strings.Trim(cfg.Prefix, "/"); prefix != "" {
+		s.prefix = prefix + "/"
+	}
+	options, err := cfg.options(ctx, s.transport)
+	if err != nil {
+		return nil, fmt.Errorf("open store: %w", err)
+	}
+	addresses := cfg.Endpoints
+	if len(addresses) == 0 {
+		addresses = []string{""}
+	}
+	for _, address := range addresses {
+		e, err := newEndpoint(ctx, options, address, cfg.Bucket)
+		if err != nil {
+			return nil, fmt.Errorf("open store at %s: %w", cmp.Or(address, "AWS"), err)
+		}
+		s.endpoints = append(s.endpoints, e)
+	}
+	return s, nil
+}
+
+// newTransport keeps enough idle connections for 20,000 requests a second that
+// take tens of milliseconds each, so that a steady load never dials.
+func newTransport() *http.Transport {
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSHandshakeTimeout: 10 * time.Second,
+		MaxIdleConnsPerHost: 4096,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}
+}
+
+// Close drops the idle connections.
+func (s *S3) Close() { s.transport.CloseIdleConnections() }
+
+// owner returns the endpoint that holds the object with this full key.
+func (s *S3) owner(fullKey string) *endpoint {
+	return s.endpoints[xxhash.Sum64String(fullKey)%uint64(len(s.endpoints))]
+}
+
+// Put implements Store. The signature covers the SHA-256 of data, so the store
+// refuses a body that was damaged on the way.
+func (s *S3) Put(ctx context.Context, key string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	key = s.prefix + key
+	input := &s3.PutObjectInput{Bucket: &s.bucket, Key: &key, Body: bytes.NewReader(data)}
+	_, err := s.owner(key).client.PutObject(ctx, input, s3.WithAPIOptions(signPayload(digestOf(ctx, data))))
+	return translate("put", key, err)
+}
+
+// signPayload hands the SDK a payload's hash in place of computing one.
+func signPayload(hexDigest string) func(*middleware.Stack) error {
+	set := middleware.FinalizeMiddlewareFunc("ComputePayloadHash",
+		func(ctx context.Context, in middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
+			return next.HandleFinalize(v4.SetPayloadHash(ctx, hexDigest), in)
+		})
+	return func(stack *middleware.Stack) error {
+		_, err := stack.Finalize.Swap(set.ID(), set)
+		return err
+	}
+}
+
+// Get implements Store.
+func (s *S3) Get(ctx context.Context, key string, r Range) ([]byte, error) {
+	key = s.prefix + key
+	if r.Offset < 0 || r.Length < 0 || r.Offset+r.Length < 0 {
+		return nil, translate("get", key, ErrRange)
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	out, err := s.owner(key).client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: &key, Range: r.header()})
+	if err != nil {
+		return nil, translate("get", key, err)
+	}
+	defer out.Body.Close()
+	length, err := r.replyLength(aws.ToString(out.ContentRange), aws.ToInt64(out.ContentLength))
+	if err != nil {
+		return nil, translate("get", key, err)
+	}
+	data, err := readExactly(out.Body, length)
+	return data, translate("get", key, err)
+}
+
+func (r Range) header() *string {
+	switch {
+	case r.Length > 0:
+		return new(fmt.Sprintf("bytes=%d-%d", r.Offset, r.Offset+r.Length-1))
+	case r.Offset > 0:
+		return new(fmt.Sprintf("bytes=%d-", r.Offset))
+	}
+	return nil
+}
+
+// replyLength checks that a reply is for exactly r, and returns how long its
+// body must be. S3 silently clips a range to the object; we do not.
+func (r Range) replyLength(contentRange string, contentLength int64) (int64, error) {
+	if r == (Range{}) {
+		return contentLength, nil
+	}
+	var first, last, size int64
+	if _, err := fmt.Sscanf(contentRange, "bytes %d-%d/%d", &first, &last, &size); err != nil {
+		return 0, fmt.Errorf("reply has range %q: %w", contentRange, err)
+	}
+	from, to, err := r.Within(size)
+	if err == nil && (first != from || last != to-1) {
+		err = fmt.Errorf("reply has range %q, not %s", contentRange, *r.header())
+	}
+	return to - from, err
+}
+
+func readExactly(body io.Reader, length int64) ([]byte, error) {
+	if length < 0 || length > maxGet {
+		return nil, fmt.Errorf("%w: cannot hold a body of %d bytes", ErrRefused, length)
+	}
+	data := make([]byte, length)
+	if n, err := io.ReadFull(body, data); err != nil {
+		return nil, fmt.Errorf("body ended after %d of %d bytes: %w", n, length, err)
+	}
+	if n, _ := io.ReadFull(body, make([]byte, 1)); n > 0 {
+		return nil, fmt.Errorf("body is longer than %d bytes", length)
+	}
+	return data, nil
+}
+
+// Head implements Store.
+func (s *S3) Head(ctx context.Context, key string) (Object, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	fullKey := s.prefix + key
+	out, err := s.owner(fullKey).client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: &fullKey})
+	if err != nil {
+		return Object{}, translate("head", fullKey, err)
+	}
+	return Object{key, aws.ToInt64(out.ContentLength), unquote(out.ETag), aws.ToTime(out.LastModified)}, nil
+}
+
+func unquote(etag *string) string { return strings.Trim(aws.ToString(etag), `"`) }
+
+// Delete implements Store.
+func (s *S3) Delete(ctx context.Context, keys ...string) error {
+	owned := make(map[*endpoint][]types.ObjectIdentifier)
+	for _, key := range keys {
+		key = s.prefix + key
+		e := s.owner(key)
+		owned[e] = append(owned[e], types.ObjectIdentifier{Key: &key})
+	}
+	for e, objects := range owned {
+		for batch := range slices.Chunk(objects, maxDelete) {
+			if err := s.deleteBatch(ctx, e, batch); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *S3) deleteBatch(ctx context.Context, e *endpoint, batch []types.ObjectIdentifier) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	out, err := e.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{
+		Bucket: &s.bucket,
+		Delete: &types.Delete{Objects: batch, Quiet: new(true)},
+	})
+	if err != nil {
+		return translate("delete", *batch[0].Key, err)
+	}
+	for _, failed := range out.Errors {
+		if code := aws.ToString(failed.Code); code != "NoSuchKey" {
+			return translate("delete", aws.ToString(failed.Key), &smithy.GenericAPIError{Code: code, Message: aws.ToString(failed.Message)})
+		}
+	}
+	return nil
+}
+
+// errorKinds lists the S3 error codes that are more than a passing failure.
+// An unknown code is taken to be transient, which only costs time.
+var errorKinds = map[string]error{
+	"NoSuchKey":             ErrMissing,
+	"NotFound":              ErrMissing, // a reply to HEAD has no body to hold a code
+	"InvalidRange":          ErrRange,
+	"SlowDown":              ErrThrottled,
+	"ServiceUnavailable":    ErrThrottled,
+	"AccessDenied":          ErrRefused,
+	"Forbidden":             ErrRefused,
+	"InvalidAccessKeyId":    ErrRefused,
+	"SignatureDoesNotMatch": ErrRefused,
+	"NoSuchBucket":          ErrRefused,
+	"InvalidBucketName":     ErrRefused,
+	"PermanentRedirect":     ErrRefused,
+	"KeyTooLongError":       ErrRefused,
+	"EntityTooLarge":        ErrRefused,
+	"InvalidArgument":       ErrRefused,
+	"NotImplemented":        ErrRefused,
+}
+
+func translate(verb, key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if api, ok := errors.AsType[smithy.APIError](err); ok {
+		if kind, ok := errorKinds[api.ErrorCode()]; ok {
+			return fmt.Errorf("%s %s: %w (%s)", verb, key, kind, api.ErrorCode())
+		}
+	}
+	// The SDK's own wrapping says nothing new about a failed connection.
+	if network, ok := errors.AsType[*url.Error](err); ok {
+		err = network.Err
+	}
+	return fmt.Errorf("%s %s: %w", verb, key, err)
+}
