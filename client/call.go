@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// grace is how long a write that was sent may outlive its deadline: a late
+// answer is worth more than "outcome unknown".
+const grace = 250 * time.Millisecond
+
+// call is one request on a session. From enqueue until done is signalled, or
+// until it is withdrawn, it belongs to the session.
+type call struct {
+	request api.Request
+	encoded []byte
+	done    chan struct{}
+
+	sent     bool // the latest attempt was handed to a stream
+	response *api.Response
+	failure  *Error
+}
+
+var calls = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
+
+func newCall() *call { return calls.Get().(*call) }
+
+func (c *call) free() {
+	c.request.Request, c.response, c.failure = nil, nil, nil
+	if cap(c.encoded) > keptBuffer {
+		c.encoded = nil
+	}
+	calls.Put(c)
+}
+
+func (c *call) finish(response *api.Response, failure *Error) {
+	c.response, c.failure = response, failure
+	c.done <- struct{}{}
+}
+
+// exchange makes one attempt. If it fails, c.sent tells whether the server may have it.
+func (s *session) exchange(ctx context.Context, c *call) (*api.Response, *Error) {
+	c.request.Id, c.sent = s.link.ids.Add(1), false
+	var err error
+	if c.encoded, err = (proto.MarshalOptions{}).MarshalAppend(c.encoded[:0], &c.request); err != nil {
+		return nil, api.Errorf(ErrInvalid, "", "%v", err)
+	}
+	if len(c.encoded) > api.MaxWrite {
+		return nil, api.Errorf(ErrInvalid, "", "the request is over %d bytes", api.MaxWrite)
+	}
+	s.enqueue(c)
+	select {
+	case <-c.done:
+	case <-ctx.Done():
+		s.withdraw(ctx, c)
+	}
+	return c.response, c.failure
+}
+
+// withdraw takes a call back from the session, once its context has ended.
+func (s *session) withdraw(ctx context.Context, c *call) {
+	s.mu.Lock()
+	if i := slices.Index(s.queue, c); i >= 0 {
+		s.queue = slices.Delete(s.queue, i, i+1)
+		c.finish(nil, s.left())
+	}
+	s.mu.Unlock()
+	if c.request.GetWrite() != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		select {
+		case <-c.done:
+			return
+		case <-time.After(grace):
+		}
+	}
+	s.mu.Lock()
+	if s.sent[c.request.Id] == c {
+		s.sent[c.request.Id] = nil // it still counts against api.MaxInFlight
+		c.finish(nil, s.left())
+	}
+	s.mu.Unlock()
+	<-c.done
+}
+
+// ask sends a Stat or a Read until it is answered.
+func (l *link) ask(ctx context.Context, c *call) (response *api.Response, err error) {
+	err = l.retry(ctx, func(ctx context.Context, s *session) (failure *Error) {
+		if response, failure = s.exchange(ctx, c); failure != nil {
+			return failure
+		}
+		return response.GetError()
+	})
+	return response, err
+}

@@ -1,0 +1,101 @@
+// Package client is the Go SDK of Coppice, a shared file tree in an object store.
+//
+// A [Client] reads and changes the tree through any of its servers, and moves
+// to another when that one fails. Every change is a transaction ([Tx]) that is
+// applied at most once, however often it has to be sent. Every read sees one
+// whole version, which a [View] chooses; a Client's own reads are linearizable.
+//
+// Operations retry until their context ends. A write that fails with
+// [ErrUnknown] may have taken effect, or may yet; one that fails in any other
+// way did not and never will. A write returns the version that applied or
+// refused it, and a read tells the version that it saw.
+//
+// Paths are absolute and clean, such as "/runs/42/reads.bam". Symlinks are
+// stored but never followed, except by [View.FS].
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"sync/atomic"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// The messages of the wire contract that callers meet.
+type (
+	// Entry describes a file, directory or symlink at one version.
+	Entry = api.Entry
+	// Reference names an existing object that Coppice reads but never writes or deletes.
+	Reference = api.Reference
+	// Chunk is one object of a large file.
+	Chunk = api.Chunk
+	// Page is part of a listing.
+	Page = api.Page
+	// Difference is one entry that differs between two versions.
+	Difference = api.Difference
+	// Event is one change that a watch reports.
+	Event = api.Event
+	// NamedVersion is a version that is kept until its name is released.
+	NamedVersion = api.NamedVersion
+	// TrashItem is something removed that can still be restored.
+	TrashItem = api.TrashItem
+	// ServerStatus is what one server says of itself.
+	ServerStatus = api.ServerStatus
+)
+
+// Client is one identity on a connection. It is safe for concurrent use.
+type Client struct {
+	View // of the newest version: linearizable
+
+	link      *link
+	id        [api.ClientSize]byte
+	sequences sequences
+	seen      watermark
+}
+
+// Dial connects to one of the servers, and keeps trying until the context
+// ends. The context does not bound the life of the Client: Close it.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	if len(config.Servers) == 0 {
+		return nil, api.Errorf(ErrInvalid, "", "no server is given: set %s", EnvServer)
+	}
+	l := newLink(config)
+	ctx, cancel := l.bound(ctx)
+	defer cancel()
+	if _, err := l.session(ctx); err != nil {
+		l.close()
+		return nil, err
+	}
+	return newClient(l), nil
+}
+
+func newClient(l *link) *Client {
+	c := &Client{link: l}
+	c.View = View{client: c}
+	_, _ = rand.Read(c.id[:]) // never fails
+	return c
+}
+
+// Fork returns a new client that shares the connection, but has its own id,
+// sequences and read-your-writes version. It costs no request.
+func (c *Client) Fork() *Client { return newClient(c.link) }
+
+// Close ends the connection, for this client and all that share it.
+func (c *Client) Close() error {
+	c.link.close()
+	return nil
+}
+
+// Seen returns the newest version that this client has been answered at.
+// Its lagging reads never see an older one.
+func (c *Client) Seen() uint64 { return c.seen.Load() }
+
+// watermark is a version that only rises.
+type watermark struct{ atomic.Uint64 }
+
+func (w *watermark) raise(version uint64) {
+	for old := w.Load(); old < version && !w.CompareAndSwap(old, version); {
+		old = w.Load()
+	}
+}

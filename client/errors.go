@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// Error is what every failure holds: a code, and often an operation, a path and a detail.
+type Error = api.Error
+
+// The kinds of failure, for errors.Is.
+const (
+	ErrInternal     = api.Code_INTERNAL
+	ErrInvalid      = api.Code_INVALID
+	ErrNotFound     = api.Code_NOT_FOUND
+	ErrExists       = api.Code_EXISTS
+	ErrConflict     = api.Code_CONFLICT // something changed since the version seen
+	ErrCycle        = api.Code_CYCLE
+	ErrUnavailable  = api.Code_UNAVAILABLE // it did not happen and never will
+	ErrUnknown      = api.Code_UNKNOWN     // it may have happened, or may yet
+	ErrDenied       = api.Code_DENIED
+	ErrCorrupt      = api.Code_CORRUPT
+	ErrExpired      = api.Code_EXPIRED // the version, pin or ticket is no longer kept
+	ErrOverQuota    = api.Code_OVER_QUOTA
+	ErrOverloaded   = api.Code_OVERLOADED // as ErrUnavailable, and a request to slow down
+	ErrNotDirectory = api.Code_NOT_DIRECTORY
+	ErrIsDirectory  = api.Code_IS_DIRECTORY
+	ErrNotEmpty     = api.Code_NOT_EMPTY
+)
+
+// asError keeps a nil *Error from becoming an error that is not nil.
+func asError(e *Error) error {
+	if e == nil {
+		return nil
+	}
+	return e
+}
+
+// gaveUp makes the last failure match the context's error too, if that has ended.
+func gaveUp(ctx context.Context, last *Error) error {
+	if ctx.Err() == nil {
+		return last
+	}
+	return fmt.Errorf("%w (%w)", last, ctx.Err())
+}
+
+func errClosed() *Error { return api.Errorf(ErrUnavailable, "", "the client is closed") }
+
+func errMalformed() *Error { return api.Errorf(ErrInternal, "", "the server's answer is malformed") }

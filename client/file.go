@@ -1,0 +1,161 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// File reads one file as it was at one version, whatever happens to its path
+// later. ReadAt is safe for concurrent use; Read, Seek and WriteTo share an offset.
+type File struct {
+	info    Info
+	inline  []byte
+	pieces  *pieces // nil if the body is inline
+	release func()
+	offset  int64
+}
+
+// Open opens a file for reading. The context bounds all its reads too. A large
+// file that stays open pins its version, so Close it.
+func (v View) Open(ctx context.Context, path string) (*File, error) {
+	content, err := v.read(ctx, path, 0)
+	if err != nil {
+		return nil, err
+	}
+	return v.client.newFile(ctx, path, content), nil
+}
+
+// ReadFile returns the whole of a file. If there is none, Info.Version still tells when that was so.
+func (v View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
+	content, err := v.read(ctx, path, 0)
+	info := Info{Entry: content.GetEntry(), Version: content.GetVersion()}
+	if err != nil || isInline(content) {
+		return content.GetData(), info, err
+	}
+	f := v.client.newFile(ctx, path, content)
+	defer f.Close()
+	data := make([]byte, f.Size())
+	if _, err := f.ReadAt(data, 0); err != nil {
+		return nil, info, err
+	}
+	return data, info, nil
+}
+
+// read asks for a file from an offset on. A refusal comes with its Content.
+func (v View) read(ctx context.Context, path string, offset int64) (*api.Content, error) {
+	c := newCall()
+	defer c.free()
+	c.request.Request = &api.Request_Read{Read: &api.Read{Path: path, At: v.selector(), Offset: uint64(offset)}}
+	response, err := v.client.link.ask(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	content := response.GetContent()
+	if content.GetEntry() == nil && content.GetError() == nil {
+		return nil, errMalformed()
+	}
+	v.client.seen.raise(content.Version)
+	return content, asError(content.Error)
+}
+
+func isInline(content *api.Content) bool { return uint64(len(content.Data)) == content.Entry.Size }
+
+func (c *Client) newFile(ctx context.Context, path string, content *api.Content) *File {
+	f := &File{info: Info{Entry: content.Entry, Version: content.Version}, inline: content.Data, release: func() {}}
+	if !isInline(content) {
+		ctx, cancel := context.WithCancel(ctx)
+		unpin := c.pinLater(content.Version)
+		f.pieces = &pieces{ctx: ctx, view: c.At(content.Version), path: path, entry: content.Entry, parts: content.Parts}
+		f.release = sync.OnceFunc(func() { cancel(); unpin() })
+	}
+	return f
+}
+
+// Info describes the file, and tells the version that is read.
+func (f *File) Info() Info { return f.info }
+
+// Size returns the file's length.
+func (f *File) Size() int64 { return int64(f.info.Size) }
+
+// Close stops reading ahead, and lets the version go.
+func (f *File) Close() error {
+	f.release()
+	return nil
+}
+
+// from returns some of the bytes from offset on, which must be inside the file.
+func (f *File) from(offset int64, sequential bool) ([]byte, error) {
+	if f.pieces == nil {
+		return f.inline[offset:], nil
+	}
+	return f.pieces.from(offset, sequential)
+}
+
+// ReadAt implements io.ReaderAt.
+func (f *File) ReadAt(p []byte, offset int64) (int, error) {
+	if offset < 0 {
+		return 0, fs.ErrInvalid
+	}
+	n := 0
+	for n < len(p) {
+		if offset+int64(n) >= f.Size() {
+			return n, io.EOF
+		}
+		data, err := f.from(offset+int64(n), len(p)-n > firstChunk)
+		if err != nil {
+			return n, err
+		}
+		n += copy(p[n:], data)
+	}
+	return n, nil
+}
+
+// Read implements io.Reader.
+func (f *File) Read(p []byte) (int, error) {
+	n, err := f.ReadAt(p, f.offset)
+	f.offset += int64(n)
+	if n > 0 && errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return n, err
+}
+
+// WriteTo implements io.WriterTo. It writes nothing that has not been checked.
+func (f *File) WriteTo(w io.Writer) (int64, error) {
+	start := f.offset
+	for f.offset < f.Size() {
+		data, err := f.from(f.offset, true)
+		if err == nil {
+			var n int
+			n, err = w.Write(data)
+			f.offset += int64(n)
+		}
+		if err != nil {
+			return f.offset - start, err
+		}
+	}
+	return f.offset - start, nil
+}
+
+// Seek implements io.Seeker.
+func (f *File) Seek(offset int64, whence int) (int64, error) {
+	switch whence {
+	case io.SeekStart:
+	case io.SeekCurrent:
+		offset += f.offset
+	case io.SeekEnd:
+		offset += f.Size()
+	default:
+		return 0, fs.ErrInvalid
+	}
+	if offset < 0 {
+		return 0, fs.ErrInvalid
+	}
+	f.offset = offset
+	return offset, nil
+}

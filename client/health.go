@@ -1,0 +1,143 @@
+package client
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// While answers are awaited, a server that says nothing for pingAfter is
+	// pinged, and doubted if it says nothing for pongWithin more.
+	pingAfter  = 300 * time.Millisecond
+	pongWithin = 500 * time.Millisecond
+	// A timer this late shows that the silence may be our own process's.
+	starved = 50 * time.Millisecond
+	// retirement is how long a replaced session may take over its last answers.
+	retirement = time.Second
+
+	maxPatience    = 16 * time.Second
+	patienceMemory = 5 * time.Second
+)
+
+// health is what a session knows of its server's liveness. It costs one
+// timer, which runs only while something is awaited. session.mu guards it.
+type health struct {
+	timer   *time.Timer
+	due     time.Time // when timer should fire; zero while it is stopped
+	heard   time.Time // the last frame, or when the waiting began if that is later
+	pinged  bool      // since heard
+	pingDue bool      // the sender has yet to send it
+	silent  bool      // the ping went unanswered; any frame clears this
+	shunned bool      // draining or of no use, for good
+}
+
+func (s *session) awaiting() bool { return len(s.queue)+len(s.sent)+s.streams > 0 }
+
+// expect is called just before one more answer is awaited.
+func (s *session) expect() {
+	if !s.awaiting() {
+		s.heard = time.Now()
+	}
+	if s.due.IsZero() {
+		s.checkIn(pingAfter)
+	}
+}
+
+func (s *session) hear() {
+	s.heard, s.pinged, s.silent = time.Now(), false, false
+}
+
+func (s *session) checkIn(d time.Duration) {
+	s.due = time.Now().Add(d)
+	if s.timer == nil {
+		s.timer = time.AfterFunc(d, s.check)
+	} else {
+		s.timer.Reset(d)
+	}
+}
+
+func (s *session) check() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch quiet := time.Since(s.heard); {
+	case s.failure != nil || !s.awaiting():
+		s.due, s.pinged = time.Time{}, false
+	case quiet < pingAfter:
+		s.checkIn(pingAfter - quiet)
+	case !s.pinged:
+		s.pinged, s.pingDue = true, true
+		signal(s.wake)
+		s.checkIn(s.link.patience.get())
+	case s.silent || time.Since(s.due) > starved:
+		s.checkIn(pingAfter)
+	default:
+		s.silent = true
+		s.link.patience.double()
+		signal(s.doubted)
+		s.checkIn(pingAfter)
+	}
+}
+
+// shun asks for another server, whatever this one does from now on.
+func (s *session) shun() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shunned = true
+	signal(s.doubted)
+}
+
+func (s *session) well() bool {
+	if !s.usable() {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.silent && !s.shunned
+}
+
+func (s *session) awaitDoubt() {
+	for s.well() {
+		select {
+		case <-s.doubted:
+		case <-s.ctx.Done():
+			s.end(errClosed())
+		}
+	}
+}
+
+// attend has the server watched while another call uses the connection.
+func (s *session) attend() (done func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.expect()
+	s.streams++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.streams--
+	}
+}
+
+// patience is how long a ping may take. It doubles while one server after
+// another seems silent, since the cause is then a slow link or a busy machine.
+type patience struct {
+	mu    sync.Mutex
+	wait  time.Duration
+	until time.Time
+}
+
+func (p *patience) get() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Now().Before(p.until) {
+		return p.wait
+	}
+	return pongWithin
+}
+
+func (p *patience) double() {
+	wait := min(2*p.get(), maxPatience)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.wait, p.until = wait, time.Now().Add(wait+patienceMemory)
+}

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// Diff yields what differs at or beneath a path between two versions.
+// A directory that is on one side only is one difference.
+func (c *Client) Diff(ctx context.Context, from, to View, path string) iter.Seq2[*Difference, error] {
+	return flatten(c.DiffPages(ctx, from, to, path), (*api.Differences).GetDifferences)
+}
+
+// DiffPages is Diff in batches, each with the numbers of the two versions.
+func (c *Client) DiffPages(ctx context.Context, from, to View, path string) iter.Seq2[*api.Differences, error] {
+	return func(yield func(*api.Differences, error) bool) {
+		request := &api.DiffRequest{From: from.selector(), To: to.selector(), Path: path}
+		// Two versions always differ in the same way, so a diff resumes by skipping.
+		yielded, skip, first := 0, 0, true
+		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[api.Differences], error) {
+			skip = yielded
+			return tree.Diff(ctx, request)
+		}
+		for page, err := range resume(ctx, c.link, open) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if first {
+				first, request.From, request.To = false, c.At(page.From).at, c.At(page.To).at
+				c.seen.raise(max(page.From, page.To))
+				defer c.pinLater(page.From)()
+				defer c.pinLater(page.To)()
+			}
+			n := min(skip, len(page.Differences))
+			page.Differences, skip = page.Differences[n:], skip-n
+			yielded += len(page.Differences)
+			if !yield(page, nil) {
+				return
+			}
+		}
+	}
+}
+
+// Watch yields the changes at or beneath a path after a version (0 for now), in
+// commit order and each once, whichever servers fail. It ends only with an
+// error: ErrExpired if the changes to come next are no longer kept.
+func (c *Client) Watch(ctx context.Context, path string, after uint64) iter.Seq2[*Event, error] {
+	return flatten(c.WatchPages(ctx, path, after), (*api.Events).GetEvents)
+}
+
+// WatchPages is Watch in batches of whole versions. A later watch can go on
+// after a batch's Through. The first batch is empty, and says where the feed starts.
+func (c *Client) WatchPages(ctx context.Context, path string, after uint64) iter.Seq2[*api.Events, error] {
+	return func(yield func(*api.Events, error) bool) {
+		request := &api.WatchRequest{Path: path, After: after}
+		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[api.Events], error) {
+			return tree.Watch(ctx, request)
+		}
+		for { // a server that stops may end its feeds without an error
+			for page, err := range resume(ctx, c.link, open) {
+				request.After = max(request.After, page.GetThrough())
+				c.seen.raise(page.GetThrough())
+				if !yield(page, err) || err != nil {
+					return
+				}
+			}
+			sleep(ctx, maxFailoverBackoff)
+		}
+	}
+}
+
+// Versions yields the named versions.
+func (c *Client) Versions(ctx context.Context) iter.Seq2[*NamedVersion, error] {
+	return once(ctx, c.link, func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[NamedVersion], error) {
+		return tree.ListVersions(ctx, &api.ListVersionsRequest{})
+	})
+}
+
+// Trash yields what has been removed and can still be restored.
+func (c *Client) Trash(ctx context.Context) iter.Seq2[*TrashItem, error] {
+	return once(ctx, c.link, func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[TrashItem], error) {
+		return tree.ListTrash(ctx, &api.ListTrashRequest{})
+	})
+}
+
+// once is resume for the books, which have no versions to resume at: a stream
+// that breaks after its first message is an error.
+func once[T any](ctx context.Context, l *link, open opener[T]) iter.Seq2[*T, error] {
+	return func(yield func(*T, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		begun, broke := false, false
+		reopen := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[T], error) {
+			if broke = begun; broke {
+				cancel()
+				return nil, context.Canceled
+			}
+			return open(ctx, tree)
+		}
+		for item, err := range resume(ctx, l, reopen) {
+			if begun = true; broke {
+				err = api.Errorf(ErrUnavailable, "", "the listing broke off")
+			}
+			if !yield(item, err) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+const (
+	// leaseTerm is how long a pin or ticket outlives a holder that dies or is cut off.
+	leaseTerm = 2 * time.Minute
+	// pinAfter is how long a read may last before it pins its version.
+	pinAfter = 3 * time.Second
+	// dropWait bounds the wait for a drop that only saves the lease from expiring.
+	dropWait = time.Second
+)
+
+// lease is a pin or a ticket.
+type lease struct {
+	client *Client
+	id     *api.Lease
+	term   time.Duration
+}
+
+func (c *Client) takeLease(ctx context.Context, take *api.TakeLease, term time.Duration) (lease, error) {
+	take.Nonce, take.Seconds = rand.Uint64(), seconds(term)
+	version, err := c.Apply(ctx, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})
+	if api.CodeOf(err) == ErrUnknown {
+		// A lease that nobody knows of just expires: to the caller, nothing happened.
+		err = gaveUp(ctx, api.Errorf(ErrUnavailable, "", "a request for a lease went unanswered"))
+	}
+	return lease{client: c, id: &api.Lease{Version: version, Nonce: take.Nonce}, term: term}, err
+}
+
+func seconds(d time.Duration) uint32 {
+	return uint32((min(max(d, time.Second), api.MaxLease) + time.Second - 1) / time.Second)
+}
+
+func (l lease) renew(ctx context.Context) error {
+	_, err := l.client.Apply(ctx, &api.Op{Op: &api.Op_RenewLease{RenewLease: &api.RenewLease{Lease: l.id, Seconds: seconds(l.term)}}})
+	return err
+}
+
+func (l lease) drop(ctx context.Context) error {
+	_, err := l.client.Apply(ctx, &api.Op{Op: &api.Op_DropLease{DropLease: &api.DropLease{Lease: l.id}}})
+	return err
+}
+
+// abandon drops the lease if that can be done soon, also after the context has ended.
+func (l lease) abandon(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), dropWait)
+	defer cancel()
+	_ = l.drop(ctx)
+}
+
+// keep renews the lease until it is stopped, lost, or the client closes.
+// Whoever uses a lost lease learns of it from ErrExpired.
+func (l lease) keep() (stop func()) {
+	ctx, cancel := context.WithCancel(l.client.link.ctx)
+	go func() {
+		for sleep(ctx, max(l.term, time.Second)/4) {
+			if err := l.renew(ctx); err != nil && !api.CodeOf(err).Transient() {
+				return
+			}
+		}
+	}()
+	return cancel
+}
+
+// Pin keeps one version readable until it is released, or its process ends.
+type Pin struct {
+	View
+	version uint64
+	lease   lease
+	stop    func()
+}
+
+// Pin holds a version (0 for the tree as it is now), and renews the hold in the background.
+func (c *Client) Pin(ctx context.Context, version uint64) (*Pin, error) {
+	l, err := c.takeLease(ctx, &api.TakeLease{Pin: true, Version: version}, leaseTerm)
+	if err != nil {
+		return nil, err
+	}
+	if version == 0 {
+		version = l.id.Version
+	}
+	return &Pin{View: c.At(version), version: version, lease: l, stop: l.keep()}, nil
+}
+
+// Number returns the version that is pinned.
+func (p *Pin) Number() uint64 { return p.version }
+
+// Release lets the version go. If that fails, the pin expires by itself.
+func (p *Pin) Release(ctx context.Context) error {
+	p.stop()
+	return p.lease.drop(ctx)
+}
+
+// Hold is a pin for reads that are mostly brief: it returns the view's version,
+// and spends a write on pinning it only if release has not been called within
+// a few seconds. Should that write fail, the version may expire.
+func (v View) Hold(ctx context.Context) (held View, release func(), err error) {
+	version, err := v.Version(ctx)
+	if err != nil {
+		return View{}, nil, err
+	}
+	return v.client.At(version), v.client.pinLater(version), nil
+}
+
+func (c *Client) pinLater(version uint64) (release func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	timer := time.AfterFunc(pinAfter, func() {
+		defer close(done)
+		if pin := c.pinWhile(ctx, version); pin != nil {
+			select {
+			case <-ctx.Done():
+			case <-c.link.ctx.Done():
+			}
+			pin.stop()
+			pin.lease.abandon(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		if !timer.Stop() {
+			<-done
+		}
+	}
+}
+
+// pinWhile tries for as long as a pin is wanted and might be had.
+func (c *Client) pinWhile(ctx context.Context, version uint64) *Pin {
+	for {
+		pin, err := c.Pin(ctx, version)
+		if !api.CodeOf(err).Transient() || c.link.ctx.Err() != nil || !sleep(ctx, time.Second) {
+			return pin
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+const (
+	// A paused server accepts a connection and never greets. The wait for it
+	// doubles with each round of all servers, in case they are only slow.
+	firstGreetingWait = time.Second
+	lastGreetingWait  = 16 * time.Second
+	maxServers        = 1024
+)
+
+// link keeps one session with one server, for a Client and its forks.
+//
+// It makes before it breaks: a doubted session is left only once another
+// server has greeted. When a whole machine is busy no other is faster, so the
+// doubted one speaks first and its clients stay where they are.
+type link struct {
+	config Config
+	ctx    context.Context // ends on close
+	stop   context.CancelFunc
+	done   chan struct{} // closed when run returns
+
+	current   atomic.Pointer[session]
+	newest    watermark // of any server, for Write.since
+	ids       atomic.Uint64
+	patience  patience
+	transfers transfers
+
+	mu      sync.Mutex
+	servers []string      // in the order in which they are tried
+	failure *Error        // of the last dial, if it failed
+	changed chan struct{} // closed and replaced after each dial
+}
+
+func newLink(config Config) *link {
+	l := &link{config: config, done: make(chan struct{}), changed: make(chan struct{})}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.transfers.http = config.HTTPClient
+	for _, address := range config.Servers {
+		if !slices.Contains(l.servers, address) {
+			l.servers = append(l.servers, address)
+		}
+	}
+	if !config.InOrder {
+		shuffle(l.servers)
+	}
+	go l.run()
+	return l
+}
+
+func (l *link) close() {
+	l.stop()
+	<-l.done
+}
+
+// bound applies Config.Timeout.
+func (l *link) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	if l.config.Timeout <= 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, l.config.Timeout)
+}
+
+// session returns a session that has been greeted, and waits if there is none.
+func (l *link) session(ctx context.Context) (*session, *Error) {
+	if s := l.current.Load(); s.usable() {
+		return s, nil
+	}
+	for {
+		l.mu.Lock()
+		s, changed := l.current.Load(), l.changed
+		l.mu.Unlock()
+		if s.usable() {
+			return s, nil
+		}
+		select {
+		case <-changed:
+			if failure := l.lastFailure(); !failure.Code.Transient() {
+				return nil, failure
+			}
+		case <-ctx.Done():
+			return nil, l.lastFailure()
+		case <-l.ctx.Done():
+			return nil, errClosed()
+		}
+	}
+}
+
+func (l *link) lastFailure() *Error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.failure == nil {
+		return api.Errorf(ErrUnavailable, "", "no server has answered")
+	}
+	return l.failure
+}
+
+// run replaces the session whenever it breaks or is doubted.
+func (l *link) run() {
+	defer close(l.done)
+	var old *session
+	for l.ctx.Err() == nil {
+		started := time.Now()
+		if s := l.connect(old); s != nil {
+			old.retire()
+			old = s
+		}
+		// A server that greets and then hangs up must not make us spin.
+		sleep(l.ctx, firstBackoff-time.Since(started))
+		if old != nil {
+			old.awaitDoubt()
+		}
+	}
+}
+
+// connect tries the servers in turn, from the one after old's. It returns nil
+// if the link closes, or if old turns out to be well.
+func (l *link) connect(old *session) *session {
+	wait, address := firstGreetingWait, ""
+	if old != nil {
+		address = old.address
+	}
+	var pause backoff
+	for {
+		for range l.known() {
+			address = l.after(address)
+			s, failure := l.dial(address, wait)
+			if l.ctx.Err() != nil || old.well() {
+				s.end(errClosed())
+				return nil
+			}
+			l.publish(s, failure)
+			if s != nil {
+				return s
+			}
+		}
+		wait = min(2*wait, lastGreetingWait)
+		sleep(l.ctx, pause.next(maxDialBackoff))
+	}
+}
+
+func (l *link) publish(s *session, failure *Error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s != nil {
+		l.current.Store(s)
+	}
+	l.failure = failure
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+func (l *link) known() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.servers)
+}
+
+// after returns the server to try next, or the first if address is not one.
+func (l *link) after(address string) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.servers[(slices.Index(l.servers, address)+1)%len(l.servers)]
+}
+
+// learn adds the servers of a greeting, shuffled so that the clients of a
+// server that fails do not all go to the same other.
+func (l *link) learn(servers []string) {
+	if l.config.NoDiscovery {
+		return
+	}
+	shuffle(servers)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, address := range servers {
+		if len(l.servers) < maxServers && !slices.Contains(l.servers, address) {
+			l.servers = append(l.servers, address)
+		}
+	}
+}
+
+func shuffle(servers []string) {
+	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+}

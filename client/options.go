@@ -1,0 +1,84 @@
+package client
+
+import (
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// Metadata is what a caller may say about an entry. What is left out takes its
+// default on a new entry, and stays as it is on an existing one.
+type Metadata struct {
+	Mode    *uint32           // permission bits, such as new(uint32(0o600))
+	ModTime time.Time         // by default, that of the commit
+	Attrs   map[string][]byte // merged into the entry's; an empty value removes one
+}
+
+func (m Metadata) message() *api.Metadata {
+	if m.Mode == nil && m.ModTime.IsZero() && len(m.Attrs) == 0 {
+		return nil
+	}
+	message := &api.Metadata{Mode: m.Mode, Attrs: m.Attrs}
+	if !m.ModTime.IsZero() {
+		message.MtimeNs = new(m.ModTime.UnixNano())
+	}
+	return message
+}
+
+// MkdirOptions adjusts Mkdir.
+type MkdirOptions struct {
+	Parents bool // make missing parents too, and accept an existing directory
+	Metadata
+}
+
+// PutOptions adjusts the making of a file or symlink, which is exclusive by default.
+type PutOptions struct {
+	Replace bool // an existing file or symlink, never a directory
+	// IfUnchanged, a version, replaces the file only if it has not changed since.
+	IfUnchanged uint64
+	Trash       bool // what is replaced goes to the trash
+	Parents     bool // make missing parents in the same transaction
+	Metadata
+}
+
+// MoveOptions adjusts Move.
+type MoveOptions struct {
+	Replace bool // a file with a file, or an empty directory with a directory
+	Trash   bool // what is replaced goes to the trash
+}
+
+// CopyOptions adjusts Copy.
+type CopyOptions struct {
+	// From is the version to copy from: by default, the tree as it is when the copy commits.
+	From View
+	// Replace sends whatever is at the destination to the trash. A directory
+	// that is not empty needs Seen or Force too.
+	Replace bool
+	Seen    uint64 // only if the destination has not changed since this version
+	Force   bool
+}
+
+// RemoveOptions adjusts Remove.
+type RemoveOptions struct {
+	Only  api.Kind // DIRECTORY for rmdir, FILE for unlink (symlinks too); by default either
+	Seen  uint64   // only if it has not changed since this version
+	Trash bool
+}
+
+// Guarded says what protects a directory that is about to be removed or
+// replaced with all that is in it. If neither field is set, [Client.RemoveAll]
+// and [Client.Restore] look first, and a [Tx] is refused.
+type Guarded struct {
+	Seen  uint64 // only if nothing at or beneath the path has changed since this version
+	Force bool   // whatever has changed; it still goes to the trash
+}
+
+// Quota bounds the totals beneath a directory. Zero means no bound.
+type Quota struct{ Bytes, Entries uint64 }
+
+// ListOptions adjusts a listing.
+type ListOptions struct {
+	Recursive bool   // depth first; names are then paths below the directory
+	After     string // start after the entry of this name
+	Limit     uint64 // 0 for all
+}

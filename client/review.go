@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+const (
+	// recentSeconds is how long a move counts as one that the deleter may not know of.
+	recentSeconds = 60
+	// maxSearch bounds the entries read to put a name to an arrival.
+	maxSearch = 250_000
+)
+
+// ArrivalError refuses to remove or replace a directory because it, or
+// something in it, was moved there during the last minute. It matches ErrConflict.
+// Once a person has agreed, try again with Guarded{Seen: e.Seen}.
+type ArrivalError struct {
+	Path    string // what was to go
+	Arrival string // what was moved; if not Exact, a directory that something was moved into
+	Exact   bool
+	Ago     time.Duration
+	Seen    uint64 // the version that was looked at
+}
+
+// What says what arrived, in words.
+func (e *ArrivalError) What() string {
+	if e.Exact {
+		return fmt.Sprintf("%s was moved there %v ago", e.Arrival, e.Ago)
+	}
+	return fmt.Sprintf("something was moved into %s %v ago", e.Arrival, e.Ago)
+}
+
+func (e *ArrivalError) Error() string { return e.Unwrap().Error() }
+
+// Unwrap returns the refusal as an *Error.
+func (e *ArrivalError) Unwrap() error { return api.Errorf(ErrConflict, e.Path, "%s", e.What()) }
+
+// RemoveAll sends a directory with all that is in it to the trash. With the
+// zero Guarded it looks first, as [Client.Review] does, and removes only what it saw.
+func (c *Client) RemoveAll(ctx context.Context, path string, g Guarded) (uint64, error) {
+	if g == (Guarded{}) {
+		info, err := c.Review(ctx, path)
+		if err != nil {
+			return info.Version, err
+		}
+		g.Seen = info.Version
+	}
+	return c.Begin().RemoveAll(path, g).Commit(ctx)
+}
+
+// Restore puts a path back as it was in a version. What is there now goes to
+// the trash, guarded as in [Client.RemoveAll].
+func (c *Client) Restore(ctx context.Context, from View, path string, g Guarded) (uint64, error) {
+	o := CopyOptions{From: from, Replace: true, Seen: g.Seen, Force: g.Force}
+	if g == (Guarded{}) {
+		info, err := c.Review(ctx, path)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return info.Version, err
+		}
+		if o.Replace = err == nil; o.Replace {
+			o.Seen = info.Version
+		}
+	}
+	return c.Copy(ctx, path, path, o)
+}
+
+// Review is Stat for one who is about to delete: it fails with an
+// *ArrivalError if a directory, or something in it, was moved there of late.
+func (c *Client) Review(ctx context.Context, path string) (Info, error) {
+	stats, err := c.stat(ctx, []string{path})
+	if err != nil {
+		return Info{}, err
+	}
+	found := stats.Found[0]
+	info := Info{Entry: found.Entry, Version: stats.Version}
+	if !info.IsDir() {
+		return info, asError(found.Error)
+	}
+	when := max(info.ArrivedS, found.PathMovedS)
+	if when == 0 || stats.NowS-when > recentSeconds {
+		return info, nil
+	}
+	e := &ArrivalError{Path: path, Ago: time.Duration(max(stats.NowS-when, 0)) * time.Second, Seen: info.Version}
+	if view := c.At(info.Version); when == found.PathMovedS {
+		e.Arrival, e.Exact = view.movedAncestor(ctx, path, when), true
+	} else {
+		e.Arrival, e.Exact = view.findArrival(ctx, path, when)
+	}
+	return info, e
+}
+
+// movedAncestor returns the directory, at or above dir, that was moved at a time.
+// The refusal stands without a name, so errors only make this and findArrival vaguer.
+func (v View) movedAncestor(ctx context.Context, dir string, when int64) string {
+	var paths []string
+	for p := dir; p != "/"; p = path.Dir(p) {
+		paths = append(paths, p)
+	}
+	infos, _ := v.StatAll(ctx, paths)
+	for i, info := range infos {
+		if info.GetMovedS() == when {
+			return paths[i]
+		}
+	}
+	return dir
+}
+
+// findArrival follows the marks that a move left on the ancestors of its
+// destination, down to the entry that was moved. That may be gone by now.
+func (v View) findArrival(ctx context.Context, dir string, when int64) (arrival string, exact bool) {
+	budget := maxSearch
+	arrival = dir
+	for marked := []string{dir}; len(marked) > 0 && budget > 0; marked = marked[1:] {
+		for info, err := range v.List(ctx, marked[0], ListOptions{Limit: uint64(budget)}) {
+			budget--
+			switch {
+			case err != nil:
+				return arrival, false
+			case info.MovedS == when:
+				return api.Join(marked[0], info.Name), true
+			case info.MovedS > when && !exact: // it may have been renamed since
+				arrival, exact = api.Join(marked[0], info.Name), true
+			}
+			if info.ArrivedS >= when {
+				marked = append(marked, api.Join(marked[0], info.Name))
+			}
+		}
+	}
+	return arrival, exact
+}

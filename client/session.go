@@ -1,0 +1,250 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+const (
+	// frameTarget is where a frame stops taking requests. With the largest
+	// request on top it is still far below api.MaxFrame.
+	frameTarget = 256 << 10
+	// keptBuffer is the largest buffer that is kept for the next frame or call.
+	keptBuffer = 32 << 10
+	// requestsField is the number of Requests.requests.
+	requestsField = 1
+)
+
+// session is one stream to one server, with a goroutine each way.
+type session struct {
+	link    *link
+	address string
+	conn    *grpc.ClientConn
+	stream  api.Tree_SessionClient
+	ctx     context.Context // ends with the session
+	cancel  context.CancelFunc
+
+	over    atomic.Bool
+	wake    chan struct{} // to the sender: there may be something to send
+	doubted chan struct{} // to the link: look for another server
+
+	mu      sync.Mutex
+	queue   []*call          // not yet handed to the stream
+	sent    map[uint64]*call // by id; nil where the caller has left
+	streams int              // other calls under way on conn
+	failure *Error           // why the session ended
+	retired bool             // another has taken over
+	health
+}
+
+// dial opens a session, and waits for its greeting.
+func (l *link) dial(address string, wait time.Duration) (*session, *Error) {
+	conn, err := l.config.Connect(address)
+	if err != nil {
+		return nil, api.Errorf(ErrInvalid, "", "server %s: %v", address, err)
+	}
+	s := &session{
+		link: l, address: address, conn: conn, sent: map[uint64]*call{},
+		wake: make(chan struct{}, 1), doubted: make(chan struct{}, 1),
+	}
+	s.ctx, s.cancel = context.WithCancel(l.ctx)
+	timer := time.AfterFunc(wait, s.cancel)
+	err = s.greet()
+	if !timer.Stop() {
+		err = api.Errorf(ErrUnavailable, "", "no greeting within %v", wait)
+	}
+	if err != nil {
+		failure := api.AsError(err)
+		s.end(failure)
+		return nil, api.Errorf(failure.Code, "", "server %s: %s", address, failure.Detail)
+	}
+	go s.send()
+	go s.receive()
+	return s, nil
+}
+
+func (s *session) greet() (err error) {
+	if s.stream, err = api.NewTreeClient(s.conn).Session(s.ctx); err != nil {
+		return err
+	}
+	frame, err := s.stream.Recv()
+	switch {
+	case err != nil:
+		return broken(err)
+	case frame.GetGreeting().GetDraining():
+		return api.Errorf(ErrUnavailable, "", "it is about to stop")
+	}
+	s.deliver(frame)
+	return nil
+}
+
+// broken says why a stream ended. Unless the server turned us away, another may do.
+func broken(err error) *Error {
+	e := api.AsError(err)
+	if e.Code == ErrDenied {
+		return e
+	}
+	return api.Errorf(ErrUnavailable, "", "%s", e.Detail)
+}
+
+func (s *session) usable() bool { return s != nil && !s.over.Load() }
+
+// enqueue hands over a call, whose done is then signalled once, unless it is withdrawn.
+func (s *session) enqueue(c *call) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure != nil {
+		c.finish(nil, s.failure)
+		return
+	}
+	s.expect()
+	s.queue = append(s.queue, c)
+	signal(s.wake)
+}
+
+func (s *session) send() {
+	var frame api.Requests
+	var buffer []byte
+	for {
+		select {
+		case <-s.wake:
+		case <-s.ctx.Done():
+			return
+		}
+		var due bool
+		if buffer, due = s.fill(buffer[:0]); !due {
+			continue
+		}
+		// Callers encode their own requests, so that nothing of theirs is read
+		// after they have left. As unknown fields, those bytes go out as they are.
+		frame.ProtoReflect().SetUnknown(buffer)
+		if s.stream.Send(&frame) != nil {
+			return // receive learns why
+		}
+		if cap(buffer) > keptBuffer {
+			buffer = nil
+			frame.Reset()
+		}
+	}
+}
+
+// fill makes a frame of the waiting requests, and reports whether to send it.
+func (s *session) fill(frame []byte) ([]byte, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pingDue {
+		s.pingDue = false
+		signal(s.wake)
+		return frame, true
+	}
+	n := 0
+	for ; n < len(s.queue) && len(s.sent) < api.MaxInFlight && len(frame) < frameTarget; n++ {
+		c := s.queue[n]
+		c.sent, s.sent[c.request.Id] = true, c
+		frame = protowire.AppendTag(frame, requestsField, protowire.BytesType)
+		frame = protowire.AppendBytes(frame, c.encoded)
+	}
+	clear(s.queue[:n])
+	if n == len(s.queue) {
+		s.queue = s.queue[:0]
+	} else if s.queue = s.queue[n:]; n > 0 {
+		signal(s.wake)
+	}
+	return frame, n > 0
+}
+
+func (s *session) receive() {
+	var frame api.Responses
+	for {
+		if err := s.stream.RecvMsg(&frame); err != nil {
+			e := broken(err)
+			s.end(api.Errorf(e.Code, "", "lost server %s: %s", s.address, e.Detail))
+			return
+		}
+		s.deliver(&frame)
+		s.endIfSpent()
+	}
+}
+
+func (s *session) deliver(frame *api.Responses) {
+	s.link.newest.raise(frame.Version)
+	if frame.Greeting != nil {
+		s.link.learn(frame.Greeting.Servers)
+	}
+	if frame.GetGreeting().GetDraining() {
+		s.shun()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hear()
+	for _, response := range frame.Responses {
+		if c := s.sent[response.Id]; c != nil {
+			c.finish(response, nil)
+		}
+		delete(s.sent, response.Id)
+	}
+	if len(s.queue) > 0 {
+		signal(s.wake) // they may have been waiting for room
+	}
+}
+
+// retire lets a session that has been replaced finish its requests, if it can.
+func (s *session) retire() {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	s.retired = true
+	s.mu.Unlock()
+	s.endIfSpent()
+	time.AfterFunc(retirement, func() { s.end(s.left()) })
+}
+
+func (s *session) endIfSpent() {
+	s.mu.Lock()
+	spent := s.retired && (s.silent || len(s.queue)+len(s.sent) == 0)
+	s.mu.Unlock()
+	if spent {
+		s.end(s.left())
+	}
+}
+
+func (s *session) left() *Error {
+	return api.Errorf(ErrUnavailable, "", "server %s did not answer", s.address)
+}
+
+// end fails every call of the session and closes its connection.
+func (s *session) end(failure *Error) {
+	if s == nil || s.over.Swap(true) {
+		return
+	}
+	s.mu.Lock()
+	s.failure = failure
+	for _, c := range s.queue {
+		c.finish(nil, failure)
+	}
+	for _, c := range s.sent {
+		if c != nil {
+			c.finish(nil, failure)
+		}
+	}
+	s.queue, s.sent = nil, nil
+	s.mu.Unlock()
+	s.cancel()
+	_ = s.conn.Close()
+}
+
+// signal wakes whoever waits on a channel with room for one, now or later.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

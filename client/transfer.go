@@ -1,0 +1,209 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+const (
+	// A request gets a twin once it has taken hedgeAfter, and the time that its
+	// bytes would take at a third of the speed last seen.
+	hedgeAfter = 100 * time.Millisecond
+	firstSpeed = 64 << 20 // bytes a second
+	// An attempt is given up after stallAfter, and the time of its bytes at leastSpeed.
+	stallAfter = 30 * time.Second
+	leastSpeed = 64 << 10
+
+	// storeWait bounds the retries of one object. A fresh key may be missing for a minute.
+	storeWait       = 3 * time.Minute
+	minStoreBackoff = 25 * time.Millisecond
+	maxStoreBackoff = 500 * time.Millisecond
+	resignEvery     = 2 * time.Second
+	// maxStrikes is how often an answer that is unlikely to change is tried: damage, or a refusal.
+	maxStrikes = 6
+)
+
+// sharedHTTP serves every Client that brings none, as http.DefaultClient would
+// if it kept more than two connections.
+var sharedHTTP = &http.Client{Transport: &http.Transport{
+	Proxy:               http.ProxyFromEnvironment,
+	MaxIdleConnsPerHost: 256,
+	IdleConnTimeout:     time.Minute,
+	DisableCompression:  true,
+}}
+
+// transfer is one PUT or GET of an object in the store.
+type transfer struct {
+	method string
+	size   int64
+	signed *api.SignedRequest // nil until sign is called
+	// sign asks a server afresh, and so finds out if the version or ticket has expired.
+	sign func(context.Context) (*api.SignedRequest, error)
+
+	body   []byte // of a PUT
+	sha256 []byte // of a whole chunk; without it, a GET is of a range of a Reference
+	offset int64
+	etag   string
+}
+
+// transfers moves bodies between the client and the store.
+type transfers struct {
+	http  *http.Client
+	speed atomic.Int64 // bytes a second, of the last large transfer
+}
+
+// run retries a transfer until it succeeds, and returns the bytes of a GET.
+func (ts *transfers) run(ctx context.Context, t transfer) ([]byte, error) {
+	pause := backoff{ceiling: minStoreBackoff}
+	started, signedAt, strikes := time.Now(), time.Now(), 0
+	for {
+		if t.signed == nil {
+			var err error
+			if t.signed, err = t.sign(ctx); err != nil {
+				return nil, err
+			}
+			signedAt = time.Now()
+		}
+		data, failure := ts.hedge(ctx, t)
+		if failure == nil {
+			return data, nil
+		}
+		if !failure.Code.Transient() {
+			strikes++
+		}
+		if strikes == maxStrikes || time.Since(started) > storeWait+t.stall() || !sleep(ctx, pause.next(maxStoreBackoff)) {
+			return nil, gaveUp(ctx, failure)
+		}
+		if failure.Code == ErrDenied || time.Since(signedAt) > resignEvery {
+			t.signed = nil
+		}
+	}
+}
+
+func (t transfer) stall() time.Duration {
+	return stallAfter + time.Duration(t.size/leastSpeed)*time.Second
+}
+
+// hedge makes one attempt, and a second beside it if the first is slow.
+func (ts *transfers) hedge(ctx context.Context, t transfer) ([]byte, *Error) {
+	ctx, cancel := context.WithTimeout(ctx, t.stall())
+	defer cancel()
+	type result struct {
+		data    []byte
+		failure *Error
+	}
+	results := make(chan result, 2)
+	attempt := func() {
+		data, failure := ts.attempt(ctx, t)
+		results <- result{data, failure}
+	}
+	go attempt()
+	usual := float64(t.size) / float64(cmp.Or(ts.speed.Load(), firstSpeed))
+	twin := time.AfterFunc(hedgeAfter+time.Duration(3*usual*float64(time.Second)), attempt)
+	r := <-results
+	if hedged := !twin.Stop(); hedged && r.failure != nil {
+		r = <-results
+	}
+	return r.data, r.failure
+}
+
+func (ts *transfers) attempt(ctx context.Context, t transfer) ([]byte, *Error) {
+	request, err := t.request(ctx)
+	if err != nil {
+		return nil, errMalformed()
+	}
+	started := time.Now()
+	response, err := cmp.Or(ts.http, sharedHTTP).Do(request)
+	if err != nil {
+		if e, ok := errors.AsType[*url.Error](err); ok {
+			err = e.Err // without the URL, whose signature is a secret
+		}
+		return nil, t.failure(ErrUnavailable, "%v", err)
+	}
+	defer response.Body.Close()
+	data, failure := t.receive(response)
+	if failure == nil && t.size >= firstChunk/2 {
+		ts.speed.Store(int64(float64(t.size) / max(time.Since(started), time.Millisecond).Seconds()))
+	}
+	return data, failure
+}
+
+func (t transfer) request(ctx context.Context) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, t.method, t.signed.GetUrl(), bytes.NewReader(t.body))
+	if err != nil {
+		return nil, err
+	}
+	for name, value := range t.signed.GetHeader() {
+		request.Header.Set(name, value)
+	}
+	request.Host = cmp.Or(request.Header.Get("Host"), request.Host)
+	if t.ranged() {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", t.offset, t.offset+t.size-1))
+	}
+	return request, nil
+}
+
+func (t transfer) ranged() bool { return t.method == http.MethodGet && len(t.sha256) == 0 }
+
+// receive judges the store's answer, and reads and checks the body of a GET.
+func (t transfer) receive(response *http.Response) ([]byte, *Error) {
+	if failure := t.judge(response); failure != nil || t.method == http.MethodPut {
+		_, _ = io.CopyN(io.Discard, response.Body, 4<<10) // so that the connection is kept
+		return nil, failure
+	}
+	data := make([]byte, t.size)
+	if _, err := io.ReadFull(response.Body, data); err != nil {
+		if response.ContentLength < 0 && errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil, t.failure(ErrCorrupt, "it is shorter than %d bytes", t.size)
+		}
+		return nil, t.failure(ErrUnavailable, "%v", err)
+	}
+	if !t.ranged() {
+		if sum := sha256.Sum256(data); !bytes.Equal(sum[:], t.sha256) {
+			return nil, t.failure(ErrCorrupt, "its SHA-256 is %x, not %x", sum, t.sha256)
+		}
+	}
+	return data, nil
+}
+
+func (t transfer) judge(response *http.Response) *Error {
+	etag := response.Header.Get("ETag")
+	switch status := response.StatusCode; {
+	case status == http.StatusNotFound:
+		return t.failure(ErrUnavailable, "the store does not show it yet")
+	case status >= 500, status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:
+		return t.failure(ErrUnavailable, "the store says %s", response.Status)
+	case status == http.StatusForbidden, status == http.StatusUnauthorized:
+		return t.failure(ErrDenied, "the store says %s", response.Status)
+	case status == http.StatusPreconditionFailed, status == http.StatusRequestedRangeNotSatisfiable:
+		return t.failure(ErrCorrupt, "it has changed since it was referred to")
+	case status >= 300:
+		return t.failure(ErrInternal, "the store says %s", response.Status)
+	case t.method == http.MethodPut:
+		return nil
+	case t.etag != "" && strings.Trim(etag, `"`) != strings.Trim(t.etag, `"`):
+		return t.failure(ErrCorrupt, "it has changed since it was referred to: its ETag is %s, not %s", etag, t.etag)
+	case t.offset > 0 && status != http.StatusPartialContent:
+		return t.failure(ErrInternal, "the store ignored the range")
+	case response.ContentLength >= 0 && response.ContentLength != t.size:
+		return t.failure(ErrCorrupt, "the store gave %d bytes, not %d", response.ContentLength, t.size)
+	}
+	return nil
+}
+
+func (t transfer) failure(code api.Code, format string, args ...any) *Error {
+	object, _, _ := strings.Cut(t.signed.GetUrl(), "?")
+	return api.Errorf(code, "", "object %s: %s", object, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// Tx builds a transaction: its operations take effect in order and in one
+// version, or none does. Nothing is sent until Commit.
+type Tx struct {
+	client *Client
+	ops    []*api.Op
+}
+
+// Begin starts an empty transaction.
+func (c *Client) Begin() *Tx { return &Tx{client: c} }
+
+// Commit returns the version that applied or refused the transaction, or 0 if none is known to have.
+func (t *Tx) Commit(ctx context.Context) (uint64, error) { return t.client.Apply(ctx, t.ops...) }
+
+// Len returns the number of operations so far. The limit is api.MaxOps.
+func (t *Tx) Len() int { return len(t.ops) }
+
+// Add appends an operation of the wire contract.
+func (t *Tx) Add(op *api.Op) *Tx {
+	t.ops = append(t.ops, op)
+	return t
+}
+
+// Mkdir makes a directory.
+func (t *Tx) Mkdir(path string, o MkdirOptions) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path, Parents: o.Parents, Metadata: o.message()}}})
+}
+
+// Put makes a file of up to api.MaxInline bytes. For more, see [Tx.PutChunks] and [Client.Put].
+func (t *Tx) Put(path string, data []byte, o PutOptions) *Tx {
+	return t.put(&api.Put{Path: path, Content: &api.Put_Data{Data: data}}, o)
+}
+
+// PutChunks makes a file of chunks that were uploaded under the ticket, and uses the ticket up.
+func (t *Tx) PutChunks(path string, ticket *Ticket, chunks []*Chunk, o PutOptions) *Tx {
+	return t.put(&api.Put{Path: path, Content: &api.Put_Upload{Upload: &api.Upload{Ticket: ticket.lease.id, Chunks: chunks}}}, o)
+}
+
+// PutReference makes a file that refers to an existing object.
+func (t *Tx) PutReference(path string, object *Reference, o PutOptions) *Tx {
+	return t.put(&api.Put{Path: path, Content: &api.Put_Reference{Reference: object}}, o)
+}
+
+// Symlink makes a symlink at path.
+func (t *Tx) Symlink(target, path string, o PutOptions) *Tx {
+	return t.put(&api.Put{Path: path, Content: &api.Put_Target{Target: target}}, o)
+}
+
+func (t *Tx) put(put *api.Put, o PutOptions) *Tx {
+	if slash := strings.LastIndexByte(put.Path, '/'); o.Parents && slash > 0 {
+		t.Mkdir(put.Path[:slash], MkdirOptions{Parents: true})
+	}
+	if o.IfUnchanged != 0 {
+		t.IfUnchanged(put.Path, o.IfUnchanged)
+	}
+	put.Replace, put.Trash, put.Metadata = o.Replace || o.IfUnchanged != 0, o.Trash, o.message()
+	return t.Add(&api.Op{Op: &api.Op_Put{Put: put}})
+}
+
+// Move gives an entry a new full path.
+func (t *Tx) Move(from, to string, o MoveOptions) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_Move{Move: &api.Move{From: from, To: to, Replace: o.Replace, Trash: o.Trash}}})
+}
+
+// Copy clones a file or a whole directory, at the cost of one entry.
+func (t *Tx) Copy(from, to string, o CopyOptions) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_Copy{Copy: &api.Copy{
+		From: from, To: to, At: o.From.at, Replace: o.Replace, Seen: o.Seen, Force: o.Force,
+	}}})
+}
+
+// Remove removes a file, a symlink or an empty directory.
+func (t *Tx) Remove(path string, o RemoveOptions) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, Only: o.Only, Seen: o.Seen, Trash: o.Trash}}})
+}
+
+// RemoveAll sends a directory with all that is in it to the trash. It needs g.Seen or g.Force.
+func (t *Tx) RemoveAll(path string, g Guarded) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, Recursive: true, Seen: g.Seen, Force: g.Force}}})
+}
+
+// Update changes an entry's metadata.
+func (t *Tx) Update(path string, m Metadata) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_Update{Update: &api.Update{Path: path, Metadata: m.message()}}})
+}
+
+// SetQuota replaces a directory's quota.
+func (t *Tx) SetQuota(path string, q Quota) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_Update{Update: &api.Update{Path: path, Quota: &api.Quota{Bytes: q.Bytes, Entries: q.Entries}}}})
+}
+
+// IfSame fails the transaction unless path still leads to the entry that it led to at the version seen.
+func (t *Tx) IfSame(path string, seen uint64) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_Guard{Guard: &api.Guard{Path: path, Seen: seen}}})
+}
+
+// IfUnchanged is IfSame, and also fails if anything at or beneath path has changed.
+func (t *Tx) IfUnchanged(path string, seen uint64) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_Guard{Guard: &api.Guard{Path: path, Seen: seen, Unchanged: true}}})
+}
+
+// NameVersion keeps a version until the name is released. Version 0 is the one that this transaction makes.
+func (t *Tx) NameVersion(name string, version uint64) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: name, Version: version}}})
+}
+
+// ReleaseVersion gives up a name.
+func (t *Tx) ReleaseVersion(name string) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: name}}})
+}
+
+// RestoreTrash puts an item of the trash at a path, or where it was if that is empty.
+func (t *Tx) RestoreTrash(id, to string) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: &api.RestoreTrash{Id: id, To: to}}})
+}
+
+// EmptyTrash discards one item of the trash for good.
+func (t *Tx) EmptyTrash(id string) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: id}}})
+}

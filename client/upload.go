@@ -1,0 +1,215 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+const (
+	// Chunks double in size every chunksPerStep, so that api.MaxChunks of them
+	// hold 7.9 TiB although the size of the file is not known beforehand.
+	firstChunk    = 8 << 20
+	lastChunk     = 128 << 20
+	chunksPerStep = 5000
+
+	// One upload has at most this many chunks, and bytes, under way.
+	uploadChunks = 8
+	uploadBytes  = 2 * lastChunk
+)
+
+// Put makes a file of any size. Up to api.MaxInline bytes, that is one request.
+func (c *Client) Put(ctx context.Context, path string, data []byte, o PutOptions) (uint64, error) {
+	if len(data) <= api.MaxInline {
+		return c.Begin().Put(path, data, o).Commit(ctx)
+	}
+	return c.upload(ctx, path, bytes.NewReader(data), o)
+}
+
+// PutFrom makes a file of all that r holds, in bounded memory. The file
+// appears whole or not at all.
+func (c *Client) PutFrom(ctx context.Context, path string, r io.Reader, o PutOptions) (uint64, error) {
+	head, err := io.ReadAll(io.LimitReader(r, api.MaxInline+1))
+	if err != nil {
+		return 0, err
+	}
+	if len(head) <= api.MaxInline {
+		return c.Put(ctx, path, head, o)
+	}
+	return c.upload(ctx, path, io.MultiReader(bytes.NewReader(head), r), o)
+}
+
+func (c *Client) upload(ctx context.Context, path string, r io.Reader, o PutOptions) (version uint64, err error) {
+	if err := api.CheckPath(path); err != nil {
+		return 0, err
+	}
+	ticket, err := c.NewTicket(ctx, leaseTerm)
+	if err != nil {
+		return 0, err
+	}
+	stop := ticket.Keep()
+	chunks, err := ticket.Upload(ctx, r)
+	if err == nil {
+		version, err = c.PutChunks(ctx, path, ticket, chunks, o)
+	}
+	stop()
+	if err != nil {
+		// Safe after ErrUnknown too: the Put either used the ticket up, or now cannot.
+		ticket.lease.abandon(ctx)
+	}
+	return version, err
+}
+
+// Ticket is the right to upload the chunks of one file. What was uploaded
+// under a ticket that expires or is dropped is collected.
+type Ticket struct {
+	// ChunkSize, if set, is the least size that Upload gives to all but the last chunk.
+	ChunkSize int
+	lease     lease
+}
+
+// NewTicket takes a ticket that lasts for term, up to api.MaxLease, unless it is renewed.
+func (c *Client) NewTicket(ctx context.Context, term time.Duration) (*Ticket, error) {
+	l, err := c.takeLease(ctx, &api.TakeLease{}, term)
+	if err != nil {
+		return nil, err
+	}
+	return &Ticket{lease: l}, nil
+}
+
+// ResumeTicket takes up a ticket by its ID, in any process. Renewals will be
+// for term. It costs no request, so the ticket may have expired.
+func (c *Client) ResumeTicket(id string, term time.Duration) (*Ticket, error) {
+	t := &Ticket{lease: lease{client: c, id: &api.Lease{}, term: term}}
+	if _, err := fmt.Sscanf(id, "%d-%x", &t.lease.id.Version, &t.lease.id.Nonce); err != nil || t.ID() != id {
+		return nil, api.Errorf(ErrInvalid, "", "%q is not a ticket", id)
+	}
+	return t, nil
+}
+
+// ID names the ticket, for ResumeTicket.
+func (t *Ticket) ID() string { return fmt.Sprintf("%d-%016x", t.lease.id.Version, t.lease.id.Nonce) }
+
+// Renew makes the ticket last for its term from now.
+func (t *Ticket) Renew(ctx context.Context) error { return t.lease.renew(ctx) }
+
+// Keep renews the ticket in the background until stop is called.
+func (t *Ticket) Keep() (stop func()) { return t.lease.keep() }
+
+// Drop gives the ticket up.
+func (t *Ticket) Drop(ctx context.Context) error { return t.lease.drop(ctx) }
+
+// Upload stores all that r holds, several chunks at a time, and returns them in order.
+func (t *Ticket) Upload(ctx context.Context, r io.Reader) ([]*Chunk, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	chunks, err := t.feed(ctx, group, r)
+	if err != nil && ctx.Err() == nil {
+		cancel()
+		_ = group.Wait() // they fail because of err
+		return nil, err
+	}
+	if failure := group.Wait(); failure != nil {
+		return nil, failure
+	}
+	if err != nil {
+		return nil, gaveUp(ctx, api.Errorf(ErrUnavailable, "", "the upload was cut short"))
+	}
+	return chunks, nil
+}
+
+// feed cuts r into chunks, and starts the upload of each as there is room.
+func (t *Ticket) feed(ctx context.Context, group *errgroup.Group, r io.Reader) ([]*Chunk, error) {
+	var chunks []*Chunk
+	room := semaphore.NewWeighted(uploadBytes)
+	for {
+		size := max(chunkSize(len(chunks)), t.ChunkSize)
+		weight := int64(min(max(size, uploadBytes/uploadChunks), uploadBytes))
+		if err := room.Acquire(ctx, weight); err != nil {
+			return nil, err
+		}
+		data, err := readChunk(r, size, len(chunks) == 0)
+		if err != nil || len(data) == 0 {
+			return chunks, err
+		}
+		if len(chunks) == api.MaxChunks {
+			return nil, api.Errorf(ErrInvalid, "", "the file is over %d chunks", api.MaxChunks)
+		}
+		chunk := &Chunk{}
+		chunks = append(chunks, chunk)
+		group.Go(func() error {
+			defer room.Release(weight)
+			return t.store(ctx, chunk, data)
+		})
+		if len(data) < size {
+			return chunks, nil
+		}
+	}
+}
+
+func chunkSize(index int) int { return min(firstChunk<<(index/chunksPerStep), lastChunk) }
+
+// readChunk reads size bytes, or up to the end. Most files are far smaller
+// than a chunk, so the first one's buffer grows as it fills. Buffers are not
+// reused: a hedged PUT may still be reading one after its twin has won.
+func readChunk(r io.Reader, size int, first bool) ([]byte, error) {
+	var buffer bytes.Buffer
+	if !first {
+		buffer.Grow(size + bytes.MinRead)
+	}
+	_, err := io.CopyN(&buffer, r, int64(size))
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return buffer.Bytes(), err
+}
+
+// UploadChunk stores data as one chunk. Readers hold a whole chunk in memory.
+func (t *Ticket) UploadChunk(ctx context.Context, data []byte) (*Chunk, error) {
+	chunk := &Chunk{}
+	if err := t.store(ctx, chunk, bytes.Clone(data)); err != nil {
+		return nil, err
+	}
+	return chunk, nil
+}
+
+// store fills in the chunk that describes data, and puts data in the store.
+func (t *Ticket) store(ctx context.Context, chunk *Chunk, data []byte) error {
+	sum := sha256.Sum256(data)
+	chunk.Sha256, chunk.Size = sum[:], uint64(len(data))
+	_, err := t.lease.client.link.transfers.run(ctx, transfer{
+		method: http.MethodPut,
+		size:   int64(len(data)),
+		body:   data,
+		sign:   func(ctx context.Context) (*api.SignedRequest, error) { return t.sign(ctx, chunk) },
+	})
+	return err
+}
+
+func (t *Ticket) sign(ctx context.Context, chunk *Chunk) (put *api.SignedRequest, err error) {
+	request := &api.SignUploadRequest{Ticket: t.lease.id, Chunks: []*Chunk{chunk}}
+	err = t.lease.client.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		response, err := api.NewTreeClient(conn).SignUpload(ctx, request)
+		if err != nil {
+			return err
+		}
+		if len(response.Puts) != 1 {
+			return errMalformed()
+		}
+		put = response.Puts[0]
+		return nil
+	})
+	return put, err
+}

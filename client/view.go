@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// View reads the tree at a chosen version. It is a small value, and costs no request to make.
+type View struct {
+	client  *Client
+	at      *api.At // nil for the newest
+	lagging bool
+}
+
+// At views a version by its number. An old one may have expired: see [Client.Pin].
+func (c *Client) At(version uint64) View {
+	return View{client: c, at: &api.At{Which: &api.At_Number{Number: version}}}
+}
+
+// AtName views a named version.
+func (c *Client) AtName(name string) View {
+	return View{client: c, at: &api.At{Which: &api.At_Name{Name: name}}}
+}
+
+// AtTime views the version that was the newest at a time.
+func (c *Client) AtTime(t time.Time) View {
+	return View{client: c, at: &api.At{Which: &api.At_TimeMs{TimeMs: t.UnixMilli()}}}
+}
+
+// Lagging views the newest version that the server has, without asking a
+// quorum. That is never older than what this client has written or read.
+func (c *Client) Lagging() View { return View{client: c, lagging: true} }
+
+// ParseView reads a version as a person gives it: a number, "@" and an RFC 3339
+// time, or a name. The empty string is the newest version.
+func (c *Client) ParseView(text string) View {
+	if text == "" {
+		return c.View
+	}
+	if number, err := strconv.ParseUint(text, 10, 64); err == nil {
+		return c.At(number)
+	}
+	if t, err := time.Parse("@"+time.RFC3339, text); err == nil {
+		return c.AtTime(t)
+	}
+	return c.AtName(text)
+}
+
+func (v View) selector() *api.At {
+	if v.lagging {
+		return &api.At{Which: &api.At_AtLeast{AtLeast: v.client.Seen()}}
+	}
+	return v.at
+}
+
+// Info is an entry, and the version at which it was seen.
+type Info struct {
+	*Entry
+	Version uint64
+	Err     error // only from StatAll: why this path has no Entry
+}
+
+// IsDir reports whether there is an entry and it is a directory.
+func (i Info) IsDir() bool { return i.GetKind() == api.Kind_DIRECTORY }
+
+// ModTime returns the entry's modification time.
+func (i Info) ModTime() time.Time { return time.Unix(0, i.GetMtimeNs()) }
+
+// Version returns the number of the version that the view sees now.
+func (v View) Version(ctx context.Context) (uint64, error) {
+	info, err := v.Stat(ctx, "/")
+	return info.Version, err
+}
+
+// Stat looks up one path. If it leads nowhere, Info.Version still tells when that was so.
+func (v View) Stat(ctx context.Context, path string) (Info, error) {
+	stats, err := v.stat(ctx, []string{path})
+	if err != nil {
+		return Info{}, err
+	}
+	found := stats.Found[0]
+	return Info{Entry: found.Entry, Version: stats.Version}, asError(found.Error)
+}
+
+// StatAll looks up any number of paths at one version, and returns an Info for each.
+func (v View) StatAll(ctx context.Context, paths []string) ([]Info, error) {
+	infos := make([]Info, 0, len(paths))
+	for len(paths) > 0 {
+		n := statBatch(paths)
+		stats, err := v.stat(ctx, paths[:n])
+		if err != nil {
+			return nil, err
+		}
+		for _, found := range stats.Found {
+			infos = append(infos, Info{Entry: found.Entry, Version: stats.Version, Err: asError(found.Error)})
+		}
+		if paths = paths[n:]; len(paths) > 0 && len(infos) == n {
+			v = v.client.At(stats.Version)
+			defer v.client.pinLater(stats.Version)()
+		}
+	}
+	return infos, nil
+}
+
+// statBatch returns how many of the paths make one request.
+func statBatch(paths []string) int {
+	n := 0
+	for size := 0; n < min(len(paths), api.MaxOps) && size < api.MaxWrite/2; n++ {
+		size += len(paths[n])
+	}
+	return n
+}
+
+func (v View) stat(ctx context.Context, paths []string) (*api.Stats, error) {
+	c := newCall()
+	defer c.free()
+	c.request.Request = &api.Request_Stat{Stat: &api.Stat{Paths: paths, At: v.selector()}}
+	response, err := v.client.link.ask(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	stats := response.GetStats()
+	if len(stats.GetFound()) != len(paths) {
+		return nil, errMalformed()
+	}
+	v.client.seen.raise(stats.Version)
+	return stats, nil
+}
+
+// Usage is the totals at and beneath a path.
+type Usage struct {
+	Bytes, Files, Directories uint64
+	Quota                     Quota
+	Version                   uint64
+}
+
+// Usage is du. It costs one lookup, since every directory carries its totals.
+func (v View) Usage(ctx context.Context, path string) (Usage, error) {
+	info, err := v.Stat(ctx, path)
+	if err != nil {
+		return Usage{Version: info.Version}, err
+	}
+	usage := Usage{Bytes: info.GetSize(), Files: 1, Version: info.Version}
+	if info.IsDir() {
+		usage.Files, usage.Directories = info.Files, info.Directories
+		usage.Quota = Quota{Bytes: info.Quota.GetBytes(), Entries: info.Quota.GetEntries()}
+	}
+	return usage, nil
+}

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// Apply commits operations of the wire contract as one transaction, and
+// returns the version that applied or refused it. [Tx] builds them more easily.
+func (c *Client) Apply(ctx context.Context, ops ...*api.Op) (uint64, error) {
+	w := write{client: c, call: newCall()}
+	w.message = &api.Write{Client: c.id[:], Ops: ops}
+	w.call.request.Request = &api.Request_Write{Write: w.message}
+	defer w.call.free()
+	defer w.forget()
+
+	err := c.link.retry(ctx, w.attempt)
+	switch {
+	case w.final != nil:
+		c.seen.raise(w.final.Version)
+		return w.final.Version, asError(w.final.Error)
+	case w.inDoubt:
+		// Not wrapped: a later attempt's "unavailable" must not match.
+		return 0, gaveUp(ctx, api.Errorf(ErrUnknown, "", "the write was sent and may have been applied; last: %v", w.last))
+	}
+	return 0, err
+}
+
+// write is the state of one transaction over all of its attempts.
+type write struct {
+	client  *Client
+	call    *call
+	message *api.Write
+
+	final   *api.Outcome
+	inDoubt bool   // some attempt may have been applied
+	last    *Error // the latest attempt's failure
+}
+
+func (w *write) attempt(ctx context.Context, s *session) *Error {
+	if w.message.Sequence == 0 {
+		w.message.Since = s.link.newest.Load()
+		w.message.Sequence, w.message.Awaited = w.client.sequences.open()
+	}
+	response, failure := s.exchange(ctx, w.call)
+	if failure != nil {
+		w.inDoubt = w.inDoubt || w.call.sent
+		w.last = failure
+		return failure
+	}
+	return w.judge(response)
+}
+
+// judge returns nil if no further attempt could tell more.
+func (w *write) judge(response *api.Response) *Error {
+	outcome := response.GetOutcome()
+	if outcome.GetVersion() != 0 {
+		w.final = outcome
+		return nil
+	}
+	if w.last = outcome.GetError(); w.last == nil {
+		w.last = response.GetError()
+	}
+	switch {
+	case outcome.GetStale() && w.inDoubt:
+		return nil // the earlier attempt's outcome is forgotten
+	case outcome.GetStale():
+		w.forget() // nothing was applied: start again as a new write
+		w.last = api.Errorf(ErrUnavailable, "", "the server is too far behind")
+	case w.last == nil:
+		w.inDoubt, w.last = true, errMalformed()
+	case w.last.Code == ErrUnknown:
+		w.inDoubt = true
+	}
+	return w.last
+}
+
+func (w *write) forget() {
+	w.client.sequences.close(w.message.Sequence)
+	w.message.Sequence = 0
+}
+
+// sequences numbers a client's writes, and knows the lowest that is still awaited.
+type sequences struct {
+	mu      sync.Mutex
+	last    uint64
+	awaited []uint64 // ascending
+}
+
+func (s *sequences) open() (sequence, awaited uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.last++
+	s.awaited = append(s.awaited, s.last)
+	return s.last, s.awaited[0]
+}
+
+func (s *sequences) close(sequence uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i, ok := slices.BinarySearch(s.awaited, sequence); ok {
+		s.awaited = slices.Delete(s.awaited, i, i+1)
+	}
+}

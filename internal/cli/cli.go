@@ -1,0 +1,118 @@
+// Package cli is the command line of Coppice. Its commands parse and print;
+// whatever they do is done by the client package or by a server.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// commands lists the product's commands.
+func commands() []*cobra.Command {
+	return []*cobra.Command{}
+}
+
+// Main runs the command line, with extra commands beside its own, and returns
+// the exit code. A command's context ends on SIGINT or SIGTERM.
+func Main(extra ...*cobra.Command) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+
+	root := newRoot(append(commands(), extra...))
+	started := false
+	markStart(root, &started)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if !started {
+		err = usageError{err}
+	}
+	report(cmd, err)
+	return exitCode(err)
+}
+
+func newRoot(commands []*cobra.Command) *cobra.Command {
+	root := &cobra.Command{
+		Use:   "coppice",
+		Short: "A shared file tree, with versions, in an object store",
+		Long: `Coppice is a shared file tree, with versions, in an object store.
+
+Clients read COPPICE_SERVER (addresses, comma-separated) and COPPICE_TOKEN.
+
+Exit codes: 0 done, 1 other, 2 usage or invalid name, 3 not found, 4 exists,
+5 precondition failed, 6 cycle, 7 unavailable (it did not happen), 8 outcome
+unknown, 9 denied, 10 corrupt, 11 version expired, 12 over quota.`,
+		Example: `  coppice dev --dir /tmp/tree &
+  . /tmp/tree/env
+  coppice mkdir -p /runs/42
+  coppice put reads.bam /runs/42/reads.bam`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.PersistentFlags().Bool("json", false, "print one JSON object a line")
+	root.AddCommand(commands...)
+	return root
+}
+
+// markStart notes when any command begins to run. Cobra's errors have no type:
+// they are known as mistakes of usage by coming before that.
+func markStart(cmd *cobra.Command, started *bool) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			*started = true
+			return run(cmd, args)
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		markStart(sub, started)
+	}
+}
+
+// usageError is a mistake in the command line itself.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+func (usageError) Unwrap() error { return api.Code_INVALID }
+
+var exitCodes = map[api.Code]int{
+	api.Code_INVALID:       2,
+	api.Code_NOT_FOUND:     3,
+	api.Code_EXISTS:        4,
+	api.Code_CONFLICT:      5,
+	api.Code_NOT_EMPTY:     5,
+	api.Code_NOT_DIRECTORY: 5,
+	api.Code_IS_DIRECTORY:  5,
+	api.Code_CYCLE:         6,
+	api.Code_UNAVAILABLE:   7,
+	api.Code_OVERLOADED:    7,
+	api.Code_UNKNOWN:       8,
+	api.Code_DENIED:        9,
+	api.Code_CORRUPT:       10,
+	api.Code_EXPIRED:       11,
+	api.Code_OVER_QUOTA:    12,
+}
+
+func exitCode(err error) int {
+	if code, ok := exitCodes[api.CodeOf(err)]; ok {
+		return code
+	}
+	return 1
+}
+
+func report(cmd *cobra.Command, err error) {
+	fmt.Fprintln(cmd.ErrOrStderr(), "coppice:", err)
+	if _, ok := errors.AsType[usageError](err); ok {
+		fmt.Fprintf(cmd.ErrOrStderr(), "See '%s --help'.\n", cmd.CommandPath())
+	}
+}
