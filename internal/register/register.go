@@ -1,5 +1,27 @@
 // Package register keeps one small value, the root, on three or five machines,
 // and offers linearizable read and compare-and-swap on it.
+//
+// Raft does the replication, but Raft assumes that a disk never goes back in
+// time, and no node can tell that its own disk has. So nothing here resumes
+// Raft from a disk. Each run of a process is a life, with a random name. A
+// group is one Raft instance among a fixed set of lives, held in memory. A
+// node that has restarted, or a change of members, takes a new group:
+//
+//  1. A convener picks a ballot, and the nodes promise it. A promise is on disk
+//     before it is given, and ends the node's service in every earlier group.
+//  2. The convener asks again, to know that all those promises held at one moment.
+//  3. If the answers suffice (see roll.covers), the newest log among them,
+//     uncommitted entries included, is the first state of the new group.
+//
+// The invariants:
+//
+//   - An entry is acknowledged only when the state that it leads to is on disk.
+//   - A life serves only in a group that names it, and only until its next promise.
+//   - A group starts from everything that any earlier group committed, provided
+//     that at most one member at a time has lost writes and not yet rejoined.
+//   - Clocks and timeouts decide when to act, never what is true.
+//
+// model/register.pml is a model of these rules.
 package register
 
 import (
@@ -17,6 +39,10 @@ var (
 	ErrUnavailable = errors.New("register: no quorum")
 	// ErrUnknown means that a swap may have taken effect, or may yet.
 	ErrUnknown = errors.New("register: outcome unknown")
+	// ErrInvalid means that the request is malformed, and had no effect.
+	ErrInvalid = errors.New("register: invalid request")
+	// ErrExists means that Init met a node that already belongs to a register.
+	ErrExists = errors.New("register: already initialised")
 )
 
 // Register is the one mutable value of a tree.

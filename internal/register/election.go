@@ -1,0 +1,96 @@
+package register
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// election is what a group adds to Raft's own timers, all counted in ticks.
+type election struct {
+	silence    []int // since each member was last heard
+	leaderless int   // since there last was a leader
+	frozenFor  int   // since the state froze
+	standIn    int   // until this member stands for election early; zero if it will not
+	resigned   bool  // this node resigned a moment ago
+}
+
+func (g *group) tick() {
+	for i := range g.silence {
+		g.silence[i]++
+	}
+	g.silence[g.seat-1] = 0
+	if frozen(g.state) {
+		g.frozenFor++
+	}
+	g.leaderless++
+	if g.leader() != "" {
+		g.leaderless, g.standIn = 0, 0
+	}
+	if g.standIn > 0 {
+		if g.standIn--; g.standIn == 0 {
+			g.stand()
+		}
+	}
+	g.raft.Tick()
+}
+
+// stand starts an election. It begins with a pre-vote, so it cannot unseat a
+// leader that a quorum still hears.
+func (g *group) stand() { _ = g.raft.Campaign() }
+
+// lost takes the news that a member's connection broke. When a process is
+// killed that comes long before any timeout. The survivors stand one after
+// another, so as not to split the vote.
+func (g *group) lost(seat uint64) {
+	if seat != g.raft.BasicStatus().Lead || seat == g.seat {
+		return
+	}
+	survivors := without(g.charter.GetMembers(), g.address(seat))
+	g.standIn = 1 + staggerTicks*slices.Index(survivors, g.address(g.seat))
+	_ = g.raft.ForgetLeader()
+}
+
+// yields reports whether this member should leave an election to the others.
+// It stops yielding if they fail, for its log may be the only one that can win.
+func (g *group) yields() bool { return g.resigned && g.leaderless < 2*electionTicks }
+
+// handOver asks Raft to make another member the leader.
+func (g *group) handOver(address string) {
+	g.raft.TransferLeader(uint64(slices.Index(g.charter.GetMembers(), address) + 1))
+}
+
+// leader returns the leader's address, or "". Like the methods below, it
+// accepts the nil group of a node that is in none.
+func (g *group) leader() string {
+	if g == nil {
+		return ""
+	}
+	return g.address(g.raft.BasicStatus().Lead)
+}
+
+func (g *group) leading() bool {
+	return g != nil && g.raft.BasicStatus().RaftState == raft.StateLeader
+}
+
+func (g *group) term() uint64 {
+	if g == nil {
+		return 0
+	}
+	return g.raft.BasicStatus().GetTerm()
+}
+
+// open reports whether the group can take requests: its leader has committed
+// an entry of its own term, and the value has not been handed on.
+func (g *group) open() bool {
+	return g.leader() != "" && g.appliedTerm == g.term() && !frozen(g.state)
+}
+
+// content reports whether this member sees no reason for a new group. Only the
+// leader hears from everyone, so it is the one to look after the missing.
+func (g *group) content() bool {
+	if g.leading() {
+		return !frozen(g.state) && slices.Max(g.silence) <= 2*heartbeatTicks
+	}
+	return g.leader() != ""
+}

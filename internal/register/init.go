@@ -1,0 +1,98 @@
+package register
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	pb "github.com/coppicefs/coppice/internal/register/registerpb"
+)
+
+// Init makes a register that holds value, out of the blank nodes at the given
+// addresses. It waits for all of them, and returns once all vote.
+//
+// Init may be repeated: it finishes what an earlier call began, and succeeds
+// if the register has these members and this value. Otherwise it is ErrExists.
+func Init(ctx context.Context, dial Dial, addresses []string, value []byte) error {
+	if err := checkStart(addresses, &pb.State{Value: value}); err != nil {
+		return err
+	}
+	p := newPeers(dial, newClock(0))
+	defer p.close()
+	members := union(addresses)
+	fresh := &pb.Record{Identity: rand.Text(), Tip: &pb.Tip{Members: members, State: &pb.State{Value: value}}}
+	for {
+		r := p.describe(ctx, members)
+		record, err := r.founding(fresh)
+		if err != nil {
+			return err
+		}
+		unstarted := !r.any(func(report *pb.Report) bool { return report.GetRecord().GetTip().GetBallot() > 0 })
+		switch same := bytes.Equal(record.GetTip().GetState().GetValue(), value); {
+		case len(r) < len(members):
+			err = fmt.Errorf("no answer from %v", without(members, r.addresses()...))
+		case unstarted:
+			err = p.found(ctx, record)
+		case !same:
+			return fmt.Errorf("%w: register %s holds another value", ErrExists, record.GetIdentity())
+		case r.status().Waiting == "" && p.readable(ctx, members):
+			return nil
+		}
+		if !p.clock.sleep(ctx, 1) {
+			return fmt.Errorf("register: init is unfinished, and may be repeated (%s): %w", explain(r, err), ctx.Err())
+		}
+	}
+}
+
+func explain(r roll, err error) string {
+	if err != nil {
+		return err.Error()
+	}
+	return r.status().Waiting
+}
+
+// founding returns the record that Init should spread: the newest that an
+// earlier attempt left on these nodes, or else the fresh one.
+func (r roll) founding(fresh *pb.Record) (*pb.Record, error) {
+	identity := ""
+	for _, address := range r.addresses() {
+		theirs := r[address].GetRecord().GetIdentity()
+		if theirs == "" {
+			continue
+		}
+		if (identity != "" && theirs != identity) || !slices.Equal(r.newest().GetMembers(), fresh.GetTip().GetMembers()) {
+			return nil, fmt.Errorf("%w: %s belongs to register %s", ErrExists, address, theirs)
+		}
+		identity = theirs
+	}
+	if identity == "" {
+		return fresh, nil
+	}
+	return &pb.Record{Identity: identity, Tip: r.newest()}, nil
+}
+
+// found writes the first record to each member, after which an ordinary cold
+// start forms the first group. It goes in order, so that the first member
+// decides between two calls of Init that race.
+func (p *peers) found(ctx context.Context, record *pb.Record) error {
+	for _, address := range record.GetTip().GetMembers() {
+		ctx, cancel := p.clock.within(ctx, promiseTicks)
+		_, err := p.client(address).Found(ctx, record)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("%s: %w", address, err)
+		}
+	}
+	return nil
+}
+
+func (p *peers) readable(ctx context.Context, addresses []string) bool {
+	ctx, cancel := p.clock.within(ctx, electionTicks)
+	defer cancel()
+	return !slices.ContainsFunc(addresses, func(address string) bool {
+		_, err := p.client(address).Read(ctx, &pb.Empty{})
+		return err != nil
+	})
+}

@@ -1,0 +1,112 @@
+package register
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "github.com/coppicefs/coppice/internal/register/registerpb"
+)
+
+// Add makes the running, blank node at address a member. To replace a member,
+// add the new one and remove the old; at the same address, just start it.
+func (n *Node) Add(ctx context.Context, address string) error {
+	return n.peers.change(ctx, n, &pb.ChangeRequest{Address: address})
+}
+
+// Remove ends the membership of the node at address, which need not be running.
+func (n *Node) Remove(ctx context.Context, address string) error {
+	return n.peers.change(ctx, n, &pb.ChangeRequest{Address: address, Remove: true})
+}
+
+// change asks the leader, and asks again if the outcome is unknown, as it is
+// when the leader removes itself. A change that is already made is a success.
+func (p *peers) change(ctx context.Context, w watcher, request *pb.ChangeRequest) error {
+	ask := func() error {
+		return p.askLeader(ctx, w, func(ctx context.Context, leader pb.RegisterClient) (*pb.Result, error) {
+			return leader.Change(ctx, request)
+		})
+	}
+	err := ask()
+	for tries := 0; errors.Is(err, ErrUnknown) && tries < promiseTicks/retryTicks && p.clock.sleep(ctx, retryTicks); tries++ {
+		if ask() == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// change commits the list of successors, which freezes the value, and forms their group.
+func (n *Node) change(ctx context.Context, request *pb.ChangeRequest) error {
+	if err := n.takeTurn(ctx); err != nil {
+		return err
+	}
+	defer func() { <-n.turn }()
+	var record *pb.Record
+	err := n.await(ctx, func() bool {
+		record = n.record
+		return n.leader != n.address || (n.group.open() && !frozen(record.GetTip().GetState()))
+	})
+	// The read proves that these are still the members.
+	if _, stale := n.reads.join(ctx); err != nil || stale != nil || !n.isLeading() {
+		return ErrUnavailable
+	}
+	members := record.GetTip().GetMembers()
+	successors := union(members, []string{request.GetAddress()})
+	if request.GetRemove() {
+		successors = without(members, request.GetAddress())
+	}
+	if err := checkMembers(successors); err != nil || slices.Equal(successors, members) {
+		return err
+	}
+	everyone := union(members, successors)
+	r := n.peers.callRoll(ctx, record.GetIdentity(), everyone).able(everyone)
+	switch {
+	case !request.GetRemove() && r[request.GetAddress()] == nil:
+		return fmt.Errorf("%w: %s does not answer, or belongs to another register", ErrInvalid, request.GetAddress())
+	case r[n.address] == nil || !r.covers(members) || !r.covers(successors):
+		return fmt.Errorf("%w: too few of %v are running", ErrUnavailable, successors)
+	}
+	if err := n.propose(ctx, &pb.Command{Successors: successors}); err != nil {
+		return err
+	}
+	// The change is certain now, and must not be cut short with its caller.
+	if err := n.convene(n.alive, r); err != nil {
+		n.logger.Info("register: the new members have no group yet", "error", err)
+	}
+	return nil
+}
+
+// Resign hands leadership to another member, and keeps this node from taking it
+// back for a few seconds. If every other member is away, or has itself just
+// resigned, it returns ErrUnavailable and the node goes on leading.
+func (n *Node) Resign(ctx context.Context) error {
+	if err := n.takeTurn(ctx); err != nil {
+		return err
+	}
+	defer func() { <-n.turn }()
+	n.update(func() { n.resignedFor = resignedTicks })
+	if view, _ := n.Watch(); !view.Leading {
+		return nil
+	}
+	heirs := n.callRoll(ctx).serving().where(func(_ string, report *pb.Report) bool { return !report.GetResigned() })
+	if len(heirs) == 0 {
+		return fmt.Errorf("%w: no other member can lead", ErrUnavailable)
+	}
+	heir := slices.MaxFunc(heirs.addresses(), func(a, b string) int {
+		return compareTips(heirs[a].GetRecord().GetTip(), heirs[b].GetRecord().GetTip())
+	})
+	defer n.drain(ctx)()
+	n.update(func() {
+		if n.group.leading() {
+			n.group.handOver(heir)
+		}
+	})
+	ctx, cancel := n.clock.within(ctx, 2*electionTicks)
+	defer cancel()
+	if err := n.await(ctx, func() bool { return n.leader != n.address && n.leader != "" }); err != nil {
+		return fmt.Errorf("%w: %s has not taken over: %w", ErrUnknown, heir, err)
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package register
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/coppicefs/coppice/internal/planted"
+	pb "github.com/coppicefs/coppice/internal/register/registerpb"
+)
+
+// This file is a node's side of forming a group; convene.go is the convener's.
+
+func (n *Node) describe() *pb.Report {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	report := &pb.Report{
+		Record:   n.record,
+		Life:     n.life,
+		Trusted:  n.trusted || (planted.On(planted.VoteFromOldDisk) && n.record.GetTip() != nil),
+		Serving:  n.group != nil,
+		Saved:    n.saving.durable >= n.joinedAt,
+		Leader:   n.group.leader(),
+		Forming:  n.forming,
+		Resigned: n.resignedFor > 0,
+	}
+	if n.saving.err != nil {
+		report.DiskError = n.saving.err.Error()
+	}
+	return report
+}
+
+// found takes the first record of a new register, if this node is blank.
+func (n *Node) found(ctx context.Context, record *pb.Record) error {
+	tip := record.GetTip()
+	err := errors.Join(checkIdentity(record.GetIdentity()), checkStart(tip.GetMembers(), tip.GetState()))
+	if err != nil {
+		return err
+	}
+	var revision uint64
+	n.update(func() {
+		if n.record.GetIdentity() == "" {
+			n.save(record.GetIdentity(), 0, &pb.Tip{Members: tip.GetMembers(), State: tip.GetState()})
+		}
+		revision, err = n.saving.revision, n.checkOwner(record.GetIdentity())
+	})
+	if err != nil {
+		return err
+	}
+	return n.awaitSaved(ctx, revision)
+}
+
+// checkOwner refuses a register other than this node's. A blank node has none.
+func (n *Node) checkOwner(identity string) error {
+	if own := n.record.GetIdentity(); own != "" && own != identity {
+		return fmt.Errorf("%w: %s belongs to register %s", ErrExists, n.address, own)
+	}
+	return nil
+}
+
+// promise leaves the present group, and returns once the ballot is on disk.
+func (n *Node) promise(ctx context.Context, ballot *pb.Ballot) error {
+	err := checkIdentity(ballot.GetIdentity())
+	var revision uint64
+	n.update(func() {
+		if err = errors.Join(err, n.checkOwner(ballot.GetIdentity())); err != nil {
+			return
+		}
+		if ballot.GetNumber() <= n.record.GetPromised() {
+			err = fmt.Errorf("ballot %d is already promised", n.record.GetPromised())
+			return
+		}
+		if n.group != nil && n.leader == ballot.GetConvener() {
+			n.expected, n.expectedFor = n.leader, electionTicks
+		}
+		n.leave()
+		revision = n.save(ballot.GetIdentity(), ballot.GetNumber(), n.record.GetTip())
+	})
+	if err != nil {
+		return err
+	}
+	return n.awaitSaved(ctx, revision)
+}
+
+// join starts to serve in a group. The charter's state is all there is to catch
+// up on, and the first acknowledgement waits until it is on disk.
+func (n *Node) join(charter *pb.Charter) error {
+	err := checkStart(charter.GetMembers(), charter.GetState())
+	if err != nil {
+		return err
+	}
+	seat := slices.Index(charter.GetMembers(), n.address)
+	if seat < 0 || seat >= len(charter.GetLives()) || charter.GetLives()[seat] != n.life {
+		return errors.New("the charter does not name this life")
+	}
+	n.update(func() {
+		// Joining twice would be Raft from an empty disk.
+		joined := n.record.GetTip().GetBallot() >= charter.GetBallot()
+		if joined || n.record.GetPromised() != charter.GetBallot() || n.alive.Err() != nil {
+			err = fmt.Errorf("ballot %d has been overtaken", charter.GetBallot())
+			return
+		}
+		n.logger.Info("register: joined a group", "ballot", charter.GetBallot(), "members", charter.GetMembers())
+		n.group, n.trusted = newGroup(charter, n.address), true
+		n.joinedAt = n.save(n.record.GetIdentity(), charter.GetBallot(), n.group.tip())
+		n.expected, n.expectedFor = charter.GetFirst(), electionTicks
+		n.relink(charter.GetMembers())
+		if charter.GetFirst() == n.address {
+			n.group.stand()
+		}
+	})
+	return err
+}

@@ -1,0 +1,4 @@
+// Package registerpb holds the register's messages, on the wire and on disk.
+package registerpb
+
+//go:generate buf generate --template buf.gen.yaml

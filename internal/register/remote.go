@@ -1,0 +1,239 @@
+package register
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	pb "github.com/coppicefs/coppice/internal/register/registerpb"
+)
+
+// RemoteConfig describes how to reach a register from outside.
+type RemoteConfig struct {
+	Peers []string      // some of the members; the rest are learned from them
+	Dial  Dial          // connects to a node
+	Tick  time.Duration // as in Config
+}
+
+// Remote is a register as used by a server that is not a member. It watches
+// every member at once, so it knows of a new leader as soon as that leader
+// does. It stays with the first register that it hears from.
+type Remote struct {
+	seeds []string
+	peers *peers
+	reads rounds
+	alive context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	mu       sync.Mutex
+	identity string
+	ballot   uint64                        // of the newest group heard of
+	watching map[string]context.CancelFunc // its members, and the seeds
+	views    map[string]*pb.View           // from the nodes that are being heard
+	known    *pb.State
+	leader   string
+	changed  signal
+}
+
+var _ Register = (*Remote)(nil)
+
+// NewRemote starts to watch a register. It does not wait for an answer.
+func NewRemote(cfg RemoteConfig) *Remote {
+	r := &Remote{
+		seeds:    union(cfg.Peers),
+		peers:    newPeers(cfg.Dial, newClock(cfg.Tick)),
+		watching: make(map[string]context.CancelFunc),
+		views:    make(map[string]*pb.View),
+	}
+	r.alive, r.stop = context.WithCancel(context.Background())
+	r.reads.read = r.readRound
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.follow(nil)
+	return r
+}
+
+// Close stops watching and closes the connections.
+func (r *Remote) Close() error {
+	r.mu.Lock()
+	r.stop()
+	r.mu.Unlock()
+	r.tasks.Wait()
+	r.peers.close()
+	return nil
+}
+
+// Watch implements Register.
+func (r *Remote) Watch() (View, <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return View{Value: valueOf(r.known), Leader: r.leader}, r.changed.next()
+}
+
+// Read implements Register.
+func (r *Remote) Read(ctx context.Context) ([]byte, error) {
+	state, err := r.reads.join(ctx)
+	return valueOf(state), err
+}
+
+// Swap implements Register.
+func (r *Remote) Swap(ctx context.Context, old, next []byte) error {
+	if err := checkValue(old, next); err != nil {
+		return err
+	}
+	r.findLeader(ctx)
+	return r.peers.askLeader(ctx, r, func(ctx context.Context, leader pb.RegisterClient) (*pb.Result, error) {
+		return leader.Propose(ctx, &pb.Command{Old: old, Next: next})
+	})
+}
+
+// Add is as for a Node.
+func (r *Remote) Add(ctx context.Context, address string) error {
+	r.findLeader(ctx)
+	return r.peers.change(ctx, r, &pb.ChangeRequest{Address: address})
+}
+
+// Remove is as for a Node.
+func (r *Remote) Remove(ctx context.Context, address string) error {
+	r.findLeader(ctx)
+	return r.peers.change(ctx, r, &pb.ChangeRequest{Address: address, Remove: true})
+}
+
+// Status is as for a Node.
+func (r *Remote) Status(ctx context.Context) Status {
+	r.mu.Lock()
+	identity, addresses := r.identity, slices.Sorted(maps.Keys(r.watching))
+	r.mu.Unlock()
+	return r.peers.callRoll(ctx, identity, addresses).status()
+}
+
+// findLeader spares a new Remote a refusal: the answer to a read names the leader.
+func (r *Remote) findLeader(ctx context.Context) {
+	if view, _ := r.Watch(); view.Leader == "" {
+		_, _ = r.reads.join(ctx)
+	}
+}
+
+func (r *Remote) readRound() (*pb.State, error) {
+	failure := ErrUnavailable
+	for _, address := range r.readOrder() {
+		ctx, cancel := r.peers.clock.within(r.alive, electionTicks)
+		view, err := r.peers.client(address).Read(ctx, &pb.Empty{})
+		cancel()
+		if err != nil {
+			failure = fmt.Errorf("%w: %s: %w", ErrUnavailable, address, err)
+		} else if r.hear(address, view) && view.GetState() != nil {
+			return view.GetState(), nil
+		}
+	}
+	return nil, failure
+}
+
+// readOrder puts the leader first, which saves a hop, and leaves out the silent
+// unless no leader has been heard of yet.
+func (r *Remote) readOrder() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	order := slices.Sorted(maps.Keys(r.views))
+	if r.known == nil || len(order) == 0 {
+		return append(order, without(slices.Sorted(maps.Keys(r.watching)), order...)...)
+	}
+	if i := slices.Index(order, r.leader); i > 0 {
+		order[0], order[i] = order[i], order[0]
+	}
+	return order
+}
+
+// follow watches the members and the seeds, and nobody else. The caller holds r.mu.
+func (r *Remote) follow(members []string) {
+	wanted := union(members, r.seeds)
+	for address, cancel := range r.watching {
+		if !slices.Contains(wanted, address) {
+			cancel()
+			delete(r.watching, address)
+		}
+	}
+	for _, address := range wanted {
+		if r.watching[address] == nil && r.alive.Err() == nil {
+			ctx, cancel := context.WithCancel(r.alive)
+			r.watching[address] = cancel
+			r.tasks.Go(func() { r.keepWatching(ctx, address) })
+		}
+	}
+}
+
+func (r *Remote) keepWatching(ctx context.Context, address string) {
+	for again := true; again; again = r.peers.clock.sleep(ctx, heartbeatTicks) {
+		// Unlike a stream, a call that times out gets a dead connection replaced.
+		if len(r.peers.describe(ctx, []string{address})) > 0 {
+			r.watch(ctx, address)
+		}
+		r.hear(address, nil)
+	}
+}
+
+// watch listens to one node until its stream breaks or falls silent.
+func (r *Remote) watch(ctx context.Context, address string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience := r.peers.clock.ticks(electionTicks + retryTicks)
+	silence := time.AfterFunc(patience, cancel)
+	defer silence.Stop()
+	stream, err := r.peers.client(address).Watch(ctx, &pb.Empty{})
+	for err == nil {
+		var view *pb.View
+		if view, err = stream.Recv(); err == nil {
+			silence.Reset(patience)
+			r.hear(address, view)
+		}
+	}
+}
+
+// hear takes a node's view, or nil for its silence. It reports whether the view is of this register.
+func (r *Remote) hear(address string, view *pb.View) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.identity == "" && view.GetState() != nil {
+		r.identity = view.GetIdentity()
+	}
+	ours := r.identity != "" && view.GetIdentity() == r.identity
+	if delete(r.views, address); ours {
+		r.learn(address, view)
+	}
+	if leader := r.newestLeader(); leader != r.leader {
+		r.leader = leader
+		r.changed.fire()
+	}
+	return ours
+}
+
+func (r *Remote) learn(address string, view *pb.View) {
+	if view.GetBallot() > r.ballot && checkMembers(view.GetMembers()) == nil {
+		r.ballot = view.GetBallot()
+		r.follow(view.GetMembers())
+	}
+	if r.watching[address] != nil {
+		r.views[address] = view
+	}
+	if s := view.GetState(); s != nil && (r.known == nil || s.GetSwaps() > r.known.GetSwaps()) {
+		r.known = s
+		r.changed.fire()
+	}
+}
+
+// newestLeader believes the node that names a leader in the latest term.
+func (r *Remote) newestLeader() string {
+	var newest *pb.View
+	for _, view := range r.views {
+		later := cmp.Or(cmp.Compare(view.GetBallot(), newest.GetBallot()), cmp.Compare(view.GetTerm(), newest.GetTerm())) > 0
+		if view.GetLeader() != "" && (newest == nil || later) {
+			newest = view
+		}
+	}
+	return newest.GetLeader()
+}

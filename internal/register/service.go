@@ -1,0 +1,114 @@
+package register
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/coppicefs/coppice/internal/register/registerpb"
+)
+
+// service is a node as gRPC sees it.
+type service struct {
+	pb.UnimplementedRegisterServer
+	node *Node
+}
+
+// refusal keeps clear of codes.Unavailable, which callers take for a bad connection.
+func refusal(err error) error {
+	if err == nil {
+		return nil
+	}
+	return status.Error(codes.FailedPrecondition, err.Error())
+}
+
+func (s service) Read(ctx context.Context, _ *pb.Empty) (*pb.View, error) {
+	state, err := s.node.reads.join(ctx)
+	if err != nil {
+		return nil, refusal(err)
+	}
+	view, _ := s.view()
+	view.State = state
+	return view, nil
+}
+
+func (s service) Propose(ctx context.Context, command *pb.Command) (*pb.Result, error) {
+	if err := checkValue(command.GetOld(), command.GetNext()); err != nil {
+		return resultOf(err), nil
+	}
+	return resultOf(s.node.propose(ctx, &pb.Command{Old: command.GetOld(), Next: command.GetNext()})), nil
+}
+
+func (s service) Watch(_ *pb.Empty, stream pb.Register_WatchServer) error {
+	for {
+		view, changed := s.view()
+		if err := stream.Send(view); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-time.After(s.node.clock.ticks(retryTicks)):
+		case <-stream.Context().Done():
+			return nil
+		case <-s.node.alive.Done():
+			return refusal(errClosed)
+		}
+	}
+}
+
+func (s service) view() (*pb.View, <-chan struct{}) {
+	n := s.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return &pb.View{
+		Identity: n.record.GetIdentity(),
+		State:    n.known,
+		Leader:   n.leader,
+		Ballot:   n.record.GetTip().GetBallot(),
+		Term:     n.group.term(),
+		Members:  n.record.GetTip().GetMembers(),
+	}, n.changed.next()
+}
+
+func (s service) Change(ctx context.Context, request *pb.ChangeRequest) (*pb.Result, error) {
+	return resultOf(s.node.change(ctx, request)), nil
+}
+
+func (s service) Describe(context.Context, *pb.Empty) (*pb.Report, error) {
+	if s.node.alive.Err() != nil {
+		return nil, refusal(errClosed)
+	}
+	return s.node.describe(), nil
+}
+
+func (s service) Found(ctx context.Context, record *pb.Record) (*pb.Empty, error) {
+	return &pb.Empty{}, refusal(s.node.found(ctx, record))
+}
+
+func (s service) Promise(ctx context.Context, ballot *pb.Ballot) (*pb.Report, error) {
+	if err := s.node.promise(ctx, ballot); err != nil {
+		return nil, refusal(err)
+	}
+	return s.node.describe(), nil
+}
+
+func (s service) Install(_ context.Context, charter *pb.Charter) (*pb.Empty, error) {
+	return &pb.Empty{}, refusal(s.node.join(charter))
+}
+
+func (s service) Deliver(stream pb.Register_DeliverServer) error {
+	// Only returning interrupts Recv, and a server's graceful stop waits for that.
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		s.node.listen(stream.Recv)
+	}()
+	select {
+	case <-ended:
+		return stream.SendAndClose(&pb.Empty{})
+	case <-s.node.alive.Done():
+		return refusal(errClosed)
+	}
+}

@@ -1,0 +1,82 @@
+package register
+
+import (
+	"context"
+	"fmt"
+	"strings"
+)
+
+// Status is the register as it looks to one who has just asked every member.
+type Status struct {
+	Identity string   `json:"identity"` // empty if no node that answered has one
+	Leader   string   `json:"leader"`
+	Members  []Member `json:"members"`
+	Waiting  string   `json:"waiting,omitempty"` // what is amiss, in plain words; empty if nothing is
+}
+
+// Member is one line of a Status.
+type Member struct {
+	Address   string `json:"address"`
+	Reachable bool   `json:"reachable"`
+	Votes     bool   `json:"votes"` // it serves in the newest group, and its disk has caught up
+	Leads     bool   `json:"leads"`
+}
+
+// Status asks every member how it is. It needs no quorum.
+func (n *Node) Status(ctx context.Context) Status { return n.callRoll(ctx).status() }
+
+func (r roll) status() Status {
+	var s Status
+	serving := r.serving()
+	for _, address := range r.newest().GetMembers() {
+		if identity := r[address].GetRecord().GetIdentity(); identity != "" {
+			s.Identity = identity
+		}
+		// A deposed leader may not know it yet. The newer has the newer log.
+		if serving[address].GetLeader() == address &&
+			compareTips(r[address].GetRecord().GetTip(), r[s.Leader].GetRecord().GetTip()) >= 0 {
+			s.Leader = address
+		}
+	}
+	var troubles []string
+	for _, address := range r.newest().GetMembers() {
+		m := Member{Address: address, Reachable: r[address] != nil, Votes: serving[address].GetSaved(), Leads: address == s.Leader}
+		s.Members = append(s.Members, m)
+		switch {
+		case !m.Reachable:
+			troubles = append(troubles, address+" does not answer")
+		case r[address].GetDiskError() != "":
+			troubles = append(troubles, fmt.Sprintf("%s cannot write its disk (%s)", address, r[address].GetDiskError()))
+		case !m.Votes:
+			troubles = append(troubles, address+" has yet to rejoin")
+		}
+	}
+	if s.Leader == "" || frozen(r.newest().GetState()) {
+		troubles = append([]string{r.obstacle()}, troubles...)
+	}
+	s.Waiting = strings.Join(troubles, "; ")
+	return s
+}
+
+// obstacle says why the register is not serving.
+func (r roll) obstacle() string {
+	tip := r.newest()
+	able := r.able(involved(tip))
+	missing := strings.Join(without(involved(tip), able.addresses()...), ", ")
+	switch {
+	case len(r) == 0:
+		return "no node answers"
+	case tip == nil:
+		return "waiting for init, or for a member of an existing register: every node that answers is blank"
+	case frozen(tip.GetState()) && able.suffices():
+		return "changing members to " + strings.Join(tip.GetState().GetSuccessors(), ", ")
+	case able.suffices():
+		return "choosing a leader"
+	case missing == "":
+		return "too many disks are empty to be sure of the newest value: bring one back, or recover from the bucket"
+	case len(able) < quorum(tip.GetMembers()):
+		return "no quorum: waiting for " + missing
+	default:
+		return "waiting for " + missing + ", which may hold the only copy of the newest value: a node that has restarted cannot vouch for its disk"
+	}
+}
