@@ -12,7 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	smithyendpoints "github.com/aws/smithy-go/endpoints"
+	"github.com/aws/smithy-go/encoding/httpbinding"
 )
 
 // S3Config says where a store is and how to sign for it.
@@ -67,7 +67,7 @@ type endpoint struct {
 	client  *s3.Client
 	options s3.Options
 	bucket  string
-	home    smithyendpoints.Endpoint // where bucket is
+	home    url.URL // where bucket is
 }
 
 func newEndpoint(ctx context.Context, options s3.Options, address, bucket string) (*endpoint, error) {
@@ -77,34 +77,28 @@ func newEndpoint(ctx context.Context, options s3.Options, address, bucket string
 		}
 		options.BaseEndpoint, options.UsePathStyle = &address, true
 	}
-	e := &endpoint{options: options, bucket: bucket}
+	e := &endpoint{client: s3.New(options), options: options, bucket: bucket}
 	var err error
-	if e.home, err = e.locate(ctx, bucket); err != nil {
-		return nil, err
-	}
-	options.EndpointResolverV2 = e
-	e.client = s3.New(options)
-	return e, nil
+	e.home, err = e.locate(ctx, bucket)
+	return e, err
 }
 
-func (e *endpoint) locate(ctx context.Context, bucket string) (smithyendpoints.Endpoint, error) {
-	return s3.NewDefaultEndpointResolverV2().ResolveEndpoint(ctx, s3.EndpointParameters{
+func (e *endpoint) locate(ctx context.Context, bucket string) (url.URL, error) {
+	found, err := s3.NewDefaultEndpointResolverV2().ResolveEndpoint(ctx, s3.EndpointParameters{
 		Bucket:         &bucket,
 		Region:         &e.options.Region,
 		Endpoint:       e.options.BaseEndpoint,
 		ForcePathStyle: &e.options.UsePathStyle,
 	})
+	return found.URI, err
 }
 
-// ResolveEndpoint spares the SDK running its rules anew, twice in each request.
-func (e *endpoint) ResolveEndpoint(context.Context, s3.EndpointParameters) (smithyendpoints.Endpoint, error) {
-	return e.home, nil
-}
-
-func (e *endpoint) bucketURL(ctx context.Context, bucket string) (url.URL, error) {
-	if bucket == e.bucket {
-		return e.home.URI, nil
+func (e *endpoint) objectURL(ctx context.Context, bucket, key string) (_ *url.URL, err error) {
+	target := e.home
+	if bucket != e.bucket {
+		target, err = e.locate(ctx, bucket)
 	}
-	foreign, err := e.locate(ctx, bucket)
-	return foreign.URI, err
+	target.Path = strings.TrimSuffix(target.Path, "/") + "/" + key
+	target.RawPath = httpbinding.EscapePath(target.Path, false)
+	return &target, err
 }

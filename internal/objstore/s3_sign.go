@@ -10,7 +10,6 @@ import (
 	"time"
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	"github.com/aws/smithy-go/encoding/httpbinding"
 )
 
 // SignedLifetime is how long a SignedRequest may be sent for.
@@ -48,14 +47,12 @@ func (s *S3) SignForeignGet(ctx context.Context, bucket, key string) (SignedRequ
 
 func (s *S3) presign(ctx context.Context, request *http.Request, bucket, key, payload string) (SignedRequest, error) {
 	e := s.owner(key)
-	target, err := e.bucketURL(ctx, bucket)
+	target, err := e.objectURL(ctx, bucket, key)
 	if err != nil {
 		return SignedRequest{}, translate("sign", key, err)
 	}
-	target.Path = strings.TrimSuffix(target.Path, "/") + "/" + key
-	target.RawPath = httpbinding.EscapePath(target.Path, false)
 	target.RawQuery = fmt.Sprintf("X-Amz-Expires=%d", SignedLifetime/time.Second)
-	request.URL = &target
+	request.URL = target
 
 	credentials, err := e.options.Credentials.Retrieve(ctx)
 	if err != nil {
