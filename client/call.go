@@ -12,9 +12,13 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
+const (
 // grace is how long a write that was sent may outlive its deadline: a late
 // answer is worth more than "outcome unknown".
-const grace = 250 * time.Millisecond
+grace = 250 * time.Millisecond
+// keptRequest is the largest buffer that a spare call keeps.
+keptRequest = 2 << 10
+)
 
 // call is one request on a session. From enqueue until done is signalled, or
 // until it is withdrawn, it belongs to the session.
@@ -28,16 +32,34 @@ type call struct {
 	failure  *Error
 }
 
-var calls = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
+// spareCalls recycles the calls of one link, with their channels and buffers.
+type spareCalls struct {
+	mu    sync.Mutex
+	calls []*call
+}
 
-func newCall() *call { return calls.Get().(*call) }
+func (s *spareCalls) get() *call {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := len(s.calls)
+	if n == 0 {
+		return &call{done: make(chan struct{}, 1)}
+	}
+	c := s.calls[n-1]
+	s.calls = s.calls[:n-1]
+	return c
+}
 
-func (c *call) free() {
+func (s *spareCalls) put(c *call) {
 	c.request.Request, c.response, c.failure = nil, nil, nil
-	if cap(c.encoded) > keptBuffer {
+	if cap(c.encoded) > keptRequest {
 		c.encoded = nil
 	}
-	calls.Put(c)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.calls) < api.MaxInFlight {
+		s.calls = append(s.calls, c)
+	}
 }
 
 func (c *call) finish(response *api.Response, failure *Error) {

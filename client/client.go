@@ -61,7 +61,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, api.Errorf(ErrInvalid, "", "no server is given: set %s", EnvServer)
 	}
 	l := newLink(config)
-	ctx, cancel := l.bound(ctx)
+	ctx, cancel := config.bound(ctx)
 	defer cancel()
 	if _, err := l.session(ctx); err != nil {
 		l.close()

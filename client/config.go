@@ -77,6 +77,14 @@ func (c Config) Connect(address string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address, append(options, c.DialOptions...)...)
 }
 
+// bound applies Timeout.
+func (c Config) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.Timeout <= 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, c.Timeout)
+}
+
 type bearer string
 
 func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {

@@ -48,8 +48,8 @@ func (v View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
 
 // read asks for a file from an offset on. A refusal comes with its Content.
 func (v View) read(ctx context.Context, path string, offset int64) (*api.Content, error) {
-	c := newCall()
-	defer c.free()
+	c := v.client.link.spare.get()
+	defer v.client.link.spare.put(c)
 	c.request.Request = &api.Request_Read{Read: &api.Read{Path: path, At: v.selector(), Offset: uint64(offset)}}
 	response, err := v.client.link.ask(ctx, c)
 	if err != nil {

@@ -35,6 +35,7 @@ type link struct {
 	ids       atomic.Uint64
 	patience  patience
 	transfers transfers
+	spare spareCalls
 
 	mu      sync.Mutex
 	servers []string      // in the order in which they are tried
@@ -61,14 +62,6 @@ func newLink(config Config) *link {
 func (l *link) close() {
 	l.stop()
 	<-l.done
-}
-
-// bound applies Config.Timeout.
-func (l *link) bound(ctx context.Context) (context.Context, context.CancelFunc) {
-	if l.config.Timeout <= 0 {
-		return ctx, func() {}
-	}
-	return context.WithTimeout(ctx, l.config.Timeout)
 }
 
 // session returns a session that has been greeted, and waits if there is none.

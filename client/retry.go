@@ -50,7 +50,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 // retry repeats an attempt until it succeeds, fails for good, or runs out of time.
 func (l *link) retry(ctx context.Context, attempt func(context.Context, *session) *Error) error {
-	ctx, cancel := l.bound(ctx)
+	ctx, cancel := l.config.bound(ctx)
 	defer cancel()
 	if ctx.Err() != nil {
 		return gaveUp(ctx, api.Errorf(ErrUnavailable, "", "nothing was sent"))
@@ -114,24 +114,4 @@ func (c *Client) Call(ctx context.Context, call func(context.Context, grpc.Clien
 		defer s.attend()()
 		return api.AsError(call(ctx, s.conn))
 	})
-}
-
-// Status asks the server that the client is connected to. It needs no quorum.
-func (c *Client) Status(ctx context.Context) (status *ServerStatus, err error) {
-	err = c.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		status, err = api.NewAdminClient(conn).Status(ctx, &api.StatusRequest{})
-		return err
-	})
-	return status, err
-}
-
-// Status asks one given server, once.
-func (c Config) Status(ctx context.Context, address string) (*ServerStatus, error) {
-	conn, err := c.Connect(address)
-	if err != nil {
-		return nil, api.Errorf(ErrInvalid, "", "server %s: %v", address, err)
-	}
-	defer conn.Close()
-	status, err := api.NewAdminClient(conn).Status(ctx, &api.StatusRequest{})
-	return status, asError(api.AsError(err))
 }

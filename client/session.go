@@ -16,8 +16,8 @@ const (
 	// frameTarget is where a frame stops taking requests. With the largest
 	// request on top it is still far below api.MaxFrame.
 	frameTarget = 256 << 10
-	// keptBuffer is the largest buffer that is kept for the next frame or call.
-	keptBuffer = 32 << 10
+	// keptBuffer is the largest buffer that is kept for the next frame.
+	keptBuffer = 8 << 10
 	// requestsField is the number of Requests.requests.
 	requestsField = 1
 )

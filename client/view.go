@@ -56,19 +56,6 @@ func (v View) selector() *api.At {
 	return v.at
 }
 
-// Info is an entry, and the version at which it was seen.
-type Info struct {
-	*Entry
-	Version uint64
-	Err     error // only from StatAll: why this path has no Entry
-}
-
-// IsDir reports whether there is an entry and it is a directory.
-func (i Info) IsDir() bool { return i.GetKind() == api.Kind_DIRECTORY }
-
-// ModTime returns the entry's modification time.
-func (i Info) ModTime() time.Time { return time.Unix(0, i.GetMtimeNs()) }
-
 // Version returns the number of the version that the view sees now.
 func (v View) Version(ctx context.Context) (uint64, error) {
 	info, err := v.Stat(ctx, "/")
@@ -115,8 +102,8 @@ func statBatch(paths []string) int {
 }
 
 func (v View) stat(ctx context.Context, paths []string) (*api.Stats, error) {
-	c := newCall()
-	defer c.free()
+	c := v.client.link.spare.get()
+	defer v.client.link.spare.put(c)
 	c.request.Request = &api.Request_Stat{Stat: &api.Stat{Paths: paths, At: v.selector()}}
 	response, err := v.client.link.ask(ctx, c)
 	if err != nil {

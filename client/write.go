@@ -11,10 +11,10 @@ import (
 // Apply commits operations of the wire contract as one transaction, and
 // returns the version that applied or refused it. [Tx] builds them more easily.
 func (c *Client) Apply(ctx context.Context, ops ...*api.Op) (uint64, error) {
-	w := write{client: c, call: newCall()}
+	w := write{client: c, call: c.link.spare.get()}
 	w.message = &api.Write{Client: c.id[:], Ops: ops}
 	w.call.request.Request = &api.Request_Write{Write: w.message}
-	defer w.call.free()
+	defer c.link.spare.put(w.call)
 	defer w.forget()
 
 	err := c.link.retry(ctx, w.attempt)

@@ -4,20 +4,21 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"github.com/coppicefs/coppice/api"
 )
 
 // commands lists the product's commands.
 func commands() []*cobra.Command {
-	return []*cobra.Command{}
+	return []*cobra.Command{
+		mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
+		mvCommand(), cpCommand(), lnCommand(), rmCommand(),
+		versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand(),
+		quotaCommand(), statusCommand(),
+	}
 }
 
 // Main runs the command line, with extra commands beside its own, and returns
@@ -75,44 +76,5 @@ func markStart(cmd *cobra.Command, started *bool) {
 	}
 	for _, sub := range cmd.Commands() {
 		markStart(sub, started)
-	}
-}
-
-// usageError is a mistake in the command line itself.
-type usageError struct{ error }
-
-func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
-
-func (usageError) Unwrap() error { return api.Code_INVALID }
-
-var exitCodes = map[api.Code]int{
-	api.Code_INVALID:       2,
-	api.Code_NOT_FOUND:     3,
-	api.Code_EXISTS:        4,
-	api.Code_CONFLICT:      5,
-	api.Code_NOT_EMPTY:     5,
-	api.Code_NOT_DIRECTORY: 5,
-	api.Code_IS_DIRECTORY:  5,
-	api.Code_CYCLE:         6,
-	api.Code_UNAVAILABLE:   7,
-	api.Code_OVERLOADED:    7,
-	api.Code_UNKNOWN:       8,
-	api.Code_DENIED:        9,
-	api.Code_CORRUPT:       10,
-	api.Code_EXPIRED:       11,
-	api.Code_OVER_QUOTA:    12,
-}
-
-func exitCode(err error) int {
-	if code, ok := exitCodes[api.CodeOf(err)]; ok {
-		return code
-	}
-	return 1
-}
-
-func report(cmd *cobra.Command, err error) {
-	fmt.Fprintln(cmd.ErrOrStderr(), "coppice:", err)
-	if _, ok := errors.AsType[usageError](err); ok {
-		fmt.Fprintf(cmd.ErrOrStderr(), "See '%s --help'.\n", cmd.CommandPath())
 	}
 }

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"errors"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+func mkdirCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "mkdir [-p] PATH",
+		Short:   "Make a directory",
+		Example: "  coppice mkdir -p /runs/42/aligned",
+		Args:    cobra.ExactArgs(1),
+	}
+	parents := cmd.Flags().BoolP("parents", "p", false, "make missing parents too, and accept a directory that exists")
+	return clientCommand(cmd, func(in *invocation) error {
+		version, err := in.client.Mkdir(in.ctx, in.args[0], client.MkdirOptions{Parents: *parents})
+		return in.wrote(object{"path": in.args[0]}, version, hint(err, client.ErrNotFound, "-p makes the missing parents"))
+	}, treePath)
+}
+
+func mvCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "mv [--replace] SRC DST",
+		Short:   "Move a file or a directory to a new full path",
+		Example: "  coppice mv /runs/42 /archive/2027/42",
+		Args:    cobra.ExactArgs(2),
+	}
+	replace := cmd.Flags().Bool("replace", false, "replace a file with a file, or an empty directory with a directory")
+	return clientCommand(cmd, func(in *invocation) error {
+		version, err := in.client.Move(in.ctx, in.args[0], in.args[1], client.MoveOptions{Replace: *replace})
+		err = hint(err, client.ErrExists, "DST is the full new path, not a directory to move into; --replace replaces a file")
+		return in.wrote(object{"from": in.args[0], "path": in.args[1]}, version, err)
+	}, treePath)
+}
+
+func cpCommand() *cobra.Command {
+	return withAt(clientCommand(&cobra.Command{
+		Use:     "cp SRC DST",
+		Short:   "Clone a file or a directory to a new full path; no data is copied",
+		Example: "  coppice cp /runs/42 /scratch/42\n  coppice cp --at before-cleanup /runs/41 /scratch/41",
+		Args:    cobra.ExactArgs(2),
+	}, func(in *invocation) error {
+		version, err := in.client.Copy(in.ctx, in.args[0], in.args[1], client.CopyOptions{From: in.view})
+		err = hint(err, client.ErrExists, "DST is the full new path, not a directory to copy into")
+		return in.wrote(object{"from": in.args[0], "path": in.args[1]}, version, err)
+	}, treePath))
+}
+
+func lnCommand() *cobra.Command {
+	cmd := clientCommand(&cobra.Command{
+		Use:     "ln -s TARGET PATH",
+		Short:   "Make a symlink",
+		Example: "  coppice ln -s 42 /runs/latest",
+		Args:    cobra.ExactArgs(2),
+	}, func(in *invocation) error {
+		version, err := in.client.Symlink(in.ctx, in.args[0], in.args[1], client.PutOptions{})
+		return in.wrote(object{"path": in.args[1], "target": in.args[0]}, version, err)
+	}, otherWord, treePath)
+	cmd.Flags().BoolP("symbolic", "s", false, "required: there are no hard links, but 'cp' is as cheap")
+	_ = cmd.MarkFlagRequired("symbolic")
+	return cmd
+}
+
+func rmCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rm [-r] [--seen VERSION | --force] PATH",
+		Short: "Remove a file or a directory",
+		Long: `Remove a file, a symlink or an empty directory; with -r, send a whole directory to the trash.
+
+Without --seen, -r looks first and removes only what it saw. If the directory, or
+something in it, was moved there during the last minute, it names that, and then
+asks on a terminal and refuses elsewhere.`,
+		Example: "  coppice rm /runs/42/tmp.sam\n  coppice rm -r --seen \"$(coppice stat --json /runs/42 | jq .version)\" /runs/42",
+		Args:    cobra.ExactArgs(1),
+	}
+	recursive := cmd.Flags().BoolP("recursive", "r", false, "remove a directory with all that is in it, into the trash")
+	seen := versionFlag(cmd, "seen", "only if nothing at or beneath the path has changed since this `VERSION`")
+	force := cmd.Flags().Bool("force", false, "skip the guard, but never the trash")
+	cmd.MarkFlagsMutuallyExclusive("seen", "force")
+	return clientCommand(cmd, func(in *invocation) error {
+		path := in.args[0]
+		version, err := in.number(*seen)
+		if err != nil {
+			return err
+		}
+		if *recursive {
+			version, err = in.removeAll(path, client.Guarded{Seen: version, Force: *force})
+		} else {
+			version, err = in.client.Remove(in.ctx, path, client.RemoveOptions{Seen: version, Trash: *force})
+		}
+		return in.wrote(object{"path": path}, version, hint(err, client.ErrNotEmpty, "-r sends it to the trash with all that is in it"))
+	}, treePath)
+}
+
+func (in *invocation) removeAll(path string, g client.Guarded) (uint64, error) {
+	version, err := in.client.RemoveAll(in.ctx, path, g)
+	arrival, ok := errors.AsType[*client.ArrivalError](err)
+	if !ok {
+		return version, hint(err, client.ErrConflict, "nothing was removed; look at it again")
+	}
+	if in.interactive() && in.confirm("%s. Remove %s all the same?", printable(arrival.What()), printable(path)) {
+		return in.removeAll(path, client.Guarded{Seen: arrival.Seen})
+	}
+	return 0, hint(err, client.ErrConflict, "nothing was removed; if that is to go too, add --seen %d", arrival.Seen)
+}
+
+// number returns the number of a version as a flag gives it, or 0 if it gives none.
+// A plain number is not looked up: it may well have expired and still be of use.
+func (in *invocation) number(version string) (uint64, error) {
+	if version == "" {
+		return 0, nil
+	}
+	number, err := strconv.ParseUint(version, 10, 64)
+	if err != nil {
+		return in.client.ParseView(version).Version(in.ctx)
+	}
+	if number == 0 {
+		return 0, usagef("versions are numbered from 1")
+	}
+	return number, nil
+}

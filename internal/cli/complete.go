@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"path"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+// A shell waits for its completions, so they are few and quick, or there are none.
+const (
+	completionWait = 2 * time.Second
+	maxCompletions = 1000
+)
+
+func completeArguments(kinds []argument) cobra.CompletionFunc {
+	return func(cmd *cobra.Command, args []string, typed string) ([]string, cobra.ShellCompDirective) {
+		kind := kindOf(kinds, len(args))
+		if kind == localPath {
+			return nil, cobra.ShellCompDirectiveDefault
+		}
+		if kind == otherWord {
+			return nil, cobra.ShellCompDirectiveNoFileComp
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), completionWait)
+		defer cancel()
+		c, err := client.Dial(ctx, client.FromEnv())
+		if err != nil {
+			return nil, cobra.ShellCompDirectiveNoFileComp
+		}
+		defer c.Close()
+		if kind == versionName {
+			return completeVersion(ctx, c, typed), cobra.ShellCompDirectiveNoFileComp
+		}
+		at, _ := cmd.Flags().GetString("at")
+		return completePath(ctx, c.ParseView(at), typed)
+	}
+}
+
+func completeVersion(ctx context.Context, c *client.Client, typed string) (names []string) {
+	for v, err := range c.Versions(ctx) {
+		if err != nil || len(names) == maxCompletions {
+			break
+		}
+		if strings.HasPrefix(v.Name, typed) {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}
+
+func completePath(ctx context.Context, view client.View, typed string) (paths []string, directive cobra.ShellCompDirective) {
+	if typed == "" {
+		typed = "/"
+	}
+	directive = cobra.ShellCompDirectiveNoFileComp
+	dir, prefix := path.Split(typed)
+	// Starting just before the prefix makes this as quick in a directory of millions.
+	for info, err := range view.List(ctx, path.Clean(dir), client.ListOptions{After: justBefore(prefix), Limit: maxCompletions}) {
+		switch {
+		case err != nil || !strings.HasPrefix(info.Name, prefix) || strings.ContainsFunc(info.Name, unicode.IsControl):
+		case info.IsDir():
+			paths, directive = append(paths, dir+info.Name+"/"), directive|cobra.ShellCompDirectiveNoSpace
+		default:
+			paths = append(paths, dir+info.Name)
+		}
+	}
+	return paths, directive
+}
+
+// justBefore returns a name that sorts before prefix, with hardly any other between them.
+func justBefore(prefix string) string {
+	if prefix == "" {
+		return ""
+	}
+	name := []byte(prefix)
+	last := &name[len(name)-1]
+	if *last--; *last == '/' {
+		*last--
+	}
+	return string(append(name, 0xff))
+}

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+)
+
+// printer writes a command's results, as text or as JSON. Its first error is kept for flush.
+type printer struct {
+	out      *bufio.Writer
+	json     *json.Encoder // nil for text
+	terminal bool
+}
+
+func newPrinter(cmd *cobra.Command) *printer {
+	p := &printer{out: bufio.NewWriter(cmd.OutOrStdout()), terminal: isTerminal(cmd.OutOrStdout())}
+	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+		p.json = json.NewEncoder(p.out)
+		p.json.SetEscapeHTML(false)
+	}
+	return p
+}
+
+func isTerminal(w io.Writer) bool {
+	f, ok := w.(*os.File)
+	return ok && term.IsTerminal(int(f.Fd()))
+}
+
+// object is a JSON object that is too small to deserve a type.
+type object map[string]any
+
+// print writes one result: the value with --json, or else the line of text, if there is one.
+func (p *printer) print(value any, format string, args ...any) {
+	if p.json != nil {
+		_ = p.json.Encode(value)
+	} else if format != "" {
+		fmt.Fprintf(p.out, format+"\n", args...)
+	}
+}
+
+// wrote reports a write: silently, unless JSON is asked for.
+func (p *printer) wrote(result object, version uint64, err error) error {
+	if err == nil {
+		result["version"] = version
+		p.print(result, "")
+	}
+	return err
+}
+
+func (p *printer) flush() error { return p.out.Flush() }
+
+// table aligns the tab-separated text that is printed until end is called. Only a terminal gets the heading.
+func (p *printer) table(heading string) (end func()) {
+	if p.json != nil || !p.terminal {
+		return func() {}
+	}
+	out, columns := p.out, tabwriter.NewWriter(p.out, 0, 0, 2, ' ', 0)
+	p.out = bufio.NewWriter(columns)
+	p.print(nil, "%s", heading)
+	return func() {
+		_, _ = p.out.Flush(), columns.Flush()
+		p.out = out
+	}
+}
+
+// name quotes, for a terminal, a name that holds bytes which would be acted on and not shown.
+func (p *printer) name(name string) string {
+	if p.terminal {
+		return printable(name)
+	}
+	return name
+}
+
+func printable(text string) string {
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// size is exact for programs, and rounded for people.
+func (p *printer) size(bytes uint64) string {
+	if p.terminal {
+		return humanize.IBytes(bytes)
+	}
+	return strconv.FormatUint(bytes, 10)
+}
+
+func clock(t time.Time) string { return t.Format(time.DateTime) }
+
+// rawIfInvalid returns the bytes of a name that a JSON string would mangle.
+func rawIfInvalid(name string) []byte {
+	if utf8.ValidString(name) {
+		return nil
+	}
+	return []byte(name)
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+
+	"github.com/coppicefs/coppice/internal/mirror"
+)
+
+const (
+	barDelay   = 500 * time.Millisecond // a copy that ends sooner shows no bar
+	barRefresh = 100 * time.Millisecond
+)
+
+// withProgress runs a copy, with a bar if there is a terminal to draw on, and reports it.
+func (in *invocation) withProgress(path string, run func(*mirror.Progress) error) error {
+	var progress mirror.Progress
+	ended, erased := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(erased)
+		if w := in.cmd.ErrOrStderr(); in.json == nil && isTerminal(w) {
+			drawBar(w, &progress, ended)
+		}
+	}()
+	err := run(&progress)
+	close(ended)
+	<-erased
+	files := progress.Files.Load()
+	if err != nil && files > 0 {
+		return fmt.Errorf("after %d files were copied: %w", files, err)
+	}
+	return in.wrote(object{"path": path, "files": files, "bytes": progress.Bytes.Load()}, progress.Version.Load(), err)
+}
+
+func drawBar(w io.Writer, progress *mirror.Progress, ended <-chan struct{}) {
+	started := time.Now()
+	select {
+	case <-ended:
+		return
+	case <-time.After(barDelay):
+	}
+	summary := decor.Any(func(decor.Statistics) string {
+		bytes := progress.Bytes.Load()
+		speed := float64(bytes) / time.Since(started).Seconds()
+		return fmt.Sprintf("%s, %s/s, %d files", humanize.IBytes(uint64(bytes)), humanize.IBytes(uint64(speed)), progress.Files.Load())
+	})
+	bars := mpb.New(mpb.WithOutput(w), mpb.WithWidth(40), mpb.WithRefreshRate(barRefresh))
+	bar := bars.AddBar(0, mpb.AppendDecorators(summary))
+	defer bars.Wait()
+	defer bar.Abort(true)
+	for tick := time.Tick(barRefresh); ; {
+		bytes := progress.Bytes.Load()
+		bar.SetTotal(max(progress.Total.Load(), bytes), false)
+		bar.SetCurrent(bytes)
+		select {
+		case <-ended:
+			return
+		case <-tick:
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"errors"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/mirror"
+)
+
+// catPiece is how many bytes of a file one line of 'cat --json' holds.
+const catPiece = 1 << 20
+
+func putCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "put [-r] [--replace] LOCAL|- PATH",
+		Short: "Copy a local file, standard input, or a directory into the tree",
+		Long: `Copy a local file, standard input, or a directory into the tree. PATH is the full new path.
+
+Each file appears whole or not at all. With -r, the files appear one after another;
+to publish them all at once, put them somewhere else and then 'mv' the directory.`,
+		Example: "  coppice put reads.bam /runs/42/reads.bam\n  samtools sort in.bam | coppice put - /runs/42/sorted.bam\n  coppice put -r results /runs/42/results",
+	}
+	recursive := cmd.Flags().BoolP("recursive", "r", false, "copy a directory with all that is in it")
+	replace := cmd.Flags().Bool("replace", false, "replace files that exist")
+	cmd.Args = cobra.MatchAll(cobra.ExactArgs(2), func(_ *cobra.Command, args []string) error {
+		if *recursive && args[0] == "-" {
+			return errors.New("-r needs a directory, not standard input")
+		}
+		if !*recursive && strings.HasSuffix(args[1], "/") {
+			return errors.New("PATH must end in the new file's name")
+		}
+		return nil
+	})
+	return clientCommand(cmd, func(in *invocation) error {
+		local, path := in.args[0], in.args[1]
+		err := in.withProgress(path, func(progress *mirror.Progress) error {
+			putter := mirror.Putter{Client: in.client, Replace: *replace, Progress: progress}
+			switch {
+			case local == "-":
+				return putter.Stream(in.ctx, cmd.InOrStdin(), path)
+			case *recursive:
+				return putter.Tree(in.ctx, local, path)
+			}
+			return putter.File(in.ctx, local, path)
+		})
+		err = hint(err, client.ErrExists, "PATH is the full new path; --replace replaces a file")
+		return hint(err, client.ErrIsDirectory, "PATH is the full new path; -r copies a directory")
+	}, localPath, treePath)
+}
+
+func getCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "get [-r] PATH LOCAL",
+		Short:   "Copy a file or a directory out of the tree, all from one version",
+		Example: "  coppice get /runs/42/reads.bam .\n  coppice get -r --at submitted /runs/42 run42",
+		Args:    cobra.ExactArgs(2),
+	}
+	recursive := cmd.Flags().BoolP("recursive", "r", false, "copy a directory, so that LOCAL holds what it holds")
+	return withAt(clientCommand(cmd, func(in *invocation) error {
+		path, local := in.args[0], in.args[1]
+		if local == "-" && !*recursive {
+			return cat(in)
+		}
+		err := in.withProgress(path, func(progress *mirror.Progress) error {
+			getter := mirror.Getter{View: in.view, Progress: progress}
+			if *recursive {
+				return getter.Tree(in.ctx, path, local)
+			}
+			return getter.File(in.ctx, path, local)
+		})
+		return hint(err, client.ErrIsDirectory, "-r copies a directory")
+	}, treePath, localPath))
+}
+
+func catCommand() *cobra.Command {
+	return withAt(clientCommand(&cobra.Command{
+		Use:     "cat PATH",
+		Short:   "Write a file to standard output",
+		Long:    "Write a file to standard output. With --json it comes in pieces, each with its offset and its data in base64.",
+		Example: "  coppice cat /runs/42/reads.bam | samtools view -",
+		Args:    cobra.ExactArgs(1),
+	}, cat, treePath))
+}
+
+func cat(in *invocation) error {
+	f, err := in.view.Open(in.ctx, in.args[0])
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if in.json == nil {
+		_, err = f.WriteTo(in.out)
+		return err
+	}
+	for offset := int64(0); offset == 0 || offset < f.Size(); offset += catPiece {
+		data := make([]byte, min(catPiece, f.Size()-offset))
+		if _, err := io.ReadFull(f, data); err != nil {
+			return err
+		}
+		in.print(object{"path": in.args[0], "version": f.Info().Version, "size": f.Size(), "offset": offset, "data": data}, "")
+	}
+	return nil
+}

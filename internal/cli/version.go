@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+func versionCommand() *cobra.Command {
+	return group(&cobra.Command{
+		Use:     "version",
+		Short:   "Name versions of the tree, which keeps them readable",
+		Example: "  coppice version create before-cleanup\n  coppice ls --at before-cleanup /runs\n  coppice version release before-cleanup",
+	}, versionCreateCommand(), versionReleaseCommand(), versionListCommand())
+}
+
+func versionCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "create NAME",
+		Short:   "Keep the tree as it is now, under a name, until that is released",
+		Example: "  coppice version create before-cleanup",
+		Args:    cobra.ExactArgs(1),
+	}
+	at := versionFlag(cmd, "at", "name this earlier `VERSION` instead")
+	return clientCommand(cmd, func(in *invocation) error {
+		named, err := in.number(*at)
+		if err != nil {
+			return err
+		}
+		version, err := in.client.NameVersion(in.ctx, in.args[0], named)
+		if err != nil {
+			return err
+		}
+		if named == 0 {
+			named = version
+		}
+		in.print(object{"name": in.args[0], "version": named}, "%s is version %d", in.name(in.args[0]), named)
+		return nil
+	}, otherWord)
+}
+
+func versionReleaseCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:     "release NAME",
+		Short:   "Give up a name, so that what only its version holds can be collected",
+		Example: "  coppice version release before-cleanup",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *invocation) error {
+		version, err := in.client.ReleaseVersion(in.ctx, in.args[0])
+		return in.wrote(object{"name": in.args[0]}, version, err)
+	}, versionName)
+}
+
+func versionListCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:     "list",
+		Short:   "List the named versions",
+		Example: "  coppice version list",
+		Args:    cobra.NoArgs,
+	}, func(in *invocation) error {
+		defer in.table("NAME\tVERSION\tNAMED\tBY")()
+		for v, err := range in.client.Versions(in.ctx) {
+			if err != nil {
+				return err
+			}
+			when := time.UnixMilli(v.TimeMs)
+			in.print(object{"name": v.Name, "version": v.Version, "time": when.UTC(), "who": v.Who},
+				"%s\t%d\t%s\t%s", in.name(v.Name), v.Version, clock(when), v.Who)
+		}
+		return nil
+	})
+}
+
+func diffCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "diff V1 V2 [PATH]",
+		Short: "Show what differs between two versions",
+		Long: `Show what differs between two versions: A for added, R for removed, M for modified.
+A directory that is on one side only is one line.`,
+		Example: "  coppice diff before-cleanup after-cleanup /runs",
+		Args:    cobra.RangeArgs(2, 3),
+	}, func(in *invocation) error {
+		from, to := in.client.ParseView(in.args[0]), in.client.ParseView(in.args[1])
+		for d, err := range in.client.Diff(in.ctx, from, to, in.arg(2, "/")) {
+			if err != nil {
+				return err
+			}
+			letter, change := "M", "modified"
+			if d.Before == nil {
+				letter, change = "A", "added"
+			} else if d.After == nil {
+				letter, change = "R", "removed"
+			}
+			before, after := describe(d.Path, client.Info{Entry: d.Before}), describe(d.Path, client.Info{Entry: d.After})
+			in.print(object{"path": d.Path, "change": change, "before": before, "after": after}, "%s\t%s", letter, in.name(d.Path))
+		}
+		return nil
+	}, versionName, versionName, treePath)
+}
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore --from VERSION PATH",
+		Short: "Put a path back as it was in a version",
+		Long: `Put a path back as it was in a version. What is there now goes to the trash.
+
+It looks first, and replaces only what it saw. It names anything that was moved
+there during the last minute, and on a terminal asks before it goes on.`,
+		Example: "  coppice restore --from before-cleanup /runs/42",
+		Args:    cobra.ExactArgs(1),
+	}
+	from := versionFlag(cmd, "from", "the `VERSION` to take it from")
+	_ = cmd.MarkFlagRequired("from")
+	return clientCommand(cmd, func(in *invocation) error {
+		view, path := in.client.ParseView(*from), in.args[0]
+		version, err := in.client.Restore(in.ctx, view, path, client.Guarded{})
+		if arrival, ok := errors.AsType[*client.ArrivalError](err); ok {
+			warning := printable(arrival.What()) + ", and goes to the trash."
+			if !in.interactive() {
+				fmt.Fprintln(cmd.ErrOrStderr(), "coppice:", warning)
+			} else if !in.confirm("%s Restore all the same?", warning) {
+				return err
+			}
+			version, err = in.client.Restore(in.ctx, view, path, client.Guarded{Seen: arrival.Seen})
+		}
+		return in.wrote(object{"path": path}, version, err)
+	}, treePath)
+}

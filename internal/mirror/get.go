@@ -1,0 +1,166 @@
+package mirror
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+const parallelGets = 128
+
+// Getter copies out of the tree. A local file appears whole or not at all.
+type Getter struct {
+	View     client.View
+	Progress *Progress
+}
+
+// File copies one file to local, or into it if that is a directory.
+func (g Getter) File(ctx context.Context, from, local string) error {
+	f, err := g.View.Open(ctx, from)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	g.Progress.Total.Add(f.Size())
+	switch info, err := os.Stat(local); {
+	case err != nil:
+	case info.IsDir():
+		local = filepath.Join(local, path.Base(from))
+	case !info.Mode().IsRegular(): // a device or a pipe is written to, never replaced
+		return g.overwrite(f, local)
+	default:
+		if local, err = filepath.EvalSymlinks(local); err != nil {
+			return err
+		}
+	}
+	root, err := os.OpenRoot(filepath.Dir(local))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return g.save(f, root, filepath.Base(local))
+}
+
+func (g Getter) overwrite(f *client.File, local string) error {
+	out, err := os.OpenFile(local, os.O_WRONLY, 0)
+	if err == nil {
+		err = g.copy(f, out)
+	}
+	if err == nil {
+		g.Progress.done(1, f.Info().Version)
+	}
+	return err
+}
+
+func (g Getter) copy(f *client.File, out *os.File) error {
+	_, err := f.WriteTo(io.MultiWriter(out, g.Progress.meter()))
+	return errors.Join(err, out.Close())
+}
+
+func (g Getter) save(f *client.File, root *os.Root, name string) error {
+	return g.replace(root, name, f.Info(), func(temporary string) error {
+		out, err := root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, f.Info().FileMode())
+		if err != nil {
+			return err
+		}
+		if err := g.copy(f, out); err != nil {
+			return err
+		}
+		return root.Chtimes(temporary, f.Info().ModTime(), f.Info().ModTime())
+	})
+}
+
+// replace has a file made under another name, and then puts it in place.
+func (g Getter) replace(root *os.Root, name string, info client.Info, create func(temporary string) error) error {
+	temporary := filepath.Join(filepath.Dir(name), ".coppice-"+rand.Text())
+	err := create(temporary)
+	if err == nil {
+		err = root.Rename(temporary, name)
+	}
+	if err != nil {
+		_ = root.Remove(temporary)
+		return err
+	}
+	g.Progress.done(1, info.Version)
+	return nil
+}
+
+// Tree copies a directory as it is at one version, so that local holds what
+// it holds. No name or symlink in the tree can make it write outside local.
+func (g Getter) Tree(ctx context.Context, from, local string) error {
+	view, release, err := g.View.Hold(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	g.View = view
+	top, err := view.Stat(ctx, from)
+	if err != nil {
+		return err
+	}
+	if !top.IsDir() {
+		return g.File(ctx, from, local)
+	}
+	g.Progress.Total.Add(int64(top.Size))
+	g.Progress.done(0, top.Version)
+	if err := os.MkdirAll(local, dirMode(top)); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(local)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return g.walk(ctx, from, root)
+}
+
+// dirMode keeps a directory writable by its owner, who has yet to fill it.
+func dirMode(info client.Info) fs.FileMode { return info.FileMode().Perm() | 0o700 }
+
+func (g Getter) walk(ctx context.Context, from string, root *os.Root) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelGets)
+	large := make(chan struct{}, parallelLarge)
+	for info, err := range g.View.Walk(ctx, from) {
+		if err == nil && info.IsDir() {
+			err = root.MkdirAll(info.Name, dirMode(info))
+		}
+		if err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		if info.IsDir() {
+			continue
+		}
+		group.Go(func() error {
+			if info.Size > 1<<20 {
+				large <- struct{}{}
+				defer func() { <-large }()
+			}
+			return g.entry(ctx, from, info, root)
+		})
+	}
+	return group.Wait()
+}
+
+func (g Getter) entry(ctx context.Context, dir string, info client.Info, root *os.Root) error {
+	if info.Kind == api.Kind_SYMLINK {
+		return g.replace(root, info.Name, info, func(temporary string) error { return root.Symlink(info.Target, temporary) })
+	}
+	f, err := g.View.Open(ctx, api.Join(dir, info.Name))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return g.save(f, root, info.Name)
+}

@@ -1,0 +1,200 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+const (
+	// Small files travel many to a transaction.
+	batchOps        = 512
+	batchBytes      = api.MaxWrite / 4
+	parallelBatches = 16
+	defaultDirMode  = 0o755
+)
+
+// Putter copies into the tree.
+type Putter struct {
+	Client   *client.Client
+	Replace  bool // files that exist already
+	Progress *Progress
+}
+
+// Stream makes a file of all that r holds.
+func (p Putter) Stream(ctx context.Context, r io.Reader, to string) error {
+	return p.stream(ctx, r, to, client.PutOptions{Replace: p.Replace})
+}
+
+func (p Putter) stream(ctx context.Context, r io.Reader, to string, o client.PutOptions) error {
+	version, err := p.Client.PutFrom(ctx, to, io.TeeReader(r, p.Progress.meter()), o)
+	if err == nil {
+		p.Progress.done(1, version)
+	}
+	return err
+}
+
+// File copies one local file.
+func (p Putter) File(ctx context.Context, local, to string) error {
+	info, err := os.Stat(local)
+	if err != nil {
+		return err
+	}
+	if info.IsDir() {
+		return api.Errorf(api.Code_IS_DIRECTORY, local, "")
+	}
+	p.Progress.Total.Add(info.Size())
+	return p.file(ctx, local, to, p.options(info))
+}
+
+func (p Putter) file(ctx context.Context, local, to string, o client.PutOptions) error {
+	f, err := os.Open(local)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return p.stream(ctx, f, to, o)
+}
+
+func (p Putter) options(info fs.FileInfo) client.PutOptions {
+	o := client.PutOptions{Replace: p.Replace}
+	if info.Mode().IsRegular() {
+		o.Mode, o.ModTime = new(uint32(info.Mode().Perm())), info.ModTime()
+	}
+	return o
+}
+
+// Tree copies a local directory, so that to holds what it holds. That takes
+// many transactions: after an error, some of the files may be there.
+func (p Putter) Tree(ctx context.Context, local, to string) error {
+	if info, err := os.Stat(local); err != nil || !info.IsDir() {
+		return p.File(ctx, local, to)
+	}
+	local, err := filepath.EvalSymlinks(local)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelBatches)
+	w := &putWalk{Putter: p, ctx: ctx, group: group, large: make(chan struct{}, parallelLarge), tx: p.Client.Begin()}
+	err = filepath.WalkDir(local, func(name string, entry fs.DirEntry, err error) error {
+		relative, relErr := filepath.Rel(local, name)
+		if err := errors.Join(err, relErr, ctx.Err()); err != nil {
+			return err
+		}
+		return w.visit(name, path.Join(to, filepath.ToSlash(relative)), entry)
+	})
+	if err == nil {
+		w.flush()
+	}
+	if failure := group.Wait(); failure != nil {
+		return failure
+	}
+	return err
+}
+
+// putWalk gathers the entries of a walk into transactions. These run in any
+// order, so each makes the directories that it needs.
+type putWalk struct {
+	Putter
+	ctx   context.Context
+	group *errgroup.Group
+	large chan struct{}
+
+	tx          *client.Tx
+	dir         string // the last that tx makes
+	files, size int
+}
+
+func (w *putWalk) visit(local, to string, entry fs.DirEntry) error {
+	info, err := entry.Info()
+	if err != nil {
+		return err
+	}
+	switch mode := info.Mode(); {
+	case mode.IsDir():
+		w.mkdir(to)
+		if mode.Perm() != defaultDirMode {
+			w.tx.Update(to, client.Metadata{Mode: new(uint32(mode.Perm()))})
+		}
+	case mode.IsRegular() && info.Size() > api.MaxInline:
+		w.addLarge(local, to, info)
+	case mode.IsRegular():
+		err = w.addSmall(local, to, info)
+	case mode&fs.ModeSymlink != 0:
+		err = w.addSymlink(local, to, info)
+	default:
+		err = fmt.Errorf("%s is not a file, a directory or a symlink", local)
+	}
+	if w.size += 2 * len(to); w.size >= batchBytes || w.tx.Len() >= batchOps {
+		w.flush()
+	}
+	return err
+}
+
+func (w *putWalk) mkdir(dir string) {
+	if dir != w.dir && dir != "/" {
+		w.tx.Mkdir(dir, client.MkdirOptions{Parents: true})
+		w.dir = dir
+	}
+}
+
+func (w *putWalk) addLarge(local, to string, info fs.FileInfo) {
+	o := w.options(info)
+	o.Parents = true
+	w.Progress.Total.Add(info.Size())
+	w.large <- struct{}{}
+	w.group.Go(func() error {
+		defer func() { <-w.large }()
+		return w.file(w.ctx, local, to, o)
+	})
+}
+
+func (w *putWalk) addSmall(local, to string, info fs.FileInfo) error {
+	data, err := os.ReadFile(local)
+	if err != nil {
+		return err
+	}
+	w.mkdir(path.Dir(to))
+	w.tx.Put(to, data, w.options(info))
+	w.files, w.size = w.files+1, w.size+len(data)
+	w.Progress.Total.Add(int64(len(data)))
+	w.Progress.Bytes.Add(int64(len(data)))
+	return nil
+}
+
+func (w *putWalk) addSymlink(local, to string, info fs.FileInfo) error {
+	target, err := os.Readlink(local)
+	if err != nil {
+		return err
+	}
+	w.mkdir(path.Dir(to))
+	w.tx.Symlink(target, to, w.options(info))
+	w.files, w.size = w.files+1, w.size+len(target)
+	return nil
+}
+
+func (w *putWalk) flush() {
+	tx, files := w.tx, w.files
+	w.tx, w.dir, w.files, w.size = w.Client.Begin(), "", 0, 0
+	if tx.Len() == 0 {
+		return
+	}
+	w.group.Go(func() error {
+		version, err := tx.Commit(w.ctx)
+		if err == nil {
+			w.Progress.done(files, version)
+		}
+		return err
+	})
+}
