@@ -13,11 +13,11 @@ import (
 )
 
 const (
-// grace is how long a write that was sent may outlive its deadline: a late
-// answer is worth more than "outcome unknown".
-grace = 250 * time.Millisecond
-// keptRequest is the largest buffer that a spare call keeps.
-keptRequest = 2 << 10
+	// grace is how long a write that was sent may outlive its deadline: a late
+	// answer is worth more than "outcome unknown".
+	grace = 250 * time.Millisecond
+	// keptRequest is the largest buffer that a spare call keeps.
+	keptRequest = 2 << 10
 )
 
 // call is one request on a session. From enqueue until done is signalled, or

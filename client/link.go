@@ -35,7 +35,7 @@ type link struct {
 	ids       atomic.Uint64
 	patience  patience
 	transfers transfers
-	spare spareCalls
+	spare     spareCalls
 
 	mu      sync.Mutex
 	servers []string      // in the order in which they are tried

@@ -5,8 +5,9 @@ import (
 	"os"
 
 	"github.com/coppicefs/coppice/internal/cli"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
 func main() {
-	os.Exit(cli.Main())
+	os.Exit(cli.Main(fakestore.Command()))
 }
