@@ -45,7 +45,7 @@ func Hedge(store Store, cfg HedgeConfig) *Hedged {
 	minDelay := cmp.Or(cfg.MinDelay, 10*time.Millisecond)
 	h := &Hedged{
 		Store: store,
-		put:   newHedgePolicy(cmp.Or(cfg.PutQuantile, 0.5), cmp.Or(cfg.PutBudget, 1.5), minDelay),
+		put:   newHedgePolicy(cmp.Or(cfg.PutQuantile, 0.3), cmp.Or(cfg.PutBudget, 1.5), minDelay),
 		get:   newHedgePolicy(cmp.Or(cfg.GetQuantile, 0.9), cmp.Or(cfg.GetBudget, 0.25), minDelay),
 	}
 	h.closed, h.close = context.WithCancel(context.Background())

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -26,8 +25,6 @@ import (
 const (
 	// requestTimeout ends a request whose peer vanished without a word.
 	requestTimeout = 2 * time.Minute
-	// maxGet bounds what one Get holds in memory, whatever length the store claims.
-	maxGet = 1 << 30
 	// maxDelete is the most keys that S3 takes in one request.
 	maxDelete = 1000
 )
@@ -110,68 +107,6 @@ func signPayload(hexDigest string) func(*middleware.Stack) error {
 		_, err := stack.Finalize.Swap(set.ID(), set)
 		return err
 	}
-}
-
-// Get implements Store.
-func (s *S3) Get(ctx context.Context, key string, r Range) ([]byte, error) {
-	key = s.prefix + key
-	if r.Offset < 0 || r.Length < 0 || r.Offset+r.Length < 0 {
-		return nil, translate("get", key, ErrRange)
-	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	out, err := s.owner(key).client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: &key, Range: r.header()})
-	if err != nil {
-		return nil, translate("get", key, err)
-	}
-	defer out.Body.Close()
-	length, err := r.replyLength(aws.ToString(out.ContentRange), aws.ToInt64(out.ContentLength))
-	if err != nil {
-		return nil, translate("get", key, err)
-	}
-	data, err := readExactly(out.Body, length)
-	return data, translate("get", key, err)
-}
-
-func (r Range) header() *string {
-	switch {
-	case r.Length > 0:
-		return new(fmt.Sprintf("bytes=%d-%d", r.Offset, r.Offset+r.Length-1))
-	case r.Offset > 0:
-		return new(fmt.Sprintf("bytes=%d-", r.Offset))
-	}
-	return nil
-}
-
-// replyLength checks that a reply is for exactly r, and returns how long its
-// body must be. S3 silently clips a range to the object; we do not.
-func (r Range) replyLength(contentRange string, contentLength int64) (int64, error) {
-	if r == (Range{}) {
-		return contentLength, nil
-	}
-	var first, last, size int64
-	if _, err := fmt.Sscanf(contentRange, "bytes %d-%d/%d", &first, &last, &size); err != nil {
-		return 0, fmt.Errorf("reply has range %q: %w", contentRange, err)
-	}
-	from, to, err := r.Within(size)
-	if err == nil && (first != from || last != to-1) {
-		err = fmt.Errorf("reply has range %q, not %s", contentRange, *r.header())
-	}
-	return to - from, err
-}
-
-func readExactly(body io.Reader, length int64) ([]byte, error) {
-	if length < 0 || length > maxGet {
-		return nil, fmt.Errorf("%w: cannot hold a body of %d bytes", ErrRefused, length)
-	}
-	data := make([]byte, length)
-	if n, err := io.ReadFull(body, data); err != nil {
-		return nil, fmt.Errorf("body ended after %d of %d bytes: %w", n, length, err)
-	}
-	if n, _ := io.ReadFull(body, make([]byte, 1)); n > 0 {
-		return nil, fmt.Errorf("body is longer than %d bytes", length)
-	}
-	return data, nil
 }
 
 // Head implements Store.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -65,6 +66,7 @@ func (cfg S3Config) options(ctx context.Context, transport http.RoundTripper) (s
 // An endpoint is one server of the store.
 type endpoint struct {
 	client  *s3.Client
+	signer  *v4.Signer
 	options s3.Options
 	bucket  string
 	home    url.URL // where bucket is
@@ -77,7 +79,7 @@ func newEndpoint(ctx context.Context, options s3.Options, address, bucket string
 		}
 		options.BaseEndpoint, options.UsePathStyle = &address, true
 	}
-	e := &endpoint{client: s3.New(options), options: options, bucket: bucket}
+	e := &endpoint{client: s3.New(options), signer: newSigner(), options: options, bucket: bucket}
 	var err error
 	e.home, err = e.locate(ctx, bucket)
 	return e, err

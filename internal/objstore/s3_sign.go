@@ -15,10 +15,12 @@ import (
 // SignedLifetime is how long a SignedRequest may be sent for.
 const SignedLifetime = time.Hour
 
-var presigner = v4.NewSigner(func(o *v4.SignerOptions) {
-	o.DisableURIPathEscaping = true // S3 signs a path that was escaped once, not twice
-	o.DisableHeaderHoisting = true  // stores check a checksum in a header, not always one in the query
-})
+func newSigner() *v4.Signer {
+	return v4.NewSigner(func(o *v4.SignerOptions) {
+		o.DisableURIPathEscaping = true // S3 signs a path that was escaped once, not twice
+		o.DisableHeaderHoisting = true  // stores check a checksum in a header, not always one in the query
+	})
+}
 
 // SignPut implements Signer. The digest is signed twice, as the payload's hash
 // and as its checksum, because stores differ in which of the two they enforce.
@@ -58,7 +60,7 @@ func (s *S3) presign(ctx context.Context, request *http.Request, bucket, key, pa
 	if err != nil {
 		return SignedRequest{}, translate("sign", key, err)
 	}
-	signedURL, _, err := presigner.PresignHTTP(ctx, credentials, request, payload, "s3", e.options.Region, time.Now())
+	signedURL, _, err := e.signer.PresignHTTP(ctx, credentials, request, payload, "s3", e.options.Region, time.Now())
 	if err != nil {
 		return SignedRequest{}, translate("sign", key, err)
 	}

@@ -103,31 +103,38 @@ func expectBytes(ctx context.Context, s objstore.Store, key string, r objstore.R
 }
 
 func expectKeys(ctx context.Context, s objstore.Store, prefix, after string, want []string) error {
-	return eventually(ctx, func() error {
-		var got []string
-		for object, err := range s.List(ctx, prefix, after) {
-			if err != nil {
-				return err
-			}
-			if len(got) > 0 && object.Key <= got[len(got)-1] {
-				return fmt.Errorf("listing has %q after %q", object.Key, got[len(got)-1])
-			}
-			got = append(got, object.Key)
-		}
-		if !slices.Equal(got, want) {
-			return fmt.Errorf("listing %q after %q has %d keys, want %d: %w", prefix, after, len(got), len(want), errNotYet)
-		}
-		return nil
-	})
+	return eventually(ctx, func() error { return compareListing(ctx, s, prefix, after, want) })
 }
 
-func expectGone(ctx context.Context, s objstore.Store, key string) error {
+func compareListing(ctx context.Context, s objstore.Store, prefix, after string, want []string) error {
+	var got []string
+	for object, err := range s.List(ctx, prefix, after) {
+		if err != nil {
+			return err
+		}
+		if len(got) > 0 && object.Key <= got[len(got)-1] {
+			return fmt.Errorf("listing has %q after %q", object.Key, got[len(got)-1])
+		}
+		got = append(got, object.Key)
+	}
+	if !slices.Equal(got, want) {
+		return fmt.Errorf("listing %q after %q has %d keys, want %d: %w", prefix, after, len(got), len(want), errNotYet)
+	}
+	return nil
+}
+
+// expectDeleted deletes keys until their directory lists only those kept. Once
+// is not enough: a PUT that failed may land afterwards, and bring its key back.
+func expectDeleted(ctx context.Context, s objstore.Store, dir string, keys, kept []string) error {
 	return eventually(ctx, func() error {
-		_, err := s.Get(ctx, key, objstore.Range{})
+		if err := cmp.Or(s.Delete(ctx, keys...), compareListing(ctx, s, dir, "", kept)); err != nil {
+			return err
+		}
+		_, err := s.Get(ctx, keys[0], objstore.Range{})
 		if errors.Is(err, objstore.ErrMissing) {
 			return nil
 		}
-		return cmp.Or(err, fmt.Errorf("the delete of %s: %w", key, errNotYet))
+		return cmp.Or(err, fmt.Errorf("the delete of %s: %w", keys[0], errNotYet))
 	})
 }
 
@@ -195,8 +202,7 @@ func checkRepeatedPuts(ctx context.Context, s objstore.Store) error {
 	return cmp.Or(
 		each(make([]int, 8), func(int) error { return s.Put(ctx, key, data) }),
 		expectBytes(ctx, s, key, objstore.Range{}, data),
-		s.Delete(ctx, key),
-		expectGone(ctx, s, key),
+		expectDeleted(ctx, s, "repeats/", []string{key}, nil),
 	)
 }
 
@@ -216,8 +222,7 @@ func checkListing(ctx context.Context, s objstore.Store) error {
 		}
 		break
 	}
-	// Only a few keys are awaited: a failed PUT may land late and bring its key back for good.
-	return cmp.Or(s.Delete(ctx, keys[1:]...), expectGone(ctx, s, keys[1099]), expectKeys(ctx, s, "list/000", "", keys[:1]))
+	return expectDeleted(ctx, s, "list/", keys[1:], keys[:1])
 }
 
 func checkCancelled(ctx context.Context, s objstore.Store) error {
