@@ -1,0 +1,88 @@
+package registertest
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/register"
+)
+
+// Disk is a register's disk in memory. It outlives the processes that use it.
+type Disk struct {
+	mu      sync.Mutex
+	random  *rand.Rand
+	record  []byte
+	latency time.Duration
+	full    bool
+}
+
+// NewDisk returns an empty disk on which a save takes about a millisecond.
+func NewDisk(seed uint64) *Disk {
+	return &Disk{random: rand.New(rand.NewPCG(seed, 1)), latency: time.Millisecond}
+}
+
+// Image returns what the disk holds, for Restore.
+func (d *Disk) Image() []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.record
+}
+
+// Restore turns the disk back to an image. Nil wipes it.
+func (d *Disk) Restore(image []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.record = image
+}
+
+// SetLatency sets the mean time of the saves that start from now on.
+func (d *Disk) SetLatency(latency time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.latency = latency
+}
+
+// SetFull makes saves fail, or work again.
+func (d *Disk) SetFull(full bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.full = full
+}
+
+// Mount gives the disk to a process that loses power when alive ends.
+func (d *Disk) Mount(alive context.Context) register.Disk { return mounted{d, alive} }
+
+type mounted struct {
+	*Disk
+	alive context.Context
+}
+
+func (m mounted) Load() ([]byte, error) { return m.Image(), nil }
+func (m mounted) Close() error          { return nil }
+
+// Save lands at a random moment while it runs, so a power cut may come before or after.
+func (m mounted) Save(record []byte) error {
+	m.mu.Lock()
+	before, after := m.random.Int64N(int64(m.latency)+1), m.random.Int64N(int64(m.latency)+1)
+	full := m.full
+	m.mu.Unlock()
+	if err := m.wait(time.Duration(before)); err != nil {
+		return err
+	}
+	if full {
+		return syscall.ENOSPC
+	}
+	m.Restore(record)
+	return m.wait(time.Duration(after))
+}
+
+func (m mounted) wait(d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-m.alive.Done():
+	}
+	return m.alive.Err()
+}

@@ -1,0 +1,126 @@
+package registertest
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// Network carries gRPC calls between hosts in memory, for any service.
+//
+// Like TCP it loses nothing while both ends live: what is sent into a cut
+// arrives when the cut heals, even if the sender has died since.
+type Network struct {
+	alive context.Context
+	stop  context.CancelFunc
+
+	mu        sync.Mutex
+	random    *rand.Rand
+	hosts     map[string]*Host
+	cuts      map[route]chan struct{} // closed when healed
+	lateness  float64
+	intercept func(Call)
+}
+
+type route struct{ from, to string }
+
+// Call is a unary call that has just reached its host.
+type Call struct{ From, To, Method string }
+
+// NewNetwork returns a network whose delays are drawn from seed.
+func NewNetwork(seed uint64) *Network {
+	n := &Network{
+		random: rand.New(rand.NewPCG(seed, 0)),
+		hosts:  make(map[string]*Host),
+		cuts:   make(map[route]chan struct{}),
+	}
+	n.alive, n.stop = context.WithCancel(context.Background())
+	return n
+}
+
+// Close kills every host and drops all that is in flight.
+func (n *Network) Close() { n.stop() }
+
+// Cut stops what one address sends to another, but not the reverse.
+func (n *Network) Cut(from, to string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if r := (route{from, to}); from != to && n.cuts[r] == nil {
+		n.cuts[r] = make(chan struct{})
+	}
+}
+
+// Separate cuts both ways between an address and each of the others.
+func (n *Network) Separate(address string, others ...string) {
+	for _, other := range others {
+		n.Cut(address, other)
+		n.Cut(other, address)
+	}
+}
+
+// Heal ends every cut.
+func (n *Network) Heal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, healed := range n.cuts {
+		close(healed)
+	}
+	clear(n.cuts)
+}
+
+// SetLateness makes a share of all messages take up to a second longer.
+func (n *Network) SetLateness(share float64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.lateness = share
+}
+
+// Intercept runs f before each unary call is handled, and holds the call until
+// f returns. That makes every call a named fault point.
+func (n *Network) Intercept(f func(Call)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.intercept = f
+}
+
+// arrival returns when a message sent now is due.
+func (n *Network) arrival() time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delay := 100*time.Microsecond + time.Duration(n.random.Int64N(int64(time.Millisecond)))
+	if n.random.Float64() < n.lateness {
+		delay += time.Duration(n.random.Int64N(int64(time.Second)))
+	}
+	return time.Now().Add(delay)
+}
+
+// travel waits until a message is due and its route is open. It reports false if ctx ends first.
+func (n *Network) travel(ctx context.Context, r route, due time.Time) bool {
+	select {
+	case <-time.After(time.Until(due)):
+	case <-ctx.Done():
+		return false
+	}
+	n.mu.Lock()
+	healed := n.cuts[r]
+	n.mu.Unlock()
+	if healed != nil {
+		select {
+		case <-healed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// reach returns the host now at an address, if it lives, and the interceptor.
+func (n *Network) reach(address string) (*Host, func(Call)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if h := n.hosts[address]; h != nil && h.alive.Err() == nil {
+		return h, n.intercept
+	}
+	return nil, nil
+}

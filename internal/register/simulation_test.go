@@ -1,0 +1,261 @@
+package register_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/register/registertest"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first schedule to simulate")
+	schedules = flag.Uint64("schedules", 24, "how many schedules to simulate")
+)
+
+const (
+	faultsPerSchedule = 60
+	// recovery is the simulated time in which all must be well once the faults stop.
+	recovery = 2 * time.Second
+)
+
+var machines = []string{"a", "b", "c", "d", "e"}
+
+// TestSimulation runs clients against real nodes under a seeded schedule of
+// faults, then stops the faults and demands recovery and a linearizable history.
+func TestSimulation(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := &simulation{seed: seed, random: rand.New(rand.NewPCG(seed, 2))}
+			synctest.Test(t, s.run)
+			if err := s.history.check(); err != nil {
+				t.Error(err)
+			}
+			t.Logf("%d operations, %d values", len(s.history.operations), len(s.history.seen))
+			if t.Failed() {
+				t.Logf("to repeat the schedule: go test ./internal/register -v -run Simulation -seed %d -schedules 1", seed)
+			}
+		})
+	}
+}
+
+type simulation struct {
+	*registertest.Cluster
+	seed     uint64
+	random   *rand.Rand
+	history  history
+	outsider *register.Remote // suffers cuts like any node
+	operator *register.Remote // never cut off
+	images   map[string][][]byte
+	spoiled  string // the machine whose disk lost writes, or is new, and has yet to vote
+	tasks    sync.WaitGroup
+}
+
+func (s *simulation) run(t *testing.T) {
+	s.history.seen, s.images = make(map[string]bool), make(map[string][][]byte)
+	s.Cluster = registertest.NewCluster(t, s.seed, machines[:[]int{3, 3, 5}[s.seed%3]]...)
+	if *schedules == 1 {
+		s.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	}
+	check(t, s.Init([]byte("0")))
+	s.outsider, s.operator = s.Remote("outsider"), s.Remote("watcher")
+	ctx, stop := context.WithCancel(t.Context())
+	for i, address := range append(slices.Clone(machines), "outsider") {
+		s.tasks.Go(func() { s.client(ctx, address, rand.New(rand.NewPCG(s.seed, uint64(10+i)))) })
+	}
+	for range faultsPerSchedule {
+		// From 1 ms, which lands inside a rejoin, to 1 s, which lets one finish.
+		time.Sleep(time.Duration(math.Pow(1000, s.random.Float64()) * float64(time.Millisecond)))
+		s.Logger.Info("fault", "what", s.fault(ctx))
+	}
+	s.mend()
+	for _, address := range machines {
+		s.Boot(address)
+	}
+	s.Logger.Info("the faults are over")
+	stop()
+	time.Sleep(recovery)
+	s.demandHealth(t)
+	s.tasks.Wait()
+}
+
+func (s *simulation) demandHealth(t *testing.T) {
+	status := s.operator.Status(t.Context())
+	if status.Waiting != "" {
+		t.Errorf("%v after the faults stopped: %+v", recovery, status)
+	}
+	registers := []register.Register{s.outsider}
+	for _, m := range status.Members {
+		registers = append(registers, s.Node(m.Address))
+	}
+	for _, r := range registers {
+		value, err := s.history.read(t.Context(), r)
+		if err == nil {
+			_, err = s.history.swap(t.Context(), r, value)
+		}
+		if err != nil {
+			t.Errorf("after the faults stopped: %v", err)
+		}
+	}
+}
+
+// client reads, swaps and watches through whatever runs at an address.
+func (s *simulation) client(ctx context.Context, address string, random *rand.Rand) {
+	value := "0"
+	for ctx.Err() == nil {
+		time.Sleep(time.Duration(random.Int64N(int64(40 * time.Millisecond))))
+		var r register.Register = s.outsider
+		if node := s.Node(address); node != nil {
+			r = node
+		} else if address != "outsider" {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(random.Int64N(int64(time.Second))))
+		switch view, _ := r.Watch(); random.IntN(4) {
+		case 0:
+			if got, err := s.history.read(ctx, r); err == nil {
+				value = got
+			}
+		case 1:
+			if view.Value != nil {
+				value = s.history.saw(view.Value)
+			}
+			fallthrough
+		default:
+			if next, err := s.history.swap(ctx, r, value); err == nil {
+				value = next
+			}
+		}
+		cancel()
+	}
+}
+
+func (s *simulation) mend() {
+	s.Heal()
+	s.SetLateness(0)
+	for _, address := range machines {
+		s.Disk(address).SetFull(false)
+		s.Disk(address).SetLatency(time.Millisecond)
+	}
+}
+
+// pick chooses a machine, the leader more often than any other.
+func (s *simulation) pick() string {
+	address, wantLeader := machines[s.random.IntN(len(machines))], s.random.IntN(4) == 0
+	if view, _ := s.operator.Watch(); wantLeader && view.Leader != "" {
+		return view.Leader
+	}
+	return address
+}
+
+// fault does one thing to the cluster, good or bad, and says what.
+func (s *simulation) fault(ctx context.Context) string {
+	x, y, dice, draw := s.pick(), s.pick(), s.random.IntN(100), s.random.Float64()
+	for _, address := range machines {
+		s.images[address] = append(s.images[address], s.Disk(address).Image())
+	}
+	switch {
+	case dice < 8:
+		s.Crash(x)
+		return "crash " + x
+	case dice < 18:
+		s.Crash(x)
+		s.Boot(x)
+		return "restart " + x
+	case dice < 20:
+		s.Crash(machines...)
+		return "power cut"
+	case dice < 34:
+		return s.spoil(ctx, x, draw)
+	case dice < 40:
+		s.Separate(x, append(slices.Clone(machines), "outsider")...)
+		return "isolate " + x
+	case dice < 48:
+		s.Cut(x, y)
+		return "cut from " + x + " to " + y
+	case dice < 51:
+		s.SetLateness(0.02)
+		return "late messages"
+	case dice < 54:
+		s.Disk(x).SetLatency(200 * time.Millisecond)
+		return "slow disk at " + x
+	case dice < 57:
+		s.Disk(x).SetFull(true)
+		return "full disk at " + x
+	case dice < 60:
+		if node := s.Node(x); node != nil {
+			s.tasks.Go(func() { _ = node.Resign(ctx) })
+		}
+		return "resign " + x
+	case dice < 68:
+		return s.changeMembers(ctx, x)
+	case dice < 84:
+		s.mend()
+		return "mend"
+	default:
+		for _, address := range machines {
+			s.Boot(address)
+		}
+		return "boot all"
+	}
+}
+
+// whole returns the members, and whether another disk may be spoiled: the
+// register promises to survive one at a time.
+func (s *simulation) whole(ctx context.Context) (members []string, ok bool) {
+	for _, m := range s.operator.Status(ctx).Members {
+		members = append(members, m.Address)
+		if m.Address == s.spoiled && m.Votes {
+			s.spoiled = ""
+		}
+	}
+	return members, s.spoiled == ""
+}
+
+func (s *simulation) spoil(ctx context.Context, x string, draw float64) string {
+	if members, ok := s.whole(ctx); !slices.Contains(members, x) || (!ok && s.spoiled != x) {
+		return "none"
+	}
+	s.spoiled = x
+	s.Crash(x)
+	defer s.Boot(x)
+	if draw < 0.25 {
+		s.Disk(x).Restore(nil)
+		return "empty disk at " + x
+	}
+	s.Disk(x).Restore(s.images[x][int(draw*float64(len(s.images[x])))])
+	return "old disk at " + x
+}
+
+// changeMembers adds x or removes it, while other faults go on.
+func (s *simulation) changeMembers(ctx context.Context, x string) string {
+	members, ok := s.whole(ctx)
+	switch {
+	case !ok:
+		return "none"
+	case !slices.Contains(members, x):
+		s.spoiled = x
+		s.Boot(x)
+		s.tasks.Go(func() {
+			for s.operator.Add(ctx, x) != nil && !errors.Is(ctx.Err(), context.Canceled) {
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		return "add " + x
+	case len(members) > 3:
+		s.tasks.Go(func() { _ = s.operator.Remove(ctx, x) })
+		return "remove " + x
+	}
+	return "none"
+}
