@@ -34,6 +34,7 @@ type link struct {
 	newest    watermark // of any server, for Write.since
 	ids       atomic.Uint64
 	patience  patience
+	scout     scout
 	transfers transfers
 	spare     spareCalls
 

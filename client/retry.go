@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,7 +18,7 @@ const (
 	maxFailoverBackoff = 50 * time.Millisecond
 	failoverSpan       = 3 * time.Second
 	maxOutageBackoff   = 250 * time.Millisecond
-	maxDialBackoff     = 250 * time.Millisecond
+	maxDialBackoff     = 500 * time.Millisecond
 	minOverloadBackoff = 50 * time.Millisecond
 	maxOverloadBackoff = 2 * time.Second
 
@@ -34,8 +35,10 @@ type backoff struct{ ceiling time.Duration }
 
 func (b *backoff) next(most time.Duration) time.Duration {
 	b.ceiling = min(max(2*b.ceiling, firstBackoff), most)
-	return b.ceiling/2 + rand.N(b.ceiling/2)
+	return jitter(b.ceiling)
 }
+
+func jitter(most time.Duration) time.Duration { return most/2 + rand.N(most/2) }
 
 // sleep reports whether d passed before the context ended.
 func sleep(ctx context.Context, d time.Duration) bool {
@@ -56,6 +59,7 @@ func (l *link) retry(ctx context.Context, attempt func(context.Context, *session
 		return gaveUp(ctx, api.Errorf(ErrUnavailable, "", "nothing was sent"))
 	}
 	var failures failures
+	defer failures.end()
 	for {
 		s, failure := l.session(ctx)
 		if failure != nil {
@@ -67,11 +71,7 @@ func (l *link) retry(ctx context.Context, attempt func(context.Context, *session
 		if !failure.Code.Transient() || failure.Code == ErrOverloaded && l.config.NoRetryOverloaded {
 			return failure
 		}
-		pause := failures.add(s, failure.Code)
-		if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < pause+deadlineMargin {
-			<-ctx.Done()
-		}
-		if !sleep(ctx, pause) {
+		if !failures.wait(ctx, s, failure.Code) {
 			return gaveUp(ctx, failure)
 		}
 	}
@@ -83,10 +83,44 @@ type failures struct {
 	first   time.Time
 	session *session  // of the latest
 	since   time.Time // when that session first failed
+	scout   *scout    // set if this request is its link's
 }
 
-// add records a failure, and returns the pause before the next attempt.
-func (f *failures) add(s *session, code api.Code) time.Duration {
+// wait records a failure, pauses, and reports whether to try again.
+func (f *failures) wait(ctx context.Context, s *session, code api.Code) bool {
+	again := f.session == s
+	if f.record(s, code) > shunAfter && len(s.link.known()) > 1 {
+		s.shun()
+	}
+	var pause time.Duration
+	var scoutBack <-chan struct{}
+	if again && code != ErrOverloaded && f.scout == nil {
+		if scoutBack = s.link.scout.volunteer(); scoutBack == nil {
+			f.scout = &s.link.scout
+		}
+	}
+	switch {
+	case code == ErrOverloaded:
+		f.ceiling = max(f.ceiling, minOverloadBackoff)
+		pause = f.next(maxOverloadBackoff)
+	case scoutBack == nil && time.Since(f.first) < failoverSpan:
+		pause = f.next(maxFailoverBackoff)
+	default:
+		pause = jitter(maxOutageBackoff)
+	}
+	select {
+	case <-time.After(pause):
+	case <-scoutBack:
+	case <-ctx.Done():
+	}
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < deadlineMargin {
+		<-ctx.Done()
+	}
+	return ctx.Err() == nil
+}
+
+// record returns for how long the session has been failing this request.
+func (f *failures) record(s *session, code api.Code) time.Duration {
 	now := time.Now()
 	if f.first.IsZero() {
 		f.first = now
@@ -94,17 +128,40 @@ func (f *failures) add(s *session, code api.Code) time.Duration {
 	if f.session != s || code == ErrOverloaded {
 		f.session, f.since = s, now
 	}
-	if now.Sub(f.since) > shunAfter && len(s.link.known()) > 1 {
-		s.shun()
+	return now.Sub(f.since)
+}
+
+func (f *failures) end() {
+	if f.scout != nil {
+		f.scout.back()
 	}
-	switch {
-	case code == ErrOverloaded:
-		f.ceiling = max(f.ceiling, minOverloadBackoff)
-		return f.next(maxOverloadBackoff)
-	case now.Sub(f.first) < failoverSpan:
-		return f.next(maxFailoverBackoff)
+}
+
+// scout lets one request of a link retry often, and has the others retry
+// seldom, or as soon as that one is done. A failover stops every write at
+// once: if all retried often, they would take the CPU that it needs.
+type scout struct {
+	mu   sync.Mutex
+	done chan struct{} // nil while there is no scout
+}
+
+// volunteer returns nil if the caller is now the scout, and must call back.
+// Otherwise the channel closes when the scout is done.
+func (s *scout) volunteer() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	done := s.done
+	if done == nil {
+		s.done = make(chan struct{})
 	}
-	return f.next(maxOutageBackoff)
+	return done
+}
+
+func (s *scout) back() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.done)
+	s.done = nil
 }
 
 // Call runs any gRPC call on the client's connection, again and again while it

@@ -1,0 +1,200 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// store answers HTTP requests without a socket.
+type store http.HandlerFunc
+
+func (s store) RoundTrip(r *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	s(recorder, r)
+	if err := r.Context().Err(); err != nil {
+		return nil, err
+	}
+	return recorder.Result(), nil
+}
+
+func (s store) use(c *client.Config) { c.HTTPClient = &http.Client{Transport: s} }
+
+func (*actor) SignUpload(_ context.Context, r *api.SignUploadRequest) (*api.SignUploadResponse, error) {
+	return &api.SignUploadResponse{Puts: []*api.SignedRequest{{Url: fmt.Sprintf("http://store/%x", r.Chunks[0].Sha256)}}}, nil
+}
+
+func random(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(data)
+	return data
+}
+
+func content(c *api.Content) *api.Response {
+	return &api.Response{Response: &api.Response_Content{Content: c}}
+}
+
+// oneObject scripts a file that is one object, and grants any write.
+func oneObject(s *stage, entry *api.Entry, sum []byte) {
+	part := &api.Part{Size: entry.Size, Sha256: sum, Get: &api.SignedRequest{Url: "http://store/the-object?signature=secret"}}
+	s.answer = func(_ *actor, r *api.Request) *api.Response {
+		if r.GetWrite() != nil {
+			return applied(11)
+		}
+		return content(&api.Content{Version: 7, Entry: entry, Parts: []*api.Part{part}})
+	}
+}
+
+func TestReadOutlastsTheStore(t *testing.T) {
+	data := random(100_000)
+	sum := sha256.Sum256(data)
+	flipped := append([]byte{^data[0]}, data[1:]...)
+	status := func(code int) store { return func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(code) } }
+	serve := func(data []byte) store { return func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(data) } }
+	for name, test := range map[string]struct {
+		fault store
+		lasts time.Duration
+		code  api.Code
+	}{
+		"missing for a minute": {status(404), time.Minute, api.Code_OK},
+		"missing for good":     {status(404), time.Hour, client.ErrUnavailable},
+		"throttled":            {status(503), 5 * time.Second, api.Code_OK},
+		"signature ran out":    {status(403), time.Millisecond, api.Code_OK},
+		"forbidden":            {status(403), time.Hour, client.ErrDenied},
+		"stuck":                {func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }, time.Millisecond, api.Code_OK},
+		"flipped once":         {serve(flipped), time.Millisecond, api.Code_OK},
+		"flipped for good":     {serve(flipped), time.Hour, client.ErrCorrupt},
+		"truncated for good":   {serve(data[:10]), time.Hour, client.ErrCorrupt},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, over := newStage(t, "a"), time.Now().Add(test.lasts)
+				oneObject(s, &api.Entry{Size: uint64(len(data))}, sum[:])
+				c := s.dial(store(func(w http.ResponseWriter, r *http.Request) {
+					if time.Now().Before(over) {
+						test.fault(w, r)
+					} else {
+						serve(data)(w, r)
+					}
+				}).use)
+				got, _, err := c.ReadFile(within(t, test.lasts+time.Second), "/f")
+				if wantCode(t, err, test.code); err == nil && !bytes.Equal(got, data) {
+					t.Fatal("wrong bytes")
+				}
+				if err != nil && (!strings.Contains(err.Error(), "the-object") || strings.Contains(err.Error(), "secret")) {
+					t.Fatalf("%q should name the object, without its signature", err)
+				}
+			})
+		})
+	}
+}
+
+func TestMissingObjectOfAnExpiredVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		oneObject(s, &api.Entry{Size: 100_000}, make([]byte, sha256.Size))
+		f, err := s.dial(store(http.NotFound).use).Open(t.Context(), "/f")
+		ok(t, err)
+		defer f.Close()
+		s.locked(func() {
+			s.inTurn(&api.Response{Response: &api.Response_Error{Error: &api.Error{Code: client.ErrExpired}}})
+		})
+		_, err = f.WriteTo(io.Discard)
+		wantCode(t, err, client.ErrExpired)
+	})
+}
+
+func TestReferenceIsReadInRangesWithItsETagChecked(t *testing.T) {
+	data := random(9<<20 + 17)
+	for etag, code := range map[string]api.Code{`"same"`: api.Code_OK, `"other"`: client.ErrCorrupt} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t, "a")
+			oneObject(s, &api.Entry{Size: uint64(len(data)), Reference: &api.Reference{Etag: "same"}}, nil)
+			got, _, err := s.dial(store(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("ETag", etag)
+				http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+			}).use).ReadFile(t.Context(), "/f")
+			if wantCode(t, err, code); err == nil && !bytes.Equal(got, data) {
+				t.Fatal("wrong bytes")
+			}
+		})
+	}
+}
+
+func TestUploadRetriesAndKeepsItsTicket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, over := newStage(t, "a"), time.Now().Add(45*time.Second)
+		s.inTurn(applied(11))
+		var stored atomic.Int64
+		c := s.dial(store(func(w http.ResponseWriter, r *http.Request) {
+			if time.Now().Before(over) || r.Method != http.MethodPut {
+				w.WriteHeader(http.StatusInternalServerError)
+				return
+			}
+			stored.Add(r.ContentLength)
+		}).use)
+		_, err := c.Put(t.Context(), "/f", random(17<<20), client.PutOptions{})
+		ok(t, err)
+		w := s.received()
+		if len(w) != 3 || w[1].Ops[0].GetRenewLease() == nil || len(w[2].Ops[0].GetPut().GetUpload().GetChunks()) != 3 || stored.Load() != 17<<20 {
+			t.Fatalf("stored %d bytes, with writes %v", stored.Load(), w)
+		}
+	})
+}
+
+func TestUploadWhoseSourceFailsMakesNoFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		s.inTurn(applied(11))
+		c := s.dial(store(func(http.ResponseWriter, *http.Request) {}).use)
+		r := io.MultiReader(bytes.NewReader(random(9<<20)), iotest.ErrReader(io.ErrUnexpectedEOF))
+		_, err := c.PutFrom(t.Context(), "/f", r, client.PutOptions{})
+		if w := s.received(); !errors.Is(err, io.ErrUnexpectedEOF) || len(w) != 2 || w[1].Ops[0].GetDropLease() == nil {
+			t.Fatalf("%v, with writes %v", err, w)
+		}
+	})
+}
+
+// FuzzAnswers gives any one answer to every request: no call may panic or hang.
+func FuzzAnswers(f *testing.F) {
+	file := &api.Content{Entry: &api.Entry{Size: 5}, Parts: []*api.Part{{Size: 3, Get: &api.SignedRequest{Url: "http://store/x"}}}}
+	for _, seed := range []*api.Response{applied(1), stale(), found(1), content(file), {}} {
+		encoded, _ := proto.Marshal(seed)
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var response api.Response
+		if proto.Unmarshal(encoded, &response) != nil {
+			return
+		}
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t, "a")
+			s.inTurn(&response)
+			s.list = func(*actor, *api.ListRequest, api.Tree_ListServer) error { return nil }
+			c := s.dial(store(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("abc")) }).use)
+			_, _ = c.RemoveAll(within(t, time.Second), "/d", client.Guarded{})
+			_, _ = c.Usage(within(t, time.Second), "/d")
+			if file, err := c.Open(within(t, time.Second), "/f"); err == nil {
+				_, _ = io.CopyN(io.Discard, file, 100)
+				_ = file.Close()
+			}
+		})
+	})
+}
