@@ -83,7 +83,7 @@ func checkForgeries(ctx context.Context, s objstore.Store, signer objstore.Signe
 func send(ctx context.Context, method string, signed objstore.SignedRequest, body []byte) (reply []byte, err error) {
 	var status int
 	err = eventually(ctx, func() error {
-		if status, reply, err = sendOnce(ctx, method, signed, body); err != nil || status >= 500 {
+		if status, reply, err = sendOnce(ctx, method, signed, body); err != nil || status >= 500 && status != http.StatusNotImplemented {
 			return fmt.Errorf("status %d, %v: %w", status, err, errNotYet)
 		}
 		return nil
