@@ -1,0 +1,143 @@
+// Package load drives workers in an open loop and measures how they fare.
+//
+// Every worker has a fixed schedule, and waits for each answer before it sends
+// again. An operation is timed from when it was due, so a stall is charged to
+// every operation that it held up, and not only to the one that met it.
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// Limit is the latency beyond which an operation is late.
+	Limit = 250 * time.Millisecond
+	// Never is the latency charged to an operation that got no answer.
+	Never = time.Minute
+	// patience is how long answers are awaited once the run has ended.
+	patience = 20 * time.Second
+)
+
+// Kind is what an operation does.
+type Kind uint8
+
+// The kinds of operation. All but Read are writes.
+const (
+	Read Kind = iota
+	Create
+	Rename
+	Mkdir
+	kinds
+)
+
+// Outcome is how an operation ended.
+type Outcome uint8
+
+// The outcomes of an operation.
+const (
+	Failed   Outcome = iota // unavailable, overloaded or unknown
+	Answered                // a read, or a write that was refused
+	Changed                 // a write that changed the tree
+)
+
+// Worker is one client with work to do.
+type Worker interface {
+	// Writes draws whether the next operation is a write.
+	Writes() bool
+	// Step sends one operation and waits for its answer.
+	Step(ctx context.Context, write bool) (Kind, Outcome)
+}
+
+// Schedule says when operations are due.
+type Schedule struct {
+	Rate     float64       // operations a second, over all workers
+	Start    time.Time     // of the warm-up
+	WarmUp   time.Duration // what is due during it is sent and checked, but not measured
+	Duration time.Duration
+	Seed     uint64
+}
+
+// From is when the measured time begins.
+func (s Schedule) From() time.Time { return s.Start.Add(s.WarmUp) }
+
+// End is when the measured time ends.
+func (s Schedule) End() time.Time { return s.From().Add(s.Duration) }
+
+// Run drives the workers through the schedule, and calls each once a second.
+// Workers 2n and 2n+1 are due at the same instants, so that they can be made to race.
+func Run(ctx context.Context, s Schedule, workers []Worker, each func(Second)) Result {
+	ctx, cancel := context.WithDeadline(ctx, s.End().Add(patience))
+	defer cancel()
+	m := newMeter(s)
+	period := time.Duration(float64(len(workers)) / s.Rate * float64(time.Second))
+	phases := rand.New(rand.NewPCG(s.Seed, 0))
+	var running sync.WaitGroup
+	var phase time.Duration
+	for i, w := range workers {
+		if i%2 == 0 {
+			phase = time.Duration(phases.Int64N(int64(period) + 1))
+		}
+		first := phase
+		running.Go(func() { drive(ctx, w, m, m.shard(i), first, max(period, 1)) })
+	}
+	for n := time.Second; n <= m.end && Sleep(ctx, time.Until(s.Start.Add(n))); n += time.Second {
+		each(m.second(n))
+	}
+	running.Wait()
+	return m.result()
+}
+
+// drive keeps one worker to its schedule. Times are offsets from the start.
+func drive(ctx context.Context, w Worker, m *meter, s *shard, due, period time.Duration) {
+	// A context of its own, or all workers would contend for one channel's lock.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for ; due < m.end && ctx.Err() == nil; due += period {
+		now := m.now()
+		if now > m.end+Limit {
+			break
+		}
+		if now < due {
+			timer.Reset(due - now)
+			select {
+			case <-timer.C:
+			case <-ctx.Done():
+				return
+			}
+		}
+		kind, outcome := w.Step(ctx, w.Writes())
+		m.record(s, kind, outcome, due)
+	}
+	for ; due < m.end; due += period {
+		m.unsent(s, w.Writes(), due)
+	}
+}
+
+// Sleep waits for d, and reports false if ctx ended first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// EverySecond calls f once a second until end, and at once whenever it is behind.
+func EverySecond(ctx context.Context, start, end time.Time, f func(context.Context)) {
+	ctx, cancel := context.WithDeadline(ctx, end.Add(patience))
+	defer cancel()
+	for due := start; due.Before(end) && time.Now().Before(end); due = due.Add(time.Second) {
+		if !Sleep(ctx, time.Until(due)) {
+			return
+		}
+		f(ctx)
+	}
+}

@@ -1,0 +1,86 @@
+package load
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// scripted is a worker that only writes, and is told the time since the start.
+type scripted struct {
+	start time.Time
+	step  func(now time.Duration) Outcome
+}
+
+func (scripted) Writes() bool { return true }
+
+func (w scripted) Step(context.Context, bool) (Kind, Outcome) {
+	return Create, w.step(time.Since(w.start))
+}
+
+// run offers 1,000 writes a second for a second of warm-up and ten more, on a fake clock.
+func run(t *testing.T, step func(now time.Duration) Outcome) (r Result) {
+	synctest.Test(t, func(t *testing.T) {
+		s := Schedule{Rate: 1000, Start: time.Now(), WarmUp: time.Second, Duration: 10 * time.Second}
+		workers := make([]Worker, 100)
+		for i := range workers {
+			workers[i] = scripted{s.Start, step}
+		}
+		r = Run(t.Context(), s, workers, func(Second) {})
+	})
+	if due := r.Writes + r.Failed + r.Unsent; due != 10_000 {
+		t.Errorf("%d operations are accounted for, want 10000", due)
+	}
+	return r
+}
+
+func TestStallIsChargedToAllThatItHeldUp(t *testing.T) {
+	r := run(t, func(now time.Duration) Outcome {
+		if now >= 3*time.Second && now < 5*time.Second {
+			time.Sleep(5*time.Second - now)
+		}
+		return Changed
+	})
+	// A closed loop would see 100 slow operations, one for each worker.
+	if r.Late < 1700 || r.Late > 1800 || r.Write.P99 < 1800*time.Millisecond {
+		t.Errorf("late %d, p99 %v; want about 1750 and 1.9s", r.Late, r.Write.P99)
+	}
+	if r.LongestGap < 2*time.Second || r.LongestGap > 2100*time.Millisecond {
+		t.Errorf("longest gap %v, want 2s", r.LongestGap)
+	}
+}
+
+func TestQuickFailuresAreLate(t *testing.T) {
+	r := run(t, func(now time.Duration) Outcome {
+		if now >= 10*time.Second {
+			return Failed
+		}
+		return Changed
+	})
+	if r.Failed != 1000 || r.Late != 1000 || r.Write.P99 != Never || r.LongestGap < time.Second {
+		t.Errorf("got %+v, want the last second failed, late and a gap", r)
+	}
+}
+
+func TestBacklogIsNotThroughput(t *testing.T) {
+	r := run(t, func(time.Duration) Outcome {
+		time.Sleep(200 * time.Millisecond) // twice the time that a worker has
+		return Changed
+	})
+	if r.Writes > 5000 || r.Unsent < 5000 || r.Late != 10_000 {
+		t.Errorf("got %+v, want at most half answered and all late", r.Counts)
+	}
+}
+
+func TestWarmUpIsNotMeasured(t *testing.T) {
+	r := run(t, func(now time.Duration) Outcome {
+		if now < time.Second {
+			return Failed
+		}
+		return Changed
+	})
+	if r.Late != 0 || r.Creates != 10_000 {
+		t.Errorf("got %+v, want none late", r.Counts)
+	}
+}

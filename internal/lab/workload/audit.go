@@ -1,0 +1,196 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+const listingsAtOnce = 32
+
+// Audited says how much an audit covered.
+type Audited struct {
+	Files       uint64 `json:"files"`
+	Directories uint64 `json:"directories"`
+	Skimmed     uint64 `json:"skimmed"` // files of a huge preload that were checked only through their totals
+	Read        int    `json:"read"`    // files whose bytes were compared
+}
+
+// part is a directory whose contents a workload can vouch for.
+type part struct {
+	// at is where it must be. With several paths, it is at just one; "" is nowhere.
+	at []string
+	// check lists it. If nil, it is to hold nothing but other parts.
+	check func(ctx context.Context, a *audit, path string) (totals, answer)
+}
+
+// audit walks down from a workload's root to its parts, and has each checked.
+type audit struct {
+	session
+	group   *errgroup.Group
+	parts   map[string]*part
+	above   map[string]bool // the ancestors of parts
+	samples samples
+	skimmed atomic.Uint64
+
+	mu    sync.Mutex
+	found map[*part]int
+}
+
+// Audit compares the workload's directory with all that was acknowledged: each
+// file's name, size and version, each directory's totals, and a sample of bytes.
+// What it finds amiss counts as wrong. An error means that it could not finish.
+func (w *Workload) Audit(ctx context.Context, c Client) (Audited, error) {
+	parts := w.job.parts()
+	if w.ballast != nil {
+		parts = append(parts, w.ballast.parts()...)
+	}
+	a := newAudit(session{c, &w.checker}, parts)
+	var root *api.Entry
+	ans := persist(ctx, func() (ans answer) {
+		root, ans = a.stat(ctx, w.root)
+		return ans
+	})
+	if !ans.ok() {
+		return Audited{}, fmt.Errorf("audit: %w", ans.err)
+	}
+	group, running := errgroup.WithContext(ctx)
+	a.group = group
+	group.SetLimit(listingsAtOnce)
+	group.Go(func() error { return a.descend(running, w.root, root) })
+	if err := group.Wait(); err != nil {
+		return Audited{}, fmt.Errorf("audit: %w", err)
+	}
+	for i := range parts {
+		if p := &parts[i]; a.found[p] > 1 || a.found[p] == 0 && !slices.Contains(p.at, "") {
+			a.wrong(p.at[0], "lost or duplicated: found in %d places", a.found[p])
+		}
+	}
+	read, err := a.readSamples(ctx)
+	return Audited{root.GetFiles(), root.GetDirectories(), a.skimmed.Load(), read}, err
+}
+
+func newAudit(s session, parts []part) *audit {
+	a := &audit{session: s, parts: map[string]*part{}, above: map[string]bool{}, found: map[*part]int{}}
+	for i := range parts {
+		for _, at := range parts[i].at {
+			a.parts[at] = &parts[i]
+			for dir := path.Dir(at); len(dir) > 1; dir = path.Dir(dir) {
+				a.above[dir] = true
+			}
+		}
+	}
+	return a
+}
+
+// spawn runs f beside its caller if there is room, and otherwise in its place.
+func (a *audit) spawn(f func() error) error {
+	if a.group.TryGo(f) {
+		return nil
+	}
+	return f()
+}
+
+func (a *audit) descend(ctx context.Context, dir string, e *api.Entry) error {
+	p := a.parts[dir]
+	if e.GetKind() != api.Kind_DIRECTORY || p == nil && !a.above[dir] {
+		a.wrong(dir, "listed, though it was never written, or was moved or deleted")
+		return nil
+	}
+	a.mu.Lock()
+	a.found[p]++
+	a.mu.Unlock()
+	var children []*api.Entry
+	var counted totals
+	ans := persist(ctx, func() (ans answer) {
+		if p != nil && p.check != nil {
+			counted, ans = p.check(ctx, a, dir)
+		} else {
+			children, counted, ans = a.children(ctx, dir)
+		}
+		return ans
+	})
+	if ans.failed() {
+		return ans.err
+	}
+	if ans.ok() {
+		a.checkTotals(dir, e, counted)
+	}
+	for _, child := range children {
+		if err := a.spawn(func() error { return a.descend(ctx, dir+"/"+child.GetName(), child) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *audit) children(ctx context.Context, dir string) (children []*api.Entry, counted totals, ans answer) {
+	newest := a.newest.Load()
+	version, err := a.client.List(ctx, dir, "", false, func(e *api.Entry) {
+		children = append(children, e)
+		counted.add(e)
+	})
+	ans = a.answered(dir, newest, version, err)
+	a.expect(ans, api.Code_OK)
+	return children, counted, ans
+}
+
+// skim checks a directory by its totals of files and bytes alone.
+func (a *audit) skim(ctx context.Context, dir string, want totals) (totals, answer) {
+	e, ans := a.stat(ctx, dir)
+	a.expect(ans, api.Code_OK)
+	if ans.ok() {
+		a.skimmed.Add(want.files)
+	}
+	want.directories = e.GetDirectories()
+	return want, ans
+}
+
+func (a *audit) readSamples(ctx context.Context) (int, error) {
+	files := slices.Concat(a.samples.kept[:]...)
+	err := inBatches(ctx, uint64(len(files)), 1, func(ctx context.Context, i, _ uint64) error {
+		ans := persist(ctx, func() answer { return a.readFile(ctx, files[i].path, files[i].body) })
+		if a.expect(ans, api.Code_OK); ans.failed() {
+			return fmt.Errorf("audit: %w", ans.err)
+		}
+		return nil
+	})
+	return len(files), err
+}
+
+// samples keeps an even choice of the files of each kind of body.
+type samples struct {
+	mu      sync.Mutex
+	offered [bodyKinds]atomic.Uint64
+	kept    [bodyKinds][]sample
+}
+
+type sample struct {
+	path string
+	body body
+}
+
+var sampleSizes = [bodyKinds]uint64{inline: 1000, uploaded: 100, referred: 200}
+
+func (s *samples) offer(path string, b body) {
+	size, offered := sampleSizes[b.kind], s.offered[b.kind].Add(1)
+	slot := rand.Uint64N(offered)
+	if slot >= size {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if kept := &s.kept[b.kind]; uint64(len(*kept)) < size {
+		*kept = append(*kept, sample{path, b})
+	} else {
+		(*kept)[slot] = sample{path, b}
+	}
+}

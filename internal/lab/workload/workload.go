@@ -1,0 +1,154 @@
+// Package workload makes up the work of a benchmark, and checks every answer to it.
+//
+// Names, sizes and bytes all follow from a seed, so little is remembered but
+// the version at which each write took effect. Every answer carries a version
+// too, and the checks rest on three rules:
+//
+//  1. An answer is no older than any answer that came before it was asked for.
+//  2. What an answer shows is exactly the writes up to its version. Only a write
+//     that is unanswered, or whose outcome is unknown, may be there or not.
+//  3. A directory that others move or delete leaves its place at one version,
+//     and all answers about that place agree on which.
+//
+// A workload keeps to one directory, named after its seed, so that several can share a tree.
+package workload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/lab/load"
+)
+
+// Names lists the workloads.
+var Names = []string{"lab", "lookups", "bigdir", "cold", "moves"}
+
+// Client is what a workload needs of a connection. Reads are linearizable.
+// The version is that of the answer, and comes with a refusal too.
+type Client interface {
+	Write(ctx context.Context, ops ...*api.Op) (version uint64, err error)
+	Upload(ctx context.Context, path string, body []byte) (version uint64, err error)
+	Stat(ctx context.Context, path string) (entry *api.Entry, version uint64, err error)
+	// Read returns the first length bytes of a file, or all of a shorter one.
+	Read(ctx context.Context, path string, length int) (data []byte, version uint64, err error)
+	// List walks a directory, at the named version unless that is empty.
+	List(ctx context.Context, path, at string, recursive bool, each func(*api.Entry)) (version uint64, err error)
+}
+
+// Archive is a set of large objects that exist already, known by any number.
+type Archive interface {
+	Reference(n uint64) *api.Reference
+	Size(n uint64) uint64
+	// Head returns the first length bytes of an object.
+	Head(n uint64, length int) []byte
+}
+
+// Config sizes a workload. Zero sizes are those of the contract.
+type Config struct {
+	Seed    uint64
+	Workers int
+	Archive Archive
+	// Entries is what the workload starts with: the inputs of lab and lookups,
+	// the directory of bigdir, the tree of cold.
+	Entries  uint64
+	LargeRun int    // files in the runs of the busiest project
+	BigRun   int    // files in one more finished run, which analysts favour
+	Preload  uint64 // further entries that nobody touches
+}
+
+// Action is one operation of an analyst.
+type Action struct {
+	Name    string
+	Files   int64 // in the run acted on
+	Took    time.Duration
+	Outcome load.Outcome
+}
+
+// Analyst does one second's work.
+type Analyst func(context.Context)
+
+// job is what differs between workloads.
+type job interface {
+	prepare(ctx context.Context, s session) error
+	worker(i int, s session) load.Worker
+	// parts is called once all work has ended.
+	parts() []part
+}
+
+// Workload is one seeded workload and all that is known of its directory.
+// Call Prepare, run its workers and analysts, and when they have ended call Audit.
+type Workload struct {
+	root    string
+	checker checker
+	job     job
+	ballast *shelf
+}
+
+// New makes the named workload.
+func New(name string, c Config) (*Workload, error) {
+	key := derive(c.Seed, uint64(slices.Index(Names, name)))
+	w := &Workload{root: fmt.Sprintf("/%s-%d", name, c.Seed)}
+	switch name {
+	case "lab":
+		w.job = newLab(w.root, key, c, 0.5)
+	case "lookups":
+		w.job = newLab(w.root, key, c, 0.1)
+	case "bigdir":
+		w.job = newBigdir(w.root, key, c)
+	case "cold":
+		w.job = newCold(w.root, key, c)
+	case "moves":
+		w.job = newMoves(w.root, key, c)
+	default:
+		return nil, api.Errorf(api.Code_INVALID, "", "no workload is called %q: choose from %v", name, Names)
+	}
+	if c.Preload > 0 {
+		w.ballast = &shelf{root: w.root + "/archive", key: derive(key, 0), files: c.Preload, archive: c.Archive}
+	}
+	return w, nil
+}
+
+// Root is the directory that the workload keeps to.
+func (w *Workload) Root() string { return w.root }
+
+// Prepare loads what the workload starts with.
+func (w *Workload) Prepare(ctx context.Context, c Client) error {
+	s := session{c, &w.checker}
+	if _, err := s.load(ctx, []*api.Op{{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: w.root}}}}); err != nil {
+		return fmt.Errorf("each run on a tree needs a seed of its own: %w", err)
+	}
+	if w.ballast != nil {
+		if err := w.ballast.fill(ctx, s); err != nil {
+			return err
+		}
+	}
+	return w.job.prepare(ctx, s)
+}
+
+// Worker makes worker i, which has c to itself.
+func (w *Workload) Worker(i int, c Client) load.Worker {
+	return w.job.worker(i, session{c, &w.checker})
+}
+
+// Analysts makes the analysts, if the workload has any. They call note concurrently.
+func (w *Workload) Analysts(dial func() Client, note func(Action)) []Analyst {
+	l, ok := w.job.(*lab)
+	if !ok {
+		return nil
+	}
+	return l.analysts(func() session { return session{dial(), &w.checker} }, note)
+}
+
+// LargestRun is the most files that workers have written into one run.
+func (w *Workload) LargestRun() int64 {
+	if l, ok := w.job.(*lab); ok {
+		return int64(l.largestRun.Load())
+	}
+	return 0
+}
+
+// Wrong returns the number of wrong answers so far, and describes the first few.
+func (w *Workload) Wrong() (int64, []string) { return w.checker.findings() }
