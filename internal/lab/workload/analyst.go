@@ -23,7 +23,6 @@ type analyst struct {
 	rng      *rand.Rand
 	projects *rand.Zipf
 	note     func(Action)
-	names    []namedVersion
 }
 
 // namedVersion remembers where one run was in a named version.
@@ -46,6 +45,13 @@ func (l *lab) analysts(dial func() session, note func(Action)) []Analyst {
 		analysts[i] = func(ctx context.Context) { duty(a, ctx) }
 	}
 	return analysts
+}
+
+// releaseNames checks and releases the names that are left when the work has ended.
+func (l *lab) releaseNames(ctx context.Context, s session) {
+	for a := (analyst{session: s, lab: l, note: func(Action) {}}); len(l.names) > 0; {
+		a.releaseOldest(ctx)
+	}
 }
 
 func busy(r *run) bool { return r.project.open == r }
@@ -127,22 +133,25 @@ func (a *analyst) cloneRun(ctx context.Context) {
 	})
 }
 
-// rotateNames names a version. It then lists a run in the oldest name, which
-// may since have been moved or deleted, and releases that name.
+// rotateNames names a version, and releases the oldest name.
 func (a *analyst) rotateNames(ctx context.Context) {
 	a.withRun(30, func(r *run) {
 		name := fmt.Sprintf("review-%016x", a.rng.Uint64())
 		ans := a.act(ctx, "name", r, &api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: name}}})
 		a.expect(ans, api.Code_OK)
 		if ans.ok() {
-			a.names = append(a.names, namedVersion{name, ans.version, r, r.place.Load().path})
+			a.lab.names = append(a.lab.names, namedVersion{name, ans.version, r, r.place.Load().path})
 		}
 	})
-	if len(a.names) <= namesKept {
-		return
+	if len(a.lab.names) > namesKept {
+		a.releaseOldest(ctx)
 	}
-	n := a.names[0]
-	a.names = a.names[1:]
+}
+
+// releaseOldest first lists a run in that version. It may since have been moved or deleted.
+func (a *analyst) releaseOldest(ctx context.Context) {
+	n := a.lab.names[0]
+	a.lab.names = a.lab.names[1:]
 	if ans := a.list(ctx, n.run, n.path, n.name); ans.ok() && ans.version != n.version {
 		a.wrong(n.path, "%s was given to version %d, but lists version %d", n.name, n.version, ans.version)
 	}

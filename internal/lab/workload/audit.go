@@ -74,6 +74,9 @@ func (w *Workload) Audit(ctx context.Context, c Client) (Audited, error) {
 			a.wrong(p.at[0], "lost or duplicated: found in %d places", a.found[p])
 		}
 	}
+	if l, ok := w.job.(*lab); ok {
+		l.releaseNames(ctx, a.session)
+	}
 	read, err := a.readSamples(ctx)
 	return Audited{root.GetFiles(), root.GetDirectories(), a.skimmed.Load(), read}, err
 }

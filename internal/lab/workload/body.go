@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
 const (
@@ -13,6 +14,9 @@ const (
 	maxInline    = 4 << 10
 	uploadSize   = 128 << 10
 )
+
+// archive holds the large objects that files refer to. Every fake store serves it.
+var archive = fakestore.DefaultArchive()
 
 // derive makes the nth key from a key. It is the SplitMix64 generator, which can be entered at any point.
 func derive(key, n uint64) uint64 {
@@ -55,21 +59,23 @@ const (
 
 // body is the content of a file, all derived from a key.
 type body struct {
-	kind    bodyKind
-	key     uint64
-	archive Archive
+	kind bodyKind
+	key  uint64
 }
 
 // newBody draws from the contract's mix: 80% inline, 0.05% uploaded, the rest referred to.
-func newBody(key uint64, archive Archive) body {
+func newBody(key uint64) body {
 	switch n := key % 10_000; {
 	case n < 8000:
-		return body{inline, key, archive}
+		return body{inline, key}
 	case n < 8005:
-		return body{uploaded, key, archive}
+		return body{uploaded, key}
 	}
-	return body{referred, key, archive}
+	return body{referred, key}
 }
+
+// object is the number of the object that the body refers to.
+func (b body) object() int64 { return int64(b.key>>16) % archive.Objects }
 
 func (b body) size() uint64 {
 	switch b.kind {
@@ -78,21 +84,23 @@ func (b body) size() uint64 {
 	case uploaded:
 		return uploadSize
 	}
-	return b.archive.Size(b.key)
+	return uint64(archive.Size(b.object()))
 }
 
-// readLength is how much to ask for: more than there is, unless the body is an archive's.
+// readLength is how much is read back: the head of an archive's object, and otherwise 0, for all.
 func (b body) readLength() int {
 	if b.kind == referred {
-		return maxInline
+		return int(min(b.size(), maxInline))
 	}
-	return int(b.size()) + 1
+	return 0
 }
 
 // bytes is what a read of readLength returns.
 func (b body) bytes() []byte {
 	if b.kind == referred {
-		return b.archive.Head(b.key, maxInline)
+		head := make([]byte, b.readLength())
+		_, _ = archive.Open(b.object()).ReadAt(head, 0) // computed, and long enough
+		return head
 	}
 	size := int(b.size())
 	data := make([]byte, 0, size+7)
@@ -106,7 +114,8 @@ func (b body) bytes() []byte {
 func (b body) put(path string) *api.Op {
 	put := &api.Put{Path: path}
 	if b.kind == referred {
-		put.Content = &api.Put_Reference{Reference: b.archive.Reference(b.key)}
+		object := &api.Reference{Bucket: fakestore.ArchiveBucket, Key: archive.Key(b.object()), Size: b.size()}
+		put.Content = &api.Put_Reference{Reference: object}
 	} else {
 		put.Content = &api.Put_Data{Data: b.bytes()}
 	}

@@ -26,20 +26,20 @@ type lab struct {
 	projects   [projects]*project
 	newest     []atomic.Pointer[task] // for each worker, the task that holds its newest file
 	bigRun     *run
+	names      []namedVersion // oldest first; one analyst has them to itself
 	largestRun atomic.Uint64
 }
 
 func newLab(root string, key uint64, c Config, writeShare float64) *lab {
 	c.LargeRun = cmp.Or(c.LargeRun, 100_000)
 	l := &lab{config: c, key: key, writeShare: writeShare, newest: make([]atomic.Pointer[task], c.Workers)}
-	l.inputs = &shelf{root: root + "/inputs", key: derive(key, 1), files: cmp.Or(c.Entries, 1_000_000), archive: c.Archive}
+	l.inputs = &shelf{root: root + "/inputs", key: derive(key, 1), files: cmp.Or(c.Entries, 1_000_000)}
 	for i := range l.projects {
 		key := derive(derive(key, 2), uint64(i))
 		l.projects[i] = &project{
 			dir:     fmt.Sprintf("%s/projects/P%04X-%d/runs", root, key>>48, i),
 			key:     key,
 			runSize: max(c.LargeRun/(i+1), smallestRun),
-			archive: c.Archive,
 		}
 	}
 	return l

@@ -21,11 +21,10 @@ const (
 // it moves from bay to bay. Now and then both workers of a pair, at the same
 // instant, each try to move their crate into the other's.
 type moves struct {
-	root    string
-	key     uint64
-	archive Archive
-	bays    []string
-	crates  []*crate
+	root   string
+	key    uint64
+	bays   []string
+	crates []*crate
 }
 
 // crate is a directory with one file in it.
@@ -41,7 +40,7 @@ type crate struct {
 }
 
 func newMoves(root string, key uint64, c Config) *moves {
-	m := &moves{root: root + "/projects", key: key, archive: c.Archive}
+	m := &moves{root: root + "/projects", key: key}
 	for i := range projects * baysPerProject {
 		m.bays = append(m.bays, fmt.Sprintf("%s/P%d/runs/run-%d/samples/all/sort/work/%02x",
 			m.root, i/baysPerProject, i/8%8, i%8))
@@ -65,7 +64,7 @@ func (m *moves) name(crate int, step uint64) string {
 }
 
 func (m *moves) body(c *crate) body {
-	return body{inline, derive(^m.key, uint64(c.number)), m.archive}
+	return body{inline, derive(^m.key, uint64(c.number))}
 }
 
 // path needs the pair's lock.

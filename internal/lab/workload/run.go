@@ -20,7 +20,6 @@ type project struct {
 	dir     string
 	key     uint64
 	runSize int
-	archive Archive
 
 	mu    sync.Mutex
 	open  *run
@@ -32,7 +31,6 @@ type project struct {
 type run struct {
 	project *project
 	key     uint64
-	archive Archive
 	cloned  uint64 // the version that made a clone; 0 for any other run
 	source  *run   // whose tasks are in it: itself, unless it is a clone
 
@@ -62,7 +60,7 @@ func (p *project) newPath(prefix string) (path string, key uint64) {
 // addRun needs the lock.
 func (p *project) addRun(prefix string, size int) *run {
 	path, key := p.newPath(prefix)
-	r := &run{project: p, key: key, archive: p.archive, room: size}
+	r := &run{project: p, key: key, room: size}
 	r.source = r
 	r.place.Store(newPlace(path))
 	p.runs = append(p.runs, r)

@@ -24,13 +24,12 @@ const (
 // Files lie at depth 12 in leaf directories, which are grouped into boxes. On a
 // flat shelf they all lie in the root, which is its one box.
 type shelf struct {
-	root    string
-	key     uint64
-	files   uint64 // that are loaded
-	flat    bool
-	archive Archive
-	added   []additions     // for each worker
-	loaded  []atomic.Uint64 // bytes, for each box
+	root   string
+	key    uint64
+	files  uint64 // that are loaded
+	flat   bool
+	added  []additions     // for each worker
+	loaded []atomic.Uint64 // bytes, for each box
 }
 
 // additions are the files that one worker has added: its first count, except perhaps those in doubt.
@@ -91,7 +90,7 @@ func (s *shelf) path(id uint64) string {
 }
 
 func (s *shelf) body(id uint64) body {
-	b := newBody(derive(s.key+1, id), s.archive)
+	b := newBody(derive(s.key+1, id))
 	if id < s.files {
 		b.kind = referred
 	}

@@ -31,7 +31,7 @@ func newCold(root string, key uint64, c Config) stock {
 func newStock(root string, key uint64, c Config, entries uint64, writeShare float64) stock {
 	return stock{writeShare: writeShare, shelf: &shelf{
 		root: root, key: derive(key, 1), files: cmp.Or(c.Entries, entries),
-		archive: c.Archive, added: make([]additions, c.Workers),
+		added: make([]additions, c.Workers),
 	}}
 }
 

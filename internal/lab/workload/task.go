@@ -47,7 +47,7 @@ func newTask(r *run, n int) *task {
 func (t *task) drafted(i int) bool { return !t.preloaded && derive(^t.key, uint64(i))%6 == 0 }
 
 func (t *task) body(i int) body {
-	b := newBody(derive(t.key, uint64(i)), t.run.archive)
+	b := newBody(derive(t.key, uint64(i)))
 	if t.preloaded && b.kind == uploaded {
 		b.kind = referred
 	}

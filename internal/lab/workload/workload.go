@@ -32,25 +32,16 @@ type Client interface {
 	Write(ctx context.Context, ops ...*api.Op) (version uint64, err error)
 	Upload(ctx context.Context, path string, body []byte) (version uint64, err error)
 	Stat(ctx context.Context, path string) (entry *api.Entry, version uint64, err error)
-	// Read returns the first length bytes of a file, or all of a shorter one.
+	// Read returns the first length bytes of a file, or all of it if length is 0.
 	Read(ctx context.Context, path string, length int) (data []byte, version uint64, err error)
 	// List walks a directory, at the named version unless that is empty.
 	List(ctx context.Context, path, at string, recursive bool, each func(*api.Entry)) (version uint64, err error)
-}
-
-// Archive is a set of large objects that exist already, known by any number.
-type Archive interface {
-	Reference(n uint64) *api.Reference
-	Size(n uint64) uint64
-	// Head returns the first length bytes of an object.
-	Head(n uint64, length int) []byte
 }
 
 // Config sizes a workload. Zero sizes are those of the contract.
 type Config struct {
 	Seed    uint64
 	Workers int
-	Archive Archive
 	// Entries is what the workload starts with: the inputs of lab and lookups,
 	// the directory of bigdir, the tree of cold.
 	Entries  uint64
@@ -106,7 +97,7 @@ func New(name string, c Config) (*Workload, error) {
 		return nil, api.Errorf(api.Code_INVALID, "", "no workload is called %q: choose from %v", name, Names)
 	}
 	if c.Preload > 0 {
-		w.ballast = &shelf{root: w.root + "/archive", key: derive(key, 0), files: c.Preload, archive: c.Archive}
+		w.ballast = &shelf{root: w.root + "/archive", key: derive(key, 0), files: c.Preload}
 	}
 	return w, nil
 }

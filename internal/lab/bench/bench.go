@@ -1,0 +1,173 @@
+// Package bench measures a cluster under a workload: it preloads the tree,
+// offers load in an open loop, checks every answer, and ends with an audit.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/lab/load"
+	"github.com/coppicefs/coppice/internal/lab/workload"
+)
+
+// Options describes one run.
+type Options struct {
+	Workload string
+	workload.Config
+	Rate        int
+	Connections int // at most; further workers share them
+	WarmUp      time.Duration
+	Duration    time.Duration
+	StartAt     time.Time // of the warm-up, so that several runs can share a cluster; zero for at once
+	Fault       Fault     // befalls the committer halfway through
+	ProfileDir  string
+
+	// Say is told what is going on, and Each gets every second's figures. Both are called concurrently.
+	Say  func(format string, args ...any)
+	Each func(Second)
+}
+
+func (o Options) validate(t *Target) error {
+	var problem string
+	switch {
+	case o.Rate < 1 || o.Workers < 1 || o.Connections < 1:
+		problem = "the rate, workers and connections must be at least 1"
+	case o.Duration < time.Second || o.WarmUp < 0:
+		problem = "the duration must be at least a second, and the warm-up cannot be negative"
+	case t != nil && !t.own && o.Fault != "":
+		problem = "only a cluster that the benchmark started can be harmed: unset COPPICE_SERVER"
+	default:
+		_, err := workload.New(o.Workload, workload.Config{})
+		return err
+	}
+	return api.Errorf(api.Code_INVALID, "", "%s", problem)
+}
+
+// run is the state of one Run.
+type run struct {
+	Options
+	target   *Target
+	workload *workload.Workload
+	schedule load.Schedule
+	analysts analysts
+	report   Report
+}
+
+// Run measures one workload. Wrong answers are in the Report, and are no error.
+// If only the audit fails, there is both a Report and an error.
+func Run(ctx context.Context, t *Target, o Options) (*Report, error) {
+	if err := o.validate(t); err != nil {
+		return nil, err
+	}
+	w, err := workload.New(o.Workload, o.Config)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{Options: o, target: t, workload: w}
+	if err := r.prepare(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.offer(ctx); err != nil {
+		return nil, err
+	}
+	err = r.audit(ctx)
+	r.report.conclude(w, err == nil)
+	return &r.report, err
+}
+
+func (r *run) prepare(ctx context.Context) error {
+	r.Say("loading %s", r.workload.Root())
+	started := time.Now()
+	p, err := dialPool(ctx, r.target.client, 1)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	err = r.workload.Prepare(ctx, p.client(0))
+	r.report.PreloadS = round(time.Since(started).Seconds())
+	return err
+}
+
+// offer runs the workers, and beside them the analysts, the gauges and any fault.
+func (r *run) offer(ctx context.Context) error {
+	connections := min(r.Workers, r.Connections)
+	p, err := dialPool(ctx, r.target.client, connections)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	workers := make([]load.Worker, r.Workers)
+	for i := range workers {
+		workers[i] = r.workload.Worker(i, p.client(i))
+	}
+	g := newGauges(ctx, r.target, r.workload.Root(), p.client(0))
+	defer g.close()
+
+	r.Say("offering %d operations a second from %d workers on %d connections, for %v after %v of warm-up",
+		r.Rate, r.Workers, connections, r.Duration, r.WarmUp)
+	r.schedule = load.Schedule{Rate: float64(r.Rate), Start: r.start(), WarmUp: r.WarmUp, Duration: r.Duration, Seed: r.Seed}
+	var beside sync.WaitGroup
+	var faultErr, profileErr error
+	r.startAnalysts(ctx, &beside, p)
+	beside.Go(func() { g.watch(ctx, r.schedule) })
+	beside.Go(func() { faultErr = r.inflict(ctx) })
+	beside.Go(func() { profileErr = r.profile(ctx) })
+	result := load.Run(ctx, r.schedule, workers, func(s load.Second) { r.Each(r.second(s, g)) })
+	beside.Wait()
+	if profileErr != nil {
+		r.Say("some profiles are missing: %v", profileErr)
+	}
+	r.report.describe(r.Options, connections)
+	r.report.measure(r.Duration, result, g)
+	r.report.Analysts, r.report.AnalystMaxMS = r.analysts.summary()
+	return errors.Join(ctx.Err(), faultErr)
+}
+
+// start leaves time for all workers' goroutines to be made before the first is due.
+func (r *run) start() time.Time {
+	soonest := time.Now().Add(time.Duration(r.Workers) * 5 * time.Microsecond)
+	if r.StartAt.After(soonest) {
+		return time.Now().Add(time.Until(r.StartAt)) // on the monotonic clock
+	}
+	if !r.StartAt.IsZero() {
+		r.Say("starting %v later than asked", soonest.Sub(r.StartAt).Round(time.Millisecond))
+	}
+	return soonest
+}
+
+func (r *run) startAnalysts(ctx context.Context, group *sync.WaitGroup, p pool) {
+	n := 0
+	dial := func() workload.Client { n++; return p.client(n) }
+	note := func(a workload.Action) {
+		if time.Now().After(r.schedule.From()) {
+			r.analysts.note(a)
+		}
+	}
+	all := r.workload.Analysts(dial, note)
+	for i, analyst := range all {
+		first := r.schedule.Start.Add(time.Second * time.Duration(i) / time.Duration(len(all)))
+		group.Go(func() { load.EverySecond(ctx, first, r.schedule.End(), analyst) })
+	}
+}
+
+func (r *run) audit(ctx context.Context) error {
+	started := time.Now()
+	config, by, done, err := r.target.auditor(ctx)
+	if err != nil {
+		return fmt.Errorf("start a server for the audit: %w", err)
+	}
+	defer done()
+	r.Say("auditing through %s", by)
+	p, err := dialPool(ctx, config, 1)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	audited, err := r.workload.Audit(ctx, p.client(0))
+	r.report.Audit = Audit{Audited: audited, By: by, Seconds: round(time.Since(started).Seconds())}
+	return err
+}

@@ -1,0 +1,172 @@
+package bench
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/cluster"
+	"github.com/coppicefs/coppice/internal/lab/workload"
+)
+
+const (
+	// MaxConnections is how many workers get a connection of their own.
+	MaxConnections = 4000
+	// gcPercent trades the load's memory for processor time, which it shares with the servers.
+	gcPercent = 400
+	// leastEntryBytes is a floor on what one of cold's entries takes in a cache: its name and its object's key alone are longer.
+	leastEntryBytes = 64
+)
+
+const help = `Measure a cluster under a seeded workload, check every answer, and audit the tree.
+
+  lab      workers write files at depth 12, publish some by rename, and look up inputs
+           and one another's files, while analysts move, list, name, clone and delete runs
+  lookups  the same, with 90% reads
+  bigdir   creates of random names in one directory of 2 million entries
+  cold     lookups and creates spread evenly over 10 million entries, 10 times the caches
+  moves    moves of directories, some of them crossing
+
+The loop is open: latency runs from when an operation was due, and one that gets
+no answer counts as having taken a minute. The warm-up is checked but not measured.
+
+It starts a cluster of its own under $TMPDIR, which keeps history and trash for
+30 s, unless COPPICE_SERVER is set. Each seed keeps to a directory of its own, so
+several runs can share a cluster: give them different seeds and one --start-at.
+The exit code is 1 if any answer was wrong.`
+
+type flags struct {
+	Options
+	cluster              cluster.Config
+	kill, pause, restart bool
+	bigRun, series, keep bool
+	store, auditServer   string
+}
+
+// Command returns `coppice bench`.
+func Command() *cobra.Command {
+	var f flags
+	cmd := &cobra.Command{
+		Use:   "bench " + strings.Join(workload.Names, "|"),
+		Short: "Measure a cluster under a workload, and check every answer",
+		Long:  help,
+		Example: `  coppice bench lab --rate 20000 --workers 4000 --duration 2m
+  coppice bench lab --kill-committer --series --json`,
+		ValidArgs: workload.Names,
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		RunE:      func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+	}
+	f.define(cmd)
+	return cmd
+}
+
+func (f *flags) define(cmd *cobra.Command) {
+	set := cmd.Flags()
+	set.SortFlags = false
+	set.IntVar(&f.Rate, "rate", 20_000, "operations offered a second")
+	set.IntVar(&f.Workers, "workers", 4000, "clients, each of which waits for its answers")
+	set.IntVar(&f.Connections, "connections", MaxConnections, "the most connections; further workers share them")
+	set.DurationVar(&f.Duration, "duration", time.Minute, "the measured time")
+	set.DurationVar(&f.WarmUp, "warmup", 5*time.Second, "load before the measured time")
+	set.Uint64Var(&f.Seed, "seed", 0, "seed of the workload and of the store's faults (default: a new one)")
+	set.BoolVar(&f.kill, "kill-committer", false, "kill the committer halfway, and start it again up to 10 s later")
+	set.BoolVar(&f.pause, "pause-committer", false, "pause the committer halfway, for up to 10 s")
+	set.BoolVar(&f.restart, "restart-committer", false, "stop the committer halfway with SIGTERM, and start it again")
+	set.Uint64Var(&f.Entries, "entries", 0, "what the workload starts with: inputs (1 million), bigdir's (2) or cold's (10)")
+	set.Uint64Var(&f.Preload, "preload", 0, "further entries to load first, which nobody touches")
+	set.IntVar(&f.LargeRun, "large-run", 100_000, "files in the busiest project's runs")
+	set.BoolVar(&f.bigRun, "big-run", false, "give the analysts a run of a million files to move, clone and delete")
+	set.BoolVar(&f.series, "series", false, "print each second's figures too")
+	set.StringVar(&f.ProfileDir, "profile", "", "write CPU and heap profiles of the servers and the load into this directory")
+	set.IntVar(&f.cluster.Servers, "servers", 3, "servers in its own cluster")
+	set.IntVar(&f.cluster.ServerCores, "server-cores", 0, "confine each server to this many cores, with taskset")
+	set.StringArrayVar(&f.cluster.ServerFlags, "server-flag", nil, "one more argument for every server, such as --server-flag=--cache=64")
+	set.StringVar(&f.cluster.Store, "store", "hostile", "how its own fake store behaves: hostile or calm")
+	set.BoolVar(&f.keep, "keep", false, "keep its own cluster's data and logs, as it does after a failure")
+	set.TimeVar(&f.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "when to begin the warm-up, in RFC 3339")
+	set.StringVar(&f.store, "fakestore", "", "address of a running cluster's fake store, for its counters")
+	set.StringVar(&f.auditServer, "audit-server", "", "a server of a running cluster that took no load, for the audit")
+	cmd.MarkFlagsMutuallyExclusive("kill-committer", "pause-committer", "restart-committer")
+}
+
+// complete works out the options that follow from others.
+func (f *flags) complete(cmd *cobra.Command, name string) {
+	f.Workload = name
+	if !cmd.Flags().Changed("seed") {
+		f.Seed = 1 + rand.Uint64N(1e9)
+	}
+	f.cluster.Seed = f.Seed
+	for fault, wanted := range map[Fault]bool{Kill: f.kill, Pause: f.pause, Restart: f.restart} {
+		if wanted {
+			f.Fault = fault
+		}
+	}
+	if f.bigRun {
+		f.BigRun = 1_000_000
+	}
+	if name == "cold" {
+		cacheMiB := max(cmp.Or(f.Entries, workload.ColdEntries)*leastEntryBytes/10>>20, 1)
+		f.cluster.ServerFlags = append([]string{fmt.Sprint("--cache=", cacheMiB)}, f.cluster.ServerFlags...)
+	}
+	started := time.Now()
+	f.Say = func(format string, args ...any) {
+		cmd.PrintErrf("[%5.1fs] %s\n", time.Since(started).Seconds(), fmt.Sprintf(format, args...))
+	}
+	f.Each = func(s Second) {
+		if f.series {
+			_ = show(cmd, s) // the report will fail the same way
+		}
+	}
+}
+
+func (f *flags) run(cmd *cobra.Command, name string) (err error) {
+	f.complete(cmd, name)
+	if err := f.validate(nil); err != nil {
+		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	var t *Target
+	if running := client.FromEnv(); len(running.Servers) > 0 {
+		t = attach(running, f.store, f.auditServer)
+	} else if t, err = Launch(cmd.Context(), f.cluster); err != nil {
+		return err
+	}
+	defer func() {
+		if dir := t.Close(f.keep || err != nil && cmd.Context().Err() == nil); dir != "" {
+			f.Say("the cluster's data and logs are in %s", dir)
+		}
+	}()
+	report, err := Run(cmd.Context(), t, f.Options)
+	if report != nil {
+		err = errors.Join(err, show(cmd, report), report.Err())
+	}
+	return errors.Join(err, t.Crashed())
+}
+
+// Err is not nil if any answer was wrong.
+func (r *Report) Err() error {
+	if r.Wrong > 0 {
+		return fmt.Errorf("%d answers were wrong; the first: %s", r.Wrong, r.Examples[0])
+	}
+	return nil
+}
+
+func show(cmd *cobra.Command, v fmt.Stringer) error {
+	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(v)
+	}
+	_, err := io.WriteString(cmd.OutOrStdout(), strings.TrimSuffix(v.String(), "\n")+"\n")
+	return err
+}

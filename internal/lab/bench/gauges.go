@@ -1,0 +1,171 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/load"
+	"github.com/coppicefs/coppice/internal/lab/workload"
+	"github.com/coppicefs/coppice/internal/objstore"
+)
+
+const (
+	sampleWithin = 900 * time.Millisecond
+	// bodyClass starts the keys of uploaded bodies. All else counts as metadata, small bodies included.
+	bodyClass = "data"
+)
+
+// gauges reads the servers' and the store's own counters, once a second.
+type gauges struct {
+	target  *Target
+	root    string
+	client  workload.Client
+	servers []*serverGauge
+
+	rss, bucketBytes, liveFiles atomic.Uint64 // the latest
+	peakRSS, peakBucketBytes    uint64
+	first, last                 meters // at the ends of the measured time
+}
+
+// serverGauge adds up what a server counts, across its restarts.
+type serverGauge struct {
+	conn     *grpc.ClientConn
+	previous map[string]uint64
+	total    map[string]uint64 // over the measured time
+}
+
+// meters are read at both ends of the measured time only.
+type meters struct {
+	store             *fakestore.Stats // nil if not known
+	loadCPU, storeCPU time.Duration
+}
+
+func newGauges(ctx context.Context, t *Target, root string, c workload.Client) *gauges {
+	g := &gauges{target: t, root: root, client: c}
+	ctx, cancel := context.WithTimeout(ctx, sampleWithin)
+	defer cancel()
+	// Servers that were not given do some of the work too.
+	status, _ := t.client.Status(ctx, t.client.Servers[0])
+	addresses := t.client.Servers
+	if len(status.GetServers()) > len(addresses) {
+		addresses = status.GetServers()
+	}
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
+		if conn, err := t.client.Connect(address); err == nil {
+			g.servers = append(g.servers, &serverGauge{conn: conn, total: map[string]uint64{}})
+		}
+	}
+	return g
+}
+
+func (g *gauges) close() {
+	for _, s := range g.servers {
+		_ = s.conn.Close() // nothing is under way
+	}
+}
+
+func (g *gauges) watch(ctx context.Context, s load.Schedule) {
+	if !load.Sleep(ctx, time.Until(s.From())) {
+		return
+	}
+	g.first = g.readMeters(ctx)
+	for due := s.From(); due.Before(s.End()) && load.Sleep(ctx, time.Until(due)); due = due.Add(time.Second) {
+		g.sample(ctx)
+	}
+	load.Sleep(ctx, time.Until(s.End()))
+	g.last = g.readMeters(ctx)
+	g.sample(ctx)
+}
+
+func (g *gauges) readMeters(ctx context.Context) (m meters) {
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		m.loadCPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	if g.target.own {
+		m.storeCPU = g.target.cluster.Store().CPU()
+	}
+	if g.target.store != nil {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		if stats, err := g.target.store.Stats(ctx); err == nil {
+			m.store = &stats
+		}
+	}
+	return m
+}
+
+// sample skips whatever does not answer in time. Its counts show up in a later one.
+func (g *gauges) sample(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, sampleWithin)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, s := range g.servers {
+		asking.Go(func() { s.sample(ctx) })
+	}
+	asking.Go(func() {
+		if root, _, err := g.client.Stat(ctx, g.root); err == nil {
+			g.liveFiles.Store(root.GetFiles())
+		}
+	})
+	if g.target.store != nil {
+		if usage, err := g.target.store.Usage(ctx, ""); err == nil {
+			g.bucketBytes.Store(uint64(usage.Bytes))
+		}
+	}
+	asking.Wait()
+	var rss uint64
+	for _, s := range g.servers {
+		rss = max(rss, s.previous["rss_bytes"])
+	}
+	g.rss.Store(rss)
+	g.peakRSS, g.peakBucketBytes = max(g.peakRSS, rss), max(g.peakBucketBytes, g.bucketBytes.Load())
+}
+
+func (s *serverGauge) sample(ctx context.Context) {
+	s.conn.ResetConnectBackoff()
+	status, err := api.NewAdminClient(s.conn).Status(ctx, &api.StatusRequest{})
+	if err != nil {
+		return
+	}
+	now := status.GetCounters()
+	if now["cpu_us"] < s.previous["cpu_us"] {
+		clear(s.previous) // it has been restarted
+	}
+	if s.previous != nil {
+		for name, value := range now {
+			s.total[name] += value - min(value, s.previous[name])
+		}
+	}
+	s.previous = now
+}
+
+// counted is how far a counter rose on all servers together.
+func (g *gauges) counted(name string) (sum float64) {
+	for _, s := range g.servers {
+		sum += float64(s.total[name])
+	}
+	return sum
+}
+
+// traffic is what the store counted of one verb, in all and for metadata alone.
+func (g *gauges) traffic(verb objstore.Verb) (requests, metadataRequests, metadataBytes float64) {
+	for class, after := range g.last.store.ByClass {
+		before := g.first.store.ByClass[class][verb]
+		n := float64(after[verb].Requests - before.Requests)
+		requests += n
+		if class != bodyClass {
+			metadataRequests += n
+			metadataBytes += float64(after[verb].Bytes - before.Bytes)
+		}
+	}
+	return requests, metadataRequests, metadataBytes
+}

@@ -1,0 +1,64 @@
+package bench
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/coppicefs/coppice/internal/lab/load"
+)
+
+// String lays the report out for a person.
+func (r *Report) String() string {
+	var b strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&b, "%-10s "+format+"\n", append([]any{label}, args...)...)
+	}
+	line(r.Workload, "seed %d, %d servers, %d workers on %d connections; %.0f s measured, after %.0f s of warm-up",
+		r.Seed, r.Servers, r.Workers, r.Connections, r.DurationS, r.WarmUpS)
+	line("answered", "%.0f operations/s of %d offered; %.0f writes/s, of which %.1f%% changed the tree",
+		r.OpsPerS, r.Rate, r.WritesPerS, 100*r.ChangedShare)
+	line("writes", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms; longest gap %.0f ms",
+		r.WriteP50MS, r.WriteP99MS, r.WriteP999MS, r.LongestGapMS)
+	line("reads", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms", r.ReadP50MS, r.ReadP99MS, r.ReadP999MS)
+	line("late", "%d over %v, with %d errors and %d never sent", r.Late, load.Limit, r.Errors, r.Unsent)
+	label := "analysts"
+	for _, name := range slices.Sorted(maps.Keys(r.Analysts)) {
+		a := r.Analysts[name]
+		line(label, "%-7s %4d times, at most %5.0f ms, on up to %d files", name, a.Count, a.MaxMS, a.MaxFiles)
+		label = ""
+	}
+	line("servers", "%.1f swings/s, %d collections, %.1f µs of CPU an operation, at most %.0f MiB",
+		r.SwingsPerS, r.Collections, r.CPUUSPerOp, r.ServerRSSMiB)
+	if r.StorePutsPerS != nil {
+		line("store", "%.1f PUT/s (%.1f of metadata), %.1f GET/s, %.0f bytes of metadata a write; it holds %.0f MiB",
+			*r.StorePutsPerS, *r.MetadataPutsPerS, *r.StoreGetsPerS, *r.StoreBytesPerWrite, mib(*r.BucketBytes))
+	}
+	if r.StoreCPUUSPerOp != nil {
+		line("apart", "%.1f µs of CPU an operation in the load, %.1f in the store", r.LoadCPUUSPerOp, *r.StoreCPUUSPerOp)
+	}
+	line("audit", "%v", r.Audit)
+	line("wrong", "%d", r.Wrong)
+	for _, example := range r.Examples {
+		line("", "%s", example)
+	}
+	line("holds", "%v", r.Holds)
+	return b.String()
+}
+
+func (a Audit) String() string {
+	if !a.Finished {
+		return "not finished"
+	}
+	text := fmt.Sprintf("%d files in %d directories, the bytes of %d, in %.1f s, by %s", a.Files, a.Directories, a.Read, a.Seconds, a.By)
+	if a.Skimmed > 0 {
+		text += fmt.Sprintf("; %d of the files by their totals only", a.Skimmed)
+	}
+	return text
+}
+
+func (s Second) String() string {
+	return fmt.Sprintf("%4d s %7d ops  write p50 %5.0f p99 %5.0f  read p50 %6.1f p99 %6.1f ms  late %6d  wrong %d  files %d  bucket %.0f MiB  server %.0f MiB",
+		s.Second, s.Ops, s.WriteP50MS, s.WriteP99MS, s.ReadP50MS, s.ReadP99MS, s.Late, s.WrongSoFar, s.LiveFiles, mib(s.BucketBytes), s.ServerRSSMiB)
+}

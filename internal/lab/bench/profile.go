@@ -1,0 +1,89 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/internal/lab/load"
+)
+
+const maxProfile = 10 * time.Second
+
+// profile takes NAME.cpu and NAME.heap of the load and of each server of our
+// own. It ends halfway through the run, which is when a fault begins.
+func (r *run) profile(ctx context.Context) error {
+	span := max(min(maxProfile, r.Duration/3).Truncate(time.Second), time.Second)
+	from := r.schedule.From().Add(r.Duration/2 - span - time.Second/2)
+	if r.ProfileDir == "" || !load.Sleep(ctx, time.Until(from)) {
+		return nil
+	}
+	if err := os.MkdirAll(r.ProfileDir, 0o755); err != nil {
+		return err
+	}
+	var g errgroup.Group
+	both := func(name string, cpu, heap func(io.Writer) error) {
+		path := filepath.Join(r.ProfileDir, name)
+		g.Go(func() error { return errors.Join(save(path+".cpu", cpu), save(path+".heap", heap)) })
+	}
+	both("load", ownCPU(ctx, span), pprof.WriteHeapProfile)
+	if !r.target.own {
+		return g.Wait()
+	}
+	for _, p := range r.target.cluster.Servers() {
+		name, url := p.Name, "http://"+p.HTTP+"/debug/pprof/"
+		if status, _ := r.target.cluster.Status(ctx, p); status.GetCommitting() {
+			name += "-committer"
+		}
+		both(name, fetch(ctx, fmt.Sprint(url, "profile?seconds=", span.Seconds())), fetch(ctx, url+"heap"))
+	}
+	return g.Wait()
+}
+
+func save(path string, write func(io.Writer) error) error {
+	f, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(f), f.Close())
+}
+
+func ownCPU(ctx context.Context, span time.Duration) func(io.Writer) error {
+	return func(w io.Writer) error {
+		if err := pprof.StartCPUProfile(w); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+		load.Sleep(ctx, span)
+		return nil
+	}
+}
+
+func fetch(ctx context.Context, url string) func(io.Writer) error {
+	return func(w io.Writer) error {
+		ctx, cancel := context.WithTimeout(ctx, 3*maxProfile)
+		defer cancel()
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+		if err != nil {
+			return err
+		}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("%s: %s", url, response.Status)
+		}
+		_, err = io.Copy(w, response.Body)
+		return err
+	}
+}

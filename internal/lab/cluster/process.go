@@ -1,0 +1,189 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// stopWithin is how long a process has between SIGTERM and SIGKILL.
+const stopWithin = 10 * time.Second
+
+// Process is a server or the store, through all of its lives. Its fields may be changed only while it is down.
+type Process struct {
+	Role     string // "server" or "store"
+	Name     string
+	Address  string // by which others know it
+	Listen   string // the same, unless there is a proxy
+	HTTP     string // where a server has its profiles and console
+	StoreKey string // the access key that a server has to itself
+	Member   bool   // of the register
+	Data     string
+	Log      string
+	Argv     []string
+	Env      []string // beside the caller's own
+
+	mu     sync.Mutex
+	life   *life
+	paused bool
+}
+
+// life is one run of a Process.
+type life struct {
+	process *os.Process
+	exited  chan struct{}
+	state   *os.ProcessState // once it has exited
+}
+
+// environment is the caller's, less what would point a new cluster at another.
+func environment() []string {
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return name == "COPPICE_SERVER" || name == "COPPICE_TOKEN"
+	})
+}
+
+// Start starts a process that is down, and does not wait for it to be ready.
+func (p *Process) Start() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life.alive() {
+		return fmt.Errorf("%s is running already", p.Name)
+	}
+	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
+	cmd.Stdout, cmd.Stderr, cmd.Env, cmd.SysProcAttr = log, log, append(environment(), p.Env...), childAttributes()
+	l, started := &life{exited: make(chan struct{})}, make(chan error)
+	go l.run(cmd, started)
+	if err := <-started; err != nil {
+		return fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	p.life, p.paused = l, false
+	return nil
+}
+
+func (l *life) run(cmd *exec.Cmd, started chan<- error) {
+	// The kernel kills a child when the thread that started it ends, so keep that thread.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	err := cmd.Start()
+	l.process = cmd.Process
+	if started <- err; err == nil {
+		_ = cmd.Wait() // the state says how it ended
+		l.state = cmd.ProcessState
+		close(l.exited)
+	}
+}
+
+func (l *life) alive() bool {
+	if l == nil {
+		return false
+	}
+	select {
+	case <-l.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+func (p *Process) current() *life {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.life
+}
+
+// signal does nothing to a process that is down, and returns the life that it went to.
+func (p *Process) signal(sig syscall.Signal) *life {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.life.alive() {
+		return nil
+	}
+	_ = p.life.process.Signal(sig) // fails only if it has just ended
+	p.paused = sig == syscall.SIGSTOP
+	return p.life
+}
+
+// Kill ends the process with SIGKILL, and waits until it has gone.
+func (p *Process) Kill() {
+	if l := p.signal(syscall.SIGKILL); l != nil {
+		<-l.exited
+	}
+}
+
+// Stop ends the process with SIGTERM, or kills it if that takes too long.
+func (p *Process) Stop() {
+	l := p.signal(syscall.SIGTERM)
+	if l == nil {
+		return
+	}
+	p.Resume()
+	select {
+	case <-l.exited:
+	case <-time.After(stopWithin):
+		p.Kill()
+	}
+}
+
+// Pause freezes the process.
+func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
+
+// Resume undoes Pause.
+func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
+
+// Wipe deletes the data of a process that is down.
+func (p *Process) Wipe() error {
+	if p.current().alive() {
+		return errors.New(p.Name + " cannot be wiped while it runs")
+	}
+	return os.RemoveAll(p.Data)
+}
+
+// Running reports whether the process is up and not paused.
+func (p *Process) Running() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.life.alive() && !p.paused
+}
+
+// PID is that of the latest life. It, and all below, need the process to have been started.
+func (p *Process) PID() int { return p.current().process.Pid }
+
+// Exited is closed when the latest life has ended.
+func (p *Process) Exited() <-chan struct{} { return p.current().exited }
+
+// State says how the latest life ended, and is nil while it lasts.
+func (p *Process) State() *os.ProcessState {
+	if l := p.current(); !l.alive() {
+		return l.state
+	}
+	return nil
+}
+
+// LogTail returns the last lines that the process wrote.
+func (p *Process) LogTail() string {
+	f, err := os.Open(p.Log)
+	if err != nil {
+		return err.Error()
+	}
+	defer f.Close()
+	tail := make([]byte, 2<<10)
+	var offset int64
+	if info, err := f.Stat(); err == nil {
+		offset = max(info.Size()-int64(len(tail)), 0)
+	}
+	n, _ := f.ReadAt(tail, offset) // whatever could be read will do
+	return strings.TrimSpace(string(tail[:n]))
+}
