@@ -5,9 +5,12 @@ import (
 	"os"
 
 	"github.com/coppicefs/coppice/internal/cli"
+	"github.com/coppicefs/coppice/internal/lab/bench"
+	"github.com/coppicefs/coppice/internal/lab/demo"
+	"github.com/coppicefs/coppice/internal/lab/dev"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
 func main() {
-	os.Exit(cli.Main(fakestore.Command()))
+	os.Exit(cli.Main(demo.Command(), dev.Command(), bench.Command(), fakestore.Command()))
 }

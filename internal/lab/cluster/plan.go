@@ -43,7 +43,7 @@ func makePlan(config Config) (p plan, err error) {
 	if err := readJSON(path, &p); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return p, err
 	}
-	if !p.Initialized && !hasServerData(config.Dir) {
+	if p.Store == "" || !p.Initialized && !hasServerData(config.Dir) {
 		p = plan{StoreSecret: rand.Text()[:16], Members: members(config)}
 	}
 	ports := ports{}
