@@ -86,6 +86,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.Uint64Var(&f.Preload, "preload", 0, "further entries to load first, which nobody touches")
 	set.IntVar(&f.LargeRun, "large-run", 100_000, "files in the busiest project's runs")
 	set.BoolVar(&f.bigRun, "big-run", false, "give the analysts a run of a million files to move, clone and delete")
+	set.BoolVar(&f.HoldVersion, "hold-version", false, "name the first version, and read its runs back at the end; analysts delete them within 45 s")
 	set.BoolVar(&f.series, "series", false, "print each second's figures too")
 	set.StringVar(&f.ProfileDir, "profile", "", "write CPU and heap profiles of the servers and the load into this directory")
 	set.IntVar(&f.cluster.Servers, "servers", 3, "servers in its own cluster")

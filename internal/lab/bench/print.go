@@ -52,6 +52,9 @@ func (a Audit) String() string {
 		return "not finished"
 	}
 	text := fmt.Sprintf("%d files in %d directories, the bytes of %d, in %.1f s, by %s", a.Files, a.Directories, a.Read, a.Seconds, a.By)
+	if a.ReadHeld > 0 {
+		text += fmt.Sprintf("; the bytes of %d more in the held version", a.ReadHeld)
+	}
 	if a.Skimmed > 0 {
 		text += fmt.Sprintf("; %d of the files by their totals only", a.Skimmed)
 	}

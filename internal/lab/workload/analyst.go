@@ -47,11 +47,16 @@ func (l *lab) analysts(dial func() session, note func(Action)) []Analyst {
 	return analysts
 }
 
-// releaseNames checks and releases the names that are left when the work has ended.
-func (l *lab) releaseNames(ctx context.Context, s session) {
+// releaseNames checks and releases the names that are left when the work has
+// ended. It returns the number of files whose bytes it compared.
+func (l *lab) releaseNames(ctx context.Context, s session) (int, error) {
 	for a := (analyst{session: s, lab: l, note: func(Action) {}}); len(l.names) > 0; {
 		a.releaseOldest(ctx)
 	}
+	if l.held == nil {
+		return 0, nil
+	}
+	return l.held.readBack(ctx, s)
 }
 
 func busy(r *run) bool { return r.project.open == r }
@@ -137,7 +142,7 @@ func (a *analyst) cloneRun(ctx context.Context) {
 func (a *analyst) rotateNames(ctx context.Context) {
 	a.withRun(30, func(r *run) {
 		name := fmt.Sprintf("review-%016x", a.rng.Uint64())
-		ans := a.act(ctx, "name", r, &api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: name}}})
+		ans := a.act(ctx, "name", r, nameVersion(name))
 		a.expect(ans, api.Code_OK)
 		if ans.ok() {
 			a.lab.names = append(a.lab.names, namedVersion{name, ans.version, r, r.place.Load().path})
@@ -155,8 +160,7 @@ func (a *analyst) releaseOldest(ctx context.Context) {
 	if ans := a.list(ctx, n.run, n.path, n.name); ans.ok() && ans.version != n.version {
 		a.wrong(n.path, "%s was given to version %d, but lists version %d", n.name, n.version, ans.version)
 	}
-	release := &api.Op{Op: &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: n.name}}}
-	a.expect(a.act(ctx, "release", n.run, release), api.Code_OK)
+	a.expect(a.act(ctx, "release", n.run, releaseVersion(n.name)), api.Code_OK)
 }
 
 // deleteBusy goes for a run that workers are in. The guard should stop it. One

@@ -3,7 +3,6 @@ package workload
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"path"
 	"slices"
 	"sync"
@@ -20,8 +19,9 @@ const listingsAtOnce = 32
 type Audited struct {
 	Files       uint64 `json:"files"`
 	Directories uint64 `json:"directories"`
-	Skimmed     uint64 `json:"skimmed"` // files of a huge preload that were checked only through their totals
-	Read        int    `json:"read"`    // files whose bytes were compared
+	Skimmed     uint64 `json:"skimmed"`   // files of a huge preload that were checked only through their totals
+	Read        int    `json:"read"`      // files whose bytes were compared
+	ReadHeld    int    `json:"read_held"` // the same, in the version held from the start
 }
 
 // part is a directory whose contents a workload can vouch for.
@@ -74,11 +74,13 @@ func (w *Workload) Audit(ctx context.Context, c Client) (Audited, error) {
 			a.wrong(p.at[0], "lost or duplicated: found in %d places", a.found[p])
 		}
 	}
-	if l, ok := w.job.(*lab); ok {
-		l.releaseNames(ctx, a.session)
+	files := slices.Concat(a.samples.kept[:]...)
+	audited := Audited{Files: root.GetFiles(), Directories: root.GetDirectories(), Skimmed: a.skimmed.Load(), Read: len(files)}
+	err := a.readAll(ctx, files, "")
+	if l, ok := w.job.(*lab); ok && err == nil {
+		audited.ReadHeld, err = l.releaseNames(ctx, a.session)
 	}
-	read, err := a.readSamples(ctx)
-	return Audited{root.GetFiles(), root.GetDirectories(), a.skimmed.Load(), read}, err
+	return audited, err
 }
 
 func newAudit(s session, parts []part) *audit {
@@ -155,45 +157,4 @@ func (a *audit) skim(ctx context.Context, dir string, want totals) (totals, answ
 	}
 	want.directories = e.GetDirectories()
 	return want, ans
-}
-
-func (a *audit) readSamples(ctx context.Context) (int, error) {
-	files := slices.Concat(a.samples.kept[:]...)
-	err := inBatches(ctx, uint64(len(files)), 1, func(ctx context.Context, i, _ uint64) error {
-		ans := persist(ctx, func() answer { return a.readFile(ctx, files[i].path, files[i].body) })
-		if a.expect(ans, api.Code_OK); ans.failed() {
-			return fmt.Errorf("audit: %w", ans.err)
-		}
-		return nil
-	})
-	return len(files), err
-}
-
-// samples keeps an even choice of the files of each kind of body.
-type samples struct {
-	mu      sync.Mutex
-	offered [bodyKinds]atomic.Uint64
-	kept    [bodyKinds][]sample
-}
-
-type sample struct {
-	path string
-	body body
-}
-
-var sampleSizes = [bodyKinds]uint64{inline: 1000, uploaded: 100, referred: 200}
-
-func (s *samples) offer(path string, b body) {
-	size, offered := sampleSizes[b.kind], s.offered[b.kind].Add(1)
-	slot := rand.Uint64N(offered)
-	if slot >= size {
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if kept := &s.kept[b.kind]; uint64(len(*kept)) < size {
-		*kept = append(*kept, sample{path, b})
-	} else {
-		(*kept)[slot] = sample{path, b}
-	}
 }

@@ -85,6 +85,14 @@ type session struct {
 	*checker
 }
 
+// floor is the oldest version that a read which is sent now may be answered at.
+func (s session) floor(at string) uint64 {
+	if at != "" {
+		return 0
+	}
+	return s.newest.Load()
+}
+
 // answered checks that an answer is from the version floor or later.
 func (s session) answered(path string, floor, version uint64, err error) answer {
 	a := answer{path: path, version: version, code: api.CodeOf(err), err: err}
@@ -138,10 +146,10 @@ func (s session) statFile(ctx context.Context, path string, b body, attached eve
 }
 
 // readFile reads a file, and checks its bytes if it is there.
-func (s session) readFile(ctx context.Context, path string, b body) answer {
-	newest := s.newest.Load()
-	data, version, err := s.client.Read(ctx, path, b.readLength())
-	a := s.answered(path, newest, version, err)
+func (s session) readFile(ctx context.Context, path, at string, b body) answer {
+	floor := s.floor(at)
+	data, version, err := s.client.Read(ctx, path, at, b.readLength())
+	a := s.answered(path, floor, version, err)
 	if a.ok() && !bytes.Equal(data, b.bytes()) {
 		s.wrong(path, "the %d bytes read at version %d are not those written", len(data), version)
 	}

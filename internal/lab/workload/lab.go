@@ -20,19 +20,21 @@ const (
 // lab is the main job: pipeline workers fill runs while analysts rearrange them.
 type lab struct {
 	config     Config
+	root       string
 	key        uint64
 	writeShare float64
 	inputs     *shelf
 	projects   [projects]*project
 	newest     []atomic.Pointer[task] // for each worker, the task that holds its newest file
 	bigRun     *run
+	held       *held
 	names      []namedVersion // oldest first; one analyst has them to itself
 	largestRun atomic.Uint64
 }
 
 func newLab(root string, key uint64, c Config, writeShare float64) *lab {
 	c.LargeRun = cmp.Or(c.LargeRun, 100_000)
-	l := &lab{config: c, key: key, writeShare: writeShare, newest: make([]atomic.Pointer[task], c.Workers)}
+	l := &lab{config: c, root: root, key: key, writeShare: writeShare, newest: make([]atomic.Pointer[task], c.Workers)}
 	l.inputs = &shelf{root: root + "/inputs", key: derive(key, 1), files: cmp.Or(c.Entries, 1_000_000)}
 	for i := range l.projects {
 		key := derive(derive(key, 2), uint64(i))
@@ -66,6 +68,9 @@ func (l *lab) prepare(ctx context.Context, s session) error {
 		runs = append(runs, l.bigRun)
 	}
 	err := fillRuns(ctx, s, runs)
+	if err == nil && l.config.HoldVersion {
+		l.held, err = hold(ctx, s, l.root, finished)
+	}
 	for i, r := range finished {
 		r.expires = time.Now().Add(time.Duration(finishedRuns-i) * time.Second)
 	}

@@ -34,8 +34,8 @@ func (l *liar) Stat(ctx context.Context, path string) (*api.Entry, uint64, error
 	return l.stat(path)
 }
 
-func (l *liar) Read(ctx context.Context, path string, length int) ([]byte, uint64, error) {
-	data, version, err := l.model.Read(ctx, path, length)
+func (l *liar) Read(ctx context.Context, path, at string, length int) ([]byte, uint64, error) {
+	data, version, err := l.model.Read(ctx, path, at, length)
 	if l.read != nil && len(data) > 0 {
 		data = l.read(slices.Clone(data))
 	}

@@ -75,10 +75,7 @@ func (w *walk) closeTo(depth int) {
 
 // walk lists all beneath a path, at a named version or linearizably, and returns the totals.
 func (s session) walk(ctx context.Context, path, at string, each func(e *api.Entry, depth int)) (totals, answer) {
-	var floor uint64
-	if at == "" {
-		floor = s.newest.Load()
-	}
+	floor := s.floor(at)
 	w := walk{checker: s.checker, root: path, open: make([]level, 1, 16)}
 	version, err := s.client.List(ctx, path, at, true, func(e *api.Entry) {
 		if depth := w.visit(e); depth > 0 {

@@ -178,8 +178,8 @@ func (m *model) Stat(_ context.Context, path string) (*api.Entry, uint64, error)
 	return n.entry(""), version, nil
 }
 
-func (m *model) Read(_ context.Context, path string, length int) ([]byte, uint64, error) {
-	n, version, err := m.look(path, "", 0)
+func (m *model) Read(_ context.Context, path, at string, length int) ([]byte, uint64, error) {
+	n, version, err := m.look(path, at, 0)
 	if err != nil {
 		return nil, version, err
 	}

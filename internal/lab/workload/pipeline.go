@@ -122,7 +122,7 @@ func (w *pipeline) lookUpNewest(ctx context.Context, t *task) (a answer) {
 	i, p := int(t.done.Load())-1, t.run.place.Load()
 	path, b := t.path(p.path, i, false), t.body(i)
 	if b.kind != referred && w.rng.IntN(4) == 0 {
-		a = w.readFile(ctx, path, b)
+		a = w.readFile(ctx, path, "", b)
 	} else {
 		a = w.statFile(ctx, path, b, t.attached(i, false))
 	}

@@ -23,12 +23,12 @@ func (c sdk) Stat(ctx context.Context, path string) (*api.Entry, uint64, error) 
 	return info.Entry, info.Version, err
 }
 
-func (c sdk) Read(ctx context.Context, path string, length int) ([]byte, uint64, error) {
+func (c sdk) Read(ctx context.Context, path, at string, length int) ([]byte, uint64, error) {
 	if length == 0 {
-		data, info, err := c.ReadFile(ctx, path)
+		data, info, err := c.ParseView(at).ReadFile(ctx, path)
 		return data, info.Version, err
 	}
-	f, err := c.Open(ctx, path)
+	f, err := c.ParseView(at).Open(ctx, path)
 	if err != nil {
 		return nil, 0, err
 	}

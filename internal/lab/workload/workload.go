@@ -26,15 +26,15 @@ import (
 // Names lists the workloads.
 var Names = []string{"lab", "lookups", "bigdir", "cold", "moves"}
 
-// Client is what a workload needs of a connection. Reads are linearizable.
+// Client is what a workload needs of a connection. A read is at the named
+// version, or linearizable if there is none.
 // The version is that of the answer, and comes with a refusal too.
 type Client interface {
 	Write(ctx context.Context, ops ...*api.Op) (version uint64, err error)
 	Upload(ctx context.Context, path string, body []byte) (version uint64, err error)
 	Stat(ctx context.Context, path string) (entry *api.Entry, version uint64, err error)
 	// Read returns the first length bytes of a file, or all of it if length is 0.
-	Read(ctx context.Context, path string, length int) (data []byte, version uint64, err error)
-	// List walks a directory, at the named version unless that is empty.
+	Read(ctx context.Context, path, at string, length int) (data []byte, version uint64, err error)
 	List(ctx context.Context, path, at string, recursive bool, each func(*api.Entry)) (version uint64, err error)
 }
 
@@ -48,6 +48,8 @@ type Config struct {
 	LargeRun int    // files in the runs of the busiest project
 	BigRun   int    // files in one more finished run, which analysts favour
 	Preload  uint64 // further entries that nobody touches
+	// HoldVersion names the version that lab or lookups starts with, and has the audit read all of its runs back.
+	HoldVersion bool
 }
 
 // Action is one operation of an analyst.

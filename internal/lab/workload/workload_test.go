@@ -28,7 +28,7 @@ func try(t *testing.T, name string, duration time.Duration, wrap func(*model) Cl
 	synctest.Test(t, func(t *testing.T) {
 		const workers = 61
 		m := newModel()
-		w, err := New(name, Config{Seed: 7, Workers: workers, Entries: 300, LargeRun: 300, BigRun: 200, Preload: 100})
+		w, err := New(name, Config{Seed: 7, Workers: workers, Entries: 300, LargeRun: 300, BigRun: 200, Preload: 100, HoldVersion: duration >= time.Minute})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -90,9 +90,9 @@ func TestRightAnswersPass(t *testing.T) {
 }
 
 func TestLabKeepsToTheContract(t *testing.T) {
-	r := try(t, "lab", 90*time.Second, honest)
-	if r.wrong > 0 {
-		t.Errorf("%d wrong:\n%s", r.wrong, strings.Join(r.examples, "\n"))
+	r := try(t, "lab", time.Minute, honest)
+	if r.wrong > 0 || r.audited.ReadHeld < 3000 {
+		t.Errorf("%+v audited, and %d wrong:\n%s", r.audited, r.wrong, strings.Join(r.examples, "\n"))
 	}
 	if r.Creates < r.Writes*70/100 || r.Renames < r.Writes*10/100 {
 		t.Errorf("of %d writes, %d create and %d rename", r.Writes, r.Creates, r.Renames)
@@ -101,8 +101,8 @@ func TestLabKeepsToTheContract(t *testing.T) {
 		t.Error("no write or no guarded delete was refused, so workers and analysts never raced")
 	}
 	for _, name := range []string{"move", "clone", "name", "release", "delete", "force"} {
-		if r.actions[name][load.Changed] < 45 {
-			t.Errorf("analysts did %q with outcomes %v in 90 s", name, r.actions[name])
+		if r.actions[name][load.Changed] < 30 {
+			t.Errorf("analysts did %q with outcomes %v in a minute", name, r.actions[name])
 		}
 	}
 }
