@@ -95,20 +95,15 @@ func drive(ctx context.Context, w Worker, m *meter, s *shard, due, period time.D
 	// A context of its own, or all workers would contend for one channel's lock.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	for ; due < m.end && ctx.Err() == nil; due += period {
 		now := m.now()
 		if now > m.end+Limit {
 			break
 		}
-		if now < due {
-			timer.Reset(due - now)
-			select {
-			case <-timer.C:
-			case <-ctx.Done():
-				return
-			}
+		if wait := due - now; wait < time.Second {
+			time.Sleep(wait) // far cheaper than a wait that ctx can end
+		} else if !Sleep(ctx, wait) {
+			return
 		}
 		kind, outcome := w.Step(ctx, w.Writes())
 		m.record(s, kind, outcome, due)

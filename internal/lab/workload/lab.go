@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -114,11 +115,11 @@ func fillTasks(ctx context.Context, s session, tasks []*task) error {
 }
 
 func (l *lab) worker(i int, s session) load.Worker {
-	rng := newRand(l.key, uint64(i))
-	return &pipeline{
-		session: s, lab: l, newestTask: &l.newest[i], rng: rng,
-		projects: newZipf(rng, projects), inputs: newZipf(rng, l.inputs.files),
-	}
+	w := &pipeline{session: s, lab: l, newestTask: &l.newest[i]}
+	w.source.Seed(l.key, derive(l.key, uint64(i)))
+	w.rng = *rand.New(&w.source)
+	w.projects, w.inputs = newZipf(&w.rng, projects), newZipf(&w.rng, l.inputs.files)
+	return w
 }
 
 func (l *lab) parts() []part {

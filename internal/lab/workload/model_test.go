@@ -142,7 +142,8 @@ func (m *model) apply(root *node, op *api.Op, version uint64) (*node, error) {
 
 func (m *model) Write(_ context.Context, ops ...*api.Op) (_ uint64, err error) {
 	version, answer := m.arrive()
-	defer answer(cadence - time.Since(m.start)%cadence)
+	untilCommit := cadence - time.Since(m.start)%cadence
+	defer answer(untilCommit)
 	root := m.head
 	for _, op := range ops {
 		if root, err = m.apply(root, op, version+1); err != nil {

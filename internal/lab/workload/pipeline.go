@@ -15,7 +15,8 @@ type pipeline struct {
 	session
 	lab              *lab
 	newestTask       *atomic.Pointer[task]
-	rng              *rand.Rand
+	source           rand.PCG // held by value, as a worker that wakes finds nothing of its own in the cache
+	rng              rand.Rand
 	projects, inputs *rand.Zipf
 	task             *task // nil between tasks
 }
