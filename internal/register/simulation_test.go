@@ -176,6 +176,8 @@ func (s *simulation) fault(ctx context.Context) string {
 	case dice < 20:
 		s.Crash(machines...)
 		return "power cut"
+	case dice < 26:
+		return s.ambush(ctx, x, y)
 	case dice < 34:
 		return s.spoil(ctx, x, draw)
 	case dice < 40:
@@ -236,6 +238,26 @@ func (s *simulation) spoil(ctx context.Context, x string, draw float64) string {
 	}
 	s.Disk(x).Restore(s.images[x][int(draw*float64(len(s.images[x])))])
 	return "old disk at " + x
+}
+
+// ambush lets x fall behind, turns y's disk back to match, and leaves the two
+// alone together. Chance seldom lines those up.
+func (s *simulation) ambush(ctx context.Context, x, y string) string {
+	members, ok := s.whole(ctx)
+	if !ok || x == y || !slices.Contains(members, y) {
+		return "none"
+	}
+	s.Separate(x, machines...)
+	image := s.Disk(y).Image()
+	time.Sleep(200 * time.Millisecond)
+	s.spoiled = y
+	s.Crash(y)
+	s.Disk(y).Restore(image)
+	s.Crash(slices.DeleteFunc(members, func(m string) bool { return m == x })...)
+	s.Heal()
+	s.Boot(y)
+	time.Sleep(time.Second)
+	return "ambush by " + x + " and " + y
 }
 
 // changeMembers adds x or removes it, while other faults go on.

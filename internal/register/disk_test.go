@@ -1,0 +1,92 @@
+package register
+
+import (
+	"bytes"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	pb "github.com/coppicefs/coppice/internal/register/registerpb"
+)
+
+// reopen loads the disk in dir, saves the records, and returns what it loaded.
+func reopen(t *testing.T, dir string, records ...string) string {
+	t.Helper()
+	disk, err := openFileDisk(dir)
+	must(err)
+	defer func() { must(disk.Close()) }()
+	loaded, err := disk.Load()
+	must(err)
+	for _, record := range records {
+		must(disk.Save([]byte(record)))
+	}
+	return string(loaded)
+}
+
+func TestDamageCostsAtMostWhatItTouches(t *testing.T) {
+	for name, c := range map[string]struct {
+		damage func(file []byte) []byte
+		want   string
+	}{
+		"none":        {func(f []byte) []byte { return f }, "third"},
+		"older slot":  {func(f []byte) []byte { f[20]++; return f }, "third"},
+		"newest slot": {func(f []byte) []byte { f[slotSize+20]++; return f }, "second"},
+		"both slots":  {func(f []byte) []byte { f[9]++; f[slotSize+9]++; return f }, ""},
+		"cut short":   {func(f []byte) []byte { return f[:slotSize+10] }, "second"},
+	} {
+		dir := t.TempDir()
+		reopen(t, dir, "first", "second", "third")
+		path := filepath.Join(dir, "register")
+		file, err := os.ReadFile(path)
+		must(err)
+		if len(file) != 2*slotSize {
+			t.Fatalf("the file has %d bytes", len(file))
+		}
+		must(os.WriteFile(path, c.damage(file), 0o600))
+		if got := reopen(t, dir, "fourth"); got != c.want {
+			t.Errorf("%s: loaded %q, want %q", name, got, c.want)
+		}
+		if got := reopen(t, dir); got != "fourth" {
+			t.Errorf("%s: loaded %q after the next save", name, got)
+		}
+	}
+}
+
+func TestADirectoryServesOneNodeAtATime(t *testing.T) {
+	dir := t.TempDir()
+	disk, err := openFileDisk(dir)
+	must(err)
+	defer func() { must(disk.Close()) }()
+	if _, err := openFileDisk(dir); err == nil {
+		t.Fatal("opened twice")
+	}
+}
+
+func TestTheLargestRecordFitsItsSlot(t *testing.T) {
+	const most = math.MaxUint64
+	var members []string
+	for range maxMembers {
+		members = append(members, strings.Repeat("a", maxAddress))
+	}
+	state := &pb.State{Value: make([]byte, MaxValue), Swaps: most, Successors: members}
+	tip := &pb.Tip{Ballot: most, Term: most, Index: most, Members: members, State: state}
+	reopen(t, t.TempDir(), string(encode(&pb.Record{Identity: strings.Repeat("i", maxIdentity), Promised: most, Tip: tip})))
+}
+
+func FuzzSlot(f *testing.F) {
+	f.Add(encodeSlot(7, []byte("record"))[:64])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		slot := make([]byte, slotSize)
+		copy(slot, data)
+		sequence, record, err := decodeSlot(slot)
+		if err == nil && sequence > 0 && !bytes.HasPrefix(slot[slotHeader:], record) {
+			t.Fatal("the record is not from the slot")
+		}
+		record = data[:min(len(data), slotSize-slotHeader)]
+		if _, got, err := decodeSlot(encodeSlot(1, record)); err != nil || !bytes.Equal(got, record) {
+			t.Fatalf("saved %q, loaded %q, %v", record, got, err)
+		}
+	})
+}

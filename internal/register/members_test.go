@@ -1,0 +1,115 @@
+package register_test
+
+import (
+	"context"
+	"path"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/register/registertest"
+)
+
+func TestOnlyInitMakesARegister(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scenario{Cluster: registertest.NewCluster(t, 1, "a", "b", "c"), t: t}
+		s.wantWaiting("waiting for init", "a", "b", "c")
+		check(t, s.Init([]byte("0")))
+		check(t, s.Init([]byte("0")))
+		wantError(t, s.Init([]byte("other")), register.ErrExists)
+		s.Boot("d")
+		wantError(t, register.Init(t.Context(), s.Start("x").Dial, []string{"c", "d"}, []byte("0")), register.ErrExists)
+		s.wantWhole("a", "b", "c")
+		wantError(t, s.Init([]byte("0")), register.ErrExists)
+	})
+}
+
+func TestAnInterruptedInitIsFinishedByTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scenario{Cluster: registertest.NewCluster(t, 1, "a", "b", "c"), t: t}
+		ctx, interrupt := context.WithCancel(t.Context())
+		s.Intercept(func(c registertest.Call) {
+			if path.Base(c.Method) == "Found" {
+				interrupt()
+			}
+		})
+		wantError(t, register.Init(ctx, s.Start("x").Dial, machines[:3], []byte("0")), context.Canceled)
+		s.wantWaiting("", "a", "b", "c")
+		wantError(t, s.Init([]byte("other")), register.ErrExists)
+		s.wantWhole("a", "b", "c")
+	})
+}
+
+func TestANodeOfAnotherRegisterIsNeverTakenIn(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Boot("d")
+		check(s.t, register.Init(s.t.Context(), s.Start("x").Dial, []string{"d"}, []byte("theirs")))
+		wantError(s.t, s.Node("a").Add(s.t.Context(), "d"), register.ErrInvalid)
+
+		s.restartOn("c", s.Disk("d").Image())
+		s.pass(recovery)
+		s.write("a")
+		if status := s.Node("a").Status(s.t.Context()); status.Members[2].Votes {
+			s.t.Fatalf("status %+v", status)
+		}
+		_, err := s.Node("c").Read(s.t.Context())
+		wantError(s.t, err, register.ErrUnavailable)
+	})
+}
+
+func TestGrowingFromOneToFiveFailsNoWrite(t *testing.T) {
+	play(t, 1, func(s *scenario) {
+		stop := s.keepWriting("a")
+		for _, address := range machines[1:] {
+			s.Boot(address)
+			check(s.t, s.Node("a").Add(s.t.Context(), address))
+			check(s.t, s.Node("a").Add(s.t.Context(), address))
+		}
+		stop()
+		s.wantWhole(machines...)
+	})
+}
+
+func TestReplacingADeadMember(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Crash("c")
+		wantError(s.t, s.Node("b").Add(s.t.Context(), "d"), register.ErrInvalid)
+		wantError(s.t, s.Node("b").Remove(s.t.Context(), "a"), register.ErrUnavailable)
+		s.Boot("d")
+		check(s.t, s.Node("b").Add(s.t.Context(), "d"))
+		check(s.t, s.Node("b").Remove(s.t.Context(), "c"))
+		s.wantWhole("a", "b", "d")
+
+		s.Boot("c") // with a disk that says it is a member
+		s.wantWaiting("", "c")
+		s.wantWhole("a", "b", "d")
+	})
+}
+
+func TestTheLeaderCanBeRemovedButNotTheLastMember(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		check(s.t, s.Node("c").Remove(s.t.Context(), "a"))
+		s.pass(time.Second)
+		check(s.t, s.Node("b").Remove(s.t.Context(), "b"))
+		s.wantWhole("c")
+		s.wantWaiting("", "a", "b")
+		wantError(s.t, s.Node("c").Remove(s.t.Context(), "c"), register.ErrInvalid)
+	})
+}
+
+func TestAPowerCutAtEveryStepOfAChangeOfMembers(t *testing.T) {
+	for step := range int32(12) {
+		play(t, 3, func(s *scenario) {
+			s.write("a")
+			s.Boot("d")
+			struck := s.atRejoinCall(step, func() { s.Crash(machines...) })
+			_ = s.Node("a").Add(s.t.Context(), "d")
+			<-struck
+			for _, address := range machines[:4] {
+				s.Boot(address)
+			}
+			s.wantWhole(machines[:4]...)
+		})
+	}
+}
