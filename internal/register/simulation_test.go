@@ -80,9 +80,7 @@ func (s *simulation) run(t *testing.T) {
 		s.Logger.Info("fault", "what", s.fault(ctx))
 	}
 	s.mend()
-	for _, address := range machines {
-		s.Boot(address)
-	}
+	s.bootAll()
 	s.Logger.Info("the faults are over")
 	stop()
 	time.Sleep(recovery)
@@ -176,8 +174,8 @@ func (s *simulation) fault(ctx context.Context) string {
 	case dice < 20:
 		s.Crash(machines...)
 		return "power cut"
-	case dice < 26:
-		return s.ambush(ctx, x, y)
+	case dice < 24:
+		return s.ambush(ctx, x)
 	case dice < 34:
 		return s.spoil(ctx, x, draw)
 	case dice < 40:
@@ -206,9 +204,7 @@ func (s *simulation) fault(ctx context.Context) string {
 		s.mend()
 		return "mend"
 	default:
-		for _, address := range machines {
-			s.Boot(address)
-		}
+		s.bootAll()
 		return "boot all"
 	}
 }
@@ -240,24 +236,36 @@ func (s *simulation) spoil(ctx context.Context, x string, draw float64) string {
 	return "old disk at " + x
 }
 
-// ambush lets x fall behind, turns y's disk back to match, and leaves the two
-// alone together. Chance seldom lines those up.
-func (s *simulation) ambush(ctx context.Context, x, y string) string {
+// ambush lets a minority fall behind, turns y's disk back to match, and leaves
+// them alone together. Chance seldom lines those up.
+func (s *simulation) ambush(ctx context.Context, y string) string {
+	s.mend()
+	s.bootAll()
+	time.Sleep(500 * time.Millisecond)
 	members, ok := s.whole(ctx)
-	if !ok || x == y || !slices.Contains(members, y) {
+	if !ok || !slices.Contains(members, y) {
 		return "none"
 	}
-	s.Separate(x, machines...)
+	others := slices.DeleteFunc(slices.Clone(members), func(m string) bool { return m == y })
+	laggards, witnesses := others[len(members)/2:], others[:len(members)/2]
+	s.Crash(laggards...)
 	image := s.Disk(y).Image()
-	time.Sleep(200 * time.Millisecond)
+	time.Sleep(300 * time.Millisecond)
 	s.spoiled = y
 	s.Crash(y)
+	s.Crash(witnesses...)
 	s.Disk(y).Restore(image)
-	s.Crash(slices.DeleteFunc(members, func(m string) bool { return m == x })...)
-	s.Heal()
-	s.Boot(y)
-	time.Sleep(time.Second)
-	return "ambush by " + x + " and " + y
+	for _, address := range append(laggards, y) {
+		s.Boot(address)
+	}
+	time.Sleep(500 * time.Millisecond)
+	return fmt.Sprint("ambush by ", y, " and ", laggards)
+}
+
+func (s *simulation) bootAll() {
+	for _, address := range machines {
+		s.Boot(address)
+	}
 }
 
 // changeMembers adds x or removes it, while other faults go on.

@@ -69,20 +69,13 @@ func (m mounted) Save(record []byte) error {
 	before, after := m.random.Int64N(int64(m.latency)+1), m.random.Int64N(int64(m.latency)+1)
 	full := m.full
 	m.mu.Unlock()
-	if err := m.wait(time.Duration(before)); err != nil {
-		return err
+	if !sleep(m.alive, time.Duration(before)) {
+		return m.alive.Err()
 	}
 	if full {
 		return syscall.ENOSPC
 	}
 	m.Restore(record)
-	return m.wait(time.Duration(after))
-}
-
-func (m mounted) wait(d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-m.alive.Done():
-	}
+	sleep(m.alive, time.Duration(after))
 	return m.alive.Err()
 }

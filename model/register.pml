@@ -1,0 +1,236 @@
+// How the register forms groups: rejoin and cold start (internal/register).
+//
+// Raft is taken on trust. A group makes one write, which is committed once a
+// quorum of its members has saved it. Group 0 is running at the start, and
+// ballots 1 to BALLOTS each try to form another, all at once and in any order.
+// Any node may restart any number of times, and one at a time may come back
+// with an empty disk or any older one. Changes of members are left to the
+// simulation in Go.
+//
+// A message that is lost or late is a step that is not taken, or taken later. So
+// is a node that is down. A node that has restarted can do nothing until its
+// next promise, so the model lets it restart just then.
+//
+// The property: a write that commits is built on every write committed before it.
+//
+// check: pass -DN=3 -DBALLOTS=3
+// check: pass -DN=5 -DBALLOTS=2
+//
+// Broken variants:
+// check: fail -DTRUST_OLD_DISK                   a restarted node counts like any other
+// check: fail -DRESUME_OLD_GROUP                 a restarted node serves on from its disk, as in plain Raft
+// check: fail -DSERVE_ON                         a report is no promise to leave the old group
+// check: fail -DSKIP_CONFIRM                     promises are not asked for a second time
+// check: fail -DFORGET_PROMISE -DN=4 -DBALLOTS=3 a promise is not written to disk
+// check: fail -DTWO_BAD_DISKS                    the assumption is needed: two may not go bad together
+// check: fail -DWITNESS                          the model is not idle: a write, a bad disk that rejoins, a write
+
+#ifndef N
+#define N 3
+#endif
+#ifndef BALLOTS
+#define BALLOTS 2
+#endif
+#define QUORUM (N / 2 + 1)
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
+
+// A tip is a log: EMPTY, or a group's first state, or that and the group's write.
+#define EMPTY 0
+#define START(g) (2 * (g) + 1)
+#define WROTE(t) ((t) % 2 == 0)
+#define GROUP(t) ((t) == EMPTY -> 0 : ((t) - 1) / 2)
+#define WRITES(t) (base[GROUP(t)] | (WROTE(t) -> 1 << GROUP(t) : 0))
+#define EXISTED(t) ((t) == EMPTY || (phase[GROUP(t)] == CHARTERED && (!WROTE(t) || acks[GROUP(t)] > 0)))
+
+// How far a life has come with the ballot that it promised.
+#define IDLE 0
+#define PROMISED 1
+#define CONFIRMED 2
+
+typedef Node {
+	unsigned promised : 2;       // on disk
+	unsigned tip : 4 = START(0); // on disk
+	unsigned stage : 2;
+	unsigned serves : 3 = 1;     // its group plus one, or zero
+	unsigned trusted : 1 = 1;
+	unsigned counted : 4;        // with SKIP_CONFIRM, a bit for each ballot that has its report
+	unsigned spoiled : 1         // it lost writes and has not rejoined; only the checker knows
+}
+Node node[N];
+#define me node[i]
+
+// In each ballot's convener.
+#define COLLECTING 0
+#define CONFIRMING 1
+#define CHARTERED 2
+byte phase[BALLOTS + 1];
+byte heard[BALLOTS + 1], withLog[BALLOTS + 1], newest[BALLOTS + 1];
+bool sawRestarted[BALLOTS + 1];
+
+// In each group.
+byte base[BALLOTS + 1]; // the writes in its first state, a bit for each
+byte acks[BALLOTS + 1];
+
+// Known only to the checker.
+byte committed; // a bit for each write
+byte nSpoiled;
+#ifdef WITNESS
+bool healed;
+#endif
+
+// Nodes are interchangeable, so they are sorted after each step. That makes one
+// state of up to N! and lets five nodes be checked.
+hidden byte j, k, t;
+#define RANK(n) (n.promised | n.tip << 2 | n.stage << 6 | n.serves << 8 | n.trusted << 11 | n.spoiled << 12)
+#define TRADE(f) t = node[k].f; node[k].f = node[k + 1].f; node[k + 1].f = t
+inline sort() {
+	for (j : 1 .. N - 1) {
+		for (k : 0 .. N - 2) {
+			if
+			:: RANK(node[k]) > RANK(node[k + 1]) ->
+				TRADE(promised); TRADE(tip); TRADE(stage); TRADE(serves);
+				TRADE(trusted); TRADE(counted); TRADE(spoiled)
+			:: else
+			fi
+		}
+	}
+	skip
+}
+
+// This is roll.covers.
+#ifdef TRUST_OLD_DISK
+#define DOUBTED(b) 0
+#else
+#define DOUBTED(b) (sawRestarted[b] && withLog[b] == heard[b])
+#endif
+#define SUFFICES(b) (heard[b] >= QUORUM && withLog[b] - DOUBTED(b) > N - QUORUM)
+
+inline report() {
+	me.stage = CONFIRMED;
+	heard[b]++;
+	withLog[b] = withLog[b] + (me.tip != EMPTY);
+	sawRestarted[b] = sawRestarted[b] || (!me.trusted && me.tip != EMPTY);
+	newest[b] = (me.tip > newest[b] -> me.tip : newest[b])
+}
+
+inline promise() {
+	me.promised = b;
+	me.stage = PROMISED;
+#ifndef SERVE_ON
+	me.serves = 0;
+#endif
+#ifdef SKIP_CONFIRM
+	me.counted = me.counted | 1 << b;
+	report();
+#endif
+	sort()
+}
+
+inline restart() {
+	me.trusted = false;
+	me.serves = 0
+}
+
+#ifdef FORGET_PROMISE
+#define REMEMBERED GROUP(me.tip)
+#else
+#define REMEMBERED me.promised
+#endif
+
+#ifdef TWO_BAD_DISKS
+#define MAY_SPOIL true
+#else
+#define MAY_SPOIL (nSpoiled == me.spoiled)
+#endif
+
+#define ASKS (phase[b] == COLLECTING && !(me.counted & 1 << b))
+
+// What passes between node i and the convener of ballot b.
+proctype Exchange(byte i, b) {
+end:	do
+	:: d_step { ASKS && b > me.promised -> promise() }
+	:: d_step { ASKS && b > REMEMBERED -> restart(); promise() }
+	:: atomic { // The same, on a disk from any earlier time
+		ASKS && MAY_SPOIL ->
+		nSpoiled = nSpoiled + 1 - me.spoiled;
+		me.spoiled = true;
+		do
+		:: me.tip != EMPTY -> me.tip--
+		:: EXISTED(me.tip) && b > GROUP(me.tip) -> break
+		od;
+		skip;
+		d_step { restart(); promise() }
+	}
+#ifndef SKIP_CONFIRM
+	:: d_step { // The second question; no promise counts after the first of these
+		phase[b] != CHARTERED && me.promised == b && me.stage == PROMISED ->
+		phase[b] = CONFIRMING;
+		report();
+		sort()
+	}
+#endif
+	:: d_step { // Install
+		phase[b] == CHARTERED && me.promised == b && me.stage == CONFIRMED ->
+#ifdef WITNESS
+		healed = healed || (me.spoiled && committed);
+#endif
+		nSpoiled = nSpoiled - me.spoiled;
+		me.spoiled = false;
+		me.stage = IDLE;
+		me.serves = b + 1;
+		me.trusted = true;
+		me.tip = START(b);
+		sort()
+	}
+	od
+}
+
+proctype Convener(byte b) {
+end:	d_step {
+		SUFFICES(b) ->
+		base[b] = WRITES(newest[b]);
+		phase[b] = CHARTERED;
+		heard[b] = 0; withLog[b] = 0; sawRestarted[b] = false; newest[b] = 0
+	}
+}
+
+#define g (me.serves - 1)
+proctype Member(byte i) {
+end:	do
+	:: d_step { // Save the group's write, and acknowledge it
+		me.serves > 0 && me.tip == START(g) ->
+		me.tip++;
+		acks[g] = MIN(acks[g] + 1, QUORUM);
+		if
+		:: acks[g] == QUORUM && !(committed & 1 << g) ->
+			assert((committed & ~base[g]) == 0);
+#ifdef WITNESS
+			assert(!healed);
+#endif
+			committed = WRITES(me.tip)
+		:: else
+		fi;
+		sort()
+	}
+#ifdef RESUME_OLD_GROUP
+	:: d_step { // A disk from before the promise, with no write yet to repeat
+		MAY_SPOIL && me.tip == START(0) && me.promised > 0 ->
+		nSpoiled = 1; me.spoiled = true; me.trusted = false;
+		me.promised = 0; me.stage = IDLE; me.serves = 1;
+		sort()
+	}
+#endif
+	od
+}
+
+init {
+	byte i, b;
+	atomic {
+		phase[0] = CHARTERED;
+		for (i : 0 .. N - 1) {
+			run Member(i);
+			for (b : 1 .. BALLOTS) { run Exchange(i, b) }
+		}
+		for (b : 1 .. BALLOTS) { run Convener(b) }
+	}
+}
