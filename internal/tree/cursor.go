@@ -1,0 +1,88 @@
+package tree
+
+import "slices"
+
+// Cursor visits a tree in key order, in memory that grows only with the tree's height.
+type Cursor[V any] struct {
+	reader Reader[V]
+	start  Tree[V] // until the first call of Next
+	from   string
+	path   []step[V]
+	err    error
+
+	// ReadAhead makes the cursor prefetch the nodes that it will come to.
+	ReadAhead bool
+	// OnLeaf, if set, is shown the values to come whenever a leaf is entered.
+	OnLeaf func([]V)
+}
+
+type step[V any] struct {
+	node *node[V]
+	next int
+}
+
+// Seek returns a Cursor on the keys of t from this one on.
+func (r Reader[V]) Seek(t Tree[V], from string) *Cursor[V] {
+	return &Cursor[V]{reader: r, start: t, from: from}
+}
+
+// Next returns the next key and value. When ok is false, see Err.
+func (c *Cursor[V]) Next() (key string, value V, ok bool) {
+	if start := c.start; !start.Empty() {
+		c.start = Tree[V]{}
+		c.enter(start)
+	}
+	for len(c.path) > 0 && c.err == nil {
+		top := &c.path[len(c.path)-1]
+		n, i := top.node, top.next
+		top.next++
+		switch {
+		case i >= len(n.keys):
+			c.path = c.path[:len(c.path)-1]
+		case n.height > 0:
+			c.enter(n.children[i])
+		default:
+			return n.keys[i], n.values[i], true
+		}
+	}
+	return "", value, false
+}
+
+// Err returns what stopped the cursor, or nil if it came to the end.
+func (c *Cursor[V]) Err() error { return c.err }
+
+func (c *Cursor[V]) enter(t Tree[V]) {
+	n, err := c.reader.load(t)
+	if err != nil {
+		c.err = err
+		return
+	}
+	var first int
+	if n.height == 0 {
+		first, _ = slices.BinarySearch(n.keys, c.from)
+		if c.OnLeaf != nil {
+			c.OnLeaf(n.values[first:])
+		}
+	} else {
+		first = n.childFor(c.from)
+		if c.ReadAhead {
+			c.readAhead(n, first)
+		}
+	}
+	c.path = append(c.path, step[V]{n, first})
+}
+
+// readAhead prefetches the children of n, and above the leaves those of its
+// next sibling too, so that the store works while these are being read.
+func (c *Cursor[V]) readAhead(n *node[V], first int) {
+	c.reader.Prefetch(n.children[first:])
+	if n.height > 1 || len(c.path) == 0 {
+		return
+	}
+	if parent := c.path[len(c.path)-1]; parent.next < len(parent.node.children) {
+		// A failure will be met again, and reported, when the cursor gets there.
+		if sibling, err := c.reader.load(parent.node.children[parent.next]); err == nil {
+			c.reader.Prefetch(sibling.children)
+		}
+	}
+}

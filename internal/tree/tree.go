@@ -1,0 +1,134 @@
+// Package tree is a copy-on-write B+tree whose nodes are blocks.
+//
+// A Tree is a small value that links to its root node. Each link is either
+// folded (a block.Ref, loaded on demand) or dirty (a node that exists in memory
+// only). An edit makes the nodes on its path dirty; Folder writes the dirty
+// ones out. No Tree that has been shared is ever changed, so readers need no locks.
+//
+// Invariants:
+//   - Every node holds at least one key, and all leaves are at the same depth.
+//   - An edit loads only the nodes on the path to its key. That is why nodes
+//     split during edits but merge during folds: merging needs a neighbour,
+//     and an edit must not wait for a block that its caller could not foresee.
+//   - A node changes in place only while the Editor that made it still owns it.
+package tree
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/coppicefs/coppice/internal/block"
+)
+
+// Tree maps strings to values, in key order. The zero Tree is empty.
+type Tree[V any] struct {
+	node *node[V]
+	ref  *block.Ref
+}
+
+// At returns the folded tree whose root is ref; nil gives the empty tree.
+func At[V any](ref *block.Ref) Tree[V] { return Tree[V]{ref: ref} }
+
+// Ref returns the root block of a folded tree, and nil for an empty or dirty one.
+func (t Tree[V]) Ref() *block.Ref { return t.ref }
+
+// Empty reports whether t has no keys.
+func (t Tree[V]) Empty() bool { return t.node == nil && t.ref == nil }
+
+// Dirty reports whether t has nodes that are not in any block.
+func (t Tree[V]) Dirty() bool { return t.node != nil }
+
+// Same reports whether t and u are certainly equal, without loading either.
+func (t Tree[V]) Same(u Tree[V]) bool {
+	return t == u || t.ref != nil && u.ref != nil && t.ref.Hash == u.ref.Hash
+}
+
+// node is a leaf, with a value for each key, or an inner node, with a child
+// for each key. Child i holds the keys from keys[i] up to keys[i+1], except
+// that the first child has no lower bound.
+type node[V any] struct {
+	keys     []string
+	values   []V
+	children []Tree[V]
+	height   uint8 // 0 for a leaf
+	ownsKeys bool  // most edits leave the keys alone, so copies share them until one does not
+	owner    Owner
+	folded   atomic.Pointer[block.Ref] // lets a fold write a node once, however many clones share it
+}
+
+func (n *node[V]) childFor(key string) int {
+	i, found := slices.BinarySearch(n.keys[1:], key)
+	if found {
+		return i + 1
+	}
+	return i
+}
+
+// Reader reads trees of one Format from one Source.
+type Reader[V any] struct {
+	Format *Format[V]
+	Source block.Source
+}
+
+func (r Reader[V]) load(t Tree[V]) (*node[V], error) {
+	if t.node != nil {
+		return t.node, nil
+	}
+	v, err := r.Source.Load(t.ref, r.Format.decode)
+	if err != nil {
+		return nil, err
+	}
+	n, ok := v.(*node[V])
+	if !ok {
+		return nil, t.ref.Corrupt("not a node of this tree")
+	}
+	return n, nil
+}
+
+// Get returns the value of key.
+func (r Reader[V]) Get(t Tree[V], key string) (value V, found bool, err error) {
+	for !t.Empty() {
+		n, err := r.load(t)
+		if err != nil {
+			return value, false, err
+		}
+		if n.height > 0 {
+			t = n.children[n.childFor(key)]
+			continue
+		}
+		if i, found := slices.BinarySearch(n.keys, key); found {
+			return n.values[i], true, nil
+		}
+		break
+	}
+	return value, false, nil
+}
+
+// Prefetch hints that the roots of these trees will be read soon.
+func (r Reader[V]) Prefetch(trees []Tree[V]) {
+	var refs []*block.Ref
+	for _, t := range trees {
+		if t.ref != nil {
+			refs = append(refs, t.ref)
+		}
+	}
+	if len(refs) > 0 {
+		r.Source.Prefetch(refs, r.Format.decode)
+	}
+}
+
+// Node is one node as a tracer sees it: a leaf's values, or an inner node's children.
+type Node[V any] struct {
+	Keys     []string
+	Values   []V
+	Children []Tree[V]
+}
+
+// Root returns the root node of a tree that is not empty. It must not be changed.
+func (r Reader[V]) Root(t Tree[V]) (Node[V], error) {
+	n, err := r.load(t)
+	if err != nil {
+		return Node[V]{}, err
+	}
+	return Node[V]{n.keys, n.values, n.children}, nil
+}
