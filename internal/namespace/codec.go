@@ -1,0 +1,138 @@
+package namespace
+
+import (
+	"unsafe"
+
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/tree"
+	"github.com/coppicefs/coppice/internal/wire"
+)
+
+// Format is how directories are stored: nodes come to about 4 KiB.
+var Format = NewFormat(64)
+
+// NewFormat returns the directory format with another fanout. Answers never depend on it.
+func NewFormat(fanout int) *tree.Format[*Entry] { return tree.NewFormat(fanout, decodeLeaf) }
+
+// An entry starts with one byte: its Form in the low bits, and what follows in the others.
+const (
+	formMask = 0b111
+	hasRef   = 1 << 3 // a directory's root node, or a file's body
+	hasMoves = 1 << 4
+	hasExtra = 1 << 5
+	flagsEnd = 1 << 6
+)
+
+// Append encodes e, whose Children must be folded.
+func (e *Entry) Append(b []byte) []byte {
+	ref, at := e.Body, len(b)
+	if e.IsDir() {
+		ref = e.Children.Ref()
+	}
+	b = wire.AppendUint(append(b, byte(e.Form)), uint64(e.Mode))
+	b = wire.AppendFixed(b, uint64(e.Mtime))
+	b = wire.AppendUint(wire.AppendUint(b, e.Attached), e.Changed-e.Attached)
+	b = wire.AppendUint(b, e.Size)
+	if e.IsDir() {
+		b = wire.AppendUint(wire.AppendUint(b, e.Files), e.Dirs)
+	}
+	if e.Moved != 0 || e.Arrived != 0 {
+		b[at] |= hasMoves
+		b = wire.AppendUint(wire.AppendUint(b, uint64(e.Moved)), uint64(e.Arrived))
+	}
+	if x := e.Extra; x != nil {
+		b[at] |= hasExtra
+		b = wire.AppendUint(wire.AppendUint(wire.AppendString(b, x.Attrs), x.Ticket.Number), x.Ticket.Nonce)
+		b = wire.AppendUint(wire.AppendUint(b, x.QuotaBytes), x.QuotaEntries)
+	}
+	switch {
+	case ref != nil:
+		b[at] |= hasRef
+		b = ref.Append(b)
+	case !e.IsDir():
+		b = wire.AppendString(b, e.Data)
+	}
+	return b
+}
+
+// Decode reads what Append wrote.
+func (e *Entry) Decode(in *wire.Reader) { e.decode(in, func() *block.Ref { return new(block.Ref) }) }
+
+func (e *Entry) decode(in *wire.Reader, newRef func() *block.Ref) {
+	head := in.Byte()
+	e.Form, e.Mode, e.Mtime = Form(head&formMask), uint16(in.Uint()), int64(in.Fixed())
+	e.Attached = in.Uint()
+	e.Changed, e.Size = e.Attached+in.Uint(), in.Uint()
+	if e.IsDir() {
+		e.Files, e.Dirs = in.Uint(), in.Uint()
+	}
+	if head&hasMoves != 0 {
+		e.Moved, e.Arrived = in.Uint32(), in.Uint32()
+	}
+	if head&hasExtra != 0 {
+		e.Extra = &Extra{in.Text(), block.Ticket{Number: in.Uint(), Nonce: in.Uint()}, in.Uint(), in.Uint()}
+	}
+	switch {
+	case head&hasRef != 0:
+		ref := newRef()
+		ref.Decode(in)
+		if e.IsDir() {
+			e.Children = tree.At[*Entry](ref)
+		} else {
+			e.Body = ref
+		}
+	case !e.IsDir():
+		e.Data = in.Text()
+	}
+	if head >= flagsEnd || e.Form >= forms || e.Form == Chunked && e.Extra == nil {
+		in.Fail()
+	}
+}
+
+// decodeLeaf gives a leaf's entries one allocation, and their refs another.
+func decodeLeaf(in *wire.Reader, values []*Entry) (weight int) {
+	entries := make([]Entry, len(values))
+	var refs []block.Ref
+	for i := range entries {
+		entries[i].decode(in, func() *block.Ref {
+			if refs == nil {
+				refs = make([]block.Ref, len(entries))
+			}
+			return &refs[i]
+		})
+		values[i] = &entries[i]
+	}
+	return len(entries)*int(unsafe.Sizeof(Entry{})) + len(refs)*int(unsafe.Sizeof(block.Ref{}))
+}
+
+// Append encodes c, but for Who, which a commit stores once for a run of changes.
+func (c *Change) Append(b []byte) []byte {
+	head := byte(c.Type) << 1
+	if c.Trash {
+		head |= 1
+	}
+	b = wire.AppendString(append(b, head), c.Path)
+	switch c.Type {
+	case Put, Update:
+		b = c.Entry.Append(wire.AppendUint(b, uint64(c.Parents)))
+	case Move, Copy:
+		b = wire.AppendString(b, c.From)
+	}
+	return b
+}
+
+// Decode reads what Append wrote.
+func (c *Change) Decode(in *wire.Reader) {
+	head := in.Byte()
+	c.Type, c.Trash, c.Path = ChangeType(head>>1), head&1 != 0, in.Text()
+	switch c.Type {
+	case Put, Update:
+		c.Parents, c.Entry = int(in.Uint32()), new(Entry)
+		c.Entry.Decode(in)
+	case Move, Copy:
+		c.From = in.Text()
+	case Remove:
+	default:
+		in.Fail()
+	}
+}

@@ -1,0 +1,69 @@
+package namespace
+
+import (
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/tree"
+	"github.com/coppicefs/coppice/internal/wire"
+)
+
+const (
+	// maxLeafData is the most bytes of a file that stay in its leaf: a ref to them would save nothing.
+	maxLeafData = 64
+	// stackDepth is how many directories deep a fold goes on one goroutine's stack.
+	// Moves can make a tree as deep as they like, and one stack has a limit.
+	stackDepth = 1024
+)
+
+// Folder writes out what is dirty beneath an entry. It goes depth first, so
+// that what is deleted together, or read together, lies together in a pack.
+type Folder struct {
+	nodes  tree.Folder[*Entry]
+	bodies *block.Writer
+	depth  int
+}
+
+// NewFolder returns a Folder that adds to these writers. The caller flushes them.
+func NewFolder(r Reader, nodes, bodies *block.Writer) *Folder {
+	f := &Folder{bodies: bodies}
+	f.nodes = tree.Folder[*Entry]{Reader: r.Reader, Writer: nodes, Append: f.Append}
+	return f
+}
+
+// Append folds e and encodes the result.
+func (f *Folder) Append(b []byte, e *Entry) ([]byte, error) {
+	folded, err := f.Fold(e)
+	return folded.Append(b), err
+}
+
+// Fold returns an equal of e that depends on blocks alone.
+func (f *Folder) Fold(e *Entry) (folded Entry, err error) {
+	folded = *e
+	folded.owner = 0
+	switch {
+	case e.Children.Dirty():
+		folded.Children, err = f.foldChildren(e.Children)
+	case len(e.Data) > maxLeafData && (e.Form == Small || e.Form == Chunked):
+		folded.Data, folded.Body = "", f.bodies.Add(wire.View(e.Data))
+	}
+	return folded, err
+}
+
+func (f *Folder) foldChildren(t tree.Tree[*Entry]) (tree.Tree[*Entry], error) {
+	f.depth++
+	defer func() { f.depth-- }()
+	if f.depth%stackDepth != 0 {
+		return f.nodes.Fold(t)
+	}
+	var folded tree.Tree[*Entry]
+	done := make(chan error)
+	go func() {
+		var err error
+		folded, err = f.nodes.Fold(t)
+		done <- err
+	}()
+	err := <-done
+	return folded, err
+}
+
+// Folded reports whether e can be encoded as it is.
+func (e *Entry) Folded() bool { return !e.Children.Dirty() }

@@ -1,0 +1,227 @@
+package namespace
+
+import (
+	"iter"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/tree"
+	"github.com/coppicefs/coppice/internal/wire"
+)
+
+// Reader reads versions of the tree. Paths given to it must be valid.
+type Reader struct{ tree.Reader[*Entry] }
+
+// NewReader reads through src.
+func NewReader(src block.Source) Reader {
+	return Reader{tree.Reader[*Entry]{Format: Format, Source: src}}
+}
+
+// Found is an entry, and what was learnt on the way to it.
+type Found struct {
+	*Entry
+	PathAttached uint64 // the newest Attached of the entry and its ancestors
+	PathMoved    uint32 // likewise, Moved
+}
+
+// Lookup returns the entry at path. It does not follow symlinks.
+func (r Reader) Lookup(root *Entry, path string) (Found, error) {
+	found := Found{root, root.Attached, 0}
+	for rest := path[1:]; rest != ""; {
+		if !found.IsDir() {
+			return Found{}, notDirectory(path, rest)
+		}
+		var name string
+		name, rest, _ = strings.Cut(rest, "/")
+		e, ok, err := r.Get(found.Children, name)
+		if err != nil {
+			return Found{}, err
+		}
+		if !ok {
+			return Found{}, refuse(api.Code_NOT_FOUND, path)
+		}
+		found = Found{e, max(found.PathAttached, e.Attached), max(found.PathMoved, e.Moved)}
+	}
+	return found, nil
+}
+
+func refuse(code api.Code, path string) error { return &api.Error{Code: code, Path: path} }
+
+// notDirectory is the error for a path that runs into a file with rest still to go.
+func notDirectory(path, rest string) error {
+	return refuse(api.Code_NOT_DIRECTORY, path[:len(path)-len(rest)-1])
+}
+
+// Absent reports whether err says that a path leads nowhere.
+func Absent(err error) bool {
+	code := api.CodeOf(err)
+	return code == api.Code_NOT_FOUND || code == api.Code_NOT_DIRECTORY
+}
+
+// Data returns e.Data, from wherever it is kept.
+func (r Reader) Data(e *Entry) (string, error) {
+	if e.Body == nil {
+		return e.Data, nil
+	}
+	return block.Bytes(r.Source, e.Body)
+}
+
+// Named is an entry with its path below the directory being listed.
+type Named struct {
+	Name string
+	*Entry
+}
+
+// Listing says what List yields.
+type Listing struct {
+	After     string // a Name to resume after, which need not exist
+	Recursive bool
+}
+
+// List yields the entries of dir in name order. If recursive, each directory is followed by what is in it.
+func (r Reader) List(dir *Entry, l Listing) iter.Seq2[Named, error] {
+	return func(yield func(Named, error) bool) {
+		w := walk{reader: r, recursive: l.Recursive}
+		err := w.resume(dir, l.After)
+		for err == nil && len(w.open) > 0 {
+			top := w.open[len(w.open)-1]
+			name, e, ok := top.cursor.Next()
+			if !ok {
+				w.open, err = w.open[:len(w.open)-1], top.cursor.Err()
+				continue
+			}
+			w.path = w.path[:top.prefix]
+			if top.prefix > 0 {
+				name = string(w.path) + name
+			}
+			if !yield(Named{name, e}, nil) {
+				return
+			}
+			if l.Recursive && !e.Children.Empty() {
+				w.path = append(append(w.path[:0], name...), '/')
+				w.enter(e, "")
+			}
+		}
+		if err != nil {
+			yield(Named{}, err)
+		}
+	}
+}
+
+// walk keeps its own stack, as the tree's depth has no bound.
+type walk struct {
+	reader    Reader
+	recursive bool
+	open      []openDir
+	path      []byte // of the innermost open directory, with a final slash
+}
+
+type openDir struct {
+	cursor *tree.Cursor[*Entry]
+	prefix int // the length of its path
+}
+
+func (w *walk) enter(dir *Entry, from string) {
+	c := w.reader.Seek(dir.Children, from)
+	c.ReadAhead = true
+	if w.recursive {
+		c.OnLeaf = w.prefetch
+	}
+	w.open = append(w.open, openDir{c, len(w.path)})
+}
+
+func (w *walk) prefetch(entries []*Entry) {
+	var dirs []tree.Tree[*Entry]
+	for _, e := range entries {
+		if e.Children.Ref() != nil {
+			dirs = append(dirs, e.Children)
+		}
+	}
+	w.reader.Prefetch(dirs)
+}
+
+// resume opens the directories that lead to after, each just past the name that does so.
+func (w *walk) resume(dir *Entry, after string) error {
+	for after != "" {
+		var name string
+		name, after, _ = strings.Cut(after, "/")
+		w.enter(dir, name+"\x00")
+		if !w.recursive {
+			return nil
+		}
+		child, ok, err := w.reader.Get(dir.Children, name)
+		if err != nil || !ok || !child.IsDir() {
+			return err
+		}
+		dir, w.path = child, append(append(w.path, name...), '/')
+	}
+	w.enter(dir, "")
+	return nil
+}
+
+// Difference is one path at which two versions differ. A side that lacks it is nil.
+type Difference struct {
+	Path          string
+	Before, After *Entry
+}
+
+// Diff yields how after differs from before, two entries at path, either of
+// which may be nil. It does not enter a directory that only one side has.
+func (r Reader) Diff(path string, before, after *Entry) iter.Seq2[Difference, error] {
+	type openPair struct {
+		differ *tree.Differ[*Entry]
+		prefix int
+	}
+	return func(yield func(Difference, error) bool) {
+		var open []openPair
+		at := []byte(path)
+		visit := func(a, b *Entry) bool {
+			if a != nil && b != nil && a.IsDir() && b.IsDir() {
+				open = append(open, openPair{r.Reader.Diff(a.Children, b.Children), len(at)})
+			}
+			return alike(a, b) || yield(Difference{string(at), a, b}, nil)
+		}
+		for more := visit(before, after); more && len(open) > 0; {
+			top := open[len(open)-1]
+			pair, ok, err := top.differ.Next()
+			switch {
+			case err != nil:
+				yield(Difference{}, err)
+				return
+			case !ok:
+				open = open[:len(open)-1]
+			default:
+				if at = at[:top.prefix]; len(at) > 1 {
+					at = append(at, '/')
+				}
+				at = append(at, pair.Key...)
+				more = visit(pair.Before, pair.After)
+			}
+		}
+	}
+}
+
+// alike compares what a user can set. A directory's mtime follows its entries, so it does not count.
+func alike(a, b *Entry) bool {
+	switch {
+	case a == b:
+		return true
+	case a == nil || b == nil || a.Form != b.Form || a.Mode != b.Mode || a.extra() != b.extra():
+		return false
+	case a.IsDir():
+		return true
+	case a.Size != b.Size || a.Mtime != b.Mtime:
+		return false
+	case a.Body == nil && b.Body == nil:
+		return a.Data == b.Data
+	}
+	return a.dataHash() == b.dataHash()
+}
+
+func (e *Entry) dataHash() block.Hash {
+	if e.Body != nil {
+		return e.Body.Hash
+	}
+	return block.Sum(wire.View(e.Data))
+}
