@@ -1,0 +1,210 @@
+package depot
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/planted"
+	"github.com/coppicefs/coppice/internal/wire"
+)
+
+const (
+	// flightTime is how long one search for a block lasts. Whoever still waits then starts another.
+	flightTime = 10 * time.Second
+	// maxDamaged is how many damaged copies it takes to believe that the damage is in the store.
+	maxDamaged = 6
+	maxPause   = 400 * time.Millisecond
+)
+
+// flight is one search for a block, shared by all who wait for it.
+type flight struct {
+	done  chan struct{}
+	value any
+	err   error
+}
+
+type flightKey struct {
+	cacheKey
+	urgent bool
+}
+
+// join returns the flight for key, and whether the caller must fly it.
+func (d *Depot) join(key flightKey) (f *flight, mine bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f = d.flights[key]; f != nil {
+		return f, false
+	}
+	f = &flight{done: make(chan struct{})}
+	d.flights[key] = f
+	return f, true
+}
+
+// land ends a flight. With neither value nor err, those who wait try again.
+func (d *Depot) land(key flightKey, value any, err error) {
+	d.mu.Lock()
+	f := d.flights[key]
+	delete(d.flights, key)
+	d.mu.Unlock()
+	f.value, f.err = value, err
+	close(f.done)
+}
+
+func (s *source) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	d, key := s.depot, flightKey{keyOf(ref), s.urgent}
+	for {
+		if value, err := d.resident(ref, decode); !errors.Is(err, block.ErrCold) {
+			return value, err
+		}
+		if s.ctx.Err() != nil || d.life.Err() != nil {
+			return nil, api.Errorf(api.Code_UNAVAILABLE, "", "%s did not come from the store in time", ref)
+		}
+		f, mine := d.join(key)
+		if mine {
+			go d.fly(key, ref, decode)
+		}
+		select {
+		case <-f.done:
+			// Another's failure may be that of another copy of the same bytes.
+			if f.value != nil || f.err != nil && mine {
+				return f.value, f.err
+			}
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+func (d *Depot) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
+	ctx, cancel := context.WithTimeout(d.life, flightTime)
+	defer cancel()
+	var data string
+	err := d.search(ctx, Want{ref.Pack, ref}, key.urgent,
+		func(offered []byte) bool {
+			data = wire.Freeze(offered)
+			return block.Sum(offered) == ref.Hash
+		},
+		func() (err error) {
+			data, err = d.readBlock(ctx, ref)
+			return err
+		})
+	switch {
+	case err == nil:
+		value, err := d.admit(ref, data, decode)
+		d.land(key, value, err)
+	case ctx.Err() != nil:
+		d.land(key, nil, nil)
+	default:
+		d.land(key, nil, err)
+	}
+}
+
+// search takes turns between memory, here and at the peers, and the store, until one has a good copy.
+func (d *Depot) search(ctx context.Context, want Want, urgent bool, accept func([]byte) bool, read func() error) error {
+	damaged := 0
+	for try := 0; ; try++ {
+		if offered := d.Offer(want); len(offered) > 0 && accept(offered) {
+			return nil
+		}
+		if d.Peers != nil && (urgent || try > 0) {
+			if offered := d.Peers.Ask(ctx, want, try > 0); len(offered) > 0 && accept(offered) {
+				d.PeerReads.Add(1)
+				return nil
+			}
+		}
+		switch err := read(); {
+		case errors.Is(err, objstore.ErrMissing):
+			if planted.On(planted.MissingIsEmpty) && want.Ref != nil {
+				return api.Code_NOT_FOUND
+			}
+		case errors.Is(err, api.Code_CORRUPT) && damaged < maxDamaged:
+			damaged++
+		default:
+			return err
+		}
+		select {
+		case <-time.After(min(time.Duration(try)*25*time.Millisecond, maxPause)):
+		case <-ctx.Done():
+			return api.Errorf(api.Code_UNAVAILABLE, "", "the store does not show %s yet", d.Layout.Pack(want.Pack))
+		}
+	}
+}
+
+// locate asks the newest books each time, so a reader that met a 404 learns of a move.
+func (d *Depot) locate(ctx context.Context, ref *block.Ref) (block.PackID, uint32, error) {
+	if ref.Pack.Kind == block.Books {
+		return ref.Pack, ref.Offset, nil
+	}
+	return d.books(ctx).Locate(ref)
+}
+
+func (d *Depot) readBlock(ctx context.Context, ref *block.Ref) (string, error) {
+	pack, offset, err := d.locate(ctx, ref)
+	if err != nil {
+		return "", err
+	}
+	d.BlockReads.Add(1)
+	stored, err := d.get(ctx, pack, objstore.Range{Offset: int64(offset), Length: int64(ref.Length)})
+	switch {
+	case err == nil:
+		return ref.Open(stored, ref.Offset)
+	case errors.Is(err, objstore.ErrRange):
+		return "", ref.Corrupt("the pack is too short")
+	case errors.Is(err, objstore.ErrMissing) && pack.Kind != block.Books && d.collected(ctx, ref):
+		return "", books.Collected(ref)
+	}
+	return "", err
+}
+
+// collected consults one state of the books: the block may have moved since it was located.
+func (d *Depot) collected(ctx context.Context, ref *block.Ref) bool {
+	b := d.books(ctx)
+	pack, _, err := b.Locate(ref)
+	if err != nil {
+		return false
+	}
+	gone, err := b.Gone(pack)
+	return gone && err == nil
+}
+
+func (d *Depot) get(ctx context.Context, pack block.PackID, r objstore.Range) ([]byte, error) {
+	select {
+	case d.reads <- struct{}{}:
+		defer func() { <-d.reads }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	data, err := d.Store.Get(ctx, d.Layout.Pack(pack), r)
+	if err != nil && !errors.Is(err, objstore.ErrMissing) && !errors.Is(err, objstore.ErrRange) {
+		err = api.Errorf(api.Code_UNAVAILABLE, "", "reading %s: %v", d.Layout.Pack(pack), err)
+	}
+	return data, err
+}
+
+// Pack finds a whole pack that is known to have been stored, and hands it to
+// open, which must fail with CORRUPT if the copy is not good.
+func (d *Depot) Pack(ctx context.Context, id block.PackID, open func([]byte) error) error {
+	return d.search(ctx, Want{Pack: id}, true,
+		func(offered []byte) bool { return open(offered) == nil },
+		func() error {
+			pack, err := d.get(ctx, id, objstore.Range{})
+			if err != nil {
+				return err
+			}
+			return open(pack)
+		})
+}
+
+// Put keeps a fresh pack, which sends it to the followers, and stores it.
+func (d *Depot) Put(ctx context.Context, id block.PackID, pack []byte) error {
+	d.Keep(id, pack)
+	store := d.Bulk
+	if id.Kind == block.Commit {
+		store = d.Store
+	}
+	return store.Put(ctx, d.Layout.Pack(id), pack)
+}

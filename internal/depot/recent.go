@@ -1,0 +1,81 @@
+package depot
+
+import (
+	"context"
+	"sync"
+
+	"github.com/coppicefs/coppice/internal/block"
+)
+
+// maxBacklog is how many packs a follower may be behind before it skips to the
+// newest. It can ask for those that it turns out to need.
+const maxBacklog = 256
+
+// recent is the packs written lately, first in, first out.
+type recent struct {
+	mu      sync.RWMutex
+	packs   map[block.PackID][]byte
+	order   []block.PackID
+	dropped int // packs that have left the front of order
+	room    int64
+	arrival chan struct{} // closed, and replaced, when a pack arrives
+}
+
+func newRecent(bytes int64) *recent {
+	return &recent{packs: map[block.PackID][]byte{}, room: bytes, arrival: make(chan struct{})}
+}
+
+// Keep holds a fresh pack in memory for a while, and passes it on to followers.
+// It proves nothing: the pack may never be stored, or never committed.
+func (r *recent) Keep(id block.PackID, pack []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, have := r.packs[id]; have {
+		return
+	}
+	r.packs[id], r.order = pack, append(r.order, id)
+	r.room -= int64(cap(pack))
+	for r.room < 0 && len(r.order) > 1 {
+		r.room += int64(cap(r.packs[r.order[0]]))
+		delete(r.packs, r.order[0])
+		r.order, r.dropped = r.order[1:], r.dropped+1
+	}
+	close(r.arrival)
+	r.arrival = make(chan struct{})
+}
+
+func (r *recent) pack(id block.PackID) []byte {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.packs[id]
+}
+
+// Feed calls send with each pack that is kept from now on, until send fails or ctx ends.
+func (r *recent) Feed(ctx context.Context, send func(block.PackID, []byte) error) error {
+	for next := -1; ; {
+		r.mu.RLock()
+		end, arrival := r.dropped+len(r.order), r.arrival
+		if next < 0 || end-next > maxBacklog {
+			next = end
+		}
+		var id block.PackID
+		if next = max(next, r.dropped); next < end {
+			id = r.order[next-r.dropped]
+		}
+		pack := r.packs[id]
+		r.mu.RUnlock()
+
+		if next < end {
+			if err := send(id, pack); err != nil {
+				return err
+			}
+			next++
+			continue
+		}
+		select {
+		case <-arrival:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
