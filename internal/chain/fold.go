@@ -1,0 +1,175 @@
+package chain
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/namespace"
+	"github.com/coppicefs/coppice/internal/tree"
+	"github.com/coppicefs/coppice/internal/wire"
+)
+
+// Fold is the tree, the books and the ledger as of one commit, in blocks.
+type Fold struct {
+	Number uint64
+	TimeMs int64
+	Root   *namespace.Entry
+	Books  *block.Ref
+	Ledger *block.Ref
+	Packs  []Pack // those that it wrote
+
+	// Packs of books cannot be compacted, so now and then a fold writes the
+	// books out whole, and no older pack of them is needed from then on.
+	BooksSince uint64 // the last fold that did so
+	BooksWhole uint64 // the bytes that it wrote
+	BooksMore  uint64 // the bytes of books written since
+}
+
+// Pack is a pack and its size.
+type Pack struct {
+	ID   block.PackID
+	Size uint64
+}
+
+func genesis() *Fold { return &Fold{Number: 1, Root: namespace.NewRoot(), BooksSince: 1} }
+
+func (f *Fold) append(b []byte) []byte {
+	b = f.Root.Append(wire.AppendFixed(wire.AppendUint(b, f.Number), uint64(f.TimeMs)))
+	for _, ref := range []*block.Ref{f.Books, f.Ledger} {
+		if ref == nil {
+			b = append(b, 0)
+		} else {
+			b = ref.Append(append(b, 1))
+		}
+	}
+	b = wire.AppendUint(b, uint64(len(f.Packs)))
+	for _, p := range f.Packs {
+		b = wire.AppendUint(p.ID.Append(b), p.Size)
+	}
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.BooksSince), f.BooksWhole), f.BooksMore)
+}
+
+func decodeFold(in *wire.Reader) *Fold {
+	f := &Fold{Number: in.Uint(), TimeMs: int64(in.Fixed()), Root: new(namespace.Entry)}
+	if f.Root.Decode(in); !f.Root.IsDir() {
+		in.Fail()
+	}
+	for _, ref := range []**block.Ref{&f.Books, &f.Ledger} {
+		if in.Byte() != 0 {
+			*ref = new(block.Ref)
+			(*ref).Decode(in)
+		}
+	}
+	f.Packs = make([]Pack, in.Count(12))
+	for i := range f.Packs {
+		f.Packs[i] = Pack{block.DecodePackID(in), in.Uint()}
+	}
+	f.BooksSince, f.BooksWhole, f.BooksMore = in.Uint(), in.Uint(), in.Uint()
+	return f
+}
+
+// FoldAt returns the newest fold at or before a version, or nil if the books have none.
+func FoldAt(b books.Books, version uint64) (*Fold, error) {
+	row, err := books.Folds.First(b, books.Descending(version))
+	if err != nil || row.Value == nil {
+		return nil, err
+	}
+	return DecodeFold(row.Value)
+}
+
+// DecodeFold reads a row of books.Folds.
+func DecodeFold(row *books.Fold) (*Fold, error) {
+	in := wire.NewReader(wire.Freeze(row.GetRecord()))
+	f := decodeFold(in)
+	if err := in.Close(); err != nil {
+		return nil, api.Errorf(api.Code_CORRUPT, "", "a fold in the books: %v", err)
+	}
+	return f, nil
+}
+
+// rows enters f in the books. They cannot be among the books that f wrote, so
+// every server derives them, from the commit that first names f.
+func (f *Fold) rows() []books.Change {
+	rows := []books.Change{books.Folds.Set(books.Descending(f.Number), &books.Fold{Record: f.append(nil)})}
+	for _, p := range f.Packs {
+		rows = append(rows, books.Packs.Set(p.ID.String(), &books.Pack{Added: f.Number, Size: p.Size}))
+	}
+	return rows
+}
+
+// Packer folds entries into packs, and stores each pack as it fills.
+type Packer struct {
+	*namespace.Folder
+	Packs []Pack // so far
+
+	nodes, bodies, books *block.Writer
+	source               block.Source
+	puts                 *errgroup.Group
+}
+
+// parallelPuts is how many packs a Packer has on their way to the store.
+const parallelPuts = 16
+
+// NewPacker returns a Packer whose packs are named after t.
+func (l Log) NewPacker(ctx context.Context, t block.Ticket) *Packer {
+	p := &Packer{source: l.Depot.Source(ctx)}
+	p.puts, ctx = errgroup.WithContext(ctx)
+	p.puts.SetLimit(parallelPuts)
+	emit := func(id block.PackID, pack []byte) {
+		p.Packs = append(p.Packs, Pack{id, uint64(len(pack))})
+		l.Depot.Keep(id, pack) // at once: the caller may read it back before the PUT starts
+		p.puts.Go(func() error { return l.Depot.Put(ctx, id, pack) })
+	}
+	p.nodes, p.bodies = block.NewWriter(t.Pack(block.Nodes), emit), block.NewWriter(t.Pack(block.Bodies), emit)
+	p.books = block.NewWriter(t.Pack(block.Books), emit)
+	p.Folder = namespace.NewFolder(namespace.NewReader(p.source), p.nodes, p.bodies)
+	return p
+}
+
+// Flush sends off the packs that are partly filled.
+func (p *Packer) Flush() {
+	p.bodies.Flush()
+	p.nodes.Flush()
+	p.books.Flush()
+}
+
+// Wait returns once every flushed pack is in the store.
+func (p *Packer) Wait() error { return p.puts.Wait() }
+
+// FoldState writes s out, with a Snapshot of its ledger. The fold may be named in a commit once Wait returns.
+func (p *Packer) FoldState(s *State, ledger []byte) (*Fold, error) {
+	root, err := p.Fold(s.Root)
+	if err != nil {
+		return nil, err
+	}
+	last := s.Fold
+	rows := tree.Folder[books.Row]{
+		Reader:  books.Open(p.source, s.Books).Reader,
+		Writer:  p.books,
+		Append:  func(b []byte, row books.Row) ([]byte, error) { return row.Append(b, p.Append) },
+		Rewrite: last.BooksMore >= last.BooksWhole,
+	}
+	folded, err := rows.Fold(s.Books)
+	if err != nil {
+		return nil, err
+	}
+	f := &Fold{Number: s.Number, TimeMs: s.TimeMs, Root: &root, Books: folded.Ref(), Ledger: p.books.Add(ledger)}
+	p.Flush()
+	f.Packs = p.Packs
+	var written uint64
+	for _, pack := range f.Packs {
+		if pack.ID.Kind == block.Books {
+			written += pack.Size
+		}
+	}
+	if rows.Rewrite {
+		f.BooksSince, f.BooksWhole = f.Number, written
+	} else {
+		f.BooksSince, f.BooksWhole, f.BooksMore = last.BooksSince, last.BooksWhole, last.BooksMore+written
+	}
+	return f, nil
+}

@@ -1,0 +1,165 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/namespace"
+	"github.com/coppicefs/coppice/internal/tree"
+)
+
+// Version is the tree as of one commit. It is immutable.
+type Version struct {
+	Number uint64
+	TimeMs int64
+	Root   *namespace.Entry
+	Base   uint64 // the fold that it was built on; what changed since is in memory
+}
+
+// State is a version together with its books, and the commits that made it. It is immutable.
+type State struct {
+	Version
+	Head  ID
+	Books books.Tree
+	Fold  *Fold // the newest, which may be newer than Base: see Log.Rebase
+	tail  *link
+}
+
+// link is a list of the commits since Base, newest first.
+type link struct {
+	commit *Commit
+	older  *link
+}
+
+// Since returns the commits after a version, which must not be older than s.Base.
+func (s *State) Since(version uint64) []*Commit {
+	var commits []*Commit
+	for l := s.tail; l != nil && l.commit.Number > version; l = l.older {
+		commits = append(commits, l.commit)
+	}
+	slices.Reverse(commits)
+	return commits
+}
+
+// Draft is a State being carried forward. The committer and the followers both
+// go through it, so that they cannot disagree on what a commit means.
+type Draft struct {
+	Tree   *namespace.Editor
+	rows   tree.Editor[books.Row]
+	state  State
+	commit *Commit
+}
+
+// NewDraft starts from s, and reads through src.
+func NewDraft(src block.Source, s *State) *Draft {
+	return &Draft{
+		Tree:  namespace.NewEditor(namespace.NewReader(src), s.Root),
+		rows:  tree.NewEditor(books.Open(src, s.Books).Reader),
+		state: *s,
+	}
+}
+
+// Books returns the books as they stand. They are good until the next edit.
+func (d *Draft) Books() books.Books { return books.Books{Reader: d.rows.Reader, Tree: d.state.Books} }
+
+// Begin starts on c, which so far needs only its number, time and fold.
+func (d *Draft) Begin(c *Commit) error {
+	d.commit, d.state.Number, d.state.TimeMs = c, c.Number, c.TimeMs
+	d.Tree.Begin(c.Number, c.TimeMs)
+	if c.Fold.Number <= d.state.Fold.Number {
+		return nil
+	}
+	d.state.Fold = c.Fold
+	return d.apply(c.Fold.rows()...)
+}
+
+func (d *Draft) apply(rows ...books.Change) (err error) {
+	for _, row := range rows {
+		if row.Delete {
+			err = d.rows.Delete(&d.state.Books, row.Key)
+		} else {
+			err = d.rows.Put(&d.state.Books, row.Key, row.Row)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// Set changes the books, as part of the commit begun.
+func (d *Draft) Set(rows ...books.Change) error {
+	d.commit.Rows = append(d.commit.Rows, rows...)
+	return d.apply(rows...)
+}
+
+// Record adds to the commit begun what an operation on d.Tree did.
+func (d *Draft) Record(effect namespace.Effect, who string) error {
+	if effect.Type == 0 {
+		return nil
+	}
+	effect.Who = who
+	d.commit.Changes = append(d.commit.Changes, effect.Change)
+	return d.trash(len(d.commit.Changes)-1, effect.Displaced)
+}
+
+// trash is derived from the change rather than logged, as the entry may not be folded yet.
+func (d *Draft) trash(index int, displaced *namespace.Entry) error {
+	c := &d.commit.Changes[index]
+	if !c.Trash || displaced == nil {
+		return nil
+	}
+	item := &books.Trashed{Path: c.Path, TimeMs: d.commit.TimeMs, Who: c.Who}
+	return d.apply(books.Trash.SetWithEntry(books.ChangeKey(d.commit.Number, index), item, displaced))
+}
+
+// Mark returns a function that undoes whatever is done after this call.
+// It makes the edits that follow copy their paths again, so it is not free.
+func (d *Draft) Mark() (undo func()) {
+	s, c := d.Freeze(), d.commit
+	changes, rows := len(c.Changes), len(c.Rows)
+	return func() {
+		d.Tree.Reset(s.Root)
+		d.state.Books, c.Changes, c.Rows = s.Books, c.Changes[:changes], c.Rows[:rows]
+	}
+}
+
+// End finishes the commit begun, which must be sealed by now.
+func (d *Draft) End() {
+	d.state.Head, d.state.tail = d.commit.ID, &link{d.commit, d.state.tail}
+}
+
+// Freeze returns the state as it stands. Later edits will not change it.
+func (d *Draft) Freeze() *State {
+	d.rows.Freeze()
+	d.state.Root = d.Tree.Freeze()
+	return new(d.state)
+}
+
+// Replay applies the next commit. If it fails, the draft is spoilt.
+func (d *Draft) Replay(c *Commit) error {
+	head := d.state.Head
+	if c.Number != d.state.Number+1 || head.Hash != (block.Hash{}) && c.Parent != head {
+		return api.Errorf(api.Code_CORRUPT, "", "commit %d does not follow from version %d", c.Number, d.state.Number)
+	}
+	if err := d.Begin(c); err != nil {
+		return err
+	}
+	for i := range c.Changes {
+		displaced, err := d.Tree.Replay(&c.Changes[i])
+		if err == nil {
+			err = d.trash(i, displaced)
+		}
+		if namespace.Absent(err) {
+			err = api.Errorf(api.Code_CORRUPT, "", "change %d does not fit the tree: %v", i, err)
+		}
+		if err != nil {
+			return fmt.Errorf("replaying commit %d: %w", c.Number, err)
+		}
+	}
+	d.End()
+	return d.apply(c.Rows...)
+}
