@@ -1,0 +1,220 @@
+// Package replica follows the root, and holds the versions that a server reads from.
+//
+// Commits reach a server before they are confirmed, and some never are. So
+// nothing is shown until a root from the register chains to it by hash, and
+// what is shown only ever moves forward.
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/register"
+)
+
+// An attempt to reach a root has a time limit, since what it waits for may have
+// been collected while this server slept, and a newer root would not need it.
+// The limit doubles, in case the store is merely slow.
+const (
+	firstPatience = 2 * time.Second
+	maxPatience   = time.Minute
+	retryPause    = 50 * time.Millisecond
+)
+
+// Replica is one server's copy of the tree.
+type Replica struct {
+	log      chain.Log
+	register register.Register
+	logger   *slog.Logger
+	current  atomic.Pointer[chain.State]
+	wake     chan struct{}
+	barrier  barrier
+	shelf    shelf
+
+	mu      sync.Mutex
+	target  chain.ID       // the newest head known to be confirmed
+	offers  []*chain.State // from a committer in this process; nil if there is none
+	changed chan struct{}  // closed, and replaced, when current changes
+}
+
+// New returns a Replica that holds nothing until it is Run.
+func New(log chain.Log, reg register.Register, logger *slog.Logger) *Replica {
+	return &Replica{
+		log: log, register: reg, logger: logger,
+		wake: make(chan struct{}, 1), changed: make(chan struct{}),
+		barrier: barrier{wake: make(chan struct{}, 1)},
+		shelf:   shelf{builders: make(chan struct{}, maxBuilders)},
+	}
+}
+
+// Current returns the newest confirmed state here, or nil before there is one.
+func (r *Replica) Current() *chain.State { return r.current.Load() }
+
+// Learn tells the replica of a head that the register has confirmed.
+func (r *Replica) Learn(head chain.ID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if head.Number > r.target.Number {
+		r.target = head
+		signal(r.wake)
+	}
+}
+
+// Offer hands over a state that this server's committer has built, to save
+// building it again if it is confirmed. While offers come, rebasing is left to
+// the committer too. A nil state ends that.
+func (r *Replica) Offer(s *chain.State) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s == nil {
+		r.offers = nil
+	} else {
+		r.offers = append(r.offers, s)
+	}
+	if s == nil || s.Number <= r.target.Number {
+		signal(r.wake)
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// AtLeast waits for a version to be here, and returns the newest state.
+func (r *Replica) AtLeast(ctx context.Context, version uint64) (*chain.State, error) {
+	for {
+		r.mu.Lock()
+		changed := r.changed
+		r.mu.Unlock()
+		if s := r.Current(); s != nil && s.Number >= version {
+			return s, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, api.Errorf(api.Code_UNAVAILABLE, "", "this server has not caught up with version %d", version)
+		}
+	}
+}
+
+func (r *Replica) publish(s *chain.State) {
+	r.log.Depot.Guide(s.Number, s.Books)
+	r.shelf.published(s.Version)
+	r.current.Store(s)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// Run follows the register until ctx ends.
+func (r *Replica) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { r.runBarrier(ctx) })
+
+	var rebased chan *chain.State // not nil while a rebase runs
+	for patience := firstPatience; ctx.Err() == nil; {
+		view, viewChanged := r.register.Watch()
+		if root, err := chain.DecodeRoot(view.Value); err == nil {
+			r.Learn(root.Head)
+		}
+		led, err := r.follow(ctx, patience)
+		if err != nil {
+			r.retreat(ctx, err)
+			patience = min(2*patience, maxPatience)
+			continue
+		}
+		patience = firstPatience
+		if s := r.Current(); s != nil && s.Base < s.Fold.Number && !led && rebased == nil {
+			result := make(chan *chain.State, 1)
+			wg.Go(func() { result <- r.rebase(ctx) })
+			rebased = result
+		}
+		select {
+		case s := <-rebased:
+			rebased = nil
+			r.adopt(ctx, s)
+		case <-viewChanged:
+		case <-r.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *Replica) retreat(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		r.logger.Warn("cannot follow the root yet", "error", err)
+	}
+	select {
+	case <-time.After(retryPause):
+	case <-ctx.Done():
+	}
+}
+
+// follow brings current up to the target. It reports whether a committer is making offers.
+func (r *Replica) follow(ctx context.Context, patience time.Duration) (led bool, err error) {
+	target, s, led := r.takeOffer()
+	now := r.Current()
+	switch {
+	case s != nil && (now == nil || s.Number > now.Number || s.Base > now.Base):
+	case target.Number == 0 || now != nil && now.Number == target.Number:
+		return led, nil
+	default:
+		if patience > firstPatience {
+			now = nil // its blocks may be what is missing
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if s, err = r.log.Reach(ctx, now, target); err != nil {
+			return led, err
+		}
+	}
+	r.publish(s)
+	return led, nil
+}
+
+// takeOffer returns the target and the last state offered for it, and drops the offers that are settled.
+func (r *Replica) takeOffer() (target chain.ID, offer *chain.State, led bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.offers = slices.DeleteFunc(r.offers, func(s *chain.State) bool {
+		if s.Head == r.target {
+			offer = s
+		}
+		return s.Number <= r.target.Number
+	})
+	return r.target, offer, r.offers != nil
+}
+
+// rebase returns nil if it fails; it is then simply started again.
+func (r *Replica) rebase(ctx context.Context) *chain.State {
+	ctx, cancel := context.WithTimeout(ctx, maxPatience)
+	defer cancel()
+	s, err := r.log.Rebase(ctx, r.Current)
+	if err != nil {
+		r.retreat(ctx, err)
+		return nil
+	}
+	return s
+}
+
+func (r *Replica) adopt(ctx context.Context, rebased *chain.State) {
+	if rebased == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstPatience)
+	defer cancel()
+	if s, err := r.log.CatchUp(ctx, rebased, r.Current()); err == nil {
+		r.publish(s)
+	}
+}

@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/chain"
+)
+
+// A version between two folds keeps its changes since the first in memory, so only a few are held.
+const (
+	maxPublished = 64 // the newest: a client often comes back for the version that it was just told
+	maxOpened    = 6  // those asked for by number
+	maxBuilders  = 2  // versions being rebuilt at once
+	openedLifeMs = 30_000
+)
+
+// shelf is the older versions that are in memory.
+type shelf struct {
+	builders chan struct{}
+
+	mu     sync.Mutex
+	newest [maxPublished]*chain.Version
+	next   int
+	opened []opened // the last used last
+	nowMs  int64    // by the chain's clock
+}
+
+type opened struct {
+	*chain.Version
+	usedMs int64
+}
+
+func (s *shelf) published(v chain.Version) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.newest[s.next%maxPublished], s.next, s.nowMs = &v, s.next+1, v.TimeMs
+	s.opened = slices.DeleteFunc(s.opened, func(o opened) bool { return o.usedMs < s.nowMs-openedLifeMs })
+}
+
+func (s *shelf) keep(v *chain.Version) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.opened = slices.DeleteFunc(s.opened, func(o opened) bool { return o.Number == v.Number })
+	s.opened = append(s.opened, opened{v, s.nowMs})
+	s.opened = slices.Delete(s.opened, 0, max(0, len(s.opened)-maxOpened))
+}
+
+// nearest returns the newest version at or before number, built on the newest fold; or nil.
+func (s *shelf) nearest(number uint64) (best *chain.Version) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	consider := func(v *chain.Version) {
+		if v != nil && v.Number <= number && (best == nil || v.Number > best.Number || v.Number == best.Number && v.Base > best.Base) {
+			best = v
+		}
+	}
+	for _, v := range s.newest {
+		consider(v)
+	}
+	for _, o := range s.opened {
+		consider(o.Version)
+	}
+	return best
+}
+
+// Resolve returns the version that at selects.
+func (r *Replica) Resolve(ctx context.Context, at *api.At) (*chain.Version, error) {
+	s, err := r.stateFor(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	number := s.Number
+	switch which := at.GetWhich().(type) {
+	case *api.At_Number:
+		number = which.Number
+	case *api.At_TimeMs:
+		number, err = r.log.NumberAt(ctx, s, which.TimeMs)
+	case *api.At_Name:
+		var name books.Item[*books.Name]
+		if name, err = books.Names.Get(r.log.Books(ctx, s), which.Name); err == nil && name.Value == nil {
+			err = api.Errorf(api.Code_NOT_FOUND, "", "no version is named %.255q", which.Name)
+		}
+		number = name.Value.GetVersion()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.open(ctx, s, number)
+}
+
+// stateFor returns a state new enough to resolve at. A version that is here already needs no quorum.
+func (r *Replica) stateFor(ctx context.Context, at *api.At) (*chain.State, error) {
+	need := max(at.GetNumber(), at.GetAtLeast())
+	switch at.GetWhich().(type) {
+	case *api.At_Number, *api.At_AtLeast:
+		if s := r.Current(); s != nil && s.Number >= need {
+			return s, nil
+		}
+	}
+	s, err := r.Latest(ctx)
+	if err == nil && s.Number < need {
+		return nil, api.Errorf(api.Code_INVALID, "", "there is no version %d yet; the newest is %d", need, s.Number)
+	}
+	return s, err
+}
+
+func (r *Replica) open(ctx context.Context, s *chain.State, number uint64) (*chain.Version, error) {
+	switch number {
+	case 0:
+		return nil, api.Errorf(api.Code_INVALID, "", "versions start at 1")
+	case s.Number:
+		return &s.Version, nil
+	}
+	b := r.log.Books(ctx, s)
+	if err := b.CheckKept(number); err != nil {
+		return nil, err
+	}
+	usable := func(v *chain.Version) bool {
+		return v != nil && v.Number == number && b.CheckBase(number, v.Base) == nil
+	}
+	v := r.shelf.nearest(number)
+	if !usable(v) {
+		select {
+		case r.shelf.builders <- struct{}{}:
+			defer func() { <-r.shelf.builders }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if v = r.shelf.nearest(number); !usable(v) {
+			var err error
+			if v, err = r.build(ctx, s, number, v); err != nil {
+				return nil, err
+			}
+		}
+	}
+	r.shelf.keep(v)
+	return v, nil
+}
+
+// build gives up as soon as the version expires, or it would wait for commits that are gone.
+func (r *Replica) build(ctx context.Context, s *chain.State, number uint64, near *chain.Version) (*chain.Version, error) {
+	kept, cancel := r.WhileKept(ctx, number)
+	defer cancel()
+	v, err := r.log.Open(kept, s, number, near)
+	return v, r.Explain(ctx, number, err)
+}
+
+// WhileKept returns a context that ends when a version stops being kept.
+func (r *Replica) WhileKept(ctx context.Context, number uint64) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for s, err := r.AtLeast(ctx, number); err == nil; s, err = r.AtLeast(ctx, s.Number+1) {
+			if api.CodeOf(r.log.Books(ctx, s).CheckKept(number)) == api.Code_EXPIRED {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// Explain returns the error to report for a read of a version that failed with err.
+// Only the books can say that a version has expired. A block that is gone from one
+// that they keep means that it was built on an outworn fold, and can be opened again.
+func (r *Replica) Explain(ctx context.Context, number uint64, err error) error {
+	if code := api.CodeOf(err); code != api.Code_EXPIRED && code != api.Code_UNAVAILABLE {
+		return err
+	}
+	if kept := r.log.Books(ctx, r.Current()).CheckKept(number); api.CodeOf(kept) == api.Code_EXPIRED {
+		return kept
+	}
+	return api.Errorf(api.Code_UNAVAILABLE, "", "reading version %d: %s", number, api.AsError(err).GetDetail())
+}
