@@ -1,0 +1,183 @@
+package commit
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/namespace"
+	"github.com/coppicefs/coppice/internal/wire"
+)
+
+// transaction is one request being applied to a draft.
+type transaction struct {
+	*Request
+	draft  *chain.Draft
+	commit *chain.Commit
+}
+
+// apply checks a request against the draft, and applies all of it or none.
+func apply(draft *chain.Draft, c *chain.Commit, req *Request) (err error) {
+	if !oneStep(req) {
+		undo := draft.Mark()
+		defer func() {
+			if err != nil {
+				undo()
+			}
+		}()
+	}
+	tx := transaction{req, draft, c}
+	if err := tx.amend(req.GetAmendment()); err != nil {
+		return err
+	}
+	for i, op := range req.GetWrite().GetOps() {
+		if err := tx.do(i, op); errors.Is(err, block.ErrCold) {
+			return err
+		} else if err != nil {
+			return blame(op, err)
+		}
+	}
+	return nil
+}
+
+// oneStep reports whether a request is guards and then one change to the tree
+// alone. Most are, and those fail before they change anything, so need no undo.
+func oneStep(req *Request) bool {
+	ops := req.GetWrite().GetOps()
+	for len(ops) > 1 && ops[0].GetGuard() != nil {
+		ops = ops[1:]
+	}
+	if len(ops) != 1 || req.GetAmendment() != nil {
+		return false
+	}
+	switch o := ops[0].GetOp().(type) {
+	case *api.Op_Put:
+		return !o.Put.GetTrash() && o.Put.GetUpload() == nil
+	case *api.Op_Move:
+		return !o.Move.GetTrash()
+	case *api.Op_Remove:
+		return !o.Remove.GetTrash() && !o.Remove.GetRecursive()
+	case *api.Op_Mkdir, *api.Op_Update, *api.Op_Guard:
+		return true
+	}
+	return false
+}
+
+func (tx transaction) do(index int, op *api.Op) error {
+	switch o := op.GetOp().(type) {
+	case *api.Op_NameVersion:
+		return tx.name(o.NameVersion)
+	case *api.Op_ReleaseVersion:
+		return tx.release(o.ReleaseVersion.GetName())
+	case *api.Op_TakeLease:
+		return tx.takeLease(o.TakeLease)
+	case *api.Op_RenewLease:
+		return tx.renewLease(o.RenewLease)
+	case *api.Op_DropLease:
+		return tx.dropLease(o.DropLease.GetLease())
+	case *api.Op_EmptyTrash:
+		_, err := tx.takeTrash(o.EmptyTrash.GetId())
+		return err
+	case *api.Op_RestoreTrash:
+		item, err := tx.takeTrash(o.RestoreTrash.GetId())
+		if err != nil {
+			return err
+		}
+		return tx.graft(index, &api.Copy{To: cmp.Or(o.RestoreTrash.GetTo(), item.GetPath())})
+	case *api.Op_Copy:
+		if o.Copy.GetAt().GetWhich() != nil {
+			return tx.graft(index, o.Copy)
+		}
+	case *api.Op_Put:
+		if upload := o.Put.GetUpload(); upload != nil {
+			if err := tx.keepUpload(upload); err != nil {
+				return err
+			}
+		}
+	}
+	effect, err := tx.draft.Tree.Do(op)
+	if err != nil {
+		return err
+	}
+	return tx.draft.Record(effect, tx.GetWho())
+}
+
+// graft brings in blocks that the live tree may have let go of. It is safe if
+// the collector could not have, and a row tells the collector from now on.
+func (tx transaction) graft(index int, op *api.Copy) error {
+	var g *Graft
+	for _, candidate := range tx.GetGrafts() {
+		if int(candidate.GetOp()) == index {
+			g = candidate
+		}
+	}
+	if refusal := g.GetRefusal(); refusal != nil {
+		return refusal
+	}
+	in, entry := wire.NewReader(wire.Freeze(g.GetEntry())), new(namespace.Entry)
+	if entry.Decode(in); in.Close() != nil {
+		return api.Errorf(api.Code_INTERNAL, "", "the server did not prepare the source")
+	}
+	if g.GetVersion() != 0 {
+		if err := tx.draft.Books().CheckBase(g.GetVersion(), g.GetBase()); err != nil {
+			return err
+		}
+	}
+	if g.GetTicket() != nil {
+		if err := tx.useTicket(g.GetTicket()); err != nil {
+			return err
+		}
+	}
+	effect, err := tx.draft.Tree.Graft(op, entry)
+	if err != nil {
+		return err
+	}
+	rows := []books.Change{books.Grafts.SetWithEntry(books.ChangeKey(tx.commit.Number, len(tx.commit.Changes)), &books.Graft{}, entry)}
+	for _, pack := range g.GetPacks() {
+		rows = append(rows, books.Packs.Set(pack.GetId(), &books.Pack{Added: tx.commit.Number, Size: pack.GetSize()}))
+	}
+	return cmp.Or(tx.draft.Set(rows...), tx.draft.Record(effect, tx.GetWho()))
+}
+
+func (tx transaction) takeTrash(id string) (*books.Trashed, error) {
+	item, err := books.Trash.Get(tx.draft.Books(), id)
+	if err != nil {
+		return nil, err
+	}
+	if item.Value == nil {
+		return nil, api.Errorf(api.Code_NOT_FOUND, id, "it is not in the trash")
+	}
+	return item.Value, tx.draft.Set(books.Trash.Delete(id))
+}
+
+func (tx transaction) amend(a *Amendment) error {
+	b := tx.draft.Books()
+	for _, want := range a.GetExpect() {
+		row, found, err := b.Reader.Get(b.Tree, string(want.GetKey()))
+		if err != nil {
+			return err
+		}
+		if found == want.GetAbsent() || row.Value != string(want.GetValue()) {
+			return api.Errorf(api.Code_CONFLICT, "", "row %q of the books is not as expected", want.GetKey())
+		}
+	}
+	for _, row := range a.GetChange() {
+		change := books.Change{Key: string(row.GetKey()), Row: books.Row{Value: string(row.GetValue())}, Delete: row.GetAbsent()}
+		if err := tx.draft.Set(change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RowsOf converts changes, which must hold no entries, for an Amendment.
+func RowsOf(changes ...books.Change) []*Row {
+	rows := make([]*Row, len(changes))
+	for i, c := range changes {
+		rows[i] = &Row{Key: []byte(c.Key), Value: []byte(c.Row.Value), Absent: c.Delete}
+	}
+	return rows
+}

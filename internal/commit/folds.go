@@ -1,0 +1,118 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/chain"
+)
+
+const (
+	// foldWeight is how much unfolded work starts a fold before its time. It
+	// bounds what a server holds in memory, and replays when it starts.
+	foldWeight = 256 << 20
+	// changeWeight is about what a change costs in memory, beyond its bytes.
+	changeWeight = 256
+	// foldPatience is how long a fold or a rebase may wait for the store.
+	foldPatience = 2 * time.Minute
+)
+
+// folds is the state of a term's cycle: fold, announce, rebase, and wait for the next to be due.
+type folds struct {
+	stored   chan *chain.Fold
+	rebased  chan *chain.State
+	busy     bool
+	weight   int         // of the commits that no fold has begun on
+	due      *time.Timer // started by the first of them
+	deadline time.Time
+}
+
+func (f *folds) count(c *chain.Commit) {
+	if !c.Idle() {
+		f.weight += c.Size + changeWeight*(len(c.Changes)+len(c.Outcomes))
+	}
+}
+
+// behind reports whether requests must wait for folding to catch up.
+func (f *folds) behind() bool { return f.busy && f.weight > 2*foldWeight }
+
+// tendFolds starts the next step of the cycle, if one is due. If time is all that
+// it waits for, it returns a channel for the loop to wait on.
+func (t *term) tendFolds(ctx context.Context) <-chan time.Time {
+	f, head := &t.folds, t.head.Load()
+	if t.cfg.FoldEvery < 0 {
+		return nil
+	}
+	if f.weight > 0 && f.due == nil {
+		f.due, f.deadline = time.NewTimer(t.cfg.FoldEvery), time.Now().Add(t.cfg.FoldEvery)
+	}
+	switch {
+	case f.busy:
+	case head.Base < head.Fold.Number:
+		f.busy = true
+		t.background(ctx, t.rebase)
+	case f.weight == 0:
+	case f.weight < foldWeight && time.Now().Before(f.deadline):
+		return f.due.C
+	default:
+		f.busy, f.weight, f.due = true, 0, nil
+		ledger := t.snapshotLedger(head)
+		t.background(ctx, func(ctx context.Context) error { return t.fold(ctx, head, ledger) })
+	}
+	return nil
+}
+
+// background runs a step beside the loop. If it fails, so does the term.
+func (t *term) background(ctx context.Context, step func(context.Context) error) {
+	t.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, foldPatience)
+		defer cancel()
+		if err := step(ctx); err != nil {
+			t.end(fmt.Errorf("folding: %w", err))
+		}
+	})
+}
+
+func (t *term) snapshotLedger(s *chain.State) []byte {
+	return t.ledger.Snapshot(s.TimeMs - t.cfg.Memory.Milliseconds())
+}
+
+func (t *term) newPacker(ctx context.Context, s *chain.State) *chain.Packer {
+	return t.cfg.Log.NewPacker(ctx, block.Ticket{Number: s.Number, Nonce: t.epoch.Nonce})
+}
+
+// fold writes s out. It may not be published yet, but it will be before the commit that announces the fold.
+func (t *term) fold(ctx context.Context, s *chain.State, ledger []byte) error {
+	packer := t.newPacker(ctx, s)
+	fold, err := packer.FoldState(s, ledger)
+	if putErr := packer.Wait(); err != nil || putErr != nil {
+		return errors.Join(err, putErr)
+	}
+	t.Folds.Add(1)
+	t.cfg.Reach(ctx, BeforeAnnounce)
+	t.folds.stored <- fold
+	return nil
+}
+
+func (t *term) rebase(ctx context.Context) error {
+	s, err := t.cfg.Log.Rebase(ctx, t.head.Load)
+	if err == nil {
+		t.folds.rebased <- s
+	}
+	return err
+}
+
+// adopt makes a rebased state the head, once it has had the last few commits.
+func (t *term) adopt(ctx context.Context, rebased *chain.State) error {
+	ctx, cancel := context.WithTimeout(ctx, t.cfg.StorePatience)
+	defer cancel()
+	s, err := t.cfg.Log.CatchUp(ctx, rebased, t.head.Load())
+	if err == nil {
+		t.folds.busy = false
+		t.setHead(s)
+	}
+	return err
+}
