@@ -17,7 +17,7 @@ func commands() []*cobra.Command {
 		mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
 		mvCommand(), cpCommand(), lnCommand(), rmCommand(),
 		versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand(),
-		quotaCommand(), statusCommand(),
+		quotaCommand(), statusCommand(), serveCommand(), initCommand(),
 	}
 }
 

@@ -114,11 +114,10 @@ func (m *Metered) record(verb Verb, key string, bytes int, began time.Time, err 
 		return
 	}
 	m.stats.LastSuccess = now
-	switch verb {
-	case VerbPut:
+	if verb == VerbPut {
 		m.stats.LastPut = now
 		m.stats.PutLatency = average(m.stats.PutLatency, now.Sub(began))
-	case VerbGet:
+	} else if verb == VerbGet {
 		m.stats.GetLatency = average(m.stats.GetLatency, now.Sub(began))
 	}
 }

@@ -71,11 +71,10 @@ func (r *rounds) take() *batch {
 // hears from a quorum that it still leads, and tells the member that asked.
 type round struct {
 	number uint64
-	answer chan *pb.State // nil between rounds; gets nil if the round fails
+	answer chan *pb.State // nil between rounds; gets nil if there is no leader
 	group  *group         // where it was last asked
 	term   uint64         // and in which term
-	asked  int            // and at what age
-	age    int            // in ticks
+	age    int            // ticks since then
 }
 
 func (n *Node) readRound() (*pb.State, error) {
@@ -96,13 +95,13 @@ func (n *Node) readRound() (*pb.State, error) {
 // pushRound asks the round's question, and asks again if it may have been lost.
 func (n *Node) pushRound() {
 	r, g := &n.round, n.group
-	if r.answer != nil && g.open() && (r.group != g || r.term != g.term() || r.age >= r.asked+retryTicks) {
-		r.group, r.term, r.asked = g, g.term(), r.age
+	if r.answer != nil && g.open() && (r.group != g || r.term != g.term() || r.age >= retryTicks) {
+		r.group, r.term, r.age = g, g.term(), 0
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.number))
 	}
 }
 
-// finishRound answers the round if it can, and fails it if there is no leader to hear it.
+// finishRound answers the round if it can be answered, or never will be.
 func (n *Node) finishRound() {
 	r, g := &n.round, n.group
 	switch {
@@ -110,7 +109,7 @@ func (n *Node) finishRound() {
 		return
 	case g.open() && g.read.round == r.number && g.read.index <= g.applied:
 		r.answer <- g.state
-	case n.leader == "" || r.age > readTicks:
+	case n.leader == "":
 		r.answer <- nil
 	default:
 		return

@@ -1,0 +1,100 @@
+package peer
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/outbox"
+)
+
+// forwarder is one stream to the committer, and the writes that wait on it.
+type forwarder struct {
+	out *outbox.Outbox[*commit.Request]
+
+	mu      sync.Mutex
+	last    uint64
+	waiting map[uint64]func(*api.Outcome) // nil once the stream has broken
+}
+
+// Forward sends a request to the committer. Done is called exactly once, and must not wait.
+// Nothing is sent twice from here: clients retry, since they must be able to anyway.
+func (p *Peers) Forward(req *commit.Request, done func(*api.Outcome)) {
+	if f := p.forward.Load(); f == nil || !f.send(req, done) {
+		done(&api.Outcome{Error: api.Errorf(api.Code_UNAVAILABLE, "", "there is no committer: an election is under way, or the register has no quorum")})
+	}
+}
+
+// Connected reports whether Forward has a committer to send to.
+func (p *Peers) Connected() bool { return p.forward.Load() != nil }
+
+func (f *forwarder) send(req *commit.Request, done func(*api.Outcome)) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.waiting == nil {
+		return false
+	}
+	f.last++
+	req.Id, f.waiting[f.last] = f.last, done
+	f.out.Put(req)
+	return true
+}
+
+func (p *Peers) runForwarder(ctx context.Context, committer PeerClient) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := committer.Forward(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := stream.Recv(); err != nil {
+		return err
+	}
+	f := &forwarder{
+		out:     outbox.New(func(r *commit.Request) int { return proto.Size(r) }),
+		waiting: map[uint64]func(*api.Outcome){},
+	}
+	p.forward.Store(f)
+	defer f.abandon()
+	defer p.forward.Store(nil)
+	go func() {
+		defer cancel()
+		_ = f.out.Drain(ctx, func(frame []*commit.Request) error { return stream.Send(&Forwarded{Requests: frame}) })
+	}()
+	for {
+		frame, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		f.answer(frame.GetResponses())
+	}
+}
+
+func (f *forwarder) answer(responses []*api.Response) {
+	waiters := make([]func(*api.Outcome), len(responses))
+	f.mu.Lock()
+	for i, r := range responses {
+		waiters[i] = f.waiting[r.GetId()]
+		delete(f.waiting, r.GetId())
+	}
+	f.mu.Unlock()
+	for i, done := range waiters {
+		if done != nil {
+			done(responses[i].GetOutcome())
+		}
+	}
+}
+
+func (f *forwarder) abandon() {
+	f.mu.Lock()
+	waiting := f.waiting
+	f.waiting = nil
+	f.mu.Unlock()
+	unknown := &api.Outcome{Error: api.Errorf(api.Code_UNKNOWN, "", "the committer was lost before it answered")}
+	for _, done := range waiting {
+		done(unknown)
+	}
+}

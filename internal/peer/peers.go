@@ -1,0 +1,171 @@
+// Package peer is the traffic between servers: writes go to the committer, and
+// fresh packs come back from it, well before the store would show them.
+//
+// None of it is needed for safety. Packs are checked against hashes that the
+// register vouches for, and a write that is lost on the way is sent again.
+package peer
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/depot"
+	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/wire"
+)
+
+const (
+	treeHeader = "coppice-tree"
+	// askPatience is how long a peer has to answer from its memory.
+	askPatience = 300 * time.Millisecond
+	redialPause = 20 * time.Millisecond
+)
+
+// Config describes Peers.
+type Config struct {
+	Self     string
+	Tree     block.Layout
+	Register register.Register
+	Members  func() []string // whom to ask for a pack
+	Dial     register.Dial
+}
+
+// Peers is one server's connections to the others.
+type Peers struct {
+	cfg     Config
+	forward atomic.Pointer[forwarder] // nil while no committer is connected
+
+	mu    sync.Mutex
+	conns map[string]register.Conn // for Ask; nil once closed
+}
+
+// New returns Peers that can Ask at once, and Forward once they are Run.
+func New(cfg Config) *Peers { return &Peers{cfg: cfg, conns: map[string]register.Conn{}} }
+
+func (p *Peers) named(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, treeHeader, string(p.cfg.Tree))
+}
+
+// Run keeps both streams to the register's leader open, and hands the packs that it feeds us to keep.
+func (p *Peers) Run(ctx context.Context, keep func(block.PackID, []byte)) {
+	var wg sync.WaitGroup
+	wg.Go(func() { p.followLeader(ctx, p.runForwarder) })
+	wg.Go(func() {
+		p.followLeader(ctx, func(ctx context.Context, leader PeerClient) error { return receive(ctx, leader, keep) })
+	})
+	wg.Wait()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, conn := range p.conns {
+		conn.Close()
+	}
+	p.conns = nil
+}
+
+// leader returns the leader's address, or "" if there is none or it is this server.
+func (p *Peers) leader() (string, <-chan struct{}) {
+	view, changed := p.cfg.Register.Watch()
+	if view.Leader == p.cfg.Self {
+		return "", changed
+	}
+	return view.Leader, changed
+}
+
+// followLeader runs a stream to whichever other server leads, starting it again when it
+// breaks. Each has a connection of its own, so that writes never queue behind a pack.
+func (p *Peers) followLeader(ctx context.Context, stream func(context.Context, PeerClient) error) {
+	for ctx.Err() == nil {
+		leader, _ := p.leader()
+		tenure, end := context.WithCancel(ctx)
+		go func() {
+			defer end()
+			for now, changed := p.leader(); now == leader; now, changed = p.leader() {
+				select {
+				case <-changed:
+				case <-tenure.Done():
+					return
+				}
+			}
+		}()
+		for leader != "" && tenure.Err() == nil {
+			if conn, err := p.cfg.Dial(leader); err == nil {
+				_ = stream(p.named(tenure), NewPeerClient(conn)) // whatever broke it, the cure is the same
+				conn.Close()
+			}
+			select {
+			case <-time.After(redialPause):
+			case <-tenure.Done():
+			}
+		}
+		<-tenure.Done()
+	}
+}
+
+func receive(ctx context.Context, from PeerClient, keep func(block.PackID, []byte)) error {
+	stream, err := from.Feed(ctx, &FeedRequest{})
+	for err == nil {
+		var pack *Pack
+		if pack, err = stream.Recv(); err == nil {
+			in := wire.NewReader(wire.Freeze(pack.GetId()))
+			if id := block.DecodePackID(in); in.Close() == nil {
+				keep(id, pack.GetData())
+			}
+		}
+	}
+	return err
+}
+
+// Ask implements depot.Peers.
+func (p *Peers) Ask(ctx context.Context, want depot.Want, everyone bool) []byte {
+	addresses := p.cfg.Members()
+	if leader, _ := p.leader(); !everyone && leader != "" {
+		addresses = []string{leader}
+	}
+	req := &Want{Pack: want.Pack.Append(nil)}
+	if want.Ref != nil {
+		req.Ref = want.Ref.Append(nil)
+	}
+	ctx, cancel := context.WithTimeout(p.named(ctx), askPatience)
+	defer cancel()
+	answers := make(chan []byte, len(addresses))
+	for _, address := range addresses {
+		go func() { answers <- p.ask(ctx, address, req) }()
+	}
+	for range addresses {
+		if data := <-answers; len(data) > 0 {
+			return data
+		}
+	}
+	return nil
+}
+
+func (p *Peers) ask(ctx context.Context, address string, req *Want) []byte {
+	conn := p.conn(address)
+	if conn == nil {
+		return nil
+	}
+	pack, _ := NewPeerClient(conn).Ask(ctx, req) // a peer that fails has nothing for us
+	return pack.GetData()
+}
+
+func (p *Peers) conn(address string) grpc.ClientConnInterface {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if address == p.cfg.Self || p.conns == nil {
+		return nil
+	}
+	if p.conns[address] == nil {
+		conn, err := p.cfg.Dial(address)
+		if err != nil {
+			return nil
+		}
+		p.conns[address] = conn
+	}
+	return p.conns[address]
+}

@@ -1,0 +1,84 @@
+package peer
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/depot"
+	"github.com/coppicefs/coppice/internal/outbox"
+	"github.com/coppicefs/coppice/internal/wire"
+)
+
+// Service answers other servers.
+type Service struct {
+	UnimplementedPeerServer
+	// Parts returns this server's depot and committer, or an error before it has them.
+	Parts func() (*depot.Depot, *commit.Committer, error)
+}
+
+func (s Service) parts(ctx context.Context) (*depot.Depot, *commit.Committer, error) {
+	d, c, err := s.Parts()
+	if err == nil && !slices.Contains(metadata.ValueFromIncomingContext(ctx, treeHeader), string(d.Layout)) {
+		err = api.Errorf(api.Code_DENIED, "", "this server has another tree")
+	}
+	return d, c, err
+}
+
+// Forward implements PeerServer.
+func (s Service) Forward(stream Peer_ForwardServer) error {
+	_, committer, err := s.parts(stream.Context())
+	if err != nil {
+		return err
+	}
+	ctx, end := context.WithCancelCause(stream.Context())
+	defer end(nil)
+	out := outbox.New(func(r *api.Response) int { return proto.Size(r) })
+	out.Put()
+	go func() {
+		for {
+			frame, err := stream.Recv()
+			if err != nil {
+				end(err)
+				return
+			}
+			for _, req := range frame.GetRequests() {
+				committer.Submit(req, func(outcome *api.Outcome) {
+					out.Put(&api.Response{Id: req.GetId(), Response: &api.Response_Outcome{Outcome: outcome}})
+				})
+			}
+		}
+	}()
+	return out.Drain(ctx, func(frame []*api.Response) error { return stream.Send(&api.Responses{Responses: frame}) })
+}
+
+// Feed implements PeerServer.
+func (s Service) Feed(_ *FeedRequest, stream Peer_FeedServer) error {
+	d, _, err := s.parts(stream.Context())
+	if err != nil {
+		return err
+	}
+	return d.Feed(stream.Context(), func(id block.PackID, pack []byte) error {
+		return stream.Send(&Pack{Id: id.Append(nil), Data: pack})
+	})
+}
+
+// Ask implements PeerServer.
+func (s Service) Ask(ctx context.Context, req *Want) (*Pack, error) {
+	d, _, err := s.parts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// What does not decode names nothing that we have.
+	want := depot.Want{Pack: block.DecodePackID(wire.NewReader(string(req.GetPack())))}
+	if len(req.GetRef()) > 0 {
+		want.Ref = new(block.Ref)
+		want.Ref.Decode(wire.NewReader(string(req.GetRef())))
+	}
+	return &Pack{Data: d.Offer(want)}, nil
+}

@@ -1,0 +1,220 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/namespace"
+)
+
+// pageBytes is about the size of one message of a long answer.
+const pageBytes = 128 << 10
+
+// entryBytes estimates what an entry adds to a page.
+func entryBytes(name string, e *namespace.Entry) int {
+	size := 48 + len(name)
+	if e != nil && e.Form != namespace.Small {
+		size += len(e.Data)
+	}
+	if e != nil && e.Extra != nil {
+		size += len(e.Extra.Attrs)
+	}
+	return size
+}
+
+// patientSource limits the wait for each block, in a call that has no limit as a whole.
+type patientSource struct {
+	block.Source
+	tree *tree
+	ctx  context.Context
+}
+
+func (t *tree) patientReader(ctx context.Context) namespace.Reader {
+	return namespace.NewReader(patientSource{t.log.Depot.Source(ctx), t, ctx})
+}
+
+func (s patientSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if value, err := s.tree.log.Depot.Resident().Load(ref, decode); err == nil {
+		return value, nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, readPatience)
+	defer cancel()
+	return s.tree.log.Depot.Source(ctx).Load(ref, decode)
+}
+
+func (t *tree) resolve(ctx context.Context, at *api.At) (*chain.Version, error) {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	v, err := t.replica.Resolve(ctx, at)
+	if err != nil {
+		return nil, api.AsError(err)
+	}
+	return v, nil
+}
+
+// List implements api.TreeServer.
+func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
+	t, err := s.ready()
+	if err = cmp.Or(err, api.CheckPath(req.GetPath()), checkCursor(req)); err != nil {
+		return err
+	}
+	ctx := stream.Context()
+	v, err := t.resolve(ctx, req.GetAt())
+	if err != nil {
+		return err
+	}
+	return t.explain(ctx, req.GetAt(), v, list(t.patientReader(ctx), v, req, stream))
+}
+
+func checkCursor(req *api.ListRequest) error {
+	after := req.GetAfter()
+	if after == "" {
+		return nil
+	}
+	for name := range strings.SplitSeq(after, "/") {
+		if api.CheckName(name) != nil || name != after && !req.GetRecursive() {
+			return api.Errorf(api.Code_INVALID, req.GetPath(), "the cursor is not a name that this listing could have")
+		}
+	}
+	return nil
+}
+
+func list(r namespace.Reader, v *chain.Version, req *api.ListRequest, stream api.Tree_ListServer) error {
+	dir, err := r.Lookup(v.Root, req.GetPath())
+	if err != nil {
+		return err
+	}
+	if !dir.IsDir() {
+		return &api.Error{Code: api.Code_NOT_DIRECTORY, Path: req.GetPath()}
+	}
+	page, size, count := &api.Page{Version: v.Number}, 0, uint64(0)
+	for e, err := range r.List(dir.Entry, namespace.Listing{After: req.GetAfter(), Recursive: req.GetRecursive()}) {
+		if err != nil {
+			return err
+		}
+		if size >= pageBytes {
+			if err := stream.Send(page); err != nil {
+				return err
+			}
+			page.Entries, size = page.Entries[:0], 0
+		}
+		page.Entries, size = append(page.Entries, e.Describe(e.Name)), size+entryBytes(e.Name, e.Entry)
+		if count++; count == req.GetLimit() {
+			break
+		}
+	}
+	return stream.Send(page)
+}
+
+// Diff implements api.TreeServer.
+func (s *Server) Diff(req *api.DiffRequest, stream api.Tree_DiffServer) error {
+	t, err := s.ready()
+	path := cmp.Or(req.GetPath(), "/")
+	if err = cmp.Or(err, api.CheckPath(path)); err != nil {
+		return err
+	}
+	ctx := stream.Context()
+	from, err := t.resolve(ctx, req.GetFrom())
+	if err != nil {
+		return err
+	}
+	to, err := t.resolve(ctx, req.GetTo())
+	if err != nil {
+		return err
+	}
+	err = diff(t.patientReader(ctx), from, to, path, stream)
+	if fromErr := t.explain(ctx, req.GetFrom(), from, err); api.CodeOf(fromErr) == api.Code_EXPIRED {
+		return fromErr
+	}
+	return t.explain(ctx, req.GetTo(), to, err)
+}
+
+func diff(r namespace.Reader, from, to *chain.Version, path string, stream api.Tree_DiffServer) error {
+	before, absent, beforeErr := find(r, from, path)
+	after, _, afterErr := find(r, to, path)
+	if err := cmp.Or(beforeErr, afterErr); err != nil {
+		return err
+	}
+	if before.Entry == nil && after.Entry == nil {
+		return absent
+	}
+	page, size := &api.Differences{From: from.Number, To: to.Number}, 0
+	for d, err := range r.Diff(path, before.Entry, after.Entry) {
+		if err != nil {
+			return err
+		}
+		if size >= pageBytes {
+			if err := stream.Send(page); err != nil {
+				return err
+			}
+			page.Differences, size = nil, 0
+		}
+		page.Differences = append(page.Differences, &api.Difference{Path: d.Path, Before: describe(d.Path, d.Before), After: describe(d.Path, d.After)})
+		size += entryBytes(d.Path, d.Before) + entryBytes(d.Path, d.After)
+	}
+	return stream.Send(page)
+}
+
+func describe(path string, e *namespace.Entry) *api.Entry {
+	if e == nil {
+		return nil
+	}
+	return e.Describe(path[strings.LastIndexByte(path, '/')+1:])
+}
+
+// latestBooks returns the books as of now.
+func (s *Server) latestBooks(ctx context.Context) (books.Books, error) {
+	t, err := s.ready()
+	if err != nil {
+		return books.Books{}, err
+	}
+	state, err := t.replica.Latest(ctx)
+	if err != nil {
+		return books.Books{}, err
+	}
+	return books.Open(t.patientReader(ctx).Source, state.Books), nil
+}
+
+// ListVersions implements api.TreeServer.
+func (s *Server) ListVersions(_ *api.ListVersionsRequest, stream api.Tree_ListVersionsServer) error {
+	b, err := s.latestBooks(stream.Context())
+	if err != nil {
+		return err
+	}
+	for name, err := range books.Names.Scan(b, "") {
+		if err == nil {
+			n := name.Value
+			err = stream.Send(&api.NamedVersion{Name: name.Key, Version: n.GetVersion(), TimeMs: n.GetTimeMs(), Who: n.GetWho()})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListTrash implements api.TreeServer.
+func (s *Server) ListTrash(_ *api.ListTrashRequest, stream api.Tree_ListTrashServer) error {
+	b, err := s.latestBooks(stream.Context())
+	if err != nil {
+		return err
+	}
+	for item, err := range books.Trash.Scan(b, "") {
+		if err == nil {
+			t := item.Value
+			err = stream.Send(&api.TrashItem{
+				Id: item.Key, Path: t.GetPath(), Version: books.Number(item.Key),
+				TimeMs: t.GetTimeMs(), Who: t.GetWho(), Entry: describe(t.GetPath(), item.Entry),
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/register"
+)
+
+const (
+	// window is gRPC's flow-control window. Fixing it turns off the pings that would size it.
+	window = 8 << 20
+	// drainPatience is how long a stopping server waits for its clients to leave.
+	drainPatience = 2 * time.Second
+)
+
+// Dialer returns how servers connect to each other.
+func Dialer(extra ...grpc.DialOption) register.Dial {
+	options := slices.Concat([]grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(api.MaxFrame)),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+			MinConnectTimeout: 2 * time.Second,
+		}),
+	}, extra)
+	return func(address string) (register.Conn, error) {
+		return grpc.NewClient("passthrough:///"+address, options...)
+	}
+}
+
+// NodeConfig describes a whole node: a Server, its part of the register, and their listener.
+type NodeConfig struct {
+	Config        // but for Register
+	Dir    string // of the register's record
+	Disk   register.Disk
+	Follow bool // serve without being a member of the register
+}
+
+// Node is a Server on a listener.
+type Node struct {
+	*Server
+	grpc        *grpc.Server
+	runRegister func(context.Context) error
+}
+
+// NewNode opens a node's disk.
+func NewNode(cfg NodeConfig) (*Node, error) {
+	n := &Node{grpc: grpc.NewServer(
+		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window), grpc.MaxRecvMsgSize(api.MaxFrame),
+		grpc.MaxConcurrentStreams(4096), grpc.WaitForHandlers(true),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+	)}
+	if cfg.Follow {
+		remote := register.NewRemote(register.RemoteConfig{Peers: cfg.Peers, Dial: cfg.Dial})
+		cfg.Register, n.runRegister = remote, func(ctx context.Context) error {
+			<-ctx.Done()
+			return remote.Close()
+		}
+	} else {
+		member, err := register.Open(register.Config{
+			Dir: cfg.Dir, Disk: cfg.Disk, Address: cfg.Address, Peers: cfg.Peers, Dial: cfg.Dial, Logger: cfg.Logger,
+		})
+		if err != nil {
+			return nil, err
+		}
+		member.Attach(n.grpc)
+		cfg.Register, n.runRegister = member, member.Run
+	}
+	n.Server = New(cfg.Config)
+	n.Attach(n.grpc)
+	return n, nil
+}
+
+// Serve runs the node until ctx ends, and then stops it dead, as a crash would.
+// For a planned stop, call Drain first.
+func (n *Node) Serve(ctx context.Context, l net.Listener) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return n.runRegister(ctx) })
+	g.Go(func() error { return n.Run(ctx) })
+	g.Go(func() error { return n.grpc.Serve(l) })
+	<-ctx.Done()
+	n.grpc.Stop()
+	if err := g.Wait(); !errors.Is(err, context.Canceled) && !errors.Is(err, grpc.ErrServerStopped) {
+		return err
+	}
+	return nil
+}
+
+// ServeUntil is Serve, with a planned stop when ctx ends.
+func (n *Node) ServeUntil(ctx context.Context, l net.Listener) error {
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	defer context.AfterFunc(ctx, func() {
+		defer end()
+		drain, cancel := context.WithTimeout(life, drainPatience)
+		defer cancel()
+		n.Drain(drain)
+	})()
+	return n.Serve(life, l)
+}

@@ -1,0 +1,173 @@
+package server
+
+import (
+	"context"
+	"errors"
+	gopath "path"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/namespace"
+	"github.com/coppicefs/coppice/internal/wire"
+)
+
+const (
+	// readPatience is how long a read waits for the store before the client is told to try again.
+	readPatience = 20 * time.Second
+	// quickPaths is the most paths that a Stat looks up while other readers wait behind it.
+	quickPaths = 16
+)
+
+// A lookup fills in a call's response from one version. If it may not wait, ctx is nil, and it fails with block.ErrCold.
+type lookup func(ctx context.Context, r namespace.Reader, v *chain.Version) error
+
+func (t *tree) reader(ctx context.Context) namespace.Reader {
+	return namespace.NewReader(t.log.Depot.Source(ctx))
+}
+
+// serve answers a read. Most are linearizable and find all that they need in
+// memory; those take no goroutine, timer or context of their own.
+func (c *call) serve(at *api.At, quick bool, look lookup) {
+	t := c.session.tree
+	c.session.server.reads.Add(1)
+	if at.GetWhich() != nil || !quick {
+		go c.serveSlowly(at, nil, look)
+		return
+	}
+	t.replica.WithLatest(func(s *chain.State, err error) {
+		if err == nil {
+			err = look(nil, namespace.NewReader(t.log.Depot.Resident()), &s.Version)
+		}
+		switch {
+		case err == nil:
+			c.finish()
+		case errors.Is(err, block.ErrCold):
+			go c.serveSlowly(at, &s.Version, look)
+		default:
+			c.fail(err)
+		}
+	})
+}
+
+func (c *call) serveSlowly(at *api.At, v *chain.Version, look lookup) {
+	t := c.session.tree
+	ctx, cancel := context.WithTimeout(c.session.ctx, readPatience)
+	defer cancel()
+	var err error
+	if v == nil {
+		v, err = t.replica.Resolve(ctx, at)
+	}
+	if err == nil {
+		err = t.explain(c.session.ctx, at, v, look(ctx, t.reader(ctx), v))
+	}
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	c.finish()
+}
+
+// explain is Replica.Explain, except that the newest version cannot expire: there is always another.
+func (t *tree) explain(ctx context.Context, at *api.At, v *chain.Version, err error) error {
+	if err == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	err = t.replica.Explain(ctx, v.Number, err)
+	if _, lagging := at.GetWhich().(*api.At_AtLeast); (lagging || at.GetWhich() == nil) && errors.Is(err, api.Code_EXPIRED) {
+		return api.Errorf(api.Code_UNAVAILABLE, "", "the read was overtaken by the collector")
+	}
+	return err
+}
+
+func (c *call) stat(req *api.Stat) {
+	paths, t := req.GetPaths(), c.session.tree
+	if len(paths) > api.MaxOps {
+		c.fail(api.Errorf(api.Code_INVALID, "", "a stat cannot have over %d paths", api.MaxOps))
+		return
+	}
+	c.serve(req.GetAt(), len(paths) <= quickPaths, func(ctx context.Context, r namespace.Reader, v *chain.Version) error {
+		stats := &api.Stats{Version: v.Number, Found: make([]*api.Found, len(paths)), NowS: time.Now().Unix()}
+		if ctx != nil && len(paths) > 1 {
+			t.log.Warm(v.Root, validPaths(paths), r.Source)
+		}
+		for i, path := range paths {
+			found, refusal, err := find(r, v, path)
+			if err != nil {
+				return err
+			}
+			stats.Found[i] = &api.Found{Error: refusal, PathMovedS: int64(found.PathMoved)}
+			if refusal == nil {
+				stats.Found[i].Entry = found.Describe(gopath.Base(path))
+			}
+		}
+		c.response.Response = &api.Response_Stats{Stats: stats}
+		return nil
+	})
+}
+
+// find looks up a path from a client. A refusal is an answer about the version; an error is not.
+func find(r namespace.Reader, v *chain.Version, path string) (found namespace.Found, refusal *api.Error, err error) {
+	if err := api.CheckPath(path); err != nil {
+		return found, api.AsError(err), nil
+	}
+	found, err = r.Lookup(v.Root, path)
+	if err != nil && namespace.Absent(err) {
+		return found, api.AsError(err), nil
+	}
+	return found, nil, err
+}
+
+func validPaths(paths []string) (valid []string) {
+	for _, path := range paths {
+		if api.CheckPath(path) == nil {
+			valid = append(valid, path)
+		}
+	}
+	return valid
+}
+
+func (c *call) read(req *api.Read) {
+	c.serve(req.GetAt(), true, func(ctx context.Context, r namespace.Reader, v *chain.Version) error {
+		found, refusal, err := find(r, v, req.GetPath())
+		content := &api.Content{Version: v.Number, Error: refusal}
+		c.response.Response = &api.Response_Content{Content: content}
+		if err != nil || refusal != nil {
+			return err
+		}
+		content.Entry = found.Describe(gopath.Base(req.GetPath()))
+		start := min(req.GetOffset(), found.Size)
+		end := found.Size
+		if n := req.GetLength(); n != 0 && n < end-start {
+			end = start + n
+		}
+		switch found.Form {
+		case namespace.Directory:
+			content.Error = &api.Error{Code: api.Code_IS_DIRECTORY, Path: req.GetPath()}
+		case namespace.Symlink:
+			content.Error = api.Errorf(api.Code_INVALID, req.GetPath(), "it is a symlink, to %s", found.Data)
+		case namespace.Small:
+			content.Data, err = readSmall(r, found.Entry, start, end)
+		default:
+			if ctx == nil {
+				return block.ErrCold // signing may have to wait for credentials
+			}
+			content.Parts, err = c.session.server.parts(ctx, r, found.Entry, start, end)
+		}
+		return err
+	})
+}
+
+func readSmall(r namespace.Reader, file *namespace.Entry, start, end uint64) ([]byte, error) {
+	data, err := r.Data(file)
+	if err == nil && uint64(len(data)) != file.Size {
+		err = api.Errorf(api.Code_CORRUPT, "", "a file of %d bytes has a body of %d", file.Size, len(data))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return wire.View(data[start:end]), nil
+}

@@ -1,0 +1,210 @@
+// Package server wires one node together, and answers clients.
+//
+// Every server reads from its own replica, and hands writes to the committer:
+// its own if it leads the register, and otherwise the leader's.
+package server
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/depot"
+	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/peer"
+	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/replica"
+)
+
+// Register is the root register, as a member or from outside.
+type Register interface {
+	register.Register
+	Status(context.Context) register.Status
+}
+
+// Config describes a Server. It is given all that it touches outside itself.
+type Config struct {
+	Address  string   // by which others reach it
+	Peers    []string // members of the register, until the register says otherwise
+	Register Register
+	Dial     register.Dial
+	Store    objstore.Store // bare: the server adds retries and hedging
+	Signer   objstore.Signer
+	// Owns reports whether an object lies in Store, where the collector may delete it.
+	Owns func(bucket, key string) bool
+
+	History, Trash time.Duration
+	CacheBytes     int64
+	Commit         commit.Options
+	Logger         *slog.Logger
+}
+
+// Defaults for Config.
+const (
+	DefaultHistory = 24 * time.Hour
+	DefaultTrash   = 7 * 24 * time.Hour
+	DefaultCache   = 2 << 30
+)
+
+// Server is one node.
+type Server struct {
+	api.UnimplementedTreeServer
+	api.UnimplementedAdminServer
+
+	cfg      Config
+	meter    *objstore.Metered
+	tree     atomic.Pointer[tree] // nil until the register has a root
+	members  atomic.Pointer[[]string]
+	draining context.Context // ends when a planned stop begins
+	drain    context.CancelFunc
+	reads    atomic.Uint64
+	sessions atomic.Int64
+}
+
+// tree is the parts of a server that must know which tree it serves.
+type tree struct {
+	log       chain.Log
+	replica   *replica.Replica
+	committer *commit.Committer
+	peers     *peer.Peers
+}
+
+// New returns a Server that answers UNAVAILABLE until it is Run.
+func New(cfg Config) *Server {
+	cfg.History, cfg.Trash = cmp.Or(cfg.History, DefaultHistory), cmp.Or(cfg.Trash, DefaultTrash)
+	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, DefaultCache)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	s := &Server{cfg: cfg, meter: objstore.Meter(cfg.Store)}
+	s.draining, s.drain = context.WithCancel(context.Background())
+	s.members.Store(&cfg.Peers)
+	return s
+}
+
+// Attach adds the server's services to a gRPC server.
+func (s *Server) Attach(g grpc.ServiceRegistrar) {
+	api.RegisterTreeServer(g, s)
+	api.RegisterAdminServer(g, s)
+	peer.RegisterPeerServer(g, peer.Service{Parts: func() (*depot.Depot, *commit.Committer, error) {
+		t := s.tree.Load()
+		if t == nil {
+			return nil, nil, errStarting
+		}
+		return t.log.Depot, t.committer, nil
+	}})
+}
+
+var errStarting = api.Errorf(api.Code_UNAVAILABLE, "", "this server has not loaded the tree yet")
+
+// ready returns the tree once there is a version to answer from.
+func (s *Server) ready() (*tree, error) {
+	t := s.tree.Load()
+	if t == nil || t.replica.Current() == nil {
+		return nil, errStarting
+	}
+	return t, nil
+}
+
+// Run serves the register's tree until ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	root, err := s.awaitRoot(ctx)
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	urgent := objstore.Hedge(s.meter, objstore.HedgeConfig{})
+	defer urgent.Close()
+	bulk := objstore.Hedge(s.meter, objstore.HedgeConfig{PutQuantile: 0.95})
+	defer bulk.Close()
+	t := s.assemble(ctx, root.Tree, objstore.Retry(urgent), objstore.Retry(bulk))
+	s.tree.Store(t)
+	s.cfg.Logger.Info("serving", "tree", root.Tree, "address", s.cfg.Address)
+
+	var wg sync.WaitGroup
+	wg.Go(func() { t.replica.Run(ctx) })
+	wg.Go(func() { t.committer.Run(ctx) })
+	wg.Go(func() { t.peers.Run(ctx, t.log.Depot.Keep) })
+	wg.Go(func() { s.trackMembers(ctx) })
+	wg.Wait()
+	return nil
+}
+
+func (s *Server) awaitRoot(ctx context.Context) (chain.Root, error) {
+	for {
+		view, changed := s.cfg.Register.Watch()
+		if view.Value != nil {
+			return chain.DecodeRoot(view.Value)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return chain.Root{}, nil
+		}
+	}
+}
+
+func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk objstore.Store) *tree {
+	cfg, t := s.cfg, new(tree)
+	t.peers = peer.New(peer.Config{Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial})
+	t.log.Depot = depot.New(ctx, depot.Config{
+		Layout: id, Store: urgent, Bulk: bulk, Peers: t.peers,
+		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2,
+	})
+	t.replica = replica.New(t.log, cfg.Register, cfg.Logger)
+	t.committer = commit.New(commit.Config{
+		Options: cfg.Commit, Log: t.log, Register: cfg.Register, Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,
+	})
+	return t
+}
+
+func (s *Server) resign(ctx context.Context) error {
+	if node, ok := s.cfg.Register.(*register.Node); ok {
+		if view, _ := node.Watch(); view.Leading {
+			return node.Resign(ctx)
+		}
+	}
+	return nil
+}
+
+func (s *Server) memberList() []string { return *s.members.Load() }
+
+func (s *Server) trackMembers(ctx context.Context) {
+	const every = 2 * time.Second
+	for ctx.Err() == nil {
+		round, cancel := context.WithTimeout(ctx, every)
+		var members []string
+		for _, m := range s.cfg.Register.Status(round).Members {
+			members = append(members, m.Address)
+		}
+		if slices.Sort(members); len(members) > 0 {
+			s.members.Store(&members)
+		}
+		<-round.Done()
+		cancel()
+	}
+}
+
+// Drain prepares for a planned stop: another server takes over committing, and
+// clients are asked to go elsewhere. It returns when they have, or ctx ends.
+func (s *Server) Drain(ctx context.Context) {
+	s.drain()
+	if err := s.resign(ctx); err != nil {
+		s.cfg.Logger.Warn("stopping while still the leader", "error", err)
+	}
+	for s.sessions.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// Init makes a new, empty tree on a set of running, blank members.
+func Init(ctx context.Context, dial register.Dial, members []string) error {
+	return register.Init(ctx, dial, members, chain.NewRoot().Encode())
+}

@@ -1,0 +1,159 @@
+// Package servertest runs a cluster inside a test's process, on real sockets and disks.
+package servertest
+
+import (
+	"context"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
+	"github.com/coppicefs/coppice/internal/server"
+)
+
+// Cluster is a running store and its servers. It stops when the test ends.
+type Cluster struct {
+	Addresses []string
+	Store     fakestoretest.Store
+	t         testing.TB
+	nodes     []*node
+}
+
+type node struct {
+	cfg  server.NodeConfig
+	live *server.Node
+	stop func()
+}
+
+// Option changes the configuration of the i-th server.
+type Option func(i int, cfg *server.NodeConfig)
+
+// Start runs n servers with an empty tree on the calm store.
+func Start(t testing.TB, n int, options ...Option) *Cluster {
+	t.Helper()
+	return StartOn(t, fakestore.Calm(), n, options...)
+}
+
+// StartOn is Start on a store with these faults.
+func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *Cluster {
+	t.Helper()
+	c := &Cluster{Store: fakestoretest.Start(t, faults), t: t}
+	var listeners []net.Listener
+	for range n {
+		l := c.listen("127.0.0.1:0")
+		listeners, c.Addresses = append(listeners, l), append(c.Addresses, l.Addr().String())
+	}
+	for i, l := range listeners {
+		s3 := fakestoretest.Open(t, c.Store.Config)
+		cfg := server.NodeConfig{Dir: t.TempDir(), Config: server.Config{
+			Address: c.Addresses[i], Peers: c.Addresses, Dial: server.Dialer(), Store: s3, Signer: s3, CacheBytes: 256 << 20,
+			Owns: func(bucket, _ string) bool { return bucket == c.Store.Config.Bucket },
+		}}
+		for _, option := range options {
+			option(i, &cfg)
+		}
+		c.nodes = append(c.nodes, &node{cfg: cfg})
+		c.serve(i, l)
+		t.Cleanup(func() { c.Kill(i) })
+	}
+	if err := server.Init(t.Context(), server.Dialer(), c.Addresses); err != nil {
+		t.Fatal(err)
+	}
+	for i := range n {
+		c.Await(i, (*api.ServerStatus).GetReady)
+	}
+	return c
+}
+
+func (c *Cluster) listen(address string) net.Listener {
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return l
+}
+
+func (c *Cluster) serve(i int, l net.Listener) {
+	n := c.nodes[i]
+	live, err := server.NewNode(n.cfg)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() { done <- live.Serve(ctx, l) }()
+	n.live, n.stop = live, func() {
+		cancel()
+		if err := <-done; err != nil {
+			c.t.Errorf("server %d: %v", i, err)
+		}
+	}
+}
+
+// Kill stops a server as a crash would, if it is running.
+func (c *Cluster) Kill(i int) {
+	if n := c.nodes[i]; n.live != nil {
+		n.stop()
+		n.live = nil
+	}
+}
+
+// Wipe empties the disk of a server that is not running.
+func (c *Cluster) Wipe(i int) {
+	if err := os.RemoveAll(c.nodes[i].cfg.Dir); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Restart starts a server again, with nothing cached.
+func (c *Cluster) Restart(i int) {
+	c.Kill(i)
+	c.serve(i, c.listen(c.Addresses[i]))
+}
+
+// Node returns a server, or nil while it is not running.
+func (c *Cluster) Node(i int) *server.Node { return c.nodes[i].live }
+
+// Status returns what a running server says of itself.
+func (c *Cluster) Status(i int) *api.ServerStatus {
+	status, _ := c.Node(i).Status(c.t.Context(), nil)
+	return status
+}
+
+// Await returns once a running server's status satisfies ok.
+func (c *Cluster) Await(i int, ok func(*api.ServerStatus) bool) {
+	for !ok(c.Status(i)) {
+		time.Sleep(2 * time.Millisecond)
+	}
+}
+
+// Committer waits until a server commits, and returns which.
+func (c *Cluster) Committer() int {
+	for i := 0; ; i = (i + 1) % len(c.nodes) {
+		if c.Node(i) != nil && c.Status(i).GetCommitting() {
+			return i
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// Client connects to the given servers and no others or, if none is given, to any.
+func (c *Cluster) Client(servers ...int) *client.Client {
+	cfg := client.Config{Servers: c.Addresses}
+	if len(servers) > 0 {
+		cfg = client.Config{NoDiscovery: true}
+		for _, i := range servers {
+			cfg.Servers = append(cfg.Servers, c.Addresses[i])
+		}
+	}
+	cl, err := client.Dial(c.t.Context(), cfg)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { cl.Close() })
+	return cl
+}

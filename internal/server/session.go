@@ -1,0 +1,125 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/outbox"
+)
+
+// slotBytes is how much of a request takes one of its session's api.MaxInFlight
+// slots. So a session holds 8 MiB of requests at most, whatever their sizes.
+const slotBytes = 2 << 10
+
+// session is one stream from one connection, on behalf of any number of clients.
+type session struct {
+	server *Server
+	tree   *tree
+	ctx    context.Context
+	who    string
+	out    *outbox.Outbox[*call]
+	slots  *semaphore.Weighted
+	greet  atomic.Bool // the next frame carries a greeting
+}
+
+// call is one request, and then its response.
+type call struct {
+	session  *session
+	slots    int64
+	response api.Response
+}
+
+func (c *call) finish() { c.session.out.Put(c) }
+
+func (c *call) fail(err error) {
+	c.response.Response = &api.Response_Error{Error: api.AsError(err)}
+	c.finish()
+}
+
+// Session implements api.TreeServer.
+func (s *Server) Session(stream api.Tree_SessionServer) error {
+	t, err := s.ready()
+	if err != nil {
+		return err
+	}
+	s.sessions.Add(1)
+	defer s.sessions.Add(-1)
+	ctx, end := context.WithCancelCause(stream.Context())
+	defer end(nil)
+	se := &session{
+		server: s, tree: t, ctx: ctx, slots: semaphore.NewWeighted(api.MaxInFlight),
+		out: outbox.New(func(c *call) int { return proto.Size(&c.response) }),
+	}
+	go func() { end(se.receive(stream)) }()
+	se.sendGreeting()
+	defer context.AfterFunc(s.draining, se.sendGreeting)()
+
+	var frame api.Responses
+	err = se.out.Drain(ctx, func(calls []*call) error { return se.send(stream, &frame, calls) })
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (se *session) sendGreeting() {
+	se.greet.Store(true)
+	se.out.Put()
+}
+
+func (se *session) send(stream api.Tree_SessionServer, frame *api.Responses, calls []*call) error {
+	frame.Responses, frame.Greeting, frame.Version = frame.Responses[:0], nil, se.tree.replica.Current().Number
+	if se.greet.Swap(false) {
+		frame.Greeting = &api.Greeting{Servers: se.server.memberList(), Draining: se.server.draining.Err() != nil}
+	}
+	var slots int64
+	for _, c := range calls {
+		frame.Responses, slots = append(frame.Responses, &c.response), slots+c.slots
+	}
+	defer se.slots.Release(slots)
+	defer clear(frame.Responses)
+	return stream.Send(frame)
+}
+
+// receive stops reading while the session's slots are taken, which pushes back on this connection alone.
+func (se *session) receive(stream api.Tree_SessionServer) error {
+	for {
+		frame, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if len(frame.GetRequests()) == 0 {
+			se.out.Put()
+		}
+		for _, req := range frame.GetRequests() {
+			size := proto.Size(req)
+			c := &call{session: se, slots: min(int64(1+size/slotBytes), api.MaxInFlight)}
+			c.response.Id = req.GetId()
+			if !se.slots.TryAcquire(c.slots) {
+				if err := se.slots.Acquire(se.ctx, c.slots); err != nil {
+					return err
+				}
+			}
+			c.dispatch(req, size)
+		}
+	}
+}
+
+func (c *call) dispatch(req *api.Request, size int) {
+	switch r := req.GetRequest().(type) {
+	case *api.Request_Write:
+		c.write(r.Write, size)
+	case *api.Request_Stat:
+		c.stat(r.Stat)
+	case *api.Request_Read:
+		c.read(r.Read)
+	default:
+		c.fail(api.Errorf(api.Code_INVALID, "", "the request is empty, or from a newer client"))
+	}
+}

@@ -1,0 +1,86 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/wire"
+)
+
+func (c *call) write(w *api.Write, size int) {
+	se := c.session
+	if err := se.server.checkWrite(w, size); err != nil {
+		c.answer(&api.Outcome{Error: err})
+		return
+	}
+	req := &commit.Request{Write: w, Who: se.who}
+	if !slices.ContainsFunc(w.GetOps(), needsGraft) {
+		se.tree.submit(req, c.answer)
+		return
+	}
+	go func() {
+		if err := se.tree.prepareGrafts(se.ctx, req); err != nil {
+			c.answer(&api.Outcome{Error: err})
+			return
+		}
+		se.tree.submit(req, c.answer)
+	}()
+}
+
+func (c *call) answer(outcome *api.Outcome) {
+	c.response.Response = &api.Response_Outcome{Outcome: outcome}
+	c.finish()
+}
+
+func (s *Server) checkWrite(w *api.Write, size int) *api.Error {
+	if size > api.MaxWrite {
+		return api.Errorf(api.Code_INVALID, "", "a write cannot be over %d bytes", api.MaxWrite)
+	}
+	for _, op := range w.GetOps() {
+		if r := op.GetPut().GetReference(); r != nil && s.cfg.Owns != nil && s.cfg.Owns(r.GetBucket(), r.GetKey()) {
+			return api.Errorf(api.Code_INVALID, op.GetPut().GetPath(), "a file cannot refer to one of the tree's own objects")
+		}
+	}
+	return commit.Check(w)
+}
+
+// submit hands a request to the committer, wherever that is.
+func (t *tree) submit(req *commit.Request, done func(*api.Outcome)) {
+	if t.committer.Accepting() {
+		t.committer.Submit(req, done)
+	} else {
+		t.peers.Forward(req, done)
+	}
+}
+
+// commit makes a write of the server's own, and returns its version. Like any
+// client it repeats the write until it has an answer, or ctx ends.
+func (t *tree) commit(ctx context.Context, who string, amendment *commit.Amendment, ops ...*api.Op) (uint64, error) {
+	w := &api.Write{
+		Client:   wire.AppendFixed(wire.AppendFixed(nil, chain.Nonce()), chain.Nonce()),
+		Sequence: 1, Awaited: 1, Since: t.replica.Current().Number, Ops: ops,
+	}
+	for {
+		answer := make(chan *api.Outcome, 1)
+		t.submit(&commit.Request{Write: w, Who: who, Amendment: amendment}, func(o *api.Outcome) { answer <- o })
+		select {
+		case outcome := <-answer:
+			switch err := outcome.GetError(); {
+			case err == nil:
+				return outcome.GetVersion(), nil
+			case !err.GetCode().Transient() || outcome.GetStale():
+				return outcome.GetVersion(), err
+			}
+		case <-ctx.Done():
+		}
+		select {
+		case <-time.After(50 * time.Millisecond):
+		case <-ctx.Done():
+			return 0, api.Errorf(api.Code_UNKNOWN, "", "%v", ctx.Err())
+		}
+	}
+}
