@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"sync"
 
 	"github.com/coppicefs/coppice/api"
 )
@@ -71,7 +70,7 @@ func (c *Client) newFile(ctx context.Context, path string, content *api.Content)
 		ctx, cancel := context.WithCancel(ctx)
 		unpin := c.pinLater(content.Version)
 		f.pieces = &pieces{ctx: ctx, view: c.At(content.Version), path: path, entry: content.Entry, parts: content.Parts}
-		f.release = sync.OnceFunc(func() { cancel(); unpin() })
+		f.release = func() { cancel(); unpin() }
 	}
 	return f
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -123,12 +124,12 @@ func (c *Client) pinLater(version uint64) (release func()) {
 			pin.lease.abandon(ctx)
 		}
 	})
-	return func() {
+	return sync.OnceFunc(func() {
 		cancel()
 		if !timer.Stop() {
 			<-done
 		}
-	}
+	})
 }
 
 // pinWhile tries for as long as a pin is wanted and might be had.

@@ -33,13 +33,16 @@ const (
 	resignEvery     = 2 * time.Second
 	// maxStrikes is how often an answer that is unlikely to change is tried: damage, or a refusal.
 	maxStrikes = 6
+
+	storeConnections = 512
 )
 
 // sharedHTTP serves every Client that brings none, as http.DefaultClient would
-// if it kept more than two connections.
+// if it kept more than two connections, and had a bound on how many it opens.
 var sharedHTTP = &http.Client{Transport: &http.Transport{
 	Proxy:               http.ProxyFromEnvironment,
-	MaxIdleConnsPerHost: 256,
+	MaxConnsPerHost:     storeConnections,
+	MaxIdleConnsPerHost: storeConnections,
 	IdleConnTimeout:     time.Minute,
 	DisableCompression:  true,
 }}

@@ -31,9 +31,34 @@ type Putter struct {
 	Progress *Progress
 }
 
-// Stream makes a file of all that r holds.
+// Stream makes a file of all that r holds. It ends with the context even if
+// r blocks, as a terminal or a pipe may; that last read is then left behind.
 func (p Putter) Stream(ctx context.Context, r io.Reader, to string) error {
-	return p.stream(ctx, r, to, client.PutOptions{Replace: p.Replace})
+	if err := p.foresee(ctx, to); err != nil {
+		return err
+	}
+	out, in := io.Pipe()
+	defer out.Close()
+	go func() {
+		_, err := io.Copy(in, r)
+		in.CloseWithError(err)
+	}()
+	defer context.AfterFunc(ctx, func() { in.CloseWithError(ctx.Err()) })()
+	return p.stream(ctx, out, to, client.PutOptions{Replace: p.Replace})
+}
+
+// foresee fails now if the commit at the end of a long upload would, as things stand.
+func (p Putter) foresee(ctx context.Context, to string) error {
+	infos, err := p.Client.StatAll(ctx, []string{path.Dir(to), to})
+	switch {
+	case err != nil || errors.Is(infos[0].Err, client.ErrDenied):
+		return err // a token may allow the write and not the look
+	case infos[0].Err != nil:
+		return infos[0].Err
+	case infos[1].Err == nil && !p.Replace:
+		return api.Errorf(api.Code_EXISTS, to, "")
+	}
+	return nil
 }
 
 func (p Putter) stream(ctx context.Context, r io.Reader, to string, o client.PutOptions) error {
@@ -52,6 +77,11 @@ func (p Putter) File(ctx context.Context, local, to string) error {
 	}
 	if info.IsDir() {
 		return api.Errorf(api.Code_IS_DIRECTORY, local, "")
+	}
+	if info.Size() > api.MaxInline {
+		if err := p.foresee(ctx, to); err != nil {
+			return err
+		}
 	}
 	p.Progress.Total.Add(info.Size())
 	return p.file(ctx, local, to, p.options(info))
