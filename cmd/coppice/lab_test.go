@@ -1,0 +1,149 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// asProgram makes the test binary stand in for coppice, in the processes that a cluster starts too.
+const asProgram = "COPPICE_TEST_AS_PROGRAM=1"
+
+func TestMain(m *testing.M) {
+	if name, _, _ := strings.Cut(asProgram, "="); os.Getenv(name) != "" {
+		main()
+	}
+	os.Exit(m.Run())
+}
+
+// shell runs a script in which $0 is coppice.
+func shell(t *testing.T, script string) *exec.Cmd {
+	cmd := exec.Command("sh", "-c", script, os.Args[0])
+	cmd.Env = append(os.Environ(), asProgram, "TMPDIR="+t.TempDir(), "COPPICE_SERVER=")
+	cmd.Stderr = t.Output()
+	return cmd
+}
+
+func output(t *testing.T, script string) []byte {
+	t.Helper()
+	out, err := shell(t, script).Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", script, err, out)
+	}
+	return out
+}
+
+const smallBench = " --json --rate 200 --workers 40 --entries 3000 --large-run 500 --warmup 0s"
+
+func checkReport(t *testing.T, out []byte) {
+	t.Helper()
+	var report map[string]any
+	if err := json.Unmarshal(out, &report); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	for name := range strings.FieldsSeq(`ops_per_s writes_per_s write_p50_ms write_p99_ms longest_gap_ms swings_per_s
+		store_puts_per_s store_bytes_per_write cpu_us_per_op server_rss_mib`) {
+		if figure, _ := report[name].(float64); figure <= 0 {
+			t.Errorf("%s is %v", name, report[name])
+		}
+	}
+	for name := range strings.FieldsSeq("read_p99_ms analyst_max_ms collections") {
+		if _, ok := report[name].(float64); !ok {
+			t.Errorf("%s is %v", name, report[name])
+		}
+	}
+	audit, _ := report["audit"].(map[string]any)
+	if report["wrong"] != 0.0 || audit["finished"] != true || audit["by"] != "a new server with nothing cached" {
+		t.Errorf("wrong answers, or no cold audit: %s", out)
+	}
+}
+
+func TestBenchOnItsOwnCluster(t *testing.T) {
+	t.Parallel()
+	script := `"$0" bench lab --duration 6s --kill-committer --hold-version` + smallBench + ` && test -z "$(ls "$TMPDIR")"`
+	checkReport(t, output(t, script))
+}
+
+type process struct {
+	Role, Address, Data string
+	PID                 int
+	Argv                []string
+}
+
+// startDev returns when dev says that it is ready.
+func startDev(t *testing.T, dir string) (*exec.Cmd, []process) {
+	dev := shell(t, `exec "$0" dev --json --port 0 --store calm --dir `+dir)
+	out, err := dev.StdoutPipe()
+	if err == nil {
+		err = dev.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = dev.Process.Kill(), dev.Wait() })
+	if _, err := bufio.NewReader(out).ReadString('\n'); err != nil {
+		t.Fatalf("dev did not get ready: %v", err)
+	}
+	var manifest struct{ Processes []process }
+	data, _ := os.ReadFile(filepath.Join(dir, "cluster.json"))
+	if err := json.Unmarshal(data, &manifest); err != nil || len(manifest.Processes) != 4 {
+		t.Fatalf("cluster.json (%v): %s", err, data)
+	}
+	return dev, manifest.Processes
+}
+
+func listens(p process) bool {
+	conn, err := net.Dial("tcp", p.Address)
+	return err == nil && conn.Close() == nil
+}
+
+func TestDev(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	client := ". " + dir + "/env; "
+	dev, processes := startDev(t, dir)
+	output(t, client+`echo kept | "$0" put - /note`)
+	checkReport(t, output(t, client+`"$0" bench moves --duration 2s`+smallBench))
+
+	// It outlives a server, which its argv brings back.
+	_ = syscall.Kill(processes[0].PID, syscall.SIGKILL)
+	output(t, client+`"$0" mkdir /without-one`)
+	again := shell(t, `exec "$@"`)
+	again.Args = append(again.Args, processes[0].Argv...)
+	if err := again.Start(); err != nil {
+		t.Fatal(err)
+	}
+	output(t, `COPPICE_SERVER=`+processes[0].Address+` "$0" stat /without-one`)
+	_, _ = again.Process.Kill(), again.Wait()
+
+	_ = dev.Process.Signal(syscall.SIGTERM)
+	if err := dev.Wait(); err != nil {
+		t.Fatalf("dev, on SIGTERM: %v", err)
+	}
+	for _, p := range processes {
+		if listens(p) {
+			t.Fatalf("the %s at %s has outlived dev", p.Role, p.Address)
+		}
+	}
+
+	dev, processes = startDev(t, dir)
+	if got := output(t, client+`"$0" cat /note`); !bytes.Equal(got, []byte("kept\n")) {
+		t.Errorf("after a new start, /note holds %q", got)
+	}
+	if _, _ = dev.Process.Kill(), dev.Wait(); runtime.GOOS == "linux" {
+		for _, p := range processes {
+			for listens(p) { // the kernel ends them; if it does not, the test times out
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+	}
+}
