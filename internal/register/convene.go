@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
@@ -22,11 +23,8 @@ func (n *Node) keepConvening(ctx context.Context) {
 		n.mu.Unlock()
 		if idle {
 			stranded = 0
-			continue
-		}
-		if n.takeTurn(ctx) == nil {
+		} else {
 			stranded = n.review(ctx, stranded)
-			<-n.turn
 		}
 	}
 }
@@ -58,8 +56,13 @@ func (n *Node) review(ctx context.Context, stranded int) int {
 	case stranded < 2*slices.Index(r.addresses(), n.address):
 		return stranded + 1
 	}
-	if err := n.convene(ctx, r); err != nil {
-		n.logger.Info("register: no group formed", "error", err)
+	select {
+	case n.turn <- struct{}{}:
+		if err := n.convene(ctx, r); err != nil {
+			n.logger.Info("register: no group formed", "error", err)
+		}
+		<-n.turn
+	default: // whoever has the turn is about to make this roll out of date
 	}
 	return 0
 }
@@ -130,7 +133,9 @@ func (n *Node) collect(ctx context.Context, ballot *pb.Ballot, addresses []strin
 		return r
 	}
 	return withEarlier(n.peers.gather(ctx, addresses,
-		func(ctx context.Context, c pb.RegisterClient) (*pb.Report, error) { return c.Promise(ctx, ballot) },
+		func(ctx context.Context, address string) (*pb.Report, error) {
+			return n.peers.client(address).Promise(ctx, ballot)
+		},
 		func(r roll) bool { return withEarlier(maps.Clone(r)).suffices() }))
 }
 
@@ -149,13 +154,16 @@ func (n *Node) confirm(ctx context.Context, ballot *pb.Ballot, promised roll) ro
 // install starts the group, its first candidate last so that the voters are
 // ready. A node that misses this is a newcomer to the next group.
 func (n *Node) install(ctx context.Context, charter *pb.Charter, r roll) {
-	voters := without(r.able(charter.GetMembers()).addresses(), charter.GetFirst())
-	for _, addresses := range [][]string{voters, {charter.GetFirst()}} {
-		ctx, cancel := n.clock.within(ctx, electionTicks)
-		n.peers.gather(ctx, addresses, func(ctx context.Context, c pb.RegisterClient) (*pb.Report, error) {
+	start := func(address string) {
+		_ = n.peers.briefly(ctx, address, func(ctx context.Context, c pb.RegisterClient) error {
 			_, err := c.Install(ctx, charter)
-			return nil, err
-		}, nil)
-		cancel()
+			return err
+		})
 	}
+	var voters sync.WaitGroup
+	for _, address := range without(r.able(charter.GetMembers()).addresses(), charter.GetFirst()) {
+		voters.Go(func() { start(address) })
+	}
+	voters.Wait()
+	start(charter.GetFirst())
 }

@@ -55,6 +55,17 @@ func (g *group) lost(seat uint64) {
 // It stops yielding if they fail, for its log may be the only one that can win.
 func (g *group) yields() bool { return g.resigned && g.leaderless < 2*electionTicks }
 
+// followers returns the members that a leader has heard from lately.
+func (g *group) followers() []string {
+	var heard []string
+	for i, address := range g.charter.GetMembers() {
+		if g.silence[i] < electionTicks {
+			heard = append(heard, address)
+		}
+	}
+	return without(heard, g.address(g.seat))
+}
+
 // handOver asks Raft to make another member the leader.
 func (g *group) handOver(address string) {
 	g.raft.TransferLeader(uint64(slices.Index(g.charter.GetMembers(), address) + 1))

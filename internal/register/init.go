@@ -89,10 +89,8 @@ func (p *peers) found(ctx context.Context, record *pb.Record) error {
 }
 
 func (p *peers) readable(ctx context.Context, addresses []string) bool {
-	ctx, cancel := p.clock.within(ctx, electionTicks)
-	defer cancel()
 	return !slices.ContainsFunc(addresses, func(address string) bool {
-		_, err := p.client(address).Read(ctx, &pb.Empty{})
+		_, err := p.read(ctx, address)
 		return err != nil
 	})
 }

@@ -86,11 +86,21 @@ func (n *Node) Resign(ctx context.Context) error {
 		return err
 	}
 	defer func() { <-n.turn }()
+	var followers []string
 	n.update(func() { n.resignedFor = resignedTicks })
-	if view, _ := n.Watch(); !view.Leading {
+	err := n.await(ctx, func() bool {
+		if n.group.leading() {
+			followers = n.group.followers()
+		}
+		return n.group.leading() || n.leader != n.address
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	if !n.isLeading() {
 		return nil
 	}
-	heirs := n.callRoll(ctx).serving().where(func(_ string, report *pb.Report) bool { return !report.GetResigned() })
+	heirs := n.peers.describe(ctx, followers).serving().where(func(_ string, report *pb.Report) bool { return !report.GetResigned() })
 	if len(heirs) == 0 {
 		return fmt.Errorf("%w: no other member can lead", ErrUnavailable)
 	}

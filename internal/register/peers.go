@@ -3,7 +3,6 @@ package register
 import (
 	"context"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +38,7 @@ type peers struct {
 type conn struct {
 	Conn
 	timeouts int
+	patience time.Duration // for a call that waits on no disk
 }
 
 func newPeers(dial Dial, c clock) *peers {
@@ -60,9 +60,35 @@ func (p *peers) connect(address string) (*conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		p.conns[address] = &conn{Conn: c}
+		p.conns[address] = &conn{Conn: c, patience: p.clock.ticks(electionTicks)}
 	}
 	return p.conns[address], nil
+}
+
+// briefly makes a call that should be answered at once, and gives up if it is
+// not. The limit follows what the node has needed of late: with a fixed one, a
+// machine that is merely overloaded could never be part of a group again.
+func (p *peers) briefly(ctx context.Context, address string, call func(context.Context, pb.RegisterClient) error) error {
+	c, err := p.connect(address)
+	if err != nil {
+		return err
+	}
+	p.mu.Lock()
+	patience := c.patience
+	p.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	start := time.Now()
+	err = call(ctx, p.client(address))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch took := time.Since(start); {
+	case err == nil:
+		c.patience = min(max(4*took, p.clock.ticks(electionTicks)), p.clock.ticks(promiseTicks))
+	case took >= patience:
+		c.patience = min(2*patience, p.clock.ticks(promiseTicks))
+	}
+	return err
 }
 
 // judge closes a connection if the outcome of a call shows it to be useless.
@@ -122,67 +148,4 @@ func (p peer) NewStream(ctx context.Context, desc *grpc.StreamDesc, method strin
 		p.peers.judge(p.address, c, err)
 	}
 	return stream, err
-}
-
-// gather calls nodes side by side until all have answered or ctx ends. Once the
-// answers are enough, it waits for stragglers no longer than an election would.
-func (p *peers) gather(ctx context.Context, addresses []string,
-	call func(context.Context, pb.RegisterClient) (*pb.Report, error), enough func(roll) bool,
-) roll {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var (
-		mu    sync.Mutex
-		calls sync.WaitGroup
-		grace *time.Timer
-		r     = make(roll)
-	)
-	for _, address := range addresses {
-		calls.Go(func() {
-			report, err := call(ctx, p.client(address))
-			if err != nil || report == nil {
-				return
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			r[address] = report
-			if grace == nil && enough != nil && enough(r) {
-				grace = time.AfterFunc(p.clock.ticks(electionTicks), cancel)
-			}
-		})
-	}
-	calls.Wait()
-	if grace != nil {
-		grace.Stop()
-	}
-	return r
-}
-
-func (p *peers) describe(ctx context.Context, addresses []string) roll {
-	ctx, cancel := p.clock.within(ctx, electionTicks)
-	defer cancel()
-	return p.gather(ctx, addresses, func(ctx context.Context, c pb.RegisterClient) (*pb.Report, error) {
-		return c.Describe(ctx, &pb.Empty{})
-	}, nil)
-}
-
-// callRoll asks the given nodes, and any others that the newest log names. It
-// leaves out those of another register. With no identity it takes the first it meets.
-func (p *peers) callRoll(ctx context.Context, identity string, addresses []string) roll {
-	r, asked := make(roll), []string(nil)
-	for len(addresses) > 0 {
-		answers := p.describe(ctx, addresses)
-		for _, address := range answers.addresses() {
-			theirs := answers[address].GetRecord().GetIdentity()
-			if identity == "" {
-				identity = theirs
-			}
-			if theirs == "" || theirs == identity {
-				r[address] = answers[address]
-			}
-		}
-		asked = slices.Concat(asked, addresses)
-		addresses = without(involved(r.newest()), asked...)
-	}
-	return r
 }

@@ -1,6 +1,7 @@
 package register_test
 
 import (
+	"context"
 	"fmt"
 	"path"
 	"strings"
@@ -204,4 +205,21 @@ func TestANodeWithAFullDiskStepsAside(t *testing.T) {
 		s.count++ // it was unknown, and is in the newest log
 		s.wantWhole("a", "b", "c")
 	})
+}
+
+func TestNodesThatAreSlowToAnswerStillFormAGroup(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Intercept(func(registertest.Call) { sleepUnlessDone(s.t.Context(), 500*time.Millisecond) })
+		s.restartOn("b", s.Disk("b").Image())
+		s.restartOn("c", s.Disk("c").Image())
+		s.pass(20 * time.Second)
+		s.write("a")
+	})
+}
+
+func sleepUnlessDone(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
 }

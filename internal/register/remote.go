@@ -122,9 +122,7 @@ func (r *Remote) findLeader(ctx context.Context) {
 func (r *Remote) readRound() (*pb.State, error) {
 	failure := ErrUnavailable
 	for _, address := range r.readOrder() {
-		ctx, cancel := r.peers.clock.within(r.alive, electionTicks)
-		view, err := r.peers.client(address).Read(ctx, &pb.Empty{})
-		cancel()
+		view, err := r.peers.read(r.alive, address)
 		if err != nil {
 			failure = fmt.Errorf("%w: %s: %w", ErrUnavailable, address, err)
 		} else if r.hear(address, view) && view.GetState() != nil {
