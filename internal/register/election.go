@@ -23,6 +23,9 @@ func (g *group) tick() {
 	if frozen(g.state) {
 		g.frozenFor++
 	}
+	if lead := g.raft.BasicStatus().Lead; lead != raft.None && g.silence[lead-1] >= silentTicks {
+		g.lost(lead)
+	}
 	g.leaderless++
 	if g.leader() != "" {
 		g.leaderless, g.standIn = 0, 0
@@ -39,9 +42,9 @@ func (g *group) tick() {
 // leader that a quorum still hears.
 func (g *group) stand() { _ = g.raft.Campaign() }
 
-// lost takes the news that a member's connection broke. When a process is
-// killed that comes long before any timeout. The survivors stand one after
-// another, so as not to split the vote.
+// lost takes the news that a member has fallen silent, or that its connection
+// broke, which for a killed process comes long before any timeout. If it led,
+// the survivors stand one after another, so as not to split the vote.
 func (g *group) lost(seat uint64) {
 	if seat != g.raft.BasicStatus().Lead || seat == g.seat {
 		return

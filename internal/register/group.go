@@ -144,7 +144,7 @@ func (g *group) advance() effects {
 
 func (g *group) route(m *raftpb.Message, e *effects) {
 	switch {
-	case m.GetType() == raftpb.MsgAppResp && !m.GetReject():
+	case m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() > 0:
 		e.acks = append(e.acks, m)
 	case m.GetTo() == g.seat:
 		g.step(m)

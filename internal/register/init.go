@@ -23,19 +23,23 @@ func Init(ctx context.Context, dial Dial, addresses []string, value []byte) erro
 	defer p.close()
 	members := union(addresses)
 	fresh := &pb.Record{Identity: rand.Text(), Tip: &pb.Tip{Members: members, State: &pb.State{Value: value}}}
+	ours := fresh.GetIdentity() // remembered, since the value may move on before Init returns
 	for {
 		r := p.describe(ctx, members)
 		record, err := r.founding(fresh)
 		if err != nil {
 			return err
 		}
+		if bytes.Equal(record.GetTip().GetState().GetValue(), value) {
+			ours = record.GetIdentity()
+		}
 		unstarted := !r.any(func(report *pb.Report) bool { return report.GetRecord().GetTip().GetBallot() > 0 })
-		switch same := bytes.Equal(record.GetTip().GetState().GetValue(), value); {
+		switch {
 		case len(r) < len(members):
 			err = fmt.Errorf("no answer from %v", without(members, r.addresses()...))
 		case unstarted:
 			err = p.found(ctx, record)
-		case !same:
+		case record.GetIdentity() != ours:
 			return fmt.Errorf("%w: register %s holds another value", ErrExists, record.GetIdentity())
 		case r.status().Waiting == "" && p.readable(ctx, members):
 			return nil

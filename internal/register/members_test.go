@@ -82,7 +82,7 @@ func TestReplacingADeadMember(t *testing.T) {
 		s.wantWhole("a", "b", "d")
 
 		s.Boot("c") // with a disk that says it is a member
-		s.wantWaiting("", "c")
+		s.wantWaiting("c is not a member", "c")
 		s.wantWhole("a", "b", "d")
 	})
 }
@@ -93,7 +93,7 @@ func TestTheLeaderCanBeRemovedButNotTheLastMember(t *testing.T) {
 		s.pass(time.Second)
 		check(s.t, s.Node("b").Remove(s.t.Context(), "b"))
 		s.wantWhole("c")
-		s.wantWaiting("", "a", "b")
+		s.wantWaiting("is not a member", "a", "b")
 		wantError(s.t, s.Node("c").Remove(s.t.Context(), "c"), register.ErrInvalid)
 	})
 }
@@ -112,4 +112,28 @@ func TestAPowerCutAtEveryStepOfAChangeOfMembers(t *testing.T) {
 			s.wantWhole(machines[:4]...)
 		})
 	}
+}
+
+// A server swings the root as soon as it leads, which is before Init has seen the register at work.
+func TestInitSucceedsThoughTheValueMovesOnAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scenario{Cluster: registertest.NewCluster(t, 1, "a", "b", "c"), t: t}
+		swapped := make(chan struct{})
+		go func() {
+			defer close(swapped)
+			for view, changed := s.Node("a").Watch(); view.Leader == ""; view, changed = s.Node("a").Watch() {
+				<-changed
+			}
+			if err := s.swap(s.Node("a")); err != nil {
+				t.Error(err)
+			}
+		}()
+		s.Intercept(func(c registertest.Call) {
+			if c.From == "operator" && s.leader("a") != "" {
+				<-swapped
+			}
+		})
+		check(t, s.Init([]byte("0")))
+		<-swapped
+	})
 }

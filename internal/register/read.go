@@ -71,10 +71,11 @@ func (r *rounds) take() *batch {
 // hears from a quorum that it still leads, and tells the member that asked.
 type round struct {
 	number uint64
-	answer chan *pb.State // nil between rounds; gets nil if there is no leader
+	answer chan *pb.State // nil between rounds; gets nil if the round fails
 	group  *group         // where it was last asked
 	term   uint64         // and in which term
-	age    int            // ticks since then
+	asked  int            // and at what age
+	age    int            // in ticks
 }
 
 func (n *Node) readRound() (*pb.State, error) {
@@ -95,13 +96,13 @@ func (n *Node) readRound() (*pb.State, error) {
 // pushRound asks the round's question, and asks again if it may have been lost.
 func (n *Node) pushRound() {
 	r, g := &n.round, n.group
-	if r.answer != nil && g.open() && (r.group != g || r.term != g.term() || r.age >= retryTicks) {
-		r.group, r.term, r.age = g, g.term(), 0
+	if r.answer != nil && g.open() && (r.group != g || r.term != g.term() || r.age >= r.asked+retryTicks) {
+		r.group, r.term, r.asked = g, g.term(), r.age
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.number))
 	}
 }
 
-// finishRound answers the round if it can be answered, or never will be.
+// finishRound answers the round if it can, and fails it if there is no leader to hear it.
 func (n *Node) finishRound() {
 	r, g := &n.round, n.group
 	switch {
@@ -109,7 +110,7 @@ func (n *Node) finishRound() {
 		return
 	case g.open() && g.read.round == r.number && g.read.index <= g.applied:
 		r.answer <- g.state
-	case n.leader == "":
+	case n.leader == "" || r.age > readTicks:
 		r.answer <- nil
 	default:
 		return

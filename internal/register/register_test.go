@@ -188,3 +188,14 @@ func TestRemoteReadsThroughAFollowerWhenItMust(t *testing.T) {
 		s.wantCurrent(remote)
 	})
 }
+
+func TestAFollowerThatCannotBeHeardRefusesReads(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Cut("c", "a")
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+		defer cancel()
+		if _, err := s.Node("c").Read(ctx); !errors.Is(err, register.ErrUnavailable) || ctx.Err() != nil {
+			s.t.Fatalf("got %v, want a refusal before the caller gives up", err)
+		}
+	})
+}

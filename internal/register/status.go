@@ -3,6 +3,7 @@ package register
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -23,7 +24,14 @@ type Member struct {
 }
 
 // Status asks every member how it is. It needs no quorum.
-func (n *Node) Status(ctx context.Context) Status { return n.callRoll(ctx).status() }
+func (n *Node) Status(ctx context.Context) Status {
+	r := n.callRoll(ctx)
+	s := r.status()
+	if tip := r.newest(); tip != nil && !slices.Contains(involved(tip), n.address) {
+		s.Waiting = strings.TrimSuffix(n.address+" is not a member, and waits to be added; "+s.Waiting, "; ")
+	}
+	return s
+}
 
 func (r roll) status() Status {
 	var s Status

@@ -15,10 +15,14 @@ const (
 	heartbeatTicks = 2
 	// A follower that hears nothing for once to twice this long stands for election.
 	electionTicks = 18
+	// One that gets no other cue gives the leader up after this, which cuts off the random tail.
+	silentTicks = electionTicks + 2
 	// Followers that know the leader to be gone stand this far apart.
 	staggerTicks = 3
 	// The pause before asking again, whatever the question.
 	retryTicks = 5
+	// A read fails after this, for a leader may be heard and yet not hear.
+	readTicks = 3 * electionTicks
 	// A promise may wait for two writes to a slow disk.
 	promiseTicks = 8 * electionTicks
 	// How long a node that resigned leaves leadership to the others.
