@@ -7,7 +7,8 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/workload"
 )
 
-// Actions sums up one kind of the analysts' operations. A listing is timed to its last entry.
+// Actions sums up one kind of the analysts' operations. Each is timed from
+// when it was sent, and a listing to its last entry.
 type Actions struct {
 	Count    int     `json:"count"`
 	Changed  int     `json:"changed"` // the others are reads, refusals or failed

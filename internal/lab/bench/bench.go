@@ -122,6 +122,7 @@ func (r *run) offer(ctx context.Context) error {
 		r.Say("some profiles are missing: %v", profileErr)
 	}
 	r.report.describe(r.Options, connections)
+	r.report.Store, r.report.ServerFlags, r.report.ServerCores = r.target.storeFaults(ctx), r.target.serverFlags, r.target.serverCores
 	r.report.measure(r.Duration, result, g)
 	r.report.Analysts, r.report.AnalystMaxMS = r.analysts.summary()
 	return errors.Join(ctx.Err(), faultErr)
@@ -161,6 +162,7 @@ func (r *run) audit(ctx context.Context) error {
 		return fmt.Errorf("start a server for the audit: %w", err)
 	}
 	defer done()
+	startS := round(time.Since(started).Seconds())
 	r.Say("auditing through %s", by)
 	p, err := dialPool(ctx, config, 1)
 	if err != nil {
@@ -168,6 +170,6 @@ func (r *run) audit(ctx context.Context) error {
 	}
 	defer p.close()
 	audited, err := r.workload.Audit(ctx, p.client(0))
-	r.report.Audit = Audit{Audited: audited, By: by, Seconds: round(time.Since(started).Seconds())}
+	r.report.Audit = Audit{Audited: audited, By: by, StartS: startS, Seconds: round(time.Since(started).Seconds())}
 	return err
 }

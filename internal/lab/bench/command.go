@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/cluster"
 	"github.com/coppicefs/coppice/internal/lab/workload"
@@ -24,6 +26,8 @@ const (
 	MaxConnections = 4000
 	// gcPercent trades the load's memory for processor time, which it shares with the servers.
 	gcPercent = 400
+	// coldWarmUp lets what was just loaded become visible in the store, as an old tree is.
+	coldWarmUp = 20 * time.Second
 	// leastEntryBytes is a floor on what one of cold's entries takes in a cache: its name and its object's key alone are longer.
 	leastEntryBytes = 64
 )
@@ -64,7 +68,7 @@ func Command() *cobra.Command {
   coppice bench lab --kill-committer --series --json`,
 		ValidArgs: workload.Names,
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
-		RunE:      func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+		RunE:      func(cmd *cobra.Command, args []string) error { return Verdict(cmd.Context(), f.run(cmd, args[0])) },
 	}
 	f.define(cmd)
 	return cmd
@@ -77,7 +81,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.IntVar(&f.Workers, "workers", 4000, "clients, each of which waits for its answers")
 	set.IntVar(&f.Connections, "connections", MaxConnections, "the most connections; further workers share them")
 	set.DurationVar(&f.Duration, "duration", time.Minute, "the measured time")
-	set.DurationVar(&f.WarmUp, "warmup", 5*time.Second, "load before the measured time")
+	set.DurationVar(&f.WarmUp, "warmup", 5*time.Second, "load before the measured time; 20s for cold")
 	set.Uint64Var(&f.Seed, "seed", 0, "seed of the workload and of the store's faults (default: a new one)")
 	set.BoolVar(&f.kill, "kill-committer", false, "kill the committer halfway, and start it again up to 10 s later")
 	set.BoolVar(&f.pause, "pause-committer", false, "pause the committer halfway, for up to 10 s")
@@ -114,6 +118,9 @@ func (f *flags) complete(cmd *cobra.Command, name string) {
 	}
 	if f.bigRun {
 		f.BigRun = 1_000_000
+	}
+	if name == "cold" && !cmd.Flags().Changed("warmup") {
+		f.WarmUp = coldWarmUp
 	}
 	if name == "cold" {
 		cacheMiB := max(cmp.Or(f.Entries, workload.ColdEntries)*leastEntryBytes/10>>20, 1)
@@ -154,6 +161,18 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 		err = errors.Join(err, show(cmd, report), report.Err())
 	}
 	return errors.Join(err, t.Crashed())
+}
+
+// Verdict makes any failure but a mistake of usage end with exit code 1. The
+// codes of the errors met on the way say nothing about the run as a whole.
+func Verdict(ctx context.Context, err error) error {
+	switch {
+	case err == nil || errors.Is(err, api.Code_INVALID):
+		return err
+	case ctx.Err() != nil:
+		return errors.New("interrupted")
+	}
+	return errors.New(err.Error())
 }
 
 // Err is not nil if any answer was wrong.

@@ -15,13 +15,15 @@ func (r *Report) String() string {
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(&b, "%-10s "+format+"\n", append([]any{label}, args...)...)
 	}
-	line(r.Workload, "seed %d, %d servers, %d workers on %d connections; %.0f s measured, after %.0f s of warm-up",
-		r.Seed, r.Servers, r.Workers, r.Connections, r.DurationS, r.WarmUpS)
+	line(r.Workload, "seed %d, %s store, %d servers, %d workers on %d connections; %.0f s measured, after %.0f s of warm-up",
+		r.Seed, r.Store, r.Servers, r.Workers, r.Connections, r.DurationS, r.WarmUpS)
 	line("answered", "%.0f operations/s of %d offered; %.0f writes/s, of which %.1f%% changed the tree",
 		r.OpsPerS, r.Rate, r.WritesPerS, 100*r.ChangedShare)
 	line("writes", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms; longest gap %.0f ms",
 		r.WriteP50MS, r.WriteP99MS, r.WriteP999MS, r.LongestGapMS)
-	line("reads", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms", r.ReadP50MS, r.ReadP99MS, r.ReadP999MS)
+	if r.ReadP999MS > 0 {
+		line("reads", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms", r.ReadP50MS, r.ReadP99MS, r.ReadP999MS)
+	}
 	line("late", "%d over %v, with %d errors and %d never sent", r.Late, load.Limit, r.Errors, r.Unsent)
 	label := "analysts"
 	for _, name := range slices.Sorted(maps.Keys(r.Analysts)) {

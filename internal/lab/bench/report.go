@@ -15,16 +15,19 @@ const minChanged = 0.95
 // Report is the result of a run. Its figures are of the operations that were
 // due during the measured time. Those of servers and store include whatever else they did meanwhile.
 type Report struct {
-	Workload    string  `json:"workload"`
-	Seed        uint64  `json:"seed"`
-	Rate        int     `json:"rate"`
-	Workers     int     `json:"workers"`
-	Connections int     `json:"connections"`
-	Servers     int     `json:"servers"`
-	PreloadS    float64 `json:"preload_s"`
-	WarmUpS     float64 `json:"warmup_s"`
-	DurationS   float64 `json:"duration_s"`
-	Fault       Fault   `json:"fault,omitempty"`
+	Workload    string   `json:"workload"`
+	Seed        uint64   `json:"seed"`
+	Rate        int      `json:"rate"`
+	Workers     int      `json:"workers"`
+	Connections int      `json:"connections"`
+	Servers     int      `json:"servers"`
+	ServerFlags []string `json:"server_flags,omitempty"`
+	ServerCores int      `json:"server_cores,omitempty"`
+	Store       string   `json:"store"` // hostile, calm, altered or unknown
+	PreloadS    float64  `json:"preload_s"`
+	WarmUpS     float64  `json:"warmup_s"`
+	DurationS   float64  `json:"duration_s"`
+	Fault       Fault    `json:"fault,omitempty"`
 
 	// Holds means both p99s within the limit, enough writes that changed the tree, a finished audit and nothing wrong.
 	Holds      bool    `json:"holds"`
@@ -76,7 +79,8 @@ type Report struct {
 type Audit struct {
 	workload.Audited
 	By       string  `json:"by"`
-	Seconds  float64 `json:"seconds"`
+	StartS   float64 `json:"start_s"` // until its server was ready
+	Seconds  float64 `json:"seconds"` // in all
 	Finished bool    `json:"finished"`
 }
 

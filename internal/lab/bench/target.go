@@ -18,9 +18,10 @@ import (
 
 const (
 	// Retention is how long a benchmark's own cluster keeps history and trash.
-	Retention   = 30 * time.Second
-	dialWithin  = time.Minute
-	dialsAtOnce = 64
+	Retention     = 30 * time.Second
+	dialWithin    = time.Minute
+	dialsAtOnce   = 64
+	auditorWithin = 10 * time.Minute
 )
 
 // Target is the cluster that a benchmark runs against.
@@ -30,6 +31,8 @@ type Target struct {
 	own         bool             // its processes are ours
 	store       *fakestore.Control
 	auditServer string
+	serverFlags []string
+	serverCores int
 }
 
 // Launch starts a throw-away cluster in a new directory under the temporary one.
@@ -44,7 +47,10 @@ func Launch(ctx context.Context, config cluster.Config) (_ *Target, err error) {
 		_ = os.RemoveAll(config.Dir) // the first error says more
 		return nil, err
 	}
-	return &Target{client: c.Client(), cluster: c, own: true, store: new(c.Control())}, nil
+	return &Target{
+		client: c.Client(), cluster: c, own: true, store: new(c.Control()),
+		serverFlags: config.ServerFlags, serverCores: config.ServerCores,
+	}, nil
 }
 
 // attach aims at a running cluster. If `coppice dev` runs it on this machine,
@@ -90,6 +96,22 @@ func (t *Target) Crashed() (err error) {
 	return err
 }
 
+// storeFaults names how the store says that it behaves.
+func (t *Target) storeFaults(ctx context.Context) string {
+	if t.store == nil {
+		return "unknown"
+	}
+	switch faults, err := t.store.Faults(ctx); {
+	case err != nil:
+		return "unknown"
+	case faults == fakestore.Hostile():
+		return "hostile"
+	case faults == fakestore.Calm():
+		return "calm"
+	}
+	return "altered"
+}
+
 // auditor returns the coldest server that there can be, and says which that is.
 func (t *Target) auditor(ctx context.Context) (config client.Config, by string, done func(), err error) {
 	config = t.client
@@ -101,6 +123,8 @@ func (t *Target) auditor(ctx context.Context) (config client.Config, by string, 
 	case t.cluster == nil:
 		return config, "a server that took the load, so its cache may be warm", func() {}, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, auditorWithin)
+	defer cancel()
 	p, err := t.cluster.AddFollower(ctx)
 	if err != nil {
 		return config, "", nil, err

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	startWithin = time.Minute
+	startWithin = 5 * time.Minute
 	pollEvery   = 25 * time.Millisecond
 )
 

@@ -73,8 +73,6 @@ func (c *Cluster) Committer(ctx context.Context) (*Process, error) {
 // AddFollower starts one more server, with an empty disk and outside the
 // register, and waits until it answers. It is not part of the plan.
 func (c *Cluster) AddFollower(ctx context.Context) (*Process, error) {
-	ctx, cancel := context.WithTimeout(ctx, startWithin)
-	defer cancel()
 	ports, err := (&ports{}).forServer()
 	if err != nil {
 		return nil, err

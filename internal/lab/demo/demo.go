@@ -28,7 +28,7 @@ a file has just moved in, and the committer is killed. Every answer is checked,
 and a new server audits the tree at the end. Nothing is left behind.`,
 		Example: "  coppice demo --duration 1m",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return run(cmd, duration) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return bench.Verdict(cmd.Context(), run(cmd, duration)) },
 	}
 	cmd.Flags().DurationVar(&duration, "duration", 30*time.Second, "how long the lab works")
 	return cmd

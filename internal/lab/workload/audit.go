@@ -13,7 +13,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-const listingsAtOnce = 32
+const listingsAtOnce = 64
 
 // Audited says how much an audit covered.
 type Audited struct {

@@ -80,7 +80,7 @@ func (c *checker) leave(p *place, write func() answer) answer {
 	p.setLeaving(true)
 	a := write()
 	switch {
-	case a.ok() && !(p.lasted(a.version) && p.ended(a.version)):
+	case a.ok() && (!p.lasted(a.version) || !p.ended(a.version)):
 		c.wrong(p.path, "it left at version %d, but other answers say otherwise", a.version)
 	case a.event() == never && !p.setLeaving(false):
 		c.wrong(p.path, "lost: it was not found, though moving or deleting it got %v", a)
