@@ -20,10 +20,14 @@ const (
 	MaxOps      = 10_000   // operations in a Write, or paths in a Stat
 	MaxWrite    = 4 << 20  // encoded bytes in a Write
 	MaxFrame    = 64 << 20 // encoded bytes in a gRPC message
-	MaxInFlight = 4096     // unanswered requests in a session; the server reads no more meanwhile
+	MaxInFlight = 4096     // Slots of the unanswered requests in a session; the server reads no more meanwhile
 	MaxLease    = 7 * 24 * time.Hour
 	ClientSize  = 16 // bytes in Write.client
 )
+
+// Slots returns how much of MaxInFlight a request of this encoded size takes,
+// so that a session holds 8 MiB of requests at most.
+func Slots(size int) int { return min(1+size/(2<<10), MaxInFlight) }
 
 // CheckPath accepts "/" and absolute paths whose every element is a valid name.
 // Nothing is cleaned up: a path with "//", "." or ".." is a mistake.

@@ -92,6 +92,7 @@ func (s *session) withdraw(ctx context.Context, c *call) {
 	if i := slices.Index(s.queue, c); i >= 0 {
 		s.queue = slices.Delete(s.queue, i, i+1)
 		c.finish(nil, s.left())
+		signal(s.wake) // a smaller one behind it may fit
 	}
 	s.mu.Unlock()
 	if c.request.GetWrite() != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
@@ -102,8 +103,8 @@ func (s *session) withdraw(ctx context.Context, c *call) {
 		}
 	}
 	s.mu.Lock()
-	if s.sent[c.request.Id] == c {
-		s.sent[c.request.Id] = nil // it still counts against api.MaxInFlight
+	if f := s.sent[c.request.Id]; f.call == c {
+		s.sent[c.request.Id] = flight{slots: f.slots}
 		c.finish(nil, s.left())
 	}
 	s.mu.Unlock()

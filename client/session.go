@@ -36,12 +36,19 @@ type session struct {
 	doubted chan struct{} // to the link: look for another server
 
 	mu      sync.Mutex
-	queue   []*call          // not yet handed to the stream
-	sent    map[uint64]*call // by id; nil where the caller has left
-	streams int              // other calls under way on conn
-	failure *Error           // why the session ended
-	retired bool             // another has taken over
+	queue   []*call           // not yet handed to the stream
+	sent    map[uint64]flight // by id
+	slots   int               // that sent takes of api.MaxInFlight
+	streams int               // other calls under way on conn
+	failure *Error            // why the session ended
+	retired bool              // another has taken over
 	health
+}
+
+// flight is a request that the server may have, and has not answered.
+type flight struct {
+	call  *call // nil once its caller has left
+	slots int
 }
 
 // dial opens a session, and waits for its greeting.
@@ -51,7 +58,7 @@ func (l *link) dial(address string, wait time.Duration) (*session, *Error) {
 		return nil, api.Errorf(ErrInvalid, "", "server %s: %v", address, err)
 	}
 	s := &session{
-		link: l, address: address, conn: conn, sent: map[uint64]*call{},
+		link: l, address: address, conn: conn, sent: map[uint64]flight{},
 		wake: make(chan struct{}, 1), doubted: make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancel(l.ctx)
@@ -145,9 +152,13 @@ func (s *session) fill(frame []byte) ([]byte, bool) {
 		return frame, true
 	}
 	n := 0
-	for ; n < len(s.queue) && len(s.sent) < api.MaxInFlight && len(frame) < frameTarget; n++ {
+	for ; n < len(s.queue) && len(frame) < frameTarget; n++ {
 		c := s.queue[n]
-		c.sent, s.sent[c.request.Id] = true, c
+		slots := api.Slots(len(c.encoded))
+		if s.slots+slots > api.MaxInFlight {
+			break // the server would stop reading, pings too, and seem dead
+		}
+		c.sent, s.sent[c.request.Id], s.slots = true, flight{c, slots}, s.slots+slots
 		frame = protowire.AppendTag(frame, requestsField, protowire.BytesType)
 		frame = protowire.AppendBytes(frame, c.encoded)
 	}
@@ -185,9 +196,11 @@ func (s *session) deliver(frame *api.Responses) {
 	defer s.mu.Unlock()
 	s.hear()
 	for _, response := range frame.Responses {
-		if c := s.sent[response.Id]; c != nil {
-			c.finish(response, nil)
+		f := s.sent[response.Id]
+		if f.call != nil {
+			f.call.finish(response, nil)
 		}
+		s.slots -= f.slots
 		delete(s.sent, response.Id)
 	}
 	if len(s.queue) > 0 {
@@ -230,9 +243,9 @@ func (s *session) end(failure *Error) {
 	for _, c := range s.queue {
 		c.finish(nil, failure)
 	}
-	for _, c := range s.sent {
-		if c != nil {
-			c.finish(nil, failure)
+	for _, f := range s.sent {
+		if f.call != nil {
+			f.call.finish(nil, failure)
 		}
 	}
 	s.queue, s.sent = nil, nil

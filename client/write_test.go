@@ -215,6 +215,21 @@ func TestWritesBeyondMaxInFlightWaitAndAreKnownNotToHaveHappened(t *testing.T) {
 	})
 }
 
+func TestLargeWritesTakeMoreSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		s.inTurn(nil)
+		c, data := s.dial(), make([]byte, api.MaxInline)
+		for range 200 {
+			go func() { _, _ = c.Put(t.Context(), "/f", data, client.PutOptions{}) }()
+		}
+		synctest.Wait()
+		if got, want := len(s.received()), api.MaxInFlight/api.Slots(len(data)); got != want {
+			t.Errorf("%d were sent, want %d", got, want)
+		}
+	})
+}
+
 func TestFailoverIsNoticedSoonAndCheaply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const writers, failover = 100, 600 * time.Millisecond

@@ -1,0 +1,114 @@
+package cli_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/cli"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"coppice": func() { os.Exit(cli.Main()) }})
+}
+
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir:                 "testdata",
+		RequireExplicitExec: true,
+		Setup: func(env *testscript.Env) error {
+			env.Values[testKey{}] = env.T()
+			env.Setenv("GORACE", "atexit_sleep_ms=0")
+			return nil
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"cluster": cluster,
+			"refuser": startRefuser,
+			"exits":   exits,
+			"capture": capture,
+			"random":  random,
+		},
+	})
+}
+
+type testKey struct{}
+
+// cluster starts three servers, and points the script at them.
+func cluster(ts *testscript.TestScript, _ bool, _ []string) {
+	c := servertest.Start(ts.Value(testKey{}).(testing.TB), 3)
+	c.Committer()
+	ts.Setenv("COPPICE_SERVER", strings.Join(c.Addresses, ","))
+}
+
+// exits CODE ARG... runs coppice and demands an exit code.
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	code, err := 0, ts.Exec("coppice", args[1:]...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		code, err = exit.ExitCode(), nil
+	}
+	if ts.Check(err); strconv.Itoa(code) != args[0] {
+		ts.Fatalf("exit code %d, want %s", code, args[0])
+	}
+}
+
+// capture NAME PATTERN sets a variable to the pattern's group in the last output.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	match := regexp.MustCompile(args[1]).FindStringSubmatch(ts.ReadFile("stdout"))
+	if match == nil {
+		ts.Fatalf("no match for %s", args[1])
+	}
+	ts.Setenv(args[0], match[1])
+}
+
+// random FILE SIZE writes a file of random bytes.
+func random(ts *testscript.TestScript, _ bool, args []string) {
+	size, err := strconv.Atoi(args[1])
+	ts.Check(err)
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), data, 0o644))
+}
+
+// refuser is a server that answers "mkdir /CODE" with that code, and any other not at all.
+type refuser struct{ api.UnimplementedTreeServer }
+
+func startRefuser(ts *testscript.TestScript, _ bool, _ []string) {
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
+	ts.Check(err)
+	server := grpc.NewServer()
+	api.RegisterTreeServer(server, refuser{})
+	go func() { _ = server.Serve(listener) }()
+	ts.Defer(server.Stop)
+	ts.Setenv("COPPICE_SERVER", listener.Addr().String())
+}
+
+func (refuser) Session(stream api.Tree_SessionServer) error {
+	for out := (&api.Responses{Greeting: &api.Greeting{}}); ; {
+		if err := stream.Send(out); err != nil {
+			return err
+		}
+		in, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		out = &api.Responses{}
+		for _, request := range in.Requests {
+			if code, ok := api.Code_value[strings.TrimPrefix(request.GetWrite().Ops[0].GetMkdir().Path, "/")]; ok {
+				outcome := &api.Outcome{Error: &api.Error{Code: api.Code(code)}}
+				out.Responses = append(out.Responses, &api.Response{Id: request.Id, Response: &api.Response_Outcome{Outcome: outcome}})
+			}
+		}
+	}
+}
