@@ -581,7 +581,8 @@ type Found struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entry         *Entry                 `protobuf:"bytes,1,opt,name=entry" json:"entry,omitempty"`
 	Error         *Error                 `protobuf:"bytes,2,opt,name=error" json:"error,omitempty"`
-	PathMovedS    int64                  `protobuf:"varint,3,opt,name=path_moved_s,json=pathMovedS" json:"path_moved_s,omitempty"` // the latest moved_s of the entry and its ancestors
+	PathMovedS    int64                  `protobuf:"varint,3,opt,name=path_moved_s,json=pathMovedS" json:"path_moved_s,omitempty"`     // the latest moved_s of the entry and its ancestors
+	PathAttached  uint64                 `protobuf:"varint,4,opt,name=path_attached,json=pathAttached" json:"path_attached,omitempty"` // the latest attached of the entry and its ancestors: what a Guard tests
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +634,13 @@ func (x *Found) GetError() *Error {
 func (x *Found) GetPathMovedS() int64 {
 	if x != nil {
 		return x.PathMovedS
+	}
+	return 0
+}
+
+func (x *Found) GetPathAttached() uint64 {
+	if x != nil {
+		return x.PathAttached
 	}
 	return 0
 }
@@ -1767,12 +1775,13 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
-	"\x05now_s\x18\x03 \x01(\x03R\x04nowS\"u\n" +
+	"\x05now_s\x18\x03 \x01(\x03R\x04nowS\"\x9a\x01\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +
 	"\fpath_moved_s\x18\x03 \x01(\x03R\n" +
-	"pathMovedS\"g\n" +
+	"pathMovedS\x12#\n" +
+	"\rpath_attached\x18\x04 \x01(\x04R\fpathAttached\"g\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x16\n" +

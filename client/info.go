@@ -12,7 +12,9 @@ import (
 type Info struct {
 	*Entry
 	Version uint64
-	Err     error // only from StatAll: why this path has no Entry
+	// PathAttached, from Stat and StatAll, is the version since which the path has led to this entry.
+	PathAttached uint64
+	Err          error // only from StatAll: why this path has no Entry
 }
 
 // IsDir reports whether there is an entry and it is a directory.

@@ -69,7 +69,7 @@ func (v View) Stat(ctx context.Context, path string) (Info, error) {
 		return Info{}, err
 	}
 	found := stats.Found[0]
-	return Info{Entry: found.Entry, Version: stats.Version}, asError(found.Error)
+	return Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached}, asError(found.Error)
 }
 
 // StatAll looks up any number of paths at one version, and returns an Info for each.
@@ -82,7 +82,7 @@ func (v View) StatAll(ctx context.Context, paths []string) ([]Info, error) {
 			return nil, err
 		}
 		for _, found := range stats.Found {
-			infos = append(infos, Info{Entry: found.Entry, Version: stats.Version, Err: asError(found.Error)})
+			infos = append(infos, Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached, Err: asError(found.Error)})
 		}
 		if paths = paths[n:]; len(paths) > 0 && len(infos) == n {
 			v = v.client.At(stats.Version)

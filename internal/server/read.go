@@ -99,7 +99,7 @@ func (c *call) stat(req *api.Stat) {
 			if err != nil {
 				return err
 			}
-			stats.Found[i] = &api.Found{Error: refusal, PathMovedS: int64(found.PathMoved)}
+			stats.Found[i] = &api.Found{Error: refusal, PathMovedS: int64(found.PathMoved), PathAttached: found.PathAttached}
 			if refusal == nil {
 				stats.Found[i].Entry = found.Describe(gopath.Base(path))
 			}
