@@ -1,0 +1,142 @@
+package history
+
+import (
+	"cmp"
+	gopath "path"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+func (e *edit) mkdir(path string, parents bool) api.Code {
+	if _, code := e.root.find(gopath.Dir(path)); parents && code == api.Code_NOT_FOUND {
+		if code := e.mkdir(gopath.Dir(path), true); code != ok {
+			return code
+		}
+	}
+	old, code := e.occupant(path)
+	switch {
+	case code != ok:
+		return code
+	case old != nil:
+		return refuse(!parents || !old.isDir(), api.Code_EXISTS)
+	}
+	return e.place(Event{Type: api.Event_PUT, Path: path}, &node{Entry: Entry{Kind: api.Kind_DIRECTORY, Mode: 0o755}}, false)
+}
+
+func (e *edit) put(op *api.Put) api.Code {
+	old, code := e.occupant(op.GetPath())
+	if old != nil {
+		code = cmp.Or(refuse(!op.GetReplace(), api.Code_EXISTS), refuse(old.isDir(), api.Code_IS_DIRECTORY))
+	}
+	if code != ok {
+		return code
+	}
+	file := Entry{Kind: api.Kind_FILE, Mode: 0o644, Size: uint64(len(op.GetData())), Tag: op.GetMetadata().GetMtimeNs()}
+	for _, chunk := range op.GetUpload().GetChunks() {
+		file.Size += chunk.GetSize()
+	}
+	if target := op.GetTarget(); target != "" {
+		file.Kind, file.Mode, file.Size = api.Kind_SYMLINK, 0o777, uint64(len(target))
+	}
+	return e.place(Event{Type: api.Event_PUT, Path: op.GetPath()}, &node{Entry: file}, op.GetTrash())
+}
+
+func (e *edit) move(op *api.Move) api.Code {
+	from, to := op.GetFrom(), op.GetTo()
+	n, code := e.root.find(from)
+	switch {
+	case code != ok || from == to && op.GetReplace():
+		return code
+	case n.isDir() && strings.HasPrefix(to, from+"/"):
+		return api.Code_CYCLE
+	}
+	old, code := e.occupant(to)
+	if old != nil {
+		code = cmp.Or(refuse(!op.GetReplace(), api.Code_EXISTS),
+			refuse(old.isDir() && !n.isDir(), api.Code_IS_DIRECTORY),
+			refuse(n.isDir() && !old.isDir(), api.Code_NOT_DIRECTORY),
+			refuse(len(old.children) > 0, api.Code_NOT_EMPTY))
+	}
+	if code != ok {
+		return code
+	}
+	return e.place(Event{Type: api.Event_MOVE, Path: to, From: from}, n, op.GetTrash())
+}
+
+func (e *edit) copy(op *api.Copy) api.Code {
+	root, event := e.root, Event{Type: api.Event_COPY, Path: op.GetTo(), From: op.GetFrom()}
+	if version := op.GetAt().GetNumber(); version != 0 {
+		root, event = e.recall(subject{version: version}), Event{Type: api.Event_PUT, Path: op.GetTo()}
+	}
+	if root == nil {
+		return api.Code_INVALID
+	}
+	n, code := root.find(op.GetFrom())
+	if code != ok {
+		return code
+	}
+	return e.copyTo(op, event, n)
+}
+
+func (e *edit) restore(op *api.RestoreTrash) api.Code {
+	item := e.trash[op.GetId()]
+	n, code := e.take(item)
+	if code != ok {
+		return code
+	}
+	return e.copyTo(&api.Copy{}, Event{Type: api.Event_PUT, Path: cmp.Or(op.GetTo(), item.trashed)}, n)
+}
+
+func (e *edit) copyTo(op *api.Copy, event Event, n *node) api.Code {
+	old, code := e.occupant(event.Path)
+	switch {
+	case old == nil:
+	case !op.GetReplace():
+		code = api.Code_EXISTS
+	case op.GetSeen() != 0:
+		code = e.guard(event.Path, op.GetSeen(), true)
+	case !op.GetForce() && len(old.children) > 0:
+		code = api.Code_NOT_EMPTY
+	}
+	if code != ok {
+		return code
+	}
+	return e.place(event, n, true)
+}
+
+func (e *edit) remove(op *api.Remove) api.Code {
+	n, code := e.root.find(op.GetPath())
+	if code != ok {
+		return code
+	}
+	code = cmp.Or(refuse(op.GetOnly() == api.Kind_DIRECTORY && !n.isDir(), api.Code_NOT_DIRECTORY),
+		refuse(op.GetOnly() == api.Kind_FILE && n.isDir(), api.Code_IS_DIRECTORY),
+		refuse(!op.GetRecursive() && len(n.children) > 0, api.Code_NOT_EMPTY))
+	if code == ok && op.GetSeen() != 0 {
+		code = e.guard(op.GetPath(), op.GetSeen(), true)
+	}
+	if code != ok {
+		return code
+	}
+	return e.place(Event{Type: api.Event_REMOVE, Path: op.GetPath()}, nil, op.GetRecursive() || op.GetTrash())
+}
+
+func (e *edit) update(op *api.Update) api.Code {
+	old, code := e.root.find(op.GetPath())
+	if code != ok {
+		return code
+	}
+	n := *old
+	n.Changed = e.version
+	if m := op.GetMetadata(); m != nil && m.Mode != nil {
+		n.Mode = m.GetMode()
+	}
+	if text, set := op.GetMetadata().GetAttrs()[NoteAttr]; set {
+		n.Note = string(text)
+	}
+	if op.GetQuota() != nil {
+		n.quota = op.GetQuota().GetEntries()
+	}
+	return e.place(Event{Type: api.Event_UPDATE, Path: op.GetPath()}, &n, false)
+}
