@@ -114,10 +114,11 @@ func (m *Metered) record(verb Verb, key string, bytes int, began time.Time, err 
 		return
 	}
 	m.stats.LastSuccess = now
-	if verb == VerbPut {
+	switch verb {
+	case VerbPut:
 		m.stats.LastPut = now
 		m.stats.PutLatency = average(m.stats.PutLatency, now.Sub(began))
-	} else if verb == VerbGet {
+	case VerbGet:
 		m.stats.GetLatency = average(m.stats.GetLatency, now.Sub(began))
 	}
 }

@@ -27,6 +27,9 @@ const (
 	requestTimeout = 2 * time.Minute
 	// maxDelete is the most keys that S3 takes in one request.
 	maxDelete = 1000
+	// Connections to each endpoint. 1,024 carry 30,000 Gets a second of 30 ms each.
+	maxGetConnections   = 1024
+	maxOtherConnections = 512
 )
 
 // S3 is a Store and a Signer on any server that speaks the S3 protocol. It
@@ -35,7 +38,8 @@ type S3 struct {
 	bucket    string
 	prefix    string
 	endpoints []*endpoint
-	transport *http.Transport
+	// Gets have connections of their own, so that a flood of them cannot hold up a commit.
+	gets, others *http.Client
 }
 
 // OpenS3 prepares a client. It does not contact the store.
@@ -43,11 +47,11 @@ func OpenS3(ctx context.Context, cfg S3Config) (*S3, error) {
 	if cfg.Bucket == "" {
 		return nil, errors.New("open store: no bucket given")
 	}
-	s := &S3{bucket: cfg.Bucket, transport: newTransport()}
+	s := &S3{bucket: cfg.Bucket, gets: newHTTPClient(maxGetConnections), others: newHTTPClient(maxOtherConnections)}
 	if prefix := strings.Trim(cfg.Prefix, "/"); prefix != "" {
 		s.prefix = prefix + "/"
 	}
-	options, err := cfg.options(ctx, s.transport)
+	options, err := cfg.options(ctx, s.others)
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
@@ -65,21 +69,29 @@ func OpenS3(ctx context.Context, cfg S3Config) (*S3, error) {
 	return s, nil
 }
 
-// newTransport keeps enough idle connections for 20,000 requests a second that
-// take tens of milliseconds each, so that a steady load never dials.
-func newTransport() *http.Transport {
-	return &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-		TLSHandshakeTimeout: 10 * time.Second,
-		MaxIdleConnsPerHost: 4096,
-		IdleConnTimeout:     time.Minute,
-		DisableCompression:  true,
+// newHTTPClient keeps every connection that it opens, and queues requests when
+// all are busy. Without that bound a short stall makes each new request dial,
+// dialling takes the processor, and the stall never ends.
+func newHTTPClient(connections int) *http.Client {
+	return &http.Client{
+		Transport: &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			TLSHandshakeTimeout: 10 * time.Second,
+			MaxConnsPerHost:     connections,
+			MaxIdleConnsPerHost: connections,
+			IdleConnTimeout:     time.Minute,
+			DisableCompression:  true,
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }
 
 // Close drops the idle connections.
-func (s *S3) Close() { s.transport.CloseIdleConnections() }
+func (s *S3) Close() {
+	s.gets.CloseIdleConnections()
+	s.others.CloseIdleConnections()
+}
 
 // owner returns the endpoint that holds the object with this full key.
 func (s *S3) owner(fullKey string) *endpoint {

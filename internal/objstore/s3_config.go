@@ -38,14 +38,11 @@ func ParseURL(address string) (S3Config, error) {
 	return S3Config{Bucket: bucket, Prefix: prefix}, nil
 }
 
-func (cfg S3Config) options(ctx context.Context, transport http.RoundTripper) (s3.Options, error) {
+func (cfg S3Config) options(ctx context.Context, client *http.Client) (s3.Options, error) {
 	options := s3.Options{
-		Region:      cfg.Region,
-		Credentials: credentials.NewStaticCredentialsProvider(cfg.AccessKey, cfg.SecretKey, ""),
-		HTTPClient: &http.Client{
-			Transport:     transport,
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
+		Region:                       cfg.Region,
+		Credentials:                  credentials.NewStaticCredentialsProvider(cfg.AccessKey, cfg.SecretKey, ""),
+		HTTPClient:                   client,
 		Retryer:                      aws.NopRetryer{},
 		ContinueHeaderThresholdBytes: -1, // a round trip before each large body
 		// Signatures cover what we send, and block hashes what we receive.

@@ -25,21 +25,21 @@ const (
 // read, and we make tens of thousands a second.
 func (s *S3) Get(ctx context.Context, key string, r Range) ([]byte, error) {
 	key = s.prefix + key
-	data, err := s.owner(key).get(ctx, key, r)
+	data, err := s.get(ctx, key, r)
 	return data, translate("get", key, err)
 }
 
-func (e *endpoint) get(ctx context.Context, key string, r Range) ([]byte, error) {
+func (s *S3) get(ctx context.Context, key string, r Range) ([]byte, error) {
 	if r.Offset < 0 || r.Length < 0 || r.Offset+r.Length < 0 {
 		return nil, ErrRange
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request, err := e.getRequest(ctx, key, r)
+	request, err := s.owner(key).getRequest(ctx, key, r)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := e.options.HTTPClient.Do(request)
+	reply, err := s.gets.Do(request)
 	if err != nil {
 		return nil, err
 	}

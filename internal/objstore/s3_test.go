@@ -1,9 +1,12 @@
 package objstore_test
 
 import (
+	"context"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -64,6 +67,39 @@ func TestS3NamesWhatWentWrong(t *testing.T) {
 	}
 	if stats, err := server.Stats(t.Context()); err != nil || stats.ByVerb[objstore.VerbDelete].Requests != 1 {
 		t.Errorf("the SDK retried: %+v, %v", stats, err)
+	}
+}
+
+func TestAFloodOfGetsIsBoundedAndLeavesRoomForPuts(t *testing.T) {
+	const limit, flood = 1024, 1500
+	var arrived, connections atomic.Int64
+	full, release := make(chan struct{}), make(chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			if arrived.Add(1) == limit {
+				close(full)
+			}
+			<-release
+		}
+	}))
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		connections.Add(1)
+		return ctx
+	}
+	server.Start()
+	defer server.Close()
+	store := fakestoretest.Open(t, objstore.S3Config{Endpoints: []string{server.URL}, Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
+
+	var gets sync.WaitGroup
+	for range flood {
+		gets.Go(func() { _, _ = store.Get(t.Context(), "k", objstore.Range{}) })
+	}
+	<-full
+	err := store.Put(t.Context(), "k", nil)
+	close(release)
+	gets.Wait()
+	if err != nil || arrived.Load() != flood || connections.Load() != limit+1 {
+		t.Errorf("Put gave %v; %d Gets came over %d connections", err, arrived.Load(), connections.Load()-1)
 	}
 }
 
