@@ -16,7 +16,7 @@ func commands() []*cobra.Command {
 	return []*cobra.Command{
 		mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
 		mvCommand(), cpCommand(), lnCommand(), rmCommand(),
-		versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand(),
+		versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand(), mountCommand(),
 		quotaCommand(), statusCommand(), serveCommand(), initCommand(),
 	}
 }

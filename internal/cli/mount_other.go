@@ -1,0 +1,7 @@
+//go:build !linux
+
+package cli
+
+import "errors"
+
+func runMount(*invocation, mountFlags) error { return errors.New("mounting needs Linux") }

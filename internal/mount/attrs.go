@@ -1,0 +1,153 @@
+//go:build linux
+
+package mount
+
+import (
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// What POSIX has and an entry lacks is kept among the entry's attributes, in decimal.
+const (
+	uidAttr  = "posix.uid"
+	gidAttr  = "posix.gid"
+	typeAttr = "posix.type" // of a FIFO, socket or device, which is an empty file to other clients
+	rdevAttr = "posix.rdev"
+)
+
+const (
+	blockSize   = 4096
+	permissions = 0o7777
+)
+
+// attrs is what stat tells of a node.
+type attrs struct {
+	mode   uint32 // type and permissions
+	size   uint64
+	mtime  int64
+	owner  fuse.Owner
+	rdev   uint32
+	target string
+}
+
+func (a attrs) kind() uint32 { return a.mode & syscall.S_IFMT }
+func (a attrs) isDir() bool  { return a.kind() == syscall.S_IFDIR }
+func (a attrs) isFile() bool { return a.kind() == syscall.S_IFREG }
+
+// mayShareContent tells two puts to one path apart even if they fell into the same version.
+func (a attrs) mayShareContent(b attrs) bool {
+	return a.kind() == b.kind() && a.target == b.target && (!a.isFile() || a.size == b.size && a.mtime == b.mtime)
+}
+
+// attrsOf reads an entry. One that names no owner belongs to whoever mounted it.
+func attrsOf(e *client.Entry, mounter fuse.Owner) attrs {
+	number := func(name string, otherwise uint32) uint32 {
+		if n, err := strconv.ParseUint(string(e.GetAttrs()[name]), 10, 32); err == nil {
+			return uint32(n)
+		}
+		return otherwise
+	}
+	a := attrs{mode: e.GetMode() & permissions, size: e.GetSize(), mtime: e.GetMtimeNs(), target: e.GetTarget()}
+	a.owner = fuse.Owner{Uid: number(uidAttr, mounter.Uid), Gid: number(gidAttr, mounter.Gid)}
+	switch kind := number(typeAttr, 0); {
+	case e.GetKind() == api.Kind_DIRECTORY:
+		a.mode, a.size = a.mode|syscall.S_IFDIR, blockSize
+	case e.GetKind() == api.Kind_SYMLINK:
+		a.mode |= syscall.S_IFLNK
+	case special(kind) && a.size == 0:
+		a.mode, a.rdev = a.mode|kind, number(rdevAttr, 0)
+	default:
+		a.mode |= syscall.S_IFREG
+	}
+	return a
+}
+
+func special(kind uint32) bool {
+	return kind == syscall.S_IFIFO || kind == syscall.S_IFSOCK || kind == syscall.S_IFCHR || kind == syscall.S_IFBLK
+}
+
+// metadata is the reverse of attrsOf, for a new entry.
+func (a attrs) metadata(mounter fuse.Owner) client.Metadata {
+	m := client.Metadata{Mode: new(a.mode & permissions), ModTime: time.Unix(0, a.mtime), Attrs: map[string][]byte{}}
+	if a.owner != mounter {
+		m.Attrs[uidAttr], m.Attrs[gidAttr] = decimal(a.owner.Uid), decimal(a.owner.Gid)
+	}
+	if special(a.kind()) {
+		m.Attrs[typeAttr], m.Attrs[rdevAttr] = decimal(a.kind()), decimal(a.rdev)
+	}
+	return m
+}
+
+func decimal(n uint32) []byte { return strconv.AppendUint(nil, uint64(n), 10) }
+
+// newAttrs describes what a caller is about to make in dir.
+func (f *fileSystem) newAttrs(dir *node, caller fuse.Owner, mode uint32) attrs {
+	a := attrs{mode: mode, mtime: time.Now().UnixNano(), owner: caller}
+	if parent := f.nodes.stateOf(dir).attrs(); parent.mode&syscall.S_ISGID != 0 {
+		a.owner.Gid = parent.owner.Gid
+		if a.isDir() {
+			a.mode |= syscall.S_ISGID
+		}
+	}
+	return a
+}
+
+// describe fills in n for the kernel. An entry has one time, which stands for all three.
+func (f *fileSystem) describe(n *node, out *fuse.Attr) {
+	at := f.nodes.stateOf(n)
+	a := at.attrs()
+	*out = fuse.Attr{
+		Ino: n.ino, Mode: a.mode, Size: a.size, Owner: a.owner, Rdev: a.rdev,
+		Blocks: (a.size + 511) / 512, Blksize: 128 << 10, Nlink: 1,
+	}
+	if at.gone != nil {
+		out.Nlink = 0
+	}
+	t := time.Unix(0, a.mtime)
+	out.SetTimes(&t, &t, &t)
+}
+
+func (f *fileSystem) answerEntry(n *node, err error, out *fuse.EntryOut) fuse.Status {
+	if err != nil {
+		return f.status(err)
+	}
+	out.NodeId = n.id
+	f.describe(n, &out.Attr)
+	out.SetEntryTimeout(f.Cache)
+	out.SetAttrTimeout(f.Cache)
+	return fuse.OK
+}
+
+// GetAttr asks a server only about directories. Anything else was either
+// looked up by this very system call, or is open, and close-to-open.
+func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	n := f.nodes.get(in.NodeId)
+	if f.nodes.stateOf(n).saved.isDir() {
+		if _, err := f.locate(n); err != nil && f.nodes.stateOf(n).gone == nil {
+			return f.status(err)
+		}
+	}
+	f.describe(n, &out.Attr)
+	out.SetTimeout(f.Cache)
+	return fuse.OK
+}
+
+// Access is asked only of a mount for one user, who may do all but run what is not a program.
+func (f *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	a := f.nodes.stateOf(f.nodes.get(in.NodeId)).attrs()
+	if in.Mask&fuse.X_OK != 0 && !a.isDir() && a.mode&0o111 == 0 {
+		return fuse.EACCES
+	}
+	return fuse.OK
+}
+
+// Readlink needs no server: a symlink with another target is another node.
+func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	return []byte(f.nodes.stateOf(f.nodes.get(in.NodeId)).saved.target), fuse.OK
+}

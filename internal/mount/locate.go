@@ -1,0 +1,216 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+const (
+	// maxMoves is how many moves one request follows before it gives up.
+	maxMoves = 64
+	// tracePatience bounds one search of the history.
+	tracePatience = time.Minute
+)
+
+// holds reports whether info, read at p's path, is the entry that p names. The root is always the root.
+func (p place) holds(info client.Info) bool {
+	return info.Entry != nil && (info.PathAttached <= p.seen || p.path == "/")
+}
+
+// statChild reads what dir has under a name, wherever dir is now. If that is
+// nothing, the sighting has only its place.
+func (f *fileSystem) statChild(dir *node, name string) (sighting, error) {
+	for range maxMoves {
+		at := f.nodes.stateOf(dir)
+		if at.gone != nil {
+			return sighting{}, at.gone
+		}
+		path := api.Join(at.path, name)
+		infos, err := f.view.StatAll(f.ctx, []string{at.path, path})
+		if err != nil {
+			return sighting{}, err
+		}
+		if parent, child := infos[0], infos[1]; at.holds(parent) {
+			s := f.sighting(at.path, parent)
+			f.nodes.locked(func() { dir.confirm(s) })
+			if absent(child.Err) {
+				return sighting{place: place{path, child.Version}}, nil
+			}
+			return f.sighting(path, child), child.Err
+		}
+		if _, err := f.locate(dir); err != nil {
+			return sighting{}, err
+		}
+	}
+	return sighting{}, errLost
+}
+
+// locate finds n in the newest version, and brings its place up to date.
+func (f *fileSystem) locate(n *node) (sighting, error) {
+	for range maxMoves {
+		at := f.nodes.stateOf(n)
+		if at.gone != nil {
+			return sighting{}, at.gone
+		}
+		s, found, err := f.seek(at)
+		if found {
+			f.nodes.locked(func() { n.confirm(s) })
+			return s, nil
+		}
+		if err == nil {
+			err = f.follow(n, at.place)
+		}
+		if err != nil {
+			return sighting{}, err
+		}
+	}
+	return sighting{}, errLost
+}
+
+// seek looks for a node at its path and then, as a directory above it may have moved, in its parent.
+func (f *fileSystem) seek(at state) (s sighting, found bool, err error) {
+	info, err := f.view.Stat(f.ctx, at.path)
+	switch {
+	case at.holds(info):
+		return f.sighting(at.path, info), true, nil
+	case err != nil && !absent(err):
+		return s, false, err
+	case at.parent == nil || at.parent.id == fuse.FUSE_ROOT_ID && at.path == "/"+at.name:
+		return s, false, nil
+	}
+	s, err = f.statChild(at.parent, at.name)
+	if err != nil && f.nodes.stateOf(at.parent).gone != nil {
+		return s, false, nil // it may have got out in time
+	}
+	return s, err == nil && s.attached == at.attached, err
+}
+
+// follow takes n one step from a place where it no longer is.
+func (f *fileSystem) follow(n *node, from place) error {
+	next, err := f.trace(from)
+	if err != nil {
+		return err
+	}
+	f.nodes.locked(func() {
+		switch {
+		case n.state.place != from: // another request knows better
+		case next.gone != nil:
+			n.end(next.gone)
+		case next.itself:
+			n.unlink()
+			n.state.place, n.state.attached, n.state.parent = next.place, next.seen, nil
+		default:
+			n.state.place = next.place
+		}
+	})
+	return nil
+}
+
+// fate is what some events did to an entry.
+type fate struct {
+	place
+	itself bool // it was moved out of its directory, and not just with it
+	gone   error
+}
+
+func (ft fate) after(events []*client.Event) fate {
+	for _, e := range events {
+		switch {
+		case ft.gone != nil || e.Type == api.Event_UPDATE:
+		case e.Type == api.Event_MOVE && api.Within(ft.path, e.From):
+			ft.itself = ft.itself || ft.path == e.From
+			ft.place = place{e.Path + ft.path[len(e.From):], e.Version}
+		case e.Path == ft.path && e.Type != api.Event_REMOVE:
+			ft.gone = errOverwritten
+		case api.Within(ft.path, e.Path):
+			ft.gone = errRemoved
+		}
+	}
+	return ft
+}
+
+// trace searches the history for the version that took an entry from its place.
+func (f *fileSystem) trace(from place) (fate, error) {
+	ctx, cancel := context.WithTimeout(f.ctx, tracePatience)
+	defer cancel()
+	start := fate{place: from}
+	// What this mount made may have left in the very version that made it. No later event would tell.
+	_, err := f.Client.At(from.seen).Stat(ctx, from.path)
+	var version uint64
+	if err == nil {
+		version, _, err = f.firstEvents(ctx, from, func(events []*client.Event) bool { return start.after(events) != start })
+	}
+	var events []*client.Event
+	if err == nil {
+		// The same version may have moved it again, out of sight of a watch on the old path.
+		_, events, err = f.firstEvents(ctx, place{"/", version - 1}, func([]*client.Event) bool { return true })
+	}
+	if absent(err) || errors.Is(err, client.ErrExpired) {
+		return fate{gone: errLost}, nil
+	}
+	return start.after(events), err
+}
+
+// firstEvents returns the first version after p's whose events at p's path are wanted.
+func (f *fileSystem) firstEvents(ctx context.Context, p place, wanted func([]*client.Event) bool) (uint64, []*client.Event, error) {
+	for page, err := range f.Client.WatchPages(ctx, p.path, p.seen) {
+		if err != nil {
+			return 0, nil, err
+		}
+		for events := page.Events; len(events) > 0; {
+			n := 1
+			for n < len(events) && events[n].Version == events[0].Version {
+				n++
+			}
+			if wanted(events[:n]) {
+				return events[0].Version, events[:n], nil
+			}
+			events = events[n:]
+		}
+	}
+	return 0, nil, errLost
+}
+
+// commit applies what build adds to a transaction, given n's path, and only
+// while n is there. It returns that path with the version of the commit.
+func (f *fileSystem) commit(n *node, build func(tx *client.Tx, path string)) (place, error) {
+	for range maxMoves {
+		at := f.nodes.stateOf(n)
+		if at.gone != nil {
+			return place{}, at.gone
+		}
+		tx := f.Client.Begin().IfSame(at.path, at.seen)
+		build(tx, at.path)
+		version, err := tx.Commit(f.ctx)
+		if !misplaced(err) {
+			return place{at.path, version}, err
+		}
+		if _, err := f.locate(n); err != nil {
+			return place{}, err
+		}
+	}
+	return place{}, errLost
+}
+
+// keepTrack locates where an open file will be saved. If that fails, the save will say so.
+func (f *fileSystem) keepTrack(n *node) {
+	if !n.mu.TryLock() {
+		return
+	}
+	defer n.mu.Unlock()
+	at := f.nodes.stateOf(n)
+	if !at.pending() {
+		_, _ = f.locate(n)
+	}
+	if at.parent != nil {
+		_, _ = f.locate(at.parent)
+	}
+}

@@ -1,0 +1,204 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+const (
+	// tendEvery is how often open files are located and recent ones let go.
+	tendEvery = 5 * time.Second
+	// pinnedCache is how long the kernel may remember a version that cannot change.
+	pinnedCache = time.Hour
+	maxRequest  = 1 << 20
+)
+
+// Config says what to mount, and how. Only Client is required.
+type Config struct {
+	Client *client.Client
+	// Pin, if set, is the version to show, read-only.
+	Pin *client.Pin
+	// Cache is how long the kernel may answer lookups by itself, and so be stale.
+	Cache time.Duration
+	// AllowOther lets all users in, and has the kernel check their permissions.
+	AllowOther bool
+	// Spool is the local directory for files being written, and for those that could not be saved.
+	Spool  string
+	Logger *slog.Logger
+}
+
+// Mount is a mounted tree.
+type Mount struct {
+	dir    string
+	server *fuse.Server
+	done   chan struct{}
+}
+
+// fileSystem answers the kernel. It ignores interrupts: a write that has been
+// sent cannot be called back, and the client's Timeout bounds every wait.
+type fileSystem struct {
+	fuse.RawFileSystem // ENOSYS, for all that is not supported
+	Config
+
+	ctx      context.Context // ends with the mount
+	view     client.View
+	owner    fuse.Owner // of entries that name none
+	nodes    *table
+	recent   recent
+	listings sync.Map // by handle
+	// uploading bounds the bytes that all files together have on their way to the store.
+	uploading *semaphore.Weighted
+}
+
+// Start mounts the tree on dir, and returns once it can be used. The context bounds only that.
+func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
+	f, err := newFileSystem(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	server, err := fuse.NewServer(f, dir, f.options())
+	if err != nil {
+		return nil, fmt.Errorf("mount %s: %w", dir, err)
+	}
+	var cancel context.CancelFunc
+	f.ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
+	m := &Mount{dir: dir, server: server, done: make(chan struct{})}
+	go func() {
+		defer close(m.done)
+		var tending sync.WaitGroup
+		tending.Go(f.tend)
+		server.Serve()
+		cancel()
+		tending.Wait()
+		f.abandon()
+	}()
+	if err := server.WaitMount(); err != nil {
+		_ = m.Stop() // err says more
+		return nil, fmt.Errorf("mount %s: %w", dir, err)
+	}
+	return m, nil
+}
+
+// Done is closed once the tree is unmounted, by whatever means, and no file in it is open.
+func (m *Mount) Done() <-chan struct{} { return m.done }
+
+// Stop unmounts. If the mount is in use it is detached: files that are open
+// can still be written and saved, and Done waits for them.
+func (m *Mount) Stop() error {
+	if err := m.server.Unmount(); err != nil {
+		return detach(m.dir)
+	}
+	<-m.done
+	return nil
+}
+
+func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
+	f := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		Config:        config,
+		view:          config.Client.View,
+		owner:         *fuse.CurrentOwner(),
+		uploading:     semaphore.NewWeighted(uploadBytes),
+	}
+	f.Logger = cmp.Or(f.Logger, slog.Default())
+	if f.Pin != nil {
+		f.view, f.Cache = f.Pin.View, pinnedCache
+	}
+	if f.Spool == "" {
+		cache, err := os.UserCacheDir()
+		if err != nil {
+			return nil, fmt.Errorf("no directory for the spool: %w", err)
+		}
+		f.Spool = filepath.Join(cache, "coppice")
+	}
+	if f.Pin == nil {
+		if err := os.MkdirAll(f.Spool, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	root, err := f.view.Stat(ctx, "/")
+	if err != nil {
+		return nil, err
+	}
+	f.nodes = newTable(f.sighting("/", root))
+	return f, nil
+}
+
+func (f *fileSystem) options() *fuse.MountOptions {
+	o := &fuse.MountOptions{
+		FsName: "coppice", Name: "coppice",
+		DirectMount: true, AllowOther: f.AllowOther,
+		MaxWrite: maxRequest, MaxBackground: 256,
+		DisableXAttrs: true, DisableReadDirPlus: true, ExplicitDataCacheControl: true,
+		// Without it, opening to overwrite would first save an empty file.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
+		Logger:            slog.NewLogLogger(f.Logger.Handler(), slog.LevelWarn),
+	}
+	if f.AllowOther {
+		o.Options = append(o.Options, "default_permissions")
+	}
+	if f.Pin != nil {
+		o.Options = append(o.Options, "ro")
+		o.DirectMountFlags = syscall.MS_RDONLY | syscall.MS_NOSUID | syscall.MS_NODEV
+	}
+	return o
+}
+
+// tend keeps the places of files being written fresh, since a move can be
+// followed only while it is in the history, and a file may stay open for days.
+func (f *fileSystem) tend() {
+	ticker := time.NewTicker(tendEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-f.ctx.Done():
+			return
+		case now := <-ticker.C:
+			f.recent.trim(now)
+			for _, n := range f.nodes.beingWritten() {
+				f.keepTrack(n)
+			}
+		}
+	}
+}
+
+// abandon lets go of all files. Some are still open only if the kernel's connection was cut.
+func (f *fileSystem) abandon() {
+	for _, n := range f.nodes.beingWritten() {
+		n.mu.Lock()
+		if at := f.nodes.stateOf(n); at.unsaved != nil && at.gone != errUnlinked {
+			f.keep(n, api.Errorf(api.Code_UNAVAILABLE, "", "the mount ended while the file was open"))
+		}
+		n.mu.Unlock()
+	}
+	f.recent.trim(time.Now().Add(recentFor))
+}
+
+// StatFs reports the root's totals, against its quota if it has one.
+func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	const unbounded = 1 << 60
+	usage, err := f.view.Usage(f.ctx, "/")
+	blocks, used := cmp.Or(usage.Quota.Bytes, unbounded)/blockSize, (usage.Bytes+blockSize-1)/blockSize
+	entries, free := cmp.Or(usage.Quota.Entries, unbounded/blockSize), blocks-min(used, blocks)
+	*out = fuse.StatfsOut{
+		Bsize: blockSize, Frsize: blockSize, NameLen: api.MaxName,
+		Blocks: blocks, Bfree: free, Bavail: free,
+		Files: entries, Ffree: entries - min(usage.Files+usage.Directories, entries),
+	}
+	return f.status(err)
+}

@@ -1,0 +1,190 @@
+//go:build linux
+
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// Lookup is linearizable, unless Cache lets the kernel remember its answer.
+func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	n, err := f.lookup(f.nodes.get(in.NodeId), name)
+	return f.answerEntry(n, err, out)
+}
+
+// Forget undoes lookups.
+func (f *fileSystem) Forget(id, lookups uint64) { f.nodes.forget(id, lookups) }
+
+func (f *fileSystem) lookup(dir *node, name string) (*node, error) {
+	if len(name) > api.MaxName {
+		return nil, syscall.ENAMETOOLONG
+	}
+	s, err := f.statChild(dir, name)
+	if err != nil && f.nodes.stateOf(dir).gone != nil && f.Cache == 0 {
+		return nil, syscall.ENOENT // ESTALE would only have the kernel ask again
+	} else if err != nil {
+		return nil, err
+	}
+	n, rival := f.nodes.recognise(dir, name, s)
+	if rival != nil {
+		// The difference may be this mount's own commit, whose answer is still on its way.
+		rival.mu.Lock()
+		defer rival.mu.Unlock()
+	}
+	if n == nil {
+		n = f.nodes.adopt(dir, name, s)
+	}
+	if n == nil {
+		return nil, syscall.ENOENT
+	}
+	return n, nil
+}
+
+// make commits a new entry with no content.
+func (f *fileSystem) make(dir *node, name string, a attrs) (*node, error) {
+	p, err := f.commit(dir, func(tx *client.Tx, path string) {
+		path, m := api.Join(path, name), a.metadata(f.owner)
+		switch a.kind() {
+		case syscall.S_IFDIR:
+			tx.Mkdir(path, client.MkdirOptions{Metadata: m})
+		case syscall.S_IFLNK:
+			tx.Symlink(a.target, path, client.PutOptions{Metadata: m})
+		default:
+			tx.Put(path, nil, client.PutOptions{Metadata: m})
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f.nodes.adopt(dir, name, sighting{place{api.Join(p.path, name), p.seen}, p.seen, a}), nil
+}
+
+// Mkdir commits before it returns, as do all the requests in this file.
+func (f *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	dir := f.nodes.get(in.NodeId)
+	a := f.newAttrs(dir, in.Owner, syscall.S_IFDIR|in.Mode&permissions)
+	a.size = blockSize
+	n, err := f.make(dir, name, a)
+	return f.answerEntry(n, err, out)
+}
+
+// Mknod makes an empty file, or a name for a FIFO, socket or device of each machine's own.
+func (f *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	dir := f.nodes.get(in.NodeId)
+	a := f.newAttrs(dir, in.Owner, in.Mode)
+	a.rdev = in.Rdev
+	n, err := f.make(dir, name, a)
+	return f.answerEntry(n, err, out)
+}
+
+// Symlink makes a symlink.
+func (f *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	dir := f.nodes.get(in.NodeId)
+	a := f.newAttrs(dir, in.Owner, syscall.S_IFLNK|0o777)
+	a.target, a.size = target, uint64(len(target))
+	n, err := f.make(dir, name, a)
+	return f.answerEntry(n, err, out)
+}
+
+// Link is refused as link(2) prescribes for a file system with no hard links.
+func (f *fileSystem) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOut) fuse.Status {
+	return fuse.EPERM
+}
+
+// Unlink sends a file to the trash: rm -rf arrives here, and cannot be guarded.
+func (f *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return f.status(f.remove(f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_FILE, Trash: true}))
+}
+
+// Rmdir removes a directory that is empty when the commit is made.
+func (f *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return f.status(f.remove(f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_DIRECTORY}))
+}
+
+func (f *fileSystem) remove(dir *node, name string, o client.RemoveOptions) (err error) {
+	n, unlock, err := f.lockVictim(dir, name)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if n == nil || !f.nodes.stateOf(n).pending() {
+		_, err = f.commit(dir, func(tx *client.Tx, path string) { tx.Remove(api.Join(path, name), o) })
+	}
+	if err == nil && n != nil {
+		f.nodes.locked(func() { n.end(errUnlinked) })
+	}
+	return err
+}
+
+// lockVictim keeps what is about to lose its name, if the kernel knows it, from being saved meanwhile.
+func (f *fileSystem) lockVictim(dir *node, name string) (n *node, unlock func(), err error) {
+	if n = f.nodes.child(dir, name); n == nil {
+		return nil, func() {}, nil
+	}
+	if len(f.nodes.pendingIn(n)) > 0 {
+		return nil, nil, syscall.ENOTEMPTY
+	}
+	n.mu.Lock()
+	return n, n.mu.Unlock, nil
+}
+
+// Rename is one move, whose cycle check is the committer's: no kernel sees the other mounts.
+func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	if in.Flags&^unix.RENAME_NOREPLACE != 0 {
+		return fuse.EINVAL
+	}
+	from, to := f.nodes.get(in.NodeId), f.nodes.get(in.Newdir)
+	for range maxMoves {
+		n, err := f.lookup(from, oldName)
+		if err != nil {
+			return f.status(err)
+		}
+		err = f.move(n, to, newName, client.MoveOptions{Replace: in.Flags == 0, Trash: true})
+		f.nodes.forget(n.id, 1)
+		if !misplaced(err) {
+			return f.status(err)
+		}
+		if _, err := f.locate(to); err != nil {
+			return f.status(err)
+		}
+	}
+	return f.status(errLost)
+}
+
+// move saves n first, so that a file published by rename is never seen without its bytes.
+func (f *fileSystem) move(n, dir *node, name string, o client.MoveOptions) error {
+	if f.nodes.child(dir, name) == n {
+		return nil
+	}
+	// The kernel holds both directories, so no other request locks these two.
+	victim, unlock, err := f.lockVictim(dir, name)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err := f.save(n); err != nil {
+		return err
+	}
+	from, to := f.nodes.stateOf(n), f.nodes.stateOf(dir)
+	path := api.Join(to.path, name)
+	version, err := f.Client.Begin().IfSame(from.path, from.seen).IfSame(to.path, to.seen).Move(from.path, path, o).Commit(f.ctx)
+	if err != nil {
+		return err
+	}
+	f.nodes.locked(func() {
+		if victim != nil {
+			victim.end(errUnlinked)
+		}
+		n.state.place, n.state.attached = place{path, version}, version
+		n.link(dir, name)
+	})
+	return nil
+}

@@ -1,0 +1,109 @@
+//go:build linux
+
+package mount
+
+import (
+	"hash/fnv"
+	"strconv"
+	"sync"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+// place names an entry for good: the one to which path led at version seen.
+type place struct {
+	path string
+	seen uint64
+}
+
+// sighting is an entry as one version has it.
+type sighting struct {
+	place
+	attached uint64 // the version that put it under its name; 0 for a new file not yet saved
+	saved    attrs
+}
+
+func (f *fileSystem) sighting(path string, info client.Info) sighting {
+	return sighting{place{path, info.Version}, info.GetAttached(), attrsOf(info.Entry, f.owner)}
+}
+
+// state is all that the table knows of a node.
+type state struct {
+	sighting
+	parent  *node // nil for the root, and for what was moved from elsewhere
+	name    string
+	unsaved *attrs // of a file with writes to save; never changed in place
+	gone    error  // why it is no longer in the tree
+}
+
+func (s state) pending() bool { return s.attached == 0 }
+
+func (s state) attrs() attrs {
+	if s.unsaved != nil {
+		return *s.unsaved
+	}
+	return s.saved
+}
+
+// node is an entry that the kernel holds.
+type node struct {
+	id, ino uint64
+
+	// Under the table's lock.
+	state    state
+	lookups  uint64
+	children map[string]*node
+
+	// mu orders the requests that change the node. It is held while they wait for a server.
+	mu sync.Mutex
+	content
+}
+
+// inodeNumber is the same on every mount, until the entry is moved or rewritten.
+func inodeNumber(path string, attached uint64) uint64 {
+	h := fnv.New64a()
+	h.Write(strconv.AppendUint([]byte(path+"\x00"), attached, 10))
+	return h.Sum64()>>1 | 2
+}
+
+// confirm records a later sighting of n.
+func (n *node) confirm(s sighting) {
+	if s.seen < n.state.seen {
+		return
+	}
+	if was := n.state.saved; !was.isDir() && !was.mayShareContent(s.saved) {
+		s.saved = was // the next lookup will tell them apart
+	}
+	n.state.sighting = s
+}
+
+// is reports whether s, found under n's name, is n. If s is the older of the two, n is the better answer anyway.
+func (n *node) is(s sighting) bool {
+	at := n.state
+	return at.pending() || s.seen < at.seen || s.attached == at.attached && at.saved.mayShareContent(s.saved)
+}
+
+// link makes n the child of dir by that name, in place of any other.
+func (n *node) link(dir *node, name string) {
+	n.unlink()
+	n.state.parent, n.state.name = dir, name
+	if dir.children == nil {
+		dir.children = map[string]*node{}
+	}
+	dir.children[name] = n
+}
+
+// unlink keeps lookups from finding n.
+func (n *node) unlink() {
+	if dir := n.state.parent; dir != nil && dir.children[n.state.name] == n {
+		delete(dir.children, n.state.name)
+	}
+}
+
+// end records that n is no longer in the tree.
+func (n *node) end(why error) {
+	n.unlink()
+	if n.state.gone == nil || why == errUnlinked {
+		n.state.gone = why
+	}
+}

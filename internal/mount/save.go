@@ -1,0 +1,173 @@
+//go:build linux
+
+package mount
+
+import (
+	"errors"
+	"io"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// All in this file runs under the node's mu.
+
+func (f *fileSystem) write(n *node, data []byte, offset int64) error {
+	end := offset + int64(len(data))
+	if end > maxFile {
+		return syscall.EFBIG
+	}
+	if err := f.fillSpool(n, maxFile); err != nil {
+		return err
+	}
+	defer f.modified(n) // a write that fails may be half done
+	was := n.spool.size
+	n.upload.spoil(min(offset, was), end)
+	if err := n.spool.writeAt(data, offset); err != nil {
+		return err
+	}
+	if offset == n.spool.frontier || offset == was {
+		n.spool.frontier = end
+		f.uploadAhead(n, offset, end)
+	}
+	return nil
+}
+
+func (f *fileSystem) resize(n *node, size uint64) error {
+	if size > maxFile {
+		return syscall.EFBIG
+	}
+	if err := f.fillSpool(n, int64(size)); err != nil {
+		return err
+	}
+	defer f.modified(n)
+	n.upload.spoil(min(int64(size), n.spool.size), maxFile)
+	return n.spool.truncate(int64(size))
+}
+
+func (f *fileSystem) modified(n *node) {
+	n.failed = false
+	f.nodes.locked(func() {
+		a := n.state.attrs()
+		a.size, a.mtime = uint64(n.spool.size), time.Now().UnixNano()
+		n.state.unsaved = &a
+	})
+}
+
+// fillSpool gives n a spool, if it has none, with up to limit of the stored bytes.
+func (f *fileSystem) fillSpool(n *node, limit int64) error {
+	if n.spool != nil {
+		return nil
+	}
+	s := &spool{dir: f.Spool}
+	if limit > 0 {
+		err := f.openStored(n)
+		if err == nil {
+			err = s.fill(io.NewSectionReader(n.stored, 0, min(limit, n.stored.Size())))
+		}
+		if err != nil {
+			s.close()
+			return err
+		}
+	}
+	n.spool = s
+	return nil
+}
+
+// save commits what has been written to n, or keeps a copy of it. Like any
+// file system, it drops what is written to a file that its own user has unlinked.
+func (f *fileSystem) save(n *node) error {
+	at := f.nodes.stateOf(n)
+	if at.unsaved == nil || at.gone == errUnlinked {
+		return nil
+	}
+	begun := n.upload != nil
+	err := f.put(n, *at.unsaved)
+	if begun && (errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrUnavailable)) {
+		err = f.put(n, *at.unsaved) // the trouble may be as old as the file
+	}
+	if n.failed = err != nil; n.failed {
+		f.keep(n, err)
+	} else if n.kept != "" {
+		_ = os.Remove(n.kept) // at worst, a copy of what is saved
+		n.kept = ""
+	}
+	return err
+}
+
+func (f *fileSystem) put(n *node, a attrs) error {
+	defer n.dropUpload()
+	add, err := f.body(n)
+	if err != nil {
+		return err
+	}
+	o := client.PutOptions{Replace: true, Trash: true, Metadata: a.metadata(f.owner)}
+	p, err := f.putOver(n, add, o)
+	at := f.nodes.stateOf(n)
+	// The last close wins, so a file that another writer has overwritten is put as a new one is.
+	anew := at.pending() || err == errOverwritten && at.parent != nil
+	if anew {
+		p, err = f.commit(at.parent, func(tx *client.Tx, dir string) { add(tx, api.Join(dir, at.name), o) })
+		p.path = api.Join(p.path, at.name)
+	}
+	if err != nil {
+		return err
+	}
+	n.ours = true
+	f.nodes.locked(func() {
+		n.state.sighting, n.state.unsaved, n.state.gone = sighting{p, p.seen, a}, nil, nil
+		if anew {
+			n.link(at.parent, at.name)
+		}
+	})
+	return nil
+}
+
+// putOver replaces n's own entry, if it has one, wherever that is now. The
+// trash is spared an empty file, and the earlier saves of one that is still open.
+func (f *fileSystem) putOver(n *node, add addPut, o client.PutOptions) (place, error) {
+	at := f.nodes.stateOf(n)
+	if at.pending() {
+		return place{}, nil
+	}
+	s, err := f.locate(n)
+	if err != nil {
+		return place{}, err
+	}
+	o.Trash = !s.saved.mayShareContent(at.saved) || s.saved.size > 0 && !n.ours
+	return f.commit(n, func(tx *client.Tx, path string) { add(tx, path, o) })
+}
+
+// addPut adds to a transaction the put of a body that is ready.
+type addPut func(tx *client.Tx, path string, o client.PutOptions)
+
+func (f *fileSystem) body(n *node) (addPut, error) {
+	if n.spool.size <= api.MaxInline {
+		n.dropUpload()
+		data := make([]byte, n.spool.size)
+		if _, err := n.spool.ReadAt(data, 0); err != nil && len(data) > 0 {
+			return nil, err
+		}
+		return func(tx *client.Tx, path string, o client.PutOptions) { tx.Put(path, data, o) }, nil
+	}
+	ticket, chunks, err := f.uploadAll(n)
+	return func(tx *client.Tx, path string, o client.PutOptions) { tx.PutChunks(path, ticket, chunks, o) }, err
+}
+
+// keep copies the bytes that could not be saved to a local file, and logs where.
+func (f *fileSystem) keep(n *node, why error) {
+	path := f.nodes.stateOf(n).path
+	kept, err := n.spool.keep(path)
+	if err != nil {
+		f.Logger.Error("a file could not be saved, nor its bytes kept", "path", path, "error", why, "keeping", err)
+		return
+	}
+	if n.kept != "" {
+		_ = os.Remove(n.kept) // an older copy
+	}
+	n.kept = kept
+	f.Logger.Error("a file could not be saved", "path", path, "error", why, "kept", kept)
+}

@@ -1,0 +1,141 @@
+//go:build linux
+
+package mount
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// table holds the nodes that the kernel has not forgotten, so the kernel's
+// cache of inodes is its bound. Its lock is never held over a wait.
+type table struct {
+	mu      sync.Mutex
+	nodes   map[uint64]*node
+	lastID  uint64
+	writers map[*node]int // handles open for writing
+}
+
+func newTable(root sighting) *table {
+	n := &node{id: fuse.FUSE_ROOT_ID, ino: fuse.FUSE_ROOT_ID, lookups: 1, state: state{sighting: root}}
+	return &table{nodes: map[uint64]*node{n.id: n}, lastID: n.id, writers: map[*node]int{}}
+}
+
+// locked runs change under the table's lock.
+func (t *table) locked(change func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change()
+}
+
+func (t *table) get(id uint64) (n *node) {
+	t.locked(func() { n = t.nodes[id] })
+	return n
+}
+
+func (t *table) stateOf(n *node) (s state) {
+	t.locked(func() { s = n.state })
+	return s
+}
+
+// child returns the node last known by that name in dir, or nil.
+func (t *table) child(dir *node, name string) (n *node) {
+	t.locked(func() { n = dir.children[name] })
+	return n
+}
+
+// recognise counts a lookup of the node that s shows, if there is one already.
+// If not, it returns as rival whichever other node holds the name.
+func (t *table) recognise(dir *node, name string, s sighting) (n, rival *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n = dir.children[name]
+	if n == nil || !n.is(s) {
+		return nil, n
+	}
+	if !n.state.pending() {
+		n.confirm(s)
+	}
+	n.lookups++
+	return n, nil
+}
+
+// adopt is recognise that overrules a rival. It returns nil if s shows nothing.
+func (t *table) adopt(dir *node, name string, s sighting) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := dir.children[name]
+	if n != nil && !n.is(s) {
+		n.unlink()
+		n = nil
+	}
+	if n == nil && s.saved.mode != 0 {
+		n = t.add(dir, name, s)
+	}
+	if n != nil {
+		n.lookups++
+	}
+	return n
+}
+
+func (t *table) forget(id, lookups uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := t.nodes[id]
+	if n == nil || id == fuse.FUSE_ROOT_ID {
+		return
+	}
+	if n.lookups -= lookups; n.lookups == 0 {
+		n.unlink()
+		delete(t.nodes, id)
+	}
+}
+
+// pendingIn returns the files that have been created in dir, and not yet saved.
+func (t *table) pendingIn(dir *node) map[string]*node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	pending := map[string]*node{}
+	for n := range t.writers {
+		if n.state.pending() && dir.children[n.state.name] == n {
+			pending[n.state.name] = n
+		}
+	}
+	return pending
+}
+
+func (t *table) countWriter(n *node, delta int) (writers int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.writers[n] += delta; t.writers[n] == 0 {
+		delete(t.writers, n)
+	}
+	return t.writers[n]
+}
+
+func (t *table) beingWritten() (nodes []*node) {
+	t.locked(func() { nodes = slices.Collect(maps.Keys(t.writers)) })
+	return nodes
+}
+
+// addPending makes the node of a new file, and counts a lookup of it.
+func (t *table) addPending(dir *node, name string, a attrs) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := t.add(dir, name, sighting{place: place{path: api.Join(dir.state.path, name)}, saved: a})
+	n.ino, n.lookups, n.state.unsaved = inodeNumber(n.state.path, -n.id), 1, &a
+	return n
+}
+
+func (t *table) add(dir *node, name string, s sighting) *node {
+	t.lastID++
+	n := &node{id: t.lastID, ino: inodeNumber(s.path, s.attached), state: state{sighting: s}}
+	t.nodes[n.id] = n
+	n.link(dir, name)
+	return n
+}
