@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: internal/register/registerpb/register.proto
+// source: register.proto
 
 package registerpb
 
@@ -440,5 +440,5 @@ var Register_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "internal/register/registerpb/register.proto",
+	Metadata: "register.proto",
 }
