@@ -12,8 +12,6 @@ type Cursor[V any] struct {
 
 	// ReadAhead makes the cursor prefetch the nodes that it will come to.
 	ReadAhead bool
-	// OnLeaf, if set, is shown the values to come whenever a leaf is entered.
-	OnLeaf func([]V)
 }
 
 type step[V any] struct {
@@ -60,9 +58,6 @@ func (c *Cursor[V]) enter(t Tree[V]) {
 	var first int
 	if n.height == 0 {
 		first, _ = slices.BinarySearch(n.keys, c.from)
-		if c.OnLeaf != nil {
-			c.OnLeaf(n.values[first:])
-		}
 	} else {
 		first = n.childFor(c.from)
 		if c.ReadAhead {
