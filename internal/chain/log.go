@@ -3,7 +3,7 @@ package chain
 import (
 	"context"
 	"errors"
-	"sync"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +16,9 @@ import (
 
 // parallelReads bounds the commits, or the cold paths, that one caller fetches at a time.
 const parallelReads = 256
+
+// prepareCommits is how many commits' paths are prepared at a time in a replay.
+const prepareCommits = 8
 
 // Log reads and writes a chain through a depot.
 type Log struct{ Depot *depot.Depot }
@@ -123,50 +126,37 @@ func (l Log) guide(ctx context.Context, s *State, commits []*Commit) error {
 
 // Advance returns s after the commits that follow it.
 func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, error) {
-	var paths []string
-	for _, c := range commits {
-		for i := range c.Changes {
-			if paths = append(paths, c.Changes[i].Path); c.Changes[i].From != "" {
-				paths = append(paths, c.Changes[i].From)
-			}
-		}
-	}
 	src := l.Depot.Urgent(ctx)
-	l.Warm(s.Root, paths, src)
 	d := NewDraft(src, s)
-	for _, c := range commits {
-		if err := d.Replay(c); err != nil {
-			return nil, err
+	for group := range slices.Chunk(commits, prepareCommits) {
+		var paths []string
+		for _, c := range group {
+			paths = append(paths, pathsOf(c)...)
+		}
+		if cold := d.Tree.Prepare(paths, l.Depot.Passing()); len(cold) > 0 {
+			Warm(src, d.Tree.Freeze(), cold)
+			d.Tree.Prepare(paths, l.Depot.Passing())
+		}
+		for _, c := range group {
+			if err := d.Replay(c); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return d.Freeze(), nil
 }
 
-// Warm brings the nodes on these paths into the cache, on several cores, so that
-// the one loop that applies changes finds them decoded. Those that are not in
-// memory at all are fetched side by side through cold, unless that is nil.
-func (l Log) Warm(root *namespace.Entry, paths []string, cold block.Source) {
-	const workers, perWorker = 4, 64
-	var lookups sync.WaitGroup
-	var fetches errgroup.Group
-	fetches.SetLimit(parallelReads)
-	resident := namespace.NewReader(l.Depot.Resident())
-	for share := max(perWorker, len(paths)/workers+1); len(paths) > 0; {
-		mine := paths[:min(share, len(paths))]
-		paths = paths[len(mine):]
-		lookups.Go(func() {
-			for _, path := range mine {
-				if _, err := resident.Lookup(root, path); errors.Is(err, block.ErrCold) && cold != nil {
-					fetches.Go(func() error {
-						_, _ = namespace.NewReader(cold).Lookup(root, path) // whoever needs it will meet the error
-						return nil
-					})
-				}
-			}
+// Warm fetches the nodes on these paths side by side, for one who will then need them one by one.
+func Warm(src block.Source, root *namespace.Entry, paths []string) {
+	var lookups errgroup.Group
+	lookups.SetLimit(parallelReads)
+	for _, path := range paths {
+		lookups.Go(func() error {
+			_, _ = namespace.NewReader(src).Lookup(root, path) // whoever needs it will meet the error
+			return nil
 		})
 	}
-	lookups.Wait()
-	_ = fetches.Wait()
+	_ = lookups.Wait()
 }
 
 // Rebase builds the state that latest returns again, on its newest fold. That

@@ -10,7 +10,6 @@ import (
 	_ "net/http/pprof" // served on --http
 	"os"
 	"path"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/heap"
 	"github.com/coppicefs/coppice/internal/objstore"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server"
@@ -129,9 +129,7 @@ func serve(ctx context.Context, cfg server.NodeConfig, listen, httpAddr string) 
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(100)
-	}
+	heap.Budget(2*cfg.CacheBytes + 3<<30)
 	return node.ServeUntil(ctx, l)
 }
 

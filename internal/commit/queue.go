@@ -22,6 +22,7 @@ type pending struct {
 	*Request
 	done    func(*api.Outcome)
 	size    int
+	oneStep bool
 	outcome *api.Outcome       // to be given once its commit is published
 	tried   bool               // some draft has had it
 	held    map[block.Hash]any // blocks fetched for it, which the cache might not keep
@@ -29,7 +30,7 @@ type pending struct {
 
 func newPending(req *Request, done func(*api.Outcome)) *pending {
 	const perOp = 128 // about what a path and an entry come to
-	p := &pending{Request: req, done: done, size: perOp}
+	p := &pending{Request: req, done: done, size: perOp, oneStep: oneStep(req)}
 	for _, op := range req.GetWrite().GetOps() {
 		put := op.GetPut()
 		p.size += perOp + len(put.GetPath()) + len(put.GetData()) + 40*len(put.GetUpload().GetChunks())

@@ -196,11 +196,21 @@ func (t *term) newBatch(ctx context.Context, head *chain.State, c *chain.Commit)
 }
 
 func (b *batch) fill(requests []*pending) {
-	b.term.cfg.Log.Warm(b.term.head.Load().Root, pathsOf(requests), nil)
+	b.draft.Tree.Prepare(pathsOf(requests), b.term.cfg.Log.Depot.Passing())
 	b.commit.Changes = slices.Grow(b.commit.Changes, len(requests))
 	b.commit.Outcomes = slices.Grow(b.commit.Outcomes, len(requests))
 	b.answers = make([]*pending, 0, len(requests))
+	// The requests of a batch are concurrent, so any order will do. Those that
+	// need an undo go last, since taking one discards what was prepared.
+	var last []*pending
 	for _, p := range requests {
+		if p.oneStep {
+			b.add(p)
+		} else {
+			last = append(last, p)
+		}
+	}
+	for _, p := range last {
 		b.add(p)
 	}
 }

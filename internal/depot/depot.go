@@ -124,36 +124,44 @@ func (d *Depot) Offer(want Want) []byte {
 }
 
 // resident returns a block that is in memory, or block.ErrCold.
-func (d *Depot) resident(ref *block.Ref, decode block.Decoder) (any, error) {
+func (d *Depot) resident(ref *block.Ref, decode block.Decoder, keep bool) (any, error) {
 	if c, ok := d.cache.GetIfPresent(keyOf(ref)); ok {
 		return c.value, nil
 	}
 	if pack := d.pack(ref.Pack); pack != nil {
 		if data, err := ref.Open(pack, 0); err == nil {
-			return d.admit(ref, data, decode)
+			return d.admit(ref, data, decode, keep)
 		}
 	}
 	return nil, block.ErrCold
 }
 
-// admit decodes a checked block, and caches it.
-func (d *Depot) admit(ref *block.Ref, data string, decode block.Decoder) (any, error) {
+// admit decodes a checked block, and caches it if told to keep it.
+func (d *Depot) admit(ref *block.Ref, data string, decode block.Decoder, keep bool) (any, error) {
 	const overhead = 192 // the cache's own, for each entry
 	value, weight, err := decode(data)
 	if err != nil {
 		return nil, ref.Corrupt(err)
 	}
-	d.cache.Set(keyOf(ref), &cached{data, value, uint32(overhead + len(data) + weight)})
+	if keep {
+		d.cache.Set(keyOf(ref), &cached{data, value, uint32(overhead + len(data) + weight)})
+	}
 	return value, nil
 }
 
 // Resident returns a Source that never waits: it fails with block.ErrCold instead.
-func (d *Depot) Resident() block.Source { return residentSource{d} }
+func (d *Depot) Resident() block.Source { return residentSource{d, true} }
 
-type residentSource struct{ *Depot }
+// Passing is Resident, for nodes that are about to be replaced by dirty ones, and so are not worth caching.
+func (d *Depot) Passing() block.Source { return residentSource{d, false} }
+
+type residentSource struct {
+	*Depot
+	keep bool
+}
 
 func (s residentSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
-	return s.resident(ref, decode)
+	return s.resident(ref, decode, s.keep)
 }
 
 func (residentSource) Prefetch([]*block.Ref, block.Decoder) {}

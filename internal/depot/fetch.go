@@ -58,7 +58,7 @@ func (d *Depot) land(key flightKey, value any, err error) {
 func (s *source) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 	d, key := s.depot, flightKey{keyOf(ref), s.urgent}
 	for {
-		if value, err := d.resident(ref, decode); !errors.Is(err, block.ErrCold) {
+		if value, err := d.resident(ref, decode, true); !errors.Is(err, block.ErrCold) {
 			return value, err
 		}
 		if s.ctx.Err() != nil || d.life.Err() != nil {
@@ -94,7 +94,7 @@ func (d *Depot) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
 		})
 	switch {
 	case err == nil:
-		value, err := d.admit(ref, data, decode)
+		value, err := d.admit(ref, data, decode, true)
 		d.land(key, value, err)
 	case ctx.Err() != nil:
 		d.land(key, nil, nil)

@@ -79,7 +79,7 @@ func (d *Depot) readSpan(blocks []placed, decode block.Decoder) {
 	for _, b := range blocks {
 		var value any
 		if data, err := b.ref.Open(span[min(len(span), int(b.offset-start)):], b.ref.Offset); err == nil {
-			value, _ = d.admit(b.ref, data, decode)
+			value, _ = d.admit(b.ref, data, decode, true)
 		}
 		d.land(flightKey{cacheKey: keyOf(b.ref)}, value, nil)
 	}

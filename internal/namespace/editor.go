@@ -42,7 +42,8 @@ type Editor struct {
 	root    *Entry
 	version uint64
 	timeMs  int64
-	dirs    [2][]*Entry // reused by the two places that an operation may have
+	dirs    [2][]*Entry       // reused by the two places that an operation may have
+	trails  map[string]*trail // see Prepare
 }
 
 // NewEditor starts from root. Call Begin before the first edit.
@@ -56,11 +57,12 @@ func (e *Editor) Begin(version uint64, timeMs int64) { e.version, e.timeMs = ver
 // Freeze returns the tree as it stands. Later edits will not change it.
 func (e *Editor) Freeze() *Entry {
 	e.nodes.Freeze()
+	e.trails = nil
 	return e.root
 }
 
 // Reset goes back to a tree that Freeze returned.
-func (e *Editor) Reset(root *Entry) { e.root = root }
+func (e *Editor) Reset(root *Entry) { e.root, e.trails = root, nil }
 
 func (e *Editor) reader() Reader { return Reader{e.nodes.Reader} }
 
@@ -83,24 +85,37 @@ func (e *Editor) own(slot **Entry) *Entry {
 
 // approach follows path as far as it exists. Side says which of an operation's two places this is.
 func (e *Editor) approach(path string, side int) (place, error) {
-	p := place{dirs: e.dirs[side][:0], entry: e.root, missing: path[1:]}
-	for slot := &e.root; p.missing != "" && p.entry != nil; {
-		if !p.entry.IsDir() {
-			return p, notDirectory(path, p.missing)
+	if path == "/" {
+		return place{entry: e.root}, nil
+	}
+	p := place{dirs: e.dirs[side][:0], missing: path[1:]}
+	if trail, ok := e.trails[path]; ok {
+		p.dirs, p.missing = append(p.dirs, trail.dirs...), trail.rest
+	} else {
+		p.dirs = append(p.dirs, e.own(&e.root))
+	}
+	err := e.descend(&p, &p.dirs[len(p.dirs)-1].Children)
+	if e.dirs[side] = p.dirs; err == nil && p.entry != nil && p.missing != "" {
+		err = notDirectory(path, p.missing)
+	}
+	return p, err
+}
+
+// descend follows p.missing from t, a part of the last of p.dirs, until it ends or meets something that is not a directory.
+func (e *Editor) descend(p *place, t *tree.Tree[*Entry]) error {
+	for {
+		p.name, p.missing, _ = strings.Cut(p.missing, "/")
+		slot, err := e.nodes.Slot(t, p.name)
+		if slot == nil {
+			return err
+		}
+		if p.missing == "" || !(*slot).IsDir() {
+			p.entry = *slot
+			return nil
 		}
 		dir := e.own(slot)
-		p.dirs, p.entry = append(p.dirs, dir), nil
-		p.name, p.missing, _ = strings.Cut(p.missing, "/")
-		var err error
-		if slot, err = e.nodes.Slot(&dir.Children, p.name); err != nil {
-			return p, err
-		}
-		if slot != nil {
-			p.entry = *slot
-		}
+		p.dirs, t = append(p.dirs, dir), &dir.Children
 	}
-	e.dirs[side] = p.dirs
-	return p, nil
 }
 
 // reach is approach, for a path whose parent must exist.
@@ -123,6 +138,9 @@ func (e *Editor) reachEntry(path string, side int) (place, error) {
 
 // link puts entry, or nothing, at p, and brings the stamps and totals above it up to date.
 func (e *Editor) link(p place, entry *Entry) {
+	if p.entry != nil && p.entry.IsDir() {
+		e.trails = nil // some may run through it
+	}
 	if len(p.dirs) == 0 {
 		e.root = entry
 		return
@@ -206,7 +224,7 @@ func (e *Editor) source(path string) (*Entry, error) {
 		return nil, err
 	}
 	// From here on two directories share these nodes, so neither may change them in place.
-	e.nodes.Freeze()
+	e.Freeze()
 	return e.attached(found.Entry), nil
 }
 

@@ -187,7 +187,7 @@ func (r Reader) fetchAll(level []tree.Tree[*Entry]) {
 func (r Reader) listDeep(dir *Entry, after string, yield func(Named, error) bool) error {
 	w := walk{reader: r}
 	w.resume(dir, after)
-	path := trailOf(after)
+	path := breadcrumbsOf(after)
 	var ahead []*stretch
 	// Start with little: the reader may want only the first few.
 	for window := 1; ; window = min(2*window, maxStretches) {
@@ -215,27 +215,27 @@ func (r Reader) listDeep(dir *Entry, after string, yield func(Named, error) bool
 	}
 }
 
-// trail is the path of the last visit, with a final slash.
-type trail struct {
+// breadcrumbs is the path of the last visit, with a final slash.
+type breadcrumbs struct {
 	path   []byte
 	starts []int // of the name at each depth
 }
 
-func trailOf(path string) *trail {
-	t := &trail{starts: []int{0}}
+func breadcrumbsOf(path string) *breadcrumbs {
+	t := &breadcrumbs{starts: []int{0}}
 	for depth, name := range strings.Split(path, "/") {
 		t.push(depth, name)
 	}
 	return t
 }
 
-func (t *trail) push(depth int, name string) {
+func (t *breadcrumbs) push(depth int, name string) {
 	t.path = append(append(t.path[:t.starts[depth]], name...), '/')
 	t.starts = append(t.starts[:depth+1], len(t.path))
 }
 
 // step moves on to v, and returns its path.
-func (t *trail) step(v visit) string {
+func (t *breadcrumbs) step(v visit) string {
 	t.push(v.depth, v.name)
 	return string(t.path[:len(t.path)-1])
 }

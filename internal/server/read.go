@@ -84,7 +84,7 @@ func (t *tree) explain(ctx context.Context, at *api.At, v *chain.Version, err er
 }
 
 func (c *call) stat(req *api.Stat) {
-	paths, t := req.GetPaths(), c.session.tree
+	paths := req.GetPaths()
 	if len(paths) > api.MaxOps {
 		c.fail(api.Errorf(api.Code_INVALID, "", "a stat cannot have over %d paths", api.MaxOps))
 		return
@@ -92,7 +92,7 @@ func (c *call) stat(req *api.Stat) {
 	c.serve(req.GetAt(), len(paths) <= quickPaths, func(ctx context.Context, r namespace.Reader, v *chain.Version) error {
 		stats := &api.Stats{Version: v.Number, Found: make([]*api.Found, len(paths)), NowS: time.Now().Unix()}
 		if ctx != nil && len(paths) > 1 {
-			t.log.Warm(v.Root, validPaths(paths), r.Source)
+			chain.Warm(r.Source, v.Root, validPaths(paths))
 		}
 		for i, path := range paths {
 			found, refusal, err := find(r, v, path)

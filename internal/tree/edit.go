@@ -61,22 +61,30 @@ func (n *node[V]) ownKeys() []string {
 // Slot returns where the value of key is kept, for the caller to change, or nil
 // if there is none. The pointer is good until the next Put, Delete or Freeze.
 // Either way the path to key is now in memory: a Put or Delete of it cannot fail.
-func (e *Editor[V]) Slot(t *Tree[V], key string) (*V, error) {
-	for !t.Empty() {
-		n, err := e.thaw(t)
-		if err != nil {
-			return nil, err
-		}
-		if n.height > 0 {
-			t = &n.children[n.childFor(key)]
-			continue
-		}
-		if i, found := slices.BinarySearch(n.keys, key); found {
-			return &n.values[i], nil
-		}
-		break
+func (e *Editor[V]) Slot(t *Tree[V], key string) (slot *V, err error) {
+	for t != nil && err == nil {
+		t, slot, err = e.Step(t, key)
 	}
-	return nil, nil
+	return slot, err
+}
+
+// Step is one level of Slot: it returns the child to go on in or, at a leaf, the slot.
+// Different goroutines may go on in different children.
+func (e *Editor[V]) Step(t *Tree[V], key string) (child *Tree[V], slot *V, err error) {
+	if t.Empty() {
+		return nil, nil, nil
+	}
+	n, err := e.thaw(t)
+	if err != nil {
+		return nil, nil, err
+	}
+	if n.height > 0 {
+		return &n.children[n.childFor(key)], nil, nil
+	}
+	if i, found := slices.BinarySearch(n.keys, key); found {
+		slot = &n.values[i]
+	}
+	return nil, slot, nil
 }
 
 // Put sets the value of key.
