@@ -13,7 +13,8 @@ import (
 // several stretches fetched at once, each a level at a time.
 const (
 	stretchEntries = 4096
-	maxStretches   = 24 // being fetched ahead of the reader
+	smallEntries   = 32 << 10  // a directory with no more beneath it is not cut up
+	aheadEntries   = 192 << 10 // being fetched ahead of the reader
 )
 
 // Named is an entry with its path below the directory being listed.
@@ -67,7 +68,7 @@ type visit struct {
 }
 
 // small reports whether a directory goes into a stretch whole.
-func (v visit) small() bool { return v.Files+v.Dirs <= stretchEntries }
+func (v visit) small() bool { return v.Files+v.Dirs <= smallEntries }
 
 // walk keeps its own stack, as the tree's depth has no bound.
 type walk struct {
@@ -105,6 +106,7 @@ func (w *walk) resume(dir *Entry, after string) {
 
 // stretch is a piece of a walk. It is cut with its small directories closed, and then filled.
 type stretch struct {
+	size   uint64 // in entries, once filled
 	visits []visit
 	err    error
 	filled chan struct{}
@@ -113,13 +115,13 @@ type stretch struct {
 // cut returns the next stretch, or nil at the end.
 func (w *walk) cut() *stretch {
 	s := &stretch{filled: make(chan struct{})}
-	for size := uint64(0); size < stretchEntries; size++ {
+	for ; s.size < stretchEntries; s.size++ {
 		v, ok := w.next()
 		if !ok {
 			break
 		}
 		if s.visits = append(s.visits, v); v.small() {
-			size += v.Files + v.Dirs
+			s.size += v.Files + v.Dirs
 		} else {
 			w.enter(v.Entry, "")
 		}
@@ -143,7 +145,7 @@ func (s *stretch) fill(r Reader) {
 	}
 	r.fetchAll(closed)
 	tops := s.visits
-	s.visits = make([]visit, 0, 2*stretchEntries)
+	s.visits = make([]visit, 0, s.size)
 	for _, top := range tops {
 		if s.visits = append(s.visits, top); !top.small() {
 			continue
@@ -189,15 +191,16 @@ func (r Reader) listDeep(dir *Entry, after string, yield func(Named, error) bool
 	w.resume(dir, after)
 	path := breadcrumbsOf(after)
 	var ahead []*stretch
+	var sizeAhead uint64
 	// Start with little: the reader may want only the first few.
-	for window := 1; ; window = min(2*window, maxStretches) {
-		for len(ahead) < window {
+	for window := uint64(1); ; window = min(2*window+stretchEntries, aheadEntries) {
+		for sizeAhead < window {
 			s := w.cut()
 			if s == nil {
 				break
 			}
 			go s.fill(r)
-			ahead = append(ahead, s)
+			ahead, sizeAhead = append(ahead, s), sizeAhead+s.size
 		}
 		if len(ahead) == 0 {
 			return w.err
@@ -209,7 +212,7 @@ func (r Reader) listDeep(dir *Entry, after string, yield func(Named, error) bool
 				return nil
 			}
 		}
-		if ahead[0], ahead = nil, ahead[1:]; s.err != nil {
+		if ahead[0], ahead, sizeAhead = nil, ahead[1:], sizeAhead-s.size; s.err != nil {
 			return s.err
 		}
 	}
