@@ -1,0 +1,54 @@
+# A benchmark that can be believed
+
+`coppice bench` has to check every answer of a run of 120 million operations, on the
+machine that the servers need, while analysts move and delete what the workers are in.
+
+## Checking without a history
+
+A search for a linearization does not reach that size. But every answer carries its version, so
+the order is given, and only has to be verified (`internal/lab/workload`):
+
+- No answer may be older than one that had arrived before it was asked for. That is one shared
+  number, which changes once a commit.
+- Names, sizes and bytes are derived from the seed, and a name ends in its own number. What is kept of
+  a lab file is the two versions that created and renamed it, 16 bytes, until its run is deleted. Of
+  `bigdir` and `cold` only a count for each worker is kept.
+- A worker's "not found" can arrive before the answer to the analyst's move that caused it. Allowing
+  any such answer while a move is under way would hide a lost file; queueing them until the move
+  is answered needs a special case for a move whose outcome stays unknown. So each stay of a directory at
+  a path has a range in which its end can lie, every answer narrows it, and an empty range is a wrong answer.
+
+`TestLiesAreCaught` runs the workloads on a plain model that tells one of eleven lies: a lost write, a write
+applied twice, a stale read that admits its version and one that does not, a delete that ignores its guard, and so on.
+
+What it cannot see: a file that is lost, and whose run is deleted before anyone looks it up or lists it. Separate
+load generators do not compare versions with one another. A `--preload` beyond 33 million files is
+audited in part by its totals, and the report says how many.
+
+## Choices that make the figure harder, not easier
+
+- Each worker has a fixed schedule. Handing each due operation to any idle worker would hide a stuck one.
+- An operation without an answer enters the percentiles as one minute. So does one that was still
+  behind its worker's others 250 ms after the end; it is not throughput either.
+- A quarter of the lookups of a colleague's newest file read its bytes, uploads included. The store hides a
+  fresh upload for up to 10 s, and all that the worker had due meanwhile is late. In 45 s of `lookups` at 5,000/s, 364 of 225,000
+  operations were late, with a p99 of 9 ms for reads and a p99.9 of 3 s (a618d77).
+- `store_bytes_per_write` is the store's own count of every byte PUT outside `data/`: hedges, and
+  the small bodies that ride in commits, count as metadata. `store_puts_per_s` counts uploads too.
+- `analyst_max_ms` includes listings, to their last entry. The report has each kind apart.
+
+And one the other way: `cold` warms up for 20 s, not 5. The store hides what was just
+loaded for up to 10 s, which is not true of a cold tree.
+
+## What the load itself costs
+
+On a machine that other work kept fully busy, so these are upper bounds:
+
+| 40,000 workers | CPU an operation |
+|---|---|
+| generator and checker alone, 400,000/s, no network (638ac1b) | 12 µs |
+| through the SDK on 4,000 connections, 54,000/s (46cc662) | 77 µs |
+
+I had expected the generator to matter. In the profile of the second, the workers' own goroutines take 19%, encoding
+included. The rest is mostly gRPC's goroutines and system calls: at 50 operations a second on each connection, nearly every
+message travels alone.
