@@ -175,6 +175,287 @@ func (x *ServerStatus) GetCounters() map[string]uint64 {
 	return nil
 }
 
+type CollectRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DryRun        bool                   `protobuf:"varint,1,opt,name=dry_run,json=dryRun" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectRequest) Reset() {
+	*x = CollectRequest{}
+	mi := &file_api_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectRequest) ProtoMessage() {}
+
+func (x *CollectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
+func (*CollectRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CollectRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+// Collection is what a collection has done so far or, in a dry run, would have.
+type Collection struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Step           string                 `protobuf:"bytes,1,opt,name=step" json:"step,omitempty"` // "done" in the last
+	DryRun         bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun" json:"dry_run,omitempty"`
+	Horizon        uint64                 `protobuf:"varint,3,opt,name=horizon" json:"horizon,omitempty"`
+	From           uint64                 `protobuf:"varint,4,opt,name=from" json:"from,omitempty"` // older packs are left alone; 0 in a full collection
+	ExpiredLeases  uint64                 `protobuf:"varint,5,opt,name=expired_leases,json=expiredLeases" json:"expired_leases,omitempty"`
+	ExpiredTrash   uint64                 `protobuf:"varint,6,opt,name=expired_trash,json=expiredTrash" json:"expired_trash,omitempty"`
+	TracedBlocks   uint64                 `protobuf:"varint,7,opt,name=traced_blocks,json=tracedBlocks" json:"traced_blocks,omitempty"`
+	TracedBytes    uint64                 `protobuf:"varint,8,opt,name=traced_bytes,json=tracedBytes" json:"traced_bytes,omitempty"`
+	LiveBytes      uint64                 `protobuf:"varint,9,opt,name=live_bytes,json=liveBytes" json:"live_bytes,omitempty"` // in the packs and uploads that were judged
+	DeadPacks      uint64                 `protobuf:"varint,10,opt,name=dead_packs,json=deadPacks" json:"dead_packs,omitempty"`
+	DeadUploads    uint64                 `protobuf:"varint,11,opt,name=dead_uploads,json=deadUploads" json:"dead_uploads,omitempty"`
+	CompactedPacks uint64                 `protobuf:"varint,12,opt,name=compacted_packs,json=compactedPacks" json:"compacted_packs,omitempty"`
+	CopiedBytes    uint64                 `protobuf:"varint,13,opt,name=copied_bytes,json=copiedBytes" json:"copied_bytes,omitempty"`
+	DeletedObjects uint64                 `protobuf:"varint,14,opt,name=deleted_objects,json=deletedObjects" json:"deleted_objects,omitempty"` // commits and orphans too
+	DeletedBytes   uint64                 `protobuf:"varint,15,opt,name=deleted_bytes,json=deletedBytes" json:"deleted_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Collection) Reset() {
+	*x = Collection{}
+	mi := &file_api_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Collection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Collection) ProtoMessage() {}
+
+func (x *Collection) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Collection.ProtoReflect.Descriptor instead.
+func (*Collection) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Collection) GetStep() string {
+	if x != nil {
+		return x.Step
+	}
+	return ""
+}
+
+func (x *Collection) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *Collection) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Collection) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Collection) GetExpiredLeases() uint64 {
+	if x != nil {
+		return x.ExpiredLeases
+	}
+	return 0
+}
+
+func (x *Collection) GetExpiredTrash() uint64 {
+	if x != nil {
+		return x.ExpiredTrash
+	}
+	return 0
+}
+
+func (x *Collection) GetTracedBlocks() uint64 {
+	if x != nil {
+		return x.TracedBlocks
+	}
+	return 0
+}
+
+func (x *Collection) GetTracedBytes() uint64 {
+	if x != nil {
+		return x.TracedBytes
+	}
+	return 0
+}
+
+func (x *Collection) GetLiveBytes() uint64 {
+	if x != nil {
+		return x.LiveBytes
+	}
+	return 0
+}
+
+func (x *Collection) GetDeadPacks() uint64 {
+	if x != nil {
+		return x.DeadPacks
+	}
+	return 0
+}
+
+func (x *Collection) GetDeadUploads() uint64 {
+	if x != nil {
+		return x.DeadUploads
+	}
+	return 0
+}
+
+func (x *Collection) GetCompactedPacks() uint64 {
+	if x != nil {
+		return x.CompactedPacks
+	}
+	return 0
+}
+
+func (x *Collection) GetCopiedBytes() uint64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *Collection) GetDeletedObjects() uint64 {
+	if x != nil {
+		return x.DeletedObjects
+	}
+	return 0
+}
+
+func (x *Collection) GetDeletedBytes() uint64 {
+	if x != nil {
+		return x.DeletedBytes
+	}
+	return 0
+}
+
+type SwitchCollectionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	On            bool                   `protobuf:"varint,1,opt,name=on" json:"on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwitchCollectionRequest) Reset() {
+	*x = SwitchCollectionRequest{}
+	mi := &file_api_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwitchCollectionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwitchCollectionRequest) ProtoMessage() {}
+
+func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwitchCollectionRequest.ProtoReflect.Descriptor instead.
+func (*SwitchCollectionRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SwitchCollectionRequest) GetOn() bool {
+	if x != nil {
+		return x.On
+	}
+	return false
+}
+
+type SwitchCollectionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwitchCollectionResponse) Reset() {
+	*x = SwitchCollectionResponse{}
+	mi := &file_api_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwitchCollectionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwitchCollectionResponse) ProtoMessage() {}
+
+func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwitchCollectionResponse.ProtoReflect.Descriptor instead.
+func (*SwitchCollectionResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
+}
+
 var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
@@ -197,9 +478,36 @@ const file_api_admin_proto_rawDesc = "" +
 	" \x03(\v2#.coppice.ServerStatus.CountersEntryR\bcounters\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012@\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\")\n" +
+	"\x0eCollectRequest\x12\x17\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\xf6\x03\n" +
+	"\n" +
+	"Collection\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\tR\x04step\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x18\n" +
+	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\x04R\x04from\x12%\n" +
+	"\x0eexpired_leases\x18\x05 \x01(\x04R\rexpiredLeases\x12#\n" +
+	"\rexpired_trash\x18\x06 \x01(\x04R\fexpiredTrash\x12#\n" +
+	"\rtraced_blocks\x18\a \x01(\x04R\ftracedBlocks\x12!\n" +
+	"\ftraced_bytes\x18\b \x01(\x04R\vtracedBytes\x12\x1d\n" +
+	"\n" +
+	"live_bytes\x18\t \x01(\x04R\tliveBytes\x12\x1d\n" +
+	"\n" +
+	"dead_packs\x18\n" +
+	" \x01(\x04R\tdeadPacks\x12!\n" +
+	"\fdead_uploads\x18\v \x01(\x04R\vdeadUploads\x12'\n" +
+	"\x0fcompacted_packs\x18\f \x01(\x04R\x0ecompactedPacks\x12!\n" +
+	"\fcopied_bytes\x18\r \x01(\x04R\vcopiedBytes\x12'\n" +
+	"\x0fdeleted_objects\x18\x0e \x01(\x04R\x0edeletedObjects\x12#\n" +
+	"\rdeleted_bytes\x18\x0f \x01(\x04R\fdeletedBytes\")\n" +
+	"\x17SwitchCollectionRequest\x12\x0e\n" +
+	"\x02on\x18\x01 \x01(\bR\x02on\"\x1a\n" +
+	"\x18SwitchCollectionResponse2\xd4\x01\n" +
 	"\x05Admin\x127\n" +
-	"\x06Status\x12\x16.coppice.StatusRequest\x1a\x15.coppice.ServerStatusB'Z github.com/coppicefs/coppice/api\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"\x06Status\x12\x16.coppice.StatusRequest\x1a\x15.coppice.ServerStatus\x129\n" +
+	"\aCollect\x12\x17.coppice.CollectRequest\x1a\x13.coppice.Collection0\x01\x12W\n" +
+	"\x10SwitchCollection\x12 .coppice.SwitchCollectionRequest\x1a!.coppice.SwitchCollectionResponseB'Z github.com/coppicefs/coppice/api\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -213,18 +521,26 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_admin_proto_goTypes = []any{
-	(*StatusRequest)(nil), // 0: coppice.StatusRequest
-	(*ServerStatus)(nil),  // 1: coppice.ServerStatus
-	nil,                   // 2: coppice.ServerStatus.CountersEntry
+	(*StatusRequest)(nil),            // 0: coppice.StatusRequest
+	(*ServerStatus)(nil),             // 1: coppice.ServerStatus
+	(*CollectRequest)(nil),           // 2: coppice.CollectRequest
+	(*Collection)(nil),               // 3: coppice.Collection
+	(*SwitchCollectionRequest)(nil),  // 4: coppice.SwitchCollectionRequest
+	(*SwitchCollectionResponse)(nil), // 5: coppice.SwitchCollectionResponse
+	nil,                              // 6: coppice.ServerStatus.CountersEntry
 }
 var file_api_admin_proto_depIdxs = []int32{
-	2, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
+	6, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
 	0, // 1: coppice.Admin.Status:input_type -> coppice.StatusRequest
-	1, // 2: coppice.Admin.Status:output_type -> coppice.ServerStatus
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
+	2, // 2: coppice.Admin.Collect:input_type -> coppice.CollectRequest
+	4, // 3: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
+	1, // 4: coppice.Admin.Status:output_type -> coppice.ServerStatus
+	3, // 5: coppice.Admin.Collect:output_type -> coppice.Collection
+	5, // 6: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -241,7 +557,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Status_FullMethodName = "/coppice.Admin/Status"
+	Admin_Status_FullMethodName           = "/coppice.Admin/Status"
+	Admin_Collect_FullMethodName          = "/coppice.Admin/Collect"
+	Admin_SwitchCollection_FullMethodName = "/coppice.Admin/SwitchCollection"
 )
 
 // AdminClient is the client API for Admin service.
@@ -30,6 +32,10 @@ const (
 type AdminClient interface {
 	// Status describes the server that is asked, from its own memory: it works without a quorum.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*ServerStatus, error)
+	// Collect makes a full collection on the server that is asked, and reports as it goes. It ends any other.
+	Collect(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Collection], error)
+	// SwitchCollection turns all collection off, or on again.
+	SwitchCollection(ctx context.Context, in *SwitchCollectionRequest, opts ...grpc.CallOption) (*SwitchCollectionResponse, error)
 }
 
 type adminClient struct {
@@ -50,6 +56,35 @@ func (c *adminClient) Status(ctx context.Context, in *StatusRequest, opts ...grp
 	return out, nil
 }
 
+func (c *adminClient) Collect(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Collection], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_Collect_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CollectRequest, Collection]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_CollectClient = grpc.ServerStreamingClient[Collection]
+
+func (c *adminClient) SwitchCollection(ctx context.Context, in *SwitchCollectionRequest, opts ...grpc.CallOption) (*SwitchCollectionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SwitchCollectionResponse)
+	err := c.cc.Invoke(ctx, Admin_SwitchCollection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -58,6 +93,10 @@ func (c *adminClient) Status(ctx context.Context, in *StatusRequest, opts ...grp
 type AdminServer interface {
 	// Status describes the server that is asked, from its own memory: it works without a quorum.
 	Status(context.Context, *StatusRequest) (*ServerStatus, error)
+	// Collect makes a full collection on the server that is asked, and reports as it goes. It ends any other.
+	Collect(*CollectRequest, grpc.ServerStreamingServer[Collection]) error
+	// SwitchCollection turns all collection off, or on again.
+	SwitchCollection(context.Context, *SwitchCollectionRequest) (*SwitchCollectionResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -70,6 +109,12 @@ type UnimplementedAdminServer struct{}
 
 func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*ServerStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedAdminServer) Collect(*CollectRequest, grpc.ServerStreamingServer[Collection]) error {
+	return status.Error(codes.Unimplemented, "method Collect not implemented")
+}
+func (UnimplementedAdminServer) SwitchCollection(context.Context, *SwitchCollectionRequest) (*SwitchCollectionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SwitchCollection not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -110,6 +155,35 @@ func _Admin_Status_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Collect_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CollectRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).Collect(m, &grpc.GenericServerStream[CollectRequest, Collection]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_CollectServer = grpc.ServerStreamingServer[Collection]
+
+func _Admin_SwitchCollection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SwitchCollectionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SwitchCollection(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SwitchCollection_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SwitchCollection(ctx, req.(*SwitchCollectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -121,7 +195,17 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Status",
 			Handler:    _Admin_Status_Handler,
 		},
+		{
+			MethodName: "SwitchCollection",
+			Handler:    _Admin_SwitchCollection_Handler,
+		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Collect",
+			Handler:       _Admin_Collect_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "api/admin.proto",
 }

@@ -330,6 +330,7 @@ type Pack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Added         uint64                 `protobuf:"varint,1,opt,name=added" json:"added,omitempty"` // the first version that may use it
 	Size          uint64                 `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
+	Oldest        uint64                 `protobuf:"varint,3,opt,name=oldest" json:"oldest,omitempty"` // if compaction wrote it: no pack that is forwarded to it has a lower number
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +375,13 @@ func (x *Pack) GetAdded() uint64 {
 func (x *Pack) GetSize() uint64 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *Pack) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
 	}
 	return 0
 }
@@ -588,6 +596,153 @@ func (x *Setting) GetValue() uint64 {
 	return 0
 }
 
+// Schedule is what one collection leaves for the next, to choose how far back to trace.
+type Schedule struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Generations []*Generation          `protobuf:"bytes,1,rep,name=generations" json:"generations,omitempty"`                  // oldest first
+	Horizon     uint64                 `protobuf:"varint,2,opt,name=horizon" json:"horizon,omitempty"`                         // the last one that was collected up to
+	BooksSince  uint64                 `protobuf:"varint,3,opt,name=books_since,json=booksSince" json:"books_since,omitempty"` // no pack of books before this is left
+	Ended       uint64                 `protobuf:"varint,4,opt,name=ended" json:"ended,omitempty"`                             // about the version of its last commit
+	// The most that was kept at any horizon since the last full trace.
+	PeakEntries   uint64 `protobuf:"varint,5,opt,name=peak_entries,json=peakEntries" json:"peak_entries,omitempty"`
+	PeakBytes     uint64 `protobuf:"varint,6,opt,name=peak_bytes,json=peakBytes" json:"peak_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schedule) Reset() {
+	*x = Schedule{}
+	mi := &file_internal_books_books_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schedule) ProtoMessage() {}
+
+func (x *Schedule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_books_books_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
+func (*Schedule) Descriptor() ([]byte, []int) {
+	return file_internal_books_books_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Schedule) GetGenerations() []*Generation {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *Schedule) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Schedule) GetBooksSince() uint64 {
+	if x != nil {
+		return x.BooksSince
+	}
+	return 0
+}
+
+func (x *Schedule) GetEnded() uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *Schedule) GetPeakEntries() uint64 {
+	if x != nil {
+		return x.PeakEntries
+	}
+	return 0
+}
+
+func (x *Schedule) GetPeakBytes() uint64 {
+	if x != nil {
+		return x.PeakBytes
+	}
+	return 0
+}
+
+// Generation is the packs that one trace judged together.
+type Generation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from" json:"from,omitempty"` // the lowest pack number
+	Size          uint64                 `protobuf:"varint,2,opt,name=size" json:"size,omitempty"` // the bytes that it left
+	WrittenSince  uint64                 `protobuf:"varint,3,opt,name=written_since,json=writtenSince" json:"written_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Generation) Reset() {
+	*x = Generation{}
+	mi := &file_internal_books_books_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Generation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Generation) ProtoMessage() {}
+
+func (x *Generation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_books_books_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
+func (*Generation) Descriptor() ([]byte, []int) {
+	return file_internal_books_books_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Generation) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Generation) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Generation) GetWrittenSince() uint64 {
+	if x != nil {
+		return x.WrittenSince
+	}
+	return 0
+}
+
 var File_internal_books_books_proto protoreflect.FileDescriptor
 
 const file_internal_books_books_proto_rawDesc = "" +
@@ -610,10 +765,11 @@ const file_internal_books_books_proto_rawDesc = "" +
 	"\x05Graft\"2\n" +
 	"\x06Upload\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"0\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"H\n" +
 	"\x04Pack\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"]\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"]\n" +
 	"\aForward\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
 	"\x04from\x18\x02 \x03(\rR\x04from\x12\x16\n" +
@@ -625,7 +781,21 @@ const file_internal_books_books_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x1f\n" +
 	"\aSetting\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05valueB4Z+github.com/coppicefs/coppice/internal/books\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\xda\x01\n" +
+	"\bSchedule\x12;\n" +
+	"\vgenerations\x18\x01 \x03(\v2\x19.coppice.books.GenerationR\vgenerations\x12\x18\n" +
+	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12\x1f\n" +
+	"\vbooks_since\x18\x03 \x01(\x04R\n" +
+	"booksSince\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\x04R\x05ended\x12!\n" +
+	"\fpeak_entries\x18\x05 \x01(\x04R\vpeakEntries\x12\x1d\n" +
+	"\n" +
+	"peak_bytes\x18\x06 \x01(\x04R\tpeakBytes\"Y\n" +
+	"\n" +
+	"Generation\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12#\n" +
+	"\rwritten_since\x18\x03 \x01(\x04R\fwrittenSinceB4Z+github.com/coppicefs/coppice/internal/books\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_books_books_proto_rawDescOnce sync.Once
@@ -639,26 +809,29 @@ func file_internal_books_books_proto_rawDescGZIP() []byte {
 	return file_internal_books_books_proto_rawDescData
 }
 
-var file_internal_books_books_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_books_books_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_books_books_proto_goTypes = []any{
-	(*Name)(nil),    // 0: coppice.books.Name
-	(*Lease)(nil),   // 1: coppice.books.Lease
-	(*Hold)(nil),    // 2: coppice.books.Hold
-	(*Trashed)(nil), // 3: coppice.books.Trashed
-	(*Graft)(nil),   // 4: coppice.books.Graft
-	(*Upload)(nil),  // 5: coppice.books.Upload
-	(*Pack)(nil),    // 6: coppice.books.Pack
-	(*Forward)(nil), // 7: coppice.books.Forward
-	(*Fold)(nil),    // 8: coppice.books.Fold
-	(*Epoch)(nil),   // 9: coppice.books.Epoch
-	(*Setting)(nil), // 10: coppice.books.Setting
+	(*Name)(nil),       // 0: coppice.books.Name
+	(*Lease)(nil),      // 1: coppice.books.Lease
+	(*Hold)(nil),       // 2: coppice.books.Hold
+	(*Trashed)(nil),    // 3: coppice.books.Trashed
+	(*Graft)(nil),      // 4: coppice.books.Graft
+	(*Upload)(nil),     // 5: coppice.books.Upload
+	(*Pack)(nil),       // 6: coppice.books.Pack
+	(*Forward)(nil),    // 7: coppice.books.Forward
+	(*Fold)(nil),       // 8: coppice.books.Fold
+	(*Epoch)(nil),      // 9: coppice.books.Epoch
+	(*Setting)(nil),    // 10: coppice.books.Setting
+	(*Schedule)(nil),   // 11: coppice.books.Schedule
+	(*Generation)(nil), // 12: coppice.books.Generation
 }
 var file_internal_books_books_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	12, // 0: coppice.books.Schedule.generations:type_name -> coppice.books.Generation
+	1,  // [1:1] is the sub-list for method output_type
+	1,  // [1:1] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_books_books_proto_init() }
@@ -672,7 +845,7 @@ func file_internal_books_books_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_books_books_proto_rawDesc), len(file_internal_books_books_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

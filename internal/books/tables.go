@@ -23,10 +23,18 @@ var (
 	Folds    = Table[*Fold]{"f"}    // Descending, of the version folded
 	Epochs   = Table[*Epoch]{"e"}   // Descending, of the epoch's first version
 	Settings = Table[*Setting]{"s"} // the constants below
+
+	Schedules = Table[*Schedule]{"c"} // the empty string
 )
 
 // HorizonKey is the setting for the oldest version that is kept without being held. It is always a fold's.
 const HorizonKey = "horizon"
+
+// CollectionOffKey is the setting that, while it is there, stops all collection.
+const CollectionOffKey = "collection-off"
+
+// CollectorKey is the setting for the nonce of the last ticket that a collection took.
+const CollectorKey = "collector"
 
 // Ascending is a key that sorts as its number does.
 func Ascending(number uint64) string { return fmt.Sprintf("%016x", number) }

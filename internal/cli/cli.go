@@ -17,7 +17,7 @@ func commands() []*cobra.Command {
 		mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
 		mvCommand(), cpCommand(), lnCommand(), rmCommand(),
 		versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand(), mountCommand(),
-		quotaCommand(), statusCommand(), serveCommand(), initCommand(),
+		quotaCommand(), statusCommand(), gcCommand(), serveCommand(), initCommand(),
 	}
 }
 

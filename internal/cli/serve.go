@@ -94,6 +94,7 @@ server hands over its work before it stops.`,
 	flags.BoolVar(&cfg.Follow, "follow", false, "serve clients without being a member of the register")
 	flags.DurationVar(&cfg.History, "history", server.DefaultHistory, "how long every version stays readable")
 	flags.DurationVar(&cfg.Trash, "trash", server.DefaultTrash, "how long the trash keeps what is deleted")
+	flags.DurationVar(&cfg.Collect.Every, "gc-every", 0, "the time between collections; negative for none (default: half of --history, at most 1h)")
 	flags.Int64Var(&cacheMiB, "cache", server.DefaultCache>>20, "`MiB` of blocks and packs to keep in memory")
 	flags.DurationVar(&cfg.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
 	flags.DurationVar(&cfg.Commit.FoldEvery, "fold-every", 0, "the time between folds")

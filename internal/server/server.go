@@ -20,6 +20,7 @@ import (
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/commit"
 	"github.com/coppicefs/coppice/internal/depot"
+	"github.com/coppicefs/coppice/internal/gc"
 	"github.com/coppicefs/coppice/internal/objstore"
 	"github.com/coppicefs/coppice/internal/peer"
 	"github.com/coppicefs/coppice/internal/register"
@@ -46,6 +47,7 @@ type Config struct {
 	History, Trash time.Duration
 	CacheBytes     int64
 	Commit         commit.Options
+	Collect        gc.Options
 	Logger         *slog.Logger
 }
 
@@ -76,6 +78,7 @@ type tree struct {
 	log       chain.Log
 	replica   *replica.Replica
 	committer *commit.Committer
+	collector *gc.Collector
 	peers     *peer.Peers
 }
 
@@ -131,6 +134,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	wg.Go(func() { t.replica.Run(ctx) })
 	wg.Go(func() { t.committer.Run(ctx) })
+	wg.Go(func() { t.collector.Run(ctx) })
 	wg.Go(func() { t.peers.Run(ctx, t.log.Depot.Keep) })
 	wg.Go(func() { s.trackMembers(ctx) })
 	wg.Wait()
@@ -162,6 +166,7 @@ func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk obj
 	t.committer = commit.New(commit.Config{
 		Options: cfg.Commit, Log: t.log, Register: cfg.Register, Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,
 	})
+	t.collector = s.newCollector(t)
 	return t
 }
 

@@ -35,11 +35,14 @@ func (s *Server) Counters() map[string]uint64 {
 	if t == nil {
 		return counters
 	}
-	c, d := t.committer, t.log.Depot
+	c, d, g := t.committer, t.log.Depot, t.collector
 	for name, counter := range map[string]interface{ Load() uint64 }{
 		"terms": &c.Terms, "swings": &c.Swings, "commits": &c.Commits, "folds": &c.Folds, "writes": &c.Writes,
 		"writes_rebased": &c.Rebased, "writes_parked": &c.Parked, "writes_shed": &c.Shed,
 		"block_reads": &d.BlockReads, "peer_reads": &d.PeerReads,
+		"collections": &g.Collections, "collections_full": &g.Full, "collections_failed": &g.Failed,
+		"gc_traced_blocks": &g.TracedBlocks, "gc_traced_bytes": &g.TracedBytes, "gc_copied_bytes": &g.CopiedBytes,
+		"gc_deleted_objects": &g.DeletedObjects, "gc_deleted_bytes": &g.DeletedBytes,
 	} {
 		counters[name] = counter.Load()
 	}

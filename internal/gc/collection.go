@@ -1,0 +1,183 @@
+package gc
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/tree"
+)
+
+// collection is one run of the collector. A dry run takes the same steps, on books of its own.
+type collection struct {
+	*Collector
+	Request
+	report *api.Collection
+	state  *chain.State // the snapshot
+	books  books.Books  // its books
+	ticket *ticket      // nil in a dry run
+	doomed []object     // condemned, and not yet deleted
+
+	wouldDelete *recentKeys // in a dry run
+}
+
+var errOff = api.Errorf(api.Code_CONFLICT, "", "collection is turned off")
+
+func (c *collection) run(ctx context.Context) error {
+	ctx, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	if err := c.look(ctx); err != nil {
+		return err
+	}
+	switch off, err := books.Settings.Get(c.books, books.CollectionOffKey); {
+	case err != nil:
+		return err
+	case off.Value != nil && c.Routine:
+		return nil
+	case off.Value != nil && !c.DryRun:
+		return errOff
+	}
+	limit := c.horizonLimit()
+	if c.Routine {
+		if busy, err := c.anotherIsAtWork(); busy || err != nil {
+			return err
+		}
+		if due, err := c.due(limit); err != nil {
+			return err
+		} else if !due {
+			return c.sweep(ctx) // which commits nothing, so that an idle tree stays idle
+		}
+	}
+	if !c.DryRun {
+		if err := c.takeTicket(ctx); err != nil {
+			return err
+		}
+		defer c.ticket.keepAlive(ctx, abandon)()
+	}
+	if err := c.collect(ctx, limit); err != nil {
+		return fmt.Errorf("%s: %w", c.report.GetStep(), cmp.Or(context.Cause(ctx), err))
+	}
+	c.step("done")
+	return nil
+}
+
+func (c *collection) collect(ctx context.Context, limit uint64) error {
+	c.step("expiring")
+	if err := c.expire(ctx); err != nil {
+		return err
+	}
+	k, err := c.advanceHorizon(ctx, limit)
+	if err != nil {
+		return err
+	}
+	sched, err := c.schedule(k)
+	if err != nil {
+		return err
+	}
+	c.report.Horizon, c.report.From = k.horizon.Number, sched.from
+
+	c.step("tracing")
+	c.cfg.Reach(ctx, BeforeTrace)
+	p, err := c.plan(ctx, k, sched)
+	if err != nil {
+		return err
+	}
+	c.step("compacting")
+	if err := c.compact(ctx, p.sparse); err != nil {
+		return err
+	}
+	c.step("deleting")
+	if err := c.condemn(ctx, p); err != nil {
+		return err
+	}
+	c.step("sweeping")
+	if err := c.sweep(ctx); err != nil || c.DryRun {
+		return err
+	}
+	c.cfg.Reach(ctx, BeforeFinish)
+	return c.ticket.finish(ctx, books.Schedules.Set("", sched.after(p.remaining, c.ticket.version())))
+}
+
+// step tells whoever is watching how far the collection has come.
+func (c *collection) step(name string) {
+	c.report.Step = name
+	if c.Progress != nil {
+		c.Progress(proto.CloneOf(c.report))
+	}
+}
+
+// look takes a new snapshot.
+func (c *collection) look(ctx context.Context) error {
+	if c.DryRun && c.state != nil {
+		return nil
+	}
+	s, err := c.cfg.Latest(ctx)
+	if err == nil {
+		c.state, c.books = s, c.cfg.Log.Books(ctx, s)
+	}
+	return err
+}
+
+// nowMs is the committer's time once there is a ticket: it set the times that are compared with it.
+func (c *collection) nowMs() int64 {
+	if c.ticket != nil {
+		return c.state.TimeMs
+	}
+	return max(c.state.TimeMs, c.cfg.Now().UnixMilli())
+}
+
+// An edit is rows that must change in one commit, if others are as expected.
+type edit struct {
+	expect, change []books.Change
+}
+
+func changing(rows ...books.Change) edit { return edit{change: rows} }
+
+// maxAmendment is the size, in bytes and in rows, up to which edits share a commit. Clients' writes wait in the same one.
+const (
+	maxAmendment     = 64 << 10
+	maxAmendmentRows = 512
+)
+
+// amend commits edits, in order.
+func (c *collection) amend(ctx context.Context, edits ...edit) error {
+	for len(edits) > 0 {
+		var all edit
+		for size := 0; len(edits) > 0 && size < maxAmendment && len(all.change) < maxAmendmentRows; edits = edits[1:] {
+			all.expect, all.change = append(all.expect, edits[0].expect...), append(all.change, edits[0].change...)
+			for _, row := range edits[0].change {
+				size += len(row.Key) + len(row.Row.Value)
+			}
+		}
+		var err error
+		if c.DryRun {
+			err = c.pretend(all.change)
+		} else {
+			err = c.ticket.commit(ctx, all)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collection) pretend(changes []books.Change) (err error) {
+	rows := tree.NewEditor(c.books.Reader)
+	for _, change := range changes {
+		if change.Delete {
+			err = rows.Delete(&c.books.Tree, change.Key)
+		} else {
+			err = rows.Put(&c.books.Tree, change.Key, change.Row)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}

@@ -1,0 +1,113 @@
+package gc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sort"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/chain"
+)
+
+// maxExpiries bounds the leases, and the items of trash, that one collection ends.
+const maxExpiries = 1 << 20
+
+// overdue returns the edits that end the leases, and the trash, whose time is up.
+func (c *collection) overdue() (leases, trash []edit, err error) {
+	now := c.nowMs()
+	for lease, err := range books.Leases.Scan(c.books, "") {
+		if err != nil {
+			return nil, nil, err
+		}
+		if lease.Value.GetExpiresMs() <= now && len(leases) < maxExpiries {
+			unrenewed := []books.Change{books.Leases.Set(lease.Key, lease.Value)}
+			leases = append(leases, edit{unrenewed, books.EndLease(lease)})
+		}
+	}
+	for item, err := range books.Trash.Scan(c.books, "") {
+		if err != nil || item.Value.GetTimeMs()+c.cfg.Trash.Milliseconds() > now || len(trash) == maxExpiries {
+			return leases, trash, err
+		}
+		trash = append(trash, changing(books.Trash.Delete(item.Key)))
+	}
+	return leases, trash, nil
+}
+
+func (c *collection) expire(ctx context.Context) error {
+	leases, trash, err := c.overdue()
+	if err != nil {
+		return err
+	}
+	c.cfg.Reach(ctx, BeforeExpiry)
+	switch err := c.amend(ctx, leases...); {
+	case err == nil:
+		c.report.ExpiredLeases = uint64(len(leases))
+	case !errors.Is(err, api.Code_CONFLICT): // one was renewed or used just in time; the others can wait
+		return err
+	}
+	c.report.ExpiredTrash = uint64(len(trash))
+	return c.amend(ctx, trash...)
+}
+
+// horizonLimit returns the newest version that the horizon may move to. A state
+// that was built on an older fold than the horizon has refs that nothing keeps, so
+// the limit is this server's base, or the fold before while others may be behind.
+func (c *collection) horizonLimit() uint64 {
+	s := c.state
+	if s.Base == s.Fold.Number && c.nowMs()-s.TimeMs < c.cfg.slack().Milliseconds() {
+		return s.Base - 1
+	}
+	return s.Base
+}
+
+// nextHorizon returns the horizon's fold, and the newest one up to limit that history has no more need to reach behind.
+func (c *collection) nextHorizon(limit uint64) (now, next *chain.Fold, err error) {
+	horizon, err := c.books.Horizon()
+	if err != nil {
+		return nil, nil, err
+	}
+	if now, err = c.foldAt(horizon); err != nil {
+		return nil, nil, err
+	}
+	cutoff := c.nowMs() - c.cfg.History.Milliseconds()
+	steps := sort.Search(int(max(limit, horizon)-horizon), func(i int) bool {
+		fold, foldErr := c.foldAt(horizon + uint64(i) + 1)
+		err = cmp.Or(err, foldErr)
+		return err != nil || fold.TimeMs > cutoff
+	})
+	if err == nil {
+		next, err = c.foldAt(horizon + uint64(steps))
+	}
+	return now, next, err
+}
+
+func (c *collection) foldAt(version uint64) (*chain.Fold, error) {
+	fold, err := chain.FoldAt(c.books, version)
+	if err == nil && fold == nil {
+		err = api.Errorf(api.Code_CORRUPT, "", "the books have no fold for version %d, which is kept", version)
+	}
+	return fold, err
+}
+
+// advanceHorizon commits the horizon, and only then takes the snapshot that says what is kept.
+func (c *collection) advanceHorizon(ctx context.Context, limit uint64) (*kept, error) {
+	now, next, err := c.nextHorizon(limit)
+	if err != nil {
+		return nil, err
+	}
+	c.cfg.Reach(ctx, BeforeHorizon)
+	if next.Number > now.Number {
+		if err := c.amend(ctx, changing(books.Settings.Set(books.HorizonKey, &books.Setting{Value: next.Number}))); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.look(ctx); err != nil {
+		return nil, err
+	}
+	if c.state.Base < next.Number {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "this server has not adopted the horizon's fold yet")
+	}
+	return c.keptFrom(next)
+}

@@ -1,0 +1,71 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/gc"
+)
+
+// progressEvery spaces the reports of a collection within one step.
+const progressEvery = 250 * time.Millisecond
+
+func (s *Server) newCollector(t *tree) *gc.Collector {
+	return gc.New(gc.Config{
+		Options: s.cfg.Collect, History: s.cfg.History, Trash: s.cfg.Trash, Log: t.log, Logger: s.cfg.Logger,
+		Latest: t.replica.Latest, OnDuty: s.collects,
+		Commit: func(ctx context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
+			return t.commit(ctx, "the collector", a, ops...)
+		},
+	})
+}
+
+// collects reports whether routine collections fall to this server. They go to the
+// first member in reach that is not the committer, which has enough to do.
+func (s *Server) collects(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	status := s.cfg.Register.Status(ctx)
+	var others []string
+	for _, m := range status.Members {
+		if m.Reachable && m.Votes && !m.Leads {
+			others = append(others, m.Address)
+		}
+	}
+	if len(others) == 0 {
+		return status.Leader == s.cfg.Address
+	}
+	return slices.Min(others) == s.cfg.Address
+}
+
+// Collect implements api.AdminServer.
+func (s *Server) Collect(req *api.CollectRequest, stream api.Admin_CollectServer) error {
+	t, err := s.ready()
+	if err != nil {
+		return err
+	}
+	step, now := "", rate.NewLimiter(rate.Every(progressEvery), 1)
+	_, err = t.collector.Collect(stream.Context(), gc.Request{DryRun: req.GetDryRun(), Progress: func(c *api.Collection) {
+		if now.Allow() || c.GetStep() != step {
+			step, _ = c.GetStep(), stream.Send(c) // a broken stream ends its context, and so the collection
+		}
+	}})
+	if err != nil {
+		return api.AsError(err)
+	}
+	return nil
+}
+
+// SwitchCollection implements api.AdminServer.
+func (s *Server) SwitchCollection(ctx context.Context, req *api.SwitchCollectionRequest) (*api.SwitchCollectionResponse, error) {
+	t, err := s.ready()
+	if err != nil {
+		return nil, err
+	}
+	return new(api.SwitchCollectionResponse), t.collector.Switch(ctx, req.GetOn())
+}
