@@ -56,7 +56,7 @@ const PackHeader = "coppice pack 1\n"
 // PackSize is the size at which a Writer starts a new pack.
 const PackSize = 4 << 20
 
-// MaxBlock bounds a block's canonical form, and so what a forged one can make us allocate.
+// MaxBlock bounds what a compressed block expands to, and so what a forged one can make us allocate.
 const MaxBlock = 256 << 20
 
 // A stored block is one byte that names its compression, then the bytes.
@@ -108,9 +108,10 @@ func (w *Writer) Flush() {
 
 // Compress appends the stored form of data to b. It returns scratch for reuse.
 func Compress(b, data, scratch []byte) (out, reuse []byte) {
-	scratch = s2.Encode(scratch[:cap(scratch)], data)
-	if len(scratch) < len(data) {
-		return append(append(b, compressed), scratch...), scratch
+	if len(data) <= MaxBlock { // or nobody would expand it
+		if scratch = s2.Encode(scratch[:cap(scratch)], data); len(scratch) < len(data) {
+			return append(append(b, compressed), scratch...), scratch
+		}
 	}
 	return append(append(b, plain), data...), scratch
 }
