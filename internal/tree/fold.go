@@ -102,10 +102,7 @@ func (f *Folder[V]) fold(t Tree[V]) (Tree[V], error) {
 }
 
 func (f *Folder[V]) write(n *node[V]) (*block.Ref, error) {
-	keys, children, err := f.mergeSmall(n)
-	if err != nil {
-		return nil, err
-	}
+	keys, children := f.mergeSmall(n)
 	b := wire.AppendUint(append(f.buffer(), n.height), uint64(len(keys)))
 	for i, key := range keys {
 		if i == 0 && n.height > 0 {
@@ -113,6 +110,7 @@ func (f *Folder[V]) write(n *node[V]) (*block.Ref, error) {
 		}
 		b = wire.AppendString(b, key)
 	}
+	var err error
 	for _, value := range n.values {
 		if b, err = f.Append(b, value); err != nil {
 			return nil, err
@@ -139,35 +137,32 @@ func (f *Folder[V]) buffer() []byte {
 
 // mergeSmall returns the keys and children of n, with each dirty child that is
 // under a quarter full joined to a neighbour where the two fit in one node.
-func (f *Folder[V]) mergeSmall(n *node[V]) ([]string, []Tree[V], error) {
+func (f *Folder[V]) mergeSmall(n *node[V]) ([]string, []Tree[V]) {
 	small := func(t Tree[V]) bool { return t.node != nil && len(t.node.keys)*4 <= f.Format.Fanout }
 	keys, children := n.keys, n.children
 	for i := 1; i < len(children); i++ {
 		if !small(children[i-1]) && !small(children[i]) {
 			continue
 		}
-		joined, err := f.join(children[i-1], keys[i], children[i])
-		if err != nil {
-			return nil, nil, err
-		}
-		if joined != nil {
+		if joined := f.join(children[i-1], keys[i], children[i]); joined != nil {
 			keys = slices.Concat(keys[:i], keys[i+1:])
 			children = slices.Concat(children[:i-1], []Tree[V]{{node: joined}}, children[i+1:])
 			i--
 		}
 	}
-	return keys, children, nil
+	return keys, children
 }
 
 // join returns two neighbours, which meet at key, as one node, or nil if they do not fit.
-func (f *Folder[V]) join(a Tree[V], key string, b Tree[V]) (*node[V], error) {
+// One that cannot be read stays as it is: a damaged block must not fail every fold from then on.
+func (f *Folder[V]) join(a Tree[V], key string, b Tree[V]) *node[V] {
 	left, err := f.load(a)
 	if err != nil {
-		return nil, err
+		return nil
 	}
 	right, err := f.load(b)
 	if err != nil || len(left.keys)+len(right.keys) > f.Format.Fanout {
-		return nil, err
+		return nil
 	}
 	n := &node[V]{
 		keys:     slices.Concat(left.keys, right.keys),
@@ -178,5 +173,5 @@ func (f *Folder[V]) join(a Tree[V], key string, b Tree[V]) (*node[V], error) {
 	if n.height > 0 {
 		n.keys[len(left.keys)] = key
 	}
-	return n, nil
+	return n
 }
