@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"strings"
 	"unsafe"
 
 	"github.com/coppicefs/coppice/internal/block"
@@ -131,8 +132,22 @@ func (c *Change) Decode(in *wire.Reader) {
 		c.Entry.Decode(in)
 	case Move, Copy:
 		c.From = in.Text()
-	case Remove:
-	default:
+	}
+	if !c.replayable() {
 		in.Fail()
 	}
+}
+
+// replayable is as much of Check as Replay relies on. Every follower runs it on every change, so it reads no more than it must.
+func (c *Change) replayable() bool {
+	absolute := func(path string) bool { return strings.HasPrefix(path, "/") }
+	switch c.Type {
+	case Put, Update:
+		return absolute(c.Path) && c.Parents < len(c.Path)
+	case Copy:
+		return absolute(c.Path) && absolute(c.From)
+	case Move:
+		return absolute(c.Path) && absolute(c.From) && c.From != "/"
+	}
+	return c.Type == Remove && absolute(c.Path) && c.Path != "/"
 }

@@ -136,8 +136,15 @@ func (e *Editor) reachEntry(path string, side int) (place, error) {
 	return p, err
 }
 
-// link puts entry, or nothing, at p, and brings the stamps and totals above it up to date.
+// link puts another entry, or nothing, at p. As in POSIX, that modifies its directory.
 func (e *Editor) link(p place, entry *Entry) {
+	if e.set(p, entry); len(p.dirs) > 0 {
+		p.dirs[len(p.dirs)-1].Mtime = e.timeMs * 1e6
+	}
+}
+
+// set changes what is at p, and brings the stamps and totals above it up to date.
+func (e *Editor) set(p place, entry *Entry) {
 	if p.entry != nil && p.entry.IsDir() {
 		e.trails = nil // some may run through it
 	}
@@ -154,9 +161,6 @@ func (e *Editor) link(p place, entry *Entry) {
 	}
 	if err != nil {
 		panic(fmt.Sprintf("namespace: a place that was reached needed a block: %v", err))
-	}
-	if entry == nil || entry.Attached == e.version {
-		parent.Mtime = e.timeMs * 1e6
 	}
 	delta := entry.Totals().minus(p.entry.Totals())
 	for _, dir := range p.dirs {
@@ -214,7 +218,7 @@ func (e *Editor) move(from, to place) {
 func (e *Editor) update(p place, like *Entry) {
 	c := *p.entry
 	c.Mode, c.Mtime, c.Extra, c.Changed, c.owner = like.Mode, like.Mtime, like.Extra, e.version, 0
-	e.link(p, &c)
+	e.set(p, &c)
 }
 
 // source returns a clone of the entry at path.
@@ -251,6 +255,7 @@ func (e *Editor) Replay(c *Change) (displaced *Entry, err error) {
 		e.move(from, to)
 	case c.Type == Update:
 		e.update(to, entry)
+		return nil, nil
 	default:
 		e.link(to, e.withParents(to.missing, entry))
 	}

@@ -1,0 +1,90 @@
+// Package optest lets tests write operations as short lines of text.
+package optest
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// Parse reads one operation, and panics if it cannot. The forms are:
+//
+//	mkdir PATH [-p]
+//	put PATH [DATA] [-replace] [-trash]
+//	mv FROM TO [-replace] [-trash]
+//	cp FROM TO [-replace] [-force] [seen=V]
+//	rm PATH [-r] [-force] [-trash] [seen=V]
+//	touch PATH mtime=N
+//	quota PATH [bytes=N] [entries=N]
+//	guard PATH seen=V [-unchanged]
+//	name NAME [at=V]
+//	release NAME
+func Parse(text string) *api.Op {
+	l := line(strings.Fields(text))
+	switch a, b := l.arg(1), l.arg(2); l.arg(0) {
+	case "mkdir":
+		return &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: a, Parents: l.has("-p")}}}
+	case "put":
+		return &api.Op{Op: &api.Op_Put{Put: &api.Put{
+			Path: a, Content: &api.Put_Data{Data: []byte(b)}, Replace: l.has("-replace"), Trash: l.has("-trash"),
+		}}}
+	case "mv":
+		return &api.Op{Op: &api.Op_Move{Move: &api.Move{From: a, To: b, Replace: l.has("-replace"), Trash: l.has("-trash")}}}
+	case "cp":
+		return &api.Op{Op: &api.Op_Copy{Copy: &api.Copy{
+			From: a, To: b, Replace: l.has("-replace"), Force: l.has("-force"), Seen: l.number("seen"),
+		}}}
+	case "rm":
+		return &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{
+			Path: a, Recursive: l.has("-r"), Force: l.has("-force"), Trash: l.has("-trash"), Seen: l.number("seen"),
+		}}}
+	case "touch":
+		return &api.Op{Op: &api.Op_Update{Update: &api.Update{Path: a, Metadata: &api.Metadata{MtimeNs: new(int64(l.number("mtime")))}}}}
+	case "quota":
+		return &api.Op{Op: &api.Op_Update{Update: &api.Update{Path: a, Quota: &api.Quota{Bytes: l.number("bytes"), Entries: l.number("entries")}}}}
+	case "guard":
+		return &api.Op{Op: &api.Op_Guard{Guard: &api.Guard{Path: a, Seen: l.number("seen"), Unchanged: l.has("-unchanged")}}}
+	case "name":
+		return &api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: a, Version: l.number("at")}}}
+	case "release":
+		return &api.Op{Op: &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: a}}}
+	}
+	panic(fmt.Sprintf("optest: %q is not an operation", text))
+}
+
+// Ops parses the operations of one transaction, which are separated by semicolons.
+func Ops(format string, args ...any) (ops []*api.Op) {
+	for text := range strings.SplitSeq(fmt.Sprintf(format, args...), ";") {
+		ops = append(ops, Parse(text))
+	}
+	return ops
+}
+
+type line []string
+
+func (l line) has(flag string) bool { return slices.Contains(l, flag) }
+
+// arg returns the i-th word that is not an option.
+func (l line) arg(i int) string {
+	words := slices.DeleteFunc(slices.Clone(l), func(w string) bool { return w[0] == '-' || strings.Contains(w, "=") })
+	if i < len(words) {
+		return words[i]
+	}
+	return ""
+}
+
+func (l line) number(name string) uint64 {
+	for _, word := range l {
+		if digits, ok := strings.CutPrefix(word, name+"="); ok {
+			n, err := strconv.ParseUint(digits, 10, 64)
+			if err != nil {
+				panic(err)
+			}
+			return n
+		}
+	}
+	return 0
+}
