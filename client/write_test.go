@@ -124,9 +124,11 @@ func TestNobodyMovesWhenAllServersAreBusy(t *testing.T) {
 			ok(t, err)
 			time.Sleep(10 * time.Second)
 		}
-		if last != "a" || len(s.received()) != 3 {
-			t.Fatalf("%d attempts, the last at %s", len(s.received()), last)
-		}
+		s.locked(func() {
+			if sessions := s.servers["a"].sessions; last != "a" || sessions != 1 || len(s.writes) != 3 {
+				t.Errorf("%d attempts, the last at %s; %d sessions with a", len(s.writes), last, sessions)
+			}
+		})
 	})
 }
 
