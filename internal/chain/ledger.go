@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/coppicefs/coppice/api"
@@ -143,17 +144,30 @@ func decodeLedger(data string) (*Ledger, error) {
 	return l, in.Close()
 }
 
+// ReadLedger returns the ledger that f wrote.
+func (f *Fold) ReadLedger(src block.Source) (*Ledger, error) {
+	if f.Ledger == nil {
+		return &Ledger{clients: map[ClientID]*client{}}, nil
+	}
+	data, err := block.Bytes(src, f.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	ledger, err := decodeLedger(data)
+	if err != nil {
+		return nil, f.Ledger.Corrupt(err)
+	}
+	return ledger, nil
+}
+
 // Ledger returns the ledger as of s.
 func (l Log) Ledger(ctx context.Context, s *State) (*Ledger, error) {
-	ledger := &Ledger{clients: map[ClientID]*client{}}
-	if ref := s.Fold.Ledger; ref != nil {
-		data, err := block.Bytes(l.Depot.Urgent(ctx), ref)
-		if err != nil {
-			return nil, err
-		}
-		if ledger, err = decodeLedger(data); err != nil {
-			return nil, ref.Corrupt(err)
-		}
+	ledger, err := s.Fold.ReadLedger(l.Depot.Urgent(ctx))
+	if errors.Is(err, api.Code_CORRUPT) {
+		// Forgetting is always safe. Without a ledger nobody could commit again.
+		ledger = &Ledger{clients: map[ClientID]*client{}, floor: s.Fold.Number}
+	} else if err != nil {
+		return nil, err
 	}
 	for _, c := range s.Since(s.Fold.Number) {
 		for _, o := range c.Outcomes {
