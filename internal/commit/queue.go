@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
 )
@@ -32,8 +34,14 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 	const perOp = 128 // about what a path and an entry come to
 	p := &pending{Request: req, done: done, size: perOp, oneStep: oneStep(req)}
 	for _, op := range req.GetWrite().GetOps() {
-		put := op.GetPut()
-		p.size += perOp + len(put.GetPath()) + len(put.GetData()) + 40*len(put.GetUpload().GetChunks())
+		if put := op.GetPut(); put != nil && put.GetMetadata() == nil && put.GetData() != nil {
+			p.size += perOp + len(put.GetPath()) + len(put.GetData()) // the usual case, and cheaper
+		} else {
+			p.size += perOp + proto.Size(op)
+		}
+	}
+	for _, graft := range req.GetGrafts() {
+		p.size += 2 * len(graft.GetEntry()) // it goes into the tree and the books
 	}
 	return p
 }
