@@ -17,6 +17,7 @@ type File struct {
 	pieces  *pieces // nil if the body is inline
 	release func()
 	offset  int64
+	end     int64 // where Read and WriteTo stop
 }
 
 // Open opens a file for reading. The context bounds all its reads too. A large
@@ -66,6 +67,7 @@ func isInline(content *api.Content) bool { return uint64(len(content.Data)) == c
 
 func (c *Client) newFile(ctx context.Context, path string, content *api.Content) *File {
 	f := &File{info: Info{Entry: content.Entry, Version: content.Version}, inline: content.Data, release: func() {}}
+	f.end = f.Size()
 	if !isInline(content) {
 		ctx, cancel := context.WithCancel(ctx)
 		unpin := c.pinLater(content.Version)
@@ -80,6 +82,17 @@ func (f *File) Info() Info { return f.info }
 
 // Size returns the file's length.
 func (f *File) Size() int64 { return int64(f.info.Size) }
+
+// Narrow makes Read and WriteTo give just a range of the file. As they know
+// that all of it is wanted, it is fetched side by side, and nothing beyond it.
+// Call it before any read.
+func (f *File) Narrow(offset, length int64) {
+	f.offset = min(max(offset, 0), f.Size())
+	f.end = f.offset + min(max(length, 0), f.Size()-f.offset)
+	if f.pieces != nil {
+		f.pieces.wanted = f.end
+	}
+}
 
 // Close stops reading ahead, and lets the version go.
 func (f *File) Close() error {
@@ -116,7 +129,10 @@ func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 
 // Read implements io.Reader.
 func (f *File) Read(p []byte) (int, error) {
-	n, err := f.ReadAt(p, f.offset)
+	if f.offset >= f.end {
+		return 0, io.EOF
+	}
+	n, err := f.ReadAt(p[:min(int64(len(p)), f.end-f.offset)], f.offset)
 	f.offset += int64(n)
 	if n > 0 && errors.Is(err, io.EOF) {
 		err = nil
@@ -127,11 +143,11 @@ func (f *File) Read(p []byte) (int, error) {
 // WriteTo implements io.WriterTo. It writes nothing that has not been checked.
 func (f *File) WriteTo(w io.Writer) (int64, error) {
 	start := f.offset
-	for f.offset < f.Size() {
+	for f.offset < f.end {
 		data, err := f.from(f.offset, true)
 		if err == nil {
 			var n int
-			n, err = w.Write(data)
+			n, err = w.Write(data[:min(int64(len(data)), f.end-f.offset)])
 			f.offset += int64(n)
 		}
 		if err != nil {

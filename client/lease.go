@@ -90,6 +90,12 @@ func (c *Client) Pin(ctx context.Context, version uint64) (*Pin, error) {
 	return &Pin{View: c.At(version), version: version, lease: l, stop: l.keep()}, nil
 }
 
+// PinFor holds a version for a term, up to api.MaxLease, whatever becomes of this process.
+func (c *Client) PinFor(ctx context.Context, version uint64, term time.Duration) error {
+	_, err := c.takeLease(ctx, &api.TakeLease{Pin: true, Version: version}, term)
+	return err
+}
+
 // Number returns the version that is pinned.
 func (p *Pin) Number() uint64 { return p.version }
 

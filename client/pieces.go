@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -36,6 +37,8 @@ type pieces struct {
 	view  View
 	path  string
 	entry *Entry
+	// wanted, if set, is where a reader that goes straight on will stop.
+	wanted int64
 
 	mu     sync.Mutex
 	parts  []*api.Part // a run of the file's objects: the latest that a server told of
@@ -66,8 +69,8 @@ func (ps *pieces) want(offset int64, sequential bool) (*piece, error) {
 	if err != nil {
 		return nil, err
 	}
-	if sequential || ps.index(p.offset-1) >= 0 {
-		next, limit := p, min(p.end()+aheadBytes, int64(ps.entry.Size))
+	if sequential || ps.wanted > 0 || ps.index(p.offset-1) >= 0 {
+		next, limit := p, min(p.end()+aheadBytes, cmp.Or(ps.wanted, int64(ps.entry.Size)))
 		for n := 0; n < aheadPieces && next.end() < limit; n++ {
 			if next, err = ps.piece(next.end()); err != nil {
 				break // the reader will meet it
