@@ -1,0 +1,131 @@
+package s3api
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/hex"
+	"errors"
+	"hash"
+	"io"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	checksumHeader = "x-amz-checksum-"
+	unknownLength  = -1
+	// clientPatience is how long a client may keep a body, and its share of the memory, waiting.
+	clientPatience = time.Minute
+	// transferBytes is about the most that the SDK holds of one body.
+	transferBytes = 128 << 20
+)
+
+// budget bounds the memory that all bodies hold together.
+type budget struct {
+	room  *semaphore.Weighted
+	total int64
+}
+
+func newBudget(bytes int64) budget { return budget{semaphore.NewWeighted(bytes), bytes} }
+
+// reserve waits for room to move a body of this length.
+func (b budget) reserve(ctx context.Context, length int64) (release func(), err error) {
+	share := min(transferBytes, b.total)
+	if length != unknownLength {
+		share = min(share, length)
+	}
+	if err := b.room.Acquire(ctx, share); err != nil {
+		return nil, err
+	}
+	return func() { b.room.Release(share) }, nil
+}
+
+// body reads an object or a part. It ends in io.EOF only if it is whole and
+// every hash that came with it is right, so nothing is committed before that.
+type body struct {
+	r      io.Reader
+	length int64 // as announced
+	size   int64 // so far
+	md5    hash.Hash
+	// checksum is "algorithm:base64" once the body has ended, or empty if the client gave none.
+	checksum func() string
+	err      error
+}
+
+func newBody(r io.Reader, length int64) *body {
+	return &body{r: r, length: length, md5: md5.New(), checksum: func() string { return "" }}
+}
+
+// checksums holds the value that a request gives for each algorithm: at most one is set.
+type checksums map[utils.HashType]*string
+
+// receive returns the body of the request. The gateway checks its signature,
+// its Content-MD5 and a checksum in a trailer, but not a checksum in a header.
+func (c *call) receive(r io.Reader, length int64, given checksums) (*body, error) {
+	if length < 0 {
+		return nil, s3err.GetAPIError(s3err.ErrMissingContentLength)
+	}
+	if c.http.IsPost() {
+		length = unknownLength // a form tells its own length, not the file's
+	}
+	b := newBody(impatient{r, c.http.Conn()}, length)
+	if trailer, ok := r.(middlewares.ChecksumReader); ok && trailer.Algorithm() != "" {
+		b.checksum = func() string { return strings.ToLower(trailer.Algorithm()) + ":" + trailer.Checksum() }
+	}
+	for algorithm, sum := range given {
+		if sum == nil || *sum == "" {
+			continue
+		}
+		checked, err := utils.NewHashReader(b.r, *sum, algorithm)
+		if err != nil {
+			return nil, err
+		}
+		b.r, b.checksum = checked, func() string { return string(algorithm) + ":" + checked.Sum() }
+	}
+	return b, nil
+}
+
+// Read repeats its error, as the gateway's readers report a bad hash only once.
+func (b *body) Read(p []byte) (n int, err error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	n, b.err = b.r.Read(p)
+	b.md5.Write(p[:n])
+	b.size += int64(n)
+	// The gateway's readers can take a broken connection for the end.
+	if b.length != unknownLength && (b.size > b.length || errors.Is(b.err, io.EOF) && b.size < b.length) {
+		b.err = errIncomplete
+	}
+	return n, b.err
+}
+
+// describe records what is known of a body that has ended.
+func (b *body) describe(l label) {
+	l[fieldETag] = hex.EncodeToString(b.md5.Sum(nil))
+	if checksum := b.checksum(); checksum != "" {
+		l[fieldChecksum] = checksum
+	}
+}
+
+// impatient reads from a client, and gives up on one that stalls.
+type impatient struct {
+	r    io.Reader
+	conn net.Conn
+}
+
+func (i impatient) Read(p []byte) (int, error) {
+	_ = i.conn.SetReadDeadline(time.Now().Add(clientPatience)) // a closed connection fails the read
+	n, err := i.r.Read(p)
+	_ = i.conn.SetReadDeadline(time.Time{})
+	if _, refused := errors.AsType[s3err.S3Error](err); err != nil && !errors.Is(err, io.EOF) && !refused {
+		err = errIncomplete
+	}
+	return n, err
+}

@@ -1,0 +1,104 @@
+package s3api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+// Main runs the command line of coppice-s3 until SIGINT or SIGTERM, and returns the exit code.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+
+	var o options
+	err := o.command().ExecuteContext(ctx)
+	switch {
+	case err == nil:
+		return 0
+	case !o.parsed:
+		return 2
+	case errors.Is(err, client.ErrUnavailable):
+		return 7
+	case errors.Is(err, client.ErrDenied):
+		return 9
+	}
+	return 1
+}
+
+type options struct {
+	Config
+	memoryMiB int64
+	timeout   time.Duration
+	json      bool
+	parsed    bool
+}
+
+func (o *options) command() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "coppice-s3 --listen ADDRESS",
+		Short: "Serve a Coppice tree over the S3 protocol",
+		Long: `Serve a Coppice tree over the S3 protocol. Top-level directories are buckets,
+and the bucket BUCKET--at--VERSION shows one as it was in a version.
+
+It reads COPPICE_SERVER (addresses, comma-separated) and COPPICE_TOKEN. It
+keeps no state, so run as many as you like behind one name.`,
+		Example: `  . /tmp/tree/env
+  coppice-s3 --listen 127.0.0.1:9000 &
+  aws --endpoint-url http://127.0.0.1:9000 s3 cp reads.bam s3://runs/42/reads.bam`,
+		Args:         cobra.NoArgs,
+		SilenceUsage: true,
+		RunE:         o.run,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.Listen, "listen", "127.0.0.1:9000", "host:port to serve on (port 0: any free one)")
+	flags.StringVar(&o.Region, "region", DefaultRegion, "the region that clients sign for")
+	flags.Int64Var(&o.memoryMiB, "memory", DefaultMemory>>20, "MiB for the bodies under way")
+	flags.StringVar(&o.CertFile, "tls-cert", "", "serve HTTPS with this certificate")
+	flags.StringVar(&o.KeyFile, "tls-key", "", "the certificate's key")
+	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "how long to wait for each answer of the servers")
+	flags.BoolVar(&o.json, "json", false, "print one JSON object a line")
+	return cmd
+}
+
+func (o *options) run(cmd *cobra.Command, _ []string) error {
+	if o.memoryMiB <= 0 {
+		return errors.New("--memory must be positive")
+	}
+	accessKey, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if accessKey == "" || secret == "" {
+		return errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	o.parsed = true
+	config := client.FromEnv()
+	config.Timeout = o.timeout
+	c, err := client.Dial(cmd.Context(), config)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	o.Keys, o.Memory, o.Ready = Keys{accessKey: {Secret: secret, Client: c}}, o.memoryMiB<<20, o.announce
+	return Serve(cmd.Context(), o.Config)
+}
+
+func (o *options) announce(address string) {
+	endpoint := "http://" + address
+	if o.CertFile != "" {
+		endpoint = "https://" + address
+	}
+	if o.json {
+		_ = json.NewEncoder(os.Stdout).Encode(map[string]string{"address": address, "endpoint": endpoint})
+		return
+	}
+	fmt.Println("serving S3 at", endpoint)
+}

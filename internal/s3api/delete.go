@@ -1,0 +1,142 @@
+package s3api
+
+import (
+	"context"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	protocol "github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// maxDeletes is S3's limit on a batch. Its keys are sent together, and so share a commit or two.
+const maxDeletes = 1000
+
+func (c *call) deleteObject(ctx context.Context, in *s3.DeleteObjectInput) error {
+	p, err := c.remove(ctx, *in.Bucket, types.ObjectIdentifier{
+		Key: in.Key, VersionId: in.VersionId, ETag: in.IfMatch, Size: in.IfMatchSize, LastModifiedTime: in.IfMatchLastModifiedTime,
+	})
+	if err == nil {
+		c.prune(ctx, p.home())
+	}
+	return err
+}
+
+func (c *call) deleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) (out s3response.DeleteResult, err error) {
+	objects := in.Delete.Objects
+	if len(objects) > maxDeletes {
+		return out, s3err.GetAPIError(s3err.ErrMalformedXML)
+	}
+	places, failures := make([]place, len(objects)), make([]error, len(objects))
+	together(len(objects), func(i int) { places[i], failures[i] = c.remove(ctx, *in.Bucket, objects[i]) })
+
+	homes := map[place]bool{}
+	for i, id := range objects {
+		switch failure := translate(failures[i]); failure {
+		case nil:
+			out.Deleted, homes[places[i].home()] = append(out.Deleted, types.DeletedObject{Key: id.Key, VersionId: id.VersionId}), true
+		case errNoSuchBucket:
+			return out, failure
+		default:
+			out.Error = append(out.Error, s3err.ObjectDeleteError(id.Key, id.VersionId, failure))
+		}
+	}
+	dirs := slices.Collect(maps.Keys(homes))
+	together(len(dirs), func(i int) { c.prune(ctx, dirs[i]) })
+	return out, nil
+}
+
+func together(n int, do func(i int)) {
+	var group errgroup.Group
+	for i := range n {
+		group.Go(func() error { do(i); return nil })
+	}
+	_ = group.Wait() // none fails
+}
+
+// remove sends one object to the trash. It never removes what is beneath a
+// folder, so a delete by prefix cannot take a file that its listing did not show.
+func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentifier) (place, error) {
+	p, err := address{bucket, aws.ToString(id.Key), aws.ToString(id.VersionId)}.live()
+	if err != nil {
+		return p, err
+	}
+	if aws.ToString(id.Key) == "" {
+		return p, invalid("A key cannot be empty.")
+	}
+	when := protocol.ObjectDeletePreconditions{IfMatchSize: id.Size, IfMatchLastModTime: id.LastModifiedTime}
+	if etag := aws.ToString(id.ETag); etag != "" && etag != "*" {
+		when.IfMatch = protocol.TrimEtag(&etag)
+	}
+	_, err = c.change(ctx, p, func(s sight, tx *client.Tx) error {
+		o, ok := s.object()
+		if !ok {
+			return nil
+		}
+		if when != (protocol.ObjectDeletePreconditions{}) {
+			tx.IfUnchanged(p.path, s.seen)
+		}
+		if p.folder {
+			tx.IfSame(p.path, s.seen).Update(p.path, client.Metadata{Attrs: map[string][]byte{labelAttr: nil, impliedAttr: {1}}})
+		} else {
+			tx.Remove(p.path, client.RemoveOptions{Only: api.Kind_FILE, Trash: true})
+		}
+		return protocol.EvaluateObjectDeletePreconditions(o.etag, o.modified(), o.size(), when)
+	})
+	return p, err
+}
+
+// home returns the directory that may be empty once the object is gone.
+func (p place) home() place {
+	if p.folder {
+		return place{path: p.path}
+	}
+	return place{path: path.Dir(p.path)}
+}
+
+// prune removes a directory, and those above it, as far as they hold nothing
+// and only a key had implied them. It follows the delete, since deletes that
+// run side by side each see the others' files. Listings do not show empty
+// directories, so a failure leaves only clutter.
+func (c *call) prune(ctx context.Context, dir place) {
+	for range maxTries {
+		s, err := c.look(ctx, dir)
+		if err != nil {
+			return
+		}
+		tx := c.client.Begin()
+		if s.pruneInto(tx); tx.Len() == 0 {
+			return
+		}
+		// Look again after a success too: a sibling may have gone at the same time.
+		if _, err := tx.Commit(ctx); err != nil && !overtaken(err) {
+			return
+		}
+	}
+}
+
+func (s sight) pruneInto(tx *client.Tx) {
+	steps, removed := s.steps(), uint64(0)
+	for i := len(steps) - 1; i > 0; i-- {
+		dir := s.trail[i]
+		if absent(dir.Err) {
+			continue
+		}
+		if !dir.IsDir() || dir.Attrs[impliedAttr] == nil || dir.Attrs[labelAttr] != nil || dir.Files+dir.Directories > removed {
+			return
+		}
+		if removed++; removed == 1 {
+			tx.IfUnchanged(steps[i], s.seen)
+		}
+		tx.Remove(steps[i], client.RemoveOptions{Only: api.Kind_DIRECTORY})
+	}
+}

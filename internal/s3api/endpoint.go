@@ -1,0 +1,119 @@
+// Package s3api serves a tree over the S3 protocol. Top-level directories are
+// buckets, and a key is a path below one. It is a backend for versitygw, which
+// parses requests and checks signatures, and it reaches the tree only through
+// the client package, with the rights of whoever signed the request.
+//
+// An endpoint keeps nothing between requests, so any of them may serve the next
+// page of a listing or the next part of an upload:
+//
+//   - What S3 knows of an object beyond its bytes is an attribute of the entry (label).
+//   - A continuation names the version that its listing began at (cursor).
+//   - A multipart upload is a ticket, and a hidden directory of its parts (upload).
+//
+// A request that changes an object looks at it, decides, and commits a
+// transaction that is refused if what it relied on has changed (call.change).
+package s3api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"net"
+
+	"github.com/versity/versitygw/iamapi"
+	gateway "github.com/versity/versitygw/s3api"
+	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
+)
+
+// Defaults of a Config.
+const (
+	DefaultRegion = "us-east-1"
+	DefaultMemory = 1 << 30
+)
+
+const (
+	maxConnections = 16 << 10
+	maxRequests    = 4 << 10 // at once; more are told to slow down
+)
+
+// Config describes an endpoint.
+type Config struct {
+	Listen string // host:port; port 0 is any free one
+	Keys   Keyring
+	Region string // that requests are signed for
+	// Memory bounds the bytes of all bodies under way. A transfer waits for its share.
+	Memory int64
+	// CertFile and KeyFile turn on TLS.
+	CertFile, KeyFile string
+	// Ready, if set, is called with the address once it takes connections.
+	Ready func(address string)
+}
+
+// Serve runs an endpoint until the context ends, and then lets requests finish for a few seconds.
+func Serve(ctx context.Context, config Config) error {
+	address, err := choosePort(config.Listen)
+	if err != nil {
+		return err
+	}
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	listening := make(chan struct{})
+	server, err := newGateway(life, config, func() { close(listening) })
+	if err != nil {
+		return err
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.ServeMultiPort([]string{address}) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-listening:
+	}
+	if config.Ready != nil {
+		config.Ready(address)
+	}
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+		return server.ShutDown()
+	}
+}
+
+func newGateway(life context.Context, config Config, onListen func()) (*gateway.S3ApiServer, error) {
+	options := []gateway.Option{
+		gateway.WithQuiet(),
+		gateway.WithKeepAlive(),
+		gateway.WithConcurrencyLimiter(maxConnections, maxRequests),
+		gateway.WithMpMaxParts(maxParts),
+		gateway.WithMiddleware("/", screen),
+		gateway.WithOnListen(onListen),
+	}
+	if config.CertFile != "" || config.KeyFile != "" {
+		certificate := iamapi.NewCertStorage()
+		if err := certificate.SetCertificate(config.CertFile, config.KeyFile); err != nil {
+			return nil, err
+		}
+		options = append(options, gateway.WithTLS(certificate))
+	}
+	// Any top-level directory can be used. Only a new bucket needs a name that S3 would give.
+	utils.SetBucketNameValidationStrict(false)
+	// The gateway insists on an account that passes every check, so it gets one that nobody knows.
+	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
+	b := &backend{life: life, keys: config.Keys, memory: newBudget(cmp.Or(config.Memory, DefaultMemory))}
+	iam := accounts{life: life, keys: config.Keys}
+	return gateway.New(b, root, cmp.Or(config.Region, DefaultRegion), iam, nil, nil, nil, nil, options...)
+}
+
+// choosePort replaces port 0, as the gateway takes no listener and does not tell its address.
+func choosePort(address string) (string, error) {
+	if _, port, err := net.SplitHostPort(address); err != nil || port != "0" {
+		return address, err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return "", err
+	}
+	return listener.Addr().String(), listener.Close()
+}

@@ -1,0 +1,82 @@
+package s3api
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	protocol "github.com/versity/versitygw/backend"
+)
+
+const defaultContentType = "binary/octet-stream"
+
+// headers is what a request says about the object that it makes.
+type headers struct {
+	contentType, encoding, disposition, language, cacheControl, expires, tagging *string
+	metadata                                                                     map[string]string
+}
+
+func (h headers) label() (label, error) {
+	l := label{}
+	for name, value := range map[string]*string{
+		"type": h.contentType, "encoding": storedEncoding(h.encoding), "disposition": h.disposition,
+		"language": h.language, "cache": h.cacheControl, "expires": h.expires,
+	} {
+		if aws.ToString(value) != "" {
+			l[name] = *value
+		}
+	}
+	if l["type"] == defaultContentType {
+		delete(l, "type")
+	}
+	tags, err := protocol.ParseObjectTags(aws.ToString(h.tagging))
+	if err != nil {
+		return nil, err
+	}
+	l.setGroup(tagPrefix, tags)
+	l.setGroup(metaPrefix, h.metadata)
+	return l, l.check()
+}
+
+// storedEncoding leaves out aws-chunked, which describes the request and not the object.
+func storedEncoding(encoding *string) *string {
+	codings := slices.DeleteFunc(strings.Split(aws.ToString(encoding), ","), func(coding string) bool {
+		return strings.TrimSpace(coding) == "aws-chunked"
+	})
+	return new(strings.TrimSpace(strings.Join(codings, ",")))
+}
+
+// head is the inverse of headers.label.
+func (o object) head() *s3.HeadObjectOutput {
+	l := o.label
+	head := &s3.HeadObjectOutput{
+		AcceptRanges: new("bytes"), ETag: &o.etag, LastModified: new(o.modified()), ContentLength: new(o.size()),
+		ContentType: new(cmp.Or(l["type"], defaultContentType)), ContentEncoding: l.field("encoding"),
+		ContentDisposition: l.field("disposition"), ContentLanguage: l.field("language"),
+		CacheControl: l.field("cache"), ExpiresString: l.field("expires"), Metadata: l.group(metaPrefix),
+	}
+	if tags := len(l.group(tagPrefix)); tags > 0 {
+		head.TagCount = new(int32(tags))
+	}
+	return head
+}
+
+// header returns nil for one that the request does not have.
+func (c *call) header(name string) *string {
+	if value := c.http.Request.Header.Peek(name); len(value) > 0 {
+		return new(string(value))
+	}
+	return nil
+}
+
+// etagHeader is header for an ETag, which the gateway's comparisons want without quotes.
+func (c *call) etagHeader(name string) *string { return protocol.TrimEtag(c.header(name)) }
+
+// tellChecksum sends a checksum, in the form that body.checksum gives.
+func (c *call) tellChecksum(checksum string) {
+	if algorithm, sum, ok := strings.Cut(checksum, ":"); ok {
+		c.http.Response.Header.Set(checksumHeader+algorithm, sum)
+	}
+}

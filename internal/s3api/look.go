@@ -1,0 +1,124 @@
+package s3api
+
+import (
+	"context"
+	"errors"
+
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// maxTries bounds how often a change starts again because the tree changed under it.
+const maxTries = 32
+
+// sight is a place, and each step to it, as of one version.
+type sight struct {
+	place
+	seen  uint64
+	trail []client.Info // one for each of steps()
+}
+
+// look fails if there is no bucket. A step that the caller may not see is
+// passed over, as a token can be for a directory deep in a bucket.
+func (c *call) look(ctx context.Context, p place) (sight, error) {
+	trail, err := c.client.ParseView(p.version).StatAll(ctx, p.steps())
+	if p.version != "" && errors.Is(err, client.ErrNotFound) {
+		err = s3err.GetAPIError(s3err.ErrNoSuchVersion)
+	}
+	if err != nil {
+		return sight{}, err
+	}
+	for i, step := range trail {
+		above := i < len(trail)-1
+		switch {
+		case i == 0 && (absent(step.Err) || step.Err == nil && !step.IsDir()):
+			return sight{}, errNoSuchBucket
+		case step.Err == nil, absent(step.Err), above && errors.Is(step.Err, client.ErrDenied):
+		default:
+			return sight{}, step.Err
+		}
+	}
+	return sight{place: p, seen: trail[0].Version, trail: trail}, nil
+}
+
+// find returns the object at an address, which must exist.
+func (c *call) find(ctx context.Context, a address) (sight, object, error) {
+	p, err := a.place()
+	if err != nil {
+		return sight{}, object{}, err
+	}
+	s, err := c.look(ctx, p)
+	if err != nil {
+		return sight{}, object{}, err
+	}
+	o, ok := s.object()
+	if !ok {
+		return sight{}, object{}, errNoSuchKey
+	}
+	return s, o, nil
+}
+
+// last has no Entry if the path leads nowhere.
+func (s sight) last() client.Info { return s.trail[len(s.trail)-1] }
+
+// attached returns the last version that put one of the steps where it is.
+func (s sight) attached() (version uint64) {
+	for _, step := range s.trail {
+		version = max(version, step.GetAttached())
+	}
+	return version
+}
+
+func (s sight) object() (object, bool) {
+	o, ok := objectOf(s.last(), s.attached())
+	return o, ok && o.IsDir() == s.folder
+}
+
+// makeRoom adds the directories that are missing above the place.
+func (s sight) makeRoom(tx *client.Tx) error {
+	steps := s.steps()
+	for i, step := range s.trail[:len(s.trail)-1] {
+		if step.Entry != nil && !step.IsDir() {
+			return errParentIsFile
+		}
+		if !absent(step.Err) {
+			continue
+		}
+		if s.trail[i-1].Entry != nil {
+			tx.IfSame(steps[i-1], s.seen) // or a bucket that was just deleted would come back
+		}
+		tx.Mkdir(steps[i], client.MkdirOptions{Parents: true, Metadata: client.Metadata{Attrs: impliedAttrs}})
+	}
+	return nil
+}
+
+// change looks at a place, lets plan fill a transaction, and commits it. The
+// plan adds guards for what it relies on: if one fails, all begins again.
+func (c *call) change(ctx context.Context, p place, plan func(sight, *client.Tx) error) (version uint64, err error) {
+	for range maxTries {
+		s, err := c.look(ctx, p)
+		if err != nil {
+			return 0, err
+		}
+		tx := c.client.Begin()
+		if err := plan(s, tx); err != nil || tx.Len() == 0 {
+			return s.seen, err
+		}
+		if version, err = tx.Commit(ctx); !overtaken(err) {
+			return version, err
+		}
+	}
+	return 0, api.Errorf(client.ErrConflict, p.path, "it changed %d times during the request", maxTries)
+}
+
+// overtaken reports whether a refusal means that the tree is not as it was seen.
+func overtaken(err error) bool {
+	switch api.CodeOf(err) {
+	case client.ErrConflict, client.ErrNotFound, client.ErrExists, client.ErrNotDirectory, client.ErrIsDirectory, client.ErrNotEmpty:
+		return true
+	default:
+		return false
+	}
+}

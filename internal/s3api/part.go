@@ -1,0 +1,184 @@
+package s3api
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	protocol "github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+const (
+	maxParts    = 10_000
+	minPartSize = 5 << 20
+	maxPartSize = 5 << 30
+
+	// A part is cut into chunksPerPart chunks, so that the most parts fit one
+	// file, within these sizes: a reader holds a whole chunk in memory.
+	chunksPerPart = api.MaxChunks / maxParts
+	leastChunk    = 8 << 20
+	largestChunk  = 128 << 20
+
+	chunksAttr = "s3.chunks"
+	chunkBytes = sha256.Size + 4
+)
+
+// part is one that has been stored. It is recorded in the attributes of an
+// empty file, so that one listing of the upload's directory tells all.
+type part struct {
+	number   int32
+	label    label
+	chunks   []*client.Chunk
+	size     int64
+	modified time.Time
+}
+
+func partPath(dir string, number int32) string { return fmt.Sprintf("%s/%05d", dir, number) }
+
+func encodeChunks(chunks []*client.Chunk) (data []byte) {
+	for _, chunk := range chunks {
+		data = binary.BigEndian.AppendUint32(append(data, chunk.Sha256...), uint32(chunk.Size))
+	}
+	return data
+}
+
+func partOf(info client.Info) (part, error) {
+	number, err := strconv.ParseInt(info.Name, 10, 32)
+	data := info.Attrs[chunksAttr]
+	if err != nil || len(data)%chunkBytes != 0 || info.Attrs[labelAttr] == nil {
+		return part{}, api.Errorf(client.ErrCorrupt, info.Name, "it is in an upload's directory, but is not a part")
+	}
+	p := part{number: int32(number), label: labelOf(info.Entry), modified: info.ModTime().UTC()}
+	for ; len(data) > 0; data = data[chunkBytes:] {
+		size := binary.BigEndian.Uint32(data[sha256.Size:])
+		p.chunks, p.size = append(p.chunks, &client.Chunk{Sha256: data[:sha256.Size], Size: uint64(size)}), p.size+int64(size)
+	}
+	return p, nil
+}
+
+// parts returns those of an upload at one version, in order.
+func (c *call) parts(ctx context.Context, version uint64, dir string) (parts []part, err error) {
+	for info, err := range c.client.At(version).List(ctx, dir, client.ListOptions{Limit: maxParts}) {
+		if absent(err) {
+			return nil, errNoSuchUpload
+		}
+		if err != nil {
+			return nil, err
+		}
+		p, err := partOf(info)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, p)
+	}
+	return parts, nil
+}
+
+func (c *call) uploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
+	u, err := c.findUpload(ctx, in.Bucket, in.Key, in.UploadId)
+	if err != nil {
+		return nil, err
+	}
+	b, err := c.receive(in.Body, *in.ContentLength, checksums{
+		utils.HashTypeCRC32: in.ChecksumCRC32, utils.HashTypeCRC32C: in.ChecksumCRC32C, utils.HashTypeCRC64NVME: in.ChecksumCRC64NVME,
+		utils.HashTypeMd5: in.ChecksumMD5, utils.HashTypeSha1: in.ChecksumSHA1, utils.HashTypeSha256: in.ChecksumSHA256,
+		utils.HashTypeSha512: in.ChecksumSHA512, utils.HashTypeXXHASH64: in.ChecksumXXHASH64,
+		utils.HashTypeXXHASH3: in.ChecksumXXHASH3, utils.HashTypeXXHASH128: in.ChecksumXXHASH128,
+	})
+	if err != nil {
+		return nil, err
+	}
+	l, err := c.storePart(ctx, u, *in.PartNumber, b)
+	if err != nil {
+		return nil, err
+	}
+	c.tellChecksum(l[fieldChecksum])
+	return &s3.UploadPartOutput{ETag: new(l.etag(0))}, nil
+}
+
+// copyPart moves the bytes through the endpoint, since chunks are never shared between tickets.
+func (c *call) copyPart(ctx context.Context, in *s3.UploadPartCopyInput) (out s3response.CopyPartResult, err error) {
+	u, err := c.findUpload(ctx, in.Bucket, in.Key, in.UploadId)
+	if err != nil {
+		return out, err
+	}
+	from, err := c.source(ctx, *in.CopySource, protocol.PreConditions{
+		IfMatch: in.CopySourceIfMatch, IfNoneMatch: in.CopySourceIfNoneMatch,
+		IfModSince: in.CopySourceIfModifiedSince, IfUnmodeSince: in.CopySourceIfUnmodifiedSince,
+	})
+	if err != nil {
+		return out, err
+	}
+	if from.offset, from.length, err = protocol.ParseCopySourceRange(from.length, aws.ToString(in.CopySourceRange)); err != nil {
+		return out, err
+	}
+	source, err := c.open(ctx, from)
+	if err != nil {
+		return out, err
+	}
+	defer source.Close()
+	l, err := c.storePart(ctx, u, *in.PartNumber, newBody(source, from.length))
+	return s3response.CopyPartResult{ETag: new(l.etag(0)), LastModified: time.Now().UTC()}, err
+}
+
+// storePart records a part only once all its chunks are stored: a recorded one can be made part of a file.
+func (c *call) storePart(ctx context.Context, u upload, number int32, b *body) (label, error) {
+	if b.length > maxPartSize {
+		return nil, s3err.GetEntityTooLargeErr(b.length, maxPartSize)
+	}
+	release, err := c.memory.reserve(ctx, b.length)
+	if err != nil {
+		return nil, err
+	}
+	u.ticket.ChunkSize = int(min(max((b.length+chunksPerPart-1)/chunksPerPart, leastChunk), largestChunk))
+	chunks, err := u.ticket.Upload(ctx, b)
+	release()
+	l := label{}
+	if err == nil {
+		b.describe(l)
+		record := client.Metadata{Attrs: map[string][]byte{labelAttr: l.encode(), chunksAttr: encodeChunks(chunks)}}
+		_, err = c.client.Put(ctx, partPath(u.dir, number), nil, client.PutOptions{Replace: true, Metadata: record})
+	}
+	if absent(err) || errors.Is(err, client.ErrExpired) {
+		err = errNoSuchUpload
+	}
+	return l, err
+}
+
+func (c *call) listParts(ctx context.Context, in *s3.ListPartsInput) (out s3response.ListPartsResult, err error) {
+	u, err := c.findUpload(ctx, in.Bucket, in.Key, in.UploadId)
+	if err != nil {
+		return out, err
+	}
+	owner := s3response.Owner{ID: c.accessKey, DisplayName: c.accessKey}
+	out = s3response.ListPartsResult{
+		Bucket: *in.Bucket, Key: *in.Key, UploadID: u.id, MaxParts: int(aws.ToInt32(in.MaxParts)),
+		Owner: owner, Initiator: s3response.Initiator(owner), StorageClass: types.StorageClassStandard,
+	}
+	out.PartNumberMarker, _ = strconv.Atoi(aws.ToString(in.PartNumberMarker)) // 0 if there is none
+	parts, err := c.parts(ctx, u.seen, u.dir)
+	for _, p := range parts {
+		if int(p.number) <= out.PartNumberMarker {
+			continue
+		}
+		if out.IsTruncated = len(out.Parts) == out.MaxParts; out.IsTruncated {
+			break
+		}
+		out.NextPartNumberMarker = int(p.number)
+		out.Parts = append(out.Parts, s3response.Part{PartNumber: int(p.number), ETag: p.label.etag(0), Size: p.size, LastModified: p.modified})
+	}
+	return out, err
+}

@@ -1,0 +1,29 @@
+package s3api
+
+import (
+	"context"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+func (c *call) getTags(ctx context.Context, a address) (map[string]string, error) {
+	_, o, err := c.find(ctx, a)
+	return o.label.group(tagPrefix), err
+}
+
+func (c *call) setTags(ctx context.Context, a address, tags map[string]string) error {
+	p, err := a.live()
+	if err != nil {
+		return err
+	}
+	_, err = c.change(ctx, p, func(s sight, tx *client.Tx) error {
+		o, ok := s.object()
+		if !ok {
+			return errNoSuchKey
+		}
+		o.label.setGroup(tagPrefix, tags)
+		tx.IfUnchanged(p.path, s.seen).Update(p.path, client.Metadata{Attrs: o.label.attrs()})
+		return o.label.check()
+	})
+	return err
+}
