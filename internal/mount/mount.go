@@ -45,6 +45,7 @@ type Config struct {
 // Mount is a mounted tree.
 type Mount struct {
 	dir    string
+	fs     *fileSystem
 	server *fuse.Server
 	done   chan struct{}
 }
@@ -77,7 +78,7 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	}
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
-	m := &Mount{dir: dir, server: server, done: make(chan struct{})}
+	m := &Mount{dir: dir, fs: f, server: server, done: make(chan struct{})}
 	go func() {
 		defer close(m.done)
 		var tending sync.WaitGroup
