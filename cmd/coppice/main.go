@@ -9,8 +9,9 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/demo"
 	"github.com/coppicefs/coppice/internal/lab/dev"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/torture"
 )
 
 func main() {
-	os.Exit(cli.Main(demo.Command(), dev.Command(), bench.Command(), fakestore.Command()))
+	os.Exit(cli.Main(demo.Command(), dev.Command(), bench.Command(), torture.Command(), fakestore.Command()))
 }

@@ -55,7 +55,11 @@ func (f *storeFlags) owns(bucket, key string) bool {
 	return bucket == f.config.Bucket && strings.HasPrefix(path.Clean("/"+key), prefix)
 }
 
-func serveCommand() *cobra.Command {
+func serveCommand() *cobra.Command { return ServeCommand(func(*server.NodeConfig) {}) }
+
+// ServeCommand returns a serve command that lets adjust have the last word on its node.
+// It is how the lab gets a server whose clock and network it can harm.
+func ServeCommand(adjust func(*server.NodeConfig)) *cobra.Command {
 	var (
 		cfg              server.NodeConfig
 		store            storeFlags
@@ -81,6 +85,7 @@ server hands over its work before it stops.`,
 			defer s3.Close()
 			cfg.Store, cfg.Signer, cfg.Owns, cfg.Dial = s3, s3, store.owns, server.Dialer()
 			cfg.CacheBytes, cfg.Logger = cacheMiB<<20, newLogger(cmd)
+			adjust(&cfg)
 			return serve(cmd.Context(), cfg, listen, httpAddr)
 		},
 	}

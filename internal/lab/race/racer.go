@@ -35,6 +35,8 @@ type mix []action
 
 func (c *racer) race(ctx context.Context) {
 	c.versions = []uint64{c.round.first}
+	// Until it has been told of the directory, its lagging reads could rightly miss it.
+	insist(ctx, func() *history.Record { return c.Stat(ctx, history.At{}, c.round.history.Root) })
 	total := 0
 	for _, a := range c.round.mix {
 		total += a.weight

@@ -1,0 +1,206 @@
+// Package torture is `coppice torture`: real servers and a hostile store, the
+// load of package race, and a seeded schedule of faults.
+//
+// A seed fixes the servers' settings, the faults and each client's dice, but
+// not how the processes interleave: a failure repeats often, not always.
+package torture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/cluster"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/history"
+	"github.com/coppicefs/coppice/internal/lab/race"
+	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/server"
+)
+
+// patience is how long the load has to finish once the faults stop, and then the audit.
+const patience = 2 * time.Minute
+
+var errViolation = errors.New("a promise was broken")
+
+// run is one run, from the start of its cluster to its report.
+type run struct {
+	config config
+	setup  setup
+	kinds  []kind
+	began  time.Time
+	events *os.File
+
+	ctx    context.Context // ends at the first violation
+	end    context.CancelCauseFunc
+	faulty context.Context // ends when the faults are to stop
+
+	network  *network
+	cluster  *cluster.Cluster
+	members  []*member
+	register *register.Remote
+	load     *race.Load
+
+	disks    sync.Mutex // see soundDisks
+	store    sync.Mutex
+	spoilers map[*fault]func(fakestore.Faults) fakestore.Faults
+
+	mu     sync.Mutex
+	report report
+}
+
+// torture returns an error if it could not come to a verdict.
+func torture(ctx context.Context, config config) (*report, error) {
+	r := &run{config: config, setup: config.setup(), began: time.Now(), spoilers: map[*fault]func(fakestore.Faults) fakestore.Faults{}}
+	r.kinds, r.report = config.kinds(r.setup), report{Seed: config.Seed, Setup: r.setup, Faults: map[string]int{}}
+	r.ctx, r.end = context.WithCancelCause(ctx)
+	defer r.end(nil)
+	var err error
+	if r.events, err = os.Create(filepath.Join(config.Dir, "events.log")); err != nil {
+		return nil, err
+	}
+	defer r.events.Close()
+	if err := r.start(); err != nil {
+		return nil, err
+	}
+	defer r.stop()
+	r.must(r.attack())
+	r.must(r.audit())
+	if err := context.Cause(r.ctx); err != nil && !errors.Is(err, errViolation) {
+		return nil, err
+	}
+	return r.summary(), nil
+}
+
+func (r *run) start() (err error) {
+	r.network = newNetwork(r.ctx)
+	servers := 0
+	r.cluster, err = cluster.Start(r.ctx, cluster.Config{
+		Dir: r.config.Dir, Servers: r.setup.Servers, Seed: r.config.Seed, History: r.setup.History, Trash: r.setup.Trash,
+		Front: r.network.front,
+		Customize: func(p *cluster.Process) {
+			if p.Member {
+				p.Argv = slices.Concat(p.Argv[:1], []string{"torture"}, p.Argv[1:], r.setup.flags(servers),
+					[]string{"--harm", harmFile(p), "--number", fmt.Sprint(servers)})
+				servers++
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	r.register = register.NewRemote(register.RemoteConfig{Peers: r.cluster.Client().Servers, Dial: server.Dialer()})
+	for i, p := range r.cluster.Servers() {
+		m := &member{Process: p, run: r, number: byte(i), images: 1}
+		r.members = append(r.members, m)
+		r.must(errors.Join(r.network.err, os.CopyFS(m.image(1), os.DirFS(m.Data))))
+		m.supervise()
+	}
+	return nil
+}
+
+func (r *run) stop() {
+	r.end(nil)
+	_ = r.register.Close()
+	for _, p := range r.cluster.Servers() {
+		p.Kill()
+	}
+	r.cluster.Stop()
+}
+
+// connect returns two connections for each server: one that moves on when
+// it fails, and one that stays, so that a server which is cut off is still asked.
+func (r *run) connect() (connections []*client.Client, err error) {
+	servers := r.cluster.Client().Servers
+	for i := range 2 * len(servers) {
+		order := slices.Concat(servers[i%len(servers):], servers[:i%len(servers)])
+		if i >= len(servers) {
+			order = order[:1]
+		}
+		c, err := client.Dial(r.ctx, client.Config{Servers: order, InOrder: true, NoDiscovery: true})
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(r.ctx, func() { _ = c.Close() })
+		connections = append(connections, c)
+	}
+	return connections, nil
+}
+
+// attack runs the load under faults, and then lets it finish without.
+func (r *run) attack() error {
+	connections, err := r.connect()
+	if err != nil {
+		return err
+	}
+	cfg := race.Config{
+		Connections: connections, Seed: r.config.Seed, Tracks: r.config.Tracks, Rate: r.config.Rate,
+		Hold: 4 * r.setup.History, Uploads: true, Report: r.convict,
+	}
+	if !slices.ContainsFunc(r.kinds, func(k kind) bool { return k.name == clockJump }) {
+		cfg.Terms = history.Terms{History: r.setup.History, Trash: r.setup.Trash}
+	}
+	r.load = race.New(cfg)
+	var cancel context.CancelFunc
+	r.faulty, cancel = context.WithTimeout(r.ctx, r.config.Duration)
+	defer cancel()
+	ctx, cancel := context.WithTimeout(r.ctx, r.config.Duration+patience)
+	defer cancel()
+
+	var tasks sync.WaitGroup
+	tasks.Go(r.inflictFaults)
+	tasks.Go(r.gauge)
+	tasks.Go(func() { r.load.Run(ctx, r.faulty.Done()) })
+	<-r.faulty.Done()
+	stopped := time.Now()
+	tasks.Wait()
+	r.report.SettleSeconds = time.Since(stopped).Round(time.Millisecond).Seconds()
+	return nil
+}
+
+// audit reads what is left through a new server, which is a plain `coppice serve`.
+// The members are restarted first, so that it cannot be helped from their memories.
+func (r *run) audit() error {
+	if r.ctx.Err() != nil {
+		return nil
+	}
+	r.log("audit")
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	killTogether(r.members)
+	r.must(r.cluster.Control().SetFaults(ctx, fakestore.Calm()))
+	each(r.members, (*member).start)
+	fresh, err := r.cluster.AddFollower(ctx)
+	if err != nil {
+		r.fail(fmt.Sprintf("%s: a new server cannot load the tree: %v", history.ProgressRule, err))
+		return nil
+	}
+	c, err := client.Dial(ctx, client.Config{Servers: []string{fresh.Listen}, NoDiscovery: true})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	r.load.Audit(ctx, c)
+	usage, err := r.cluster.Control().Usage(ctx, "")
+	r.report.StoreMiB = int(usage.Bytes >> 20)
+	return err
+}
+
+// must ends the run if the lab itself fails.
+func (r *run) must(err error) {
+	if err != nil {
+		r.end(err)
+	}
+}
+
+func (r *run) log(format string, args ...any) {
+	line := fmt.Sprintf("%s %7.2fs  %s\n", time.Now().Format("15:04:05.000"), time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+	_, _ = r.events.WriteString(line) // only for people
+	_, _ = r.config.progress.Write([]byte(line))
+}
