@@ -9,7 +9,7 @@ import (
 )
 
 // maxVisits bounds a search. One that runs out has failed.
-const maxVisits = 4 << 20
+const maxVisits = 1 << 20
 
 // replay is a depth-first search for an order of writes that explains every answer.
 type replay struct {

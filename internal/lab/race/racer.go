@@ -52,8 +52,9 @@ func (c *racer) race(ctx context.Context) {
 	}
 }
 
-// write follows an unknown outcome with a write that changes nothing. After that
-// one the first can no longer land, which keeps the checker's search small.
+// write follows an unknown outcome with a write that changes nothing, after which
+// the first can no longer land, and with a listing, which shows whether it did.
+// Left open, the doubts of a round would multiply in the checker's search.
 func (c *racer) write(ctx context.Context, ops ...*api.Op) *history.Record {
 	attempt := ctx
 	if c.hasty && c.IntN(4) == 0 {
@@ -66,6 +67,7 @@ func (c *racer) write(ctx context.Context, ops ...*api.Op) *history.Record {
 	if r.Code == api.Code_UNKNOWN {
 		c.round.sleep(ctx, time.Duration(c.IntN(100))*time.Millisecond)
 		insist(ctx, func() *history.Record { return c.Write(ctx, mkdir(c.round.history.Root, true)) })
+		c.learn(insist(ctx, func() *history.Record { return c.listAll(ctx, history.At{}) }))
 	}
 	return r
 }

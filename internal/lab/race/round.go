@@ -113,15 +113,16 @@ func (c *racer) listAll(ctx context.Context, at history.At) *history.Record {
 // close takes a last look, checks the history, and leaves the directory to the audit.
 func (r *round) close(ctx context.Context) {
 	left := r.leave(ctx)
+	if ctx.Err() != nil {
+		r.report(r.history, []history.Violation{{Rule: history.ProgressRule, Detail: "the round could not finish"}})
+		return
+	}
 	violations := r.history.Check(r.cfg.Terms)
 	if r.gap == 0 {
 		more, checked := r.history.CheckLinearizable()
 		if violations = append(violations, more...); checked {
 			r.Linearizable.Add(1)
 		}
-	}
-	if ctx.Err() != nil {
-		violations = append(violations, history.Violation{Rule: history.ProgressRule, Detail: "the round could not finish"})
 	}
 	r.Rounds.Add(1)
 	if r.report(r.history, violations); len(violations) == 0 {

@@ -47,7 +47,7 @@ logs, and the command that repeats it. The kinds of fault are:
 	flags.DurationVar(&c.Duration, "duration", time.Minute, "how long the faults go on")
 	flags.Uint64Var(&c.Seed, "seed", 0, "of the settings, the faults and the load (default: any)")
 	flags.IntVar(&c.Servers, "servers", 0, "3 or 5 (default: 3 for an odd seed)")
-	flags.IntVar(&c.Tracks, "tracks", 8, "how many groups of clients race at once, each on a few paths")
+	flags.IntVar(&c.Tracks, "tracks", 16, "how many groups of clients race at once, each on a few paths")
 	flags.IntVar(&c.Rate, "rate", 1000, "operations a second of a wide load beside them")
 	flags.StringSliceVar(&c.Faults, "faults", nil, "only these `KIND`s of fault, or "+noFaults)
 	flags.StringVar(&c.Dir, "dir", "", "where to make the run's own directory (default: $TMPDIR)")
