@@ -30,7 +30,7 @@ and a new server audits the tree at the end. Nothing is left behind.`,
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return bench.Verdict(cmd.Context(), run(cmd, duration)) },
 	}
-	cmd.Flags().DurationVar(&duration, "duration", 30*time.Second, "how long the lab works")
+	cmd.Flags().DurationVar(&duration, "duration", 24*time.Second, "how long the lab works")
 	return cmd
 }
 
