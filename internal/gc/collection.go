@@ -57,7 +57,7 @@ func (c *collection) run(ctx context.Context) error {
 		if err := c.takeTicket(ctx); err != nil {
 			return err
 		}
-		defer c.ticket.keepAlive(ctx, abandon)()
+		defer c.ticket.keepAlive(ctx, c.renewEvery, abandon)()
 	}
 	if err := c.collect(ctx, limit); err != nil {
 		return fmt.Errorf("%s: %w", c.report.GetStep(), cmp.Or(context.Cause(ctx), err))

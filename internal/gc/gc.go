@@ -103,6 +103,7 @@ type Collector struct {
 	Counters
 	cfg            Config
 	bytes, deletes *rate.Limiter
+	renewEvery     time.Duration
 
 	turn    chan struct{} // held for the length of a collection; it guards what follows
 	cursors map[string]string
@@ -113,11 +114,12 @@ type Collector struct {
 func New(cfg Config) *Collector {
 	cfg = cfg.withDefaults()
 	return &Collector{
-		cfg:     cfg,
-		bytes:   rate.NewLimiter(rate.Limit(cfg.Rate), 2*block.PackSize),
-		deletes: rate.NewLimiter(deletesPerSecond, deleteBatch),
-		turn:    make(chan struct{}, 1),
-		cursors: map[string]string{},
+		cfg:        cfg,
+		bytes:      rate.NewLimiter(rate.Limit(cfg.Rate), 2*block.PackSize),
+		deletes:    rate.NewLimiter(deletesPerSecond, deleteBatch),
+		renewEvery: ticketLife / 3,
+		turn:       make(chan struct{}, 1),
+		cursors:    map[string]string{},
 	}
 }
 

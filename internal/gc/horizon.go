@@ -55,8 +55,14 @@ func (c *collection) expire(ctx context.Context) error {
 // that was built on an older fold than the horizon has refs that nothing keeps, so
 // the limit is this server's base, or the fold before while others may be behind.
 func (c *collection) horizonLimit() uint64 {
-	s := c.state
-	if s.Base == s.Fold.Number && c.nowMs()-s.TimeMs < c.cfg.slack().Milliseconds() {
+	s, announcedMs := c.state, c.state.TimeMs
+	for _, commit := range s.Since(s.Base) {
+		if commit.Fold.Number >= s.Base {
+			announcedMs = commit.TimeMs
+			break
+		}
+	}
+	if c.nowMs()-announcedMs < c.cfg.slack().Milliseconds() {
 		return s.Base - 1
 	}
 	return s.Base

@@ -21,9 +21,9 @@ type ticket struct {
 	cfg   *Config
 	parts uint32 // packs named so far
 
-	mu    sync.Mutex
-	lease *books.Lease // as the books have it; nil once it is given up
-	last  uint64       // the version of its last commit
+	turn  chan struct{} // held for the length of a commit; it guards what follows
+	lease *books.Lease  // as the books have it; nil once it is given up
+	last  uint64        // the version of its last commit
 }
 
 var expectOn = books.Settings.Delete(books.CollectionOffKey)
@@ -67,7 +67,7 @@ func (c *collection) takeTicket(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t := &ticket{Ticket: block.Ticket{Number: version, Nonce: take.GetNonce()}, cfg: &c.cfg, last: version}
+	t := &ticket{Ticket: block.Ticket{Number: version, Nonce: take.GetNonce()}, cfg: &c.cfg, turn: make(chan struct{}, 1), last: version}
 	lease, err := books.Leases.Get(c.books, t.String())
 	if err == nil && lease.Value == nil {
 		err = errRevoked
@@ -78,10 +78,14 @@ func (c *collection) takeTicket(ctx context.Context) error {
 
 var errRevoked = api.Errorf(api.Code_CONFLICT, "", "another collection has begun")
 
+func (t *ticket) lock() (unlock func()) {
+	t.turn <- struct{}{}
+	return func() { <-t.turn }
+}
+
 // commit makes an edit if the ticket is live, and renews the ticket.
 func (t *ticket) commit(ctx context.Context, e edit) error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	defer t.lock()()
 	if t.lease == nil {
 		return errRevoked
 	}
@@ -96,8 +100,7 @@ func (t *ticket) commit(ctx context.Context, e edit) error {
 
 // finish makes the last change, and gives the ticket up.
 func (t *ticket) finish(ctx context.Context, change books.Change) error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	defer t.lock()()
 	defer func() { t.lease = nil }()
 	return t.send(ctx, changing(change, books.Leases.Delete(t.String())))
 }
@@ -110,18 +113,17 @@ func (t *ticket) send(ctx context.Context, e edit) error {
 }
 
 func (t *ticket) version() uint64 {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	defer t.lock()()
 	return t.last
 }
 
 // keepAlive renews the ticket until stop is called. Losing it abandons the
 // collection, which might otherwise wait for packs that its successor has deleted.
-func (t *ticket) keepAlive(ctx context.Context, abandon context.CancelCauseFunc) (stop func()) {
+func (t *ticket) keepAlive(ctx context.Context, every time.Duration, abandon context.CancelCauseFunc) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		for sleep(ctx, ticketLife/3) == nil {
+		for sleep(ctx, every) == nil {
 			if err := t.commit(ctx, edit{}); err != nil && ctx.Err() == nil {
 				abandon(err)
 			}

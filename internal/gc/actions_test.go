@@ -1,0 +1,231 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/namespace"
+	"github.com/coppicefs/coppice/internal/objstore"
+)
+
+func (w *world) try(ops ...*api.Op) (uint64, error) {
+	return w.submit(w.ctx, &commit.Request{}, ops...)
+}
+
+func (w *world) do(ops ...*api.Op) uint64 {
+	w.t.Helper()
+	version, err := w.try(ops...)
+	w.must(err)
+	return version
+}
+
+func (w *world) noise(size int) []byte {
+	data := make([]byte, size)
+	for i := range data {
+		data[i] = byte(w.rand.Uint32())
+	}
+	return data
+}
+
+func mkdir(path string) *api.Op {
+	return &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path, Parents: true}}}
+}
+
+func (w *world) put(path string) *api.Op {
+	return &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: path, Replace: true, Content: &api.Put_Data{Data: w.noise(300)}}}}
+}
+
+func remove(path string) *api.Op {
+	return &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, Recursive: true, Force: true}}}
+}
+
+func name(name string, version uint64) *api.Op {
+	return &api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: name, Version: version}}}
+}
+
+func release(name string) *api.Op {
+	return &api.Op{Op: &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: name}}}
+}
+
+// fill makes directories of so many small files each, and returns the last version.
+func (w *world) fill(files int, dirs ...string) (version uint64) {
+	var ops []*api.Op
+	for _, dir := range dirs {
+		ops = append(ops, mkdir(dir))
+		for i := range files {
+			ops = append(ops, w.put(fmt.Sprintf("%s/%d", dir, i)))
+		}
+	}
+	return w.do(ops...)
+}
+
+// destroy removes a directory, and empties the trash.
+func (w *world) destroy(path string) {
+	id := books.ChangeKey(w.do(remove(path)), 0)
+	w.do(&api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: id}}})
+}
+
+func (w *world) lease(take *api.TakeLease) *api.Lease {
+	take.Nonce = chain.Nonce()
+	return &api.Lease{Version: w.do(&api.Op{Op: &api.Op_TakeLease{TakeLease: take}}), Nonce: take.GetNonce()}
+}
+
+// upload stores one chunk under a new ticket, and returns the chunk's key and the write that would make it a file.
+func (w *world) upload(path string, life time.Duration) (string, *api.Op) {
+	ticket, data := w.lease(&api.TakeLease{Seconds: uint32(life.Seconds())}), w.noise(5000)
+	hash := block.Sum(data)
+	key := w.log.Depot.Layout.Chunk(namespace.TicketOf(ticket), hash)
+	w.must(w.store.Put(w.ctx, key, data))
+	u := &api.Upload{Ticket: ticket, Chunks: []*api.Chunk{{Sha256: hash[:], Size: uint64(len(data))}}}
+	return key, &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: path, Replace: true, Content: &api.Put_Upload{Upload: u}}}}
+}
+
+// graft prepares an entry as a server would, and returns the means to commit op with it later.
+func (w *world) graft(op *api.Op, entry *namespace.Entry, from *chain.Version) func() error {
+	g := &commit.Graft{Version: from.Number, Base: from.Base, Ticket: w.lease(&api.TakeLease{Seconds: 3600})}
+	packer := w.log.NewPacker(w.ctx, namespace.TicketOf(g.GetTicket()))
+	var err error
+	g.Entry, err = packer.Append(nil, entry)
+	packer.Flush()
+	w.must(errors.Join(err, packer.Wait()))
+	for _, pack := range packer.Packs {
+		g.Packs = append(g.Packs, &commit.GraftPack{Id: pack.ID.String(), Size: pack.Size})
+	}
+	return func() error {
+		_, err := w.submit(w.ctx, &commit.Request{Grafts: []*commit.Graft{g}}, op)
+		return err
+	}
+}
+
+func (w *world) restore(version uint64, from, to string) func() error {
+	at := &api.At{Which: &api.At_Number{Number: version}}
+	v, err := w.replica.Resolve(w.ctx, at)
+	w.must(err)
+	found, err := namespace.NewReader(w.log.Depot.Source(w.ctx)).Lookup(v.Root, from)
+	w.must(err)
+	return w.graft(&api.Op{Op: &api.Op_Copy{Copy: &api.Copy{From: from, To: to, At: at, Replace: true, Force: true}}}, found.Entry, v)
+}
+
+// contents is every path of a tree, with a hash of its bytes.
+type contents map[string]block.Hash
+
+// read reads every byte beneath an entry, chunks too if deep.
+func (w *world) read(src block.Source, root *namespace.Entry, deep bool) (contents, error) {
+	r, all := namespace.NewReader(src), contents{}
+	var visit func(path string, e *namespace.Entry) error
+	visit = func(path string, e *namespace.Entry) error {
+		if e.IsDir() {
+			all[path+"/"] = block.Hash{}
+			children := r.Seek(e.Children, "")
+			for name, child, ok := children.Next(); ok; name, child, ok = children.Next() {
+				if err := visit(path+"/"+name, child); err != nil {
+					return err
+				}
+			}
+			return children.Err()
+		}
+		data, err := r.Data(e)
+		if all[path] = block.Sum([]byte(data)); err == nil && deep && e.Form == namespace.Chunked {
+			chunks, _ := namespace.DecodeChunks(data)
+			_, err = w.store.Head(w.ctx, w.log.Depot.Layout.Chunk(e.Extra.Ticket, chunks[0].Hash))
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return nil
+	}
+	return all, visit("", root)
+}
+
+// snapshot is what a version held when it was the newest.
+type snapshot struct {
+	version uint64
+	contents
+}
+
+func (w *world) snapshot() snapshot {
+	s := w.latest()
+	all, err := w.read(w.log.Depot.Source(w.ctx), s.Root, false)
+	w.must(err)
+	return snapshot{s.Number, all}
+}
+
+// readsBack checks versions, and all the trash, through a server that starts
+// with nothing, once the store has stopped showing what was deleted.
+func (w *world) readsBack(snapshots ...snapshot) {
+	w.t.Helper()
+	time.Sleep(storeLag)
+	ctx, cancel := context.WithTimeout(w.ctx, time.Hour)
+	defer cancel()
+	log := w.newLog(0, nil)
+	s, err := log.Reach(ctx, nil, w.root.now().Head)
+	w.must(err)
+	for _, want := range snapshots {
+		v, err := log.Open(ctx, s, want.version, nil)
+		var got contents
+		if err == nil {
+			got, err = w.read(log.Depot.Source(ctx), v.Root, true)
+		}
+		if err != nil || !maps.Equal(got, want.contents) {
+			w.t.Fatalf("version %d reads back %d paths of %d: %v", want.version, len(got), len(want.contents), err)
+		}
+	}
+	for item, err := range books.Trash.Scan(log.Books(ctx, s), "") {
+		w.must(err)
+		_, err = w.read(log.Depot.Source(ctx), item.Entry, true)
+		w.must(err)
+	}
+}
+
+func (w *world) stored(key string) bool {
+	time.Sleep(storeLag)
+	_, err := w.store.Head(w.ctx, key)
+	return !errors.Is(err, objstore.ErrMissing)
+}
+
+// leaksNothing collects until time has nothing more to do, and then requires
+// that the bucket's packs and chunks are exactly those that the books name.
+func (w *world) leaksNothing() {
+	w.t.Helper()
+	for range 2 {
+		time.Sleep(2 * time.Minute)
+		w.collect(Request{})
+	}
+	time.Sleep(2 * time.Minute)
+	b, layout, named := w.log.Books(w.ctx, w.latest()), w.log.Depot.Layout, map[string]bool{}
+	for row, err := range books.Packs.Scan(b, "") {
+		id, err := packOf(row.Key, err)
+		w.must(err)
+		named[layout.Pack(id)] = true
+	}
+	for row, err := range books.Forwards.Scan(b, "") {
+		w.must(err)
+		if id, _ := target(row); !named[layout.Pack(id)] {
+			w.t.Errorf("pack %s is forwarded to %s, which the books do not have", row.Key, id)
+		}
+	}
+	for o, err := range w.store.List(w.ctx, layout.PackPrefix(), "") {
+		if w.must(err); !named[o.Key] {
+			w.t.Errorf("%s is left behind", o.Key)
+		}
+		delete(named, o.Key)
+	}
+	for key := range named {
+		w.t.Errorf("%s is in the books and not in the store", key)
+	}
+	var uploads int64
+	for range books.Uploads.Scan(b, "") {
+		uploads++
+	}
+	if chunks := w.fake.Usage(layout.DataPrefix()).Objects; chunks != uploads {
+		w.t.Errorf("%d chunks are stored for %d uploads", chunks, uploads)
+	}
+}

@@ -1,0 +1,439 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/namespace"
+)
+
+var points = []Point{
+	BeforeExpiry, BeforeHorizon, BeforeTrace, BeforeCopy, BeforeForward, BeforeCondemn, BeforeDelete, BeforeSweep, BeforeFinish,
+}
+
+// litter leaves every kind of work for a collection: dead packs, sparse ones, a dead upload and an abandoned one.
+func (w *world) litter() {
+	w.fill(40, "/a", "/b", "/c", "/d")
+	_, large := w.upload("/d/large", time.Hour)
+	w.do(large)
+	w.upload("/never", time.Second)
+	w.age()
+	w.fill(10, "/dead")
+	w.age()
+	for _, dir := range []string{"/c", "/d", "/dead"} {
+		w.destroy(dir)
+	}
+	w.age()
+}
+
+func (w *world) refused(err error, code api.Code) {
+	w.t.Helper()
+	if !errors.Is(err, code) {
+		w.t.Errorf("got %v, want %v", err, code)
+	}
+}
+
+func TestCollectorKilledAtEachStep(t *testing.T) {
+	for _, p := range points {
+		t.Run(string(p), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.litter()
+				s := w.stopAt(p)
+				s.kill()
+				<-s.result
+				w.readsBack(w.snapshot())
+				w.leaksNothing()
+				w.readsBack(w.snapshot())
+			})
+		})
+	}
+}
+
+// Meanwhile a second collector moves the same blocks, and sweeps the sleeper's copies away.
+func TestCollectorSleepsForAnHourAtEachStep(t *testing.T) {
+	for _, p := range points {
+		t.Run(string(p), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.litter()
+				s := w.stopAt(p)
+				w.destroy("/b")
+				w.fill(10, "/new")
+				time.Sleep(time.Hour)
+				w.collect(Request{Routine: true})
+				w.age()
+				w.collect(Request{})
+				if err := s.wake(); err == nil {
+					w.t.Error("the sleeper finished its collection")
+				}
+				w.readsBack(w.snapshot())
+				w.leaksNothing()
+			})
+		})
+	}
+}
+
+// The first ticket has not expired: taking the second is what ends it.
+func TestTwoCollectorsAtOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		first := w.stopAt(BeforeCondemn)
+		second := w.stopAt(BeforeExpiry)
+		w.refused(first.wake(), api.Code_CONFLICT)
+		w.must(second.wake())
+		w.readsBack(w.snapshot())
+		w.leaksNothing()
+	})
+}
+
+func TestRoutineCollectionLeavesAnotherAlone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		s := w.stopAt(BeforeTrace)
+		w.collect(Request{Routine: true})
+		w.must(s.wake())
+	})
+}
+
+// lose makes /old, names its version, and has the live tree let go of it.
+func (w *world) lose() snapshot {
+	w.fill(20, "/old")
+	w.age()
+	w.do(w.put("/old/unfolded"))
+	_, large := w.upload("/old/large", time.Hour)
+	w.do(large)
+	old := w.snapshot()
+	w.destroy("/old")
+	w.age()
+	return old
+}
+
+func TestRestoreAfterTheHorizonsVersion(t *testing.T) {
+	inWorld(t, func(w *world) {
+		old := w.lose()
+		w.must(w.restore(old.version, "/old", "/back")())
+		if c := w.collect(Request{}); c.GetHorizon() <= old.version {
+			t.Fatalf("the horizon stayed at %d", c.GetHorizon())
+		}
+		w.readsBack(w.snapshot())
+	})
+}
+
+func TestRestoreJustBeforeTheHorizonIsCommitted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		old := w.lose()
+		s := w.stopAt(BeforeHorizon)
+		w.must(w.restore(old.version, "/old", "/back")())
+		w.must(s.wake())
+		w.readsBack(w.snapshot())
+	})
+}
+
+func TestRestorePreparedBeforeTheHorizonAndCommittedDuringTheTrace(t *testing.T) {
+	inWorld(t, func(w *world) {
+		restore := w.restore(w.lose().version, "/old", "/back")
+		s := w.stopAt(BeforeTrace)
+		w.refused(restore(), api.Code_EXPIRED)
+		w.must(s.wake())
+		w.readsBack(w.snapshot())
+	})
+}
+
+func TestNameTakenJustBeforeTheHorizonIsCommitted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		old := w.lose()
+		s := w.stopAt(BeforeHorizon)
+		w.do(name("late", old.version))
+		w.must(s.wake())
+		w.readsBack(old)
+	})
+}
+
+func TestNameTakenDuringTheTrace(t *testing.T) {
+	inWorld(t, func(w *world) {
+		old := w.lose()
+		s := w.stopAt(BeforeTrace)
+		_, err := w.try(name("too late", old.version))
+		w.refused(err, api.Code_EXPIRED)
+		w.must(s.wake())
+	})
+}
+
+// The trace sees neither the pin nor the restore, and the name that it does see is gone by its end.
+func TestHoldHandedOverDuringTheTrace(t *testing.T) {
+	inWorld(t, func(w *world) {
+		old := w.lose()
+		w.do(name("first", old.version))
+		s := w.stopAt(BeforeTrace)
+		w.lease(&api.TakeLease{Pin: true, Version: old.version, Seconds: 3600})
+		w.do(release("first"))
+		w.must(s.wake())
+		w.readsBack(old)
+		w.collect(Request{})
+		w.readsBack(old)
+	})
+}
+
+// The held version's own commits hold a restore, of which the live tree has kept nothing.
+func TestHeldVersionNeedsAnEarlierRestore(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.must(w.restore(w.lose().version, "/old", "/back")())
+		w.do(name("held", 0))
+		held := w.snapshot()
+		w.destroy("/back")
+		w.age()
+		w.collect(Request{})
+		w.age()
+		w.collect(Request{})
+		w.readsBack(held)
+	})
+}
+
+func TestTrashRestoredDuringTheTrace(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fill(20, "/old")
+		w.age()
+		id := books.ChangeKey(w.do(remove("/old")), 0)
+		w.age()
+		s := w.stopAt(BeforeTrace)
+		w.must(w.untrash(id, "/old"))
+		w.must(s.wake())
+		w.readsBack(w.snapshot())
+	})
+}
+
+func (w *world) untrash(id, to string) error {
+	s := w.latest()
+	item, err := books.Trash.Get(w.log.Books(w.ctx, s), id)
+	w.must(err)
+	return w.graft(&api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: &api.RestoreTrash{Id: id, To: to}}}, item.Entry, &s.Version)()
+}
+
+func TestUploadBegunBeforeTheHorizon(t *testing.T) {
+	inWorld(t, func(w *world) {
+		_, during := w.upload("/during", time.Hour)
+		_, before := w.upload("/before", time.Hour)
+		_, after := w.upload("/after", time.Hour)
+		w.age()
+		w.do(before)
+		s := w.stopAt(BeforeTrace)
+		w.do(during)
+		w.must(s.wake())
+		w.do(after)
+		w.readsBack(w.snapshot())
+	})
+}
+
+func TestUploadBegunAfterTheSweepsSnapshot(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.stopAt(BeforeSweep)
+		_, put := w.upload("/large", time.Hour)
+		w.age()
+		w.must(s.wake())
+		w.do(put)
+		w.readsBack(w.snapshot())
+	})
+}
+
+func TestUploaderSleepsPastItsTicket(t *testing.T) {
+	inWorld(t, func(w *world) {
+		chunk, put := w.upload("/large", time.Second)
+		w.age()
+		w.collect(Request{})
+		_, err := w.try(put)
+		w.refused(err, api.Code_EXPIRED)
+		if w.stored(chunk) {
+			t.Error("the abandoned chunk is still stored")
+		}
+	})
+}
+
+func TestPinRenewedAsItIsAboutToBeExpired(t *testing.T) {
+	inWorld(t, func(w *world) {
+		old := w.lose()
+		pin := w.lease(&api.TakeLease{Pin: true, Version: old.version, Seconds: 1})
+		w.age()
+		s := w.stopAt(BeforeExpiry)
+		w.do(&api.Op{Op: &api.Op_RenewLease{RenewLease: &api.RenewLease{Lease: pin, Seconds: 3600}}})
+		w.must(s.wake())
+		w.readsBack(old)
+	})
+}
+
+func TestFoldStoredAndNotYetCommitted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.gate.closeAt(string(commit.BeforeAnnounce))
+		w.fill(20, "/new")
+		<-w.gate.reached
+		time.Sleep(storeLag)
+		w.collect(Request{})
+		close(w.gate.open)
+		w.age()
+		w.readsBack(w.snapshot())
+	})
+}
+
+func TestCommitStoredAndNotYetPublished(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fill(1, "/first")
+		w.age()
+		s := w.stopAt(BeforeSweep)
+		w.must(w.root.depose(w.ctx)) // so that the sweep's books name no epoch for what follows
+		w.fill(20, "/new")
+		fresh := w.snapshot()
+		w.fill(1, "/newer")
+		w.age()
+		w.must(s.wake())
+		w.readsBack(fresh)
+	})
+}
+
+func TestGraftStoredAndNotYetCommitted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		old := w.lose()
+		w.do(name("old", old.version))
+		restore := w.restore(old.version, "/old", "/back")
+		w.age()
+		w.collect(Request{})
+		w.must(restore())
+		w.readsBack(w.snapshot())
+	})
+}
+
+func TestLostEpochLeavesOrphans(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.gate.closeAt(string(commit.BeforeAnnounce))
+		w.fill(20, "/new")
+		<-w.gate.reached
+		lost := w.root.now()
+		w.must(w.root.depose(w.ctx))
+		close(w.gate.open)
+		w.fill(1, "/more")
+		w.do(name("held", 0))
+		orphan := w.log.Depot.Layout.Pack(chain.ID{Number: lost.Head.Number + 1, Epoch: lost.Epoch}.Pack())
+		if !w.stored(orphan) {
+			t.Fatal("the lost epoch stored no commit")
+		}
+		if w.leaksNothing(); w.stored(orphan) {
+			t.Error("the lost epoch's commit is still stored")
+		}
+	})
+}
+
+func TestHedgedPutLandsAfterItsKeyWasDeleted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		var keys []string
+		for o, err := range w.store.List(w.ctx, "", "") {
+			w.must(err)
+			keys = append(keys, o.Key)
+		}
+		w.leaksNothing()
+		var late []string
+		for _, key := range keys {
+			if !w.stored(key) {
+				late = append(late, key)
+				w.must(w.store.Put(w.ctx, key, []byte("late")))
+			}
+		}
+		for range 2 {
+			time.Sleep(2 * recentFor)
+			w.collect(Request{Routine: true})
+		}
+		for _, key := range late {
+			if w.stored(key) {
+				t.Errorf("%s is left behind", key)
+			}
+		}
+		if len(late) < 10 {
+			t.Errorf("only %d keys were ever deleted", len(late))
+		}
+	})
+}
+
+// coldReader returns a server with nothing cached that knows the books as they are now, and a file's body.
+func (w *world) coldReader(path string) (chain.Log, *block.Ref) {
+	s, log := w.latest(), w.newLog(0, w)
+	log.Depot.Guide(s.Number, s.Books)
+	found, err := namespace.NewReader(w.log.Depot.Source(w.ctx)).Lookup(s.Root, path)
+	w.must(err)
+	log.Depot.Peers = booksOnly{w}
+	return log, found.Body
+}
+
+func TestReaderMeetsAMovedBlock(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		reader, body := w.coldReader("/a/7")
+		w.collect(Request{})
+		if w.stored(reader.Depot.Layout.Pack(body.Pack)) {
+			t.Fatal("the pack was not compacted")
+		}
+		ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
+		defer cancel()
+		read := make(chan error)
+		go func() {
+			_, err := block.Bytes(reader.Depot.Source(ctx), body)
+			read <- err
+		}()
+		for reader.Depot.BlockReads.Load() < 3 && ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		s := w.latest()
+		reader.Depot.Guide(s.Number, s.Books)
+		w.must(<-read)
+	})
+}
+
+func TestCompactedPackIsNotVisibleYet(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		w.fake.SetFaults(fakestore.Hostile().WithHidden(100 * time.Second))
+		s := w.stopAt(BeforeDelete)
+		reader, body := w.coldReader("/a/7")
+		ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
+		defer cancel()
+		_, err := block.Bytes(reader.Depot.Source(ctx), body)
+		w.must(err)
+		w.must(s.wake())
+	})
+}
+
+func TestDamageOnTheWayIsNotCopied(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, dir := range []string{"/0", "/1", "/2", "/3", "/4", "/5", "/6", "/7", "/8", "/9"} {
+			w.fill(20, "/live"+dir, "/dead"+dir)
+			w.age()
+		}
+		w.destroy("/dead")
+		w.age()
+		damaging := fakestore.Hostile()
+		damaging.FlipRate = 0.3
+		w.fake.SetFaults(damaging)
+		c := w.collect(Request{})
+		w.fake.SetFaults(fakestore.Hostile())
+		if w.readsBack(w.snapshot()); c.GetCompactedPacks() < 10 {
+			t.Errorf("only %d packs were compacted", c.GetCompactedPacks())
+		}
+	})
+}
+
+func TestTraceThatCannotReadCondemnsNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		found, err := namespace.NewReader(w.log.Depot.Source(w.ctx)).Lookup(w.latest().Root, "/a")
+		w.must(err)
+		w.must(w.store.Delete(w.ctx, w.log.Depot.Layout.Pack(found.Children.Ref().Pack)))
+		w.age()
+		if c, err := w.gc.Collect(w.ctx, Request{}); err == nil || c.GetDeletedObjects() > 0 {
+			t.Errorf("%d objects were deleted, and the error is %v", c.GetDeletedObjects(), err)
+		}
+	})
+}

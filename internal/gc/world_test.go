@@ -1,0 +1,266 @@
+package gc
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/depot"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/replica"
+	"github.com/coppicefs/coppice/internal/wire"
+)
+
+const (
+	history   = 30 * time.Second
+	trashLife = 10 * time.Minute
+	foldEvery = 4 * time.Second
+	// storeLag outlasts all that the hostile store hides or still shows.
+	storeLag = 31 * time.Second
+)
+
+// world is a real committer on the hostile store, in a bubble, where waiting costs nothing.
+type world struct {
+	t       *testing.T
+	ctx     context.Context
+	rand    *rand.Rand
+	fake    *fakestore.InProcess
+	store   objstore.Store
+	root    *oneRegister
+	log     chain.Log // the committer's
+	replica *replica.Replica
+	commits *commit.Committer
+	gc      *Collector
+	gate    gate // of the committer
+}
+
+type options struct {
+	seed      uint64
+	foldEvery time.Duration
+}
+
+func inWorld(t *testing.T, test func(*world)) { inWorldWith(t, options{1, foldEvery}, test) }
+
+func inWorldWith(t *testing.T, o options, test func(*world)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Hour)
+		defer cancel()
+		w := &world{t: t, ctx: ctx, rand: rand.New(rand.NewPCG(o.seed, 0)), fake: fakestore.NewInProcess(fakestore.Hostile(), o.seed)}
+		w.store = objstore.Retry(w.fake)
+		w.root = &oneRegister{value: chain.NewRoot().Encode(), changed: make(chan struct{})}
+		w.log = w.newLog(64<<20, nil)
+		quiet := slog.New(slog.DiscardHandler)
+		w.replica = replica.New(w.log, w.root, quiet)
+		w.commits = commit.New(commit.Config{
+			Options: commit.Options{FoldEvery: o.foldEvery, Reach: func(ctx context.Context, p commit.Point) { w.gate.reach(ctx, string(p)) }},
+			Log:     w.log, Register: w.root, Replica: w.replica, Logger: quiet,
+		})
+		wg.Go(func() { w.replica.Run(ctx) })
+		wg.Go(func() { w.commits.Run(ctx) })
+		w.gc = w.newCollector(nil)
+		test(w)
+		cancel()
+		time.Sleep(time.Minute) // reads in flight see that it is over
+	})
+}
+
+// newLog returns the way to the store of a server that has nothing cached.
+func (w *world) newLog(recent int64, peers depot.Peers) chain.Log {
+	return chain.Log{Depot: depot.New(w.ctx, depot.Config{
+		Layout: w.root.now().Tree, Store: w.store, Bulk: w.store, Peers: peers, CacheBytes: 64 << 20, RecentBytes: recent,
+	})}
+}
+
+// Ask makes the committer a peer.
+func (w *world) Ask(_ context.Context, want depot.Want, _ bool) []byte {
+	return w.log.Depot.Offer(want)
+}
+
+// newCollector returns the collector of another server, which must read packs from the store.
+func (w *world) newCollector(g *gate) *Collector {
+	return New(Config{
+		Options: Options{Reach: func(ctx context.Context, p Point) { g.reach(ctx, string(p)) }},
+		History: history, Trash: trashLife, Log: w.newLog(0, w), Logger: slog.New(slog.DiscardHandler), Latest: w.replica.Latest,
+		Commit: func(ctx context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
+			return w.submit(ctx, &commit.Request{Who: "the collector", Amendment: a}, ops...)
+		},
+	})
+}
+
+func (w *world) submit(ctx context.Context, req *commit.Request, ops ...*api.Op) (uint64, error) {
+	req.Write = &api.Write{
+		Client:   wire.AppendFixed(wire.AppendFixed(nil, chain.Nonce()), chain.Nonce()),
+		Sequence: 1, Awaited: 1, Since: w.root.now().Head.Number, Ops: ops,
+	}
+	for ctx.Err() == nil {
+		answer := make(chan *api.Outcome, 1)
+		w.commits.Submit(req, func(o *api.Outcome) { answer <- o })
+		select {
+		case o := <-answer:
+			if o.GetError() == nil {
+				return o.GetVersion(), nil
+			}
+			if !o.GetError().GetCode().Transient() || o.GetStale() || len(req.GetGrafts()) > 0 {
+				return 0, o.GetError()
+			}
+			time.Sleep(50 * time.Millisecond)
+		case <-ctx.Done():
+		}
+	}
+	return 0, ctx.Err()
+}
+
+func (w *world) must(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) latest() *chain.State {
+	s, err := w.replica.Latest(w.ctx)
+	w.must(err)
+	return s
+}
+
+// age lets all that has happened be folded, shown by the store, and fall out of history.
+func (w *world) age() { time.Sleep(foldEvery + max(history, storeLag) + 5*time.Second) }
+
+func (w *world) collect(req Request) *api.Collection {
+	w.t.Helper()
+	report, err := w.gc.Collect(w.ctx, req)
+	w.must(err)
+	return report
+}
+
+// gate holds whoever next reaches one point. A nil gate holds nobody.
+type gate struct {
+	mu            sync.Mutex
+	point         string
+	reached, open chan struct{}
+}
+
+func (g *gate) closeAt(point string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.point, g.reached, g.open = point, make(chan struct{}), make(chan struct{})
+}
+
+func (g *gate) reach(ctx context.Context, point string) {
+	if g == nil {
+		return
+	}
+	g.mu.Lock()
+	hold, reached, open := g.point == point, g.reached, g.open
+	if hold {
+		g.point = ""
+	}
+	g.mu.Unlock()
+	if hold {
+		close(reached)
+		select {
+		case <-open:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// sleeper is a full collection that has been stopped at a point, as if its process had.
+type sleeper struct {
+	gate
+	kill   context.CancelFunc
+	result chan error
+}
+
+func (w *world) stopAt(p Point) *sleeper {
+	w.t.Helper()
+	s := &sleeper{result: make(chan error, 1)}
+	s.closeAt(string(p))
+	g := w.newCollector(&s.gate)
+	ctx, kill := context.WithCancel(w.ctx)
+	s.kill = kill
+	g.renewEvery = 1000 * time.Hour // it would sleep too, and must not warn the collection when they wake
+	go func() {
+		_, err := g.Collect(ctx, Request{})
+		s.result <- err
+	}()
+	select {
+	case <-s.reached:
+	case err := <-s.result:
+		w.t.Fatalf("the collection ended before %s: %v", p, err)
+	}
+	return s
+}
+
+// wake lets the collection run to its end.
+func (s *sleeper) wake() error {
+	close(s.open)
+	return <-s.result
+}
+
+// oneRegister is a register with one member, which always leads.
+type oneRegister struct {
+	mu      sync.Mutex
+	value   []byte
+	changed chan struct{}
+}
+
+func (r *oneRegister) Watch() (register.View, <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return register.View{Value: r.value, Leader: "one", Leading: true}, r.changed
+}
+
+func (r *oneRegister) Read(context.Context) ([]byte, error) {
+	view, _ := r.Watch()
+	return view.Value, nil
+}
+
+func (r *oneRegister) Swap(_ context.Context, old, next []byte) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !bytes.Equal(r.value, old) {
+		return register.ErrConflict
+	}
+	close(r.changed)
+	r.value, r.changed = next, make(chan struct{})
+	return nil
+}
+
+func (r *oneRegister) now() chain.Root {
+	view, _ := r.Watch()
+	root, _ := chain.DecodeRoot(view.Value)
+	return root
+}
+
+// depose ends the committer's term, as a rival that died at once would.
+func (r *oneRegister) depose(ctx context.Context) error {
+	root := r.now()
+	old := root.Encode()
+	root.Epoch = root.Epoch.Next()
+	return r.Swap(ctx, old, root.Encode())
+}
+
+// booksOnly is a peer that has the books in memory, and nothing of the tree.
+type booksOnly struct{ *world }
+
+func (p booksOnly) Ask(ctx context.Context, want depot.Want, everyone bool) []byte {
+	if want.Pack.Kind != block.Books {
+		return nil
+	}
+	return p.world.Ask(ctx, want, everyone)
+}
