@@ -102,7 +102,7 @@ server hands over its work before it stops.`,
 	flags.DurationVar(&cfg.Collect.Every, "gc-every", 0, "the time between collections; negative for none (default: half of --history, at most 1h)")
 	flags.Int64Var(&cacheMiB, "cache", server.DefaultCache>>20, "`MiB` of blocks and packs to keep in memory")
 	flags.DurationVar(&cfg.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
-	flags.DurationVar(&cfg.Commit.FoldEvery, "fold-every", 0, "the time between folds")
+	flags.DurationVar(&cfg.Commit.FoldEvery, "fold-every", 0, "the time between folds (default 4s)")
 	flags.IntVar(&cfg.Commit.MaxBatch, "max-batch", 0, "the most operations in a commit (default 16384)")
 	flags.BoolVar(&cfg.Commit.Rival, "rival", false, "commit even when not the leader; slow, and for fault tests")
 	_ = flags.MarkHidden("rival")

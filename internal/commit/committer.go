@@ -44,7 +44,7 @@ const (
 // Options tune a Committer. No answer depends on them, and zero means the default.
 type Options struct {
 	Cadence   time.Duration // between commits
-	FoldEvery time.Duration // negative to fold in every commit
+	FoldEvery time.Duration // the longest that a change stays unfolded
 	MaxBatch  int           // operations in a commit
 	MaxQueue  int           // bytes of requests waiting for a commit
 	// Memory is how long a silent client's outcomes are remembered.
@@ -59,7 +59,7 @@ type Options struct {
 
 func (o Options) withDefaults() Options {
 	o.Cadence = cmp.Or(o.Cadence, 15*time.Millisecond)
-	o.FoldEvery = cmp.Or(o.FoldEvery, -1)
+	o.FoldEvery = cmp.Or(o.FoldEvery, 4*time.Second)
 	o.MaxBatch = cmp.Or(o.MaxBatch, 16384)
 	o.MaxQueue = cmp.Or(o.MaxQueue, 64<<20)
 	o.Memory = cmp.Or(o.Memory, 10*time.Minute)

@@ -43,9 +43,6 @@ func (f *folds) behind() bool { return f.busy && f.weight > 2*foldWeight }
 // it waits for, it returns a channel for the loop to wait on.
 func (t *term) tendFolds(ctx context.Context) <-chan time.Time {
 	f, head := &t.folds, t.head.Load()
-	if t.cfg.FoldEvery < 0 {
-		return nil
-	}
 	if f.weight > 0 && f.due == nil {
 		f.due, f.deadline = time.NewTimer(t.cfg.FoldEvery), time.Now().Add(t.cfg.FoldEvery)
 	}
@@ -59,7 +56,7 @@ func (t *term) tendFolds(ctx context.Context) <-chan time.Time {
 		return f.due.C
 	default:
 		f.busy, f.weight, f.due = true, 0, nil
-		ledger := t.snapshotLedger(head)
+		ledger := t.ledger.Snapshot(head.TimeMs - t.cfg.Memory.Milliseconds())
 		t.background(ctx, func(ctx context.Context) error { return t.fold(ctx, head, ledger) })
 	}
 	return nil
@@ -76,17 +73,9 @@ func (t *term) background(ctx context.Context, step func(context.Context) error)
 	})
 }
 
-func (t *term) snapshotLedger(s *chain.State) []byte {
-	return t.ledger.Snapshot(s.TimeMs - t.cfg.Memory.Milliseconds())
-}
-
-func (t *term) newPacker(ctx context.Context, s *chain.State) *chain.Packer {
-	return t.cfg.Log.NewPacker(ctx, block.Ticket{Number: s.Number, Nonce: t.epoch.Nonce})
-}
-
 // fold writes s out. It may not be published yet, but it will be before the commit that announces the fold.
 func (t *term) fold(ctx context.Context, s *chain.State, ledger []byte) error {
-	packer := t.newPacker(ctx, s)
+	packer := t.cfg.Log.NewPacker(ctx, block.Ticket{Number: s.Number, Nonce: t.epoch.Nonce})
 	fold, err := packer.FoldState(s, ledger)
 	if putErr := packer.Wait(); err != nil || putErr != nil {
 		return errors.Join(err, putErr)
