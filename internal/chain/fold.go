@@ -126,7 +126,8 @@ func (l Log) NewPacker(ctx context.Context, t block.Ticket) *Packer {
 	}
 	p.nodes, p.bodies = block.NewWriter(t.Pack(block.Nodes), emit), block.NewWriter(t.Pack(block.Bodies), emit)
 	p.books = block.NewWriter(t.Pack(block.Books), emit)
-	p.Folder = namespace.NewFolder(namespace.NewReader(p.source), p.nodes, p.bodies)
+	// It reads only to merge a small node with its neighbour, which is not worth waiting for.
+	p.Folder = namespace.NewFolder(namespace.NewReader(l.Depot.Passing()), p.nodes, p.bodies)
 	return p
 }
 

@@ -3,7 +3,8 @@ package chain
 import (
 	"context"
 	"errors"
-	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,14 +12,10 @@ import (
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/depot"
-	"github.com/coppicefs/coppice/internal/namespace"
 )
 
 // parallelReads bounds the commits, or the cold paths, that one caller fetches at a time.
-const parallelReads = 256
-
-// prepareCommits is how many commits' paths are prepared at a time in a replay.
-const prepareCommits = 8
+const parallelReads = 512
 
 // Log reads and writes a chain through a depot.
 type Log struct{ Depot *depot.Depot }
@@ -99,6 +96,7 @@ func (l Log) Reach(ctx context.Context, s *State, head ID) (*State, error) {
 	}
 	commits, err := l.Ancestry(ctx, s.Number, last)
 	if err == nil && afresh {
+		l.keepNodes(ctx, last.Fold, commits)
 		err = l.guide(ctx, s, commits)
 	}
 	if err == nil {
@@ -109,6 +107,30 @@ func (l Log) Reach(ctx context.Context, s *State, head ID) (*State, error) {
 	}
 	s.Head = head
 	return s, nil
+}
+
+// keepNodes fetches a fold's directories whole, if a busy tail follows it. What
+// is busy now was busy then, so these few packs save the replay most of its reads.
+func (l Log) keepNodes(ctx context.Context, f *Fold, tail []*Commit) {
+	const busy = 1000 // changes
+	changes := 0
+	for _, c := range tail {
+		changes += len(c.Changes)
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, p := range f.Packs {
+		if p.ID.Kind == block.Nodes && changes >= busy {
+			wg.Go(func() {
+				_ = l.Depot.Pack(ctx, p.ID, func(pack []byte) error { // only a shortcut; each block is checked when used
+					l.Depot.Keep(p.ID, pack)
+					return nil
+				})
+			})
+		}
+	}
+	wg.Wait()
 }
 
 // guide replays the books alone: the tree's blocks may have moved, and only the newest books know where.
@@ -122,41 +144,6 @@ func (l Log) guide(ctx context.Context, s *State, commits []*Commit) error {
 	s = d.Freeze()
 	l.Depot.Guide(s.Number, s.Books)
 	return nil
-}
-
-// Advance returns s after the commits that follow it.
-func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, error) {
-	src := l.Depot.Urgent(ctx)
-	d := NewDraft(src, s)
-	for group := range slices.Chunk(commits, prepareCommits) {
-		var paths []string
-		for _, c := range group {
-			paths = append(paths, pathsOf(c)...)
-		}
-		if cold := d.Tree.Prepare(paths, l.Depot.Passing()); len(cold) > 0 {
-			Warm(src, d.Tree.Freeze(), cold)
-			d.Tree.Prepare(paths, l.Depot.Passing())
-		}
-		for _, c := range group {
-			if err := d.Replay(c); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return d.Freeze(), nil
-}
-
-// Warm fetches the nodes on these paths side by side, for one who will then need them one by one.
-func Warm(src block.Source, root *namespace.Entry, paths []string) {
-	var lookups errgroup.Group
-	lookups.SetLimit(parallelReads)
-	for _, path := range paths {
-		lookups.Go(func() error {
-			_, _ = namespace.NewReader(src).Lookup(root, path) // whoever needs it will meet the error
-			return nil
-		})
-	}
-	_ = lookups.Wait()
 }
 
 // Rebase builds the state that latest returns again, on its newest fold. That

@@ -139,17 +139,6 @@ func (d *Draft) Freeze() *State {
 	return new(d.state)
 }
 
-// pathsOf returns the paths that c changes.
-func pathsOf(c *Commit) []string {
-	paths := make([]string, 0, len(c.Changes)*5/4)
-	for i := range c.Changes {
-		if paths = append(paths, c.Changes[i].Path); c.Changes[i].From != "" {
-			paths = append(paths, c.Changes[i].From)
-		}
-	}
-	return paths
-}
-
 // Replay applies the next commit. If it fails, the draft is spoilt.
 func (d *Draft) Replay(c *Commit) error {
 	head := d.state.Head

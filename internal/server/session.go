@@ -13,10 +13,6 @@ import (
 	"github.com/coppicefs/coppice/internal/outbox"
 )
 
-// slotBytes is how much of a request takes one of its session's api.MaxInFlight
-// slots. So a session holds 8 MiB of requests at most, whatever their sizes.
-const slotBytes = 2 << 10
-
 // session is one stream from one connection, on behalf of any number of clients.
 type session struct {
 	server *Server
@@ -99,7 +95,7 @@ func (se *session) receive(stream api.Tree_SessionServer) error {
 		}
 		for _, req := range frame.GetRequests() {
 			size := proto.Size(req)
-			c := &call{session: se, slots: min(int64(1+size/slotBytes), api.MaxInFlight)}
+			c := &call{session: se, slots: int64(api.Slots(size))}
 			c.response.Id = req.GetId()
 			if !se.slots.TryAcquire(c.slots) {
 				if err := se.slots.Acquire(se.ctx, c.slots); err != nil {
