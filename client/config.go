@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"fmt"
 	"net/http"
 	"os"
 	"strings"
@@ -19,6 +21,7 @@ import (
 const (
 	EnvServer = "COPPICE_SERVER"
 	EnvToken  = "COPPICE_TOKEN"
+	EnvCA     = "COPPICE_CA"
 )
 
 const (
@@ -32,7 +35,10 @@ const (
 type Config struct {
 	Servers []string // as host:port
 	Token   string
-	TLS     *tls.Config // nil for plain text
+	// CA is the path of the cluster's ca.pem, which turns TLS on. TLS takes its
+	// place if set. With neither, the token and all else travel in plain text.
+	CA  string
+	TLS *tls.Config
 
 	// InOrder starts with the first of Servers, instead of one at random.
 	InOrder bool
@@ -48,18 +54,21 @@ type Config struct {
 	HTTPClient  *http.Client      // carries large bodies to and from the store
 }
 
-// FromEnv reads COPPICE_SERVER (addresses, comma-separated) and COPPICE_TOKEN.
+// FromEnv reads COPPICE_SERVER (addresses, comma-separated), COPPICE_TOKEN and COPPICE_CA.
 func FromEnv() Config {
 	isSeparator := func(r rune) bool { return r == ',' || r == ' ' }
-	return Config{Servers: strings.FieldsFunc(os.Getenv(EnvServer), isSeparator), Token: os.Getenv(EnvToken)}
+	return Config{
+		Servers: strings.FieldsFunc(os.Getenv(EnvServer), isSeparator),
+		Token:   strings.TrimSpace(os.Getenv(EnvToken)), CA: os.Getenv(EnvCA),
+	}
 }
 
 // Connect returns a bare connection to one server, with the token and options
 // of the Config. It is for calls that concern that very server.
 func (c Config) Connect(address string) (*grpc.ClientConn, error) {
-	transport := insecure.NewCredentials()
-	if c.TLS != nil {
-		transport = credentials.NewTLS(c.TLS)
+	transport, err := c.transport()
+	if err != nil {
+		return nil, err
 	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(transport),
@@ -75,6 +84,24 @@ func (c Config) Connect(address string) (*grpc.ClientConn, error) {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(c.Token)))
 	}
 	return grpc.NewClient("passthrough:///"+address, append(options, c.DialOptions...)...)
+}
+
+func (c Config) transport() (credentials.TransportCredentials, error) {
+	switch {
+	case c.TLS != nil:
+		return credentials.NewTLS(c.TLS), nil
+	case c.CA == "":
+		return insecure.NewCredentials(), nil
+	}
+	pem, err := os.ReadFile(c.CA)
+	if err != nil {
+		return nil, err
+	}
+	authority := x509.NewCertPool()
+	if !authority.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("%s holds no certificate", c.CA)
+	}
+	return credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: api.ServerName}), nil
 }
 
 // bound applies Timeout.

@@ -122,7 +122,7 @@ func TestDev(t *testing.T) {
 	if err := again.Start(); err != nil {
 		t.Fatal(err)
 	}
-	output(t, `COPPICE_SERVER=`+processes[0].Address+` "$0" stat /without-one`)
+	output(t, client+`COPPICE_SERVER=`+processes[0].Address+` "$0" stat /without-one`)
 	_, _ = again.Process.Kill(), again.Wait()
 
 	_ = dev.Process.Signal(syscall.SIGTERM)

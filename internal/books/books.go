@@ -123,6 +123,12 @@ func (t Table[M]) Get(b Books, key string) (Item[M], error) {
 	return t.item(key, row)
 }
 
+// Has reports whether there is a row, without decoding it.
+func (t Table[M]) Has(b Books, key string) (bool, error) {
+	_, found, err := b.Reader.Get(b.Tree, t.Key(key))
+	return found, err
+}
+
 // Scan yields the rows from this key on, in order. An error ends it.
 func (t Table[M]) Scan(b Books, from string) iter.Seq2[Item[M], error] {
 	return func(yield func(Item[M], error) bool) {

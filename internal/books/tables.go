@@ -12,17 +12,19 @@ import (
 
 // The tables, and what each is keyed by.
 var (
-	Names    = Table[*Name]{"n"}    // the name
-	Leases   = Table[*Lease]{"l"}   // block.Ticket.String
-	Holds    = Table[*Hold]{"h"}    // HoldKey: an index, by version, of the names and pins
-	Trash    = Table[*Trashed]{"t"} // ChangeKey of the change that displaced the row's entry
-	Grafts   = Table[*Graft]{"g"}   // ChangeKey of the change that brought the row's entry into the tree from outside
-	Uploads  = Table[*Upload]{"u"}  // block.Ticket.String of the ticket that a file used up
-	Packs    = Table[*Pack]{"p"}    // block.PackID.String
-	Forwards = Table[*Forward]{"w"} // block.PackID.String of a pack that was compacted
-	Folds    = Table[*Fold]{"f"}    // Descending, of the version folded
-	Epochs   = Table[*Epoch]{"e"}   // Descending, of the epoch's first version
-	Settings = Table[*Setting]{"s"} // the constants below
+	Names    = Table[*Name]{"n"}      // the name
+	Leases   = Table[*Lease]{"l"}     // block.Ticket.String
+	Holds    = Table[*Hold]{"h"}      // HoldKey: an index, by version, of the names and pins
+	Trash    = Table[*Trashed]{"t"}   // ChangeKey of the change that displaced the row's entry
+	Grafts   = Table[*Graft]{"g"}     // ChangeKey of the change that brought the row's entry into the tree from outside
+	Uploads  = Table[*Upload]{"u"}    // block.Ticket.String of the ticket that a file used up
+	Packs    = Table[*Pack]{"p"}      // block.PackID.String
+	Forwards = Table[*Forward]{"w"}   // block.PackID.String of a pack that was compacted
+	Folds    = Table[*Fold]{"f"}      // Descending, of the version folded
+	Epochs   = Table[*Epoch]{"e"}     // Descending, of the epoch's first version
+	Tokens   = Table[*api.Token]{"k"} // the token's name
+	Revoked  = Table[*Hold]{"r"}      // the token's name: an index, which spares each write the decoding of its token
+	Settings = Table[*Setting]{"s"}   // the constants below
 
 	Schedules = Table[*Schedule]{"c"} // the empty string
 )

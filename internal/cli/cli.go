@@ -17,7 +17,7 @@ func commands() []*cobra.Command {
 		mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
 		mvCommand(), cpCommand(), lnCommand(), rmCommand(),
 		versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand(), mountCommand(),
-		quotaCommand(), statusCommand(), gcCommand(), serveCommand(), initCommand(),
+		quotaCommand(), tokenCommand(), memberCommand(), statusCommand(), gcCommand(), serveCommand(), initCommand(),
 	}
 }
 
@@ -48,7 +48,8 @@ func newRoot(commands []*cobra.Command) *cobra.Command {
 		Short: "A shared file tree, with versions, in an object store",
 		Long: `Coppice is a shared file tree, with versions, in an object store.
 
-Clients read COPPICE_SERVER (addresses, comma-separated) and COPPICE_TOKEN.
+Clients read COPPICE_SERVER (addresses, comma-separated), COPPICE_TOKEN, and
+for TLS COPPICE_CA (the path of the cluster's ca.pem).
 
 Exit codes: 0 done, 1 other, 2 usage or invalid name, 3 not found, 4 exists,
 5 precondition failed, 6 cycle, 7 unavailable (it did not happen), 8 outcome

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -16,17 +15,16 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/access"
 	"github.com/coppicefs/coppice/internal/heap"
 	"github.com/coppicefs/coppice/internal/objstore"
-	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server"
 )
 
 // storeFlags say where the bucket is.
 type storeFlags struct {
-	url    string
-	config objstore.S3Config
+	url, secretFile string
+	config          objstore.S3Config
 }
 
 func (f *storeFlags) add(flags *pflag.FlagSet) {
@@ -34,7 +32,8 @@ func (f *storeFlags) add(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.config.Endpoints, "store-endpoint", nil, "the store's `URL`s (default: AWS)")
 	flags.StringVar(&f.config.Region, "store-region", "", "the store's region")
 	flags.StringVar(&f.config.AccessKey, "store-access-key", "", "default: $COPPICE_STORE_ACCESS_KEY, or the AWS SDK's credentials")
-	flags.StringVar(&f.config.SecretKey, "store-secret-key", "", "default: $COPPICE_STORE_SECRET_KEY")
+	flags.StringVar(&f.config.SecretKey, "store-secret-key", "", "default: $COPPICE_STORE_SECRET_KEY; here, other users can read it")
+	flags.StringVar(&f.secretFile, "store-secret-key-file", "", "a `FILE` that holds the store's secret key")
 }
 
 func (f *storeFlags) open(ctx context.Context) (*objstore.S3, error) {
@@ -44,6 +43,13 @@ func (f *storeFlags) open(ctx context.Context) (*objstore.S3, error) {
 	}
 	c := &f.config
 	c.Bucket, c.Prefix = where.Bucket, where.Prefix
+	if f.secretFile != "" {
+		secret, err := os.ReadFile(f.secretFile)
+		if err != nil {
+			return nil, err
+		}
+		c.SecretKey = strings.TrimSpace(string(secret))
+	}
 	c.AccessKey = cmp.Or(c.AccessKey, os.Getenv("COPPICE_STORE_ACCESS_KEY"))
 	c.SecretKey = cmp.Or(c.SecretKey, os.Getenv("COPPICE_STORE_SECRET_KEY"))
 	return objstore.OpenS3(ctx, *c)
@@ -63,6 +69,8 @@ func ServeCommand(adjust func(*server.NodeConfig)) *cobra.Command {
 	var (
 		cfg              server.NodeConfig
 		store            storeFlags
+		keys             keyFlags
+		open             bool
 		listen, httpAddr string
 		cacheMiB         int64
 	)
@@ -72,18 +80,25 @@ func ServeCommand(adjust func(*server.NodeConfig)) *cobra.Command {
 		Long: `Run a server. Three or five of them are the members of the register, and one of
 those commits; any number more may follow, to serve more clients. On SIGTERM a
 server hands over its work before it stops.`,
-		Example: `  coppice serve --listen a:7300 --peers a:7300,b:7300,c:7300 --data /var/lib/coppice --store s3://lab/tree`,
+		Example: `  coppice serve --listen a:7300 --peers a:7300,b:7300,c:7300 --data /var/lib/coppice --keys /etc/coppice --store s3://lab/tree`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if len(cfg.Peers) == 0 || cfg.Dir == "" && !cfg.Follow {
 				return usagef("a server needs --peers, and a member needs --data")
+			}
+			var err error
+			if cfg.Keys, err = keys.load(); err != nil {
+				return err
+			}
+			if err := checkExposure(cfg.Keys, open, listen, cmp.Or(httpAddr, listen)); err != nil {
+				return err
 			}
 			s3, err := store.open(cmd.Context())
 			if err != nil {
 				return err
 			}
 			defer s3.Close()
-			cfg.Store, cfg.Signer, cfg.Owns, cfg.Dial = s3, s3, store.owns, server.Dialer()
+			cfg.Store, cfg.Signer, cfg.Owns, cfg.Dial = s3, s3, store.owns, server.Dialer(cfg.Keys.DialOptions()...)
 			cfg.CacheBytes, cfg.Logger = cacheMiB<<20, newLogger(cmd)
 			adjust(&cfg)
 			return serve(cmd.Context(), cfg, listen, httpAddr)
@@ -91,6 +106,8 @@ server hands over its work before it stops.`,
 	}
 	flags := cmd.Flags()
 	store.add(flags)
+	keys.add(flags)
+	flags.BoolVar(&open, openFlag, false, "listen beyond loopback without tokens or TLS: anyone who can connect can read and destroy the tree")
 	flags.StringVar(&listen, "listen", "127.0.0.1:7300", "the `ADDRESS` for clients and other servers")
 	flags.StringVar(&cfg.Address, "advertise", "", "the `ADDRESS` by which others reach it (default: --listen)")
 	flags.StringVar(&httpAddr, "http", "", "the `ADDRESS` for profiles")
@@ -129,7 +146,7 @@ func serve(ctx context.Context, cfg server.NodeConfig, listen, httpAddr string) 
 			return err
 		}
 		defer web.Close()
-		go (&http.Server{ReadHeaderTimeout: 10 * time.Second}).Serve(web) //nolint:errcheck // it ends when web closes
+		go (&http.Server{Handler: access.LoopbackOnly(http.DefaultServeMux), ReadHeaderTimeout: 10 * time.Second}).Serve(web) //nolint:errcheck // it ends when web closes
 	}
 	node, err := server.NewNode(cfg)
 	if err != nil {
@@ -137,30 +154,4 @@ func serve(ctx context.Context, cfg server.NodeConfig, listen, httpAddr string) 
 	}
 	heap.Budget(2*cfg.CacheBytes + 3<<30)
 	return node.ServeUntil(ctx, l)
-}
-
-func initCommand() *cobra.Command {
-	var members []string
-	var timeout time.Duration
-	cmd := &cobra.Command{
-		Use:     "init",
-		Short:   "Make a new, empty tree on running servers that have none",
-		Example: `  coppice init --peers a:7300,b:7300,c:7300`,
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if len(members) == 0 {
-				return usagef("init needs --peers")
-			}
-			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
-			defer cancel()
-			err := server.Init(ctx, server.Dialer(), members)
-			if errors.Is(err, register.ErrExists) {
-				return api.Errorf(api.Code_EXISTS, "", "these servers already have a tree")
-			}
-			return err
-		},
-	}
-	cmd.Flags().StringSliceVar(&members, "peers", nil, "the `ADDRESS`es of the register's members: one, three or five")
-	cmd.Flags().DurationVar(&timeout, "timeout", answerTimeout, "how long to wait for them")
-	return cmd
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/access"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/chain"
@@ -21,6 +22,11 @@ type transaction struct {
 
 // apply checks a request against the draft, and applies all of it or none.
 func apply(draft *chain.Draft, c *chain.Commit, req *Request) (err error) {
+	if who := req.GetWho(); who != "" {
+		if err := access.CheckRevoked(draft.Books(), who); err != nil {
+			return err
+		}
+	}
 	if !oneStep(req) {
 		undo := draft.Mark()
 		defer func() {
@@ -79,10 +85,10 @@ func (tx transaction) do(index int, op *api.Op) error {
 	case *api.Op_DropLease:
 		return tx.dropLease(o.DropLease.GetLease())
 	case *api.Op_EmptyTrash:
-		_, err := tx.takeTrash(o.EmptyTrash.GetId())
+		_, err := tx.takeTrash(op, o.EmptyTrash.GetId())
 		return err
 	case *api.Op_RestoreTrash:
-		item, err := tx.takeTrash(o.RestoreTrash.GetId())
+		item, err := tx.takeTrash(op, o.RestoreTrash.GetId())
 		if err != nil {
 			return err
 		}
@@ -142,10 +148,15 @@ func (tx transaction) graft(index int, op *api.Copy) error {
 	return cmp.Or(tx.draft.Set(rows...), tx.draft.Record(effect, tx.GetWho()))
 }
 
-func (tx transaction) takeTrash(id string) (*books.Trashed, error) {
+func (tx transaction) takeTrash(op *api.Op, id string) (*books.Trashed, error) {
 	item, err := books.Trash.Get(tx.draft.Books(), id)
 	if err != nil {
 		return nil, err
+	}
+	if rights := tx.GetRights(); rights != nil {
+		if err := access.CheckTrash(rights, op, item.Value.GetPath()); err != nil {
+			return nil, err
+		}
 	}
 	if item.Value == nil {
 		return nil, api.Errorf(api.Code_NOT_FOUND, id, "it is not in the trash")

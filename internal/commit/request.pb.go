@@ -24,12 +24,14 @@ const (
 
 // Request is a write, with what only a server may add to it.
 type Request struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Write         *api.Write             `protobuf:"bytes,1,opt,name=write" json:"write,omitempty"`
-	Who           string                 `protobuf:"bytes,2,opt,name=who" json:"who,omitempty"`
-	Grafts        []*Graft               `protobuf:"bytes,3,rep,name=grafts" json:"grafts,omitempty"`
-	Amendment     *Amendment             `protobuf:"bytes,4,opt,name=amendment" json:"amendment,omitempty"` // applied before the write's operations, in the same transaction
-	Id            uint64                 `protobuf:"varint,5,opt,name=id" json:"id,omitempty"`              // echoed to the server that forwarded it
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Write     *api.Write             `protobuf:"bytes,1,opt,name=write" json:"write,omitempty"`
+	Who       string                 `protobuf:"bytes,2,opt,name=who" json:"who,omitempty"`
+	Grafts    []*Graft               `protobuf:"bytes,3,rep,name=grafts" json:"grafts,omitempty"`
+	Amendment *Amendment             `protobuf:"bytes,4,opt,name=amendment" json:"amendment,omitempty"` // applied before the write's operations, in the same transaction
+	Id        uint64                 `protobuf:"varint,5,opt,name=id" json:"id,omitempty"`              // echoed to the server that forwarded it
+	// The rights of who, if the write names an item of the trash: only the committer can know its path.
+	Rights        *api.Token `protobuf:"bytes,6,opt,name=rights" json:"rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *Request) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Request) GetRights() *api.Token {
+	if x != nil {
+		return x.Rights
+	}
+	return nil
 }
 
 // Graft is the source of a Copy from another version, or of a RestoreTrash, made ready by a server.
@@ -367,13 +376,14 @@ var File_internal_commit_request_proto protoreflect.FileDescriptor
 
 const file_internal_commit_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/commit/request.proto\x12\x0ecoppice.commit\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"\xb9\x01\n" +
+	"\x1dinternal/commit/request.proto\x12\x0ecoppice.commit\x1a\x10api/access.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"\xe1\x01\n" +
 	"\aRequest\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.coppice.WriteR\x05write\x12\x10\n" +
 	"\x03who\x18\x02 \x01(\tR\x03who\x12-\n" +
 	"\x06grafts\x18\x03 \x03(\v2\x15.coppice.commit.GraftR\x06grafts\x127\n" +
 	"\tamendment\x18\x04 \x01(\v2\x19.coppice.commit.AmendmentR\tamendment\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\x04R\x02id\"\xde\x01\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id\x12&\n" +
+	"\x06rights\x18\x06 \x01(\v2\x0e.coppice.TokenR\x06rights\"\xde\x01\n" +
 	"\x05Graft\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x18\n" +
@@ -413,23 +423,25 @@ var file_internal_commit_request_proto_goTypes = []any{
 	(*Amendment)(nil), // 3: coppice.commit.Amendment
 	(*Row)(nil),       // 4: coppice.commit.Row
 	(*api.Write)(nil), // 5: coppice.Write
-	(*api.Lease)(nil), // 6: coppice.Lease
-	(*api.Error)(nil), // 7: coppice.Error
+	(*api.Token)(nil), // 6: coppice.Token
+	(*api.Lease)(nil), // 7: coppice.Lease
+	(*api.Error)(nil), // 8: coppice.Error
 }
 var file_internal_commit_request_proto_depIdxs = []int32{
 	5, // 0: coppice.commit.Request.write:type_name -> coppice.Write
 	1, // 1: coppice.commit.Request.grafts:type_name -> coppice.commit.Graft
 	3, // 2: coppice.commit.Request.amendment:type_name -> coppice.commit.Amendment
-	6, // 3: coppice.commit.Graft.ticket:type_name -> coppice.Lease
-	2, // 4: coppice.commit.Graft.packs:type_name -> coppice.commit.GraftPack
-	7, // 5: coppice.commit.Graft.refusal:type_name -> coppice.Error
-	4, // 6: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
-	4, // 7: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // 3: coppice.commit.Request.rights:type_name -> coppice.Token
+	7, // 4: coppice.commit.Graft.ticket:type_name -> coppice.Lease
+	2, // 5: coppice.commit.Graft.packs:type_name -> coppice.commit.GraftPack
+	8, // 6: coppice.commit.Graft.refusal:type_name -> coppice.Error
+	4, // 7: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
+	4, // 8: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_request_proto_init() }

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/access"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/commit"
 	"github.com/coppicefs/coppice/internal/namespace"
@@ -63,7 +64,7 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	if _, err := commit.Lease(t.log.Books(ctx, state), req.GetTicket(), ""); err != nil {
+	if _, err := commit.Lease(t.log.Books(ctx, state), req.GetTicket(), access.From(ctx).Name()); err != nil {
 		return nil, err
 	}
 	response := new(api.SignUploadResponse)

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/access"
 	"github.com/coppicefs/coppice/internal/register"
 )
 
@@ -53,17 +54,19 @@ type NodeConfig struct {
 type Node struct {
 	*Server
 	grpc        *grpc.Server
+	tokens      tokens // for the gate, which is older than the Server
 	runRegister func(context.Context) error
 }
 
 // NewNode opens a node's disk.
 func NewNode(cfg NodeConfig) (*Node, error) {
-	n := &Node{grpc: grpc.NewServer(
+	n := new(Node)
+	n.grpc = grpc.NewServer(append(n.gate(cfg.Config),
 		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window), grpc.MaxRecvMsgSize(api.MaxFrame),
 		grpc.MaxConcurrentStreams(4096), grpc.WaitForHandlers(true),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
-	)}
+	)...)
 	if cfg.Follow {
 		remote := register.NewRemote(register.RemoteConfig{Peers: cfg.Peers, Dial: cfg.Dial})
 		cfg.Register, n.runRegister = remote, func(ctx context.Context) error {
@@ -81,8 +84,17 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 		cfg.Register, n.runRegister = member, member.Run
 	}
 	n.Server = New(cfg.Config)
+	n.tokens.server = n.Server
 	n.Attach(n.grpc)
 	return n, nil
+}
+
+func (n *Node) gate(cfg Config) []grpc.ServerOption {
+	if cfg.Keys == nil {
+		return nil
+	}
+	host, _, _ := net.SplitHostPort(cfg.Address)
+	return access.NewGate(cfg.Keys, &n.tokens, cfg.now).ServerOptions(host)
 }
 
 // Serve runs the node until ctx ends, and then stops it dead, as a crash would.

@@ -104,6 +104,7 @@ func (c *call) stat(req *api.Stat) {
 				stats.Found[i].Entry = found.Describe(gopath.Base(path))
 			}
 		}
+		c.session.pass.Screen(paths, stats)
 		c.response.Response = &api.Response_Stats{Stats: stats}
 		return nil
 	})

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/access"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/commit"
@@ -43,6 +44,8 @@ type Config struct {
 	Signer   objstore.Signer
 	// Owns reports whether an object lies in Store, where the collector may delete it.
 	Owns func(bucket, key string) bool
+	// Keys turn tokens and TLS on. Without them the server is open to whoever can reach it.
+	Keys *access.Keys
 
 	History, Trash time.Duration
 	CacheBytes     int64
@@ -97,6 +100,8 @@ func New(cfg Config) *Server {
 func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterTreeServer(g, s)
 	api.RegisterAdminServer(g, s)
+	api.RegisterAccessServer(g, tokens{server: s})
+	api.RegisterMembersServer(g, members{server: s})
 	peer.RegisterPeerServer(g, peer.Service{Parts: func() (*depot.Depot, *commit.Committer, error) {
 		t := s.tree.Load()
 		if t == nil {

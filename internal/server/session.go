@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/access"
 	"github.com/coppicefs/coppice/internal/outbox"
 )
 
@@ -18,7 +19,7 @@ type session struct {
 	server *Server
 	tree   *tree
 	ctx    context.Context
-	who    string
+	pass   *access.Pass
 	out    *outbox.Outbox[*call]
 	slots  *semaphore.Weighted
 	greet  atomic.Bool // the next frame carries a greeting
@@ -28,6 +29,7 @@ type session struct {
 type call struct {
 	session  *session
 	slots    int64
+	spared   []string // see access.Pass.Write
 	response api.Response
 }
 
@@ -49,7 +51,7 @@ func (s *Server) Session(stream api.Tree_SessionServer) error {
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
 	se := &session{
-		server: s, tree: t, ctx: ctx, slots: semaphore.NewWeighted(api.MaxInFlight),
+		server: s, tree: t, ctx: ctx, pass: access.From(ctx), slots: semaphore.NewWeighted(api.MaxInFlight),
 		out: outbox.New(func(c *call) int { return proto.Size(&c.response) }),
 	}
 	go func() { end(se.receive(stream)) }()
@@ -108,6 +110,10 @@ func (se *session) receive(stream api.Tree_SessionServer) error {
 }
 
 func (c *call) dispatch(req *api.Request, size int) {
+	if denial := c.session.pass.Request(c.session.ctx, req); denial != nil {
+		c.fail(denial)
+		return
+	}
 	switch r := req.GetRequest().(type) {
 	case *api.Request_Write:
 		c.write(r.Write, size)

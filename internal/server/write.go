@@ -17,7 +17,13 @@ func (c *call) write(w *api.Write, size int) {
 		c.answer(&api.Outcome{Error: err})
 		return
 	}
-	req := &commit.Request{Write: w, Who: se.who}
+	spared, denial := se.pass.Write(w)
+	if denial != nil {
+		c.answer(&api.Outcome{Error: denial})
+		return
+	}
+	c.spared = spared
+	req := &commit.Request{Write: w, Who: se.pass.Name(), Rights: se.pass.ForCommitter(w)}
 	if !slices.ContainsFunc(w.GetOps(), needsGraft) {
 		se.tree.submit(req, c.answer)
 		return
@@ -32,7 +38,7 @@ func (c *call) write(w *api.Write, size int) {
 }
 
 func (c *call) answer(outcome *api.Outcome) {
-	c.response.Response = &api.Response_Outcome{Outcome: outcome}
+	c.response.Response = &api.Response_Outcome{Outcome: c.session.pass.Explain(c.spared, outcome)}
 	c.finish()
 }
 

@@ -18,8 +18,8 @@ const (
 	exitExists = 4
 )
 
-// A process is described by its arguments alone, keys included, so that anyone
-// can start it again from cluster.json. That is fit for loopback only.
+// A process is described by its arguments alone, so that its owner can start it
+// again from cluster.json. Every user can read those, so secrets go in files.
 
 func (c *Cluster) describe(role, name string, argv ...string) *Process {
 	data := filepath.Join(c.config.Dir, name)
@@ -38,14 +38,10 @@ func (c *Cluster) storeKeys() int { return len(c.plan.Servers) + spareKeys }
 func storeKey(i int) string { return fmt.Sprint("key", i) }
 
 func (c *Cluster) describeStore() *Process {
-	credentials := make([]string, c.storeKeys())
-	for i := range credentials {
-		credentials[i] = storeKey(i) + ":" + c.plan.StoreSecret
-	}
 	p := c.describe("store", "store", "fakestore",
 		"--listen", c.plan.Store, "--bucket", bucket, "--class-prefix", Prefix,
 		"--faults", c.config.Store, "--seed", fmt.Sprint(c.config.Seed),
-		"--credentials", strings.Join(credentials, ","))
+		"--credentials-file", c.secret(storeCredentialsFile))
 	p.Argv = append(p.Argv, "--dir", p.Data)
 	p.Address, p.Listen = c.plan.Store, c.plan.Store
 	return c.customize(p)
@@ -60,9 +56,9 @@ func (c *Cluster) describeServer(name string, i int, ports serverPorts, address 
 		"--listen", ports.Listen, "--advertise", address, "--http", ports.HTTP,
 		"--peers", strings.Join(c.peers, ","),
 		"--store", "s3://"+bucket+"/"+strings.TrimSuffix(Prefix, "/"), "--store-endpoint", "http://"+c.plan.Store,
-		"--store-access-key", key, "--store-secret-key", c.plan.StoreSecret)
+		"--store-access-key", key, "--store-secret-key-file", c.secret(storeSecretFile))
 	p.Address, p.Listen, p.HTTP, p.StoreKey, p.Member = address, ports.Listen, ports.HTTP, key, i < c.plan.Members
-	p.Argv = append(p.Argv, "--data", p.Data)
+	p.Argv = append(append(p.Argv, "--data", p.Data), c.keyFlags()...)
 	if !p.Member {
 		p.Argv = append(p.Argv, "--follow")
 	}
@@ -89,7 +85,7 @@ func cores(first, n int) string {
 }
 
 func (c *Cluster) runInit(ctx context.Context) error {
-	cmd := exec.CommandContext(ctx, c.config.Binary, "init", "--peers", strings.Join(c.peers, ","))
+	cmd := exec.CommandContext(ctx, c.config.Binary, append([]string{"init", "--peers", strings.Join(c.peers, ",")}, c.keyFlags()...)...)
 	cmd.Env = environment()
 	output, err := cmd.CombinedOutput()
 	if err != nil && cmd.ProcessState.ExitCode() != exitExists {

@@ -3,7 +3,8 @@
 //
 // All that a cluster keeps is in one directory, on which it can be started again:
 //
-//	plan.json      its addresses and keys, fixed at the first start
+//	plan.json      its addresses, fixed at the first start
+//	keys/          its secrets
 //	cluster.json   the processes that were started
 //	env            shell exports for a client
 //	NAME/          a process's data
@@ -21,6 +22,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/access"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
@@ -40,6 +42,8 @@ type Config struct {
 	Port    int    // the first of consecutive ports; 0 for any that are free
 	Store   string // "hostile", the default, or "calm"
 	Seed    uint64 // of the store's faults
+	Tokens  bool   // the servers ask for one
+	TLS     bool   // and speak TLS, which implies Tokens
 
 	History, Trash time.Duration // 0 for the servers' defaults
 	ServerCores    int           // confines each server to this many cores of its own
@@ -57,6 +61,7 @@ type Cluster struct {
 	plan   plan
 	peers  []string // the members of the register
 	store  *Process
+	keys   *access.Keys // nil if the servers are open
 	unlock func() error
 
 	mu      sync.Mutex
@@ -101,6 +106,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	defer cancel()
 	c.unpublish()
 	if c.plan, err = makePlan(c.config); err != nil {
+		return err
+	}
+	if err := c.writeSecrets(); err != nil {
 		return err
 	}
 	c.store = c.describeStore()

@@ -30,6 +30,8 @@ type plan struct {
 	Servers     []serverPorts `json:"servers"`
 	Members     int           `json:"members"`
 	Initialized bool          `json:"initialized"`
+	Tokens      bool          `json:"tokens"` // these two as of the latest start
+	TLS         bool          `json:"tls"`
 }
 
 type serverPorts struct {
@@ -46,6 +48,7 @@ func makePlan(config Config) (p plan, err error) {
 	if p.Store == "" || !p.Initialized && !hasServerData(config.Dir) {
 		p = plan{StoreSecret: rand.Text()[:16], Members: members(config)}
 	}
+	p.Tokens, p.TLS = config.Tokens || config.TLS, config.TLS
 	ports := ports{}
 	if p.Store == "" {
 		ports.next = config.Port // servers added to an old plan take any

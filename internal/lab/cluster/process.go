@@ -46,7 +46,7 @@ type life struct {
 func environment() []string {
 	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		name, _, _ := strings.Cut(variable, "=")
-		return name == "COPPICE_SERVER" || name == "COPPICE_TOKEN"
+		return name == "COPPICE_SERVER" || name == "COPPICE_TOKEN" || name == "COPPICE_CA"
 	})
 }
 

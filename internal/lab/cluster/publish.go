@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/access"
 )
 
 const (
@@ -34,7 +36,7 @@ type listed struct {
 
 // Client says how a client in this process reaches the cluster. Env says the same to other processes.
 func (c *Cluster) Client() client.Config {
-	var config client.Config
+	config := client.Config{Token: c.token(), TLS: c.keys.ClientTLS()}
 	for _, p := range c.Servers() {
 		config.Servers = append(config.Servers, p.Address)
 	}
@@ -43,11 +45,21 @@ func (c *Cluster) Client() client.Config {
 
 // Env is the environment of a client, as NAME=VALUE.
 func (c *Cluster) Env() []string {
-	return []string{
+	var ca string
+	if c.plan.TLS {
+		ca = c.secret(access.CAFile)
+	}
+	env := []string{
 		client.EnvServer + "=" + strings.Join(c.Client().Servers, ","),
 		"COPPICE_CONSOLE=http://" + c.plan.Servers[0].HTTP,
 		EnvDir + "=" + c.config.Dir,
+		client.EnvCA + "=" + ca, // even if empty: a shell may have another cluster's
 	}
+	if token := c.token(); token != "" {
+		id, secret := api.SplitBearer(token)
+		env = append(env, client.EnvToken+"="+token, "AWS_ACCESS_KEY_ID="+id, "AWS_SECRET_ACCESS_KEY="+secret)
+	}
+	return env
 }
 
 // EnvFile is the path of the shell exports for a client.
@@ -95,5 +107,5 @@ func Join(dir, server string) (*Cluster, error) {
 	for _, s := range c.plan.Servers[:min(c.plan.Members, len(c.plan.Servers))] {
 		c.peers = append(c.peers, s.Listen)
 	}
-	return c, nil
+	return c, c.loadKeys()
 }

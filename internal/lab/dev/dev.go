@@ -15,7 +15,7 @@ import (
 
 // Command returns `coppice dev`.
 func Command() *cobra.Command {
-	var config cluster.Config
+	config := cluster.Config{Tokens: true}
 	cmd := &cobra.Command{
 		Use:   "dev --dir DIR",
 		Short: "Run a cluster and a fake store on this machine",
@@ -37,6 +37,7 @@ is not restarted: its argv in cluster.json does that.`,
 	flags.StringVar(&config.Store, "store", "hostile", "how the fake store behaves: hostile or calm")
 	flags.DurationVar(&config.History, "history", 0, "how long versions are kept (default: as for serve)")
 	flags.DurationVar(&config.Trash, "trash", 0, "how long the trash is kept (default: as for serve)")
+	flags.BoolVar(&config.TLS, "tls", false, "speak TLS too; tokens are always on")
 	flags.IntVar(&config.Port, "port", 7600, "the first server's port, which the others follow; 0 for any free ports")
 	flags.StringArrayVar(&config.ServerFlags, "server-flag", nil, "one more argument for every server, such as --server-flag=--cache=64")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))

@@ -22,8 +22,9 @@ type Ready struct {
 
 type commandFlags struct {
 	Config
-	listen, faults string
-	credentials    []string
+	listen, faults  string
+	credentials     []string
+	credentialsFile string
 }
 
 // Command returns `coppice fakestore`.
@@ -50,6 +51,7 @@ Anyone who can reach it can read and change its faults under /_control/.`,
 	flags.StringVar(&f.Bucket, "bucket", "coppice", "name of the writable bucket")
 	flags.StringSliceVar(&f.credentials, "credentials", nil,
 		"ACCESS:SECRET pairs to accept (default $COPPICE_FAKESTORE_CREDENTIALS, or else $COPPICE_STORE_ACCESS_KEY:$COPPICE_STORE_SECRET_KEY)")
+	flags.StringVar(&f.credentialsFile, "credentials-file", "", "a `FILE` of more pairs, one a line")
 	flags.StringVar(&f.ClassPrefix, "class-prefix", "", "count requests by the key segment that follows this prefix")
 	flags.Uint64Var(&f.Archive.Seed, "archive-seed", DefaultArchive().Seed, "seed of the archive")
 	flags.Int64Var(&f.Archive.Objects, "archive-objects", DefaultArchive().Objects, "objects in the archive, 2.5 MB each on average")
@@ -60,6 +62,13 @@ Anyone who can reach it can read and change its faults under /_control/.`,
 func (f *commandFlags) run(cmd *cobra.Command) (err error) {
 	if f.Faults, err = Named(f.faults); err != nil {
 		return err
+	}
+	if f.credentialsFile != "" {
+		pairs, err := os.ReadFile(f.credentialsFile)
+		if err != nil {
+			return err
+		}
+		f.credentials = append(f.credentials, strings.Fields(string(pairs))...)
 	}
 	if f.Credentials, err = parseCredentials(f.credentials); err != nil {
 		return err

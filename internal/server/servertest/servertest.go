@@ -10,6 +10,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/access"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
 	"github.com/coppicefs/coppice/internal/server"
@@ -19,6 +20,8 @@ import (
 type Cluster struct {
 	Addresses []string
 	Store     fakestoretest.Store
+	Keys      *access.Keys // nil unless it was started WithKeys
+	Admin     string       // the first token, if there are keys
 	t         testing.TB
 	nodes     []*node
 }
@@ -31,6 +34,17 @@ type node struct {
 
 // Option changes the configuration of the i-th server.
 type Option func(i int, cfg *server.NodeConfig)
+
+// WithKeys turns tokens and TLS on. Client then acts as the admin.
+func WithKeys(t testing.TB) Option {
+	t.Helper()
+	return With(access.NewKeys())
+}
+
+// With gives every server these keys.
+func With(keys *access.Keys) Option {
+	return func(_ int, cfg *server.NodeConfig) { cfg.Keys, cfg.Dial = keys, server.Dialer(keys.DialOptions()...) }
+}
 
 // Start runs n servers with an empty tree on the calm store.
 func Start(t testing.TB, n int, options ...Option) *Cluster {
@@ -60,7 +74,10 @@ func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *C
 		c.serve(i, l)
 		t.Cleanup(func() { c.Kill(i) })
 	}
-	if err := server.Init(t.Context(), server.Dialer(), c.Addresses); err != nil {
+	if c.Keys = c.nodes[0].cfg.Keys; c.Keys != nil {
+		c.Admin = c.Keys.First().Bearer()
+	}
+	if err := server.Init(t.Context(), server.Dialer(c.Keys.DialOptions()...), c.Addresses); err != nil {
 		t.Fatal(err)
 	}
 	for i := range n {
@@ -141,11 +158,16 @@ func (c *Cluster) Committer() int {
 	}
 }
 
+// Config says how to reach the cluster with a token.
+func (c *Cluster) Config(token string) client.Config {
+	return client.Config{Servers: c.Addresses, Token: token, TLS: c.Keys.ClientTLS()}
+}
+
 // Client connects to the given servers and no others or, if none is given, to any.
 func (c *Cluster) Client(servers ...int) *client.Client {
-	cfg := client.Config{Servers: c.Addresses}
+	cfg := c.Config(c.Admin)
 	if len(servers) > 0 {
-		cfg = client.Config{NoDiscovery: true}
+		cfg.Servers, cfg.NoDiscovery = nil, true
 		for _, i := range servers {
 			cfg.Servers = append(cfg.Servers, c.Addresses[i])
 		}

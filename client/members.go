@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// Membership is who holds the register, and how each of them is.
+type Membership = api.Membership
+
+// Members asks the servers in turn until one answers. It needs neither a quorum nor a tree.
+func (c Config) Members(ctx context.Context) (membership *Membership, err error) {
+	err = api.Errorf(ErrInvalid, "", "no server is given: set %s", EnvServer)
+	for _, address := range c.Servers {
+		if membership, err = c.members(ctx, address); !api.CodeOf(err).Transient() {
+			break
+		}
+	}
+	return membership, err
+}
+
+func (c Config) members(ctx context.Context, address string) (*Membership, error) {
+	conn, err := c.Connect(address)
+	if err != nil {
+		return nil, api.Errorf(ErrInvalid, "", "server %s: %v", address, err)
+	}
+	defer conn.Close()
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	membership, err := api.NewMembersClient(conn).ListMembers(ctx, &api.ListMembersRequest{})
+	return membership, asError(api.AsError(err))
+}
+
+// AddMember makes a running server with an empty disk a member of the register. It needs the admin right on "/".
+func (c *Client) AddMember(ctx context.Context, address string) (*Membership, error) {
+	return doubtful(unary(ctx, c, api.NewMembersClient, api.MembersClient.AddMember, &api.MemberRequest{Address: address}))
+}
+
+// RemoveMember ends the membership of a server, which need not be running. It needs the admin right on "/".
+func (c *Client) RemoveMember(ctx context.Context, address string) (*Membership, error) {
+	return doubtful(unary(ctx, c, api.NewMembersClient, api.MembersClient.RemoveMember, &api.MemberRequest{Address: address}))
+}

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// The messages about tokens that callers meet.
+type (
+	// Token is all that is known of a token but its secret.
+	Token = api.Token
+	// Grant gives rights on a path and on all that is beneath it.
+	Grant = api.Grant
+	// Credential is a token and its secret. Its Bearer is a Config's Token.
+	Credential = api.Credential
+)
+
+// TokenOptions say what a new token may do, and for how long.
+type TokenOptions struct {
+	Grants []*Grant
+	// References are the objects that its files may refer to: "s3://BUCKET/PREFIX", or "s3://" for any.
+	References []string
+	Lifetime   time.Duration // 0 for no end
+}
+
+// unary calls one method until it is answered.
+func unary[Service, Request, Response any](ctx context.Context, c *Client, bind func(grpc.ClientConnInterface) Service,
+	method func(Service, context.Context, *Request, ...grpc.CallOption) (*Response, error), req *Request,
+) (response *Response, err error) {
+	err = c.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		response, err = method(bind(conn), ctx, req)
+		return err
+	})
+	return response, err
+}
+
+// doubtful is for a change whose call cannot tell whether an attempt that got no answer arrived.
+func doubtful[T any](response T, err error) (T, error) {
+	if api.CodeOf(err).Transient() {
+		err = api.Errorf(ErrUnknown, "", "%v", err)
+	}
+	return response, err
+}
+
+// CreateToken makes a token under a name that none has had. Like the other calls
+// on tokens, but for Whoami, it needs the admin right on "/".
+func (c *Client) CreateToken(ctx context.Context, name string, o TokenOptions) (*Credential, error) {
+	req := &api.CreateTokenRequest{Id: api.NewTokenID(name), Grants: o.Grants, References: o.References, LifetimeMs: o.Lifetime.Milliseconds()}
+	if o.Lifetime != 0 && req.LifetimeMs == 0 {
+		return nil, api.Errorf(ErrInvalid, "", "a token lasts a millisecond at least")
+	}
+	return doubtful(unary(ctx, c, api.NewAccessClient, api.AccessClient.CreateToken, req))
+}
+
+// RevokeToken ends a token for good, on connections that are open too.
+func (c *Client) RevokeToken(ctx context.Context, name string) (*Token, error) {
+	return doubtful(unary(ctx, c, api.NewAccessClient, api.AccessClient.RevokeToken, &api.RevokeTokenRequest{Name: name}))
+}
+
+// RevealToken returns the credential with a public id, for a gateway that verifies
+// signatures. It fails with ErrDenied if the token has expired or is revoked.
+func (c *Client) RevealToken(ctx context.Context, id string) (*Credential, error) {
+	return unary(ctx, c, api.NewAccessClient, api.AccessClient.RevealToken, &api.RevealTokenRequest{Id: id})
+}
+
+// Whoami describes the client's own token. It fails with ErrInvalid if the servers ask for none.
+func (c *Client) Whoami(ctx context.Context) (*Token, error) {
+	return unary(ctx, c, api.NewAccessClient, api.AccessClient.Whoami, &api.WhoamiRequest{})
+}
+
+// Tokens returns every token that there has been: the first, and then the others by name.
+func (c *Client) Tokens(ctx context.Context) (tokens []*Token, err error) {
+	req := new(api.ListTokensRequest)
+	err = c.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		stream, err := api.NewAccessClient(conn).ListTokens(ctx, req)
+		for err == nil {
+			var token *Token
+			if token, err = stream.Recv(); err == nil {
+				tokens, req.After = append(tokens, token), token.GetName()
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+	return tokens, err
+}

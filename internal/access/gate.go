@@ -1,0 +1,203 @@
+package access
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/chain"
+)
+
+const (
+	maxPasses = 1 << 16
+	// diagnosticPatience is how long a diagnostic call waits for the books.
+	diagnosticPatience = 250 * time.Millisecond
+	// keyHolder is the name of whoever calls with the servers' own key. No token can have it.
+	keyHolder = "the key holder"
+)
+
+// Tree is where a Gate finds the tokens.
+type Tree interface {
+	// Current returns the newest state here, which every answer so far is from or
+	// older than. It is nil until there is one, and never again.
+	Current() *chain.State
+	// Latest returns a state that holds every acknowledged write.
+	Latest(context.Context) (*chain.State, error)
+	Books(context.Context, *chain.State) books.Books
+}
+
+// Gate admits the calls of one gRPC server.
+type Gate struct {
+	keys *Keys
+	tree Tree
+	now  func() time.Time
+
+	mu     sync.Mutex
+	passes map[string]*Pass // by id
+}
+
+// NewGate returns a Gate for the tokens of a tree.
+func NewGate(keys *Keys, tree Tree, now func() time.Time) *Gate {
+	return &Gate{keys: keys, tree: tree, now: now, passes: map[string]*Pass{}}
+}
+
+// ServerOptions put the gate, and TLS if the keys ask for it, before all of a
+// server's services. Hosts are the names and addresses for its certificate.
+func (g *Gate) ServerOptions(hosts ...string) []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.Creds(g.keys.serverCredentials(hosts)), grpc.ChainUnaryInterceptor(g.unary), grpc.ChainStreamInterceptor(g.stream),
+	}
+}
+
+func (g *Gate) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	p, denial := g.admit(ctx, info.FullMethod, req)
+	if denial != nil {
+		return nil, denial
+	}
+	return handle(context.WithValue(ctx, passKey{}, p), req)
+}
+
+func (g *Gate) stream(service any, s grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	p, denial := g.admit(s.Context(), info.FullMethod, nil)
+	switch {
+	case denial != nil:
+		return denial
+	case betweenServers(info.FullMethod):
+		return handle(service, s)
+	}
+	return handle(service, &guardedStream{s, context.WithValue(s.Context(), passKey{}, p), p, info.FullMethod})
+}
+
+var keyHolderPass = &Pass{rights: rights{almighty("", keyHolder)}}
+
+func (g *Gate) admit(ctx context.Context, method string, req any) (*Pass, *api.Error) {
+	bearer := bearerOf(ctx)
+	if g.keys.fromServer(ctx, bearer) {
+		return keyHolderPass, nil
+	}
+	id, genuine := g.keys.verify(bearer)
+	switch {
+	case betweenServers(method):
+		return nil, api.Errorf(api.Code_DENIED, "", "only a server with this cluster's keys may call that")
+	case bearer == "":
+		return nil, api.Errorf(api.Code_DENIED, "", "no token was given")
+	case !genuine:
+		return nil, errNoSuchToken
+	case diagnostic(method):
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, diagnosticPatience)
+		defer cancel()
+	}
+	p, err := g.pass(ctx, id)
+	if err == nil {
+		err = p.live(ctx)
+	}
+	switch {
+	case err == nil:
+		return p, p.call(method, req)
+	case err.GetCode() != api.Code_DENIED && diagnostic(method):
+		return new(Pass), nil // the token is genuine, and nothing here can say more
+	}
+	return nil, err
+}
+
+var errNoSuchToken = api.Errorf(api.Code_DENIED, "", "that is not a token of this tree")
+
+func bearerOf(ctx context.Context) string {
+	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) == 1 {
+		return strings.TrimPrefix(values[0], "Bearer ")
+	}
+	return ""
+}
+
+// pass returns the Pass for an id whose secret has been verified.
+func (g *Gate) pass(ctx context.Context, id string) (*Pass, *api.Error) {
+	g.mu.Lock()
+	p := g.passes[id]
+	g.mu.Unlock()
+	if p != nil {
+		return p, nil
+	}
+	token, err := g.find(ctx, api.TokenName(id))
+	switch {
+	case err != nil:
+		return nil, unreadable(err)
+	case token.GetId() != id:
+		return nil, errNoSuchToken
+	}
+	p = &Pass{rights: rights{token}, gate: g, mask: g.keys.clientMask(id)}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.passes) >= maxPasses {
+		clear(g.passes)
+	}
+	g.passes[id] = p
+	return p, nil
+}
+
+// find needs a quorum only for a token that may be newer than what this server has.
+func (g *Gate) find(ctx context.Context, name string) (*api.Token, error) {
+	state := g.tree.Current()
+	if state == nil {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "this server has not loaded the tree yet")
+	}
+	token, err := g.keys.Find(g.tree.Books(ctx, state), name)
+	if token != nil || err != nil {
+		return token, err
+	}
+	if state, err = g.tree.Latest(ctx); err != nil {
+		return nil, err
+	}
+	return g.keys.Find(g.tree.Books(ctx, state), name)
+}
+
+// unreadable keeps a failure to read the books from being taken for an answer to the request.
+func unreadable(err error) *api.Error {
+	e := api.AsError(err)
+	if e.GetCode() == api.Code_DENIED || e.GetCode() == api.Code_CORRUPT {
+		return e
+	}
+	return api.Errorf(api.Code_UNAVAILABLE, "", "checking the token: %s", e.GetDetail())
+}
+
+// guardedStream checks each message of a client's stream, in and out.
+type guardedStream struct {
+	grpc.ServerStream
+	ctx    context.Context
+	pass   *Pass
+	method string
+}
+
+func (s *guardedStream) Context() context.Context { return s.ctx }
+
+func (s *guardedStream) RecvMsg(m any) error {
+	if err := s.ServerStream.RecvMsg(m); err != nil {
+		return err
+	}
+	if denial := s.pass.call(s.method, m); denial != nil {
+		return denial
+	}
+	return nil
+}
+
+// SendMsg ends the stream of a token that is no longer live. A session stays
+// open instead: breaking it would leave the outcome of its writes unknown.
+func (s *guardedStream) SendMsg(m any) error {
+	if denial := s.pass.live(s.ctx); denial != nil {
+		frame, isSession := m.(*api.Responses)
+		if !isSession {
+			return denial
+		}
+		withhold(frame, denial)
+	}
+	if !s.pass.censor(m) {
+		return nil
+	}
+	return s.ServerStream.SendMsg(m)
+}

@@ -1,0 +1,75 @@
+package access
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// betweenServers reports whether a method is for servers alone. No token opens it.
+func betweenServers(method string) bool {
+	return strings.HasPrefix(method, "/coppice.peer.") || strings.HasPrefix(method, "/coppice.register.")
+}
+
+// diagnostic reports whether a method has to answer even while the books cannot be read. It tells nothing of the tree.
+func diagnostic(method string) bool {
+	return method == api.Admin_Status_FullMethodName || method == api.Members_ListMembers_FullMethodName
+}
+
+// call says whether the token may call a method with a request. For a stream it
+// is asked first with nil, before the handler runs, and then with each message.
+func (r rights) call(method string, request any) *api.Error {
+	switch method {
+	case api.Admin_Status_FullMethodName, api.Members_ListMembers_FullMethodName, api.Access_Whoami_FullMethodName:
+		return nil
+	case api.Tree_Session_FullMethodName: // see Pass.Request
+		return nil
+	case api.Tree_List_FullMethodName, api.Tree_Diff_FullMethodName, api.Tree_Watch_FullMethodName:
+		if request, ok := request.(interface{ GetPath() string }); ok {
+			return r.need(read, cmp.Or(request.GetPath(), "/"))
+		}
+		return r.needSomewhere(read)
+	case api.Tree_ListTrash_FullMethodName: // see censor
+		return r.needSomewhere(read)
+	case api.Tree_ListVersions_FullMethodName:
+		return r.need(read, "/")
+	case api.Tree_SignUpload_FullMethodName: // and the ticket must be the token's own
+		return r.needSomewhere(write)
+	}
+	return r.need(admin, "/")
+}
+
+// censor takes out of an answer what the token may not see, and reports whether any is left to send.
+func (r rights) censor(answer any) bool {
+	switch a := answer.(type) {
+	case *api.TrashItem:
+		return r.has(read, a.GetPath())
+	case *api.Events:
+		for _, e := range a.GetEvents() {
+			r.censorEvent(e)
+		}
+	}
+	return true
+}
+
+// censorEvent hides the far end of a move or a copy: to this watcher, something just came or went.
+func (r rights) censorEvent(e *api.Event) {
+	known := func(path string) bool { return r.has(read, path) || r.leadsTo(path) }
+	switch {
+	case !known(e.GetPath()):
+		e.Type, e.Path, e.From = api.Event_REMOVE, e.GetFrom(), ""
+	case e.GetFrom() != "" && !known(e.GetFrom()):
+		e.Type, e.From = api.Event_PUT, ""
+	}
+}
+
+// withhold replaces the answers to a session's reads. The outcomes of its writes
+// go through: the committer has judged those, and their sender needs to know.
+func withhold(frame *api.Responses, why *api.Error) {
+	for _, r := range frame.GetResponses() {
+		if r.GetOutcome() == nil {
+			r.Response = &api.Response_Error{Error: why}
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package access
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// right is a set of the rights that a grant can give.
+type right uint8
+
+const (
+	read right = 1 << iota
+	write
+	remove
+	admin
+)
+
+func (r right) String() string {
+	return map[right]string{read: "read", write: "write", remove: "delete", admin: "admin"}[r]
+}
+
+func rightsOf(g *api.Grant) (r right) {
+	if g.GetAdmin() {
+		return read | write | remove | admin
+	}
+	if g.GetRead() {
+		r |= read
+	}
+	if g.GetWrite() {
+		r |= write
+	}
+	if g.GetDelete() {
+		r |= remove
+	}
+	return r
+}
+
+// rights is what one token may do.
+type rights struct{ token *api.Token }
+
+// has reports whether any of the wanted rights holds at path, and so beneath it too.
+func (r rights) has(want right, path string) bool {
+	for _, g := range r.token.GetGrants() {
+		if rightsOf(g)&want != 0 && api.Within(path, g.GetPath()) {
+			return true
+		}
+	}
+	return false
+}
+
+// leadsTo reports whether path is, or is above, one that was granted. The holder knows such paths already.
+func (r rights) leadsTo(path string) bool {
+	return path != "" && slices.ContainsFunc(r.token.GetGrants(), func(g *api.Grant) bool { return api.Within(g.GetPath(), path) })
+}
+
+// need takes a single right. Its refusal repeats the request, and says nothing of the tree.
+func (r rights) need(want right, path string) *api.Error {
+	if r.has(want, path) {
+		return nil
+	}
+	return api.Errorf(api.Code_DENIED, path, "token %s has no %s right there", r.token.GetName(), want)
+}
+
+// needAbove asks for a right on the directory that holds path. Otherwise the
+// holder of a directory could shed its quota: by changing it, or by removing or
+// replacing the directory. Nothing holds "/", so that takes its admin.
+func (r rights) needAbove(want right, path string) *api.Error {
+	if path == "/" {
+		return r.need(admin, path)
+	}
+	return r.need(want, path[:max(1, strings.LastIndexByte(path, '/'))])
+}
+
+func (r rights) needSomewhere(want right) *api.Error {
+	if slices.ContainsFunc(r.token.GetGrants(), func(g *api.Grant) bool { return rightsOf(g)&want != 0 }) {
+		return nil
+	}
+	return api.Errorf(api.Code_DENIED, "", "token %s has no %s right anywhere", r.token.GetName(), want)
+}
+
+const referenceScheme = "s3://"
+
+// needReference guards the servers' credentials, which sign a GET of whatever
+// a file refers to. Dots are refused because some stores and proxies resolve them.
+func (r rights) needReference(ref *api.Reference) *api.Error {
+	if ref == nil {
+		return nil
+	}
+	object := "/" + ref.GetBucket() + "/" + ref.GetKey()
+	plain := !strings.ContainsAny(ref.GetBucket(), "/:%\\") && !hasDots(object)
+	if plain && slices.ContainsFunc(r.token.GetReferences(), func(prefix string) bool { return api.Within(object, referencePath(prefix)) }) {
+		return nil
+	}
+	return api.Errorf(api.Code_DENIED, "", "token %s may not refer to s3:/%s", r.token.GetName(), object)
+}
+
+func hasDots(object string) bool {
+	for name := range strings.FieldsFuncSeq(object, func(c rune) bool { return c == '/' || c == '\\' }) {
+		if name == "." || name == ".." {
+			return true
+		}
+	}
+	return false
+}
+
+// referencePath turns "s3://BUCKET/PREFIX/" into "/BUCKET/PREFIX", so that it matches whole names as a path does.
+func referencePath(prefix string) string {
+	return "/" + strings.TrimSuffix(strings.TrimPrefix(prefix, referenceScheme), "/")
+}

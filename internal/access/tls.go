@@ -1,0 +1,140 @@
+package access
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/peer"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+const (
+	authorityYears = 30
+	// backdating lets machines whose clocks are behind accept a new certificate.
+	backdating = 24 * time.Hour
+)
+
+// must is for steps that fail only on input that this package never gives them.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newKey() *ecdsa.PrivateKey { return must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)) }
+
+func newAuthority() (*x509.Certificate, *ecdsa.PrivateKey) {
+	key, now := newKey(), time.Now()
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: "Coppice cluster " + rand.Text()[:8]},
+		NotBefore: now.Add(-backdating), NotAfter: now.AddDate(authorityYears, 0, 0),
+		IsCA: true, MaxPathLenZero: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+	}
+	return must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)))), key
+}
+
+// issue makes a certificate that lives in this process alone. Each server signs its
+// own as it starts, so there is none to hand out or renew. That gives it no new
+// power: with the token key and the bucket's credentials, it has all there is.
+func (k *Keys) issue(usage x509.ExtKeyUsage, hosts []string) []tls.Certificate {
+	key := newKey()
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: api.ServerName}, DNSNames: []string{api.ServerName},
+		NotBefore: k.ca.NotBefore, NotAfter: k.ca.NotAfter,
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{usage},
+	}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if isHostname(host) {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	der := must(x509.CreateCertificate(rand.Reader, template, k.ca, key.Public(), k.caKey))
+	return []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}
+}
+
+func (k *Keys) authority() *x509.CertPool {
+	pool := x509.NewCertPool()
+	pool.AddCert(k.ca)
+	return pool
+}
+
+// ServerTLS returns what a listener needs, or nil if the keys are nil or Plaintext.
+// Hosts are for clients that check a name other than api.ServerName, as browsers do.
+func (k *Keys) ServerTLS(hosts ...string) *tls.Config {
+	if k == nil || k.Plaintext {
+		return nil
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: k.issue(x509.ExtKeyUsageServerAuth, hosts)}
+}
+
+// ClientTLS returns what a client needs, or nil if the keys are nil or Plaintext. It proves nothing of the client.
+func (k *Keys) ClientTLS() *tls.Config {
+	if k == nil || k.Plaintext {
+		return nil
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: k.authority(), ServerName: api.ServerName}
+}
+
+// serverCredentials serve clients and servers on one port: only the second show a certificate.
+func (k *Keys) serverCredentials(hosts []string) credentials.TransportCredentials {
+	if k.Plaintext {
+		return insecure.NewCredentials()
+	}
+	config := k.ServerTLS(hosts...)
+	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, k.authority()
+	config.SessionTicketsDisabled = true // connections are long, and no client resumes one
+	return credentials.NewTLS(config)
+}
+
+// DialOptions make a connection prove that it holds the keys, as a server does.
+// With nil keys there are none.
+func (k *Keys) DialOptions() []grpc.DialOption {
+	switch {
+	case k == nil:
+		return nil
+	case k.Plaintext:
+		return []grpc.DialOption{grpc.WithPerRPCCredentials(password(k.serverPassword()))}
+	}
+	config := k.ClientTLS()
+	config.Certificates = k.issue(x509.ExtKeyUsageClientAuth, nil)
+	return []grpc.DialOption{grpc.WithTransportCredentials(credentials.NewTLS(config))}
+}
+
+// fromServer reports whether a call came over a connection made with DialOptions.
+func (k *Keys) fromServer(ctx context.Context, bearer string) bool {
+	if k.Plaintext {
+		return hmac.Equal([]byte(bearer), []byte(k.serverPassword()))
+	}
+	p, ok := peer.FromContext(ctx)
+	if !ok {
+		return false
+	}
+	info, _ := p.AuthInfo.(credentials.TLSInfo)
+	return len(info.State.VerifiedChains) > 0
+}
+
+// serverPassword stands in for a certificate in plain text, so that the other users of a machine are strangers too.
+func (k *Keys) serverPassword() string { return k.text("server", "", secretLength) }
+
+type password string
+
+func (p password) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(p)}, nil
+}
+
+func (password) RequireTransportSecurity() bool { return false }

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+func memberCommand() *cobra.Command {
+	return group(&cobra.Command{
+		Use:   "member",
+		Short: "See or change which servers hold the register",
+		Long: `See or change which servers hold the register. To replace one, add the new one
+and remove the old. A new machine at the old address needs neither: just start it.`,
+		Example: "  coppice member add d:7300\n  coppice member remove a:7300",
+	}, memberListCommand(), memberAddCommand(), memberRemoveCommand())
+}
+
+func memberListCommand() *cobra.Command {
+	return timedCommand(&cobra.Command{
+		Use:     "list",
+		Short:   "List the members, and what each is doing; it needs no quorum",
+		Example: "  coppice member list",
+		Args:    cobra.NoArgs,
+	}, func(in *invocation) error { return in.printMembers(in.config.Members(in.ctx)) })
+}
+
+func memberAddCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:     "add ADDRESS",
+		Short:   "Make a member of a server that is running, with an empty --data",
+		Example: "  coppice serve --listen d:7300 --peers a:7300,b:7300,c:7300 ... &\n  coppice member add d:7300",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *invocation) error { return in.printMembers(in.client.AddMember(in.ctx, in.args[0])) })
+}
+
+func memberRemoveCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:     "remove ADDRESS",
+		Short:   "End the membership of a server, which need not be running",
+		Example: "  coppice member remove a:7300",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *invocation) error { return in.printMembers(in.client.RemoveMember(in.ctx, in.args[0])) })
+}
+
+func (in *invocation) printMembers(membership *api.Membership, err error) error {
+	if err != nil {
+		return err
+	}
+	if waiting := membership.GetWaiting(); waiting != "" {
+		in.cmd.PrintErrln("coppice:", printable(waiting))
+	}
+	defer in.table("ADDRESS\tSTATE")()
+	for _, m := range membership.GetMembers() {
+		in.print(object{"address": m.GetAddress(), "reachable": m.GetReachable(), "votes": m.GetVotes(), "leads": m.GetLeads()},
+			"%s\t%s", m.GetAddress(), memberState(m))
+	}
+	return nil
+}
+
+func memberState(m *api.Member) string {
+	switch {
+	case !m.GetReachable():
+		return "does not answer"
+	case m.GetLeads():
+		return "leads"
+	case m.GetVotes():
+		return "votes"
+	}
+	return "has yet to rejoin"
+}

@@ -1,0 +1,195 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+const defaultLifetime = 90 * 24 * time.Hour
+
+func tokenCommand() *cobra.Command {
+	return group(&cobra.Command{
+		Use:     "token",
+		Short:   "Say who may read, write and delete where",
+		Example: "  coppice token create liver --allow read,write:/projects/liver\n  coppice token revoke liver",
+	}, tokenCreateCommand(), tokenListCommand(), tokenRevokeCommand(), tokenShowCommand())
+}
+
+// tokenAdminCommand is a clientCommand that takes the servers' keys in place
+// of a token: the way back in when every admin token is lost, expired or revoked.
+func tokenAdminCommand(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {
+	var flags keyFlags
+	flags.add(cmd.Flags())
+	cmd.Flag("keys").Usage = "act with the servers' keys in this `DIR`, and not with COPPICE_TOKEN"
+	return timedCommand(cmd, func(in *invocation) error {
+		keys, err := flags.load()
+		if err != nil {
+			return err
+		}
+		if keys != nil {
+			in.config.Token, in.config.CA, in.config.DialOptions = "", "", keys.DialOptions()
+		}
+		if in.client, err = client.Dial(in.ctx, in.config); err != nil {
+			return err
+		}
+		defer in.client.Close()
+		return run(in)
+	})
+}
+
+func tokenCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create --allow RIGHTS:PATH... NAME",
+		Short: "Make a token, and print it",
+		Long: `Make a token, and print it as ID:SECRET. The whole is a COPPICE_TOKEN, and its
+two parts are an AWS_ACCESS_KEY_ID and an AWS_SECRET_ACCESS_KEY for coppice-s3.
+
+Rights hold on a path and on all that is beneath it:
+
+  read    stat, list, read, diff, watch and copy from, at any version
+  write   create, and change modes and attributes
+  delete  remove, replace, and with read, move away
+  admin   all those, quotas and emptying the trash; on /, tokens and the cluster`,
+		Example: "  coppice token create liver --allow read:/reference --allow read,write,delete:/projects/liver --expires 720h",
+		Args:    cobra.ExactArgs(1),
+	}
+	var o client.TokenOptions
+	cmd.Flags().Var((*grantsValue)(&o.Grants), "allow", "rights on a path, such as read,write:/projects/liver; repeat it for more paths")
+	cmd.Flags().StringArrayVar(&o.References, "reference", nil, "let its files refer to the objects under `s3://BUCKET/PREFIX`; s3:// for any")
+	cmd.Flags().DurationVar(&o.Lifetime, "expires", defaultLifetime, "how long it lasts; 0 for ever")
+	_ = cmd.MarkFlagRequired("allow")
+	return tokenAdminCommand(cmd, func(in *invocation) error {
+		credential, err := in.client.CreateToken(in.ctx, in.args[0], o)
+		if err != nil {
+			return err
+		}
+		result := describeToken(credential.GetToken())
+		result["secret"], result["token"] = credential.GetSecret(), credential.Bearer()
+		in.print(result, "%s", credential.Bearer())
+		return nil
+	})
+}
+
+func tokenListCommand() *cobra.Command {
+	return tokenAdminCommand(&cobra.Command{
+		Use:     "list",
+		Short:   "List every token that there has been, without its secret",
+		Example: "  coppice token list",
+		Args:    cobra.NoArgs,
+	}, func(in *invocation) error {
+		tokens, err := in.client.Tokens(in.ctx)
+		if err == nil {
+			in.printTokens(tokens...)
+		}
+		return err
+	})
+}
+
+func tokenShowCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:     "show",
+		Short:   "Show what your own token allows",
+		Example: "  coppice token show",
+		Args:    cobra.NoArgs,
+	}, func(in *invocation) error {
+		token, err := in.client.Whoami(in.ctx)
+		if err == nil {
+			in.printTokens(token)
+		}
+		return err
+	})
+}
+
+func tokenRevokeCommand() *cobra.Command {
+	return tokenAdminCommand(&cobra.Command{
+		Use:     "revoke NAME",
+		Short:   "End a token for good, on open connections too",
+		Example: "  coppice token revoke liver",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *invocation) error {
+		token, err := in.client.RevokeToken(in.ctx, in.args[0])
+		if err == nil {
+			in.print(describeToken(token), "")
+		}
+		return err
+	})
+}
+
+func (p *printer) printTokens(tokens ...*api.Token) {
+	defer p.table("NAME\tID\tEND\tALLOWS")()
+	for _, t := range tokens {
+		allows := strings.Join(append(formatGrants(t.GetGrants()), t.GetReferences()...), " ")
+		p.print(describeToken(t), "%s\t%s\t%s\t%s", t.GetName(), t.GetId(), tokenEnd(t), p.name(allows))
+	}
+}
+
+func tokenEnd(t *api.Token) string {
+	switch expires := time.UnixMilli(t.GetExpiresMs()); {
+	case t.GetRevokedMs() != 0:
+		return "revoked " + clock(time.UnixMilli(t.GetRevokedMs()))
+	case t.GetExpiresMs() == 0:
+		return "never expires"
+	case expires.After(time.Now()):
+		return "expires " + clock(expires)
+	default:
+		return "expired " + clock(expires)
+	}
+}
+
+func describeToken(t *api.Token) object {
+	o := object{"name": t.GetName(), "id": t.GetId(), "allow": formatGrants(t.GetGrants()), "references": t.GetReferences(), "creator": t.GetCreator()}
+	for name, ms := range map[string]int64{"created": t.GetCreatedMs(), "expires": t.GetExpiresMs(), "revoked": t.GetRevokedMs()} {
+		if ms != 0 {
+			o[name] = time.UnixMilli(ms).UTC()
+		}
+	}
+	return o
+}
+
+var rightNames = []string{"read", "write", "delete", "admin"}
+
+func rightsIn(g *api.Grant) map[string]*bool {
+	return map[string]*bool{"read": &g.Read, "write": &g.Write, "delete": &g.Delete, "admin": &g.Admin}
+}
+
+func formatGrants(grants []*api.Grant) (words []string) {
+	for _, g := range grants {
+		var names []string
+		for _, name := range rightNames {
+			if *rightsIn(g)[name] {
+				names = append(names, name)
+			}
+		}
+		words = append(words, strings.Join(names, ",")+":"+g.GetPath())
+	}
+	return words
+}
+
+// grantsValue is a flag that adds a grant each time that it is given.
+type grantsValue []*api.Grant
+
+func (v *grantsValue) String() string { return strings.Join(formatGrants(*v), " ") }
+func (v *grantsValue) Type() string   { return "RIGHTS:PATH" }
+
+func (v *grantsValue) Set(text string) error {
+	names, path, _ := strings.Cut(text, ":")
+	if len(path) > 2 {
+		path = strings.TrimSuffix(path, "/")
+	}
+	g := &api.Grant{Path: path}
+	for name := range strings.SplitSeq(names, ",") {
+		right := rightsIn(g)[name]
+		if right == nil {
+			return fmt.Errorf("%q is not one of %s", name, strings.Join(rightNames, ", "))
+		}
+		*right = true
+	}
+	*v = append(*v, g)
+	return api.CheckPath(path)
+}

@@ -1,0 +1,174 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/access"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/commit"
+)
+
+// tokens implements api.AccessServer, and shows the gate where the tokens are.
+// The gate has checked the caller's rights.
+type tokens struct {
+	api.UnimplementedAccessServer
+	server *Server
+}
+
+func (s tokens) Current() *chain.State {
+	if t := s.server.tree.Load(); t != nil {
+		return t.replica.Current()
+	}
+	return nil
+}
+
+func (s tokens) Latest(ctx context.Context) (*chain.State, error) {
+	return s.server.tree.Load().replica.Latest(ctx)
+}
+
+func (s tokens) Books(ctx context.Context, state *chain.State) books.Books {
+	return books.Open(s.server.tree.Load().patientReader(ctx).Source, state.Books)
+}
+
+func (cfg *Config) now() time.Time {
+	if cfg.Commit.Now != nil {
+		return cfg.Commit.Now()
+	}
+	return time.Now()
+}
+
+var errNoKeys = api.Errorf(api.Code_INVALID, "", "this server runs without --keys: it is open to all, and has no tokens")
+
+func (s tokens) latestBooks(ctx context.Context) (books.Books, error) {
+	if s.server.cfg.Keys == nil {
+		return books.Books{}, errNoKeys
+	}
+	return s.server.latestBooks(ctx)
+}
+
+// find returns the token of a name as it is now, or nil.
+func (s tokens) find(ctx context.Context, name string) (*api.Token, error) {
+	b, err := s.latestBooks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.server.cfg.Keys.Find(b, name)
+}
+
+// add commits changes unless the first one's row exists. Its callers look again, and so learn who won.
+func (s tokens) add(ctx context.Context, changes ...books.Change) error {
+	amendment := &commit.Amendment{Expect: []*commit.Row{{Key: []byte(changes[0].Key), Absent: true}}, Change: commit.RowsOf(changes...)}
+	_, err := s.server.tree.Load().commit(ctx, access.From(ctx).Name(), amendment)
+	if errors.Is(err, api.Code_CONFLICT) {
+		return nil
+	}
+	return err
+}
+
+func (s tokens) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*api.Credential, error) {
+	wanted, err := access.NewToken(req, access.From(ctx).Name(), s.server.cfg.now())
+	if err != nil {
+		return nil, err
+	}
+	name := wanted.GetName()
+	token, err := s.find(ctx, name)
+	if token == nil && err == nil {
+		if err = s.add(ctx, books.Tokens.Set(name, wanted)); err == nil {
+			s.server.cfg.Logger.Info("created a token", "name", name, "by", wanted.GetCreator())
+			token, err = s.find(ctx, name)
+			err = afterCommit(err)
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case token.GetId() != wanted.GetId():
+		return nil, api.Errorf(api.Code_EXISTS, name, "a token has had this name, and names are not used twice")
+	}
+	return s.server.cfg.Keys.Credential(token), nil
+}
+
+// afterCommit keeps a failure that follows a commit from saying that nothing happened.
+func afterCommit(err error) error {
+	if err == nil {
+		return nil
+	}
+	return api.Errorf(api.Code_UNKNOWN, "", "%v", err)
+}
+
+func (s tokens) RevokeToken(ctx context.Context, req *api.RevokeTokenRequest) (*api.Token, error) {
+	name, by := req.GetName(), access.From(ctx).Name()
+	token, err := s.find(ctx, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case token == nil:
+		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no token is named %.64q", name)
+	case token.GetRevokedMs() != 0:
+		return token, nil
+	}
+	token.RevokedMs = s.server.cfg.now().UnixMilli()
+	if err := s.add(ctx, books.Revoked.Set(name, &books.Hold{}), books.Tokens.Set(name, token)); err != nil {
+		return nil, err
+	}
+	s.server.cfg.Logger.Info("revoked a token", "name", name, "by", by)
+	return token, nil
+}
+
+func (s tokens) RevealToken(ctx context.Context, req *api.RevealTokenRequest) (*api.Credential, error) {
+	b, err := s.latestBooks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	token, err := s.server.cfg.Keys.Find(b, api.TokenName(req.GetId()))
+	switch {
+	case err != nil:
+		return nil, err
+	case token == nil || token.GetId() != req.GetId():
+		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no token has that id")
+	}
+	if err := access.CheckLive(b, token, s.server.cfg.now); err != nil {
+		return nil, err
+	}
+	return s.server.cfg.Keys.Credential(token), nil
+}
+
+func (s tokens) ListTokens(req *api.ListTokensRequest, stream api.Access_ListTokensServer) error {
+	b, err := s.latestBooks(stream.Context())
+	if err != nil {
+		return err
+	}
+	// The first token comes first, since it may have no row.
+	after := req.GetAfter()
+	if after == "" {
+		first, err := s.server.cfg.Keys.Find(b, access.FirstName)
+		if err == nil {
+			err = stream.Send(first)
+		}
+		if err != nil {
+			return err
+		}
+	} else if after == access.FirstName {
+		after = ""
+	}
+	for row, err := range books.Tokens.Scan(b, after+"\x00") {
+		if err == nil && row.Key != access.FirstName {
+			err = stream.Send(row.Value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s tokens) Whoami(ctx context.Context, _ *api.WhoamiRequest) (*api.Token, error) {
+	if token := access.From(ctx).Token(); token != nil {
+		return token, nil
+	}
+	return nil, errNoKeys
+}
