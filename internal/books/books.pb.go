@@ -743,6 +743,59 @@ func (x *Generation) GetWrittenSince() uint64 {
 	return 0
 }
 
+// Checkpoint is how far a long trace had come, for another collection to go on from.
+type Checkpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from" json:"from,omitempty"`    // as in its Generation
+	Blocks        [][]byte               `protobuf:"bytes,2,rep,name=blocks" json:"blocks,omitempty"` // the block.Ref of each part
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkpoint) Reset() {
+	*x = Checkpoint{}
+	mi := &file_internal_books_books_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint) ProtoMessage() {}
+
+func (x *Checkpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_books_books_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
+func (*Checkpoint) Descriptor() ([]byte, []int) {
+	return file_internal_books_books_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Checkpoint) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetBlocks() [][]byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 var File_internal_books_books_proto protoreflect.FileDescriptor
 
 const file_internal_books_books_proto_rawDesc = "" +
@@ -795,7 +848,11 @@ const file_internal_books_books_proto_rawDesc = "" +
 	"Generation\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12#\n" +
-	"\rwritten_since\x18\x03 \x01(\x04R\fwrittenSinceB4Z+github.com/coppicefs/coppice/internal/books\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\rwritten_since\x18\x03 \x01(\x04R\fwrittenSince\"8\n" +
+	"\n" +
+	"Checkpoint\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
+	"\x06blocks\x18\x02 \x03(\fR\x06blocksB4Z+github.com/coppicefs/coppice/internal/books\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_books_books_proto_rawDescOnce sync.Once
@@ -809,7 +866,7 @@ func file_internal_books_books_proto_rawDescGZIP() []byte {
 	return file_internal_books_books_proto_rawDescData
 }
 
-var file_internal_books_books_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_books_books_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_books_books_proto_goTypes = []any{
 	(*Name)(nil),       // 0: coppice.books.Name
 	(*Lease)(nil),      // 1: coppice.books.Lease
@@ -824,6 +881,7 @@ var file_internal_books_books_proto_goTypes = []any{
 	(*Setting)(nil),    // 10: coppice.books.Setting
 	(*Schedule)(nil),   // 11: coppice.books.Schedule
 	(*Generation)(nil), // 12: coppice.books.Generation
+	(*Checkpoint)(nil), // 13: coppice.books.Checkpoint
 }
 var file_internal_books_books_proto_depIdxs = []int32{
 	12, // 0: coppice.books.Schedule.generations:type_name -> coppice.books.Generation
@@ -845,7 +903,7 @@ func file_internal_books_books_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_books_books_proto_rawDesc), len(file_internal_books_books_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,7 +26,8 @@ var (
 	Revoked  = Table[*Hold]{"r"}      // the token's name: an index, which spares each write the decoding of its token
 	Settings = Table[*Setting]{"s"}   // the constants below
 
-	Schedules = Table[*Schedule]{"c"} // the empty string
+	Schedules   = Table[*Schedule]{"c"}   // the empty string
+	Checkpoints = Table[*Checkpoint]{"k"} // the empty string
 )
 
 // HorizonKey is the setting for the oldest version that is kept without being held. It is always a fold's.

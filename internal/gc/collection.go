@@ -23,7 +23,8 @@ type collection struct {
 	ticket *ticket      // nil in a dry run
 	doomed []object     // condemned, and not yet deleted
 
-	wouldDelete *recentKeys // in a dry run
+	checkpointed bool        // the books have a checkpoint
+	wouldDelete  *recentKeys // in a dry run
 }
 
 var errOff = api.Errorf(api.Code_CONFLICT, "", "collection is turned off")
@@ -84,6 +85,9 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 	c.step("tracing")
 	c.cfg.Reach(ctx, BeforeTrace)
 	p, err := c.plan(ctx, k, sched)
+	if err == nil {
+		err = c.dropCheckpoint(ctx)
+	}
 	if err != nil {
 		return err
 	}

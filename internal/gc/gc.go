@@ -41,15 +41,16 @@ type Point string
 
 // The points in the life of a collection, in order.
 const (
-	BeforeExpiry  Point = "before-expiry" // it has its ticket, and has seen which leases are overdue
-	BeforeHorizon Point = "before-horizon"
-	BeforeTrace   Point = "before-trace" // it has its snapshot of the books
-	BeforeCopy    Point = "before-copy"
-	BeforeForward Point = "before-forward" // copies are stored and readable, and no row names them
-	BeforeCondemn Point = "before-condemn"
-	BeforeDelete  Point = "before-delete"
-	BeforeSweep   Point = "before-sweep"
-	BeforeFinish  Point = "before-finish"
+	BeforeExpiry    Point = "before-expiry" // it has its ticket, and has seen which leases are overdue
+	BeforeHorizon   Point = "before-horizon"
+	BeforeTrace     Point = "before-trace"     // it has its snapshot of the books
+	AfterCheckpoint Point = "after-checkpoint" // only in a long trace
+	BeforeCopy      Point = "before-copy"
+	BeforeForward   Point = "before-forward" // copies are stored and readable, and no row names them
+	BeforeCondemn   Point = "before-condemn"
+	BeforeDelete    Point = "before-delete"
+	BeforeSweep     Point = "before-sweep"
+	BeforeFinish    Point = "before-finish"
 )
 
 // Options tune a Collector. No answer depends on them, and zero means the default.
@@ -104,6 +105,7 @@ type Collector struct {
 	cfg            Config
 	bytes, deletes *rate.Limiter
 	renewEvery     time.Duration
+	saveEvery      time.Duration
 
 	turn    chan struct{} // held for the length of a collection; it guards what follows
 	cursors map[string]string
@@ -118,6 +120,7 @@ func New(cfg Config) *Collector {
 		bytes:      rate.NewLimiter(rate.Limit(cfg.Rate), 2*block.PackSize),
 		deletes:    rate.NewLimiter(deletesPerSecond, deleteBatch),
 		renewEvery: ticketLife / 3,
+		saveEvery:  2 * time.Minute,
 		turn:       make(chan struct{}, 1),
 		cursors:    map[string]string{},
 	}

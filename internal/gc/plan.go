@@ -54,20 +54,8 @@ func (o *candidate) house(id block.PackID, live extents, forward *books.Forward)
 }
 
 func (c *collection) plan(ctx context.Context, k *kept, sched *schedule) (*plan, error) {
-	uploads, err := c.uploadsToJudge(k, sched.from)
+	t, err := c.trace(ctx, k, sched.from)
 	if err != nil {
-		return nil, err
-	}
-	t := newTracer(sched.from, c.fetchPack)
-	t.onUpload = uploads.mark
-	t.onPack = func() {
-		c.report.TracedBlocks, c.report.TracedBytes = t.blocks, t.bytes
-		c.step("tracing")
-	}
-	if err := k.roots(c.books, sched.from, t.root); err != nil {
-		return nil, err
-	}
-	if err := t.run(ctx); err != nil {
 		return nil, err
 	}
 	candidates, err := c.candidates(k, sched.from, t.live)
@@ -80,7 +68,7 @@ func (c *collection) plan(ctx context.Context, k *kept, sched *schedule) (*plan,
 		p.judge(o, c.Routine && !settled && o.oldest() >= sched.nursery)
 		c.report.LiveBytes += o.live
 	}
-	for _, u := range uploads {
+	for _, u := range t.uploads {
 		if u.live {
 			c.report.LiveBytes += u.size
 		} else {

@@ -16,7 +16,8 @@ import (
 )
 
 var points = []Point{
-	BeforeExpiry, BeforeHorizon, BeforeTrace, BeforeCopy, BeforeForward, BeforeCondemn, BeforeDelete, BeforeSweep, BeforeFinish,
+	BeforeExpiry, BeforeHorizon, BeforeTrace, AfterCheckpoint, BeforeCopy,
+	BeforeForward, BeforeCondemn, BeforeDelete, BeforeSweep, BeforeFinish,
 }
 
 // litter leaves every kind of work for a collection: dead packs, sparse ones, a dead upload and an abandoned one.

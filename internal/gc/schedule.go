@@ -67,6 +67,9 @@ func (c *collection) due(limit uint64) (bool, error) {
 	if leases, trash, err := c.overdue(); err != nil || len(leases)+len(trash) > 0 {
 		return true, err
 	}
+	if unfinished, err := books.Checkpoints.Get(c.books, ""); err != nil || unfinished.Value != nil {
+		return true, err
+	}
 	last, err := c.lastSchedule()
 	if err != nil {
 		return false, err
@@ -97,9 +100,14 @@ func (c *collection) schedule(k *kept) (*schedule, error) {
 	if err != nil {
 		return nil, err
 	}
-	full := !c.Routine || len(s.GetGenerations()) == 0 || shrunk(s, entries, bytes)
+	full := !c.Routine || shrunk(s, entries, bytes)
+	unfinished, err := books.Checkpoints.Get(c.books, "")
+	if err != nil {
+		return nil, err
+	}
 	for i, g := range s.GetGenerations() {
-		if g.WrittenSince += written; full || 2*g.GetWrittenSince() >= g.GetSize() {
+		resumes := unfinished.Value != nil && unfinished.Value.GetFrom() == g.GetFrom()
+		if g.WrittenSince += written; full || resumes || 2*g.GetWrittenSince() >= g.GetSize() {
 			sched.from, s.Generations = g.GetFrom(), s.GetGenerations()[:i]
 			break
 		}

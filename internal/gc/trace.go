@@ -29,12 +29,11 @@ const (
 // all that points into it known. If that lets the frontier outgrow its bound,
 // the oldest goes first instead, which drains it at the price of second reads.
 type tracer struct {
-	from     uint64
-	limit    int // of the frontier
-	fetch    func(context.Context, block.PackID) (block.Source, error)
-	onUpload func(block.Ticket)
-	onPack   func()
+	from  uint64
+	limit int // of the frontier
+	fetch func(context.Context, block.PackID) (block.Source, error)
 
+	uploads  uploads
 	live     map[block.PackID]extents // for nodes, exact and tidy: they double as the visited set
 	frontier map[block.PackID]map[uint32]block.Ref
 	order    []block.PackID // the frontier's packs, oldest first
@@ -52,7 +51,7 @@ type fetch struct {
 
 func newTracer(from uint64, read func(context.Context, block.PackID) (block.Source, error)) *tracer {
 	return &tracer{
-		from: from, limit: maxFrontier, fetch: read, onUpload: func(block.Ticket) {}, onPack: func() {},
+		from: from, limit: maxFrontier, fetch: read,
 		live: map[block.PackID]extents{}, frontier: map[block.PackID]map[uint32]block.Ref{}, fetches: map[block.PackID]*fetch{},
 	}
 }
@@ -69,7 +68,7 @@ func (t *tracer) entry(e *namespace.Entry, descend func(*block.Ref)) {
 		descend(ref)
 	}
 	if e.Form == namespace.Chunked {
-		t.onUpload(e.Extra.Ticket)
+		t.uploads.mark(e.Extra.Ticket)
 	}
 	if body := e.Body; body != nil && body.Pack.Number >= t.from {
 		x := t.live[body.Pack].add(extentOf(body))
@@ -95,8 +94,9 @@ func (t *tracer) queue(ref *block.Ref) {
 	t.waiting += len(refs) - before
 }
 
-// run traces from the roots given so far.
-func (t *tracer) run(ctx context.Context) error {
+// run traces from the roots given so far. Whenever it calls between, all that
+// a marked node refers to is marked too, or is in the frontier.
+func (t *tracer) run(ctx context.Context, between func() error) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -121,7 +121,9 @@ func (t *tracer) run(ctx context.Context) error {
 		if err := t.tracePack(ctx, id); err != nil {
 			return err
 		}
-		t.onPack()
+		if err := between(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -54,6 +54,10 @@ func inWorld(t *testing.T, test func(*world)) { inWorldWith(t, options{1, foldEv
 
 func inWorldWith(t *testing.T, o options, test func(*world)) {
 	t.Parallel()
+	bubble(t, o, test)
+}
+
+func bubble(t *testing.T, o options, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		var wg sync.WaitGroup
 		defer wg.Wait()
@@ -193,6 +197,9 @@ func (w *world) stopAt(p Point) *sleeper {
 	g := w.newCollector(&s.gate)
 	ctx, kill := context.WithCancel(w.ctx)
 	s.kill = kill
+	if p == AfterCheckpoint {
+		g.saveEvery = 0
+	}
 	g.renewEvery = 1000 * time.Hour // it would sleep too, and must not warn the collection when they wake
 	go func() {
 		_, err := g.Collect(ctx, Request{})

@@ -1,0 +1,163 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/wire"
+)
+
+// trace marks what is live in the packs from a number on, and saves its work now and then.
+//
+// A later collection may go on from a checkpoint whatever its own horizon: it adds
+// its roots to the old frontier, and can only keep too much. The frontier's blocks
+// are still there, since every collection drops the checkpoint before it condemns.
+func (c *collection) trace(ctx context.Context, k *kept, from uint64) (*tracer, error) {
+	t, err := c.resume(ctx, from)
+	if err == nil && t == nil {
+		t = newTracer(from, c.fetchPack)
+		t.uploads, err = c.uploadsToJudge(k, from)
+	}
+	if err == nil {
+		err = k.roots(c.books, from, t.root)
+	}
+	if err != nil {
+		return nil, err
+	}
+	saved := c.cfg.Now()
+	err = t.run(ctx, func() error {
+		c.report.TracedBlocks, c.report.TracedBytes = t.blocks, t.bytes
+		if c.step("tracing"); c.DryRun || c.cfg.Now().Sub(saved) < c.saveEvery {
+			return nil
+		}
+		defer func() { saved = c.cfg.Now() }()
+		return c.save(ctx, t)
+	})
+	return t, err
+}
+
+// save stores a checkpoint as plain blocks, which nothing else refers to: a later collection finds their packs dead.
+func (c *collection) save(ctx context.Context, t *tracer) error {
+	depot, row := c.cfg.Log.Depot, &books.Checkpoint{From: t.from}
+	var e edit
+	for part := range slices.Chunk(t.encode(), block.PackSize) {
+		id := c.ticket.nextPack(block.Bodies)
+		var pack []byte
+		w := block.NewWriter(id, func(_ block.PackID, p []byte) { pack = p })
+		row.Blocks = append(row.Blocks, w.Add(part).Append(nil))
+		w.Flush()
+		if err := depot.Bulk.Put(ctx, depot.Layout.Pack(id), pack); err != nil {
+			return err
+		}
+		e.change = append(e.change, books.Packs.Set(id.String(), &books.Pack{Added: id.Number, Size: uint64(len(pack))}))
+	}
+	e.change = append(e.change, books.Checkpoints.Set("", row))
+	if err := c.amend(ctx, e); err != nil {
+		return err
+	}
+	c.checkpointed = true
+	c.cfg.Reach(ctx, AfterCheckpoint)
+	return nil
+}
+
+// dropCheckpoint must come before anything is moved or condemned.
+func (c *collection) dropCheckpoint(ctx context.Context) error {
+	if !c.checkpointed {
+		return nil
+	}
+	return c.amend(ctx, changing(books.Checkpoints.Delete("")))
+}
+
+// resume returns the tracer that the last collection left unfinished, or nil if there is none that can be used.
+func (c *collection) resume(ctx context.Context, from uint64) (*tracer, error) {
+	row, err := books.Checkpoints.Get(c.books, "")
+	if c.checkpointed = row.Value != nil; !c.checkpointed || row.Value.GetFrom() != from {
+		return nil, err
+	}
+	t := newTracer(from, c.fetchPack)
+	data, err := c.readParts(ctx, row.Value.GetBlocks())
+	if err == nil {
+		err = t.decode(data)
+	}
+	if err != nil {
+		c.cfg.Logger.Warn("tracing afresh: the checkpoint cannot be read", "error", err)
+		return nil, ctx.Err()
+	}
+	return t, nil
+}
+
+func (c *collection) readParts(ctx context.Context, refs [][]byte) (string, error) {
+	var all strings.Builder
+	for _, encoded := range refs {
+		in, ref := wire.NewReader(string(encoded)), new(block.Ref)
+		ref.Decode(in)
+		if err := in.Close(); err != nil {
+			return "", err
+		}
+		for try := 1; ; try++ {
+			var part string
+			pack, err := c.get(ctx, ref.Pack, objstore.Range{})
+			if err == nil {
+				part, err = ref.Open(pack, 0)
+			}
+			if all.WriteString(part); err == nil {
+				break
+			}
+			if !errors.Is(err, api.Code_CORRUPT) || try == maxDamaged {
+				return "", err
+			}
+		}
+	}
+	return all.String(), nil
+}
+
+// encode writes the marks, the frontier, and the uploads that have not been met.
+func (t *tracer) encode() []byte {
+	b := wire.AppendUint(nil, uint64(len(t.live)))
+	for id, live := range t.live {
+		b = wire.AppendUint(id.Append(b), uint64(len(live)))
+		for _, e := range live {
+			b = wire.AppendUint(wire.AppendUint(b, uint64(e.start)), uint64(e.end-e.start))
+		}
+	}
+	b = wire.AppendUint(b, uint64(t.waiting))
+	for _, refs := range t.frontier {
+		for _, ref := range refs {
+			b = ref.Append(b)
+		}
+	}
+	unmet := slices.DeleteFunc(slices.Clone(t.uploads), func(u upload) bool { return u.live })
+	b = wire.AppendUint(b, uint64(len(unmet)))
+	for _, u := range unmet {
+		b = wire.AppendUint(wire.AppendFixed(wire.AppendUint(b, u.ticket.Number), u.ticket.Nonce), u.size)
+	}
+	return b
+}
+
+func (t *tracer) decode(data string) error {
+	in := wire.NewReader(data)
+	for range in.Count(12) {
+		id, live := block.DecodePackID(in), make(extents, in.Count(2))
+		for i := range live {
+			live[i].start = in.Uint32()
+			live[i].end = live[i].start + in.Uint32()
+		}
+		t.live[id] = live
+	}
+	for range in.Count(block.MinRefSize) {
+		var ref block.Ref
+		ref.Decode(in)
+		t.queue(&ref)
+	}
+	t.uploads = make(uploads, in.Count(10))
+	for i := range t.uploads {
+		t.uploads[i] = upload{ticket: block.Ticket{Number: in.Uint(), Nonce: in.Fixed()}, size: in.Uint()}
+	}
+	return in.Close()
+}
