@@ -34,6 +34,8 @@ type Config struct {
 	Seed        uint64
 	// Tracks is how many contended rounds run at once, as fast as they can.
 	Tracks int
+	// Think makes their clients pause before some operations, for up to this long.
+	Think time.Duration
 	// Rate is the operations a second of the wide load, whose rounds mostly make
 	// files and seldom collide. What falls due during an outage is made up for.
 	Rate int

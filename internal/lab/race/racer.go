@@ -42,6 +42,9 @@ func (c *racer) race(ctx context.Context) {
 		total += a.weight
 	}
 	for left := c.round.cfg.Length; left > 0 && c.round.turn(ctx); left-- {
+		if think := c.round.cfg.Think; think > 0 && c.round.gap == 0 && c.chance(2) {
+			c.round.sleep(ctx, time.Duration(c.Int64N(int64(think))))
+		}
 		draw := c.IntN(total)
 		for _, a := range c.round.mix {
 			if draw -= a.weight; draw < 0 {

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -118,7 +119,8 @@ func (c *conn) accept(caller context.Context, h *Host) (context.Context, context
 		c.network.travel(ctx, c.out, c.network.arrival())
 		cancel()
 	})
-	return ctx, func() { stop(); cancel() }
+	md, _ := metadata.FromOutgoingContext(caller)
+	return metadata.NewIncomingContext(ctx, md), func() { stop(); cancel() }
 }
 
 func (c *conn) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {

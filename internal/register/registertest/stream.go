@@ -102,7 +102,7 @@ func (e *end) RecvMsg(message any) error {
 	return status.FromContextError(e.ctx.Err()).Err()
 }
 
-// clientEnd and serverEnd complete gRPC's interfaces. Metadata is not carried.
+// clientEnd and serverEnd complete gRPC's interfaces. Only the caller's metadata is carried.
 type (
 	clientEnd struct{ *end }
 	serverEnd struct{ *end }

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/register"
+)
+
+// clientHost is the address of all clients.
+const clientHost = "clients"
+
+// connect returns a client that prefers one machine, and may move to any other.
+func (w *world) connect(ctx context.Context, first int) (*client.Client, error) {
+	all := w.addresses()
+	detour := &detour{dial: w.network.Start(clientHost).Dial, conns: map[*grpc.ClientConn]register.Conn{}}
+	return client.Dial(ctx, client.Config{
+		Servers: slices.Concat(all[first:], all[:first]), InOrder: true,
+		DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(detour.invoke), grpc.WithStreamInterceptor(detour.newStream)},
+		HTTPClient:  &http.Client{Transport: storeTransport{w.store}},
+	})
+}
+
+func (w *world) connectAll(ctx context.Context) (connections []*client.Client, err error) {
+	for i, m := range w.machines {
+		for !m.running().ready(ctx) && ctx.Err() == nil { // or all would settle on the first that is
+			sleep(ctx, 20*ms)
+		}
+		c, err := w.connect(ctx, i)
+		if err != nil {
+			return connections, err
+		}
+		connections = append(connections, c)
+	}
+	return connections, nil
+}
+
+func (p *process) ready(ctx context.Context) bool {
+	status, _ := p.server.Status(ctx, nil)
+	return status.GetReady()
+}
+
+func closeAll(connections []*client.Client) {
+	for _, c := range connections {
+		c.Close()
+	}
+}
+
+// detour takes the SDK's calls onto the simulated network. Since it never lets one
+// through, gRPC's own connection stays idle until it is closed.
+type detour struct {
+	dial  register.Dial
+	mu    sync.Mutex
+	conns map[*grpc.ClientConn]register.Conn
+}
+
+func (d *detour) conn(cc *grpc.ClientConn) register.Conn {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.conns[cc] == nil {
+		conn, _ := d.dial(strings.TrimPrefix(cc.Target(), "passthrough:///")) // it never fails
+		d.conns[cc] = conn
+		go func() {
+			cc.WaitForStateChange(context.Background(), connectivity.Idle)
+			conn.Close()
+		}()
+	}
+	return d.conns[cc]
+}
+
+func (d *detour) invoke(ctx context.Context, method string, request, reply any, cc *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+	return d.conn(cc).Invoke(ctx, method, request, reply)
+}
+
+func (d *detour) newStream(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, _ grpc.Streamer, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	return d.conn(cc).NewStream(ctx, desc, method)
+}
+
+// signer and storeTransport carry the chunks of large files between clients and the store.
+type (
+	signer         struct{}
+	storeTransport struct{ objstore.Store }
+)
+
+func (signer) SignGet(_ context.Context, key string) (objstore.SignedRequest, error) {
+	return objstore.SignedRequest{URL: "http://store/" + key}, nil
+}
+
+func (s signer) SignPut(ctx context.Context, key string, _ int64, _ [32]byte) (objstore.SignedRequest, error) {
+	return s.SignGet(ctx, key)
+}
+
+func (signer) SignForeignGet(context.Context, string, string) (objstore.SignedRequest, error) {
+	return objstore.SignedRequest{}, objstore.ErrRefused // the load makes no references
+}
+
+func (s storeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	var data []byte
+	var err error
+	if key := r.URL.Path[1:]; r.Method == http.MethodGet {
+		data, err = s.Get(r.Context(), key, objstore.Range{})
+	} else if data, err = io.ReadAll(r.Body); err == nil {
+		data, err = nil, s.Put(r.Context(), key, data)
+	}
+	response := &http.Response{StatusCode: http.StatusOK, ContentLength: int64(len(data)), Body: io.NopCloser(bytes.NewReader(data))}
+	if errors.Is(err, objstore.ErrMissing) {
+		response.StatusCode = http.StatusNotFound
+	} else if err != nil {
+		return nil, err
+	}
+	return response, nil
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/history"
+	"github.com/coppicefs/coppice/internal/lab/race"
+)
+
+const ms = time.Millisecond
+
+// settings are all that a seed decides before its schedule starts. They are
+// small, so that a few seconds see what takes a real cluster days.
+type settings struct {
+	seed               uint64
+	members, followers int
+	rival              int // the machine that commits without leading, or -1
+	tick               time.Duration
+	commit             commit.Options
+	history, trash     time.Duration
+	cacheBytes         int64
+	storeFaults        fakestore.Faults // before, between and after the scheduled ones
+	load               race.Config
+
+	blows    []blow
+	duration time.Duration // of the faults
+	lull     time.Duration // for which the load goes on after them
+}
+
+func drawSettings(seed uint64) *settings {
+	d := dice{rand.New(rand.NewPCG(seed, 0x5eed))}
+	s := &settings{
+		seed: seed, members: pick(d, 3, 3, 3, 5), followers: pick(d, 0, 0, 0, 1), rival: -1,
+		tick: pick(d, 20*ms, 40*ms, 40*ms, 60*ms),
+		commit: commit.Options{
+			Cadence:       pick(d, 15*ms, 40*ms, 80*ms),
+			FoldEvery:     pick(d, 30*ms, 150*ms, 400*ms, 400*ms, 1000*ms),
+			MaxBatch:      pick(d, 0, 0, 0, 2),
+			Memory:        pick(d, 0, 0, 0, 2000*ms),
+			StorePatience: pick(d, 0, 1500*ms),
+		},
+		history: pick(d, 200*ms, 500*ms, 1200*ms), trash: pick(d, 300*ms, 1000*ms),
+		cacheBytes:  pick[int64](d, 2<<10, 32<<10, 8<<20, 8<<20),
+		storeFaults: drawStore(d),
+		duration:    d.between(3*time.Second, 6*time.Second), lull: d.between(0, 2*time.Second),
+	}
+	if d.chance(6) {
+		s.rival = d.IntN(s.members + s.followers)
+	}
+	s.load = race.Config{
+		Seed: seed, Tracks: pick(d, 1, 2), Think: pick(d, 300*ms, 600*ms), Rate: pick(d, 0, 0, 0, 10),
+		Length: pick(d, 8, 20, 50), Hold: s.duration, Uploads: true,
+		Terms: history.Terms{History: s.history, Trash: s.trash},
+	}
+	s.blows = drawBlows(d, s.duration)
+	for _, b := range s.blows {
+		if b.name == clockJump {
+			s.load.Terms = history.Terms{}
+		}
+	}
+	return s
+}
+
+// drawStore returns the hostile store, or one with shorter windows. That one is
+// the stricter judge of the collector, since what is deleted is soon gone.
+func drawStore(d dice) fakestore.Faults {
+	f := fakestore.Hostile()
+	if d.chance(5) {
+		return f
+	}
+	f.Hidden, f.Stale, f.ListLag = pick(d, 0, 100*ms, 700*ms), pick(d, 0, 0, 500*ms), pick(d, 0, 2000*ms)
+	f.Flicker, f.ErrorRate, f.LandWithin = f.Hidden/4, pick(d, 0.001, 0.03), 3*time.Second
+	if d.chance(2) {
+		f.PutTime, f.OtherTime = fakestore.Latency{P50: 5 * ms, P99: 40 * ms}, fakestore.Latency{P50: 3 * ms, P99: 20 * ms}
+	}
+	return f
+}
+
+func (s *settings) String() string {
+	c, f := s.commit, s.storeFaults
+	return fmt.Sprintf("members %d, followers %d, rival %d, tick %v, cadence %v, fold %v, batch %d, memory %v, store patience %v, "+
+		"history %v, trash %v, cache %d, put %v, hidden %v, stale %v, list lag %v, errors %v",
+		s.members, s.followers, s.rival, s.tick, c.Cadence, c.FoldEvery, c.MaxBatch, c.Memory, c.StorePatience,
+		s.history, s.trash, s.cacheBytes, f.PutTime.P50, f.Hidden, f.Stale, f.ListLag, f.ErrorRate)
+}

@@ -1,0 +1,172 @@
+// Package sim runs a whole cluster in one testing/synctest bubble: the real
+// register, servers, collector and SDK, on a simulated clock, network, disks
+// and store.
+//
+// A seed makes one schedule: the cluster's shape and settings, the load, and
+// the faults. Every schedule goes the same way:
+//
+//	init ─▶ load under faults ─▶ faults end, the load must finish ─▶ power cut ─▶ audit
+//
+// Every answer is checked by package history. The power cut empties every
+// cache, so the audit sees only what the store and the register's disks hold.
+//
+// The seed does not fix Go's choice among ready goroutines and select cases,
+// nor the jitter of retries. A seed therefore repeats its settings and faults,
+// but not every interleaving, and a failure may take many runs to come back.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/history"
+	"github.com/coppicefs/coppice/internal/lab/race"
+	"github.com/coppicefs/coppice/internal/register/registertest"
+	"github.com/coppicefs/coppice/internal/server"
+)
+
+// patience is how long the cluster has for each step that no fault hinders.
+const patience = time.Minute
+
+// world is one schedule as it runs.
+type world struct {
+	*settings
+	*record
+	network  *registertest.Network
+	store    *fakestore.InProcess
+	machines []*machine // the members, then any follower
+	traps    traps
+	spoiling spoiling
+	tasks    sync.WaitGroup // the processes
+}
+
+// Run runs the schedule of a seed, fails t if it breaks a rule, and returns what it reached.
+func Run(t *testing.T, seed uint64) Tally {
+	cryptotest.SetGlobalRandom(t, seed)
+	var tally Tally
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(seed)
+		w.run(t.Context())
+		w.network.Close()
+		w.tasks.Wait()
+		time.Sleep(patience) // whatever outlives this has leaked, and synctest says so
+		tally = w.conclude(t)
+	})
+	return tally
+}
+
+func newWorld(seed uint64) *world {
+	w := &world{settings: drawSettings(seed), record: newRecord(), network: registertest.NewNetwork(seed)}
+	w.store = fakestore.NewInProcess(w.storeFaults, seed)
+	w.logger.Info("settings", "drawn", w.settings)
+	for i := range w.members + w.followers {
+		w.machines = append(w.machines, w.newMachine(i))
+	}
+	return w
+}
+
+func (w *world) run(ctx context.Context) {
+	w.bootAll()
+	var connections []*client.Client
+	started := w.step(ctx, "start", func(ctx context.Context) (err error) {
+		if err = server.Init(ctx, w.network.Start("operator").Dial, w.addresses()[:w.members]); err != nil {
+			return err
+		}
+		connections, err = w.connectAll(ctx)
+		return err
+	})
+	defer closeAll(connections)
+	if !started {
+		return
+	}
+	cfg := w.load
+	cfg.Connections, cfg.Report = connections, w.violated
+	load := race.New(cfg)
+	if w.storm(ctx, load) {
+		closeAll(connections)
+		w.takeStock(load)
+		w.audit(ctx, load)
+	}
+}
+
+// storm runs the load under the faults, and then until it has all its answers.
+func (w *world) storm(ctx context.Context, load *race.Load) bool {
+	loading, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	stop, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		load.Run(loading, stop)
+	}()
+	w.inflict(ctx)
+	time.Sleep(w.lull)
+	close(stop)
+	return w.step(ctx, "recovery", func(ctx context.Context) error {
+		defer context.AfterFunc(ctx, giveUp)()
+		<-done
+		return ctx.Err()
+	})
+}
+
+// audit restarts everything, on a store that no longer shows what was deleted.
+func (w *world) audit(ctx context.Context, load *race.Load) {
+	for _, m := range w.machines {
+		m.crash()
+	}
+	w.store.SetFaults(fakestore.Calm())
+	w.bootAll()
+	w.step(ctx, "audit", func(ctx context.Context) error {
+		c, err := w.connect(ctx, int(w.seed%uint64(len(w.machines))))
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		load.Audit(ctx, c)
+		w.count("entries audited", load.Audited.Load())
+		_, err = c.Mkdir(ctx, "/audited", client.MkdirOptions{})
+		return err
+	})
+}
+
+// step reports whether a part of the schedule succeeded in time.
+func (w *world) step(ctx context.Context, name string, do func(context.Context) error) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	w.logger.Info(name + " begins")
+	began := time.Now()
+	err := do(ctx)
+	if err != nil {
+		w.fail(fmt.Sprintf("%s: %s did not end in %v: %v", history.ProgressRule, name, patience, err))
+	}
+	w.count("ms of "+name, uint64(time.Since(began).Milliseconds()))
+	return err == nil
+}
+
+// dice draws a schedule's choices.
+type dice struct{ *rand.Rand }
+
+func (d dice) fork() dice            { return dice{rand.New(rand.NewPCG(d.Uint64(), 0))} }
+func (d dice) chance(oneIn int) bool { return d.IntN(oneIn) == 0 }
+
+func (d dice) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(d.Int64N(int64(most-least)))
+}
+
+func pick[T any](d dice, among ...T) T { return among[d.IntN(len(among))] }
+
+func sleep(ctx context.Context, d time.Duration) {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+}

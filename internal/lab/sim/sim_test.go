@@ -1,0 +1,159 @@
+package sim_test
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"text/tabwriter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/internal/lab/sim"
+)
+
+var (
+	schedules   = flag.Uint64("schedules", 0, "how many seeds to run (default 300, and 1 for TestSeed)")
+	firstSeed   = flag.Uint64("seed", 1, "the first seed")
+	maxFailures = flag.Int("failures", 10, "stop after this many failed schedules")
+	keep        = flag.String("keep", "", "the directory for the logs of failures (default: a new one)")
+)
+
+const (
+	// share is how many schedules one process runs.
+	share = 25
+	// A line with this prefix is the tally of a schedule that passed.
+	passed = "passed: "
+)
+
+// TestSeed runs schedules one after another in this process, as far as the first that fails.
+func TestSeed(t *testing.T) {
+	for i := range cmp.Or(*schedules, 1) {
+		tally := sim.Run(t, *firstSeed+i)
+		if t.Failed() {
+			t.Fatalf("seed %d failed", *firstSeed+i)
+		}
+		line, _ := json.Marshal(tally)
+		fmt.Printf("%s%s\n", passed, line)
+	}
+}
+
+// TestSchedules shares seeds among copies of this program, each on one core.
+// That is cheaper than threads, and a panic or a hang then costs one schedule.
+func TestSchedules(t *testing.T) {
+	c := &campaign{t: t, total: sim.Tally{}, reached: sim.Tally{}, most: sim.Tally{}}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	end := *firstSeed + cmp.Or(*schedules, defaultSchedules)
+	for first := *firstSeed; first < end && !c.hopeless(); first += share {
+		workers.Go(func() error { return c.work(first, min(first+share, end)) })
+	}
+	if err := workers.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	t.Log(c.summary())
+	if whole := c.reached["failover, fold and collection"]; c.passed >= 100 && whole < c.passed/2 {
+		t.Errorf("only %d of %d schedules saw a failover, a fold and a collection", whole, c.passed)
+	}
+}
+
+// campaign is the results of many schedules.
+type campaign struct {
+	t *testing.T
+
+	mu                   sync.Mutex
+	passed               uint64
+	failed               int
+	cpu                  time.Duration
+	total, reached, most sim.Tally
+}
+
+func (c *campaign) hopeless() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.failed >= *maxFailures
+}
+
+// work runs the seeds from first up to end, starting a new process after each failure.
+func (c *campaign) work(first, end uint64) error {
+	for first < end && !c.hopeless() {
+		cmd := exec.Command(os.Args[0], "-test.run=^TestSeed$", "-test.timeout=5m", fmt.Sprint("-seed=", first), fmt.Sprint("-schedules=", end-first))
+		cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+		output, err := cmd.CombinedOutput()
+		if cmd.ProcessState == nil {
+			return err
+		}
+		tallies, rest := splitOutput(output)
+		c.add(tallies, cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime())
+		if first += uint64(len(tallies)); err != nil {
+			c.fail(first, rest)
+			first++
+		}
+	}
+	return nil
+}
+
+func splitOutput(output []byte) (tallies []sim.Tally, rest []byte) {
+	for line := range bytes.Lines(output) {
+		var tally sim.Tally
+		if text, ok := bytes.CutPrefix(line, []byte(passed)); ok && json.Unmarshal(text, &tally) == nil {
+			tallies = append(tallies, tally)
+		} else {
+			rest = append(rest, line...)
+		}
+	}
+	return tallies, rest
+}
+
+func (c *campaign) add(tallies []sim.Tally, cpu time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.passed, c.cpu = c.passed+uint64(len(tallies)), c.cpu+cpu
+	for _, tally := range tallies {
+		for what, n := range tally {
+			c.total[what], c.reached[what], c.most[what] = c.total[what]+n, c.reached[what]+min(n, 1), max(c.most[what], n)
+		}
+	}
+}
+
+var headline = regexp.MustCompile(`(broken|panic|fatal error|WARNING): .{0,300}`)
+
+func (c *campaign) fail(seed uint64, output []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.failed++
+	if *keep == "" {
+		*keep, _ = os.MkdirTemp("", "coppice-sim-") // if this fails, so does the write
+	}
+	path := filepath.Join(*keep, fmt.Sprintf("seed-%d.log", seed))
+	if err := os.WriteFile(path, output, 0o644); err != nil {
+		path = "\n" + string(output)
+	}
+	c.t.Errorf("seed %d: %s\nlog and history: %s\nreplay: go test ./internal/lab/sim -run TestSeed -cpu 1 -count 200 -failfast -seed %d",
+		seed, headline.Find(output), path, seed)
+}
+
+func (c *campaign) summary() string {
+	var b strings.Builder
+	each := c.cpu / time.Duration(max(1, c.passed+uint64(c.failed)))
+	fmt.Fprintf(&b, "%d schedules passed and %d failed, at %v of CPU each\n", c.passed, c.failed, each.Round(time.Millisecond))
+	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\tschedules\ttotal\tmost in one")
+	for _, what := range slices.Sorted(maps.Keys(c.total)) {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\n", what, c.reached[what], c.total[what], c.most[what])
+	}
+	table.Flush()
+	return b.String()
+}
