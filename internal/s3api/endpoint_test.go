@@ -1,0 +1,137 @@
+package s3api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+var bucket = new("runs")
+
+// rig is a tree with one bucket, and an S3 client of an endpoint on it.
+type rig struct {
+	*s3.Client
+	t       *testing.T
+	cluster *servertest.Cluster
+	tree    *client.Client
+}
+
+func newRig(t *testing.T) *rig {
+	t.Parallel()
+	r := &rig{t: t, cluster: servertest.Start(t, 1)}
+	r.tree = r.cluster.Client()
+	must(r.tree.Mkdir(t.Context(), "/runs", client.MkdirOptions{}))
+	return r.another()
+}
+
+// another returns a rig on a new endpoint of the same tree.
+func (r rig) another() *rig {
+	r.Client = dial(start(r.t, Keys{"id": {"secret", r.cluster.Client()}}), "id", "secret")
+	return &r
+}
+
+func start(t *testing.T, keys Keyring) (url string) {
+	ready, done := make(chan string, 1), make(chan error, 1)
+	go func() {
+		done <- Serve(t.Context(), Config{Listen: "127.0.0.1:0", Keys: keys, Memory: 16 << 20, Ready: func(a string) { ready <- a }})
+	}()
+	select {
+	case err := <-done:
+		t.Fatal(err)
+	case url = <-ready:
+	}
+	t.Cleanup(func() { <-done })
+	return "http://" + url
+}
+
+func dial(url, id, secret string) *s3.Client {
+	return s3.New(s3.Options{
+		BaseEndpoint: &url, UsePathStyle: true, Region: DefaultRegion, Retryer: aws.NopRetryer{},
+		Credentials: credentials.NewStaticCredentialsProvider(id, secret, ""),
+	})
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// code returns the S3 code of a call's error, or "" if it succeeded.
+func code[T any](_ T, err error) string {
+	if e, ok := errors.AsType[smithy.APIError](err); ok {
+		return e.ErrorCode()
+	}
+	if err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+func (r *rig) ctx() context.Context { return r.t.Context() }
+
+func (r *rig) expect(what, got, want string) {
+	r.t.Helper()
+	if got != want {
+		r.t.Errorf("%s: got %.200q, want %.200q", what, got, want)
+	}
+}
+
+func (r *rig) put(key, body string) (*s3.PutObjectOutput, error) {
+	return r.PutObject(r.ctx(), &s3.PutObjectInput{Bucket: bucket, Key: &key, Body: bytes.NewReader([]byte(body))})
+}
+
+func (r *rig) delete(key string) (*s3.DeleteObjectOutput, error) {
+	return r.DeleteObject(r.ctx(), &s3.DeleteObjectInput{Bucket: bucket, Key: &key})
+}
+
+func (r *rig) head(key string) (*s3.HeadObjectOutput, error) {
+	return r.HeadObject(r.ctx(), &s3.HeadObjectInput{Bucket: bucket, Key: &key})
+}
+
+// get returns the body of an object, or the code of the refusal.
+func (r *rig) get(key string) string { return r.fetch(&s3.GetObjectInput{Bucket: bucket, Key: &key}) }
+
+func (r *rig) fetch(in *s3.GetObjectInput) string {
+	out, err := r.GetObject(r.ctx(), in)
+	if err != nil {
+		return code(out, err)
+	}
+	defer out.Body.Close()
+	return string(must(io.ReadAll(out.Body)))
+}
+
+// paths returns all that is beneath the bucket in the tree, on one line.
+func (r *rig) paths() string {
+	var line []byte
+	for info, err := range r.tree.Walk(r.ctx(), "/runs") {
+		line = append(append(line, must(info, err).Name...), ' ')
+	}
+	return string(bytes.TrimSpace(line))
+}
+
+func (r *rig) trash() string {
+	var line []byte
+	for item, err := range r.tree.Trash(r.ctx()) {
+		line = append(append(line, must(item, err).Path...), ' ')
+	}
+	return string(bytes.TrimSpace(line))
+}
+
+func noise(size int) string {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size), byte(size >> 20)}).Read(data)
+	return string(data)
+}

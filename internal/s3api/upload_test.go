@@ -1,0 +1,90 @@
+package s3api
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+)
+
+var largeKey = new("a/large")
+
+func (r *rig) begin() *string {
+	in := &s3.CreateMultipartUploadInput{Bucket: bucket, Key: largeKey, Metadata: map[string]string{"lab": "4"}}
+	return must(r.CreateMultipartUpload(r.ctx(), in)).UploadId
+}
+
+func (r *rig) part(id *string, number int32, body string) (types.CompletedPart, error) {
+	out, err := r.UploadPart(r.ctx(), &s3.UploadPartInput{Bucket: bucket, Key: largeKey, UploadId: id, PartNumber: &number, Body: strings.NewReader(body)})
+	if err != nil {
+		return types.CompletedPart{}, err
+	}
+	return types.CompletedPart{PartNumber: &number, ETag: out.ETag}, nil
+}
+
+func (r *rig) complete(id *string, parts ...types.CompletedPart) (*s3.CompleteMultipartUploadOutput, error) {
+	return r.CompleteMultipartUpload(r.ctx(), &s3.CompleteMultipartUploadInput{
+		Bucket: bucket, Key: largeKey, UploadId: id, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
+}
+
+func TestAnyEndpointServesAnyStepOfAnUpload(t *testing.T) {
+	a := newRig(t)
+	b, first := a.another(), noise(leastChunk+1)
+	must(a.put("source", "the last part"))
+	id := a.begin()
+	stale := must(b.part(id, 1, noise(minPartSize)))
+	one, unused := must(a.part(id, 1, first)), must(b.part(id, 2, "small"))
+	copied := must(b.UploadPartCopy(b.ctx(), &s3.UploadPartCopyInput{
+		Bucket: bucket, Key: largeKey, UploadId: id, PartNumber: new(int32(7)), CopySource: new("runs/source"), CopySourceRange: new("bytes=4-7"),
+	}))
+	last := types.CompletedPart{PartNumber: new(int32(7)), ETag: copied.CopyPartResult.ETag}
+
+	parts := must(a.ListParts(a.ctx(), &s3.ListPartsInput{Bucket: bucket, Key: largeKey, UploadId: id})).Parts
+	a.expect("parts", fmt.Sprint(len(parts), *parts[0].Size), fmt.Sprint(3, len(first)))
+	a.expect("uploads", *must(b.ListMultipartUploads(b.ctx(), &s3.ListMultipartUploadsInput{Bucket: bucket})).Uploads[0].UploadId, *id)
+	a.expect("keys", fmt.Sprint(*must(b.ListObjectsV2(b.ctx(), &s3.ListObjectsV2Input{Bucket: bucket})).KeyCount), "1")
+	a.expect("a replaced part", code(a.complete(id, stale, last)), "InvalidPart")
+	a.expect("out of order", code(a.complete(id, one, one)), "InvalidPartOrder")
+	a.expect("a small part", code(a.complete(id, one, unused, last)), "EntityTooSmall")
+
+	etag := *must(b.complete(id, one, last)).ETag
+	a.expect("again", *must(a.complete(id, one, last)).ETag, etag)
+	a.expect("again, with other parts", code(a.complete(id, one)), "NoSuchUpload")
+	a.expect("bytes", a.get(*largeKey), first+"last")
+	a.expect("by number", a.fetch(&s3.GetObjectInput{Bucket: bucket, Key: largeKey, PartNumber: new(int32(2))}), "last")
+	head := must(a.head(*largeKey))
+	a.expect("head", *head.ETag+head.Metadata["lab"], etag+"4")
+	a.expect("the tree", a.paths(), "a a/large source")
+	a.expect("the trash", a.trash(), "")
+}
+
+func TestAnAbortedUploadLeavesNothing(t *testing.T) {
+	r := newRig(t)
+	id := r.begin()
+	one := must(r.part(id, 1, "one"))
+	must(r.AbortMultipartUpload(r.ctx(), &s3.AbortMultipartUploadInput{Bucket: bucket, Key: largeKey, UploadId: id}))
+	r.expect("a part", code(r.part(id, 2, "two")), "NoSuchUpload")
+	r.expect("its end", code(r.complete(id, one)), "NoSuchUpload")
+	r.expect("no id at all", code(r.part(new("../x"), 1, "")), "NoSuchUpload")
+	r.expect("the tree", r.paths()+r.trash(), "")
+}
+
+func TestAnUploadWhoseTicketIsGoneMakesNoFile(t *testing.T) {
+	r := newRig(t)
+	id := r.begin()
+	one := must(r.part(id, 1, "one"))
+	_, ticket, _ := strings.Cut(*id, ".")
+	must(0, must(r.tree.ResumeTicket(ticket, uploadTerm)).Drop(r.ctx()))
+	r.expect("its end", code(r.complete(id, one)), "NoSuchUpload")
+	r.expect("the key", r.get(*largeKey), "NoSuchKey")
+}
+
+func TestAnUploadOfOneEmptyPart(t *testing.T) {
+	r := newRig(t)
+	id := r.begin()
+	must(r.complete(id, must(r.part(id, 1, ""))))
+	r.expect("bytes", r.get(*largeKey), "")
+}
