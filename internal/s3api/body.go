@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
@@ -18,8 +19,7 @@ import (
 )
 
 const (
-	checksumHeader = "x-amz-checksum-"
-	unknownLength  = -1
+	unknownLength = -1
 	// clientPatience is how long a client may keep a body, and its share of the memory, waiting.
 	clientPatience = time.Minute
 	// transferBytes is about the most that the SDK holds of one body.
@@ -53,21 +53,19 @@ type body struct {
 	length int64 // as announced
 	size   int64 // so far
 	md5    hash.Hash
-	// checksum is "algorithm:base64" once the body has ended, or empty if the client gave none.
-	checksum func() string
-	err      error
+	// sum is the checksum by this algorithm, once the body has ended.
+	algorithm types.ChecksumAlgorithm
+	sum       func() string
+	err       error
 }
 
 func newBody(r io.Reader, length int64) *body {
-	return &body{r: r, length: length, md5: md5.New(), checksum: func() string { return "" }}
+	return &body{r: r, length: length, md5: md5.New(), sum: func() string { return "" }}
 }
-
-// checksums holds the value that a request gives for each algorithm: at most one is set.
-type checksums map[utils.HashType]*string
 
 // receive returns the body of the request. The gateway checks its signature,
 // its Content-MD5 and a checksum in a trailer, but not a checksum in a header.
-func (c *call) receive(r io.Reader, length int64, given checksums) (*body, error) {
+func (c *call) receive(r io.Reader, length int64, claim checksum) (*body, error) {
 	if length < 0 {
 		return nil, s3err.GetAPIError(s3err.ErrMissingContentLength)
 	}
@@ -76,19 +74,19 @@ func (c *call) receive(r io.Reader, length int64, given checksums) (*body, error
 	}
 	b := newBody(impatient{r, c.http.Conn()}, length)
 	if trailer, ok := r.(middlewares.ChecksumReader); ok && trailer.Algorithm() != "" {
-		b.checksum = func() string { return strings.ToLower(trailer.Algorithm()) + ":" + trailer.Checksum() }
+		b.algorithm, b.sum = types.ChecksumAlgorithm(strings.ToUpper(trailer.Algorithm())), trailer.Checksum
 	}
-	for algorithm, sum := range given {
-		if sum == nil || *sum == "" {
-			continue
-		}
-		checked, err := utils.NewHashReader(b.r, *sum, algorithm)
-		if err != nil {
-			return nil, err
-		}
-		b.r, b.checksum = checked, func() string { return string(algorithm) + ":" + checked.Sum() }
+	return b, b.expect(claim)
+}
+
+// expect takes a checksum of the body, which must have the claim's sum if that is given.
+func (b *body) expect(claim checksum) error {
+	if claim.algorithm == "" {
+		return nil
 	}
-	return b, nil
+	checked, err := utils.NewHashReader(b.r, claim.sum, claim.hashType())
+	b.r, b.algorithm, b.sum = checked, claim.algorithm, checked.Sum
+	return err
 }
 
 // Read repeats its error, as the gateway's readers report a bad hash only once.
@@ -109,9 +107,7 @@ func (b *body) Read(p []byte) (n int, err error) {
 // describe records what is known of a body that has ended.
 func (b *body) describe(l label) {
 	l[fieldETag] = hex.EncodeToString(b.md5.Sum(nil))
-	if checksum := b.checksum(); checksum != "" {
-		l[fieldChecksum] = checksum
-	}
+	l.setChecksum(checksum{b.algorithm, b.sum()})
 }
 
 // impatient reads from a client, and gives up on one that stalls.

@@ -48,9 +48,9 @@ func (c *call) createBucket(ctx context.Context, in *s3.CreateBucketInput) error
 	if aws.ToBool(in.ObjectLockEnabledForBucket) {
 		return notImplemented("Object lock")
 	}
-	// Tools create the bucket before they write, and must hear that it exists whatever its name.
-	if err := c.headBucket(ctx, name); err == nil {
-		return s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, name)
+	// Tools create the bucket before they write. As in S3's first region, one that exists is no error.
+	if c.headBucket(ctx, name) == nil {
+		return nil
 	}
 	if _, err := netip.ParseAddr(name); err == nil || !bucketName.MatchString(name) || badPunctuation.MatchString(name) {
 		return s3err.GetBucketErr(s3err.ErrInvalidBucketName, name)
@@ -60,7 +60,7 @@ func (c *call) createBucket(ctx context.Context, in *s3.CreateBucketInput) error
 		return err
 	}
 	if c.headBucket(ctx, name) == nil {
-		return s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, name)
+		return nil
 	}
 	return s3err.GetBucketErr(s3err.ErrBucketAlreadyExists, name)
 }

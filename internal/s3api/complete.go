@@ -25,11 +25,7 @@ func (c *call) completeUpload(ctx context.Context, in *s3.CompleteMultipartUploa
 	if err != nil {
 		return out, err
 	}
-	out = s3response.CompleteMultipartUploadResult{Bucket: in.Bucket, Key: in.Key, ETag: &etag}
-	u, err := c.findUpload(ctx, in.Bucket, in.Key, in.UploadId)
-	if err == nil {
-		_, err = c.change(ctx, u.target, func(s sight, tx *client.Tx) error { return c.assemble(ctx, u, in, etag, s, tx) })
-	}
+	l, err := c.complete(ctx, in, strings.Trim(etag, `"`))
 	if errors.Is(err, client.ErrExpired) {
 		err = errNoSuchUpload
 	}
@@ -37,36 +33,67 @@ func (c *call) completeUpload(ctx context.Context, in *s3.CompleteMultipartUploa
 		// The client may be trying again because it missed the answer.
 		_, o, missing := c.find(ctx, address{bucket: *in.Bucket, key: *in.Key})
 		if missing == nil && o.label[fieldUpload] == *in.UploadId && o.etag == etag {
-			return out, nil
+			l, err = o.label, nil
 		}
+	}
+	out = s3response.CompleteMultipartUploadResult{Bucket: in.Bucket, Key: in.Key, ETag: &etag}
+	if k := l.checksum(); k.sum != "" {
+		k.putIn(&out)
+		out.ChecksumType = new(k.kind())
 	}
 	return out, err
 }
 
-func (c *call) assemble(ctx context.Context, u upload, in *s3.CompleteMultipartUploadInput, etag string, s sight, tx *client.Tx) error {
-	stored, err := c.parts(ctx, s.seen, u.dir)
+func (c *call) complete(ctx context.Context, in *s3.CompleteMultipartUploadInput, etag string) (l label, err error) {
+	u, err := c.findUpload(ctx, in.Bucket, in.Key, in.UploadId)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	parts, err := choose(u.id, stored, in.MultipartUpload.Parts)
-	if err != nil {
-		return err
-	}
-	whole, size := content{ticket: u.ticket}, int64(0)
-	for _, p := range parts {
-		whole.chunks, size = append(whole.chunks, p.chunks...), size+p.size
-	}
-	if in.MpuObjectSize != nil && *in.MpuObjectSize != size {
-		return s3err.GetIncorrectMpObjectSizeErr(size, *in.MpuObjectSize)
+	_, err = c.change(ctx, u.target, func(s sight, tx *client.Tx) error {
+		stored, err := c.parts(ctx, s.seen, u.dir)
+		if err != nil {
+			return err
+		}
+		parts, err := choose(u.id, stored, in.MultipartUpload.Parts)
+		if err != nil {
+			return err
+		}
+		if l, err = u.describe(parts, etag, checksumIn(in)); err != nil {
+			return err
+		}
+		whole, size := content{ticket: u.ticket}, int64(0)
+		for _, p := range parts {
+			whole.chunks, size = append(whole.chunks, p.chunks...), size+p.size
+		}
+		if in.MpuObjectSize != nil && *in.MpuObjectSize != size {
+			return s3err.GetIncorrectMpObjectSizeErr(size, *in.MpuObjectSize)
+		}
+		removeUpload(tx, u.dir, s.seen, stored)
+		return whole.put(s, tx, conditions{in.IfMatch, in.IfNoneMatch}, l.seal(size))
+	})
+	return l, err
+}
+
+// describe returns the label of the object that the parts make, if it has the checksum claimed.
+func (u upload) describe(parts []part, etag string, claim checksum) (label, error) {
+	sum, err := joinChecksums(u.label.checksum().algorithm, types.ChecksumType(u.label[fieldJoin]), parts)
+	switch {
+	case err != nil:
+		return nil, err
+	case sum.algorithm == "" && claim.algorithm != "":
+		return nil, invalid("The upload was not begun with a checksum algorithm.")
+	case !sum.admits(claim):
+		return nil, s3err.GetChecksumBadDigestErr(claim.algorithm)
 	}
 	l := maps.Clone(u.label)
 	delete(l, fieldKey)
-	l[fieldETag], l[fieldUpload], l[fieldParts] = strings.Trim(etag, `"`), u.id, strconv.Itoa(len(parts))
+	delete(l, fieldJoin)
+	l.setChecksum(sum)
+	l[fieldETag], l[fieldUpload], l[fieldParts] = etag, u.id, strconv.Itoa(len(parts))
 	if !slices.ContainsFunc(parts[:len(parts)-1], func(p part) bool { return p.size != parts[0].size }) {
 		l[fieldPartSize] = strconv.FormatInt(parts[0].size, 10)
 	}
-	removeUpload(tx, u.dir, s.seen, stored)
-	return whole.put(s, tx, conditions{in.IfMatch, in.IfNoneMatch}, l.seal(size))
+	return l, nil
 }
 
 // choose returns the stored parts that a request lists.
@@ -78,7 +105,7 @@ func choose(id string, stored []part, wanted []types.CompletedPart) ([]part, err
 			return nil, s3err.GetAPIError(s3err.ErrInvalidPartOrder)
 		}
 		j, ok := slices.BinarySearchFunc(stored, number, func(p part, number int32) int { return int(p.number) - int(number) })
-		if !ok || !protocol.AreEtagsSame(etag, stored[j].label[fieldETag]) {
+		if !ok || !protocol.AreEtagsSame(etag, stored[j].label[fieldETag]) || !stored[j].label.checksum().admits(checksumIn(&w)) {
 			return nil, s3err.GetInvalidPartErr(id, number, etag)
 		}
 		if parts[i] = stored[j]; i < len(wanted)-1 && parts[i].size < minPartSize {

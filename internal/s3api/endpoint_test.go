@@ -37,14 +37,14 @@ func newRig(t *testing.T) *rig {
 
 // another returns a rig on a new endpoint of the same tree.
 func (r rig) another() *rig {
-	r.Client = dial(start(r.t, Keys{"id": {"secret", r.cluster.Client()}}), "id", "secret")
+	r.Client = dial(start(r.t, Keys{"id": {"secret", r.cluster.Client()}}, 16<<20), "id", "secret")
 	return &r
 }
 
-func start(t *testing.T, keys Keyring) (url string) {
+func start(t testing.TB, keys Keyring, memory int64) (url string) {
 	ready, done := make(chan string, 1), make(chan error, 1)
 	go func() {
-		done <- Serve(t.Context(), Config{Listen: "127.0.0.1:0", Keys: keys, Memory: 16 << 20, Ready: func(a string) { ready <- a }})
+		done <- Serve(t.Context(), Config{Listen: "127.0.0.1:0", Keys: keys, Memory: memory, Ready: func(a string) { ready <- a }})
 	}()
 	select {
 	case err := <-done:

@@ -43,12 +43,14 @@ func (c *call) getObject(ctx context.Context, in *s3.GetObjectInput) (*s3.GetObj
 	if err != nil {
 		return nil, err
 	}
-	return &s3.GetObjectOutput{
+	out := &s3.GetObjectOutput{
 		Body: body, ContentLength: h.ContentLength, ContentRange: h.ContentRange, AcceptRanges: h.AcceptRanges, PartsCount: h.PartsCount,
 		ETag: h.ETag, LastModified: h.LastModified, VersionId: h.VersionId, Metadata: h.Metadata, TagCount: h.TagCount,
 		ContentType: h.ContentType, ContentEncoding: h.ContentEncoding, ContentDisposition: h.ContentDisposition,
-		ContentLanguage: h.ContentLanguage, CacheControl: h.CacheControl, ExpiresString: h.ExpiresString,
-	}, nil
+		ContentLanguage: h.ContentLanguage, CacheControl: h.CacheControl, ExpiresString: h.ExpiresString, ChecksumType: h.ChecksumType,
+	}
+	checksumIn(h).putIn(out)
+	return out, nil
 }
 
 // describe is all of a GET but the body.
@@ -57,8 +59,8 @@ func (c *call) describe(ctx context.Context, in *s3.HeadObjectInput) (*s3.HeadOb
 	if err != nil {
 		return nil, excerpt{}, err
 	}
-	c.http.Response.Header.Set("ETag", o.etag) // a 304 has one too
 	if err := o.meets(in.IfMatch, in.IfNoneMatch, in.IfModifiedSince, in.IfUnmodifiedSince); err != nil {
+		c.http.Response.Header.Set("ETag", o.etag) // a 304 has one too
 		return nil, excerpt{}, err
 	}
 	head, e, ranged := o.head(), excerpt{sight: s, object: o}, false
@@ -73,8 +75,9 @@ func (c *call) describe(ctx context.Context, in *s3.HeadObjectInput) (*s3.HeadOb
 	head.ContentLength, head.VersionId = &e.length, protocol.GetPtrFromString(aws.ToString(in.VersionId))
 	if ranged {
 		head.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", e.offset, e.offset+e.length-1, o.size()))
-	} else if in.ChecksumMode == types.ChecksumModeEnabled {
-		c.tellChecksum(o.label[fieldChecksum])
+	} else if k := o.label.checksum(); k.sum != "" && in.ChecksumMode == types.ChecksumModeEnabled {
+		k.putIn(head)
+		head.ChecksumType = k.kind()
 	}
 	return head, e, nil
 }
@@ -111,6 +114,10 @@ func (c *call) getAttributes(ctx context.Context, in *s3.GetObjectAttributesInpu
 	}
 	out.ETag, out.ObjectSize, out.LastModified = protocol.TrimEtag(&o.etag), new(o.size()), new(o.modified())
 	out.StorageClass = types.StorageClassStandard
+	if k := o.label.checksum(); k.sum != "" {
+		out.Checksum = &types.Checksum{ChecksumType: k.kind()}
+		k.putIn(out.Checksum)
+	}
 	return out, nil
 }
 

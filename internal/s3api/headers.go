@@ -73,10 +73,3 @@ func (c *call) header(name string) *string {
 
 // etagHeader is header for an ETag, which the gateway's comparisons want without quotes.
 func (c *call) etagHeader(name string) *string { return protocol.TrimEtag(c.header(name)) }
-
-// tellChecksum sends a checksum, in the form that body.checksum gives.
-func (c *call) tellChecksum(checksum string) {
-	if algorithm, sum, ok := strings.Cut(checksum, ":"); ok {
-		c.http.Response.Header.Set(checksumHeader+algorithm, sum)
-	}
-}

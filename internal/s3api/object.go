@@ -31,7 +31,8 @@ const (
 	fieldParts    = "parts"
 	fieldPartSize = "part-size" // if all parts but the last have the same
 	fieldUpload   = "upload"
-	fieldKey      = "key" // of an upload
+	fieldKey      = "key"  // of an upload
+	fieldJoin     = "join" // how an upload makes one checksum of its parts'
 	metaPrefix    = "meta-"
 	tagPrefix     = "tag-"
 )
@@ -148,6 +149,9 @@ func (l label) etag(changed uint64) string {
 	sum := sha256.Sum256(strconv.AppendUint(nil, changed, 10))
 	return fmt.Sprintf(`"%x-1"`, sum[:16])
 }
+
+// matches takes an ETag without its quotes, or "*".
+func (o object) matches(etag string) bool { return etag == "*" || `"`+etag+`"` == o.etag }
 
 func (o object) size() int64 {
 	if o.IsDir() {

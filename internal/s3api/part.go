@@ -13,7 +13,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	protocol "github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -92,12 +91,7 @@ func (c *call) uploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.Uplo
 	if err != nil {
 		return nil, err
 	}
-	b, err := c.receive(in.Body, *in.ContentLength, checksums{
-		utils.HashTypeCRC32: in.ChecksumCRC32, utils.HashTypeCRC32C: in.ChecksumCRC32C, utils.HashTypeCRC64NVME: in.ChecksumCRC64NVME,
-		utils.HashTypeMd5: in.ChecksumMD5, utils.HashTypeSha1: in.ChecksumSHA1, utils.HashTypeSha256: in.ChecksumSHA256,
-		utils.HashTypeSha512: in.ChecksumSHA512, utils.HashTypeXXHASH64: in.ChecksumXXHASH64,
-		utils.HashTypeXXHASH3: in.ChecksumXXHASH3, utils.HashTypeXXHASH128: in.ChecksumXXHASH128,
-	})
+	b, err := c.receive(in.Body, *in.ContentLength, checksumIn(in))
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +99,9 @@ func (c *call) uploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.Uplo
 	if err != nil {
 		return nil, err
 	}
-	c.tellChecksum(l[fieldChecksum])
-	return &s3.UploadPartOutput{ETag: new(l.etag(0))}, nil
+	out := &s3.UploadPartOutput{ETag: new(l.etag(0))}
+	l.checksum().putIn(out)
+	return out, nil
 }
 
 // copyPart moves the bytes through the endpoint, since chunks are never shared between tickets.
@@ -131,13 +126,20 @@ func (c *call) copyPart(ctx context.Context, in *s3.UploadPartCopyInput) (out s3
 	}
 	defer source.Close()
 	l, err := c.storePart(ctx, u, *in.PartNumber, newBody(source, from.length))
-	return s3response.CopyPartResult{ETag: new(l.etag(0)), LastModified: time.Now().UTC()}, err
+	l.checksum().putIn(&out)
+	out.ETag, out.LastModified = new(l.etag(0)), time.Now().UTC()
+	return out, err
 }
 
 // storePart records a part only once all its chunks are stored: a recorded one can be made part of a file.
 func (c *call) storePart(ctx context.Context, u upload, number int32, b *body) (label, error) {
 	if b.length > maxPartSize {
 		return nil, s3err.GetEntityTooLargeErr(b.length, maxPartSize)
+	}
+	if wanted := u.label.checksum(); wanted.algorithm != b.algorithm {
+		if err := b.expect(wanted); err != nil {
+			return nil, err
+		}
 	}
 	release, err := c.memory.reserve(ctx, b.length)
 	if err != nil {
@@ -167,6 +169,7 @@ func (c *call) listParts(ctx context.Context, in *s3.ListPartsInput) (out s3resp
 	out = s3response.ListPartsResult{
 		Bucket: *in.Bucket, Key: *in.Key, UploadID: u.id, MaxParts: int(aws.ToInt32(in.MaxParts)),
 		Owner: owner, Initiator: s3response.Initiator(owner), StorageClass: types.StorageClassStandard,
+		ChecksumAlgorithm: u.label.checksum().algorithm, ChecksumType: types.ChecksumType(u.label[fieldJoin]),
 	}
 	out.PartNumberMarker, _ = strconv.Atoi(aws.ToString(in.PartNumberMarker)) // 0 if there is none
 	parts, err := c.parts(ctx, u.seen, u.dir)
@@ -179,6 +182,7 @@ func (c *call) listParts(ctx context.Context, in *s3.ListPartsInput) (out s3resp
 		}
 		out.NextPartNumberMarker = int(p.number)
 		out.Parts = append(out.Parts, s3response.Part{PartNumber: int(p.number), ETag: p.label.etag(0), Size: p.size, LastModified: p.modified})
+		p.label.checksum().putIn(&out.Parts[len(out.Parts)-1])
 	}
 	return out, err
 }

@@ -7,8 +7,6 @@ import (
 	"io"
 	"time"
 
-	protocol "github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -23,28 +21,28 @@ const putTerm = 2 * time.Minute
 type conditions struct{ match, noneMatch *string }
 
 // admit refuses a write that cannot go to the place as it was seen. Otherwise
-// it adds the directories that it needs, and a guard if it has an If-Match.
-// It reports whether the write may replace what it finds.
+// it adds the directories that it needs, and a guard on what its conditions
+// were checked against. It reports whether the write may replace a file.
 func (when conditions) admit(s sight, tx *client.Tx) (replace bool, err error) {
 	o, exists := s.object()
-	switch last := s.last(); {
+	last := s.last()
+	switch {
 	case last.IsDir() && !s.folder:
 		return false, errIsDirectory
 	case last.Entry != nil && !last.IsDir() && s.folder:
 		return false, errParentIsFile
-	case when.noneMatch != nil && *when.noneMatch != "*":
-		return false, notImplemented("If-None-Match with an ETag on a write")
+	case when.match != nil && !exists:
+		return false, errNoSuchKey
+	case when.match != nil && !o.matches(*when.match):
+		return false, s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
+	case when.noneMatch != nil && exists && o.matches(*when.noneMatch):
+		return false, s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
 	}
-	if exists && when.match != nil && *when.match == "*" {
-		when.match = protocol.TrimEtag(&o.etag)
-	}
-	if err := protocol.EvaluateObjectPutPreconditions(o.etag, when.match, when.noneMatch, exists); err != nil {
-		return false, err
-	}
-	if when.match != nil {
+	conditional := when != conditions{}
+	if conditional && last.Entry != nil {
 		tx.IfUnchanged(s.path, s.seen)
 	}
-	return when.noneMatch == nil, s.makeRoom(tx)
+	return !conditional || exists, s.makeRoom(tx)
 }
 
 // content is the bytes of a file that is about to be put: inline, or stored under a ticket.
@@ -64,10 +62,7 @@ func (c content) put(s sight, tx *client.Tx, when conditions, m client.Metadata)
 	case s.folder && len(c.data)+len(c.chunks) > 0:
 		return s3err.GetAPIError(s3err.ErrDirectoryObjectContainsData)
 	case s.folder && s.last().IsDir():
-		if !replace {
-			tx.IfUnchanged(s.path, s.seen)
-		}
-		tx.Update(s.path, m)
+		tx.IfSame(s.path, s.seen).Update(s.path, m)
 	case s.folder:
 		tx.Mkdir(s.path, client.MkdirOptions{Metadata: m})
 	case c.ticket != nil:
@@ -89,20 +84,16 @@ func (c *call) putObject(ctx context.Context, in *s3response.PutObjectInput) (ou
 	if err != nil {
 		return out, err
 	}
-	b, err := c.receive(in.Body, *in.ContentLength, checksums{
-		utils.HashTypeCRC32: in.ChecksumCRC32, utils.HashTypeCRC32C: in.ChecksumCRC32C, utils.HashTypeCRC64NVME: in.ChecksumCRC64NVME,
-		utils.HashTypeMd5: in.ChecksumMD5, utils.HashTypeSha1: in.ChecksumSHA1, utils.HashTypeSha256: in.ChecksumSHA256,
-		utils.HashTypeSha512: in.ChecksumSHA512, utils.HashTypeXXHASH64: in.ChecksumXXHASH64,
-		utils.HashTypeXXHASH3: in.ChecksumXXHASH3, utils.HashTypeXXHASH128: in.ChecksumXXHASH128,
-	})
+	b, err := c.receive(in.Body, *in.ContentLength, checksumIn(in))
 	if err != nil {
 		return out, err
 	}
 	if err := c.write(ctx, p, conditions{in.IfMatch, in.IfNoneMatch}, b, l); err != nil {
 		return out, err
 	}
-	c.tellChecksum(l[fieldChecksum])
-	return s3response.PutObjectOutput{ETag: l.etag(0), Size: &b.size}, nil
+	l.checksum().putIn(&out)
+	out.ETag, out.Size = l.etag(0), &b.size
+	return out, nil
 }
 
 // write makes an object of a body, and completes its label.

@@ -24,6 +24,10 @@ var unsupportedHeaders = []string{
 	"x-amz-write-offset-bytes",
 }
 
+// unsupportedActions are ones that the gateway does not know. It would take
+// "PUT ?renameObject" for a put, and leave an empty object.
+var unsupportedActions = []string{"renameObject", "torrent", "encryption", "session", "abac", "metadataConfiguration", "metadataTable"}
+
 // screen runs before the gateway's own handlers.
 func screen(c fiber.Ctx) error {
 	refusal := objection(c.RequestCtx())
@@ -41,6 +45,11 @@ func objection(request *fasthttp.RequestCtx) s3err.S3Error {
 			if strings.HasPrefix(name, prefix) {
 				return notImplemented("The header " + name)
 			}
+		}
+	}
+	for _, name := range unsupportedActions {
+		if request.QueryArgs().Has(name) {
+			return notImplemented("The action " + name)
 		}
 	}
 	if acl := request.Request.Header.Peek("X-Amz-Acl"); bytes.HasPrefix(acl, []byte("public-")) || string(acl) == "authenticated-read" {

@@ -92,7 +92,8 @@ func (c *call) createUpload(ctx context.Context, in *s3response.CreateMultipartU
 	if err != nil {
 		return out, err
 	}
-	l[fieldKey] = *in.Key
+	l[fieldKey], l[fieldJoin] = *in.Key, string(in.ChecksumType)
+	l.setChecksum(checksum{algorithm: in.ChecksumAlgorithm})
 	if err := cmp.Or(l.check(), c.rehearse(ctx, target, conditions{})); err != nil {
 		return out, err
 	}
