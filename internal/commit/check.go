@@ -16,12 +16,33 @@ func Check(w *api.Write) *api.Error {
 	case len(w.GetOps()) > api.MaxOps:
 		return api.Errorf(api.Code_INVALID, "", "a write cannot have over %d operations", api.MaxOps)
 	}
+	parents := 0
 	for _, op := range w.GetOps() {
 		if err := checkOp(op); err != nil {
 			return blame(op, err)
 		}
+		if parents += parentBytes(op); parents > maxParentBytes {
+			return blame(op, api.Errorf(api.Code_INVALID, "", "one write cannot make so many parents"))
+		}
 	}
 	return nil
+}
+
+// maxParentBytes keeps the events of one commit within api.MaxFrame.
+const maxParentBytes = 24 << 20
+
+// parentBytes returns the most that the parents made by op come to, each with
+// its full path, as a watcher is told of them. It grows as the square of the depth.
+func parentBytes(op *api.Op) (n int) {
+	const perEvent = 32
+	if mkdir := op.GetMkdir(); mkdir.GetParents() {
+		for i, c := range []byte(mkdir.GetPath()) {
+			if c == '/' {
+				n += perEvent + i
+			}
+		}
+	}
+	return n
 }
 
 func checkOp(op *api.Op) error {

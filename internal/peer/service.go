@@ -48,9 +48,15 @@ func (s Service) Forward(stream Peer_ForwardServer) error {
 				return
 			}
 			for _, req := range frame.GetRequests() {
-				committer.Submit(req, func(outcome *api.Outcome) {
+				answer := func(outcome *api.Outcome) {
 					out.Put(&api.Response{Id: req.GetId(), Response: &api.Response_Outcome{Outcome: outcome}})
-				})
+				}
+				// The sender has checked it, but it may run another release, and the committer trusts what it is given.
+				if err := commit.Check(req.GetWrite()); err != nil {
+					answer(&api.Outcome{Error: err})
+				} else {
+					committer.Submit(req, answer)
+				}
 			}
 		}
 	}()

@@ -24,6 +24,7 @@ func needsGraft(op *api.Op) bool {
 func (t *tree) prepareGrafts(ctx context.Context, req *commit.Request) *api.Error {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
+	size := 0
 	for i, op := range req.GetWrite().GetOps() {
 		if !needsGraft(op) {
 			continue
@@ -34,10 +35,15 @@ func (t *tree) prepareGrafts(ctx context.Context, req *commit.Request) *api.Erro
 			graft.Version, graft.Base = from.Number, from.Base
 			err = t.replica.Explain(ctx, from.Number, t.foldGraft(ctx, req.GetWho(), entry, graft))
 		}
+		if size += len(graft.GetEntry()); err == nil && size > api.MaxWrite {
+			err = api.Errorf(api.Code_INVALID, "", "what a write restores cannot come to over %d bytes", api.MaxWrite)
+		}
 		if graft.Refusal = api.AsError(err); graft.GetRefusal().GetCode().Transient() {
 			return api.Errorf(api.Code_UNAVAILABLE, "", "%s", graft.GetRefusal().GetDetail())
 		}
-		req.Grafts = append(req.Grafts, graft)
+		if req.Grafts = append(req.Grafts, graft); err != nil {
+			break // the transaction will get no further
+		}
 	}
 	return nil
 }

@@ -6,6 +6,8 @@ import (
 	gopath "path"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/chain"
@@ -105,6 +107,9 @@ func (c *call) stat(req *api.Stat) {
 			}
 		}
 		c.session.pass.Screen(paths, stats)
+		if len(paths) > quickPaths && proto.Size(stats) > api.MaxFrame/2 { // it would end the session for all who share it
+			return api.Errorf(api.Code_INVALID, "", "the answer is too large: ask for fewer paths at a time")
+		}
 		c.response.Response = &api.Response_Stats{Stats: stats}
 		return nil
 	})

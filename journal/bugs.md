@@ -1,0 +1,21 @@
+# Bugs
+
+What went wrong, and the test that keeps it from coming back.
+
+## The core, read and tested by someone who had not written it
+
+The model tests, the race scripts and the two racing committers found no wrong answer. What did turn up
+was at the edges: one damaged block or one odd request could stop everybody.
+
+| what happened | the fix | test |
+|---|---|---|
+| One flipped bit in the ledger's block stopped all writes for good at the next failover: no committer could load it. | Forget its outcomes. Retries from before that fold are told "unknown". | `commit.TestADamagedLedgerCostsOnlyItsOutcomes` |
+| A fold that wanted to merge a small node into a damaged neighbour failed, and so did every fold after it. | Leave the two apart. | `tree.TestADamagedNodeStopsOnlyThoseWhoNeedIt` |
+| A commit or ledger over 256 MiB was written compressed, and then refused by every reader. | Store it plain. | `block.TestWhateverIsWrittenCanBeRead` |
+| Only a put's bytes counted towards the queue's and the batch's limits, so long paths and attributes got no push-back, and could make such a commit. | Count every operation, and what a restore brings in. | `commit.TestAFullQueuePushesBack` |
+| 2,000 restores of a 64 KiB file in one small write grew to 128 MiB on the way to the committer, and broke the stream that all writes of that server share. | Refuse it. | `server.TestBadInputIsRefusedAndSparesItsNeighbours` |
+| A stat of 10,000 entries with long attributes had an 82 MB answer, which ended the session for all its clients. | Refuse it. | the same |
+| `mkdir -p` of a 64 KiB path makes 1 GiB of events, which no watcher could get past. | Bound the parents of one write. | the same |
+| A forwarded write was not checked again, and one with an empty path crashed the committer. | Check it. | `server.TestAMalformedForwardedWriteIsRefused` |
+| A change with an empty path, or one that removed `/`, decoded and then crashed its replay. | Refuse to decode it. | `namespace.FuzzChange` |
+| Updating a file reset its directory's mtime, but only if the file was made in the same commit, so the answer depended on batching. | Only linking and unlinking do that. | `namespace.TestAnUpdateLeavesItsParentsTimeAlone` |
