@@ -68,11 +68,11 @@ func (b *batch) add(p *pending) {
 		}
 		return
 	}
-	if planted.On(planted.SkipRecheck) && p.outcome != nil && p.outcome.GetError() == nil {
-		dropPreconditions(w)
-	}
 	b.source.held = p.held
 	err := apply(b.draft, b.commit, p.Request)
+	if planted.On(planted.SkipRecheck) && p.outcome != nil && p.outcome.GetError() == nil && !errors.Is(err, block.ErrCold) {
+		err = nil // it passed on the tree of a swing that was lost
+	}
 	if errors.Is(err, block.ErrCold) {
 		t.park(b.ctx, p)
 		return
@@ -106,18 +106,4 @@ func pathsOf(requests []*pending) []string {
 		}
 	}
 	return paths
-}
-
-// dropPreconditions is the planted bug of replaying a request, rather than checking it again.
-func dropPreconditions(w *api.Write) {
-	for _, op := range w.GetOps() {
-		switch op := op.GetOp().(type) {
-		case *api.Op_Put:
-			op.Put.Replace = true
-		case *api.Op_Move:
-			op.Move.Replace = true
-		case *api.Op_Remove:
-			op.Remove.Seen = 0
-		}
-	}
 }

@@ -119,7 +119,7 @@ func (d *Depot) search(ctx context.Context, want Want, urgent bool, accept func(
 		switch err := read(); {
 		case errors.Is(err, objstore.ErrMissing):
 			if planted.On(planted.MissingIsEmpty) && want.Ref != nil {
-				return api.Code_NOT_FOUND
+				return &api.Error{Code: api.Code_NOT_FOUND}
 			}
 		case errors.Is(err, api.Code_CORRUPT) && damaged < maxDamaged:
 			damaged++

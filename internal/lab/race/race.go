@@ -23,8 +23,10 @@ const (
 	// wideRate is the operations a second of one client of the wide load.
 	wideRate    = 5
 	wideClients = 8
-	// maxLingering bounds the rounds that have ended but for a long reader.
+	// maxLingering bounds the long readers.
 	maxLingering = 24
+	// maxUnclosed bounds a track's rounds that still wait for anything at all.
+	maxUnclosed = 6
 )
 
 // Config describes a Load.
@@ -39,7 +41,7 @@ type Config struct {
 	// Rate is the operations a second of the wide load, whose rounds mostly make
 	// files and seldom collide. What falls due during an outage is made up for.
 	Rate int
-	// Length is the operations of each client in a round; by default 100.
+	// Length is the actions of a round, for each of its clients; by default 60.
 	Length int
 	// Hold is the longest that a reader keeps a version; by default 20 s.
 	Hold    time.Duration
@@ -68,7 +70,7 @@ type Load struct {
 
 // New returns a Load for a tree that no other Load with this seed has used.
 func New(cfg Config) *Load {
-	cfg.Length, cfg.Hold = cmp.Or(cfg.Length, 100), cmp.Or(cfg.Hold, 20*time.Second)
+	cfg.Length, cfg.Hold = cmp.Or(cfg.Length, 60), cmp.Or(cfg.Hold, 20*time.Second)
 	return &Load{Recorder: history.NewRecorder(), cfg: cfg, lingering: make(chan struct{}, maxLingering)}
 }
 
@@ -78,7 +80,7 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 	var tracks sync.WaitGroup
 	wide := (l.cfg.Rate + wideRate*wideClients - 1) / (wideRate * wideClients)
 	for i := range l.cfg.Tracks + wide {
-		t := &track{Load: l, index: i, stop: stop, random: rand.New(rand.NewPCG(l.cfg.Seed, uint64(i)))}
+		t := &track{Load: l, index: i, stop: stop, random: rand.New(rand.NewPCG(l.cfg.Seed, uint64(i))), unclosed: make(chan struct{}, maxUnclosed)}
 		if i >= l.cfg.Tracks {
 			t.gap = time.Second * time.Duration(wide) / time.Duration(l.cfg.Rate)
 			t.due = time.Now().Add(time.Duration(t.random.Int64N(int64(t.gap))))
@@ -99,9 +101,10 @@ func (l *Load) report(h *history.History, violations []history.Violation) {
 // track is one round after another.
 type track struct {
 	*Load
-	index  int
-	stop   <-chan struct{}
-	random *rand.Rand
+	index    int
+	stop     <-chan struct{}
+	random   *rand.Rand
+	unclosed chan struct{}
 
 	gap  time.Duration // between the operations of a wide track; 0 for a contended one
 	pace sync.Mutex

@@ -41,7 +41,7 @@ func (c *racer) race(ctx context.Context) {
 	for _, a := range c.round.mix {
 		total += a.weight
 	}
-	for left := c.round.cfg.Length; left > 0 && c.round.turn(ctx); left-- {
+	for c.round.left.Add(-1) >= 0 && c.round.turn(ctx) {
 		if think := c.round.cfg.Think; think > 0 && c.round.gap == 0 && c.chance(2) {
 			c.round.sleep(ctx, time.Duration(c.Int64N(int64(think))))
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -25,7 +26,8 @@ type round struct {
 	steward *racer // opens and closes the round
 	reader  *racer // holds a version for long
 	watcher *racer
-	first   uint64 // the version that made the directory
+	first   uint64       // the version that made the directory
+	left    atomic.Int64 // actions
 }
 
 func (t *track) newRound(number int) *round {
@@ -47,11 +49,13 @@ func (t *track) newRound(number int) *round {
 		r.racers = append(r.racers, newRacer())
 	}
 	r.racers[0].hasty = true
+	r.left.Store(int64(clients * t.cfg.Length))
 	r.steward, r.reader, r.watcher = newRacer(), newRacer(), newRacer()
 	return r
 }
 
-// run returns when the racers are done, and leaves the rest to go on beside the next round.
+// run returns when there is no action left to take, and leaves the rest to go on
+// beside the next round: a client that waits for a dead server holds up nobody.
 func (r *round) run(ctx context.Context) {
 	if r.first = r.open(ctx); r.first == 0 {
 		r.close(ctx)
@@ -68,14 +72,21 @@ func (r *round) run(ctx context.Context) {
 			<-r.lingering
 		})
 	}
+	done := make(chan struct{}, len(r.racers))
 	for _, racer := range r.racers {
-		racers.Go(func() { racer.race(ctx) })
+		racers.Go(func() {
+			racer.race(ctx)
+			done <- struct{}{}
+		})
 	}
-	racers.Wait()
-	stopWatching()
+	<-done
+	r.unclosed <- struct{}{}
 	r.closing.Go(func() {
+		racers.Wait()
+		stopWatching()
 		others.Wait()
 		r.close(ctx)
+		<-r.unclosed
 	})
 }
 

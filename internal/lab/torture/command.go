@@ -45,6 +45,7 @@ logs, and the command that repeats it. The kinds of fault are:
 	}
 	flags := cmd.Flags()
 	flags.DurationVar(&c.Duration, "duration", time.Minute, "how long the faults go on")
+	flags.DurationVar(&c.Patience, "patience", 2*time.Minute, "how long the load has to finish after that, and then the audit")
 	flags.Uint64Var(&c.Seed, "seed", 0, "of the settings, the faults and the load (default: any)")
 	flags.IntVar(&c.Servers, "servers", 0, "3 or 5 (default: 3 for an odd seed)")
 	flags.IntVar(&c.Tracks, "tracks", 16, "how many groups of clients race at once, each on a few paths")

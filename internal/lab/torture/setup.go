@@ -16,6 +16,7 @@ import (
 type config struct {
 	Seed     uint64
 	Duration time.Duration
+	Patience time.Duration
 	Servers  int
 	Tracks   int
 	Rate     int

@@ -24,9 +24,6 @@ import (
 	"github.com/coppicefs/coppice/internal/server"
 )
 
-// patience is how long the load has to finish once the faults stop, and then the audit.
-const patience = 2 * time.Minute
-
 var errViolation = errors.New("a promise was broken")
 
 // run is one run, from the start of its cluster to its report.
@@ -150,7 +147,7 @@ func (r *run) attack() error {
 	var cancel context.CancelFunc
 	r.faulty, cancel = context.WithTimeout(r.ctx, r.config.Duration)
 	defer cancel()
-	ctx, cancel := context.WithTimeout(r.ctx, r.config.Duration+patience)
+	ctx, cancel := context.WithTimeout(r.ctx, r.config.Duration+r.config.Patience)
 	defer cancel()
 
 	var tasks sync.WaitGroup
@@ -171,7 +168,7 @@ func (r *run) audit() error {
 		return nil
 	}
 	r.log("audit")
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, r.config.Patience)
 	defer cancel()
 	killTogether(r.members)
 	r.must(r.cluster.Control().SetFaults(ctx, fakestore.Calm()))
