@@ -91,12 +91,13 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 	if err != nil {
 		return err
 	}
-	c.step("compacting")
-	if err := c.compact(ctx, p.sparse); err != nil {
-		return err
-	}
+	// The dead go first: copies wait for the store to show them, and that is where a collection is most often cut short.
 	c.step("deleting")
 	if err := c.condemn(ctx, p); err != nil {
+		return err
+	}
+	c.step("compacting")
+	if err := c.compact(ctx, p.sparse); err != nil {
 		return err
 	}
 	c.step("sweeping")

@@ -168,3 +168,32 @@ func TestAnotherServerResumesATrace(t *testing.T) {
 		w.leaksNothing()
 	})
 }
+
+// Copies take as long as the store hides them, and a collector that is often
+// disturbed would never get past them to what is simply dead.
+func TestTheDeadDoNotWaitForCompaction(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		before := w.fake.Usage(w.gc.cfg.Log.Depot.Layout.PackPrefix()).Objects
+		s := w.stopAt(BeforeCopy)
+		if now := w.fake.Usage(w.gc.cfg.Log.Depot.Layout.PackPrefix()).Objects; now >= before {
+			t.Errorf("of %d packs, %d are left", before, now)
+		}
+		w.must(s.wake())
+	})
+}
+
+func TestCollectorDoesNotWaitForItsOwnAbandonedTicket(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		ctx, abandon := context.WithCancel(w.ctx)
+		defer abandon()
+		_, err := w.gc.Collect(ctx, Request{Progress: func(*api.Collection) { abandon() }})
+		if err == nil {
+			t.Fatal("the collection was not abandoned")
+		}
+		if w.collect(Request{Routine: true}).GetStep() != "done" {
+			t.Error("the next collection did not run")
+		}
+	})
+}

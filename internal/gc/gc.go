@@ -14,7 +14,7 @@
 //
 // A collection goes in this order, and may be abandoned anywhere:
 //
-//	ticket ─▶ expire ─▶ horizon ─▶ trace ─▶ plan ─▶ copy ─▶ commit ─▶ delete ─▶ sweep
+//	ticket ─▶ expire ─▶ horizon ─▶ trace ─▶ plan ─▶ condemn, delete ─▶ copy, commit, delete ─▶ sweep
 //
 // To condemn an object is to remove its row. If the collector dies before the
 // delete, the object is an orphan like any other, and a later sweep finds it.
@@ -45,10 +45,10 @@ const (
 	BeforeHorizon   Point = "before-horizon"
 	BeforeTrace     Point = "before-trace"     // it has its snapshot of the books
 	AfterCheckpoint Point = "after-checkpoint" // only in a long trace
+	BeforeCondemn   Point = "before-condemn"
+	BeforeDelete    Point = "before-delete" // and again for the sources of each round of copies
 	BeforeCopy      Point = "before-copy"
 	BeforeForward   Point = "before-forward" // copies are stored and readable, and no row names them
-	BeforeCondemn   Point = "before-condemn"
-	BeforeDelete    Point = "before-delete"
 	BeforeSweep     Point = "before-sweep"
 	BeforeFinish    Point = "before-finish"
 )
@@ -108,6 +108,7 @@ type Collector struct {
 	saveEvery      time.Duration
 
 	turn    chan struct{} // held for the length of a collection; it guards what follows
+	nonce   uint64        // of its last ticket
 	cursors map[string]string
 	deleted recentKeys
 }

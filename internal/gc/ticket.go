@@ -45,7 +45,8 @@ func (c *collection) lastTicket() (lease books.Item[*books.Lease], row books.Cha
 
 func (c *collection) anotherIsAtWork() (bool, error) {
 	lease, _, err := c.lastTicket()
-	return lease.Value.GetExpiresMs() > c.nowMs(), err
+	id, _ := block.ParseTicket(lease.Key)
+	return lease.Value.GetExpiresMs() > c.nowMs() && id.Nonce != c.nonce, err
 }
 
 // takeTicket begins the collection, and in the same commit ends any other.
@@ -54,7 +55,8 @@ func (c *collection) takeTicket(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	take := &api.TakeLease{Nonce: chain.Nonce(), Seconds: uint32(ticketLife.Seconds())}
+	c.nonce = chain.Nonce()
+	take := &api.TakeLease{Nonce: c.nonce, Seconds: uint32(ticketLife.Seconds())}
 	changes := []books.Change{books.Settings.Set(books.CollectorKey, &books.Setting{Value: take.GetNonce()})}
 	if old.Value != nil {
 		changes = append(changes, books.EndLease(old)...)
