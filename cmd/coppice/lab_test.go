@@ -80,8 +80,8 @@ type process struct {
 }
 
 // startDev returns when dev says that it is ready.
-func startDev(t *testing.T, dir string) (*exec.Cmd, []process) {
-	dev := shell(t, `exec "$0" dev --json --port 0 --store calm --dir `+dir)
+func startDev(t *testing.T, dir string, flags ...string) (*exec.Cmd, []process) {
+	dev := shell(t, `exec "$0" dev --json --port 0 --store calm --dir `+dir+" "+strings.Join(flags, " "))
 	out, err := dev.StdoutPipe()
 	if err == nil {
 		err = dev.Start()
@@ -144,6 +144,29 @@ func TestDev(t *testing.T) {
 			for listens(p) { // the kernel ends them; if it does not, the test times out
 				time.Sleep(10 * time.Millisecond)
 			}
+		}
+	}
+}
+
+func TestDevWithTLSKeepsItsSecrets(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	client := ". " + dir + "/env; "
+	dev, _ := startDev(t, dir, "--tls")
+	checkReport(t, output(t, client+`"$0" bench moves --duration 1s`+smallBench))
+	output(t, client+`COPPICE_TOKEN=${COPPICE_TOKEN}X "$0" ls / 2>`+dir+`/client.log; test $? = 9`)
+	output(t, client+`COPPICE_CA= "$0" ls --timeout 200ms / 2>>`+dir+`/client.log; test $? = 7`)
+	secrets := strings.Fields(string(output(t, client+`echo $AWS_SECRET_ACCESS_KEY; "$0" token create --allow read:/ a | cut -d: -f2
+		cat `+dir+`/keys/store.secret; echo; sed -n '/KEY-/,$p' `+dir+`/keys/server.key | grep -E '^[^-]{20}'`)))
+	_, _ = dev.Process.Signal(syscall.SIGTERM), dev.Wait()
+
+	public := output(t, `cd `+dir+` && cat *.log cluster.json && find store server? -type f -exec cat {} +`)
+	if len(secrets) < 6 || !bytes.Contains(public, []byte("created a token")) {
+		t.Fatalf("%d secrets were found, and %d bytes to search", len(secrets), len(public))
+	}
+	for _, secret := range secrets {
+		if bytes.Contains(public, []byte(secret)) {
+			t.Errorf("%s is in a log, an argv, the bucket or the register", secret)
 		}
 	}
 }

@@ -33,7 +33,7 @@ var systemCalls = map[string]func(dir string) error{
 	"mkdir":     func(dir string) error { return os.Mkdir(dir+"/to/new", 0o755) },
 	"symlink":   func(dir string) error { return os.Symlink("x", dir+"/to/new") },
 	"chmod":     func(dir string) error { return os.Chmod(dir+"/to/taken", 0o600) },
-	"setxattr":  func(dir string) error { return syscall.Setxattr(dir+"/to/taken", "user.a", []byte("x"), 0) },
+	"truncate":  func(dir string) error { return os.Truncate(dir+"/to/taken", 0) },
 	"rename":    func(dir string) error { return os.Rename(dir+"/from/file", dir+"/to/new") },
 	"unlink":    func(dir string) error { return syscall.Unlink(dir + "/from/file") },
 }

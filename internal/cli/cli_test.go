@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/access"
 	"github.com/coppicefs/coppice/internal/cli"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -45,9 +46,17 @@ func TestScripts(t *testing.T) {
 
 type testKey struct{}
 
-// cluster starts three servers, and points the script at them.
-func cluster(ts *testscript.TestScript, _ bool, _ []string) {
-	c := servertest.Start(ts.Value(testKey{}).(testing.TB), 3)
+// cluster starts three servers, and points the script at them. With the
+// name of a directory they have keys, which go there, and the script is their admin.
+func cluster(ts *testscript.TestScript, _ bool, args []string) {
+	var keys *access.Keys
+	if len(args) > 0 {
+		keys = access.NewKeys()
+		ts.Check(keys.Save(ts.MkAbs(args[0])))
+		ts.Setenv("COPPICE_CA", ts.MkAbs(args[0]+"/"+access.CAFile))
+		ts.Setenv("COPPICE_TOKEN", ts.ReadFile(args[0]+"/"+access.TokenFile))
+	}
+	c := servertest.Start(ts.Value(testKey{}).(testing.TB), 3, servertest.With(keys))
 	c.Committer()
 	ts.Setenv("COPPICE_SERVER", strings.Join(c.Addresses, ","))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,6 +85,16 @@ func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *C
 		c.Await(i, (*api.ServerStatus).GetReady)
 	}
 	return c
+}
+
+// AddServer starts one more server like the first, blank and not yet a member, and returns its index.
+func (c *Cluster) AddServer() int {
+	i, l, cfg := len(c.nodes), c.listen("127.0.0.1:0"), c.nodes[0].cfg
+	cfg.Address, cfg.Dir, cfg.Peers = l.Addr().String(), c.t.TempDir(), slices.Clone(c.Addresses)
+	c.nodes, c.Addresses = append(c.nodes, &node{cfg: cfg}), append(c.Addresses, cfg.Address)
+	c.serve(i, l)
+	c.t.Cleanup(func() { c.Kill(i) })
+	return i
 }
 
 func (c *Cluster) listen(address string) net.Listener {
