@@ -21,23 +21,24 @@ import (
 // clientHost is the address of all clients.
 const clientHost = "clients"
 
-// connect returns a client that prefers one machine, and may move to any other.
-func (w *world) connect(ctx context.Context, first int) (*client.Client, error) {
-	all := w.addresses()
+// connect returns a client that tries these servers in order, and no others.
+func (w *world) connect(ctx context.Context, servers ...string) (*client.Client, error) {
 	detour := &detour{dial: w.network.Start(clientHost).Dial, conns: map[*grpc.ClientConn]register.Conn{}}
 	return client.Dial(ctx, client.Config{
-		Servers: slices.Concat(all[first:], all[:first]), InOrder: true,
+		Servers: servers, InOrder: true, NoDiscovery: true,
 		DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(detour.invoke), grpc.WithStreamInterceptor(detour.newStream)},
 		HTTPClient:  &http.Client{Transport: storeTransport{w.store}},
 	})
 }
 
+// connectAll returns a client for each machine, which prefers it to the others.
 func (w *world) connectAll(ctx context.Context) (connections []*client.Client, err error) {
+	all := w.addresses()
 	for i, m := range w.machines {
 		for !m.running().ready(ctx) && ctx.Err() == nil { // or all would settle on the first that is
 			sleep(ctx, 20*ms)
 		}
-		c, err := w.connect(ctx, i)
+		c, err := w.connect(ctx, slices.Concat(all[i:], all[:i])...)
 		if err != nil {
 			return connections, err
 		}

@@ -36,10 +36,7 @@ func (m *machine) votes(ctx context.Context) bool {
 	})
 }
 
-func (w *world) memberVictim(d dice) *machine { return pick(d, w.leader(d), w.member(d)) }
-
-func (w *world) emptyDisk(ctx context.Context, d dice) {
-	victim := w.memberVictim(d)
+func (w *world) emptyDisk(ctx context.Context, _ dice, victim *machine) {
 	w.spoil(ctx, victim, func() {
 		victim.crashTo(nil)
 		<-ctx.Done()
@@ -47,8 +44,7 @@ func (w *world) emptyDisk(ctx context.Context, d dice) {
 	})
 }
 
-func (w *world) oldDisk(ctx context.Context, d dice) {
-	victim := w.memberVictim(d)
+func (w *world) oldDisk(ctx context.Context, _ dice, victim *machine) {
 	w.spoil(ctx, victim, func() {
 		image := victim.disk.Image()
 		<-ctx.Done()
@@ -59,13 +55,12 @@ func (w *world) oldDisk(ctx context.Context, d dice) {
 
 // forgetfulMajority has a bare majority commit, and die. One of it comes back with
 // a disk from before, and meets the minority, which has missed those commits too.
-func (w *world) forgetfulMajority(ctx context.Context, d dice) {
-	leader := w.leader(d).index
-	members := slices.Concat(w.machines[leader:w.members], w.machines[:leader])
+func (w *world) forgetfulMajority(ctx context.Context, d dice, leader *machine) {
+	members := slices.Concat(w.machines[leader.index:w.members], w.machines[:leader.index])
 	majority := members[:w.members/2+1]
 	victim := pick(d, majority...)
 	w.spoil(ctx, victim, func() {
-		w.separate(members[len(majority):])
+		w.separate(members[len(majority):]...)
 		image := victim.disk.Image()
 		sleep(ctx, d.between(100*ms, 600*ms))
 		for _, m := range majority {
@@ -81,9 +76,7 @@ func (w *world) forgetfulMajority(ctx context.Context, d dice) {
 	})
 }
 
-func (w *world) badDisk(ctx context.Context, d dice) {
-	victim := w.memberVictim(d)
-	victim.logger.Info("has a bad disk")
+func (w *world) badDisk(ctx context.Context, d dice, victim *machine) {
 	if d.chance(2) {
 		victim.disk.SetFull(true)
 	} else {

@@ -156,21 +156,3 @@ func (m *machine) crashTo(image []byte) {
 	m.logger.Info("has its disk turned back", "empty", image == nil)
 	m.disk.Restore(image)
 }
-
-// leader returns the first machine that believes it leads, or else any member.
-func (w *world) leader(d dice) *machine {
-	fallback := w.member(d)
-	for _, m := range w.machines[:w.members] {
-		if p := m.running(); p != nil {
-			if view, _ := p.member.Watch(); view.Leading {
-				return m
-			}
-		}
-	}
-	return fallback
-}
-
-func (w *world) member(d dice) *machine { return pick(d, w.machines[:w.members]...) }
-
-// victim returns the leader more often than any other.
-func (w *world) victim(d dice) *machine { return pick(d, w.leader(d), pick(d, w.machines...)) }

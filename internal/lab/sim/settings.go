@@ -29,6 +29,8 @@ type settings struct {
 	blows    []blow
 	duration time.Duration // of the faults
 	lull     time.Duration // for which the load goes on after them
+
+	lastCollection bool // a full one comes before the audit
 }
 
 func drawSettings(seed uint64) *settings {
@@ -43,7 +45,7 @@ func drawSettings(seed uint64) *settings {
 			Memory:        pick(d, 0, 0, 0, 2000*ms),
 			StorePatience: pick(d, 0, 1500*ms),
 		},
-		history: pick(d, 200*ms, 500*ms, 1200*ms), trash: pick(d, 300*ms, 1000*ms),
+		history: pick(d, 100*ms, 500*ms, 1200*ms), trash: pick(d, 300*ms, 1000*ms),
 		cacheBytes:  pick[int64](d, 2<<10, 32<<10, 8<<20, 8<<20),
 		storeFaults: drawStore(d),
 		duration:    d.between(3*time.Second, 6*time.Second), lull: d.between(0, 2*time.Second),
@@ -51,11 +53,18 @@ func drawSettings(seed uint64) *settings {
 	if d.chance(6) {
 		s.rival = d.IntN(s.members + s.followers)
 	}
+	if d.chance(25) { // long enough for a collector's ticket to expire, and for the hostile store's windows to close
+		s.duration = d.between(15*time.Second, 30*time.Second)
+	}
 	s.load = race.Config{
 		Seed: seed, Tracks: pick(d, 1, 2), Think: pick(d, 300*ms, 600*ms), Rate: pick(d, 0, 0, 0, 10),
 		Length: pick(d, 8, 20, 50), Hold: s.duration, Uploads: true,
 		Terms: history.Terms{History: s.history, Trash: s.trash},
 	}
+	if d.chance(25) { // enough for directories of several nodes, and packs worth compacting
+		s.load.Rate, s.load.Length = int(600*time.Second/s.duration), 100
+	}
+	s.lastCollection = d.chance(2)
 	s.blows = drawBlows(d, s.duration)
 	for _, b := range s.blows {
 		if b.name == clockJump {

@@ -5,7 +5,7 @@
 // A seed makes one schedule: the cluster's shape and settings, the load, and
 // the faults. Every schedule goes the same way:
 //
-//	init ─▶ load under faults ─▶ faults end, the load must finish ─▶ power cut ─▶ audit
+//	init ─▶ load under faults ─▶ faults end, and all must recover ─▶ power cut ─▶ audit
 //
 // Every answer is checked by package history. The power cut empties every
 // cache, so the audit sees only what the store and the register's disks hold.
@@ -90,9 +90,12 @@ func (w *world) run(ctx context.Context) {
 	cfg := w.load
 	cfg.Connections, cfg.Report = connections, w.violated
 	load := race.New(cfg)
-	if w.storm(ctx, load) {
-		closeAll(connections)
-		w.takeStock(load)
+	if !w.storm(ctx, load) {
+		return
+	}
+	closeAll(connections)
+	w.takeStock(load)
+	if w.step(ctx, "roll call", w.callRoll) && (!w.lastCollection || w.step(ctx, "last collection", w.collectAll)) {
 		w.audit(ctx, load)
 	}
 }
@@ -113,26 +116,6 @@ func (w *world) storm(ctx context.Context, load *race.Load) bool {
 		defer context.AfterFunc(ctx, giveUp)()
 		<-done
 		return ctx.Err()
-	})
-}
-
-// audit restarts everything, on a store that no longer shows what was deleted.
-func (w *world) audit(ctx context.Context, load *race.Load) {
-	for _, m := range w.machines {
-		m.crash()
-	}
-	w.store.SetFaults(fakestore.Calm())
-	w.bootAll()
-	w.step(ctx, "audit", func(ctx context.Context) error {
-		c, err := w.connect(ctx, int(w.seed%uint64(len(w.machines))))
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		load.Audit(ctx, c)
-		w.count("entries audited", load.Audited.Load())
-		_, err = c.Mkdir(ctx, "/audited", client.MkdirOptions{})
-		return err
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/commit"
 	"github.com/coppicefs/coppice/internal/gc"
 )
@@ -59,49 +58,21 @@ func (ts *traps) catch(ctx context.Context, point string) *process {
 	}
 }
 
-// A sequel is what happens while a process is held.
-type sequel func(*world, context.Context, dice, *process)
-
-func atCommitPoint(then sequel) func(*world, context.Context, dice) {
-	return atPoint(then, commit.BeforeStore, commit.BeforeSwing, commit.BeforeAnswer, commit.BeforeAnnounce)
+func (w *world) atCommitPoint(ctx context.Context, d dice) *machine {
+	return w.catch(ctx, string(pick(d, commit.BeforeStore, commit.BeforeSwing, commit.BeforeAnswer, commit.BeforeAnnounce)))
 }
 
-func atCollectionPoint(then sequel) func(*world, context.Context, dice) {
-	return atPoint(then, gc.BeforeExpiry, gc.BeforeHorizon, gc.BeforeTrace, gc.BeforeCopy, gc.BeforeForward,
-		gc.BeforeCondemn, gc.BeforeDelete, gc.BeforeSweep, gc.BeforeFinish)
+func (w *world) atCollectionPoint(ctx context.Context, d dice) *machine {
+	return w.catch(ctx, string(pick(d, gc.BeforeExpiry, gc.BeforeHorizon, gc.BeforeTrace, gc.BeforeCopy, gc.BeforeForward,
+		gc.BeforeCondemn, gc.BeforeDelete, gc.BeforeSweep, gc.BeforeFinish)))
 }
 
-func atPoint[Point ~string](then sequel, points ...Point) func(*world, context.Context, dice) {
-	return func(w *world, ctx context.Context, d dice) {
-		point := string(pick(d, points...))
-		if p := w.traps.catch(ctx, point); p != nil {
-			p.logger.Info("is held", "at", point)
-			w.count("held "+point, 1)
-			then(w, ctx, d, p)
-		}
+func (w *world) catch(ctx context.Context, point string) *machine {
+	p := w.traps.catch(ctx, point)
+	if p == nil {
+		return nil
 	}
-}
-
-func (w *world) pauseThere(ctx context.Context, _ dice, _ *process)   { <-ctx.Done() }
-func (w *world) crashThere(ctx context.Context, _ dice, p *process)   { keepDown(ctx, p.machine) }
-func (w *world) isolateThere(ctx context.Context, _ dice, p *process) { w.isolate(ctx, p.machine) }
-
-// overtakeThere has another server collect while this one sleeps.
-func (w *world) overtakeThere(ctx context.Context, d dice, p *process) {
-	w.collectOn(ctx, w.machines[(p.index+1+d.IntN(len(w.machines)-1))%len(w.machines)])
-	<-ctx.Done()
-}
-
-func (w *world) collect(ctx context.Context, d dice) { w.collectOn(ctx, pick(d, w.machines...)) }
-
-// collectOn is an operator who asks for a full collection, and hangs up when ctx ends.
-func (w *world) collectOn(ctx context.Context, m *machine) {
-	m.logger.Info("is asked to collect")
-	conn, _ := w.network.Start("operator").Dial(m.address) // it never fails
-	defer conn.Close()
-	stream, err := api.NewAdminClient(conn).Collect(ctx, new(api.CollectRequest))
-	for err == nil {
-		_, err = stream.Recv()
-	}
-	m.logger.Info("the collection asked for ended", "error", api.AsError(err))
+	p.logger.Info("is held", "at", point)
+	w.count("held "+point, 1)
+	return p.machine
 }

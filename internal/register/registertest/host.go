@@ -163,5 +163,14 @@ func (c *conn) serve(caller context.Context, method string, request packet) (any
 	if h.alive.Err() != nil {
 		return nil, errBroken
 	}
-	return reply, status.Convert(err).Err()
+	return reply, overTheWire(err)
+}
+
+// overTheWire is what a gRPC server makes of a handler's error.
+func overTheWire(err error) error {
+	s, ok := status.FromError(err)
+	if !ok {
+		s = status.FromContextError(err)
+	}
+	return s.Err()
 }

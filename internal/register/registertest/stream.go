@@ -52,7 +52,7 @@ func (c *conn) serveStream(caller context.Context, method string, in, out chan p
 	if h.alive.Err() != nil {
 		return errBroken
 	}
-	return cmp.Or(status.Convert(err).Err(), io.EOF)
+	return cmp.Or(overTheWire(err), io.EOF)
 }
 
 // end is one side of a stream.

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/race"
+)
+
+// callRoll demands that every machine is back at work. The load alone would not
+// show one that is stuck, since its clients go elsewhere.
+func (w *world) callRoll(ctx context.Context) error {
+	var group errgroup.Group
+	for _, m := range w.machines {
+		group.Go(func() error {
+			if err := m.serves(ctx); err != nil {
+				return fmt.Errorf("%s: %w", m.address, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (m *machine) serves(ctx context.Context) error {
+	c, err := m.world.connect(ctx, m.address)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	// Its outcome is unknown if the server is so far behind that it would have been forgotten.
+	err = insist(ctx, func() error {
+		_, err := c.Mkdir(ctx, "/"+m.address, client.MkdirOptions{Parents: true})
+		return err
+	})
+	if err == nil {
+		_, err = c.Stat(ctx, "/"+m.address)
+	}
+	if err != nil || m.disk == nil {
+		return err
+	}
+	return insist(ctx, func() error {
+		if !m.votes(ctx) {
+			return api.Errorf(api.Code_UNAVAILABLE, "", "it does not vote")
+		}
+		return nil
+	})
+}
+
+// insist repeats a call while it fails in a way that time may cure.
+func insist(ctx context.Context, call func() error) error {
+	for {
+		if err := call(); !api.CodeOf(err).Transient() || ctx.Err() != nil {
+			return err
+		}
+		sleep(ctx, 100*ms)
+	}
+}
+
+// collectAll demands a full collection, whatever the interrupted ones left behind.
+func (w *world) collectAll(ctx context.Context) error {
+	return insist(ctx, func() error {
+		err := w.witness().collect(ctx)
+		if errors.Is(err, api.Code_CONFLICT) { // a routine one began at the same moment
+			return api.Errorf(api.Code_UNAVAILABLE, "", "%v", err)
+		}
+		return err
+	})
+}
+
+func (w *world) witness() *machine { return w.machines[w.seed%uint64(len(w.machines))] }
+
+// collect is an operator who asks for a full collection, and hangs up when ctx ends.
+func (m *machine) collect(ctx context.Context) error {
+	m.logger.Info("is asked to collect")
+	conn, _ := m.world.network.Start("operator").Dial(m.address) // it never fails
+	defer conn.Close()
+	stream, err := api.NewAdminClient(conn).Collect(ctx, new(api.CollectRequest))
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	m.logger.Info("did not collect", "error", api.AsError(err))
+	return api.AsError(err)
+}
+
+// audit restarts everything, on a store that no longer shows what was deleted.
+func (w *world) audit(ctx context.Context, load *race.Load) {
+	for _, m := range w.machines {
+		m.crash()
+	}
+	w.store.SetFaults(fakestore.Calm())
+	w.bootAll()
+	w.step(ctx, "audit", func(ctx context.Context) error {
+		c, err := w.connect(ctx, w.witness().address)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		load.Audit(ctx, c)
+		w.count("entries audited", load.Audited.Load())
+		return w.witness().serves(ctx)
+	})
+}
