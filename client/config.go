@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/bare"
 )
 
 // The environment variables that FromEnv reads.
@@ -84,6 +86,20 @@ func (c Config) Connect(address string) (*grpc.ClientConn, error) {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(c.Token)))
 	}
 	return grpc.NewClient("passthrough:///"+address, append(options, c.DialOptions...)...)
+}
+
+// openSession opens a bare stream if it can, which costs both sides far less,
+// and leaves conn idle until it is needed. DialOptions apply to gRPC alone.
+func (c Config) openSession(ctx context.Context, address string, conn *grpc.ClientConn) (api.Tree_SessionClient, error) {
+	if transport, err := c.transport(); err == nil && len(c.DialOptions) == 0 {
+		switch stream, err := bare.Open(ctx, address, transport, c.Token, api.MaxFrame); {
+		case err == nil:
+			return &grpc.GenericClientStream[api.Requests, api.Responses]{ClientStream: stream}, nil
+		case !errors.Is(err, bare.ErrPlainOnly):
+			return nil, err
+		}
+	}
+	return api.NewTreeClient(conn).Session(ctx)
 }
 
 func (c Config) transport() (credentials.TransportCredentials, error) {

@@ -78,7 +78,7 @@ func (l *link) dial(address string, wait time.Duration) (*session, *Error) {
 }
 
 func (s *session) greet() (err error) {
-	if s.stream, err = api.NewTreeClient(s.conn).Session(s.ctx); err != nil {
+	if s.stream, err = s.link.config.openSession(s.ctx, s.address, s.conn); err != nil {
 		return err
 	}
 	frame, err := s.stream.Recv()

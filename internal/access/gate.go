@@ -47,12 +47,9 @@ func NewGate(keys *Keys, tree Tree, now func() time.Time) *Gate {
 	return &Gate{keys: keys, tree: tree, now: now, passes: map[string]*Pass{}}
 }
 
-// ServerOptions put the gate, and TLS if the keys ask for it, before all of a
-// server's services. Hosts are the names and addresses for its certificate.
-func (g *Gate) ServerOptions(hosts ...string) []grpc.ServerOption {
-	return []grpc.ServerOption{
-		grpc.Creds(g.keys.serverCredentials(hosts)), grpc.ChainUnaryInterceptor(g.unary), grpc.ChainStreamInterceptor(g.stream),
-	}
+// ServerOptions put the gate before all of a server's services.
+func (g *Gate) ServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(g.unary), grpc.ChainStreamInterceptor(g.Stream)}
 }
 
 func (g *Gate) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
@@ -63,7 +60,8 @@ func (g *Gate) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, h
 	return handle(context.WithValue(ctx, passKey{}, p), req)
 }
 
-func (g *Gate) stream(service any, s grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+// Stream is the gate as an interceptor.
+func (g *Gate) Stream(service any, s grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	p, denial := g.admit(s.Context(), info.FullMethod, nil)
 	switch {
 	case denial != nil:

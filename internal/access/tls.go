@@ -90,9 +90,10 @@ func (k *Keys) ClientTLS() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: k.authority(), ServerName: api.ServerName}
 }
 
-// serverCredentials serve clients and servers on one port: only the second show a certificate.
-func (k *Keys) serverCredentials(hosts []string) credentials.TransportCredentials {
-	if k.Plaintext {
+// ServerCredentials serve clients and servers on one port: only the second show a
+// certificate. Hosts are as for ServerTLS. With nil keys, all is in plain text.
+func (k *Keys) ServerCredentials(hosts ...string) credentials.TransportCredentials {
+	if k == nil || k.Plaintext {
 		return insecure.NewCredentials()
 	}
 	config := k.ServerTLS(hosts...)

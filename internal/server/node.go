@@ -15,6 +15,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/access"
+	"github.com/coppicefs/coppice/internal/bare"
 	"github.com/coppicefs/coppice/internal/register"
 )
 
@@ -56,12 +57,13 @@ type Node struct {
 	grpc        *grpc.Server
 	tokens      tokens // for the gate, which is older than the Server
 	runRegister func(context.Context) error
+	endBare     func()
 }
 
 // NewNode opens a node's disk.
 func NewNode(cfg NodeConfig) (*Node, error) {
 	n := new(Node)
-	n.grpc = grpc.NewServer(append(n.gate(cfg.Config),
+	n.grpc = grpc.NewServer(append(n.entrance(cfg.Config),
 		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window), grpc.MaxRecvMsgSize(api.MaxFrame),
 		grpc.MaxConcurrentStreams(4096), grpc.WaitForHandlers(true),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
@@ -89,12 +91,24 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) gate(cfg Config) []grpc.ServerOption {
-	if cfg.Keys == nil {
-		return nil
+// entrance returns the options that decide who gets in, and how. A session may
+// come as a bare stream, and then goes through the same gate as any other.
+func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
+	session := api.Tree_ServiceDesc.Streams[slices.IndexFunc(api.Tree_ServiceDesc.Streams,
+		func(d grpc.StreamDesc) bool { return d.StreamName == "Session" })].Handler
+	handle := func(s grpc.ServerStream) error { return session(n.Server, s) }
+	if cfg.Keys != nil {
+		gate := access.NewGate(cfg.Keys, &n.tokens, cfg.now)
+		options, handle = gate.ServerOptions(), func(s grpc.ServerStream) error {
+			return gate.Stream(n.Server, s, &grpc.StreamServerInfo{FullMethod: api.Tree_Session_FullMethodName}, session)
+		}
 	}
 	host, _, _ := net.SplitHostPort(cfg.Address)
-	return access.NewGate(cfg.Keys, &n.tokens, cfg.now).ServerOptions(host)
+	life, end := context.WithCancel(context.Background())
+	n.endBare = end
+	return append(options, grpc.Creds(bare.Server{
+		TransportCredentials: cfg.Keys.ServerCredentials(host), Life: life, Limit: api.MaxFrame, Handle: handle,
+	}))
 }
 
 // Serve runs the node until ctx ends, and then stops it dead, as a crash would.
@@ -105,6 +119,7 @@ func (n *Node) Serve(ctx context.Context, l net.Listener) error {
 	g.Go(func() error { return n.Run(ctx) })
 	g.Go(func() error { return n.grpc.Serve(l) })
 	<-ctx.Done()
+	n.endBare()
 	n.grpc.Stop()
 	if err := g.Wait(); !errors.Is(err, context.Canceled) && !errors.Is(err, grpc.ErrServerStopped) {
 		return err
