@@ -1,8 +1,10 @@
 package block
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -80,8 +82,11 @@ func NewWriter(first PackID, emit func(PackID, []byte)) *Writer {
 
 // Add stores a copy of data.
 func (w *Writer) Add(data []byte) *Ref {
-	if w.pack == nil {
-		w.pack = []byte(PackHeader)
+	if len(w.pack) == 0 {
+		w.pack = append(w.pack, PackHeader...)
+	}
+	if need := len(data) + 1; cap(w.pack)-len(w.pack) < need {
+		w.pack = slices.Grow(w.pack, max(need, min(3*len(w.pack), PackSize-len(w.pack)+PackSize/16)))
 	}
 	ref := &Ref{Hash: Sum(data), Pack: w.id, Offset: uint32(len(w.pack))}
 	w.pack, w.scratch = Compress(w.pack, data, w.scratch)
@@ -99,9 +104,9 @@ func (w *Writer) Wrote(ref *Ref) bool {
 
 // Flush finishes the current pack, if it holds anything.
 func (w *Writer) Flush() {
-	if w.pack != nil {
-		w.emit(w.id, w.pack)
-		w.pack = nil
+	if len(w.pack) > 0 {
+		w.emit(w.id, bytes.Clone(w.pack))
+		w.pack = w.pack[:0]
 		w.id.Part++
 	}
 }

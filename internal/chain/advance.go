@@ -12,15 +12,18 @@ import (
 	"github.com/coppicefs/coppice/internal/namespace"
 )
 
-// prepareCommits is how many commits' paths are prepared at a time in a replay.
-const prepareCommits = 8
+// prepareChanges is about how many changes are prepared at a time in a replay.
+const prepareChanges = 2048
 
 // Advance returns s after the commits that follow it.
 func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, error) {
 	src := l.Depot.Urgent(ctx)
 	d := NewDraft(src, s)
 	for fetched := false; len(commits) > 0; {
-		group := commits[:min(prepareCommits, len(commits))]
+		group := commits[:0]
+		for changes := 0; changes < prepareChanges && len(group) < len(commits); {
+			changes, group = changes+len(commits[len(group)].Changes), commits[:len(group)+1]
+		}
 		if cold := d.Tree.Prepare(pathsOf(group), l.Depot.Passing()); len(cold) > 0 && !fetched {
 			// Where some blocks are missing, more will be: get them for all the commits at once.
 			l.fetchInto(d, src, origins(commits))
@@ -38,7 +41,7 @@ func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, 
 }
 
 func pathsOf(commits []*Commit) []string {
-	paths := make([]string, 0, len(commits)*len(commits[0].Changes)*5/4)
+	paths := make([]string, 0, len(commits[0].Changes)*5/4)
 	for _, c := range commits {
 		for i := range c.Changes {
 			if paths = append(paths, c.Changes[i].Path); c.Changes[i].From != "" {

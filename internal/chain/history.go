@@ -57,7 +57,7 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version) (
 		return nil, expired(number)
 	}
 	start := &State{Version: fold.state().Version, Fold: s.Fold} // no books: a version has none
-	if near != nil && near.Base == fold.Number {
+	if near != nil && near.Number >= fold.Number && l.Books(ctx, s).CheckBase(number, near.Base) == nil {
 		start.Version = *near
 	}
 	commits, err := l.Between(ctx, s, start.Number, number)

@@ -1,6 +1,11 @@
 package namespace
 
 import (
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/tree"
 	"github.com/coppicefs/coppice/internal/wire"
@@ -63,6 +68,43 @@ func (f *Folder) foldChildren(t tree.Tree[*Entry]) (tree.Tree[*Entry], error) {
 	}()
 	err := <-done
 	return folded, err
+}
+
+// Share folds most of what is dirty beneath root on several cores, one for each
+// of lanes. A node remembers its block, so a Fold of root then has little left to do.
+// The lanes' writers must be of the same fold as the one that does that.
+func Share(root *Entry, lanes []*Folder) error {
+	const partsPerLane = 64
+	level := []tree.Tree[*Entry]{root.Children}
+	// Below the first few levels, paths that have not parted yet may never do.
+	for depth := 0; depth < 64 && len(level) > 0 && len(level) < partsPerLane*len(lanes); depth++ {
+		level = lanes[0].dirtyBelow(level)
+	}
+	var next atomic.Int64
+	var g errgroup.Group
+	for _, lane := range lanes {
+		g.Go(func() (err error) {
+			for i := next.Add(1); i <= int64(len(level)) && err == nil; i = next.Add(1) {
+				_, err = lane.nodes.Fold(level[i-1])
+			}
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+func (f *Folder) dirtyBelow(level []tree.Tree[*Entry]) (below []tree.Tree[*Entry]) {
+	for _, t := range level {
+		if !t.Dirty() {
+			continue
+		}
+		n, _ := f.nodes.Root(t) // a dirty node needs no loading
+		below = append(below, n.Children...)
+		for _, e := range n.Values {
+			below = append(below, e.Children)
+		}
+	}
+	return slices.DeleteFunc(below, func(t tree.Tree[*Entry]) bool { return !t.Dirty() })
 }
 
 // Folded reports whether e can be encoded as it is.

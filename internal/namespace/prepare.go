@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -34,13 +33,14 @@ type branch struct {
 }
 
 // Prepare makes the edits of these paths cheap, and changes no meaning. It
-// returns the paths on which src, which must not wait, lacked a block.
+// reorders them, and returns those on which src, which must not wait, lacked a block.
 //
 // Nearly all the cost of an edit is in getting there: a cache miss, a copy and
 // perhaps a decode at each of a dozen levels. That much can be done for a whole
 // batch on several cores, since paths that have parted never meet again. The
 // edits themselves, which must see each other, then start from their parents.
 func (e *Editor) Prepare(paths []string, src block.Source) (cold []string) {
+	slices.SortFunc(paths, strings.Compare)
 	trails := make([]trail, 0, len(paths))
 	for _, path := range paths {
 		if path != "/" {
@@ -50,7 +50,6 @@ func (e *Editor) Prepare(paths []string, src block.Source) (cold []string) {
 	if len(trails) == 0 {
 		return nil
 	}
-	slices.SortFunc(trails, func(a, b trail) int { return comparePaths(a.path, b.path) })
 	defer func(own block.Source) { e.nodes.Source = own }(e.nodes.Source)
 	e.nodes.Source = src
 
@@ -80,28 +79,9 @@ func (e *Editor) Prepare(paths []string, src block.Source) (cold []string) {
 	return cold
 }
 
-// comparePaths orders paths name by name, as a walk would meet them.
-func comparePaths(a, b string) int {
-	const word = 8
-	for len(a) >= word && len(b) >= word && a[:word] == b[:word] {
-		a, b = a[word:], b[word:]
-	}
-	rank := func(c byte) int {
-		if c == '/' {
-			return -1
-		}
-		return int(c)
-	}
-	for i := range min(len(a), len(b)) {
-		if a[i] != b[i] {
-			return cmp.Compare(rank(a[i]), rank(b[i]))
-		}
-	}
-	return cmp.Compare(len(a), len(b))
-}
-
 // divide descends the part of the tree that many paths share, and returns where they part.
 func (e *Editor) divide(whole branch) (small []branch) {
+	taken := map[*tree.Tree[*Entry]]bool{}
 	for large := []branch{whole}; len(large) > 0; {
 		b := large[len(large)-1]
 		large = large[:len(large)-1]
@@ -113,17 +93,19 @@ func (e *Editor) divide(whole branch) (small []branch) {
 			part := e.step(b, &rest[0])
 			n := 1
 			if part.t != nil {
-				// The paths are in order, so those that go the same way are together.
+				// Sorted paths that go the same way are together, but for a rare "a", "a-b", "a/c".
+				// A path that is sent the wrong way, or left out, is merely not prepared.
 				n, _ = slices.BinarySearchFunc(rest, part.t, func(t trail, way *tree.Tree[*Entry]) int {
 					if e.way(b, t.path) == way {
 						return -1
 					}
 					return 1
 				})
-				part.trails = rest[:n]
-				large = append(large, part)
+				if part.trails = rest[:max(n, 1)]; !taken[part.t] {
+					taken[part.t], large = true, append(large, part)
+				}
 			}
-			rest = rest[n:]
+			rest = rest[max(n, 1):]
 		}
 	}
 	return small

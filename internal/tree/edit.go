@@ -82,9 +82,10 @@ func (e *Editor[V]) Step(t *Tree[V], key string) (child *Tree[V], slot *V, err e
 		return &n.children[n.childFor(key)], nil, nil
 	}
 	if i, found := slices.BinarySearch(n.keys, key); found {
-		slot = &n.values[i]
+		return nil, &n.values[i], nil
 	}
-	return nil, slot, nil
+	n.ownKeys() // an insertion usually follows
+	return nil, nil, nil
 }
 
 // Put sets the value of key.
