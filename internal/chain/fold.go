@@ -2,12 +2,14 @@ package chain
 
 import (
 	"context"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/depot"
 	"github.com/coppicefs/coppice/internal/namespace"
 	"github.com/coppicefs/coppice/internal/tree"
 	"github.com/coppicefs/coppice/internal/wire"
@@ -106,36 +108,76 @@ type Packer struct {
 	*namespace.Folder
 	Packs []Pack // so far
 
-	nodes, bodies, books *block.Writer
-	source               block.Source
-	puts                 *errgroup.Group
+	ticket  block.Ticket
+	depot   *depot.Depot
+	source  block.Source
+	writers []*block.Writer
+	emit    func(block.PackID, []byte)
+	puts    *errgroup.Group
 }
 
-// parallelPuts is how many packs a Packer has on their way to the store.
-const parallelPuts = 16
+const (
+	// parallelPuts is how many packs a Packer has on their way to the store.
+	parallelPuts = 16
+	// laneChanges is how many changes make another core worth the two packs that it adds to a fold.
+	laneChanges = 50_000
+	maxLanes    = 6
+)
 
 // NewPacker returns a Packer whose packs are named after t.
 func (l Log) NewPacker(ctx context.Context, t block.Ticket) *Packer {
-	p := &Packer{source: l.Depot.Source(ctx)}
+	p := &Packer{ticket: t, depot: l.Depot, source: l.Depot.Source(ctx)}
 	p.puts, ctx = errgroup.WithContext(ctx)
 	p.puts.SetLimit(parallelPuts)
-	emit := func(id block.PackID, pack []byte) {
+	var mu sync.Mutex
+	p.emit = func(id block.PackID, pack []byte) {
+		mu.Lock()
+		defer mu.Unlock()
 		p.Packs = append(p.Packs, Pack{id, uint64(len(pack))})
 		l.Depot.Keep(id, pack) // at once: the caller may read it back before the PUT starts
 		p.puts.Go(func() error { return l.Depot.Put(ctx, id, pack) })
 	}
-	p.nodes, p.bodies = block.NewWriter(t.Pack(block.Nodes), emit), block.NewWriter(t.Pack(block.Bodies), emit)
-	p.books = block.NewWriter(t.Pack(block.Books), emit)
-	// It reads only to merge a small node with its neighbour, which is not worth waiting for.
-	p.Folder = namespace.NewFolder(namespace.NewReader(l.Depot.Passing()), p.nodes, p.bodies)
+	p.Folder = p.newFolder()
 	return p
+}
+
+// newWriter returns a writer with part numbers of its own.
+func (p *Packer) newWriter(kind block.Kind) *block.Writer {
+	first := p.ticket.Pack(kind)
+	first.Part = uint32(len(p.writers)/2) << 20
+	p.writers = append(p.writers, block.NewWriter(first, p.emit))
+	return p.writers[len(p.writers)-1]
+}
+
+func (p *Packer) newFolder() *namespace.Folder {
+	// It reads only to merge a small node with its neighbour, which is not worth waiting for.
+	return namespace.NewFolder(namespace.NewReader(p.depot.Passing()), p.newWriter(block.Nodes), p.newWriter(block.Bodies))
 }
 
 // Flush sends off the packs that are partly filled.
 func (p *Packer) Flush() {
-	p.bodies.Flush()
-	p.nodes.Flush()
-	p.books.Flush()
+	for _, w := range p.writers {
+		w.Flush()
+	}
+}
+
+// foldTree uses several cores if there is much to do: the longer a fold takes,
+// the more commits every server has to replay on top of it.
+func (p *Packer) foldTree(s *State) (namespace.Entry, error) {
+	changes := 0
+	for _, c := range s.Since(s.Base) {
+		changes += len(c.Changes)
+	}
+	lanes := []*namespace.Folder{p.Folder}
+	for len(lanes) < min(maxLanes, changes/laneChanges) {
+		lanes = append(lanes, p.newFolder())
+	}
+	if len(lanes) > 1 {
+		if err := namespace.Share(s.Root, lanes); err != nil {
+			return namespace.Entry{}, err
+		}
+	}
+	return p.Fold(s.Root)
 }
 
 // Wait returns once every flushed pack is in the store.
@@ -143,14 +185,14 @@ func (p *Packer) Wait() error { return p.puts.Wait() }
 
 // FoldState writes s out, with a Snapshot of its ledger. The fold may be named in a commit once Wait returns.
 func (p *Packer) FoldState(s *State, ledger []byte) (*Fold, error) {
-	root, err := p.Fold(s.Root)
+	root, err := p.foldTree(s)
 	if err != nil {
 		return nil, err
 	}
-	last := s.Fold
+	last, booksWriter := s.Fold, p.newWriter(block.Books)
 	rows := tree.Folder[books.Row]{
 		Reader:  books.Open(p.source, s.Books).Reader,
-		Writer:  p.books,
+		Writer:  booksWriter,
 		Append:  func(b []byte, row books.Row) ([]byte, error) { return row.Append(b, p.Append) },
 		Rewrite: last.BooksMore >= last.BooksWhole,
 	}
@@ -158,7 +200,7 @@ func (p *Packer) FoldState(s *State, ledger []byte) (*Fold, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Fold{Number: s.Number, TimeMs: s.TimeMs, Root: &root, Books: folded.Ref(), Ledger: p.books.Add(ledger)}
+	f := &Fold{Number: s.Number, TimeMs: s.TimeMs, Root: &root, Books: folded.Ref(), Ledger: booksWriter.Add(ledger)}
 	p.Flush()
 	f.Packs = p.Packs
 	var written uint64
