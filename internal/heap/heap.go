@@ -5,21 +5,44 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
+	"sync"
 )
 
-// Budget lets the heap grow towards limit bytes before it is collected often,
-// and asks for it to be backed by huge pages. GOGC or GOMEMLIMIT, if set, win.
+// Budget keeps the heap under limit bytes as far as it can, and asks for it to
+// be backed by huge pages. GOGC or GOMEMLIMIT, if set, win.
 //
 // Walking a tree misses the TLB at nearly every step, and in a virtual machine
-// a miss costs more than the cache miss that follows it. The runtime has no
-// setting for huge pages, but it does reuse address space: so reserve the
-// budget as one untouched slice, advise the kernel on that, and let it go.
-func Budget(limit int64) {
+// that costs more than the cache miss that follows. The runtime has no setting
+// for huge pages, but it does reuse address space: so make the budget one
+// untouched slice, advise the kernel on that, and let it go.
+//
+// A virtual machine may also take seconds to find each gigabyte that is touched
+// for the first time. With reserve that is done now, and the memory is kept.
+func Budget(limit int64, reserve bool) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	adviseHuge(limit)
+	percent := 150
+	if reserve {
+		percent = -1 // or the runtime would give back what it does not need yet
+	}
+	debug.SetGCPercent(percent)
+	if region := hugeRegion(limit - limit/16); reserve {
+		touch(region)
+	}
 	runtime.GC()
-	debug.SetGCPercent(200)
 	debug.SetMemoryLimit(limit)
+}
+
+func touch(region []byte) {
+	var wg sync.WaitGroup
+	for part := range slices.Chunk(region, len(region)/8+1) {
+		wg.Go(func() {
+			for i := 0; i < len(part); i += os.Getpagesize() {
+				part[i] = 1
+			}
+		})
+	}
+	wg.Wait()
 }

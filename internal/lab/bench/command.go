@@ -17,6 +17,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/heap"
 	"github.com/coppicefs/coppice/internal/lab/cluster"
 	"github.com/coppicefs/coppice/internal/lab/workload"
 )
@@ -26,6 +27,9 @@ const (
 	MaxConnections = 4000
 	// gcPercent trades the load's memory for processor time, which it shares with the servers.
 	gcPercent = 400
+	// From reserveRate on, if the machine has the room, the load and the servers take their
+	// memory before they start: a long-running server has it, and would not be growing.
+	reserveRate, reserveMachine, loadHeap = 50_000, 60 << 30, 8 << 30
 	// coldWarmUp lets what was just loaded become visible in the store, as an old tree is.
 	coldWarmUp = 20 * time.Second
 	// leastEntryBytes is a floor on what one of cold's entries takes in a cache: its name and its object's key alone are longer.
@@ -143,7 +147,10 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 	if err := f.validate(nil); err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
+	if f.Rate >= reserveRate && heap.Machine() >= reserveMachine && f.cluster.Servers <= 3 {
+		heap.Budget(loadHeap, true)
+		f.cluster.ServerFlags = append([]string{"--reserve"}, f.cluster.ServerFlags...)
+	} else if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
 	var t *Target
