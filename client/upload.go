@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -74,7 +75,7 @@ func (c *Client) upload(ctx context.Context, path string, r io.Reader, o PutOpti
 // Ticket is the right to upload the chunks of one file. What was uploaded
 // under a ticket that expires or is dropped is collected.
 type Ticket struct {
-	// ChunkSize, if set, is the least size that Upload gives to all but the last chunk.
+	// ChunkSize, if set, is the size that Upload gives to all but the last chunk.
 	ChunkSize int
 	lease     lease
 }
@@ -135,7 +136,7 @@ func (t *Ticket) feed(ctx context.Context, group *errgroup.Group, r io.Reader) (
 	var chunks []*Chunk
 	room := semaphore.NewWeighted(uploadBytes)
 	for {
-		size := max(chunkSize(len(chunks)), t.ChunkSize)
+		size := cmp.Or(t.ChunkSize, chunkSize(len(chunks)))
 		weight := int64(min(max(size, uploadBytes/uploadChunks), uploadBytes))
 		if err := room.Acquire(ctx, weight); err != nil {
 			return nil, err

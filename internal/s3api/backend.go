@@ -29,6 +29,7 @@ type call struct {
 	accessKey string
 	http      *fasthttp.RequestCtx
 	memory    budget
+	release   func() // of the client. A response's body takes it over.
 }
 
 // serve runs an action for the caller. The gateway's context is recycled when
@@ -39,10 +40,13 @@ func serve[In, Out any](ctx context.Context, b *backend, in In, action func(*cal
 	if !signed || !ok {
 		return out, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
-	caller, err := b.keys.Caller(b.life, account.Access)
-	if err == nil {
-		out, err = action(&call{caller.Client, account.Access, request, b.memory}, b.life, in)
+	tree, release, err := b.keys.Client(b.life, account.Access)
+	if err != nil {
+		return out, translate(err)
 	}
+	c := &call{tree, account.Access, request, b.memory, release}
+	defer func() { c.release() }()
+	out, err = action(c, b.life, in)
 	return out, translate(err)
 }
 

@@ -22,6 +22,8 @@ const (
 	unknownLength = -1
 	// clientPatience is how long a client may keep a body, and its share of the memory, waiting.
 	clientPatience = time.Minute
+	// usualChunk is what the SDK holds to read even one byte of a large file.
+	usualChunk = 8 << 20
 	// transferBytes is about the most that the SDK holds of one body.
 	transferBytes = 128 << 20
 )

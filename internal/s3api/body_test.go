@@ -42,7 +42,7 @@ func TestADamagedBodyIsNeverSaved(t *testing.T) {
 	r := newRig(t)
 	const payload, unsigned = "X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD"
 	// A body that ends with a chunk makes the SDK read past its last byte.
-	for _, size := range []int{20_000, 100_000, leastChunk} {
+	for _, size := range []int{20_000, 100_000, usualChunk} {
 		body := noise(size)
 		for _, c := range []struct {
 			header     http.Header

@@ -51,8 +51,10 @@ func (o *options) command() *cobra.Command {
 		Long: `Serve a Coppice tree over the S3 protocol. Top-level directories are buckets,
 and the bucket BUCKET--at--VERSION shows one as it was in a version.
 
-It reads COPPICE_SERVER (addresses, comma-separated) and COPPICE_TOKEN. It
-keeps no state, so run as many as you like behind one name.`,
+It reads COPPICE_SERVER (addresses, comma-separated) and COPPICE_TOKEN. A
+caller's access key and secret are those of its own token, whose rights it has.
+With an admin's token the endpoint serves every caller; with any other, only
+that token. It keeps no state, so run as many as you like behind one name.`,
 		Example: `  . /tmp/tree/env
   coppice-s3 --listen 127.0.0.1:9000 &
   aws --endpoint-url http://127.0.0.1:9000 s3 cp reads.bam s3://runs/42/reads.bam`,
@@ -75,10 +77,6 @@ func (o *options) run(cmd *cobra.Command, _ []string) error {
 	if o.memoryMiB <= 0 {
 		return errors.New("--memory must be positive")
 	}
-	accessKey, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
-	if accessKey == "" || secret == "" {
-		return errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-	}
 	o.parsed = true
 	config := client.FromEnv()
 	config.Timeout = o.timeout
@@ -87,8 +85,22 @@ func (o *options) run(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	defer c.Close()
-	o.Keys, o.Memory, o.Ready = Keys{accessKey: {Secret: secret, Client: c}}, o.memoryMiB<<20, o.announce
+	if o.Keys, err = keyring(cmd.Context(), config, c); err != nil {
+		return err
+	}
+	o.Memory, o.Ready = o.memoryMiB<<20, o.announce
 	return Serve(cmd.Context(), o.Config)
+}
+
+func keyring(ctx context.Context, config client.Config, c *client.Client) (Keyring, error) {
+	if _, err := c.Whoami(ctx); !errors.Is(err, client.ErrInvalid) {
+		return NewTokens(config, c), err
+	}
+	key := OneKey{AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), Tree: c}
+	if key.AccessKey == "" || key.SecretKey == "" {
+		return nil, errors.New("the servers have no tokens: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to the key that callers will use")
+	}
+	return key, nil
 }
 
 func (o *options) announce(address string) {

@@ -49,11 +49,7 @@ func (c *call) complete(ctx context.Context, in *s3.CompleteMultipartUploadInput
 	if err != nil {
 		return nil, err
 	}
-	_, err = c.change(ctx, u.target, func(s sight, tx *client.Tx) error {
-		stored, err := c.parts(ctx, s.seen, u.dir)
-		if err != nil {
-			return err
-		}
+	err = c.endUpload(ctx, u.dir, u.target, func(stored []part, s sight, tx *client.Tx) error {
 		parts, err := choose(u.id, stored, in.MultipartUpload.Parts)
 		if err != nil {
 			return err
@@ -68,7 +64,6 @@ func (c *call) complete(ctx context.Context, in *s3.CompleteMultipartUploadInput
 		if in.MpuObjectSize != nil && *in.MpuObjectSize != size {
 			return s3err.GetIncorrectMpObjectSizeErr(size, *in.MpuObjectSize)
 		}
-		removeUpload(tx, u.dir, s.seen, stored)
 		return whole.put(s, tx, conditions{in.IfMatch, in.IfNoneMatch}, l.seal(size))
 	})
 	return l, err

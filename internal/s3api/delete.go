@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"path"
 	"slices"
@@ -108,35 +109,41 @@ func (p place) home() place {
 // run side by side each see the others' files. Listings do not show empty
 // directories, so a failure leaves only clutter.
 func (c *call) prune(ctx context.Context, dir place) {
+	most := maxKey
 	for range maxTries {
 		s, err := c.look(ctx, dir)
 		if err != nil {
 			return
 		}
-		tx := c.client.Begin()
-		if s.pruneInto(tx); tx.Len() == 0 {
+		dead := s.deadEnd()
+		if dead = dead[:min(len(dead), most)]; len(dead) == 0 {
 			return
 		}
+		tx := c.client.Begin().IfUnchanged(dead[0], s.seen)
+		for _, path := range dead {
+			tx.Remove(path, client.RemoveOptions{Only: api.Kind_DIRECTORY})
+		}
 		// Look again after a success too: a sibling may have gone at the same time.
-		if _, err := tx.Commit(ctx); err != nil && !overtaken(err) {
+		if _, err := tx.Commit(ctx); errors.Is(err, client.ErrDenied) {
+			most = len(dead) - 1 // the highest may be the one that the caller was granted
+		} else if err != nil && !overtaken(err) {
 			return
 		}
 	}
 }
 
-func (s sight) pruneInto(tx *client.Tx) {
-	steps, removed := s.steps(), uint64(0)
+// deadEnd returns the steps that can be pruned, the deepest first.
+func (s sight) deadEnd() (dead []string) {
+	steps := s.steps()
 	for i := len(steps) - 1; i > 0; i-- {
 		dir := s.trail[i]
 		if absent(dir.Err) {
 			continue
 		}
-		if !dir.IsDir() || dir.Attrs[impliedAttr] == nil || dir.Attrs[labelAttr] != nil || dir.Files+dir.Directories > removed {
-			return
+		if !dir.IsDir() || dir.Attrs[impliedAttr] == nil || dir.Attrs[labelAttr] != nil || dir.Files+dir.Directories > uint64(len(dead)) {
+			break
 		}
-		if removed++; removed == 1 {
-			tx.IfUnchanged(steps[i], s.seen)
-		}
-		tx.Remove(steps[i], client.RemoveOptions{Only: api.Kind_DIRECTORY})
+		dead = append(dead, steps[i])
 	}
+	return dead
 }

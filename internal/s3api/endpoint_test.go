@@ -27,9 +27,9 @@ type rig struct {
 	tree    *client.Client
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T, options ...servertest.Option) *rig {
 	t.Parallel()
-	r := &rig{t: t, cluster: servertest.Start(t, 1)}
+	r := &rig{t: t, cluster: servertest.Start(t, 1, options...)}
 	r.tree = r.cluster.Client()
 	must(r.tree.Mkdir(t.Context(), "/runs", client.MkdirOptions{}))
 	return r.another()
@@ -37,7 +37,7 @@ func newRig(t *testing.T) *rig {
 
 // another returns a rig on a new endpoint of the same tree.
 func (r rig) another() *rig {
-	r.Client = dial(start(r.t, Keys{"id": {"secret", r.cluster.Client()}}, 16<<20), "id", "secret")
+	r.Client = dial(start(r.t, OneKey{"id", "secret", r.cluster.Client()}, 16<<20), "id", "secret")
 	return &r
 }
 

@@ -140,7 +140,7 @@ func (c *call) send(ctx context.Context, e excerpt) (io.ReadCloser, error) {
 	if e.length == 0 {
 		return c.open(ctx, e)
 	}
-	release, err := c.memory.reserve(ctx, min(e.object.size(), max(e.length, leastChunk)))
+	release, err := c.memory.reserve(ctx, min(e.object.size(), max(e.length, usualChunk)))
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +149,8 @@ func (c *call) send(ctx context.Context, e excerpt) (io.ReadCloser, error) {
 		release()
 		return nil, err
 	}
-	d := &download{Reader: bufio.NewReaderSize(source, 1), source: source, conn: c.http.Conn(), release: release}
+	d := &download{Reader: bufio.NewReaderSize(source, 1), source: source, conn: c.http.Conn(), memory: release, client: c.release}
+	c.release = func() {}
 	if _, err := d.Peek(1); err != nil {
 		_ = d.Close() // err says more
 		return nil, err
@@ -160,9 +161,10 @@ func (c *call) send(ctx context.Context, e excerpt) (io.ReadCloser, error) {
 // download is the body of a response. The gateway closes it.
 type download struct {
 	*bufio.Reader
-	source  io.Closer
-	conn    net.Conn
-	release func()
+	source io.Closer
+	conn   net.Conn
+	// What it gives back then.
+	memory, client func()
 }
 
 // Read also gives the client a while to take the bytes.
@@ -178,7 +180,8 @@ func (d *download) WriteTo(w io.Writer) (int64, error) {
 }
 
 func (d *download) Close() error {
-	d.release()
+	defer d.client()
+	defer d.memory()
 	_ = d.conn.SetWriteDeadline(time.Time{})
 	return d.source.Close()
 }

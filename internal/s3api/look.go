@@ -20,8 +20,7 @@ type sight struct {
 	trail []client.Info // one for each of steps()
 }
 
-// look fails if there is no bucket. A step that the caller may not see is
-// passed over, as a token can be for a directory deep in a bucket.
+// look fails if there is no bucket, or the caller may not read the place.
 func (c *call) look(ctx context.Context, p place) (sight, error) {
 	trail, err := c.client.ParseView(p.version).StatAll(ctx, p.steps())
 	if p.version != "" && errors.Is(err, client.ErrNotFound) {
@@ -31,12 +30,10 @@ func (c *call) look(ctx context.Context, p place) (sight, error) {
 		return sight{}, err
 	}
 	for i, step := range trail {
-		above := i < len(trail)-1
 		switch {
 		case i == 0 && (absent(step.Err) || step.Err == nil && !step.IsDir()):
 			return sight{}, errNoSuchBucket
-		case step.Err == nil, absent(step.Err), above && errors.Is(step.Err, client.ErrDenied):
-		default:
+		case step.Err != nil && !absent(step.Err):
 			return sight{}, step.Err
 		}
 	}
@@ -87,7 +84,7 @@ func (s sight) makeRoom(tx *client.Tx) error {
 			continue
 		}
 		if s.trail[i-1].Entry != nil {
-			tx.IfSame(steps[i-1], s.seen) // or a bucket that was just deleted would come back
+			tx.IfSame(steps[0], s.seen) // or a bucket that was just deleted would come back
 		}
 		tx.Mkdir(steps[i], client.MkdirOptions{Parents: true, Metadata: client.Metadata{Attrs: impliedAttrs}})
 	}

@@ -17,14 +17,14 @@ import (
 
 func TestAnObjectIsAFile(t *testing.T) {
 	r := newRig(t)
-	for _, size := range []int{0, 1, api.MaxInline, api.MaxInline + 1, leastChunk, leastChunk + 100} {
+	for _, size := range []int{0, 1, api.MaxInline, api.MaxInline + 1, usualChunk, usualChunk + 100} {
 		key, body := fmt.Sprint("a/b/", size), noise(size)
 		r.expect("ETag", *must(r.put(key, body)).ETag, fmt.Sprintf(`"%x"`, md5.Sum([]byte(body))))
 		r.expect("through S3", r.get(key), body)
 		data, _, err := r.tree.ReadFile(r.ctx(), "/runs/"+key)
 		r.expect("in the tree", string(must(data, err)), body)
 	}
-	body, key := noise(leastChunk+100), new(fmt.Sprint("a/b/", leastChunk+100))
+	body, key := noise(usualChunk+100), new(fmt.Sprint("a/b/", usualChunk+100))
 	for spec, want := range map[string]string{
 		"0-0": body[:1], "-7": body[len(body)-7:], "8388600-8388620": body[8388600:8388621], "99999999-": "InvalidRange",
 	} {

@@ -26,9 +26,11 @@ const (
 	maxPartSize = 5 << 30
 
 	// A part is cut into chunksPerPart chunks, so that the most parts fit one
-	// file, within these sizes: a reader holds a whole chunk in memory.
+	// file, within these sizes. Small chunks go to the store side by side while
+	// the rest still arrives, which makes up for the commit that records the
+	// part. Large ones cost memory, as a reader holds a whole chunk.
 	chunksPerPart = api.MaxChunks / maxParts
-	leastChunk    = 8 << 20
+	leastChunk    = 2 << 20
 	largestChunk  = 128 << 20
 
 	chunksAttr = "s3.chunks"
@@ -152,7 +154,11 @@ func (c *call) storePart(ctx context.Context, u upload, number int32, b *body) (
 	if err == nil {
 		b.describe(l)
 		record := client.Metadata{Attrs: map[string][]byte{labelAttr: l.encode(), chunksAttr: encodeChunks(chunks)}}
-		_, err = c.client.Put(ctx, partPath(u.dir, number), nil, client.PutOptions{Replace: true, Metadata: record})
+		path := partPath(u.dir, number)
+		if _, err = c.client.Put(ctx, path, nil, client.PutOptions{Metadata: record}); errors.Is(err, client.ErrExists) {
+			record.ModTime = time.Now()
+			_, err = c.client.Update(ctx, path, record) // to replace it would take the right to delete
+		}
 	}
 	if absent(err) || errors.Is(err, client.ErrExpired) {
 		err = errNoSuchUpload

@@ -5,15 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	protocol "github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -26,10 +22,6 @@ const (
 	uploadPrefix = ".s3-upload-"
 	// uploadTerm is how long an upload may take. Then its chunks are collected.
 	uploadTerm = api.MaxLease
-	// maxUploads bounds the uploads in one directory that a listing holds in memory.
-	maxUploads = 100_000
-	// sweepUploads is how many uploads each new one looks at, to clear away the expired.
-	sweepUploads = 8
 )
 
 // upload is a multipart upload: a ticket, under which all its parts are
@@ -109,7 +101,7 @@ func (c *call) startUpload(ctx context.Context, target place, l label) (id strin
 	steps := target.steps()
 	for depth, home := range steps[:len(steps)-1] {
 		id = fmt.Sprintf("%d.%s", depth, ticket.ID())
-		_, err = c.client.Mkdir(ctx, home+"/"+uploadPrefix+id, client.MkdirOptions{Metadata: client.Metadata{Attrs: l.attrs()}})
+		_, err = c.client.Mkdir(ctx, home+"/"+uploadPrefix+id, client.MkdirOptions{Parents: depth > 0, Metadata: client.Metadata{Attrs: l.attrs()}})
 		if err == nil {
 			c.sweep(ctx, home)
 			return id, nil
@@ -122,27 +114,6 @@ func (c *call) startUpload(ctx context.Context, target place, l label) (id strin
 	return "", err
 }
 
-// uploadsIn returns the directories of the first uploads in home.
-func (c *call) uploadsIn(ctx context.Context, home string, limit uint64) (dirs []client.Info, err error) {
-	for info, err := range c.client.List(ctx, home, client.ListOptions{After: uploadPrefix, Limit: limit}) {
-		if err != nil || !strings.HasPrefix(info.Name, uploadPrefix) {
-			return dirs, err
-		}
-		dirs = append(dirs, info)
-	}
-	return dirs, nil
-}
-
-// sweep clears away uploads whose tickets expired a day ago. What it misses, a later one finds.
-func (c *call) sweep(ctx context.Context, home string) {
-	dirs, _ := c.uploadsIn(ctx, home, sweepUploads)
-	for _, dir := range dirs {
-		if time.Since(dir.ModTime()) > uploadTerm+24*time.Hour {
-			_ = c.discard(ctx, api.Join(home, dir.Name))
-		}
-	}
-}
-
 func (c *call) abortUpload(ctx context.Context, in *s3.AbortMultipartUploadInput) error {
 	u, err := c.findUpload(ctx, in.Bucket, in.Key, in.UploadId)
 	if err != nil {
@@ -151,86 +122,45 @@ func (c *call) abortUpload(ctx context.Context, in *s3.AbortMultipartUploadInput
 	if in.IfMatchInitiatedTime != nil && in.IfMatchInitiatedTime.Unix() != u.started.Unix() {
 		return s3err.GetAPIError(s3err.ErrPreconditionFailed)
 	}
-	if err := c.discard(ctx, u.dir); err != nil {
+	if err := c.endUpload(ctx, u.dir, place{path: u.dir}, func([]part, sight, *client.Tx) error { return nil }); err != nil {
 		return err
 	}
 	_ = u.ticket.Drop(ctx) // or it expires
 	return nil
 }
 
-// discard removes an upload's directory.
-func (c *call) discard(ctx context.Context, dir string) error {
-	_, err := c.change(ctx, place{path: dir}, func(s sight, tx *client.Tx) error {
-		parts, err := c.parts(ctx, s.seen, dir)
-		removeUpload(tx, dir, s.seen, parts)
-		return err
-	})
+// endUpload is a change that also removes an upload's directory, provided that
+// no part is put meanwhile. A caller who may not delete takes its label off
+// instead, and leaves the rest to the sweep of one who may.
+func (c *call) endUpload(ctx context.Context, dir string, p place, plan func([]part, sight, *client.Tx) error) (err error) {
+	for _, end := range []func(*client.Tx, string, []part){removeUpload, unlabelUpload} {
+		_, err = c.change(ctx, p, func(s sight, tx *client.Tx) error {
+			parts, err := c.parts(ctx, s.seen, dir)
+			if err != nil {
+				return err
+			}
+			end(tx.IfUnchanged(dir, s.seen), dir, parts)
+			return plan(parts, s, tx)
+		})
+		if !errors.Is(err, client.ErrDenied) {
+			break
+		}
+	}
 	return err
 }
 
-// removeUpload is refused if a part has been put since the version seen. It
-// spares the trash, unless the parts are more than a transaction can name.
-func removeUpload(tx *client.Tx, dir string, seen uint64, parts []part) {
-	if len(parts) > api.MaxOps-2*maxKey {
-		tx.RemoveAll(dir, client.Guarded{Seen: seen})
+// removeUpload spares the trash, unless the parts are more than a transaction can name.
+func removeUpload(tx *client.Tx, dir string, parts []part) {
+	if len(parts) > api.MaxOps-maxKey {
+		tx.RemoveAll(dir, client.Guarded{Force: true})
 		return
 	}
-	tx.IfUnchanged(dir, seen)
 	for _, p := range parts {
 		tx.Remove(partPath(dir, p.number), client.RemoveOptions{})
 	}
 	tx.Remove(dir, client.RemoveOptions{})
 }
 
-// listUploads looks in the bucket, and in the directories that the prefix names.
-func (c *call) listUploads(ctx context.Context, in *s3.ListMultipartUploadsInput) (out s3response.ListMultipartUploadsResult, err error) {
-	out = s3response.ListMultipartUploadsResult{
-		Bucket: *in.Bucket, Prefix: aws.ToString(in.Prefix), Delimiter: aws.ToString(in.Delimiter),
-		KeyMarker: aws.ToString(in.KeyMarker), UploadIDMarker: aws.ToString(in.UploadIdMarker), MaxUploads: int(aws.ToInt32(in.MaxUploads)),
-	}
-	uploads, err := c.uploadsAbove(ctx, address{bucket: out.Bucket, key: out.Prefix[:strings.LastIndexByte(out.Prefix, '/')+1]})
-	if err != nil {
-		return out, err
-	}
-	uploads = slices.DeleteFunc(uploads, func(u s3response.Upload) bool {
-		return !strings.HasPrefix(u.Key, out.Prefix) || u.Key < out.KeyMarker || u.Key == out.KeyMarker && out.UploadIDMarker == ""
-	})
-	slices.SortFunc(uploads, func(a, b s3response.Upload) int {
-		return cmp.Or(cmp.Compare(a.Key, b.Key), a.Initiated.Compare(b.Initiated), cmp.Compare(a.UploadID, b.UploadID))
-	})
-	page, err := protocol.ListMultipartUploads(uploads, out.Prefix, out.Delimiter, out.KeyMarker, out.UploadIDMarker, out.MaxUploads)
-	if err != nil {
-		return out, err
-	}
-	out.Uploads, out.CommonPrefixes, out.IsTruncated = page.Uploads, page.CommonPrefixes, page.IsTruncated
-	out.NextKeyMarker, out.NextUploadIDMarker = page.NextKeyMarker, page.NextUploadIDMarker
-	return out, nil
-}
-
-func (c *call) uploadsAbove(ctx context.Context, a address) (uploads []s3response.Upload, err error) {
-	p, err := a.live()
-	if err != nil {
-		return nil, err
-	}
-	s, err := c.look(ctx, p)
-	if err != nil {
-		return nil, err
-	}
-	owner := s3response.Owner{ID: c.accessKey, DisplayName: c.accessKey}
-	for i, home := range s.steps() {
-		if !s.trail[i].IsDir() {
-			continue
-		}
-		dirs, err := c.uploadsIn(ctx, home, maxUploads)
-		if err != nil && !absent(err) && !errors.Is(err, client.ErrDenied) {
-			return nil, err
-		}
-		for _, dir := range dirs {
-			uploads = append(uploads, s3response.Upload{
-				Key: labelOf(dir.Entry)[fieldKey], UploadID: strings.TrimPrefix(dir.Name, uploadPrefix), Initiated: dir.ModTime().UTC(),
-				Owner: owner, Initiator: s3response.Initiator(owner), StorageClass: types.StorageClassStandard,
-			})
-		}
-	}
-	return uploads, nil
+func unlabelUpload(tx *client.Tx, dir string, _ []part) {
+	tx.Update(dir, client.Metadata{Attrs: map[string][]byte{labelAttr: nil}})
 }

@@ -32,7 +32,7 @@ func (r *rig) complete(id *string, parts ...types.CompletedPart) (*s3.CompleteMu
 
 func TestAnyEndpointServesAnyStepOfAnUpload(t *testing.T) {
 	a := newRig(t)
-	b, first := a.another(), noise(leastChunk+1)
+	b, first := a.another(), noise(usualChunk+1)
 	must(a.put("source", "the last part"))
 	id := a.begin()
 	stale := must(b.part(id, 1, noise(minPartSize)))

@@ -90,9 +90,6 @@ func (w *walker) enter(ctx context.Context, info client.Info, dir directory) err
 			return err
 		}
 	}
-	if info.Files+info.Directories == 0 {
-		return nil
-	}
 	for child, err := range inKeyOrder(w.entries(ctx, dir)) {
 		if err != nil || w.passed(dir.key) {
 			return err
@@ -121,6 +118,8 @@ func (w *walker) visit(ctx context.Context, parent directory, info client.Info, 
 		return w.offer(key, info, parent.attached)
 	case w.passed(key):
 		return nil
+	case info.Files+info.Directories == 0:
+		return w.offer(key, info, parent.attached)
 	case rolled && info.Files > 0:
 		return w.add(common, nil) // its totals say that it holds a key
 	}

@@ -1,0 +1,102 @@
+package s3api
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// guarded is a rig whose servers ask for tokens.
+type guarded struct {
+	*rig
+	tokens *Tokens
+	url    string
+}
+
+func newGuarded(t *testing.T) guarded {
+	r := newRig(t, servertest.WithKeys(t))
+	tokens := NewTokens(r.cluster.Config(r.cluster.Admin), r.tree)
+	tokens.limit = 1 // so that callers push each other out
+	t.Cleanup(tokens.Close)
+	return guarded{r, tokens, start(t, tokens, DefaultMemory)}
+}
+
+// as returns a rig that calls with a new token.
+func (g guarded) as(name string, grant *client.Grant) *rig {
+	credential := must(g.tree.CreateToken(g.ctx(), name, client.TokenOptions{Grants: []*client.Grant{grant}}))
+	r := *g.rig
+	r.Client = dial(g.url, credential.Token.Id, credential.Secret)
+	return &r
+}
+
+func TestACallerHasTheRightsOfItsToken(t *testing.T) {
+	g := newGuarded(t)
+	must(g.put("a/input", "mine"))
+	must(g.put("b/input", "theirs"))
+	owner := g.as("owner", &client.Grant{Path: "/runs/a", Read: true, Write: true, Delete: true})
+	reader := g.as("reader", &client.Grant{Path: "/runs", Read: true})
+
+	g.expect("its own", owner.get("a/input"), "mine")
+	g.expect("another's", owner.get("b/input"), "AccessDenied")
+	g.expect("a write beside its own", code(owner.put("b/new", "")), "AccessDenied")
+	g.expect("a copy of another's", code(owner.CopyObject(g.ctx(), &s3.CopyObjectInput{Bucket: bucket, Key: new("a/x"), CopySource: new("runs/b/input")})), "AccessDenied")
+	g.expect("a listing above its own", code(owner.ListObjectsV2(g.ctx(), &s3.ListObjectsV2Input{Bucket: bucket})), "AccessDenied")
+	g.expect("a listing of its own", strings.Join(owner.listAll(s3.ListObjectsV2Input{Bucket: bucket, Prefix: new("a/")}), " "), "a/input")
+	g.expect("a reader's write", code(reader.put("a/input", noise(1<<20))), "AccessDenied")
+	g.expect("a reader's delete", code(reader.delete("a/input")), "AccessDenied")
+
+	id := owner.begin()
+	must(owner.complete(id, must(owner.part(id, 1, "one"))))
+	must(owner.put("a/deep/er/file", ""))
+	for _, key := range []string{"a/input", *largeKey, "a/deep/er/file"} {
+		must(owner.delete(key))
+	}
+	g.expect("the tree", g.paths(), "a b b/input")
+	for item, err := range g.tree.Trash(g.ctx()) {
+		g.expect("who deleted", must(item, err).Who, "owner")
+	}
+
+	g.expect("before it is revoked", reader.get("b/input"), "theirs")
+	must(g.tree.RevokeToken(g.ctx(), "reader"))
+	g.expect("revoked, on an open connection", reader.get("b/input"), "AccessDenied")
+	must(owner.put("a/evicts", ""))
+	g.expect("revoked, afresh", reader.get("b/input"), "InvalidAccessKeyId")
+}
+
+func TestWritingNeedsNoOtherRight(t *testing.T) {
+	g := newGuarded(t)
+	dropBox := g.as("drop", &client.Grant{Path: "/runs/in", Write: true})
+	g.expect("small", code(dropBox.put("in/x/small", "")), "")
+	g.expect("large", code(dropBox.put("in/x/large", noise(1<<20))), "")
+	g.expect("over a file", code(dropBox.put("in/x/small", "")), "AccessDenied")
+	g.expect("reading it back", dropBox.get("in/x/small"), "AccessDenied")
+
+	worker := g.as("worker", &client.Grant{Path: "/runs", Read: true, Write: true})
+	id := worker.begin()
+	must(worker.part(id, 1, "first try"))
+	must(worker.complete(id, must(worker.part(id, 1, "second try"))))
+	g.expect("an upload", worker.get(*largeKey), "second try")
+	if left := must(worker.ListMultipartUploads(g.ctx(), &s3.ListMultipartUploadsInput{Bucket: bucket})).Uploads; len(left) > 0 {
+		t.Errorf("%s is still under way", *left[0].UploadId)
+	}
+	must(g.AbortMultipartUpload(g.ctx(), &s3.AbortMultipartUploadInput{Bucket: bucket, Key: largeKey, UploadId: g.begin()}))
+	g.expect("after a sweep by one who may delete", g.paths(), "a a/large in in/x in/x/large in/x/small")
+}
+
+func TestAnEndpointWithoutTheAdminRightServesItsOwnTokenAlone(t *testing.T) {
+	g := newGuarded(t)
+	must(g.put("file", "results"))
+	own := must(g.tree.CreateToken(g.ctx(), "own", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true}}}))
+	config := g.cluster.Config(own.Bearer())
+	tree := must(client.Dial(g.ctx(), config))
+	tokens := NewTokens(config, tree)
+	t.Cleanup(func() { tokens.Close(); _ = tree.Close() })
+	g.url = start(t, tokens, DefaultMemory)
+	g.expect("another", g.as("other", &client.Grant{Path: "/", Read: true}).get("file"), "InvalidAccessKeyId")
+	g.Client = dial(g.url, own.Token.Id, own.Secret)
+	g.expect("its own", g.get("file"), "results")
+}
