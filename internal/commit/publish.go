@@ -15,6 +15,10 @@ import (
 // maxFlights bounds the commits that are sealed but not published.
 const maxFlights = 48
 
+// MaxUnpublished is how far beyond the root a commit can be stored: the publisher
+// and its channel each hold maxFlights, and the loop one more.
+const MaxUnpublished = 2*maxFlights + 1
+
 // flight is a sealed commit on its way to being published.
 type flight struct {
 	id      chain.ID
