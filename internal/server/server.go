@@ -100,6 +100,7 @@ func New(cfg Config) *Server {
 func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterTreeServer(g, s)
 	api.RegisterAdminServer(g, s)
+	api.RegisterFsckServer(g, fsckService{server: s, turn: make(chan struct{}, 1)})
 	api.RegisterAccessServer(g, tokens{server: s})
 	api.RegisterMembersServer(g, members{server: s})
 	peer.RegisterPeerServer(g, peer.Service{Parts: func() (*depot.Depot, *commit.Committer, error) {

@@ -1,0 +1,182 @@
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/objstore"
+)
+
+const (
+	// Folds write depth first, so a block's neighbours are wanted next, and packs are read a page at a time.
+	pageSize = 256 << 10
+	maxPages = 1024
+	// maxDamaged is how many damaged copies it takes to believe that the damage is in the store.
+	maxDamaged = 8
+)
+
+func damaged(format string, args ...any) error {
+	return api.Errorf(api.Code_CORRUPT, "", format, args...)
+}
+
+// insist repeats a read of an object that was stored before a time, until it
+// succeeds or the store has had its chance. If not, the error is CORRUPT.
+func (c *check) insist(ctx context.Context, key string, stored time.Time, read func(context.Context) error) error {
+	for bad := 1; ; {
+		asked := time.Now()
+		patient, cancel := context.WithTimeout(ctx, max(c.patience, DefaultPatience))
+		err := read(patient)
+		cancel()
+		switch {
+		case errors.Is(err, objstore.ErrRange):
+			return damaged("%s is too short", key)
+		case errors.Is(err, api.Code_CORRUPT) && bad < maxDamaged:
+			bad++
+		case !errors.Is(err, objstore.ErrMissing):
+			return err
+		case asked.Sub(stored) > c.patience:
+			return damaged("%s is missing", key)
+		case pause(ctx) != nil:
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *check) get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	data, err := c.Store.Get(ctx, key, r)
+	c.read.Add(uint64(len(data)))
+	return data, err
+}
+
+// pages is what has been read of packs lately.
+type pages struct {
+	data  *otter.Cache[page, []byte]
+	known *otter.Cache[block.PackID, time.Time] // when each was first missed
+}
+
+type page struct {
+	pack   block.PackID
+	offset uint32
+}
+
+func newPages() *pages {
+	return &pages{
+		data:  otter.Must(&otter.Options[page, []byte]{MaximumSize: maxPages}),
+		known: otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
+	}
+}
+
+// place is where the books say that a block is.
+type place struct {
+	pack      block.PackID
+	offset    uint32
+	size      uint64 // of the pack
+	compacted bool
+}
+
+func locate(b books.Books, ref *block.Ref) (place, error) {
+	pack, offset, err := b.Locate(ref)
+	if errors.Is(err, api.Code_EXPIRED) {
+		err = ref.Corrupt("compaction has left it behind")
+	}
+	if err != nil {
+		return place{}, err
+	}
+	row, err := books.Packs.Get(b, pack.String())
+	if err == nil && row.Value == nil {
+		err = ref.Corrupt("the books do not keep its pack")
+	}
+	return place{pack, offset, row.Value.GetSize(), row.Value.GetOldest() != 0}, err
+}
+
+// block reads a block from the store, and follows it if it is moved meanwhile.
+func (c *check) block(ctx context.Context, ref *block.Ref) (data string, err error) {
+	at, err := locate(c.books(), ref)
+	if err != nil {
+		return "", err
+	}
+	if data, err := ref.Open(c.paged(ctx, at, ref.Length), ref.Offset); err == nil {
+		return data, nil
+	}
+	for was := (place{}); at != was && err == nil; {
+		was = at
+		err = c.insist(ctx, c.Layout.Pack(at.pack), c.storedBy(at), func(ctx context.Context) error {
+			stored, err := c.get(ctx, c.Layout.Pack(at.pack), objstore.Range{Offset: int64(at.offset), Length: int64(ref.Length)})
+			if err == nil {
+				data, err = ref.Open(stored, ref.Offset)
+			} else if errors.Is(err, objstore.ErrMissing) {
+				err = c.relocate(ctx, ref, &at)
+			}
+			return err
+		})
+	}
+	return data, err
+}
+
+// relocate asks the newest books about a block that is not at its place. It returns nil if it has moved.
+func (c *check) relocate(ctx context.Context, ref *block.Ref, at *place) error {
+	b, err := c.latestBooks(ctx)
+	if err != nil {
+		return err
+	}
+	now, err := locate(b, ref)
+	if err != nil || now == *at {
+		return cmp.Or(err, objstore.ErrMissing)
+	}
+	*at = now
+	return nil
+}
+
+// storedBy returns a time when a pack had been stored. Compaction may have written it during the check.
+func (c *check) storedBy(at place) time.Time {
+	if !at.compacted {
+		return c.start
+	}
+	known, _ := c.pages.known.SetIfAbsent(at.pack, time.Now())
+	return known
+}
+
+// paged makes one try at the bytes of a block. The caller's hash says whether it worked.
+func (c *check) paged(ctx context.Context, at place, length uint32) (stored []byte) {
+	load := otter.LoaderFunc[page, []byte](func(ctx context.Context, p page) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, c.patience)
+		defer cancel()
+		return c.get(ctx, c.Layout.Pack(p.pack), objstore.Range{Offset: int64(p.offset), Length: min(pageSize, int64(at.size)-int64(p.offset))})
+	})
+	for from := at.offset; len(stored) < int(length); from = at.offset + uint32(len(stored)) {
+		data, _ := c.pages.data.Get(ctx, page{at.pack, from - from%pageSize}, load)
+		if len(data) <= int(from%pageSize) {
+			return nil
+		}
+		data = data[from%pageSize:]
+		stored = append(stored, data[:min(len(data), int(length)-len(stored))]...)
+	}
+	return stored
+}
+
+// source is a block.Source on the store alone.
+type source struct {
+	*check
+	ctx context.Context
+}
+
+func (s source) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	data, err := s.block(s.ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	value, _, err := decode(data)
+	if err != nil {
+		return nil, ref.Corrupt(err)
+	}
+	return value, nil
+}
+
+func (source) Prefetch([]*block.Ref, block.Decoder) {}

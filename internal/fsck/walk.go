@@ -1,0 +1,233 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/namespace"
+	"github.com/coppicefs/coppice/internal/tree"
+)
+
+const (
+	// maxRemembered bounds the nodes, and apart from them the files, that are known to have been
+	// checked, at about 150 bytes each. What is forgotten is checked again if it is met again.
+	maxRemembered = 2 << 20
+	// stackDepth is how many directories deep a walk goes on one goroutine's stack.
+	stackDepth = 1024
+)
+
+// memory is what has been checked already. Clones and versions share nearly everything.
+type memory struct {
+	nodes, files *otter.Cache[identity, summary]
+}
+
+// identity is a block's place, or an upload's ticket. Equal blocks in two places are two things to check.
+type identity struct {
+	pack   block.PackID
+	offset uint32
+}
+
+func newMemory() *memory {
+	options := &otter.Options[identity, summary]{MaximumSize: maxRemembered}
+	return &memory{otter.Must(options), otter.Must(options)}
+}
+
+// summary is what a parent needs to know of a subtree.
+type summary struct {
+	namespace.Totals
+	changed uint64 // the newest stamp in it
+	height  uint8
+	unknown bool // part of it could not be read, which has been reported
+}
+
+func (s *summary) add(part summary) {
+	s.Bytes, s.Files, s.Dirs = s.Bytes+part.Bytes, s.Files+part.Files, s.Dirs+part.Dirs
+	s.changed, s.unknown = max(s.changed, part.changed), s.unknown || part.unknown
+}
+
+// trail is a path, kept as a list since a tree may be a million deep. Nil is the root.
+type trail struct {
+	parent *trail
+	name   string
+	depth  int
+}
+
+func trailOf(path string) *trail { return &trail{name: strings.TrimPrefix(path, "/")} }
+
+func (t *trail) child(name string) *trail {
+	if t == nil {
+		return &trail{name: name}
+	}
+	return &trail{t, name, t.depth + 1}
+}
+
+func (t *trail) String() string {
+	var names []string
+	for ; t != nil; t = t.parent {
+		if t.name != "" {
+			names = append(names, t.name)
+		}
+	}
+	slices.Reverse(names)
+	return "/" + strings.Join(names, "/")
+}
+
+// walk checks what one holder keeps.
+type walk struct {
+	*check
+	ctx    context.Context
+	holder string
+	holds  func(books.Books) (bool, error)
+}
+
+// released ends a walk whose holder has gone, so that what it kept may have been collected.
+type released struct{ *walk }
+
+func (released) Error() string { return "the holder has gone" }
+
+// judge reports err if it is damage, and returns it if it is anything else.
+func (w *walk) judge(path string, err error) error {
+	if !errors.Is(err, api.Code_CORRUPT) {
+		return err
+	}
+	damage := &api.Damage{Holder: w.holder, Path: path[:min(len(path), api.MaxPath)], Detail: api.AsError(err).GetDetail()}
+	b, err := w.latestBooks(w.ctx)
+	if err != nil {
+		return err
+	}
+	if held, err := w.holds(b); err != nil {
+		return err
+	} else if !held {
+		return released{w}
+	}
+	w.damaged.Add(1)
+	w.send(&api.CheckReport{Report: &api.CheckReport_Damage{Damage: damage}})
+	return nil
+}
+
+func (w *walk) complain(at *trail, format string, args ...any) error {
+	return w.judge(at.String(), damaged(format, args...))
+}
+
+// once returns what inspect finds, unless some walk has been there or is there now.
+func (w *walk) once(seen *otter.Cache[identity, summary], id identity, at *trail, inspect func() (summary, error)) (summary, error) {
+	for {
+		s, err := seen.Get(w.ctx, id, otter.LoaderFunc[identity, summary](func(context.Context, identity) (summary, error) {
+			s, err := inspect()
+			if errors.Is(err, api.Code_CORRUPT) {
+				return summary{unknown: true}, w.judge(at.String(), err)
+			}
+			return s, err
+		}))
+		if r, ok := errors.AsType[released](err); !ok || r.walk == w {
+			return s, err
+		}
+	}
+}
+
+// entry checks a folded entry, and all beneath it. Limit is the highest pack number that it may refer to.
+func (w *walk) entry(at *trail, e *namespace.Entry, limit uint64) error {
+	if ref := e.Children.Ref(); ref != nil && ref.Pack.Number > limit || e.Body != nil && e.Body.Pack.Number > limit {
+		return w.complain(at, "it refers to a pack that is newer than its own")
+	}
+	if !e.IsDir() {
+		return w.file(at, e)
+	}
+	var s summary
+	if ref := e.Children.Ref(); ref != nil {
+		var err error
+		if s, err = w.descend(at, ref); err != nil {
+			return err
+		}
+	}
+	switch claimed := (namespace.Totals{Bytes: e.Size, Files: e.Files, Dirs: e.Dirs}); {
+	case !s.unknown && s.Totals != claimed:
+		return w.complain(at, "its totals are %+v, and it holds %+v", claimed, s.Totals)
+	case s.changed > e.Changed:
+		return w.complain(at, "it is stamped with version %d, and something in it changed in %d", e.Changed, s.changed)
+	}
+	return nil
+}
+
+func (w *walk) descend(dir *trail, ref *block.Ref) (s summary, err error) {
+	if dir == nil || dir.depth%stackDepth != stackDepth-1 {
+		return w.node(dir, ref, span{})
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		s, err = w.node(dir, ref, span{})
+	}()
+	<-done
+	return s, err
+}
+
+// span is the names that a node may hold: from one, up to another unless that is empty.
+type span struct{ from, to string }
+
+func (w *walk) node(dir *trail, ref *block.Ref, names span) (summary, error) {
+	return w.once(w.memory.nodes, identity{ref.Pack, ref.Offset}, dir, func() (summary, error) {
+		n, err := namespace.NewReader(source{w.check, w.ctx}).Root(tree.At[*namespace.Entry](ref))
+		if err != nil {
+			return summary{}, err
+		}
+		w.nodes.Add(1)
+		if len(n.Children) > 0 {
+			return w.inner(dir, ref, n, names)
+		}
+		if n.Keys[0] < names.from || names.to != "" && n.Keys[len(n.Keys)-1] >= names.to {
+			return summary{}, ref.Corrupt("it holds names that a lookup would seek elsewhere")
+		}
+		return w.leaf(dir, ref, n)
+	})
+}
+
+func (w *walk) inner(dir *trail, ref *block.Ref, n tree.Node[*namespace.Entry], names span) (sum summary, err error) {
+	parts, t := make([]summary, len(n.Children)), w.tasks()
+	bounds := slices.Concat([]string{names.from}, n.Keys[1:], []string{names.to})
+	for i, child := range n.Children {
+		t.start(func() (err error) {
+			if child.Ref().Pack.Number > ref.Pack.Number {
+				return ref.Corrupt("it refers to a pack that is newer than its own")
+			}
+			parts[i], err = w.node(dir, child.Ref(), span{bounds[i], bounds[i+1]})
+			return err
+		})
+	}
+	if err := t.wait(); err != nil {
+		return sum, err
+	}
+	for _, part := range parts {
+		if sum.add(part); !sum.unknown && part.height != parts[0].height {
+			return sum, ref.Corrupt("its children differ in height")
+		}
+	}
+	sum.height = parts[0].height + 1
+	return sum, nil
+}
+
+func (w *walk) leaf(dir *trail, ref *block.Ref, n tree.Node[*namespace.Entry]) (sum summary, err error) {
+	t := w.tasks()
+	for i, e := range n.Values {
+		sum.add(summary{Totals: e.Totals(), changed: e.Changed})
+		inspect := func() error {
+			if api.CheckName(n.Keys[i]) != nil {
+				return w.complain(dir, "it holds an entry named %.255q", n.Keys[i])
+			}
+			return w.entry(dir.child(n.Keys[i]), e, ref.Pack.Number)
+		}
+		if e.Children.Empty() && e.Body == nil && e.Form != namespace.Chunked {
+			_ = t.fail(inspect()) // there is nothing to wait for
+		} else {
+			t.start(inspect)
+		}
+	}
+	return sum, t.wait()
+}
