@@ -1,0 +1,64 @@
+package cli_test
+
+import (
+	"errors"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/commit/committest"
+	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
+	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+func TestRecoverAndThenFsck(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3, func(_ int, cfg *server.NodeConfig) { cfg.Commit.FoldEvery = 50 * time.Millisecond })
+	servers, store := strings.Join(c.Addresses, ","), c.Store.Config
+	run := func(code int, want string, args ...string) {
+		t.Helper()
+		cmd := exec.CommandContext(t.Context(), "coppice", args...)
+		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+servers, "GORACE=atexit_sleep_ms=0")
+		cmd.Stdin = strings.NewReader(strings.Repeat("ACGT", 100))
+		out, err := cmd.CombinedOutput()
+		if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited || cmd.ProcessState.ExitCode() != code || !strings.Contains(string(out), want) {
+			t.Fatalf("coppice %s: %v, want exit code %d and %q:\n%s", args[0], err, code, want, out)
+		}
+	}
+	rebuild := []string{
+		"recover", "--peers", servers, "--settle", "10ms", "--store", "s3://" + store.Bucket + "/" + store.Prefix,
+		"--store-endpoint", store.Endpoints[0], "--store-access-key", store.AccessKey, "--store-secret-key", store.SecretKey,
+	}
+	run(0, "", "put", "-", "/reads")
+	run(4, "empty disks", rebuild...)
+	for i := range 3 {
+		c.Kill(i)
+		c.Wipe(i)
+	}
+	for i := range 3 {
+		c.Restart(i)
+	}
+	run(0, "nothing was changed", append(rebuild, "--dry-run")...)
+	run(0, "collection is off", rebuild...)
+	for i := range 3 {
+		c.Await(i, (*api.ServerStatus).GetReady)
+	}
+	run(0, "ACGT", "cat", "/reads")
+	run(5, "turned off", "gc")
+	run(0, "damaged  0", "fsck")
+	run(0, "", "gc", "--resume")
+
+	s3 := fakestoretest.Open(t, store)
+	for object, err := range s3.List(t.Context(), "packs/", "") {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if strings.Contains(object.Key, "-b0000000") { // of bodies
+			committest.FlipBit(t, s3, object.Key, int(object.Size-1))
+		}
+	}
+	run(10, "damage   /reads in the live tree", "fsck")
+}
