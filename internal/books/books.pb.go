@@ -604,8 +604,11 @@ type Schedule struct {
 	BooksSince  uint64                 `protobuf:"varint,3,opt,name=books_since,json=booksSince" json:"books_since,omitempty"` // no pack of books before this is left
 	Ended       uint64                 `protobuf:"varint,4,opt,name=ended" json:"ended,omitempty"`                             // about the version of its last commit
 	// The most that was kept at any horizon since the last full trace.
-	PeakEntries   uint64 `protobuf:"varint,5,opt,name=peak_entries,json=peakEntries" json:"peak_entries,omitempty"`
-	PeakBytes     uint64 `protobuf:"varint,6,opt,name=peak_bytes,json=peakBytes" json:"peak_bytes,omitempty"`
+	PeakEntries uint64 `protobuf:"varint,5,opt,name=peak_entries,json=peakEntries" json:"peak_entries,omitempty"`
+	PeakBytes   uint64 `protobuf:"varint,6,opt,name=peak_bytes,json=peakBytes" json:"peak_bytes,omitempty"`
+	// When the last full trace was, and a fingerprint of its roots.
+	FullMs        int64  `protobuf:"varint,7,opt,name=full_ms,json=fullMs" json:"full_ms,omitempty"`
+	FullPrint     uint64 `protobuf:"fixed64,8,opt,name=full_print,json=fullPrint" json:"full_print,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +681,20 @@ func (x *Schedule) GetPeakEntries() uint64 {
 func (x *Schedule) GetPeakBytes() uint64 {
 	if x != nil {
 		return x.PeakBytes
+	}
+	return 0
+}
+
+func (x *Schedule) GetFullMs() int64 {
+	if x != nil {
+		return x.FullMs
+	}
+	return 0
+}
+
+func (x *Schedule) GetFullPrint() uint64 {
+	if x != nil {
+		return x.FullPrint
 	}
 	return 0
 }
@@ -834,7 +851,7 @@ const file_internal_books_books_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x1f\n" +
 	"\aSetting\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\xda\x01\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\x92\x02\n" +
 	"\bSchedule\x12;\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x19.coppice.books.GenerationR\vgenerations\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12\x1f\n" +
@@ -843,7 +860,10 @@ const file_internal_books_books_proto_rawDesc = "" +
 	"\x05ended\x18\x04 \x01(\x04R\x05ended\x12!\n" +
 	"\fpeak_entries\x18\x05 \x01(\x04R\vpeakEntries\x12\x1d\n" +
 	"\n" +
-	"peak_bytes\x18\x06 \x01(\x04R\tpeakBytes\"Y\n" +
+	"peak_bytes\x18\x06 \x01(\x04R\tpeakBytes\x12\x17\n" +
+	"\afull_ms\x18\a \x01(\x03R\x06fullMs\x12\x1d\n" +
+	"\n" +
+	"full_print\x18\b \x01(\x06R\tfullPrint\"Y\n" +
 	"\n" +
 	"Generation\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +

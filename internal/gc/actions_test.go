@@ -165,8 +165,8 @@ func (w *world) readsBack(snapshots ...snapshot) {
 	time.Sleep(storeLag)
 	ctx, cancel := context.WithTimeout(w.ctx, time.Hour)
 	defer cancel()
-	log := w.newLog(0, nil)
-	s, err := log.Reach(ctx, nil, w.root.now().Head)
+	log := w.newLog(nil)
+	s, err := log.Reach(ctx, nil, w.root.Root().Head)
 	w.must(err)
 	for _, want := range snapshots {
 		v, err := log.Open(ctx, s, want.version, nil)

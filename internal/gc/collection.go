@@ -123,7 +123,7 @@ func (c *collection) look(ctx context.Context) error {
 	}
 	s, err := c.cfg.Latest(ctx)
 	if err == nil {
-		c.state, c.books = s, c.cfg.Log.Books(ctx, s)
+		c.state, c.books = s, books.Open(impatient{ctx, c.cfg.Log.Depot}, s.Books)
 	}
 	return err
 }

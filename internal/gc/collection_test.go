@@ -19,13 +19,8 @@ func (w *world) running() {
 	go w.gc.Run(ctx)
 }
 
-func bothWaysOfFolding(t *testing.T, test func(*world)) {
-	t.Run("now and then", func(t *testing.T) { inWorld(t, test) })
-	t.Run("in every commit", func(t *testing.T) { inWorldWith(t, options{1, -1}, test) })
-}
-
 func TestEmptiedTreeShrinksAndFallsSilent(t *testing.T) {
-	bothWaysOfFolding(t, func(w *world) {
+	inWorld(t, func(w *world) {
 		w.running()
 		var peak int64
 		for i := range 20 {
@@ -160,11 +155,16 @@ func TestAnotherServerResumesATrace(t *testing.T) {
 		s.kill()
 		<-s.result
 		w.fill(1, "/newer")
-		w.age()
+		time.Sleep(w.gc.cfg.ticketLife() + time.Second)
 		if c := w.collect(Request{Routine: true}); c.GetFrom() != 0 || c.GetTracedBlocks() > whole-40 {
 			t.Errorf("it traced %d blocks of %d, from %d", c.GetTracedBlocks(), whole, c.GetFrom())
 		}
 		w.readsBack(w.snapshot())
+		w.destroy("/old")
+		w.age()
+		if c := w.collect(Request{}); c.GetLiveBytes() > 100_000 {
+			t.Errorf("%d bytes live on, by the marks of a trace that has ended", c.GetLiveBytes())
+		}
 		w.leaksNothing()
 	})
 }
@@ -194,6 +194,21 @@ func TestCollectorDoesNotWaitForItsOwnAbandonedTicket(t *testing.T) {
 		}
 		if w.collect(Request{Routine: true}).GetStep() != "done" {
 			t.Error("the next collection did not run")
+		}
+	})
+}
+
+// No census sees the file: it is in no fold, only in the commits that the name holds.
+func TestQuietTreeGivesUpWhatAReleasedNameHeld(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.running()
+		chunk, large := w.upload("/large", time.Minute)
+		w.do(large, name("held", 0))
+		w.do(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: "/large"}}})
+		time.Sleep(5 * time.Minute)
+		w.do(release("held"))
+		if time.Sleep(5 * time.Minute); w.stored(chunk) {
+			t.Error("the file is still stored")
 		}
 	})
 }

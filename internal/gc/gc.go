@@ -120,7 +120,7 @@ func New(cfg Config) *Collector {
 		cfg:        cfg,
 		bytes:      rate.NewLimiter(rate.Limit(cfg.Rate), 2*block.PackSize),
 		deletes:    rate.NewLimiter(deletesPerSecond, deleteBatch),
-		renewEvery: ticketLife / 3,
+		renewEvery: cfg.ticketLife() / 3,
 		saveEvery:  2 * time.Minute,
 		turn:       make(chan struct{}, 1),
 		cursors:    map[string]string{},

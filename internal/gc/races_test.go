@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/namespace"
 )
@@ -270,29 +272,29 @@ func TestPinRenewedAsItIsAboutToBeExpired(t *testing.T) {
 
 func TestFoldStoredAndNotYetCommitted(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.gate.closeAt(string(commit.BeforeAnnounce))
+		stored := w.node.StopAt(commit.BeforeAnnounce)
 		w.fill(20, "/new")
-		<-w.gate.reached
+		stored.Await()
 		time.Sleep(storeLag)
 		w.collect(Request{})
-		close(w.gate.open)
+		stored.Release()
 		w.age()
 		w.readsBack(w.snapshot())
 	})
 }
 
-func TestCommitStoredAndNotYetPublished(t *testing.T) {
+// The listing may show a commit of an epoch that the sweep's books know nothing of, and none of those before it.
+func TestCommitStoredAfterTheSweepsSnapshot(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.fill(1, "/first")
-		w.age()
-		s := w.stopAt(BeforeSweep)
-		w.must(w.root.depose(w.ctx)) // so that the sweep's books name no epoch for what follows
-		w.fill(20, "/new")
-		fresh := w.snapshot()
-		w.fill(1, "/newer")
-		w.age()
-		w.must(s.wake())
-		w.readsBack(fresh)
+		c := &collection{Collector: w.gc}
+		w.must(c.look(w.ctx))
+		w.depose()
+		w.fill(1, "/second")
+		key := w.log.Depot.Layout.Pack(w.root.Root().Head.Pack())
+		if v, err := c.judgeCommit(&kept{horizon: c.state.Fold}, key); v == drop || err != nil {
+			t.Errorf("the head is judged %d: %v", v, err)
+		}
 	})
 }
 
@@ -310,14 +312,15 @@ func TestGraftStoredAndNotYetCommitted(t *testing.T) {
 
 func TestLostEpochLeavesOrphans(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.gate.closeAt(string(commit.BeforeAnnounce))
+		folded := w.node.StopAt(commit.BeforeAnnounce)
 		w.fill(20, "/new")
-		<-w.gate.reached
-		lost := w.root.now()
-		w.must(w.root.depose(w.ctx))
-		close(w.gate.open)
+		folded.Await()
+		stored, lost := w.node.StopAt(commit.BeforeSwing), w.root.Root()
+		w.node.Send(committest.WriteOf(mkdir("/twice")))
+		stored.Await()
+		w.depose()
+		w.do(name("held", 0)) // so that the orphan's number is one that is kept
 		w.fill(1, "/more")
-		w.do(name("held", 0))
 		orphan := w.log.Depot.Layout.Pack(chain.ID{Number: lost.Head.Number + 1, Epoch: lost.Epoch}.Pack())
 		if !w.stored(orphan) {
 			t.Fatal("the lost epoch stored no commit")
@@ -361,7 +364,7 @@ func TestHedgedPutLandsAfterItsKeyWasDeleted(t *testing.T) {
 
 // coldReader returns a server with nothing cached that knows the books as they are now, and a file's body.
 func (w *world) coldReader(path string) (chain.Log, *block.Ref) {
-	s, log := w.latest(), w.newLog(0, w)
+	s, log := w.latest(), w.newLog(w)
 	log.Depot.Guide(s.Number, s.Books)
 	found, err := namespace.NewReader(w.log.Depot.Source(w.ctx)).Lookup(s.Root, path)
 	w.must(err)
@@ -435,6 +438,29 @@ func TestTraceThatCannotReadCondemnsNothing(t *testing.T) {
 		w.age()
 		if c, err := w.gc.Collect(w.ctx, Request{}); err == nil || c.GetDeletedObjects() > 0 {
 			t.Errorf("%d objects were deleted, and the error is %v", c.GetDeletedObjects(), err)
+		}
+	})
+}
+
+// With no ticket to lose, only patience ends its wait for books that another collector has deleted.
+func TestSweeperWakesToFindItsBooksGone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for i := range 100 {
+			w.do(name(fmt.Sprint("v", i), 1))
+		}
+		w.age()
+		sleeper := &collection{Collector: w.newCollector(nil)}
+		sleeper.cfg.Log.Depot.Peers = nil
+		w.must(sleeper.look(w.ctx))
+		for i := range 10 {
+			w.do(release(fmt.Sprint("v", 10*i)))
+			w.age()
+			w.collect(Request{})
+		}
+		w.age()
+		_, err := books.Names.Get(sleeper.books, "v5")
+		if w.refused(err, api.Code_UNAVAILABLE); w.ctx.Err() != nil {
+			t.Error("it waited for ever")
 		}
 	})
 }

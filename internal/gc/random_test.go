@@ -24,7 +24,7 @@ type churn struct {
 func TestEveryKeptVersionReadsBack(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			every := []time.Duration{foldEvery, foldEvery, time.Second, -1}[seed%4]
+			every := []time.Duration{foldEvery, foldEvery, time.Second, time.Millisecond}[seed%4]
 			inWorldWith(t, options{seed, every}, func(w *world) {
 				c := &churn{world: w}
 				w.do(mkdir("/0"), mkdir("/1"), mkdir("/2"))
@@ -113,7 +113,7 @@ func (c *churn) step() (err error) {
 	case 12:
 		err = c.useTrash(other)
 	case 13:
-		err = c.root.depose(c.ctx)
+		c.depose()
 	}
 	return err
 }

@@ -17,8 +17,9 @@ const (
 	// maxDamaged is how many damaged copies it takes to believe that the damage is in the store.
 	maxDamaged = 8
 	// showPatience is how long a collection waits for the store to show a pack before it is abandoned.
-	showPatience = 2 * time.Minute
-	showPause    = 250 * time.Millisecond
+	showPatience  = 2 * time.Minute
+	booksPatience = 20 * time.Second
+	showPause     = 250 * time.Millisecond
 )
 
 // untilShown repeats a request for as long as the store says that a pack is missing.
@@ -61,6 +62,24 @@ func (c *collection) get(ctx context.Context, id block.PackID, r objstore.Range)
 func (c *collection) recent(id block.PackID) []byte {
 	return c.cfg.Log.Depot.Offer(depot.Want{Pack: id})
 }
+
+// impatient is a collection's way to the books. If it has slept, those of its
+// snapshot may have been collected since, and the depot would wait for them for ever.
+type impatient struct {
+	ctx   context.Context
+	depot *depot.Depot
+}
+
+func (s impatient) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if value, err := s.depot.Resident().Load(ref, decode); !errors.Is(err, block.ErrCold) {
+		return value, err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, booksPatience)
+	defer cancel()
+	return s.depot.Source(ctx).Load(ref, decode)
+}
+
+func (impatient) Prefetch([]*block.Ref, block.Decoder) {}
 
 // packSource yields the blocks of one pack, from bytes of the object that holds it.
 type packSource struct {

@@ -1,15 +1,20 @@
 package gc
 
 import (
+	"hash/fnv"
+
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/namespace"
+	"github.com/coppicefs/coppice/internal/wire"
 )
 
 const (
 	// idleCommits is how many commits may follow a collection before they are worth
 	// one of their own. Without it, each collection's commits would call for the next.
 	idleCommits = 16
+	// quietBytesPerMs spaces the full traces of a quiet tree: one of 100 GiB has to wait 10 days.
+	quietBytesPerMs = 128
 	// maxCensus bounds the items of trash that a census counts. It only steers the schedule.
 	maxCensus = 1 << 16
 )
@@ -19,7 +24,7 @@ const (
 // What survives a collection becomes one generation, which is traced again once
 // half its size has been written since. So generations grow geometrically, and the
 // work for each byte written is logarithmic in the size of the tree. Deletes make
-// garbage without writing, so a census that has fallen by a quarter traces everything.
+// garbage without writing, and for those see fullIsDue.
 type schedule struct {
 	from    uint64 // packs with a lower number are neither traced nor judged
 	nursery uint64 // no collection has judged the packs from here on
@@ -27,27 +32,34 @@ type schedule struct {
 }
 
 // census measures what is kept, roughly: versions share most of what they hold, so the largest stands for all.
-func (k *kept) census(b books.Books) (entries, bytes uint64, err error) {
-	add := func(e *namespace.Entry) {
-		t := e.Totals()
-		entries, bytes = entries+t.Files+t.Dirs, bytes+t.Bytes
-	}
-	add(k.horizon.Root)
+type census struct {
+	entries, bytes uint64
+	print          uint64 // changes when the roots do
+}
+
+func (k *kept) census(b books.Books) (census, error) {
+	sum := k.horizon.Root.Totals()
 	counted := 0
 	for item, err := range books.Trash.Scan(b, "") {
 		if err != nil {
-			return 0, 0, err
+			return census{}, err
 		}
 		if counted++; counted > maxCensus || books.Number(item.Key) > k.horizon.Number {
 			break
 		}
-		add(item.Entry)
+		t := item.Entry.Totals()
+		sum = namespace.Totals{Bytes: sum.Bytes + t.Bytes, Files: sum.Files + t.Files, Dirs: sum.Dirs + t.Dirs}
 	}
+	c := census{entries: sum.Files + sum.Dirs, bytes: sum.Bytes}
+	roots := wire.AppendUint(wire.AppendUint(nil, k.horizon.Root.Changed), c.entries)
 	for _, held := range k.tails {
 		t := held.fold.Root.Totals()
-		entries, bytes = max(entries, t.Files+t.Dirs), max(bytes, t.Bytes)
+		c.entries, c.bytes, roots = max(c.entries, t.Files+t.Dirs), max(c.bytes, t.Bytes), wire.AppendUint(roots, held.last)
 	}
-	return entries, bytes, nil
+	hash := fnv.New64a()
+	hash.Write(roots)
+	c.print = hash.Sum64()
+	return c, nil
 }
 
 func (c *collection) lastSchedule() (*books.Schedule, error) {
@@ -58,8 +70,26 @@ func (c *collection) lastSchedule() (*books.Schedule, error) {
 	return row.Value, err
 }
 
-func shrunk(last *books.Schedule, entries, bytes uint64) bool {
-	return entries < last.GetPeakEntries()-last.GetPeakEntries()/4 || bytes < last.GetPeakBytes()-last.GetPeakBytes()/4
+// changedSince reports whether the tree at the horizon is another than the last collection saw.
+func (k *kept) changedSince(last *books.Schedule) bool {
+	return k.horizon.Root.Changed > max(1, last.GetHorizon())
+}
+
+// fullIsDue reports whether to trace everything: at once if the census has fallen by
+// a quarter, and for lesser losses when the tree is quiet, so that all garbage goes in the end.
+func (c *collection) fullIsDue(k *kept, last *books.Schedule, now census) bool {
+	fallen := func(n, peak uint64) bool { return n < peak-peak/4 }
+	if fallen(now.entries, last.GetPeakEntries()) || fallen(now.bytes, last.GetPeakBytes()) {
+		return true
+	}
+	if k.changedSince(last) || last.GetFullMs() == 0 || now.print == last.GetFullPrint() {
+		return false
+	}
+	var size uint64
+	for _, g := range last.GetGenerations() {
+		size += g.GetSize()
+	}
+	return c.nowMs()-last.GetFullMs() >= int64(size/quietBytesPerMs)
 }
 
 // due reports whether a routine collection has anything to gain.
@@ -75,15 +105,15 @@ func (c *collection) due(limit uint64) (bool, error) {
 		return false, err
 	}
 	_, next, err := c.nextHorizon(limit)
-	if err != nil || next.Root.Changed > max(1, last.GetHorizon()) || next.Number > last.GetEnded()+idleCommits {
-		return true, err
-	}
-	k, err := c.keptFrom(next)
 	if err != nil {
 		return false, err
 	}
-	entries, bytes, err := k.census(c.books)
-	return shrunk(last, entries, bytes), err
+	k, err := c.keptFrom(next)
+	if err != nil || k.changedSince(last) || next.Number > last.GetEnded()+idleCommits {
+		return true, err
+	}
+	now, err := k.census(c.books)
+	return c.fullIsDue(k, last, now), err
 }
 
 func (c *collection) schedule(k *kept) (*schedule, error) {
@@ -91,33 +121,39 @@ func (c *collection) schedule(k *kept) (*schedule, error) {
 	if err != nil {
 		return nil, err
 	}
+	now, err := k.census(c.books)
+	if err != nil {
+		return nil, err
+	}
 	sched := &schedule{from: s.GetHorizon() + 1, nursery: s.GetHorizon() + 1, next: s}
-	written, err := writtenBetween(c.books, sched.nursery, k.horizon.Number)
-	if err != nil {
+	if !c.Routine || c.fullIsDue(k, s, now) {
+		s.Generations = nil
+	} else if err := sched.reachBack(c.books, k); err != nil {
 		return nil, err
 	}
-	entries, bytes, err := k.census(c.books)
-	if err != nil {
-		return nil, err
+	if len(s.GetGenerations()) == 0 {
+		sched.from, s.PeakEntries, s.PeakBytes, s.FullMs, s.FullPrint = 0, 0, 0, c.nowMs(), now.print
 	}
-	full := !c.Routine || shrunk(s, entries, bytes)
-	unfinished, err := books.Checkpoints.Get(c.books, "")
+	s.Horizon, s.BooksSince = k.horizon.Number, k.horizon.BooksSince
+	s.PeakEntries, s.PeakBytes = max(s.GetPeakEntries(), now.entries), max(s.GetPeakBytes(), now.bytes)
+	return sched, nil
+}
+
+// reachBack takes in the oldest generation that is due, or that an unfinished trace began from, and all after it.
+func (s *schedule) reachBack(b books.Books, k *kept) error {
+	written, err := writtenBetween(b, s.nursery, k.horizon.Number)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for i, g := range s.GetGenerations() {
+	unfinished, err := books.Checkpoints.Get(b, "")
+	for i, g := range s.next.GetGenerations() {
 		resumes := unfinished.Value != nil && unfinished.Value.GetFrom() == g.GetFrom()
-		if g.WrittenSince += written; full || resumes || 2*g.GetWrittenSince() >= g.GetSize() {
-			sched.from, s.Generations = g.GetFrom(), s.GetGenerations()[:i]
+		if g.WrittenSince += written; resumes || 2*g.GetWrittenSince() >= g.GetSize() {
+			s.from, s.next.Generations = g.GetFrom(), s.next.GetGenerations()[:i]
 			break
 		}
 	}
-	if len(s.GetGenerations()) == 0 {
-		sched.from, s.PeakEntries, s.PeakBytes = 0, 0, 0
-	}
-	s.Horizon, s.BooksSince = k.horizon.Number, k.horizon.BooksSince
-	s.PeakEntries, s.PeakBytes = max(s.GetPeakEntries(), entries), max(s.GetPeakBytes(), bytes)
-	return sched, nil
+	return err
 }
 
 // after returns the row for the next collection, given the bytes that this one left.

@@ -13,7 +13,7 @@ import (
 )
 
 // ticketLife is how long a silent collector keeps routine collections elsewhere waiting.
-const ticketLife = 15 * time.Second
+func (c Config) ticketLife() time.Duration { return min(max(c.History/2, 3*time.Second), time.Minute) }
 
 // ticket is a collection's right to commit, and what its packs are named after.
 type ticket struct {
@@ -56,7 +56,7 @@ func (c *collection) takeTicket(ctx context.Context) error {
 		return err
 	}
 	c.nonce = chain.Nonce()
-	take := &api.TakeLease{Nonce: c.nonce, Seconds: uint32(ticketLife.Seconds())}
+	take := &api.TakeLease{Nonce: c.nonce, Seconds: uint32(c.cfg.ticketLife().Seconds())}
 	changes := []books.Change{books.Settings.Set(books.CollectorKey, &books.Setting{Value: take.GetNonce()})}
 	if old.Value != nil {
 		changes = append(changes, books.EndLease(old)...)
@@ -91,7 +91,7 @@ func (t *ticket) commit(ctx context.Context, e edit) error {
 	if t.lease == nil {
 		return errRevoked
 	}
-	renewed := &books.Lease{Who: t.lease.GetWho(), ExpiresMs: t.cfg.Now().Add(ticketLife).UnixMilli()}
+	renewed := &books.Lease{Who: t.lease.GetWho(), ExpiresMs: t.cfg.Now().Add(t.cfg.ticketLife()).UnixMilli()}
 	e.change = append(e.change, books.Leases.Set(t.String(), renewed))
 	err := t.send(ctx, e)
 	if err == nil {

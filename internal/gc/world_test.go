@@ -1,7 +1,6 @@
 package gc
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -14,10 +13,10 @@ import (
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/commit/committest"
 	"github.com/coppicefs/coppice/internal/depot"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/objstore"
-	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/replica"
 	"github.com/coppicefs/coppice/internal/wire"
 )
@@ -37,12 +36,11 @@ type world struct {
 	rand    *rand.Rand
 	fake    *fakestore.InProcess
 	store   objstore.Store
-	root    *oneRegister
+	root    *committest.Register
 	log     chain.Log // the committer's
 	replica *replica.Replica
-	commits *commit.Committer
+	node    *committest.Node
 	gc      *Collector
-	gate    gate // of the committer
 }
 
 type options struct {
@@ -59,33 +57,25 @@ func inWorldWith(t *testing.T, o options, test func(*world)) {
 
 func bubble(t *testing.T, o options, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
-		var wg sync.WaitGroup
-		defer wg.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Hour)
 		defer cancel()
 		w := &world{t: t, ctx: ctx, rand: rand.New(rand.NewPCG(o.seed, 0)), fake: fakestore.NewInProcess(fakestore.Hostile(), o.seed)}
-		w.store = objstore.Retry(w.fake)
-		w.root = &oneRegister{value: chain.NewRoot().Encode(), changed: make(chan struct{})}
-		w.log = w.newLog(64<<20, nil)
-		quiet := slog.New(slog.DiscardHandler)
-		w.replica = replica.New(w.log, w.root, quiet)
-		w.commits = commit.New(commit.Config{
-			Options: commit.Options{FoldEvery: o.foldEvery, Reach: func(ctx context.Context, p commit.Point) { w.gate.reach(ctx, string(p)) }},
-			Log:     w.log, Register: w.root, Replica: w.replica, Logger: quiet,
-		})
-		wg.Go(func() { w.replica.Run(ctx) })
-		wg.Go(func() { w.commits.Run(ctx) })
+		cluster := committest.New(t, w.fake)
+		w.store, w.root = objstore.Retry(w.fake), cluster.Register
+		w.node = cluster.Lead("committer", commit.Options{FoldEvery: o.foldEvery})
+		w.log, w.replica = w.node.Log, w.node.Replica
 		w.gc = w.newCollector(nil)
 		test(w)
 		cancel()
+		w.node.Kill()
 		time.Sleep(time.Minute) // reads in flight see that it is over
 	})
 }
 
 // newLog returns the way to the store of a server that has nothing cached.
-func (w *world) newLog(recent int64, peers depot.Peers) chain.Log {
+func (w *world) newLog(peers depot.Peers) chain.Log {
 	return chain.Log{Depot: depot.New(w.ctx, depot.Config{
-		Layout: w.root.now().Tree, Store: w.store, Bulk: w.store, Peers: peers, CacheBytes: 64 << 20, RecentBytes: recent,
+		Layout: w.root.Root().Tree, Store: w.store, Bulk: w.store, Peers: peers, CacheBytes: 64 << 20,
 	})}
 }
 
@@ -98,7 +88,7 @@ func (w *world) Ask(_ context.Context, want depot.Want, _ bool) []byte {
 func (w *world) newCollector(g *gate) *Collector {
 	return New(Config{
 		Options: Options{Reach: func(ctx context.Context, p Point) { g.reach(ctx, string(p)) }},
-		History: history, Trash: trashLife, Log: w.newLog(0, w), Logger: slog.New(slog.DiscardHandler), Latest: w.replica.Latest,
+		History: history, Trash: trashLife, Log: w.newLog(w), Logger: slog.New(slog.DiscardHandler), Latest: w.replica.Latest,
 		Commit: func(ctx context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
 			return w.submit(ctx, &commit.Request{Who: "the collector", Amendment: a}, ops...)
 		},
@@ -108,11 +98,11 @@ func (w *world) newCollector(g *gate) *Collector {
 func (w *world) submit(ctx context.Context, req *commit.Request, ops ...*api.Op) (uint64, error) {
 	req.Write = &api.Write{
 		Client:   wire.AppendFixed(wire.AppendFixed(nil, chain.Nonce()), chain.Nonce()),
-		Sequence: 1, Awaited: 1, Since: w.root.now().Head.Number, Ops: ops,
+		Sequence: 1, Awaited: 1, Since: w.root.Root().Head.Number, Ops: ops,
 	}
 	for ctx.Err() == nil {
 		answer := make(chan *api.Outcome, 1)
-		w.commits.Submit(req, func(o *api.Outcome) { answer <- o })
+		w.node.Committer.Submit(req, func(o *api.Outcome) { answer <- o })
 		select {
 		case o := <-answer:
 			if o.GetError() == nil {
@@ -219,47 +209,11 @@ func (s *sleeper) wake() error {
 	return <-s.result
 }
 
-// oneRegister is a register with one member, which always leads.
-type oneRegister struct {
-	mu      sync.Mutex
-	value   []byte
-	changed chan struct{}
-}
-
-func (r *oneRegister) Watch() (register.View, <-chan struct{}) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return register.View{Value: r.value, Leader: "one", Leading: true}, r.changed
-}
-
-func (r *oneRegister) Read(context.Context) ([]byte, error) {
-	view, _ := r.Watch()
-	return view.Value, nil
-}
-
-func (r *oneRegister) Swap(_ context.Context, old, next []byte) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !bytes.Equal(r.value, old) {
-		return register.ErrConflict
-	}
-	close(r.changed)
-	r.value, r.changed = next, make(chan struct{})
-	return nil
-}
-
-func (r *oneRegister) now() chain.Root {
-	view, _ := r.Watch()
-	root, _ := chain.DecodeRoot(view.Value)
-	return root
-}
-
-// depose ends the committer's term, as a rival that died at once would.
-func (r *oneRegister) depose(ctx context.Context) error {
-	root := r.now()
-	old := root.Encode()
-	root.Epoch = root.Epoch.Next()
-	return r.Swap(ctx, old, root.Encode())
+// depose ends the committer's term, and lets it begin another.
+func (w *world) depose() {
+	w.root.Lead()
+	committest.Pass(time.Millisecond)
+	w.root.Lead("committer")
 }
 
 // booksOnly is a peer that has the books in memory, and nothing of the tree.
