@@ -96,12 +96,12 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 	if err := c.condemn(ctx, p); err != nil {
 		return err
 	}
-	c.step("compacting")
-	if err := c.compact(ctx, p.sparse); err != nil {
+	c.step("sweeping")
+	if err := c.sweep(ctx); err != nil {
 		return err
 	}
-	c.step("sweeping")
-	if err := c.sweep(ctx); err != nil || c.DryRun {
+	c.step("compacting")
+	if err := c.compact(ctx, p.sparse); err != nil || c.DryRun {
 		return err
 	}
 	c.cfg.Reach(ctx, BeforeFinish)

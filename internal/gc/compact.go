@@ -89,8 +89,7 @@ func (c *collection) compact(ctx context.Context, sparse []*candidate) error {
 			c.report.CopiedBytes += m.size
 			c.doom(m.sources)
 		}
-		c.step("compacting")
-		if err := c.deleteDoomed(ctx); err != nil {
+		if err := c.deleteDoomed(ctx, AfterForward); err != nil {
 			return err
 		}
 	}

@@ -71,7 +71,7 @@ func (c *collection) condemnPacks(ctx context.Context, dead []*candidate) error 
 	}
 	c.report.DeadPacks += uint64(len(dead))
 	c.doom(dead)
-	return c.deleteDoomed(ctx)
+	return c.deleteDoomed(ctx, BeforeDelete)
 }
 
 func (c *collection) condemnUploads(ctx context.Context, dead []upload) error {
@@ -88,18 +88,18 @@ func (c *collection) condemnUploads(ctx context.Context, dead []upload) error {
 	}
 	c.report.DeadUploads += uint64(len(dead))
 	c.doomed = append(c.doomed, chunks...)
-	return c.deleteDoomed(ctx)
+	return c.deleteDoomed(ctx, BeforeDelete)
 }
 
 // deleteDoomed deletes what has just been condemned.
-func (c *collection) deleteDoomed(ctx context.Context) error {
+func (c *collection) deleteDoomed(ctx context.Context, at Point) error {
 	doomed := c.doomed
 	c.doomed = nil
 	if !c.DryRun {
 		if err := sleep(ctx, c.cfg.slack()); err != nil {
 			return err
 		}
-		c.cfg.Reach(ctx, BeforeDelete)
+		c.cfg.Reach(ctx, at)
 	}
 	return c.delete(ctx, doomed)
 }

@@ -14,7 +14,7 @@
 //
 // A collection goes in this order, and may be abandoned anywhere:
 //
-//	ticket ─▶ expire ─▶ horizon ─▶ trace ─▶ plan ─▶ condemn, delete ─▶ copy, commit, delete ─▶ sweep
+//	ticket ─▶ expire ─▶ horizon ─▶ trace ─▶ plan ─▶ condemn, delete ─▶ sweep ─▶ copy, commit, delete
 //
 // To condemn an object is to remove its row. If the collector dies before the
 // delete, the object is an orphan like any other, and a later sweep finds it.
@@ -46,10 +46,11 @@ const (
 	BeforeTrace     Point = "before-trace"     // it has its snapshot of the books
 	AfterCheckpoint Point = "after-checkpoint" // only in a long trace
 	BeforeCondemn   Point = "before-condemn"
-	BeforeDelete    Point = "before-delete" // and again for the sources of each round of copies
+	BeforeDelete    Point = "before-delete"
+	BeforeSweep     Point = "before-sweep"
 	BeforeCopy      Point = "before-copy"
 	BeforeForward   Point = "before-forward" // copies are stored and readable, and no row names them
-	BeforeSweep     Point = "before-sweep"
+	AfterForward    Point = "after-forward"  // and their sources are not deleted yet
 	BeforeFinish    Point = "before-finish"
 )
 

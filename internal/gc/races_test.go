@@ -18,8 +18,8 @@ import (
 )
 
 var points = []Point{
-	BeforeExpiry, BeforeHorizon, BeforeTrace, AfterCheckpoint, BeforeCopy,
-	BeforeForward, BeforeCondemn, BeforeDelete, BeforeSweep, BeforeFinish,
+	BeforeExpiry, BeforeHorizon, BeforeTrace, AfterCheckpoint, BeforeCondemn, BeforeDelete,
+	BeforeSweep, BeforeCopy, BeforeForward, AfterForward, BeforeFinish,
 }
 
 // litter leaves every kind of work for a collection: dead packs, sparse ones, a dead upload and an abandoned one.
