@@ -19,3 +19,12 @@ was at the edges: one damaged block or one odd request could stop everybody.
 | A forwarded write was not checked again, and one with an empty path crashed the committer. | Check it. | `server.TestAMalformedForwardedWriteIsRefused` |
 | A change with an empty path, or one that removed `/`, decoded and then crashed its replay. | Refuse to decode it. | `namespace.FuzzChange` |
 | Updating a file reset its directory's mtime, but only if the file was made in the same commit, so the answer depended on batching. | Only linking and unlinking do that. | `namespace.TestAnUpdateLeavesItsParentsTimeAlone` |
+
+## Found by the simulation
+
+Seeds are those of the commit before each fix; [simulation.md](simulation.md) says how far a seed repeats.
+
+| what happened | the fix | test |
+|---|---|---|
+| A second committer that was outrun while idle never noticed, so its replica never rebased. Once that base was collected, every write failed before it could lose a swing, and the server was stuck for good (seed 1019). | A term ends as soon as a later epoch has committed. | `commit.TestAnIdleCommitterNoticesThatItWasOutrun` |
+| Restoring an item that was still in the trash was refused as expired, for good, because the version in which the server had looked it up fell behind the horizon (seed 93). So was any restore whose ticket a clock jump had ended. | Those are "unavailable", and the retry prepares again. | `commit.TestRestoringTrashIsNotRefusedForTheAgeOfItsPreparation` |

@@ -127,15 +127,8 @@ func (tx transaction) graft(index int, op *api.Copy) error {
 	if entry.Decode(in); in.Close() != nil {
 		return api.Errorf(api.Code_INTERNAL, "", "the server did not prepare the source")
 	}
-	if g.GetVersion() != 0 {
-		if err := tx.draft.Books().CheckBase(g.GetVersion(), g.GetBase()); err != nil {
-			return err
-		}
-	}
-	if g.GetTicket() != nil {
-		if err := tx.useTicket(g.GetTicket()); err != nil {
-			return err
-		}
+	if err := tx.secure(g, op); err != nil {
+		return err
 	}
 	effect, err := tx.draft.Tree.Graft(op, entry)
 	if err != nil {
@@ -146,6 +139,25 @@ func (tx transaction) graft(index int, op *api.Copy) error {
 		rows = append(rows, books.Packs.Set(pack.GetId(), &books.Pack{Added: tx.commit.Number, Size: pack.GetSize()}))
 	}
 	return cmp.Or(tx.draft.Set(rows...), tx.draft.Record(effect, tx.GetWho()))
+}
+
+// secure checks that the collector has left a graft's blocks alone. Only a version that
+// the client named is refused as expired. The graft's ticket, and the version in which
+// an item of the trash was found, were the server's choice, and a retry chooses afresh.
+func (tx transaction) secure(g *Graft, op *api.Copy) (err error) {
+	if g.GetVersion() != 0 {
+		err = tx.draft.Books().CheckBase(g.GetVersion(), g.GetBase())
+	}
+	if err != nil && op.GetAt().GetWhich() != nil {
+		return err
+	}
+	if err == nil && g.GetTicket() != nil {
+		err = tx.useTicket(g.GetTicket())
+	}
+	if errors.Is(err, api.Code_EXPIRED) {
+		return api.Errorf(api.Code_UNAVAILABLE, "", "the collector overtook the preparation of the source")
+	}
+	return err
 }
 
 func (tx transaction) takeTrash(op *api.Op, id string) (*books.Trashed, error) {

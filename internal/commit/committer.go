@@ -189,8 +189,26 @@ func (c *Committer) lead(ctx context.Context) error {
 	}
 	c.Terms.Add(1)
 	c.cfg.Logger.Info("committing", "epoch", t.epoch.Number, "version", t.head.Load().Number)
+	go func() { end(c.awaitRival(ctx, t.epoch)) }()
 	t.run(ctx, end)
 	return context.Cause(ctx)
+}
+
+// awaitRival returns once a later epoch has committed. A term cannot count on a
+// lost swing to tell it so: it may have nothing to swing, or fail each request
+// for blocks that have been collected since, and meanwhile its replica waits for it.
+func (c *Committer) awaitRival(ctx context.Context, ours chain.Epoch) error {
+	for {
+		view, changed := c.cfg.Register.Watch()
+		if root, err := chain.DecodeRoot(view.Value); err == nil && root.Head.Epoch.Number > ours.Number {
+			return errOutrun
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }
 
 // takeOver swings a new epoch, which voids every swing of older ones, and loads the state to build on.

@@ -123,7 +123,9 @@ func (q *queue) giveBack(taken ...*pending) {
 		}
 		l.items = slices.Insert(l.items, 0, front...)
 	}
-	q.signal()
+	if len(q.small.items)+len(q.bulk.items) > 0 {
+		q.signal()
+	}
 }
 
 // take returns the next batch, of about maxOps operations at most. Bulk loads

@@ -35,6 +35,9 @@ func (t *tree) prepareGrafts(ctx context.Context, req *commit.Request) *api.Erro
 			graft.Version, graft.Base = from.Number, from.Base
 			err = t.replica.Explain(ctx, from.Number, t.foldGraft(ctx, req.GetWho(), entry, graft))
 		}
+		if op.GetRestoreTrash() != nil && errors.Is(err, api.Code_EXPIRED) { // the version that it was looked up in, not the item
+			err = api.Errorf(api.Code_UNAVAILABLE, "", "the collector overtook the preparation of the source")
+		}
 		if size += len(graft.GetEntry()); err == nil && size > api.MaxWrite {
 			err = api.Errorf(api.Code_INVALID, "", "what a write restores cannot come to over %d bytes", api.MaxWrite)
 		}
