@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/books"
@@ -49,7 +52,15 @@ func NewGate(keys *Keys, tree Tree, now func() time.Time) *Gate {
 
 // ServerOptions put the gate before all of a server's services.
 func (g *Gate) ServerOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(g.unary), grpc.ChainStreamInterceptor(g.Stream)}
+	return []grpc.ServerOption{grpc.InTapHandle(g.tap), grpc.ChainUnaryInterceptor(g.unary), grpc.ChainStreamInterceptor(g.Stream)}
+}
+
+// tap turns a stranger away on its headers. An interceptor alone would let it send 64 MiB for each call first.
+func (g *Gate) tap(ctx context.Context, info *tap.Info) (context.Context, error) {
+	if _, denial := g.identify(ctx, info.FullMethodName); denial != nil {
+		return ctx, status.Error(codes.PermissionDenied, denial.GetDetail())
+	}
+	return ctx, nil
 }
 
 func (g *Gate) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
@@ -74,19 +85,30 @@ func (g *Gate) Stream(service any, s grpc.ServerStream, info *grpc.StreamServerI
 
 var keyHolderPass = &Pass{rights: rights{almighty("", keyHolder)}}
 
-func (g *Gate) admit(ctx context.Context, method string, req any) (*Pass, *api.Error) {
+// identify returns the id of the token whose secret the caller has, or keyHolder. It never waits.
+func (g *Gate) identify(ctx context.Context, method string) (string, *api.Error) {
 	bearer := bearerOf(ctx)
-	if g.keys.fromServer(ctx, bearer) {
-		return keyHolderPass, nil
-	}
-	id, genuine := g.keys.verify(bearer)
 	switch {
+	case g.keys.fromServer(ctx, bearer):
+		return keyHolder, nil
 	case betweenServers(method):
-		return nil, api.Errorf(api.Code_DENIED, "", "only a server with this cluster's keys may call that")
+		return "", api.Errorf(api.Code_DENIED, "", "only a server with this cluster's keys may call that")
 	case bearer == "":
-		return nil, api.Errorf(api.Code_DENIED, "", "no token was given")
-	case !genuine:
-		return nil, errNoSuchToken
+		return "", api.Errorf(api.Code_DENIED, "", "no token was given")
+	}
+	if id, genuine := g.keys.verify(bearer); genuine {
+		return id, nil
+	}
+	return "", errNoSuchToken
+}
+
+func (g *Gate) admit(ctx context.Context, method string, req any) (*Pass, *api.Error) {
+	id, err := g.identify(ctx, method)
+	switch {
+	case err != nil:
+		return nil, err
+	case id == keyHolder:
+		return keyHolderPass, nil
 	case diagnostic(method):
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, diagnosticPatience)
@@ -162,40 +184,4 @@ func unreadable(err error) *api.Error {
 		return e
 	}
 	return api.Errorf(api.Code_UNAVAILABLE, "", "checking the token: %s", e.GetDetail())
-}
-
-// guardedStream checks each message of a client's stream, in and out.
-type guardedStream struct {
-	grpc.ServerStream
-	ctx    context.Context
-	pass   *Pass
-	method string
-}
-
-func (s *guardedStream) Context() context.Context { return s.ctx }
-
-func (s *guardedStream) RecvMsg(m any) error {
-	if err := s.ServerStream.RecvMsg(m); err != nil {
-		return err
-	}
-	if denial := s.pass.call(s.method, m); denial != nil {
-		return denial
-	}
-	return nil
-}
-
-// SendMsg ends the stream of a token that is no longer live. A session stays
-// open instead: breaking it would leave the outcome of its writes unknown.
-func (s *guardedStream) SendMsg(m any) error {
-	if denial := s.pass.live(s.ctx); denial != nil {
-		frame, isSession := m.(*api.Responses)
-		if !isSession {
-			return denial
-		}
-		withhold(frame, denial)
-	}
-	if !s.pass.censor(m) {
-		return nil
-	}
-	return s.ServerStream.SendMsg(m)
 }

@@ -98,6 +98,13 @@ func TestEveryMethod(t *testing.T) {
 	}
 }
 
+func TestStrangerIsRefusedBeforeItSends(t *testing.T) {
+	l := newLab(t)
+	stream, err := l.connect("").NewStream(l.Context(), &grpc.StreamDesc{ClientStreams: true}, api.Tree_SignUpload_FullMethodName)
+	l.ok(err)
+	l.denied("no message yet", stream.RecvMsg(new(emptypb.Empty)))
+}
+
 // Not even an admin can join the register, swing its root, or send the committer a request in another's name.
 func TestOnlyServersCallEachOther(t *testing.T) {
 	for _, plaintext := range []bool{false, true} {

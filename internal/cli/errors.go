@@ -74,6 +74,8 @@ func report(cmd *cobra.Command, err error) {
 		advice = hinted.hint
 	} else if _, ok := errors.AsType[usageError](err); ok {
 		advice = fmt.Sprintf("see '%s --help'", cmd.CommandPath())
+	} else if text := err.Error(); strings.Contains(text, "server preface") || strings.Contains(text, "tls: ") { // gRPC keeps only the words
+		advice = "COPPICE_CA must name the cluster's ca.pem if its servers speak TLS, and be empty if they do not"
 	}
 	w := cmd.ErrOrStderr()
 	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
