@@ -38,21 +38,21 @@ func TestAnOpenFileFollowsItsRun(t *testing.T) {
 		t.Run(story.name, func(t *testing.T) {
 			for _, flags := range []int{os.O_CREATE, os.O_CREATE | os.O_EXCL} {
 				t.Run(fmt.Sprint("exclusive=", flags&os.O_EXCL != 0), func(t *testing.T) {
-					b := newBench(t)
-					m := b.mount(Config{})
-					b.ok(os.MkdirAll(m.at("run/task"), 0o755))
-					file, tx := b.open(m.at("run/task/f"), flags, "result"), b.other.Begin()
+					r := newRig(t)
+					m := r.mount(Config{})
+					r.ok(os.MkdirAll(m.at("run/task"), 0o755))
+					file, tx := r.open(m.at("run/task/f"), flags, "result"), r.other.Begin()
 					story.analyst(tx)
-					b.committed(tx.Commit(t.Context()))
+					r.committed(tx.Commit(t.Context()))
 					if err := file.Close(); story.want == "" {
-						b.fails(err, syscall.ESTALE)
-						b.kept(m, "result")
+						r.fails(err, syscall.ESTALE)
+						r.kept(m, "result")
 					} else {
-						b.ok(err)
-						b.holds(story.want, "result")
-						b.shows(m.at(story.want), "result")
+						r.ok(err)
+						r.holds(story.want, "result")
+						r.shows(m.at(story.want), "result")
 					}
-					if data, _, _ := b.other.ReadFile(t.Context(), "/run/task/f"); len(data) > 0 {
+					if data, _, _ := r.other.ReadFile(t.Context(), "/run/task/f"); len(data) > 0 {
 						t.Fatal("it was put back at the old path")
 					}
 				})
@@ -62,41 +62,41 @@ func TestAnOpenFileFollowsItsRun(t *testing.T) {
 }
 
 func TestAnOpenFileFollowsRenamesOnItsOwnMount(t *testing.T) {
-	b := newBench(t)
-	m := b.mount(Config{})
-	b.ok(os.Mkdir(m.at("run"), 0o755))
-	file := b.open(m.at("run/f.tmp"), os.O_CREATE, "1")
-	b.ok(os.Rename(m.at("run/f.tmp"), m.at("run/f")))
-	b.holds("/run/f", "1")
-	b.ok(os.Rename(m.at("run"), m.at("done")))
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("run"), 0o755))
+	file := r.open(m.at("run/f.tmp"), os.O_CREATE, "1")
+	r.ok(os.Rename(m.at("run/f.tmp"), m.at("run/f")))
+	r.holds("/run/f", "1")
+	r.ok(os.Rename(m.at("run"), m.at("done")))
 	_, err := file.WriteString("2")
-	b.ok(errors.Join(err, file.Close()))
-	b.holds("/done/f", "12")
-	b.lists(m.dir, "done")
+	r.ok(errors.Join(err, file.Close()))
+	r.holds("/done/f", "12")
+	r.lists(m.dir, "done")
 }
 
 func TestTheLastCloseWinsAndTheOtherIsInTheTrash(t *testing.T) {
-	b := newBench(t)
-	m, elsewhere := b.mount(Config{}), b.mount(Config{})
-	file := b.open(m.at("f"), os.O_CREATE|os.O_EXCL, "last")
-	b.write(elsewhere.at("f"), "earlier")
-	b.shows(m.at("f"), "earlier")
-	b.ok(file.Close())
-	b.shows(m.at("f"), "last")
-	b.shows(elsewhere.at("f"), "last")
-	if got := b.trash()["/f"]; len(got) != 1 || got[0] != uint64(len("earlier")) {
+	r := newRig(t)
+	m, elsewhere := r.mount(Config{}), r.mount(Config{})
+	file := r.open(m.at("f"), os.O_CREATE|os.O_EXCL, "last")
+	r.write(elsewhere.at("f"), "earlier")
+	r.shows(m.at("f"), "earlier")
+	r.ok(file.Close())
+	r.shows(m.at("f"), "last")
+	r.shows(elsewhere.at("f"), "last")
+	if got := r.trash()["/f"]; len(got) != 1 || got[0] != uint64(len("earlier")) {
 		t.Fatal("the trash has", got)
 	}
 }
 
 // races runs many rounds at once, each in a directory of its own.
-func (b *bench) races(round func(dir string) error) {
+func (r *rig) races(round func(dir string) error) {
 	var rounds sync.WaitGroup
 	for track := range 8 {
 		rounds.Go(func() {
 			for i := range 12 {
 				if err := round(fmt.Sprintf("/%d-%d", track, i)); err != nil {
-					b.Error(err)
+					r.Error(err)
 				}
 			}
 		})
@@ -115,10 +115,10 @@ func together(first, second func() error) (err1, err2 error) {
 // Files move in one after another for as long as the rm -rf takes, so some come before its listing and some after.
 func TestRemoveAllRacingAMoveLosesNothing(t *testing.T) {
 	const files = 4
-	b := newBench(t)
-	m, elsewhere := b.mount(Config{}), b.mount(Config{})
-	b.races(func(dir string) error {
-		tx := b.other.Begin().Put(dir+"/run/sub/old", nil, client.PutOptions{Parents: true})
+	r := newRig(t)
+	m, elsewhere := r.mount(Config{}), r.mount(Config{})
+	r.races(func(dir string) error {
+		tx := r.other.Begin().Put(dir+"/run/sub/old", nil, client.PutOptions{Parents: true})
 		for i := range files {
 			tx.Put(fmt.Sprint(dir, "/", i), []byte("precious"), client.PutOptions{})
 		}
@@ -137,13 +137,13 @@ func TestRemoveAllRacingAMoveLosesNothing(t *testing.T) {
 		if removing != nil && !errors.Is(removing, syscall.ENOTEMPTY) || moving != nil && moving != syscall.ENOENT {
 			return errors.Join(removing, moving)
 		}
-		trash := b.trash()
+		trash := r.trash()
 		for i := range files {
 			path := fmt.Sprint(dir, "/", i)
 			if i < moved {
 				path = fmt.Sprint(dir, "/run/sub/", i)
 			}
-			if _, err := b.other.Stat(t.Context(), path); (err == nil) == (len(trash[path]) == 1) {
+			if _, err := r.other.Stat(t.Context(), path); (err == nil) == (len(trash[path]) == 1) {
 				return fmt.Errorf("%s: in the tree: %v; in the trash: %v", path, err, trash[path])
 			}
 		}
@@ -152,9 +152,9 @@ func TestRemoveAllRacingAMoveLosesNothing(t *testing.T) {
 }
 
 func TestCrossingRenamesFormNoCycle(t *testing.T) {
-	b := newBench(t)
-	m, elsewhere := b.mount(Config{}), b.mount(Config{})
-	b.races(func(dir string) error {
+	r := newRig(t)
+	m, elsewhere := r.mount(Config{}), r.mount(Config{})
+	r.races(func(dir string) error {
 		if err := errors.Join(os.MkdirAll(m.at(dir+"/a"), 0o755), os.Mkdir(m.at(dir+"/b"), 0o755)); err != nil {
 			return err
 		}
@@ -165,7 +165,7 @@ func TestCrossingRenamesFormNoCycle(t *testing.T) {
 		if err1 != nil {
 			winner, lost = dir+"/a/b", err1
 		}
-		if _, err := b.other.Stat(t.Context(), winner); err != nil || lost != syscall.ENOENT && lost != syscall.EINVAL {
+		if _, err := r.other.Stat(t.Context(), winner); err != nil || lost != syscall.ENOENT && lost != syscall.EINVAL {
 			return fmt.Errorf("%s: the renames gave %v and %v; then %v", dir, err1, err2, err)
 		}
 		return nil
@@ -174,13 +174,13 @@ func TestCrossingRenamesFormNoCycle(t *testing.T) {
 
 // With both directories open, neither kernel can see the cycle.
 func TestACycleThatNoKernelSeesIsRefused(t *testing.T) {
-	b := newBench(t)
-	m := b.mount(Config{})
-	b.ok(errors.Join(os.Mkdir(m.at("a"), 0o755), os.Mkdir(m.at("b"), 0o755)))
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(errors.Join(os.Mkdir(m.at("a"), 0o755), os.Mkdir(m.at("b"), 0o755)))
 	dir, err := os.Open(m.at("a"))
-	b.ok(err)
+	r.ok(err)
 	defer dir.Close()
-	b.committed(b.other.Move(t.Context(), "/a", "/b/a", client.MoveOptions{}))
-	b.fails(syscall.Renameat(0, m.at("b"), int(dir.Fd()), "b"), syscall.EINVAL)
-	b.lists(m.at("b"), "a")
+	r.committed(r.other.Move(t.Context(), "/a", "/b/a", client.MoveOptions{}))
+	r.fails(syscall.Renameat(0, m.at("b"), int(dir.Fd()), "b"), syscall.EINVAL)
+	r.lists(m.at("b"), "a")
 }

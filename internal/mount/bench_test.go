@@ -1,0 +1,101 @@
+//go:build linux
+
+package mount
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
+	"github.com/coppicefs/coppice/internal/objstore"
+)
+
+// These give the figures of journal/mount.md, all on the hostile store:
+//
+//	go test ./internal/mount -run '^$' -bench . -benchtime 1x -count 3
+
+// inParallel calls do with each number below n, on so many threads, and returns the calls a second.
+func (r *rig) inParallel(threads, n int, do func(i int) error) float64 {
+	var group errgroup.Group
+	group.SetLimit(threads)
+	started := time.Now()
+	for i := range n {
+		group.Go(func() error { return do(i) })
+	}
+	r.ok(group.Wait())
+	return float64(n) / time.Since(started).Seconds()
+}
+
+func BenchmarkSmallFiles(b *testing.B) {
+	for _, c := range []struct {
+		threads, dirs, depth, files int
+		cache                       time.Duration
+	}{
+		{1, 1, 2, 100, 0},
+		{256, 256, 2, 20_000, 0},
+		{256, 1, 2, 20_000, 0},
+		{256, 256, 12, 20_000, 0},
+		{256, 256, 12, 20_000, time.Second},
+	} {
+		b.Run(fmt.Sprintf("threads=%d,dirs=%d,depth=%d,cache=%v", c.threads, c.dirs, c.depth, c.cache), func(b *testing.B) {
+			r := newRigOn(b, fakestore.Hostile())
+			m, data := r.mount(Config{Cache: c.cache}), []byte(noise(1000))
+			dir := func(i int) string { return m.at(fmt.Sprint(strings.Repeat("d/", c.depth-2), i%c.dirs)) }
+			r.inParallel(64, c.dirs, func(i int) error { return os.MkdirAll(dir(i), 0o755) })
+			b.ReportMetric(r.inParallel(c.threads, c.files, func(i int) error {
+				return os.WriteFile(fmt.Sprint(dir(i), "/", i), data, 0o644)
+			}), "files/s")
+		})
+	}
+}
+
+// The store is measured with chunks of the same size, as many at a time as
+// the mount has under way, and the same hedging and retries as a server uses.
+func BenchmarkLargeFile(b *testing.B) {
+	const chunks, mib, reading = 256, chunkSize >> 20, 9
+	r := newRigOn(b, fakestore.Hostile())
+	ctx, data := b.Context(), []byte(noise(chunkSize))
+	writer, reader := r.mount(Config{}), r.mount(Config{})
+	hedged := objstore.Hedge(fakestoretest.Open(b, r.cluster.Store.Config), objstore.HedgeConfig{PutQuantile: 0.95})
+	defer hedged.Close()
+	store := objstore.Retry(hedged)
+
+	b.ReportMetric(mib*r.inParallel(uploadBytes/chunkSize, chunks, func(i int) error {
+		return store.Put(ctx, fmt.Sprint("straight/", i), data)
+	}), "store-put-MiB/s")
+	b.ReportMetric(mib*chunks*r.inParallel(1, 1, func(int) error {
+		file, data := r.open(writer.at("f"), os.O_CREATE, ""), []byte(noise(chunkSize))
+		for i := range uint64(chunks) {
+			binary.BigEndian.PutUint64(data, i) // no two chunks alike
+			if _, err := file.Write(data); err != nil {
+				return err
+			}
+		}
+		return file.Close()
+	}), "write-MiB/s")
+
+	// Neither reader should be timed waiting for fresh keys to show.
+	time.Sleep(11 * time.Second)
+	b.ReportMetric(mib*r.inParallel(reading, chunks, func(i int) error {
+		_, err := store.Get(ctx, fmt.Sprint("straight/", i), objstore.Range{})
+		return err
+	}), "store-get-MiB/s")
+	b.ReportMetric(mib*chunks*r.inParallel(1, 1, func(int) error {
+		file, err := os.Open(reader.at("f"))
+		for err == nil {
+			_, err = file.Read(data[:1<<20])
+		}
+		if err != io.EOF {
+			return err
+		}
+		return file.Close()
+	}), "read-MiB/s")
+}
