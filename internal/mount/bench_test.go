@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,6 +33,22 @@ func (r *rig) inParallel(threads, n int, do func(i int) error) float64 {
 	}
 	r.ok(group.Wait())
 	return float64(n) / time.Since(started).Seconds()
+}
+
+// inOrder has each call wait for the one before, as a reader that hands on a stream must.
+func inOrder(n int, do func(i int) error) func(i int) error {
+	done := make([]sync.WaitGroup, n)
+	for i := range done {
+		done[i].Add(1)
+	}
+	return func(i int) error {
+		defer done[i].Done()
+		err := do(i)
+		if i > 0 {
+			done[i-1].Wait()
+		}
+		return err
+	}
 }
 
 func BenchmarkSmallFiles(b *testing.B) {
@@ -84,10 +101,12 @@ func BenchmarkLargeFile(b *testing.B) {
 
 	// Neither reader should be timed waiting for fresh keys to show.
 	time.Sleep(11 * time.Second)
-	b.ReportMetric(mib*r.inParallel(reading, chunks, func(i int) error {
+	get := func(i int) error {
 		_, err := store.Get(ctx, fmt.Sprint("straight/", i), objstore.Range{})
 		return err
-	}), "store-get-MiB/s")
+	}
+	b.ReportMetric(mib*r.inParallel(reading, chunks, get), "store-get-MiB/s")
+	b.ReportMetric(mib*r.inParallel(reading, chunks, inOrder(chunks, get)), "store-get-in-order-MiB/s")
 	b.ReportMetric(mib*chunks*r.inParallel(1, 1, func(int) error {
 		file, err := os.Open(reader.at("f"))
 		for err == nil {

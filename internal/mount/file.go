@@ -25,7 +25,7 @@ type content struct {
 	stored  *client.File // while the file is open, unless there is a spool
 	spool   *spool       // all the bytes, from the first write until some time after the last close
 	upload  *upload      // what has been sent of the spool since it was last saved
-	ours    bool         // the entry in the tree was saved since the file was opened
+	ours    bool         // the entry in the tree was saved since the file was last opened
 	failed  bool         // the last save did, and nothing has been written since
 	kept    string       // where the bytes of a failed save are
 }
@@ -90,6 +90,9 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 // recheck keeps files close-to-open when the kernel caches lookups: on ESTALE it looks again.
 func (f *fileSystem) recheck(n *node) error {
 	at := f.nodes.stateOf(n)
+	if at.unsaved != nil && n.spool == nil {
+		return at.gone // its bytes were given up after the lookup
+	}
 	if f.Cache == 0 || f.Pin != nil || at.pending() || at.parent == nil || at.gone == errUnlinked {
 		return nil
 	}
@@ -123,6 +126,7 @@ func (f *fileSystem) opened(n *node, handle uint64, out *fuse.OpenOut) {
 	n.handles++
 	out.Fh, out.OpenFlags = handle, fuse.FOPEN_KEEP_CACHE
 	if handle == forWriting {
+		n.ours = false
 		f.nodes.countWriter(n, +1)
 	} else {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
@@ -159,11 +163,18 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 }
 
 // Flush is close, of any one descriptor: the kernel does not say which is the last.
-func (f *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+func (f *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if in.Fh == forReading {
 		return fuse.OK
 	}
-	return f.Fsync(cancel, &fuse.FsyncIn{InHeader: in.InHeader})
+	n := f.nodes.get(in.NodeId)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	err := f.save(n)
+	if err != nil {
+		f.nodes.locked(n.unlink) // Release comes too late: the caller may look at once
+	}
+	return f.status(err)
 }
 
 // Fsync saves the file.
@@ -191,7 +202,6 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 
 // endWriting takes a file that could not be saved out of sight: the tree has other bytes, or none.
 func (f *fileSystem) endWriting(n *node) {
-	n.ours = false
 	n.dropUpload()
 	f.nodes.locked(func() {
 		if n.state.unsaved != nil {

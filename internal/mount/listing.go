@@ -71,9 +71,7 @@ func (f *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { retu
 func (f *fileSystem) list(dir *node) (iter.Seq2[fuse.DirEntry, error], error) {
 	pending := f.nodes.pendingIn(dir) // first, or one that is saved just now would be missed
 	s, err := f.locate(dir)
-	if err != nil && f.nodes.stateOf(dir).gone != nil {
-		return nil, syscall.ENOENT
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	head := []fuse.DirEntry{{Name: ".", Mode: syscall.S_IFDIR, Ino: dir.ino}, {Name: "..", Mode: syscall.S_IFDIR, Ino: dir.ino}}

@@ -26,10 +26,8 @@ func (f *fileSystem) lookup(dir *node, name string) (*node, error) {
 		return nil, syscall.ENAMETOOLONG
 	}
 	s, err := f.statChild(dir, name)
-	if err != nil && f.nodes.stateOf(dir).gone != nil && f.Cache == 0 {
-		return nil, syscall.ENOENT // ESTALE would only have the kernel ask again
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, err // on ESTALE, the kernel walks the path again
 	}
 	n, rival := f.nodes.recognise(dir, name, s)
 	if rival != nil {

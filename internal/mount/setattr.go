@@ -36,6 +36,7 @@ func (f *fileSystem) setAttr(n *node, in *fuse.SetAttrIn) error {
 		return nil
 	}
 	// No close follows a truncate by name.
+	n.ours = false
 	err := f.save(n)
 	if f.nodes.countWriter(n, 0) == 0 {
 		f.endWriting(n)
