@@ -132,7 +132,7 @@ func TestUnlinkAndOverwriteGoToTheTrash(t *testing.T) {
 	file := r.open(m.at("a"), os.O_CREATE|os.O_EXCL, "x")
 	r.ok(file.Sync())
 	r.ok(file.Truncate(2))
-	r.ok(file.Close())
+	r.ok(file.Sync()) // and it stays open, as it does until a late release
 	if got := r.trash(); len(got) > 0 {
 		t.Fatalf("writing one file trashed %v", got)
 	}
@@ -163,7 +163,11 @@ func TestCloseReportsARefusal(t *testing.T) {
 	m := r.mount(Config{})
 	r.write(m.at("f"), "old")
 	r.committed(r.other.SetQuota(t.Context(), "/", client.Quota{Bytes: 5}))
-	r.fails(r.open(m.at("f"), os.O_TRUNC, "too long").Close(), syscall.EDQUOT)
+	file := r.open(m.at("f"), os.O_TRUNC, "too long")
+	twin, err := syscall.Dup(int(file.Fd())) // holds the release back
+	r.ok(err)
+	defer syscall.Close(twin)
+	r.fails(file.Close(), syscall.EDQUOT)
 	r.kept(m, "too long")
 	r.shows(m.at("f"), "old")
 }

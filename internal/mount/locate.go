@@ -3,22 +3,14 @@
 package mount
 
 import (
-	"context"
-	"errors"
-	"time"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
-const (
-	// maxMoves is how many moves one request follows before it gives up.
-	maxMoves = 64
-	// tracePatience bounds one search of the history.
-	tracePatience = time.Minute
-)
+// maxMoves is how many moves one request follows before it gives up.
+const maxMoves = 64
 
 // holds reports whether info, read at p's path, is the entry that p names. The root is always the root.
 func (p place) holds(info client.Info) bool {
@@ -112,71 +104,6 @@ func (f *fileSystem) follow(n *node, from place) error {
 		}
 	})
 	return nil
-}
-
-// fate is what some events did to an entry.
-type fate struct {
-	place
-	itself bool // it was moved out of its directory, and not just with it
-	gone   error
-}
-
-func (ft fate) after(events []*client.Event) fate {
-	for _, e := range events {
-		switch {
-		case ft.gone != nil || e.Type == api.Event_UPDATE:
-		case e.Type == api.Event_MOVE && api.Within(ft.path, e.From):
-			ft.itself = ft.itself || ft.path == e.From
-			ft.place = place{e.Path + ft.path[len(e.From):], e.Version}
-		case e.Path == ft.path && e.Type != api.Event_REMOVE:
-			ft.gone = errOverwritten
-		case api.Within(ft.path, e.Path):
-			ft.gone = errRemoved
-		}
-	}
-	return ft
-}
-
-// trace searches the history for the version that took an entry from its place.
-func (f *fileSystem) trace(from place) (fate, error) {
-	ctx, cancel := context.WithTimeout(f.ctx, tracePatience)
-	defer cancel()
-	start := fate{place: from}
-	// What this mount made may have left in the very version that made it. No later event would tell.
-	_, err := f.Client.At(from.seen).Stat(ctx, from.path)
-	var version uint64
-	if err == nil {
-		version, _, err = f.firstEvents(ctx, from, func(events []*client.Event) bool { return start.after(events) != start })
-	}
-	var events []*client.Event
-	if err == nil {
-		// The same version may have moved it again, out of sight of a watch on the old path.
-		_, events, err = f.firstEvents(ctx, place{"/", version - 1}, func([]*client.Event) bool { return true })
-	}
-	if absent(err) || errors.Is(err, client.ErrExpired) {
-		return fate{gone: errLost}, nil
-	}
-	return start.after(events), err
-}
-
-// firstEvents returns the first version after p's whose events at p's path are wanted.
-func (f *fileSystem) firstEvents(ctx context.Context, p place, wanted func([]*client.Event) bool) (uint64, []*client.Event, error) {
-	for page, err := range f.Client.WatchPages(ctx, p.path, p.seen) {
-		if err != nil {
-			return 0, nil, err
-		}
-		for events := page.Events; len(events) > 0; {
-			n := 1
-			for n < len(events) && events[n].Version == events[0].Version {
-				n++
-			}
-			if wanted(events[:n]) {
-				return events[0].Version, events[:n], nil
-			}
-			events = events[n:]
-		}
-	}
-	return 0, nil, errLost
 }
 
 // commit applies what build adds to a transaction, given n's path, and only

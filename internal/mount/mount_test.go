@@ -10,13 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -35,18 +33,18 @@ type mounted struct {
 
 func (m mounted) at(path string) string { return filepath.Join(m.dir, path) }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T, options ...servertest.Option) *rig {
 	t.Parallel()
-	return newRigOn(t, fakestore.Calm())
+	return newRigOn(t, fakestore.Calm(), options...)
 }
 
-func newRigOn(t testing.TB, faults fakestore.Faults) *rig {
+func newRigOn(t testing.TB, faults fakestore.Faults, options ...servertest.Option) *rig {
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
 		t.Skip("no FUSE here:", err)
 	}
 	device.Close()
-	cluster := servertest.StartOn(t, faults, 3, func(_ int, cfg *server.NodeConfig) { cfg.Commit.FoldEvery = 4 * time.Second })
+	cluster := servertest.StartOn(t, faults, 3, options...)
 	return &rig{TB: t, cluster: cluster, other: cluster.Client()}
 }
 

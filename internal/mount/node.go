@@ -19,7 +19,7 @@ type place struct {
 // sighting is an entry as one version has it.
 type sighting struct {
 	place
-	attached uint64 // the version that put it under its name; 0 for a new file not yet saved
+	attached uint64 // the version that put it under its name
 	saved    attrs
 }
 
@@ -36,7 +36,8 @@ type state struct {
 	gone    error  // why it is no longer in the tree
 }
 
-func (s state) pending() bool { return s.attached == 0 }
+// pending reports whether it is a new file that no version has yet.
+func (s state) pending() bool { return s.seen == 0 }
 
 func (s state) attrs() attrs {
 	if s.unsaved != nil {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // Each story is told of a new file and of an old one. The analyst acts while /run/task/f is open.
@@ -73,6 +74,23 @@ func TestAnOpenFileFollowsRenamesOnItsOwnMount(t *testing.T) {
 	r.ok(errors.Join(err, file.Close()))
 	r.holds("/done/f", "12")
 	r.lists(m.dir, "done")
+}
+
+func TestATokenForOneProjectFollowsMovesInIt(t *testing.T) {
+	r := newRig(t, servertest.WithKeys(t))
+	r.committed(r.other.Mkdir(t.Context(), "/lab/mine/run", client.MkdirOptions{Parents: true}))
+	grant := &client.Grant{Path: "/lab/mine", Read: true, Write: true, Delete: true}
+	credential, err := r.other.CreateToken(t.Context(), "worker", client.TokenOptions{Grants: []*client.Grant{grant}})
+	r.ok(err)
+	c, err := client.Dial(t.Context(), r.cluster.Config(credential.Bearer()))
+	r.ok(err)
+	defer c.Close()
+	m := r.mount(Config{Client: c})
+	r.fails(os.Mkdir(m.at("lab/theirs"), 0o755), syscall.EACCES)
+	file := r.open(m.at("lab/mine/run/f"), os.O_CREATE, "result")
+	r.committed(r.other.Move(t.Context(), "/lab/mine/run", "/lab/mine/done", client.MoveOptions{}))
+	r.ok(file.Close())
+	r.holds("/lab/mine/done/f", "result")
 }
 
 func TestTheLastCloseWinsAndTheOtherIsInTheTrash(t *testing.T) {
