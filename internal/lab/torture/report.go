@@ -29,6 +29,9 @@ type report struct {
 	ByPorcupine uint64 `json:"histories_by_porcupine"`
 	Audited     uint64 `json:"audited_entries"`
 	Collections uint64 `json:"collections"` // that freed data; those of a server's last second are not counted
+	// MountRaces were played through two mounts, and checked; none if this machine cannot mount.
+	MountRaces          uint64 `json:"mount_races"`
+	MountRacesUndecided uint64 `json:"mount_races_undecided"`
 	// SilentSeconds had no acknowledged write, and LongestSilence is the most of them in a row.
 	SilentSeconds  int     `json:"silent_seconds"`
 	LongestSilence int     `json:"longest_silence_s"`
@@ -139,11 +142,12 @@ func (s *report) String() string {
 operations   %d: %d acknowledged writes; %d more of unknown outcome
 faults       %d: %s
 checked      %d histories, %d of them by porcupine too; %d entries audited
+mounts       %d races checked, %d left undecided by faults
 collections  %d
 silence      %d s without an acknowledged write, at most %d s in a row
 violations   %d
 `, s.Seed, s.Setup.Servers, s.Seconds, s.Operations, s.Acknowledged, s.Unknown, total, strings.Join(faults, ", "),
-		s.Histories, s.ByPorcupine, s.Audited, s.Collections, s.SilentSeconds, s.LongestSilence, s.Violations)
+		s.Histories, s.ByPorcupine, s.Audited, s.MountRaces, s.MountRacesUndecided, s.Collections, s.SilentSeconds, s.LongestSilence, s.Violations)
 	if s.Violations > 0 {
 		text += fmt.Sprintf("\n%s\n\nThe history, its picture and the logs are in %s. To repeat the run:\n\n    %s\n", s.Violation, s.Evidence, s.Repeat)
 	}

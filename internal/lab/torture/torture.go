@@ -154,6 +154,7 @@ func (r *run) attack() error {
 	tasks.Go(r.inflictFaults)
 	tasks.Go(r.gauge)
 	tasks.Go(func() { r.load.Run(ctx, r.faulty.Done()) })
+	tasks.Go(func() { r.raceMounts(ctx, connections[0], cfg.Terms.Trash) })
 	<-r.faulty.Done()
 	stopped := time.Now()
 	tasks.Wait()
