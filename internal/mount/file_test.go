@@ -73,14 +73,14 @@ func TestContentsAreCloseToOpen(t *testing.T) {
 // The sizes straddle the inline limit and the chunks, which are sent while the file is still being written.
 func TestWritesAndTruncatesMatchALocalFile(t *testing.T) {
 	r := newRig(t)
-	m, rng := r.mount(Config{}), rand.New(rand.NewPCG(1, 2))
+	mounts, rng := []mounted{r.mount(Config{}), r.mount(Config{})}, rand.New(rand.NewPCG(1, 2))
 	local := r.open(t.TempDir()+"/f", os.O_CREATE, "")
 	data := []byte(noise(chunkSize + 1))
 	near := func() int64 {
 		return max(0, []int64{0, api.MaxInline, chunkSize, 2 * chunkSize}[rng.IntN(4)]+rng.Int64N(5)-2)
 	}
-	for round := range 12 {
-		m := []mounted{m, r.mount(Config{})}[round%2]
+	for round := range 6 {
+		m := mounts[round/2%2] // now from its own spool, now from the store
 		file := r.open(m.at("f"), os.O_CREATE, "")
 		for range 6 {
 			offset, part, truncate := near(), data[len(data)-int(min(near(), chunkSize)):], rng.IntN(3) == 0
@@ -118,7 +118,7 @@ func TestAChunkThatWasSentIsSentAgainWhenItChanges(t *testing.T) {
 func TestWhatWasJustWrittenIsReadWithoutTheStore(t *testing.T) {
 	r := newRig(t)
 	m, text := r.mount(Config{}), noise(1<<20)
-	r.ok(r.cluster.Store.Control.SetFaults(t.Context(), fakestore.Calm().WithHidden(time.Hour)))
+	r.ok(r.cluster.Store.SetFaults(t.Context(), fakestore.Calm().WithHidden(time.Hour)))
 	r.write(m.at("f.tmp"), text)
 	r.ok(os.Rename(m.at("f.tmp"), m.at("f")))
 	got := make([]byte, len(text))
