@@ -813,6 +813,67 @@ func (x *Checkpoint) GetBlocks() [][]byte {
 	return nil
 }
 
+// Import is a span of keys that an import has yet to commit. The row's key ends with the last of them.
+type Import struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source" json:"source,omitempty"` // the bucket, a slash and the prefix
+	After         string                 `protobuf:"bytes,2,opt,name=after" json:"after,omitempty"`
+	Seen          uint64                 `protobuf:"varint,3,opt,name=seen" json:"seen,omitempty"` // a version at which the path led to the import's directory
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Import) Reset() {
+	*x = Import{}
+	mi := &file_internal_books_books_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Import) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Import) ProtoMessage() {}
+
+func (x *Import) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_books_books_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Import.ProtoReflect.Descriptor instead.
+func (*Import) Descriptor() ([]byte, []int) {
+	return file_internal_books_books_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Import) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Import) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *Import) GetSeen() uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
 var File_internal_books_books_proto protoreflect.FileDescriptor
 
 const file_internal_books_books_proto_rawDesc = "" +
@@ -872,7 +933,11 @@ const file_internal_books_books_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
-	"\x06blocks\x18\x02 \x03(\fR\x06blocksB4Z+github.com/coppicefs/coppice/internal/books\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"J\n" +
+	"\x06Import\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x12\n" +
+	"\x04seen\x18\x03 \x01(\x04R\x04seenB4Z+github.com/coppicefs/coppice/internal/books\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_books_books_proto_rawDescOnce sync.Once
@@ -886,7 +951,7 @@ func file_internal_books_books_proto_rawDescGZIP() []byte {
 	return file_internal_books_books_proto_rawDescData
 }
 
-var file_internal_books_books_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_books_books_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_books_books_proto_goTypes = []any{
 	(*Name)(nil),       // 0: coppice.books.Name
 	(*Lease)(nil),      // 1: coppice.books.Lease
@@ -902,6 +967,7 @@ var file_internal_books_books_proto_goTypes = []any{
 	(*Schedule)(nil),   // 11: coppice.books.Schedule
 	(*Generation)(nil), // 12: coppice.books.Generation
 	(*Checkpoint)(nil), // 13: coppice.books.Checkpoint
+	(*Import)(nil),     // 14: coppice.books.Import
 }
 var file_internal_books_books_proto_depIdxs = []int32{
 	12, // 0: coppice.books.Schedule.generations:type_name -> coppice.books.Generation
@@ -923,7 +989,7 @@ func file_internal_books_books_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_books_books_proto_rawDesc), len(file_internal_books_books_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,7 @@ var (
 	Revoked  = Table[*Hold]{"r"}      // the token's name: an index, which spares each write the decoding of its token
 	Settings = Table[*Setting]{"s"}   // the constants below
 
+	Imports     = Table[*Import]{"i"}     // the path imported to, a NUL, and the end of the span
 	Schedules   = Table[*Schedule]{"c"}   // the empty string
 	Checkpoints = Table[*Checkpoint]{"k"} // the empty string
 )

@@ -17,7 +17,7 @@ func commands() []*cobra.Command {
 		mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
 		mvCommand(), cpCommand(), lnCommand(), rmCommand(),
 		versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand(), mountCommand(),
-		quotaCommand(), tokenCommand(), memberCommand(), statusCommand(), gcCommand(), fsckCommand(), recoverCommand(), serveCommand(), initCommand(),
+		quotaCommand(), tokenCommand(), memberCommand(), statusCommand(), gcCommand(), importCommand(), fsckCommand(), recoverCommand(), serveCommand(), initCommand(),
 	}
 }
 

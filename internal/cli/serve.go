@@ -100,6 +100,7 @@ server hands over its work before it stops.`,
 			}
 			defer s3.Close()
 			cfg.Store, cfg.Signer, cfg.Owns, cfg.Dial = s3, s3, store.owns, server.Dialer(cfg.Keys.DialOptions()...)
+			cfg.Bucket = s3.Bucket
 			cfg.CacheBytes, cfg.Logger = cacheMiB<<20, newLogger(cmd)
 			adjust(&cfg)
 			heap.Budget(2*cfg.CacheBytes+3<<30, reserve)

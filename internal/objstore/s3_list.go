@@ -3,6 +3,7 @@ package objstore
 import (
 	"context"
 	"iter"
+	"math/rand/v2"
 	"net/url"
 	"strings"
 
@@ -89,4 +90,14 @@ func (l *listing) fetch(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// Bucket returns another bucket, whole, under the same credentials. Only our own
+// keys are shared among the endpoints, so any one of them will do for it.
+func (s *S3) Bucket(ctx context.Context, name string) (Store, error) {
+	if name == s.bucket {
+		return &S3{bucket: name, endpoints: s.endpoints, gets: s.gets, others: s.others}, nil
+	}
+	e, err := newEndpoint(ctx, s.endpoints[rand.N(len(s.endpoints))].options, "", name)
+	return &S3{bucket: name, endpoints: []*endpoint{e}, gets: s.gets, others: s.others}, err
 }

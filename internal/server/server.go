@@ -44,6 +44,8 @@ type Config struct {
 	Signer   objstore.Signer
 	// Owns reports whether an object lies in Store, where the collector may delete it.
 	Owns func(bucket, key string) bool
+	// Bucket opens any bucket of the store, for an import to list. It may be nil.
+	Bucket func(ctx context.Context, name string) (objstore.Store, error)
 	// Keys turn tokens and TLS on. Without them the server is open to whoever can reach it.
 	Keys *access.Keys
 
@@ -102,6 +104,7 @@ func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterAdminServer(g, s)
 	api.RegisterFsckServer(g, fsckService{server: s, turn: make(chan struct{}, 1)})
 	api.RegisterAccessServer(g, tokens{server: s})
+	api.RegisterImporterServer(g, importer{server: s})
 	api.RegisterMembersServer(g, members{server: s})
 	peer.RegisterPeerServer(g, peer.Service{Parts: func() (*depot.Depot, *commit.Committer, error) {
 		t := s.tree.Load()

@@ -66,13 +66,18 @@ func (t *tree) submit(req *commit.Request, done func(*api.Outcome)) {
 // commit makes a write of the server's own, and returns its version. Like any
 // client it repeats the write until it has an answer, or ctx ends.
 func (t *tree) commit(ctx context.Context, who string, amendment *commit.Amendment, ops ...*api.Op) (uint64, error) {
+	return t.insist(ctx, &commit.Request{Who: who, Amendment: amendment}, ops...)
+}
+
+// insist is commit, with all that req adds to the write.
+func (t *tree) insist(ctx context.Context, req *commit.Request, ops ...*api.Op) (uint64, error) {
 	w := &api.Write{
 		Client:   wire.AppendFixed(wire.AppendFixed(nil, chain.Nonce()), chain.Nonce()),
 		Sequence: 1, Awaited: 1, Since: t.replica.Current().Number, Ops: ops,
 	}
 	for {
 		answer := make(chan *api.Outcome, 1)
-		t.submit(&commit.Request{Write: w, Who: who, Amendment: amendment}, func(o *api.Outcome) { answer <- o })
+		t.submit(&commit.Request{Write: w, Who: req.GetWho(), Amendment: req.GetAmendment(), Grafts: req.GetGrafts()}, func(o *api.Outcome) { answer <- o })
 		select {
 		case outcome := <-answer:
 			switch err := outcome.GetError(); {

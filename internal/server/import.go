@@ -1,0 +1,54 @@
+package server
+
+import (
+	"cmp"
+	"context"
+
+	"golang.org/x/time/rate"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/access"
+	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/ingest"
+	"github.com/coppicefs/coppice/internal/objstore"
+)
+
+// importer implements api.ImporterServer. The gate has checked the caller's rights.
+type importer struct {
+	api.UnimplementedImporterServer
+	server *Server
+}
+
+func (s importer) Import(req *api.ImportRequest, stream api.Importer_ImportServer) error {
+	cfg, ctx := s.server.cfg, stream.Context()
+	t, err := s.server.ready()
+	if err = cmp.Or(err, api.CheckPath(req.GetPath()), api.CheckName(req.GetBucket())); err != nil {
+		return err
+	}
+	if cfg.Bucket == nil {
+		return api.Errorf(api.Code_INVALID, "", "this server's store has no other buckets")
+	}
+	bucket, err := cfg.Bucket(ctx, req.GetBucket())
+	if err != nil {
+		return api.AsError(err)
+	}
+	last, now := new(api.ImportProgress), rate.NewLimiter(rate.Every(progressEvery), 1)
+	err = ingest.Run(ctx, ingest.Config{
+		Log: t.log, Latest: t.replica.Latest, List: objstore.Retry(bucket).List,
+		Owned: func(key string) bool { return cfg.Owns != nil && cfg.Owns(req.GetBucket(), key) },
+		Commit: func(ctx context.Context, r *commit.Request, ops ...*api.Op) (uint64, error) {
+			r.Who = access.From(ctx).Name()
+			return t.insist(ctx, r, ops...)
+		},
+		Report: func(p *api.ImportProgress) {
+			if last = p; len(p.GetSkips()) > 0 || now.Allow() {
+				_ = stream.Send(p) // a broken stream ends its context, and so the import
+			}
+		},
+	}, req)
+	if err != nil {
+		return api.AsError(err)
+	}
+	last.Skips = nil
+	return stream.Send(last)
+}
