@@ -66,6 +66,7 @@ type Cluster struct {
 
 	mu      sync.Mutex
 	servers []*Process
+	ports   ports
 }
 
 // Start starts a cluster, makes a tree unless the directory has one, and returns when all servers answer.
@@ -105,7 +106,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, startWithin)
 	defer cancel()
 	c.unpublish()
-	if c.plan, err = makePlan(c.config); err != nil {
+	if c.plan, err = makePlan(c.config, &c.ports); err != nil {
 		return err
 	}
 	if err := c.writeSecrets(); err != nil {
@@ -198,6 +199,9 @@ func (c *Cluster) Stop() {
 	if c.store != nil {
 		c.store.Stop()
 	}
+	c.mu.Lock()
+	c.ports.release()
+	c.mu.Unlock()
 	if c.unlock != nil {
 		c.unpublish()
 		_ = c.unlock() // the lock ends with the process in any case

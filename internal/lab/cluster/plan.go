@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 )
 
@@ -40,7 +39,7 @@ type serverPorts struct {
 }
 
 // makePlan reads the directory's plan, or begins one, and extends it to all the servers wanted.
-func makePlan(config Config) (p plan, err error) {
+func makePlan(config Config, ports *ports) (p plan, err error) {
 	path := filepath.Join(config.Dir, planFile)
 	if err := readJSON(path, &p); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return p, err
@@ -49,7 +48,7 @@ func makePlan(config Config) (p plan, err error) {
 		p = plan{StoreSecret: rand.Text()[:16], Members: members(config)}
 	}
 	p.Tokens, p.TLS = config.Tokens || config.TLS, config.TLS
-	ports := ports{}
+	defer func() { ports.next = 0 }()
 	if p.Store == "" {
 		ports.next = config.Port // servers added to an old plan take any
 	}
@@ -88,8 +87,25 @@ func members(config Config) int {
 
 // ports hands out addresses that are free: consecutive ones from next, or any if that is 0.
 type ports struct {
-	next  int
-	given []string
+	next int
+	// A port is free until its server starts, and again whenever that is down. To
+	// keep other clusters from choosing it then, its number is held under UDP.
+	held []net.PacketConn
+}
+
+func (p *ports) hold(address string) error {
+	conn, err := net.ListenPacket("udp", address)
+	if err == nil {
+		p.held = append(p.held, conn)
+	}
+	return err
+}
+
+func (p *ports) release() {
+	for _, conn := range p.held {
+		_ = conn.Close()
+	}
+	p.held = nil
 }
 
 func (p *ports) take() (address string, err error) {
@@ -99,8 +115,10 @@ func (p *ports) take() (address string, err error) {
 	}
 	for range 100 {
 		address, err = probe(firstFreePort + mathrand.IntN(lastFreePort-firstFreePort))
-		if err == nil && !slices.Contains(p.given, address) {
-			p.given = append(p.given, address)
+		if err == nil {
+			err = p.hold(address)
+		}
+		if err == nil {
 			return address, nil
 		}
 	}

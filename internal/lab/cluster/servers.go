@@ -73,11 +73,12 @@ func (c *Cluster) Committer(ctx context.Context) (*Process, error) {
 // AddFollower starts one more server, with an empty disk and outside the
 // register, and waits until it answers. It is not part of the plan.
 func (c *Cluster) AddFollower(ctx context.Context) (*Process, error) {
-	ports, err := (&ports{}).forServer()
+	c.mu.Lock()
+	ports, err := c.ports.forServer()
 	if err != nil {
+		c.mu.Unlock()
 		return nil, err
 	}
-	c.mu.Lock()
 	name := "follower" + ports.Listen[len(host)+1:]
 	p := c.describeServer(name, max(len(c.servers), len(c.plan.Servers)), ports, c.front(ports.Listen))
 	c.servers = append(c.servers, p)
