@@ -7,9 +7,9 @@ import (
 	"sync"
 )
 
-// A server starts each connection with one byte, its number. Anything else
-// starts as HTTP/2 does, with a letter, and is a client.
-const clients = 'P'
+// A server starts each connection with one byte, its number. Every protocol
+// starts with a higher one, and that means a client.
+const clients = 8
 
 // link is one direction between two servers, or a server and the clients.
 type link struct{ from, to byte }

@@ -28,7 +28,8 @@ type report struct {
 	Histories   uint64 `json:"histories"`
 	ByPorcupine uint64 `json:"histories_by_porcupine"`
 	Audited     uint64 `json:"audited_entries"`
-	Collections uint64 `json:"collections"` // that freed data; those of a server's last second are not counted
+	Collections uint64 `json:"collections"`   // that freed data; those of a server's last second are not counted
+	Deletes     int    `json:"store_deletes"` // requests, also of collections that were cut short
 	// MountRaces were played through two mounts, and checked; none if this machine cannot mount.
 	MountRaces          uint64 `json:"mount_races"`
 	MountRacesUndecided uint64 `json:"mount_races_undecided"`
@@ -143,11 +144,12 @@ operations   %d: %d acknowledged writes; %d more of unknown outcome
 faults       %d: %s
 checked      %d histories, %d of them by porcupine too; %d entries audited
 mounts       %d races checked, %d left undecided by faults
-collections  %d
+collections  %d finished; %d requests to delete
 silence      %d s without an acknowledged write, at most %d s in a row
 violations   %d
 `, s.Seed, s.Setup.Servers, s.Seconds, s.Operations, s.Acknowledged, s.Unknown, total, strings.Join(faults, ", "),
-		s.Histories, s.ByPorcupine, s.Audited, s.MountRaces, s.MountRacesUndecided, s.Collections, s.SilentSeconds, s.LongestSilence, s.Violations)
+		s.Histories, s.ByPorcupine, s.Audited, s.MountRaces, s.MountRacesUndecided,
+		s.Collections, s.Deletes, s.SilentSeconds, s.LongestSilence, s.Violations)
 	if s.Violations > 0 {
 		text += fmt.Sprintf("\n%s\n\nThe history, its picture and the logs are in %s. To repeat the run:\n\n    %s\n", s.Violation, s.Evidence, s.Repeat)
 	}

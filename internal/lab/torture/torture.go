@@ -9,17 +9,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/cluster"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/history"
 	"github.com/coppicefs/coppice/internal/lab/race"
+	"github.com/coppicefs/coppice/internal/objstore"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server"
 )
@@ -169,6 +174,11 @@ func (r *run) audit() error {
 		return nil
 	}
 	r.log("audit")
+	stats, err := r.cluster.Control().Stats(r.ctx)
+	r.must(err)
+	usage, err := r.cluster.Control().Usage(r.ctx, "")
+	r.must(err)
+	r.report.Deletes, r.report.StoreMiB = int(stats.ByVerb[objstore.VerbDelete].Requests), int(usage.Bytes>>20)
 	ctx, cancel := context.WithTimeout(r.ctx, r.config.Patience)
 	defer cancel()
 	killTogether(r.members)
@@ -185,8 +195,24 @@ func (r *run) audit() error {
 	}
 	defer c.Close()
 	r.load.Audit(ctx, c)
-	usage, err := r.cluster.Control().Usage(ctx, "")
-	r.report.StoreMiB = int(usage.Bytes >> 20)
+	if err := c.Call(ctx, r.fsck); err != nil {
+		r.fail(fmt.Sprintf("%s: fsck cannot finish: %v", history.ProgressRule, err))
+	}
+	return nil
+}
+
+// fsck looks at what no client is left to ask for, too: the trash, the history and the books.
+func (r *run) fsck(ctx context.Context, conn grpc.ClientConnInterface) error {
+	stream, err := api.NewFsckClient(conn).Check(ctx, &api.CheckRequest{Data: true, PatienceMs: 5000})
+	for err == nil {
+		var report *api.CheckReport
+		if report, err = stream.Recv(); report.GetDamage() != nil {
+			r.fail(fmt.Sprintf("%s: fsck finds damage: %v", history.AuditRule, report.GetDamage()))
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
 	return err
 }
 

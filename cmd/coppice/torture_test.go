@@ -1,0 +1,31 @@
+package main
+
+import (
+	"encoding/json"
+	"testing"
+)
+
+// verdict is what the tests need of torture's report.
+type verdict struct {
+	Operations, Violations int
+	Acknowledged           int `json:"acknowledged_writes"`
+	Audited                int `json:"audited_entries"`
+	Faults                 map[string]int
+	Violation, Evidence    string
+}
+
+func parseVerdict(t *testing.T, out []byte) (v verdict) {
+	t.Helper()
+	if err := json.Unmarshal(out, &v); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return v
+}
+
+func TestTorture(t *testing.T) {
+	t.Parallel()
+	out := output(t, `"$0" torture --json --seed 5 --duration 12s --tracks 4 --rate 200 && test -z "$(ls "$TMPDIR")"`)
+	if v := parseVerdict(t, out); v.Violations > 0 || v.Operations == 0 || v.Acknowledged == 0 || v.Audited == 0 || len(v.Faults) == 0 {
+		t.Errorf("a violation, or nothing to find one in: %s", out)
+	}
+}
