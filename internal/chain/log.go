@@ -149,9 +149,13 @@ func (l Log) guide(ctx context.Context, s *State, commits []*Commit) error {
 // Rebase builds the state that latest returns again, on its newest fold. That
 // frees the tail and the dirty nodes, and is how a server adopts a fold's blocks.
 // It runs beside whatever moves latest on, and returns when it has nearly caught
-// up; CatchUp does the rest.
-func (l Log) Rebase(ctx context.Context, latest func() *State) (*State, error) {
-	s, err := l.Start(ctx, latest().Fold)
+// up; CatchUpAtOnce does the rest. If that fails, Rebase can go on from s, which is otherwise nil.
+func (l Log) Rebase(ctx context.Context, s *State, latest func() *State) (_ *State, err error) {
+	if s == nil {
+		s, err = l.Start(ctx, latest().Fold)
+	} else {
+		s, err = l.CatchUp(ctx, s, latest())
+	}
 	for behind := ^uint64(0); err == nil; {
 		now := latest()
 		was := behind
@@ -169,4 +173,11 @@ func (l Log) CatchUp(ctx context.Context, s, now *State) (*State, error) {
 		return now, nil // it is on a newer fold still
 	}
 	return l.Advance(ctx, s, now.Since(s.Number))
+}
+
+// CatchUpAtOnce is CatchUp for a caller that others wait for. It fails rather than fetch a block.
+func (l Log) CatchUpAtOnce(s, now *State) (*State, error) {
+	over, cancel := context.WithCancel(context.Background())
+	cancel()
+	return l.CatchUp(over, s, now)
 }

@@ -50,7 +50,7 @@ func (t *term) tendFolds(ctx context.Context) <-chan time.Time {
 	case f.busy:
 	case head.Base < head.Fold.Number:
 		f.busy = true
-		t.background(ctx, t.rebase)
+		t.rebase(ctx, nil)
 	case f.weight == 0:
 	case f.weight < foldWeight && time.Now().Before(f.deadline):
 		return f.due.C
@@ -86,22 +86,24 @@ func (t *term) fold(ctx context.Context, s *chain.State, ledger []byte) error {
 	return nil
 }
 
-func (t *term) rebase(ctx context.Context) error {
-	s, err := t.cfg.Log.Rebase(ctx, t.head.Load)
-	if err == nil {
-		t.folds.rebased <- s
-	}
-	return err
+func (t *term) rebase(ctx context.Context, from *chain.State) {
+	t.background(ctx, func(ctx context.Context) error {
+		s, err := t.cfg.Log.Rebase(ctx, from, t.head.Load)
+		if err == nil {
+			t.folds.rebased <- s
+		}
+		return err
+	})
 }
 
 // adopt makes a rebased state the head, once it has had the last few commits.
-func (t *term) adopt(ctx context.Context, rebased *chain.State) error {
-	ctx, cancel := context.WithTimeout(ctx, t.cfg.StorePatience)
-	defer cancel()
-	s, err := t.cfg.Log.CatchUp(ctx, rebased, t.head.Load())
-	if err == nil {
-		t.folds.busy = false
-		t.setHead(s)
+// The loop must not wait for a block, so if those need one the rebase goes on beside it.
+func (t *term) adopt(ctx context.Context, rebased *chain.State) {
+	s, err := t.cfg.Log.CatchUpAtOnce(rebased, t.head.Load())
+	if err != nil {
+		t.rebase(ctx, rebased)
+		return
 	}
-	return err
+	t.folds.busy = false
+	t.setHead(s)
 }

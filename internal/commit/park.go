@@ -55,7 +55,7 @@ func (t *term) rehearse(ctx context.Context, p *pending) *api.Error {
 	if p.held == nil {
 		p.held = map[block.Hash]any{}
 	}
-	head, cold := t.head.Load(), t.cfg.Log.Depot.Source(ctx)
+	head, cold := t.head.Load(), t.cfg.Log.Depot.Editing(ctx)
 	if p.ops() > 1 {
 		chain.Warm(cold, head.Root, pathsOf([]*pending{p}))
 	}

@@ -72,7 +72,7 @@ func (t *term) loop(ctx context.Context) error {
 			t.folds.busy = false
 			err = t.commit(ctx, pace, fold)
 		case s := <-t.folds.rebased:
-			err = t.adopt(ctx, s)
+			t.adopt(ctx, s)
 		case <-due:
 		case <-ctx.Done():
 			return nil

@@ -11,8 +11,10 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
@@ -39,7 +41,8 @@ type Config struct {
 	Bulk        objstore.Store // for writing other packs, where hedging less saves bytes
 	Peers       Peers          // may be nil
 	CacheBytes  int64          // for decoded blocks
-	RecentBytes int64          // for whole packs; it should outlast the store's delay
+	RecentBytes int64          // for whole packs
+	FreshBytes  int64          // the same, if more are needed to outlast the store's delay
 }
 
 // Depot is one server's way to the tree's objects.
@@ -50,6 +53,15 @@ type Depot struct {
 	cache *otter.Cache[cacheKey, *cached]
 	reads chan struct{} // a slot for each request to the store
 
+	ahead chan struct{} // and for each of those that a scan makes
+
+	// edited is the blocks that commits have changed lately. Followers replay those
+	// commits, and so does every server on top of the next fold, while clients wait.
+	// That must not take a trip to the store, however small or busy the cache is.
+	edited    lately[cacheKey, string]
+	windows   windows
+	borrowing singleflight.Group
+
 	mu      sync.Mutex
 	flights map[flightKey]*flight
 	guide   guide
@@ -58,8 +70,16 @@ type Depot struct {
 	BlockReads, PeerReads atomic.Uint64
 }
 
-// maxReads bounds the requests that a Depot has open to the store.
-const maxReads = 2048
+const (
+	// maxReads bounds the requests that a Depot has open to the store.
+	maxReads = 2048
+	// A generation of Depot.edited should outlast a fold.
+	editedBytes = 192 << 20
+	editedLife  = 4 * time.Second
+	// windowBytes is a generation of the windows of lookups, which use them at once or never.
+	windowBytes   = 4 << 20
+	cacheOverhead = 192 // for each entry
+)
 
 // cacheKey has the kind, since a file's bytes may happen to be those of a node.
 type cacheKey struct {
@@ -85,13 +105,16 @@ type guide struct {
 func New(ctx context.Context, cfg Config) *Depot {
 	return &Depot{
 		Config: cfg,
-		recent: newRecent(cfg.RecentBytes),
+		recent: newRecent(cfg.RecentBytes, cfg.FreshBytes),
 		life:   ctx,
 		cache: otter.Must(&otter.Options[cacheKey, *cached]{
 			MaximumWeight: uint64(max(cfg.CacheBytes, 1)),
 			Weigher:       func(_ cacheKey, c *cached) uint32 { return c.weight },
 		}),
 		reads:   make(chan struct{}, maxReads),
+		ahead:   make(chan struct{}, maxAhead),
+		edited:  lately[cacheKey, string]{bytes: editedBytes, life: editedLife},
+		windows: windows{lately[page, window]{bytes: windowBytes}},
 		flights: map[flightKey]*flight{},
 	}
 }
@@ -119,61 +142,45 @@ func (d *Depot) Offer(want Want) []byte {
 	if c, ok := d.cache.GetEntryQuietly(keyOf(want.Ref)); ok {
 		return wire.View(c.Value.data)
 	}
+	if data, ok := d.edited.get(keyOf(want.Ref)); ok {
+		return wire.View(data)
+	}
 	data, _ := want.Ref.Open(d.pack(want.Ref.Pack), 0)
 	return wire.View(data)
 }
 
 // resident returns a block that is in memory, or block.ErrCold.
-func (d *Depot) resident(ref *block.Ref, decode block.Decoder, keep bool) (any, error) {
+func (d *Depot) resident(ref *block.Ref, decode block.Decoder, keep bool) (*cached, error) {
 	if c, ok := d.cache.GetIfPresent(keyOf(ref)); ok {
-		return c.value, nil
+		return c, nil
 	}
 	if pack := d.pack(ref.Pack); pack != nil {
 		if data, err := ref.Open(pack, 0); err == nil {
 			return d.admit(ref, data, decode, keep)
 		}
 	}
+	if data, ok := d.edited.get(keyOf(ref)); ok {
+		return d.admit(ref, data, decode, keep)
+	}
 	return nil, block.ErrCold
 }
 
-// admit decodes a checked block, and caches it if told to keep it.
-func (d *Depot) admit(ref *block.Ref, data string, decode block.Decoder, keep bool) (any, error) {
-	const overhead = 192 // the cache's own, for each entry
+// admit decodes a checked block, and offers it to the cache if told to keep it.
+func (d *Depot) admit(ref *block.Ref, data string, decode block.Decoder, keep bool) (*cached, error) {
 	value, weight, err := decode(data)
 	if err != nil {
 		return nil, ref.Corrupt(err)
 	}
+	c := &cached{data, value, uint32(cacheOverhead + len(data) + weight)}
 	if keep {
-		d.cache.Set(keyOf(ref), &cached{data, value, uint32(overhead + len(data) + weight)})
+		d.cache.Set(keyOf(ref), c)
 	}
-	return value, nil
+	return c, nil
 }
 
-// Resident returns a Source that never waits: it fails with block.ErrCold instead.
-func (d *Depot) Resident() block.Source { return residentSource{d, true} }
-
-// Passing is Resident, for nodes that are about to be replaced by dirty ones, and so are not worth caching.
-func (d *Depot) Passing() block.Source { return residentSource{d, false} }
-
-type residentSource struct {
-	*Depot
-	keep bool
-}
-
-func (s residentSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
-	return s.resident(ref, decode, s.keep)
-}
-
-func (residentSource) Prefetch([]*block.Ref, block.Decoder) {}
-
-// Source returns a Source that waits for blocks until ctx ends.
-func (d *Depot) Source(ctx context.Context) block.Source { return &source{d, ctx, false} }
-
-// Urgent is Source, for blocks that the committer has just used: it asks a peer before the store.
-func (d *Depot) Urgent(ctx context.Context) block.Source { return &source{d, ctx, true} }
-
-type source struct {
-	depot  *Depot
-	ctx    context.Context
-	urgent bool
+// noteEdit holds on to a block that a commit is about to change. See Depot.edited.
+func (d *Depot) noteEdit(ref *block.Ref, c *cached) {
+	if !d.staying(ref.Pack) {
+		d.edited.put(keyOf(ref), c.data, len(c.data)+cacheOverhead)
+	}
 }

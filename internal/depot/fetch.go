@@ -24,7 +24,7 @@ const (
 // flight is one search for a block, shared by all who wait for it.
 type flight struct {
 	done  chan struct{}
-	value any
+	block *cached
 	err   error
 }
 
@@ -45,38 +45,14 @@ func (d *Depot) join(key flightKey) (f *flight, mine bool) {
 	return f, true
 }
 
-// land ends a flight. With neither value nor err, those who wait try again.
-func (d *Depot) land(key flightKey, value any, err error) {
+// land ends a flight. With neither c nor err, those who wait try again.
+func (d *Depot) land(key flightKey, c *cached, err error) {
 	d.mu.Lock()
 	f := d.flights[key]
 	delete(d.flights, key)
 	d.mu.Unlock()
-	f.value, f.err = value, err
+	f.block, f.err = c, err
 	close(f.done)
-}
-
-func (s *source) Load(ref *block.Ref, decode block.Decoder) (any, error) {
-	d, key := s.depot, flightKey{keyOf(ref), s.urgent}
-	for {
-		if value, err := d.resident(ref, decode, true); !errors.Is(err, block.ErrCold) {
-			return value, err
-		}
-		if s.ctx.Err() != nil || d.life.Err() != nil {
-			return nil, api.Errorf(api.Code_UNAVAILABLE, "", "%s did not come from the store in time", ref)
-		}
-		f, mine := d.join(key)
-		if mine {
-			go d.fly(key, ref, decode)
-		}
-		select {
-		case <-f.done:
-			// Another's failure may be that of another copy of the same bytes.
-			if f.value != nil || f.err != nil && mine {
-				return f.value, f.err
-			}
-		case <-s.ctx.Done():
-		}
-	}
 }
 
 func (d *Depot) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
@@ -94,8 +70,8 @@ func (d *Depot) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
 		})
 	switch {
 	case err == nil:
-		value, err := d.admit(ref, data, decode, true)
-		d.land(key, value, err)
+		c, err := d.admit(ref, data, decode, true)
+		d.land(key, c, err)
 	case ctx.Err() != nil:
 		d.land(key, nil, nil)
 	default:
@@ -135,26 +111,33 @@ func (d *Depot) search(ctx context.Context, want Want, urgent bool, accept func(
 }
 
 // locate asks the newest books each time, so a reader that met a 404 learns of a move.
-func (d *Depot) locate(ctx context.Context, ref *block.Ref) (block.PackID, uint32, error) {
-	if ref.Pack.Kind == block.Books {
-		return ref.Pack, ref.Offset, nil
+func (d *Depot) locate(ctx context.Context, ref *block.Ref) (p placed, err error) {
+	if p = (placed{ref, ref.Pack, ref.Offset}); ref.Pack.Kind != block.Books {
+		p.pack, p.offset, err = d.books(ctx).Locate(ref)
 	}
-	return d.books(ctx).Locate(ref)
+	return p, err
 }
 
 func (d *Depot) readBlock(ctx context.Context, ref *block.Ref) (string, error) {
-	pack, offset, err := d.locate(ctx, ref)
+	p, err := d.locate(ctx, ref)
 	if err != nil {
 		return "", err
 	}
+	if data, ok := d.windows.open(p); ok {
+		return data, nil
+	}
 	d.BlockReads.Add(1)
-	stored, err := d.get(ctx, pack, objstore.Range{Offset: int64(offset), Length: int64(ref.Length)})
+	start := windowStart(p)
+	stored, err := d.get(ctx, p.pack, objstore.Range{Offset: int64(start), Length: int64(p.end() - start)})
 	switch {
 	case err == nil:
-		return ref.Open(stored, ref.Offset)
+		if start < p.offset {
+			d.windows.add(p.pack, window{start, stored})
+		}
+		return ref.Open(stored[min(len(stored), int(p.offset-start)):], ref.Offset)
 	case errors.Is(err, objstore.ErrRange):
 		return "", ref.Corrupt("the pack is too short")
-	case errors.Is(err, objstore.ErrMissing) && pack.Kind != block.Books && d.collected(ctx, ref):
+	case errors.Is(err, objstore.ErrMissing) && p.pack.Kind != block.Books && d.collected(ctx, ref):
 		return "", books.Collected(ref)
 	}
 	return "", err

@@ -3,6 +3,7 @@ package depot
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/coppicefs/coppice/internal/block"
 )
@@ -11,18 +12,27 @@ import (
 // newest. It can ask for those that it turns out to need.
 const maxBacklog = 256
 
+// freshFor is how long a store may hide a new object, as a rule, and a little more.
+const freshFor = 12 * time.Second
+
+type kept struct {
+	pack  []byte
+	since time.Time
+}
+
 // recent is the packs written lately, first in, first out.
 type recent struct {
 	mu      sync.RWMutex
-	packs   map[block.PackID][]byte
+	packs   map[block.PackID]kept
 	order   []block.PackID
 	dropped int // packs that have left the front of order
 	room    int64
+	credit  int64         // how far room may be overdrawn for fresh packs
 	arrival chan struct{} // closed, and replaced, when a pack arrives
 }
 
-func newRecent(bytes int64) *recent {
-	return &recent{packs: map[block.PackID][]byte{}, room: bytes, arrival: make(chan struct{})}
+func newRecent(bytes, freshBytes int64) *recent {
+	return &recent{packs: map[block.PackID]kept{}, room: bytes, credit: max(0, freshBytes-bytes), arrival: make(chan struct{})}
 }
 
 // Keep holds a fresh pack in memory for a while, and passes it on to followers.
@@ -33,10 +43,14 @@ func (r *recent) Keep(id block.PackID, pack []byte) {
 	if _, have := r.packs[id]; have {
 		return
 	}
-	r.packs[id], r.order = pack, append(r.order, id)
+	r.packs[id], r.order = kept{pack, time.Now()}, append(r.order, id)
 	r.room -= int64(cap(pack))
 	for r.room < 0 && len(r.order) > 1 {
-		r.room += int64(cap(r.packs[r.order[0]]))
+		oldest := r.packs[r.order[0]]
+		if r.room >= -r.credit && time.Since(oldest.since) < freshFor {
+			break
+		}
+		r.room += int64(cap(oldest.pack))
 		delete(r.packs, r.order[0])
 		r.order, r.dropped = r.order[1:], r.dropped+1
 	}
@@ -47,7 +61,15 @@ func (r *recent) Keep(id block.PackID, pack []byte) {
 func (r *recent) pack(id block.PackID) []byte {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return r.packs[id]
+	return r.packs[id].pack
+}
+
+// staying reports whether a pack is here, and so new that it should be for a while yet.
+func (r *recent) staying(id block.PackID) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	k, ok := r.packs[id]
+	return ok && time.Since(k.since) < freshFor/2
 }
 
 // Feed calls send with each pack that is kept from now on, until send fails or ctx ends.
@@ -62,7 +84,7 @@ func (r *recent) Feed(ctx context.Context, send func(block.PackID, []byte) error
 		if next = max(next, r.dropped); next < end {
 			id = r.order[next-r.dropped]
 		}
-		pack := r.packs[id]
+		pack := r.packs[id].pack
 		r.mu.RUnlock()
 
 		if next < end {

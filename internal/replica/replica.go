@@ -123,6 +123,11 @@ func (r *Replica) Run(ctx context.Context) {
 	wg.Go(func() { r.runBarrier(ctx) })
 
 	var rebased chan *chain.State // not nil while a rebase runs
+	rebase := func(from *chain.State) {
+		result := make(chan *chain.State, 1)
+		wg.Go(func() { result <- r.rebase(ctx, from) })
+		rebased = result
+	}
 	for patience := firstPatience; ctx.Err() == nil; {
 		view, viewChanged := r.register.Watch()
 		if root, err := chain.DecodeRoot(view.Value); err == nil {
@@ -136,14 +141,13 @@ func (r *Replica) Run(ctx context.Context) {
 		}
 		patience = firstPatience
 		if s := r.Current(); s != nil && s.Base < s.Fold.Number && !led && rebased == nil {
-			result := make(chan *chain.State, 1)
-			wg.Go(func() { result <- r.rebase(ctx) })
-			rebased = result
+			rebase(nil)
 		}
 		select {
 		case s := <-rebased:
-			rebased = nil
-			r.adopt(ctx, s)
+			if rebased = nil; s != nil && !r.adopt(s) {
+				rebase(s)
+			}
 		case <-viewChanged:
 		case <-r.wake:
 		case <-ctx.Done():
@@ -197,10 +201,10 @@ func (r *Replica) takeOffer() (target chain.ID, offer *chain.State, led bool) {
 }
 
 // rebase returns nil if it fails; it is then simply started again.
-func (r *Replica) rebase(ctx context.Context) *chain.State {
+func (r *Replica) rebase(ctx context.Context, from *chain.State) *chain.State {
 	ctx, cancel := context.WithTimeout(ctx, maxPatience)
 	defer cancel()
-	s, err := r.log.Rebase(ctx, r.Current)
+	s, err := r.log.Rebase(ctx, from, r.Current)
 	if err != nil {
 		r.retreat(ctx, err)
 		return nil
@@ -208,13 +212,11 @@ func (r *Replica) rebase(ctx context.Context) *chain.State {
 	return s
 }
 
-func (r *Replica) adopt(ctx context.Context, rebased *chain.State) {
-	if rebased == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, firstPatience)
-	defer cancel()
-	if s, err := r.log.CatchUp(ctx, rebased, r.Current()); err == nil {
+// adopt reports false if the last few commits need a block that is not here. Readers must not wait for it.
+func (r *Replica) adopt(rebased *chain.State) bool {
+	s, err := r.log.CatchUpAtOnce(rebased, r.Current())
+	if err == nil {
 		r.publish(s)
 	}
+	return err == nil
 }

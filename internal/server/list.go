@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/namespace"
@@ -27,24 +26,9 @@ func entryBytes(name string, e *namespace.Entry) int {
 	return size
 }
 
-// patientSource limits the wait for each block, in a call that has no limit as a whole.
-type patientSource struct {
-	block.Source
-	tree *tree
-	ctx  context.Context
-}
-
+// patientReader limits the wait for each block, in a call that has no limit as a whole.
 func (t *tree) patientReader(ctx context.Context) namespace.Reader {
-	return namespace.NewReader(patientSource{t.log.Depot.Source(ctx), t, ctx})
-}
-
-func (s patientSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
-	if value, err := s.tree.log.Depot.Resident().Load(ref, decode); err == nil {
-		return value, nil
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, readPatience)
-	defer cancel()
-	return s.tree.log.Depot.Source(ctx).Load(ref, decode)
+	return namespace.NewReader(t.log.Depot.Scan(ctx, readPatience))
 }
 
 func (t *tree) resolve(ctx context.Context, at *api.At) (*chain.Version, error) {

@@ -63,6 +63,9 @@ const (
 	DefaultCache   = 2 << 30
 )
 
+// freshBytes bounds the packs that a server holds, whatever its cache, while the store may still hide them.
+const freshBytes = 1 << 30
+
 // Server is one node.
 type Server struct {
 	api.UnimplementedTreeServer
@@ -169,7 +172,7 @@ func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk obj
 	t.peers = peer.New(peer.Config{Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial})
 	t.log.Depot = depot.New(ctx, depot.Config{
 		Layout: id, Store: urgent, Bulk: bulk, Peers: t.peers,
-		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2,
+		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2, FreshBytes: freshBytes,
 	})
 	t.replica = replica.New(t.log, cfg.Register, cfg.Logger)
 	t.committer = commit.New(commit.Config{

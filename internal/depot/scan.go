@@ -1,0 +1,175 @@
+package depot
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/objstore"
+)
+
+const (
+	// A request costs as much time as a few megabytes do, so neighbours are read
+	// together with whatever lies between them.
+	maxGap  = 64 << 10
+	maxSpan = 1 << 20
+	// maxAhead bounds the requests that all scans together have open, and so leaves room for lookups.
+	maxAhead = 256
+	// aheadBytes is a generation of the blocks that one scan has read ahead.
+	aheadBytes = 64 << 20
+)
+
+// placed is a block, and where it is now.
+type placed struct {
+	ref    *block.Ref
+	pack   block.PackID
+	offset uint32
+}
+
+func (p placed) end() uint32 { return p.offset + p.ref.Length }
+
+// scan is a Source for one who reads a great deal, once. It holds what it has read
+// ahead itself, since the cache rightly prefers blocks that have been used twice.
+type scan struct {
+	depot    *Depot
+	ctx      context.Context
+	patience time.Duration
+	ahead    lately[cacheKey, *flight]
+	windows  windows
+}
+
+// Scan returns a Source that reads ahead when asked to, until ctx ends. It waits this long for each block.
+func (d *Depot) Scan(ctx context.Context, patience time.Duration) block.Source {
+	s := &scan{depot: d, ctx: ctx, patience: patience}
+	s.ahead.bytes, s.windows.bytes = aheadBytes, aheadBytes/4
+	return s
+}
+
+func (s *scan) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if f, ok := s.ahead.get(keyOf(ref)); ok {
+		if <-f.done; f.block != nil {
+			return f.block.value, nil
+		}
+	}
+	if c, err := s.depot.resident(ref, decode, true); err == nil {
+		return c.value, nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, s.patience)
+	defer cancel()
+	return s.depot.Source(ctx).Load(ref, decode)
+}
+
+// fetch is a block being read ahead.
+type fetch struct {
+	placed
+	*flight
+}
+
+func (s *scan) Prefetch(refs []*block.Ref, decode block.Decoder) {
+	const expansion = 6 // from a stored node to a decoded one, about
+	var cold []fetch
+	for _, ref := range refs {
+		key := keyOf(ref)
+		if _, have := s.ahead.get(key); have {
+			continue
+		}
+		if _, warm := s.depot.cache.GetEntryQuietly(key); warm {
+			continue
+		}
+		f := &flight{done: make(chan struct{})}
+		s.ahead.put(key, f, expansion*int(ref.Length)+cacheOverhead)
+		cold = append(cold, fetch{placed{ref: ref}, f})
+	}
+	if len(cold) > 0 {
+		go s.prefetch(cold, decode)
+	}
+}
+
+// prefetch makes one try. What fails is left to Load, which knows how to wait and what to report.
+func (s *scan) prefetch(cold []fetch, decode block.Decoder) {
+	ctx, cancel := context.WithTimeout(s.ctx, flightTime)
+	defer cancel()
+	cold = slices.DeleteFunc(cold, func(f fetch) bool { return s.settle(ctx, f.ref, f.flight, decode) })
+	for i := range cold {
+		cold[i].placed, _ = s.depot.locate(ctx, cold[i].ref) // a wrong place fails the hash
+	}
+	slices.SortFunc(cold, func(a, b fetch) int {
+		return cmp.Or(cmp.Compare(a.pack.Number, b.pack.Number), cmp.Compare(a.pack.Nonce, b.pack.Nonce),
+			cmp.Compare(a.pack.Part, b.pack.Part), cmp.Compare(a.offset, b.offset))
+	})
+	for len(cold) > 0 {
+		n := 1
+		for n < len(cold) && cold[n].pack == cold[0].pack &&
+			cold[n].offset <= cold[n-1].end()+maxGap && cold[n].end()-cold[0].offset <= maxSpan {
+			n++
+		}
+		go s.readSpan(cold[:n], decode)
+		cold = cold[n:]
+	}
+}
+
+// settle ends a flight, if that needs no request for its block.
+func (s *scan) settle(ctx context.Context, ref *block.Ref, f *flight, decode block.Decoder) bool {
+	var err error
+	if f.block, err = s.depot.resident(ref, decode, true); err != nil {
+		if p, err := s.depot.locate(ctx, ref); err == nil {
+			data, ok := s.windows.open(p)
+			if !ok {
+				return false
+			}
+			f.block, _ = s.depot.admit(ref, data, decode, true)
+		}
+	}
+	close(f.done)
+	return true
+}
+
+func (s *scan) readSpan(span []fetch, decode block.Decoder) {
+	d, pack := s.depot, span[0].pack
+	ctx, cancel := context.WithTimeout(s.ctx, flightTime)
+	defer cancel()
+	w := window{start: windowStart(span[0].placed)}
+	select {
+	case d.ahead <- struct{}{}:
+		d.BlockReads.Add(1)
+		w.bytes, _ = d.get(ctx, pack, objstore.Range{Offset: int64(w.start), Length: int64(span[len(span)-1].end() - w.start)})
+		<-d.ahead
+		s.windows.add(pack, w)
+	case <-ctx.Done():
+	}
+	var hidden []fetch
+	for _, f := range span {
+		if data, ok := w.open(f.placed); ok {
+			f.block, _ = d.admit(f.ref, data, decode, true)
+			close(f.done)
+		} else {
+			hidden = append(hidden, f)
+		}
+	}
+	s.askPeers(ctx, hidden, decode)
+}
+
+// askPeers is for blocks of a pack so fresh that the store does not show it yet. Their
+// neighbours will be wanted too, so it asks for the whole pack, and only one scan does.
+func (s *scan) askPeers(ctx context.Context, hidden []fetch, decode block.Decoder) {
+	d := s.depot
+	if len(hidden) > 0 && d.Peers != nil && ctx.Err() == nil {
+		id := hidden[0].pack
+		_, _, _ = d.borrowing.Do(id.String(), func() (any, error) {
+			if d.pack(id) != nil {
+				return nil, nil
+			}
+			if pack := d.Peers.Ask(ctx, Want{Pack: id}, false); len(pack) > 0 {
+				d.PeerReads.Add(1)
+				d.Keep(id, pack)
+			}
+			return nil, nil
+		})
+	}
+	for _, f := range hidden {
+		f.block, _ = d.resident(f.ref, decode, true)
+		close(f.done)
+	}
+}
