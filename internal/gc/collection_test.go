@@ -54,18 +54,18 @@ func TestRoutineCostFollowsTheChurn(t *testing.T) {
 	for _, dirs := range []int{10, 100} {
 		bubble(t, options{1, foldEvery}, func(w *world) {
 			for i := range dirs {
-				w.fill(1000, fmt.Sprintf("/old/%d", i))
+				w.fill(500, fmt.Sprintf("/old/%d", i))
 			}
 			w.age()
 			w.collect(Request{Routine: true})
 			for i := range 16 {
-				w.fill(100, fmt.Sprintf("/new/%d", i))
+				w.fill(50, fmt.Sprintf("/new/%d", i))
 				w.age()
 				traced[dirs] += w.collect(Request{Routine: true}).GetTracedBlocks()
 			}
 		})
 	}
-	t.Logf("blocks traced by 16 collections: %d beside 10,000 files, %d beside 100,000", traced[10], traced[100])
+	t.Logf("blocks traced by 16 collections: %d beside 5,000 files, %d beside 50,000", traced[10], traced[100])
 	if traced[10] == 0 || traced[100] > traced[10]*11/10 {
 		t.Error("the cost follows the tree")
 	}

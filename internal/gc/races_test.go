@@ -400,7 +400,7 @@ func TestCompactedPackIsNotVisibleYet(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.litter()
 		w.fake.SetFaults(fakestore.Hostile().WithHidden(100 * time.Second))
-		s := w.stopAt(BeforeSweep)
+		s := w.stopAt(AfterForward)
 		reader, body := w.coldReader("/a/7")
 		ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
 		defer cancel()

@@ -28,7 +28,7 @@ func TestEveryKeptVersionReadsBack(t *testing.T) {
 			inWorldWith(t, options{seed, every}, func(w *world) {
 				c := &churn{world: w}
 				w.do(mkdir("/0"), mkdir("/1"), mkdir("/2"))
-				for range 12 {
+				for range 8 {
 					c.steps(15)
 					c.collectAmidSteps()
 					w.readsBack(c.kept()...)

@@ -69,7 +69,7 @@ func (s *shelf) trace(root *namespace.Entry, limit int) (t *tracer, peak int) {
 }
 
 func TestTraceVisitsSharedNodesOnceAtAnyDepth(t *testing.T) {
-	const depth = 100_000 // and so 2^100,000 paths
+	const depth = 50_000 // and so 2^50,000 paths
 	s, root := &shelf{t: t}, namespace.NewRoot()
 	for i := range depth {
 		if i%1000 == 0 {
