@@ -26,14 +26,14 @@ func TestTortureCatchesEachPlantedBug(t *testing.T) {
 		{planted.SkipCycleCheck, "--faults none", wrongAnswer},
 		{planted.DropDeleteGuard, "--faults none", wrongAnswer},
 		{planted.ApplyRetryTwice, "--faults lost-answers", wrongAnswer},
-		{planted.IgnorePins, "--faults none --duration 80s", "^(audit|hold|progress):"},
+		{planted.IgnorePins, "--faults none --store calm --duration 40s", "^(audit|hold|progress):"},
 		{planted.VoteFromOldDisk, "--faults old-disk-in-quorum", wrongAnswer},
 		{planted.ReadWhenDeposed, "--faults partition", wrongAnswer},
 		{planted.MissingIsEmpty, "--faults kill,store-404-minute", wrongAnswer},
 	} {
 		t.Run(string(c.bug), func(t *testing.T) {
 			t.Parallel()
-			const torture = ` "$0" torture --json --seed 1 --rate 0 --tracks 8 --duration 3m --patience 40s `
+			const torture = ` "$0" torture --json --seed 1 --rate 0 --tracks 8 --mounts=false --duration 3m --patience 40s `
 			out, err := shell(t, "COPPICE_PLANTED="+string(c.bug)+torture+c.flags).Output()
 			v := parseVerdict(t, out)
 			if t.Log(v.Violation); err == nil || !regexp.MustCompile(c.shows).MatchString(v.Violation) {

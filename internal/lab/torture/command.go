@@ -51,7 +51,10 @@ logs, and the command that repeats it. The kinds of fault are:
 	flags.IntVar(&c.Tracks, "tracks", 16, "how many groups of clients race at once, each on a few paths")
 	flags.IntVar(&c.Rate, "rate", 1000, "operations a second of a wide load beside them")
 	flags.StringSliceVar(&c.Faults, "faults", nil, "only these `KIND`s of fault, or "+noFaults)
+	flags.StringVar(&c.Store, "store", "hostile", "the store between faults: hostile, or calm, on which far more collections finish")
+	flags.BoolVar(&c.Mounts, "mounts", true, "race through two mounts too, if this machine can make them")
 	flags.StringVar(&c.Dir, "dir", "", "where to make the run's own directory (default: $TMPDIR)")
+	flags.BoolVar(&c.Keep, "keep", false, "leave the logs there even if all went well")
 	flags.BoolVarP(&verbose, "verbose", "v", false, "tell of each fault and each second")
 	cmd.AddCommand(victimCommand())
 	return cmd
@@ -65,7 +68,7 @@ func execute(cmd *cobra.Command, c config) (err error) {
 		return err
 	}
 	report, err := torture(cmd.Context(), c)
-	if cmd.Context().Err() != nil || err == nil && report.Violations == 0 {
+	if !c.Keep && (cmd.Context().Err() != nil || err == nil && report.Violations == 0) {
 		defer os.RemoveAll(c.Dir)
 	} else {
 		defer os.RemoveAll(filepath.Join(c.Dir, "store")) // the one part that is large

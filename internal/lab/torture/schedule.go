@@ -142,7 +142,8 @@ func (r *run) changeStore(change func()) {
 	r.store.Lock()
 	defer r.store.Unlock()
 	change()
-	faults := fakestore.Hostile()
+	faults, err := fakestore.Named(r.config.Store)
+	r.must(err)
 	for _, worsen := range r.spoilers {
 		faults = worsen(faults)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
 // config is what the command was told.
@@ -21,7 +22,10 @@ type config struct {
 	Tracks   int
 	Rate     int
 	Faults   []string
+	Store    string
+	Mounts   bool
 	Dir      string
+	Keep     bool
 
 	progress io.Writer
 }
@@ -44,12 +48,16 @@ func (c config) validate() error {
 	if !slices.Contains([]int{0, 3, 5}, c.Servers) || c.Duration <= 0 || min(c.Tracks, c.Rate) < 0 || c.Tracks+c.Rate == 0 {
 		return api.Errorf(api.Code_INVALID, "", "a run needs 3 or 5 servers, some time and some load")
 	}
+	if _, err := fakestore.Named(c.Store); err != nil {
+		return api.Errorf(api.Code_INVALID, "", "%v", err)
+	}
 	return nil
 }
 
 // command returns the command that repeats the run.
 func (c config) command() string {
 	text := fmt.Sprintf("coppice torture --seed %d --duration %v --servers %d --tracks %d --rate %d", c.Seed, c.Duration, c.setup().Servers, c.Tracks, c.Rate)
+	text += fmt.Sprintf(" --store %s --mounts=%v --patience %v", c.Store, c.Mounts, c.Patience)
 	if len(c.Faults) > 0 {
 		text += " --faults " + strings.Join(c.Faults, ",")
 	}

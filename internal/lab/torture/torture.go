@@ -85,7 +85,7 @@ func (r *run) start() (err error) {
 	servers := 0
 	r.cluster, err = cluster.Start(r.ctx, cluster.Config{
 		Dir: r.config.Dir, Servers: r.setup.Servers, Seed: r.config.Seed, History: r.setup.History, Trash: r.setup.Trash,
-		Front: r.network.front,
+		Store: r.config.Store, Front: r.network.front,
 		Customize: func(p *cluster.Process) {
 			if p.Member {
 				p.Argv = slices.Concat(p.Argv[:1], []string{"torture"}, p.Argv[1:], r.setup.flags(servers),
@@ -159,7 +159,9 @@ func (r *run) attack() error {
 	tasks.Go(r.inflictFaults)
 	tasks.Go(r.gauge)
 	tasks.Go(func() { r.load.Run(ctx, r.faulty.Done()) })
-	tasks.Go(func() { r.raceMounts(ctx, connections[0], cfg.Terms.Trash) })
+	if r.config.Mounts {
+		tasks.Go(func() { r.raceMounts(ctx, connections[0], cfg.Terms.Trash) })
+	}
 	<-r.faulty.Done()
 	stopped := time.Now()
 	tasks.Wait()
