@@ -141,7 +141,7 @@ func (t *Ticket) feed(ctx context.Context, group *errgroup.Group, r io.Reader) (
 		if err := room.Acquire(ctx, weight); err != nil {
 			return nil, err
 		}
-		data, err := readChunk(r, size, len(chunks) == 0)
+		data, err := readChunk(r, size, len(chunks) == 0 && t.ChunkSize == 0)
 		if err != nil || len(data) == 0 {
 			return chunks, err
 		}

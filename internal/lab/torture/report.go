@@ -39,6 +39,10 @@ type report struct {
 	SettleSeconds  float64 `json:"settle_s"` // from the end of the faults until all was answered and checked
 	StoreMiB       int     `json:"store_mib"`
 
+	// S3Races were played through two endpoints, and checked; none if coppice-s3 is not installed.
+	S3Races          uint64 `json:"s3_races"`
+	S3RacesUndecided uint64 `json:"s3_races_undecided"`
+
 	Violation string `json:"violation,omitempty"` // the first
 	Evidence  string `json:"evidence,omitempty"`
 	Repeat    string `json:"repeat,omitempty"`
@@ -144,11 +148,12 @@ operations   %d: %d acknowledged writes; %d more of unknown outcome
 faults       %d: %s
 checked      %d histories, %d of them by porcupine too; %d entries audited
 mounts       %d races checked, %d left undecided by faults
+S3           %d races checked, %d left undecided by faults
 collections  %d finished; %d requests to delete
 silence      %d s without an acknowledged write, at most %d s in a row
 violations   %d
 `, s.Seed, s.Setup.Servers, s.Seconds, s.Operations, s.Acknowledged, s.Unknown, total, strings.Join(faults, ", "),
-		s.Histories, s.ByPorcupine, s.Audited, s.MountRaces, s.MountRacesUndecided,
+		s.Histories, s.ByPorcupine, s.Audited, s.MountRaces, s.MountRacesUndecided, s.S3Races, s.S3RacesUndecided,
 		s.Collections, s.Deletes, s.SilentSeconds, s.LongestSilence, s.Violations)
 	if s.Violations > 0 {
 		text += fmt.Sprintf("\n%s\n\nThe history, its picture and the logs are in %s. To repeat the run:\n\n    %s\n", s.Violation, s.Evidence, s.Repeat)

@@ -157,6 +157,7 @@ func (r *run) attack() error {
 
 	var tasks sync.WaitGroup
 	tasks.Go(r.inflictFaults)
+	tasks.Go(func() { r.raceEndpoints(ctx, connections[1]) })
 	tasks.Go(r.gauge)
 	tasks.Go(func() { r.load.Run(ctx, r.faulty.Done()) })
 	if r.config.Mounts {
