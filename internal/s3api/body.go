@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"context"
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
@@ -15,38 +14,13 @@ import (
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
-	"golang.org/x/sync/semaphore"
 )
 
 const (
 	unknownLength = -1
 	// clientPatience is how long a client may keep a body, and its share of the memory, waiting.
 	clientPatience = time.Minute
-	// usualChunk is what the SDK holds to read even one byte of a large file.
-	usualChunk = 8 << 20
-	// transferBytes is about the most that the SDK holds of one body.
-	transferBytes = 128 << 20
 )
-
-// budget bounds the memory that all bodies hold together.
-type budget struct {
-	room  *semaphore.Weighted
-	total int64
-}
-
-func newBudget(bytes int64) budget { return budget{semaphore.NewWeighted(bytes), bytes} }
-
-// reserve waits for room to move a body of this length.
-func (b budget) reserve(ctx context.Context, length int64) (release func(), err error) {
-	share := min(transferBytes, b.total)
-	if length != unknownLength {
-		share = min(share, length)
-	}
-	if err := b.room.Acquire(ctx, share); err != nil {
-		return nil, err
-	}
-	return func() { b.room.Release(share) }, nil
-}
 
 // body reads an object or a part. It ends in io.EOF only if it is whole and
 // every hash that came with it is right, so nothing is committed before that.

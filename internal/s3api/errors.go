@@ -11,15 +11,18 @@ import (
 )
 
 var (
-	errNoSuchBucket = s3err.GetAPIError(s3err.ErrNoSuchBucket)
-	errNoSuchKey    = s3err.GetAPIError(s3err.ErrNoSuchKey)
-	errNoSuchUpload = s3err.GetAPIError(s3err.ErrNoSuchUpload)
-	errIncomplete   = s3err.GetAPIError(s3err.ErrIncompleteBody)
-	errIsDirectory  = s3err.GetAPIError(s3err.ErrExistingObjectIsDirectory)
-	errParentIsFile = s3err.GetAPIError(s3err.ErrObjectParentIsFile)
-	errReadOnly     = refusal(http.StatusForbidden, "AccessDenied", "A version of the tree cannot be changed.")
-	errBadCursor    = invalid("The continuation token is not one that a listing gave.")
-	errExpired      = refusal(http.StatusBadRequest, "ExpiredToken", "The version that this listing began at is no longer kept.")
+	errNoSuchBucket  = s3err.GetAPIError(s3err.ErrNoSuchBucket)
+	errNoSuchKey     = s3err.GetAPIError(s3err.ErrNoSuchKey)
+	errNoSuchUpload  = s3err.GetAPIError(s3err.ErrNoSuchUpload)
+	errIncomplete    = s3err.GetAPIError(s3err.ErrIncompleteBody)
+	errIsDirectory   = s3err.GetAPIError(s3err.ErrExistingObjectIsDirectory)
+	errParentIsFile  = s3err.GetAPIError(s3err.ErrObjectParentIsFile)
+	errNoSuchVersion = s3err.GetAPIError(s3err.ErrNoSuchVersion)
+	errSlowDown      = s3err.GetAPIError(s3err.ErrSlowDown)
+	errUnavailable   = refusal(http.StatusServiceUnavailable, "ServiceUnavailable", "")
+	errReadOnly      = refusal(http.StatusForbidden, "AccessDenied", "A version of the tree cannot be changed.")
+	errBadCursor     = invalid("The continuation token is not one that a listing gave.")
+	errExpired       = refusal(http.StatusBadRequest, "ExpiredToken", "The version that this listing began at is no longer kept.")
 )
 
 // answers has the S3 error for each code. A 503 says that nothing happened. A
@@ -29,10 +32,10 @@ var answers = map[api.Code]s3err.APIError{
 	api.Code_NOT_FOUND:     errNoSuchKey,
 	api.Code_EXISTS:        refusal(http.StatusConflict, "ConditionalRequestConflict", ""),
 	api.Code_CONFLICT:      refusal(http.StatusConflict, "ConditionalRequestConflict", ""),
-	api.Code_UNAVAILABLE:   refusal(http.StatusServiceUnavailable, "ServiceUnavailable", ""),
-	api.Code_OVERLOADED:    s3err.GetAPIError(s3err.ErrSlowDown),
+	api.Code_UNAVAILABLE:   errUnavailable,
+	api.Code_OVERLOADED:    errSlowDown,
 	api.Code_DENIED:        s3err.GetAPIError(s3err.ErrAccessDenied),
-	api.Code_EXPIRED:       s3err.GetAPIError(s3err.ErrNoSuchVersion),
+	api.Code_EXPIRED:       errUnavailable, // the request stalled for longer than its version or ticket was kept
 	api.Code_OVER_QUOTA:    s3err.GetAPIError(s3err.ErrQuotaExceeded),
 	api.Code_NOT_DIRECTORY: errParentIsFile,
 	api.Code_IS_DIRECTORY:  errIsDirectory,

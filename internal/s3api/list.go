@@ -34,7 +34,7 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 	if err == nil {
 		found, err = c.walk(ctx, s, q)
 	}
-	if from.version != 0 && errors.Is(err, client.ErrExpired) {
+	if from.version != 0 && (errors.Is(err, errNoSuchVersion) || errors.Is(err, client.ErrExpired)) {
 		err = errExpired
 	}
 	if err != nil || !found.truncated {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server"
 )
 
 // listAll follows a listing to its end.
@@ -122,4 +124,17 @@ func TestEveryPageIsFromTheFirstPagesVersion(t *testing.T) {
 	r.expect("by version marker", *more.Versions[0].Key, "a/2")
 	r.expect("afresh", fmt.Sprint(r.listAll(s3.ListObjectsV2Input{Bucket: bucket, StartAfter: new("a/1")})), "[b/3 c/1 c/2]")
 	r.expect("a bad token", code(r.ListObjectsV2(r.ctx(), &s3.ListObjectsV2Input{Bucket: bucket, ContinuationToken: new("a/1")})), "InvalidArgument")
+}
+
+func TestAListingWhoseVersionHasExpiredFails(t *testing.T) {
+	r := newRig(t, func(_ int, cfg *server.NodeConfig) { cfg.History = 2 * time.Second })
+	must(r.tree.Begin().Put("/runs/a", nil, client.PutOptions{}).Put("/runs/b", nil, client.PutOptions{}).Commit(r.ctx()))
+	in := &s3.ListObjectsV2Input{Bucket: bucket, MaxKeys: new(int32(1))}
+	in.ContinuationToken = must(r.ListObjectsV2(r.ctx(), in)).NextContinuationToken
+	stale := must(parseToken(*in.ContinuationToken))
+	for r.cluster.Status(0).GetHorizon() <= stale.version {
+		must(r.put("c", ""))
+	}
+	r.expect("the next page", code(r.ListObjectsV2(r.ctx(), in)), "ExpiredToken")
+	r.expect("a version id", r.fetch(&s3.GetObjectInput{Bucket: bucket, Key: new("a"), VersionId: new(fmt.Sprint(stale.version))}), "NoSuchVersion")
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/versity/versitygw/s3err"
-
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
@@ -23,8 +21,8 @@ type sight struct {
 // look fails if there is no bucket, or the caller may not read the place.
 func (c *call) look(ctx context.Context, p place) (sight, error) {
 	trail, err := c.client.ParseView(p.version).StatAll(ctx, p.steps())
-	if p.version != "" && errors.Is(err, client.ErrNotFound) {
-		err = s3err.GetAPIError(s3err.ErrNoSuchVersion)
+	if p.version != "" && (errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrExpired)) {
+		err = errNoSuchVersion
 	}
 	if err != nil {
 		return sight{}, err
@@ -69,7 +67,7 @@ func (s sight) attached() (version uint64) {
 }
 
 func (s sight) object() (object, bool) {
-	o, ok := objectOf(s.last(), s.attached())
+	o, ok := objectOf(s.last(), s.path, s.attached())
 	return o, ok && o.IsDir() == s.folder
 }
 

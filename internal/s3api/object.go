@@ -125,7 +125,7 @@ type object struct {
 }
 
 // objectOf takes the last version that attached one of the entry's ancestors.
-func objectOf(info client.Info, attached uint64) (object, bool) {
+func objectOf(info client.Info, path string, attached uint64) (object, bool) {
 	if info.Entry == nil || info.IsDir() && info.Attrs[labelAttr] == nil {
 		return object{}, false
 	}
@@ -136,17 +136,20 @@ func objectOf(info client.Info, attached uint64) (object, bool) {
 			delete(o.label, name)
 		}
 	}
-	o.etag = o.label.etag(max(attached, info.Attached, info.Changed))
+	o.etag = o.label.etag(path, max(attached, info.Attached, info.Changed))
 	return o, true
 }
 
+// md5 is the ETag of a body that came through S3.
+func (l label) md5() string { return `"` + l[fieldETag] + `"` }
+
 // etag falls back, for a body whose MD5 nobody took, on the last version that
-// changed what the key leads to. Clients take the "-" to mean that it is no MD5.
-func (l label) etag(changed uint64) string {
-	if etag, ok := l[fieldETag]; ok {
-		return `"` + etag + `"`
+// changed what the path leads to. Clients take the "-" to mean that it is no MD5.
+func (l label) etag(path string, changed uint64) string {
+	if l[fieldETag] != "" {
+		return l.md5()
 	}
-	sum := sha256.Sum256(strconv.AppendUint(nil, changed, 10))
+	sum := sha256.Sum256(fmt.Append(nil, changed, path))
 	return fmt.Sprintf(`"%x-1"`, sum[:16])
 }
 

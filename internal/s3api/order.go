@@ -1,12 +1,16 @@
 package s3api
 
 import (
+	"context"
 	"iter"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
+
+// batch is how many entries of a directory are asked for at a time.
+const batch = 1024
 
 // keyName is what an entry adds to the key of its directory.
 func keyName(info client.Info) string {
@@ -46,6 +50,50 @@ func inKeyOrder(entries iter.Seq2[client.Info, error]) iter.Seq2[client.Info, er
 		}
 		release(afterAll + "\xff")
 	}
+}
+
+// entries yields a directory in the order of names, less most of what sorts before the query.
+func (w *walker) entries(ctx context.Context, dir spot) iter.Seq2[client.Info, error] {
+	return func(yield func(client.Info, error) bool) {
+		after, earlier := w.seek(dir)
+		for i := range earlier {
+			earlier[i] = api.Join(dir.path, earlier[i])
+		}
+		infos, err := w.view.StatAll(ctx, earlier)
+		for more := true; err == nil; {
+			for _, info := range infos {
+				if !absent(info.Err) && !yield(info, info.Err) {
+					return
+				}
+			}
+			if !more {
+				return
+			}
+			ahead, _ := w.seek(dir) // past all that a common prefix stands for
+			infos, err = w.fetch(ctx, dir.path, max(after, ahead))
+			if more = len(infos) == batch; more {
+				after = infos[batch-1].Name
+			}
+		}
+		yield(client.Info{}, err)
+	}
+}
+
+func (w *walker) fetch(ctx context.Context, path, after string) (infos []client.Info, err error) {
+	for info, err := range w.view.List(ctx, path, client.ListOptions{After: after, Limit: batch}) {
+		if err != nil {
+			return nil, err
+		}
+		infos = append(infos, info)
+	}
+	return infos, nil
+}
+
+func (w *walker) seek(dir spot) (after string, earlier []string) {
+	if rest, ok := strings.CutPrefix(max(w.done, w.prefix), dir.key); ok {
+		return seek(rest)
+	}
+	return "", nil
 }
 
 // seek says where to look in a directory for the keys from start on: among the

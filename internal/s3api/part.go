@@ -76,6 +76,9 @@ func (c *call) parts(ctx context.Context, version uint64, dir string) (parts []p
 		if absent(err) {
 			return nil, errNoSuchUpload
 		}
+		if errors.Is(err, client.ErrExpired) {
+			return nil, translate(err) // it is the version that has expired, and not the ticket
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -101,7 +104,7 @@ func (c *call) uploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.Uplo
 	if err != nil {
 		return nil, err
 	}
-	out := &s3.UploadPartOutput{ETag: new(l.etag(0))}
+	out := &s3.UploadPartOutput{ETag: new(l.md5())}
 	l.checksum().putIn(out)
 	return out, nil
 }
@@ -129,7 +132,7 @@ func (c *call) copyPart(ctx context.Context, in *s3.UploadPartCopyInput) (out s3
 	defer source.Close()
 	l, err := c.storePart(ctx, u, *in.PartNumber, newBody(source, from.length))
 	l.checksum().putIn(&out)
-	out.ETag, out.LastModified = new(l.etag(0)), time.Now().UTC()
+	out.ETag, out.LastModified = new(l.md5()), time.Now().UTC()
 	return out, err
 }
 
@@ -187,7 +190,7 @@ func (c *call) listParts(ctx context.Context, in *s3.ListPartsInput) (out s3resp
 			break
 		}
 		out.NextPartNumberMarker = int(p.number)
-		out.Parts = append(out.Parts, s3response.Part{PartNumber: int(p.number), ETag: p.label.etag(0), Size: p.size, LastModified: p.modified})
+		out.Parts = append(out.Parts, s3response.Part{PartNumber: int(p.number), ETag: p.label.md5(), Size: p.size, LastModified: p.modified})
 		p.label.checksum().putIn(&out.Parts[len(out.Parts)-1])
 	}
 	return out, err

@@ -36,7 +36,7 @@ func (c *call) putObject(ctx context.Context, in *s3response.PutObjectInput) (ou
 		return out, err
 	}
 	l.checksum().putIn(&out)
-	out.ETag, out.Size = l.etag(0), &b.size
+	out.ETag, out.Size = l.md5(), &b.size
 	return out, nil
 }
 
@@ -100,11 +100,8 @@ func (c *call) stage(ctx context.Context, r io.Reader, length int64, commit func
 	}
 	defer ticket.Keep()()
 	chunks, err := ticket.Upload(ctx, r)
-	if err == nil {
-		err = commit(content{ticket: ticket, chunks: chunks})
+	if err != nil {
+		return err
 	}
-	if errors.Is(err, client.ErrExpired) {
-		return api.Errorf(client.ErrUnavailable, "", "the upload was cut off for so long that its ticket expired")
-	}
-	return err
+	return commit(content{ticket: ticket, chunks: chunks})
 }

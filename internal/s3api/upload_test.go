@@ -1,7 +1,10 @@
 package s3api
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"strings"
 	"testing"
 
@@ -87,4 +90,19 @@ func TestAnUploadOfOneEmptyPart(t *testing.T) {
 	id := r.begin()
 	must(r.complete(id, must(r.part(id, 1, ""))))
 	r.expect("bytes", r.get(*largeKey), "")
+}
+
+func TestAnUploadsChecksumIsOfItsParts(t *testing.T) {
+	r := newRig(t)
+	id := must(r.CreateMultipartUpload(r.ctx(), &s3.CreateMultipartUploadInput{
+		Bucket: bucket, Key: largeKey, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32, ChecksumType: types.ChecksumTypeFullObject,
+	})).UploadId
+	first := noise(minPartSize)
+	parts := &types.CompletedMultipartUpload{Parts: []types.CompletedPart{must(r.part(id, 1, first)), must(r.part(id, 2, "last"))}}
+	in := &s3.CompleteMultipartUploadInput{Bucket: bucket, Key: largeKey, UploadId: id, MultipartUpload: parts, ChecksumCRC32: new("AAAAAA==")}
+	r.expect("a wrong one", code(r.CompleteMultipartUpload(r.ctx(), in)), "BadDigest")
+	in.ChecksumCRC32 = new(base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(first+"last")))))
+	r.expect("the right one", code(r.CompleteMultipartUpload(r.ctx(), in)), "")
+	head := must(r.HeadObject(r.ctx(), &s3.HeadObjectInput{Bucket: bucket, Key: largeKey, ChecksumMode: types.ChecksumModeEnabled}))
+	r.expect("kept", *head.ChecksumCRC32, *in.ChecksumCRC32)
 }

@@ -3,15 +3,11 @@ package s3api
 import (
 	"context"
 	"errors"
-	"iter"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
-
-// batch is how many entries of a directory are asked for at a time.
-const batch = 1024
 
 // afterAll follows a prefix to make a string that sorts after every key with that prefix.
 var afterAll = strings.Repeat("\xff", api.MaxName)
@@ -60,9 +56,9 @@ type walker struct {
 	done string // every key up to this one has been dealt with
 }
 
-// directory is one that a walk has entered.
-type directory struct {
-	path, key string // the key ends in "/", or is empty for a bucket
+// spot is where a walk has met an entry.
+type spot struct {
+	path, key string // a directory's key ends in "/", and a bucket's is empty
 	attached  uint64 // the last version that attached it or an ancestor
 }
 
@@ -76,7 +72,7 @@ func (c *call) walk(ctx context.Context, s sight, q query) (page, error) {
 		return page{}, nil
 	}
 	key := q.prefix[:strings.LastIndexByte(q.prefix, '/')+1]
-	err := w.enter(ctx, s.last(), directory{s.path, key, s.attached()})
+	err := w.enter(ctx, s.last(), spot{s.path, key, s.attached()})
 	if w.truncated = errors.Is(err, errFull); w.truncated {
 		err = nil
 	}
@@ -84,9 +80,9 @@ func (c *call) walk(ctx context.Context, s sight, q query) (page, error) {
 }
 
 // enter visits a directory's own key, and all beneath it.
-func (w *walker) enter(ctx context.Context, info client.Info, dir directory) error {
+func (w *walker) enter(ctx context.Context, info client.Info, dir spot) error {
 	if dir.key != "" {
-		if err := w.offer(dir.key, info, dir.attached); err != nil {
+		if err := w.offer(dir, info); err != nil {
 			return err
 		}
 	}
@@ -110,35 +106,36 @@ func (w *walker) passed(start string) bool {
 	return w.done >= start+afterAll
 }
 
-func (w *walker) visit(ctx context.Context, parent directory, info client.Info, key string) error {
+func (w *walker) visit(ctx context.Context, parent spot, info client.Info, key string) error {
+	at := spot{api.Join(parent.path, info.Name), key, max(parent.attached, info.Attached)}
 	switch common, rolled := w.rollUp(key); {
 	case !strings.HasPrefix(key, w.prefix) || strings.HasPrefix(info.Name, uploadPrefix):
 		return nil
 	case !info.IsDir():
-		return w.offer(key, info, parent.attached)
+		return w.offer(at, info)
 	case w.passed(key):
 		return nil
 	case info.Files+info.Directories == 0:
-		return w.offer(key, info, parent.attached)
+		return w.offer(at, info)
 	case rolled && info.Files > 0:
 		return w.add(common, nil) // its totals say that it holds a key
 	}
-	return w.enter(ctx, info, directory{api.Join(parent.path, info.Name), key, max(parent.attached, info.Attached)})
+	return w.enter(ctx, info, at)
 }
 
 // offer adds an entry, or the common prefix that stands for it, if the query wants it.
-func (w *walker) offer(key string, info client.Info, attached uint64) error {
-	if key <= w.done || !strings.HasPrefix(key, w.prefix) {
+func (w *walker) offer(at spot, info client.Info) error {
+	if at.key <= w.done || !strings.HasPrefix(at.key, w.prefix) {
 		return nil
 	}
-	o, ok := objectOf(info, attached)
+	o, ok := objectOf(info, at.path, at.attached)
 	if !ok {
 		return nil
 	}
-	if common, ok := w.rollUp(key); ok {
+	if common, ok := w.rollUp(at.key); ok {
 		return w.add(common, nil)
 	}
-	return w.add(key, &o)
+	return w.add(at.key, &o)
 }
 
 func (w *walker) add(key string, o *object) error {
@@ -152,52 +149,4 @@ func (w *walker) add(key string, o *object) error {
 	}
 	w.last = key
 	return nil
-}
-
-// entries yields a directory in the order of names, less most of what sorts before the query.
-func (w *walker) entries(ctx context.Context, dir directory) iter.Seq2[client.Info, error] {
-	return func(yield func(client.Info, error) bool) {
-		after, earlier := w.seek(dir)
-		for i := range earlier {
-			earlier[i] = api.Join(dir.path, earlier[i])
-		}
-		infos, err := w.view.StatAll(ctx, earlier)
-		for more := true; ; {
-			for _, info := range infos {
-				if err == nil && !absent(info.Err) {
-					if err = info.Err; err == nil && !yield(info, nil) {
-						return
-					}
-				}
-			}
-			if err != nil {
-				yield(client.Info{}, err)
-			}
-			if err != nil || !more {
-				return
-			}
-			ahead, _ := w.seek(dir) // past all that a common prefix stands for
-			infos, err = w.fetch(ctx, dir.path, max(after, ahead))
-			if more = len(infos) == batch; more {
-				after = infos[batch-1].Name
-			}
-		}
-	}
-}
-
-func (w *walker) fetch(ctx context.Context, path, after string) (infos []client.Info, err error) {
-	for info, err := range w.view.List(ctx, path, client.ListOptions{After: after, Limit: batch}) {
-		if err != nil {
-			return nil, err
-		}
-		infos = append(infos, info)
-	}
-	return infos, nil
-}
-
-func (w *walker) seek(dir directory) (after string, earlier []string) {
-	if rest, ok := strings.CutPrefix(max(w.done, w.prefix), dir.key); ok {
-		return seek(rest)
-	}
-	return "", nil
 }
