@@ -44,7 +44,8 @@ func (f *folds) behind() bool { return f.busy && f.weight > 2*foldWeight }
 func (t *term) tendFolds(ctx context.Context) <-chan time.Time {
 	f, head := &t.folds, t.head.Load()
 	if f.weight > 0 && f.due == nil {
-		f.due, f.deadline = time.NewTimer(t.cfg.FoldEvery), time.Now().Add(t.cfg.FoldEvery)
+		f.deadline = time.Now().Add(t.cfg.FoldEvery) // first, or the timer could fire too early, and for the only time
+		f.due = time.NewTimer(t.cfg.FoldEvery)
 	}
 	switch {
 	case f.busy:
