@@ -192,7 +192,7 @@ func (w *world) meanwhile(pack block.PackID, do func()) result {
 		w.collect()
 		w.collect()
 		settle()
-		if _, err := s.Store.Head(w.t.Context(), s.key); !errors.Is(err, objstore.ErrMissing) {
+		if _, err := s.Head(w.t.Context(), s.key); !errors.Is(err, objstore.ErrMissing) {
 			w.t.Errorf("the collector left %s: %v", s.key, err)
 		}
 		close(s.gate)

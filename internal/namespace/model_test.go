@@ -159,7 +159,7 @@ func (m *model) mkdir(p string, parents bool) api.Code {
 		return when(!parents || !old.dir, api.Code_EXISTS)
 	}
 	if parents && m.room(p) == api.Code_NOT_FOUND {
-		m.mkdir(path.Dir(p), true)
+		_ = m.mkdir(path.Dir(p), true)
 	}
 	code := m.room(p)
 	m.set(p, map[string]item{"": {dir: true, mtime: m.now()}})

@@ -128,7 +128,7 @@ func TestAMalformedForwardedWriteIsRefused(t *testing.T) {
 	}
 	conn, err := server.Dialer()(cluster.Addresses[0])
 	must(t, err)
-	defer conn.Close()
+	t.Cleanup(func() { _ = conn.Close() })
 	stream, err := peer.NewPeerClient(conn).Forward(ctx)
 	must(t, err)
 	must(t, stream.Send(&peer.Forwarded{Requests: []*commit.Request{{}, {Write: committest.WriteOf(putOp(&api.Put{}))}}}))

@@ -63,7 +63,7 @@ type session struct {
 func dial(t testing.TB, address string) *session {
 	conn, err := server.Dialer()(address)
 	must(t, err)
-	t.Cleanup(func() { conn.Close() })
+	t.Cleanup(func() { _ = conn.Close() })
 	s := &session{t: t, tree: api.NewTreeClient(conn)}
 	s.stream, err = s.tree.Session(t.Context())
 	must(t, err)
