@@ -89,6 +89,10 @@ func drawStore(d dice) fakestore.Faults {
 	return f
 }
 
+// patience is how long the cluster has for each step that no fault hinders.
+// A step may have to wait for several fresh objects in a row.
+func (s *settings) patience() time.Duration { return 10*time.Second + 5*s.storeFaults.Hidden }
+
 func (s *settings) String() string {
 	c, f := s.commit, s.storeFaults
 	return fmt.Sprintf("members %d, followers %d, rival %d, tick %v, cadence %v, fold %v, batch %d, memory %v, store patience %v, "+

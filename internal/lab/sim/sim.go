@@ -33,9 +33,6 @@ import (
 	"github.com/coppicefs/coppice/internal/server"
 )
 
-// patience is how long the cluster has for each step that no fault hinders.
-const patience = time.Minute
-
 // world is one schedule as it runs.
 type world struct {
 	*settings
@@ -57,7 +54,7 @@ func Run(t *testing.T, seed uint64) Tally {
 		w.run(t.Context())
 		w.network.Close()
 		w.tasks.Wait()
-		time.Sleep(patience) // whatever outlives this has leaked, and synctest says so
+		time.Sleep(time.Minute) // whatever outlives this has leaked, and synctest says so
 		tally = w.conclude(t)
 	})
 	return tally
@@ -121,13 +118,13 @@ func (w *world) storm(ctx context.Context, load *race.Load) bool {
 
 // step reports whether a part of the schedule succeeded in time.
 func (w *world) step(ctx context.Context, name string, do func(context.Context) error) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, w.patience())
 	defer cancel()
 	w.logger.Info(name + " begins")
 	began := time.Now()
 	err := do(ctx)
 	if err != nil {
-		w.fail(fmt.Sprintf("%s: %s did not end in %v: %v", history.ProgressRule, name, patience, err))
+		w.fail(fmt.Sprintf("%s: %s did not end in %v: %v", history.ProgressRule, name, w.patience(), err))
 	}
 	w.count("ms of "+name, uint64(time.Since(began).Milliseconds()))
 	return err == nil
