@@ -20,6 +20,10 @@ type kept struct {
 	since time.Time
 }
 
+// minRecent is how many packs are kept even if there is no room. Otherwise a fold
+// could push out a commit before its followers had used it, and all would wait for the store.
+const minRecent = 8
+
 // recent is the packs written lately, first in, first out.
 type recent struct {
 	mu      sync.RWMutex
@@ -45,7 +49,7 @@ func (r *recent) Keep(id block.PackID, pack []byte) {
 	}
 	r.packs[id], r.order = kept{pack, time.Now()}, append(r.order, id)
 	r.room -= int64(cap(pack))
-	for r.room < 0 && len(r.order) > 1 {
+	for r.room < 0 && len(r.order) > minRecent {
 		oldest := r.packs[r.order[0]]
 		if r.room >= -r.credit && time.Since(oldest.since) < freshFor {
 			break

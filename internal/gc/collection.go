@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -116,12 +117,15 @@ func (c *collection) step(name string) {
 	}
 }
 
-// look takes a new snapshot.
+// look takes a new snapshot. It waits out a failover, which is no reason to lose a trace.
 func (c *collection) look(ctx context.Context) error {
 	if c.DryRun && c.state != nil {
 		return nil
 	}
 	s, err := c.cfg.Latest(ctx)
+	for start := time.Now(); api.CodeOf(err).Transient() && time.Since(start) < booksPatience && sleep(ctx, showPause) == nil; {
+		s, err = c.cfg.Latest(ctx)
+	}
 	if err == nil {
 		c.state, c.books = s, books.Open(impatient{ctx, c.cfg.Log.Depot}, s.Books)
 	}

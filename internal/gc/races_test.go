@@ -464,3 +464,19 @@ func TestSweeperWakesToFindItsBooksGone(t *testing.T) {
 		}
 	})
 }
+
+func TestACollectionOutlastsAFailover(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		looks := 0
+		w.gc.cfg.Latest = func(ctx context.Context) (*chain.State, error) {
+			if looks++; looks%2 == 0 {
+				return nil, api.Errorf(api.Code_UNAVAILABLE, "", "no quorum")
+			}
+			return w.replica.Latest(ctx)
+		}
+		if c := w.collect(Request{}); c.GetDeletedBytes() == 0 {
+			t.Error("nothing was collected")
+		}
+	})
+}
