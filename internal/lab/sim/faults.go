@@ -124,3 +124,17 @@ func (w *world) keepCollecting(ctx context.Context, d dice, m *machine) {
 		sleep(ctx, d.between(100*ms, time.Second))
 	}
 }
+
+func (w *world) check(ctx context.Context, _ dice, m *machine) {
+	_ = m.check(ctx) // the faults excuse it for not finishing, but not for crying damage
+}
+
+// removeMember leaves it to the roll call to add the member again, if there is no time for that.
+func (w *world) removeMember(ctx context.Context, d dice, m *machine) {
+	if p := w.member(ctx, d).running(); p != nil {
+		m.removed.Store(true)
+		m.logger.Info("is removed", "error", p.member.Remove(ctx, m.address))
+		sleep(ctx, d.between(0, time.Second))
+		m.logger.Info("is added", "error", p.member.Add(ctx, m.address))
+	}
+}

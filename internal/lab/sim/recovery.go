@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/race"
+	"github.com/coppicefs/coppice/internal/register"
 )
 
 // callRoll demands that every machine is back at work. The load alone would not
@@ -30,6 +31,9 @@ func (w *world) callRoll(ctx context.Context) error {
 }
 
 func (m *machine) serves(ctx context.Context) error {
+	if err := m.votesAgain(ctx); err != nil {
+		return err
+	}
 	c, err := m.world.connect(ctx, m.address)
 	if err != nil {
 		return err
@@ -43,12 +47,18 @@ func (m *machine) serves(ctx context.Context) error {
 	if err == nil {
 		_, err = c.Stat(ctx, "/"+m.address)
 	}
-	if err != nil || m.disk == nil {
-		return err
-	}
+	return err
+}
+
+// votesAgain waits for a member to rejoin, which takes an operator only if one removed it.
+func (m *machine) votesAgain(ctx context.Context) error {
 	return insist(ctx, func() error {
-		if !m.votes(ctx) {
-			return api.Errorf(api.Code_UNAVAILABLE, "", "it does not vote")
+		var err error
+		if leader := m.world.leading(); leader != nil && m.removed.Load() {
+			err = leader.member.Add(ctx, m.address)
+		}
+		if m.disk != nil && !m.votes(ctx) {
+			return api.Errorf(api.Code_UNAVAILABLE, "", "it does not vote: %v", err)
 		}
 		return nil
 	})
@@ -80,16 +90,40 @@ func (w *world) witness() *machine { return w.machines[w.seed%uint64(len(w.machi
 // collect is an operator who asks for a full collection, and hangs up when ctx ends.
 func (m *machine) collect(ctx context.Context) error {
 	m.logger.Info("is asked to collect")
-	conn, _ := m.world.network.Start("operator").Dial(m.address) // it never fails
+	conn := m.dial()
 	defer conn.Close()
 	stream, err := api.NewAdminClient(conn).Collect(ctx, new(api.CollectRequest))
 	for err == nil {
 		_, err = stream.Recv()
 	}
+	m.logger.Info("has answered the request to collect", "error", ended(err))
+	return ended(err)
+}
+
+// check runs fsck, and fails the schedule if that finds damage.
+func (m *machine) check(ctx context.Context) error {
+	conn := m.dial()
+	defer conn.Close()
+	stream, err := api.NewFsckClient(conn).Check(ctx, &api.CheckRequest{Data: true})
+	for err == nil {
+		var report *api.CheckReport
+		if report, err = stream.Recv(); report.GetDamage() != nil {
+			m.world.fail(fmt.Sprintf("fsck on %s: %v", m.address, report))
+		}
+	}
+	return ended(err)
+}
+
+func (m *machine) dial() register.Conn {
+	conn, _ := m.world.network.Start("operator").Dial(m.address) // it never fails
+	return conn
+}
+
+// ended returns the error of a stream, or nil if it ended well.
+func ended(err error) error {
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
-	m.logger.Info("did not collect", "error", api.AsError(err))
 	return api.AsError(err)
 }
 
@@ -108,6 +142,6 @@ func (w *world) audit(ctx context.Context, load *race.Load) {
 		defer c.Close()
 		load.Audit(ctx, c)
 		w.count("entries audited", load.Audited.Load())
-		return w.witness().serves(ctx)
+		return errors.Join(w.witness().serves(ctx), w.witness().check(ctx))
 	})
 }

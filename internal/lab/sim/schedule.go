@@ -39,6 +39,7 @@ var faults = slices.Concat(failovers, []fault{
 	{"empty disk", 2, (*world).member, (*world).emptyDisk},
 	{"old disk", 2, (*world).member, (*world).oldDisk},
 	{"full or slow disk", 2, (*world).member, (*world).badDisk},
+	{"member removed and added", 2, (*world).member, (*world).removeMember},
 	{"partition", 3, (*world).anyone, (*world).partition},
 	{"one-way partition", 4, (*world).likelyLeader, (*world).cutOneWay},
 	{"clients cut off", 2, (*world).likelyLeader, (*world).cutClients},
@@ -49,6 +50,7 @@ var faults = slices.Concat(failovers, []fault{
 	{"isolation at a collection point", 2, (*world).atCollectionPoint, (*world).isolate},
 	{"overtaken at a collection point", 4, (*world).atCollectionPoint, (*world).overtake},
 	{"full collections", 4, (*world).anyone, (*world).keepCollecting},
+	{"fsck", 1, (*world).anyone, (*world).check},
 	{"cut off from the store", 3, (*world).likelyLeader, (*world).cutFromStore},
 	{"store brownout", 2, (*world).anyone, inStore(fakestore.Faults.WithBrownout)},
 	{"store outage", 2, (*world).anyone, inStore(fakestore.Faults.WithOutage)},
@@ -108,15 +110,22 @@ func (w *world) deal(ctx context.Context, b blow) {
 	victim.logger.Info("OVER " + b.name)
 }
 
-// leader returns the first machine that believes it leads, or else any member.
-func (w *world) leader(ctx context.Context, d dice) *machine {
-	fallback := w.member(ctx, d)
+// leading returns the first process that believes it leads, or nil.
+func (w *world) leading() *process {
 	for _, m := range w.machines[:w.members] {
 		if p := m.running(); p != nil {
 			if view, _ := p.member.Watch(); view.Leading {
-				return m
+				return p
 			}
 		}
+	}
+	return nil
+}
+
+func (w *world) leader(ctx context.Context, d dice) *machine {
+	fallback := w.member(ctx, d) // drawn in any case, so that later draws do not depend on timing
+	if p := w.leading(); p != nil {
+		return p.machine
 	}
 	return fallback
 }
