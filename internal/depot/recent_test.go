@@ -7,7 +7,7 @@ import (
 )
 
 func TestAFoldDoesNotPushOutTheCommitBeforeIt(t *testing.T) {
-	r, commit := newRecent(1<<10), block.PackID{Kind: block.Commit, Number: 7}
+	r, commit := newRecent(1<<10, 0), block.PackID{Kind: block.Commit, Number: 7}
 	r.Keep(commit, make([]byte, 100))
 	for _, kind := range []block.Kind{block.Nodes, block.Bodies, block.Books} {
 		r.Keep(block.PackID{Kind: kind, Number: 7}, make([]byte, 4<<10))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"runtime/pprof"
 	"strings"
 	"sync"
 	"testing"
@@ -36,7 +37,8 @@ type record struct {
 	tally    Tally
 	stocked  bool // servers are no longer counted
 	failures []string
-	evidence []byte // the first history that broke a rule
+	evidence []byte       // the first history that broke a rule
+	stacks   bytes.Buffer // if a step was stuck
 }
 
 func newRecord() *record {
@@ -78,6 +80,13 @@ func (r *record) violated(h *history.History, violations []history.Violation) {
 	}
 }
 
+// photograph notes what every goroutine is waiting for.
+func (r *record) photograph() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_ = pprof.Lookup("goroutine").WriteTo(&r.stacks, 1) // a buffer takes all
+}
+
 func (r *record) count(what string, n uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -115,7 +124,7 @@ func (w *world) takeStock(load *race.Load) {
 func (r *record) conclude(t *testing.T) Tally {
 	const shown = 5
 	if len(r.failures) > 0 {
-		t.Errorf("broken: %s\n\n%s\n%s", strings.Join(r.failures[:min(shown, len(r.failures))], "\n"), &r.log, r.evidence)
+		t.Errorf("broken: %s\n\n%s\n%s\n%s", strings.Join(r.failures[:min(shown, len(r.failures))], "\n"), &r.log, r.evidence, &r.stacks)
 	} else if testing.Verbose() {
 		t.Log(&r.log)
 	}

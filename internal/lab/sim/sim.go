@@ -122,7 +122,9 @@ func (w *world) step(ctx context.Context, name string, do func(context.Context) 
 	defer cancel()
 	w.logger.Info(name + " begins")
 	began := time.Now()
+	stuck := time.AfterFunc(w.patience()-time.Millisecond, w.photograph)
 	err := do(ctx)
+	stuck.Stop()
 	if err != nil {
 		w.fail(fmt.Sprintf("%s: %s did not end in %v: %v", history.ProgressRule, name, w.patience(), err))
 	}
