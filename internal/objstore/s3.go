@@ -37,6 +37,7 @@ const (
 type S3 struct {
 	bucket    string
 	prefix    string
+	foreign   bool // see Bucket
 	endpoints []*endpoint
 	// Gets have connections of their own, so that a flood of them cannot hold up a commit.
 	gets, others *http.Client

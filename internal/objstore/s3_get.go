@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -59,6 +60,10 @@ func (e *endpoint) getRequest(ctx context.Context, key string, r Range) (*http.R
 	if err != nil {
 		return nil, err
 	}
+	return e.signedGet(ctx, target, r)
+}
+
+func (e *endpoint) signedGet(ctx context.Context, target *url.URL, r Range) (*http.Request, error) {
 	credentials, err := e.options.Credentials.Retrieve(ctx)
 	if err != nil {
 		return nil, err

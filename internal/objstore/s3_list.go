@@ -2,14 +2,18 @@ package objstore
 
 import (
 	"context"
+	"io"
 	"iter"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
 	"strings"
+)
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+// The bytes in a page of a listing.
+const (
+	usualPage = 256 << 10
+	maxPage   = 16 << 20
 )
 
 // List implements Store. It merges the endpoints' listings, holding one page of each.
@@ -18,6 +22,9 @@ func (s *S3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, e
 		listings := make([]*listing, len(s.endpoints))
 		for i, e := range s.endpoints {
 			listings[i] = s.newListing(e, prefix, after)
+		}
+		if s.foreign { // only our own keys are shared among the endpoints, so any one will do
+			listings = listings[rand.N(len(listings)):][:1]
 		}
 		for {
 			first, err := firstOf(ctx, listings)
@@ -37,7 +44,7 @@ func (s *S3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, e
 func firstOf(ctx context.Context, listings []*listing) (*listing, error) {
 	var first *listing
 	for _, l := range listings {
-		for len(l.page) == 0 && l.pages.HasMorePages() {
+		for len(l.page) == 0 && l.query != nil {
 			if err := l.fetch(ctx); err != nil {
 				return nil, err
 			}
@@ -53,51 +60,67 @@ func firstOf(ctx context.Context, listings []*listing) (*listing, error) {
 type listing struct {
 	store    *S3
 	endpoint *endpoint
-	pages    *s3.ListObjectsV2Paginator
+	query    url.Values // for the next page; nil after the last
 	page     []Object
 }
 
 func (s *S3) newListing(e *endpoint, prefix, after string) *listing {
-	input := &s3.ListObjectsV2Input{
-		Bucket:       &s.bucket,
-		Prefix:       new(s.prefix + prefix),
-		EncodingType: types.EncodingTypeUrl, // XML cannot carry every byte that a key can
-	}
+	// XML cannot carry every byte that a key can, hence the encoding.
+	query := url.Values{"list-type": {"2"}, "encoding-type": {"url"}, "prefix": {s.prefix + prefix}}
 	if after != "" {
-		input.StartAfter = new(s.prefix + after)
+		query.Set("start-after", s.prefix+after)
 	}
-	return &listing{store: s, endpoint: e, pages: s3.NewListObjectsV2Paginator(e.client, input)}
+	return &listing{store: s, endpoint: e, query: query}
 }
 
 func (l *listing) fetch(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	out, err := l.pages.NextPage(ctx)
+	p, err := l.request(ctx)
 	if err != nil {
 		return err
 	}
-	for _, row := range out.Contents {
-		key := aws.ToString(row.Key)
-		if out.EncodingType == types.EncodingTypeUrl {
-			if key, err = url.QueryUnescape(key); err != nil {
-				return err
-			}
-		}
+	if l.query.Set("continuation-token", p.next); p.next == "" {
+		l.query = nil
+	}
+	l.page = p.objects[:0]
+	for _, o := range p.objects {
 		// An object that every endpoint shows counts once, where Get would look for it.
-		if l.store.owner(key) == l.endpoint {
-			key = strings.TrimPrefix(key, l.store.prefix)
-			l.page = append(l.page, Object{key, aws.ToInt64(row.Size), unquote(row.ETag), aws.ToTime(row.LastModified)})
+		if l.store.foreign || l.store.owner(o.Key) == l.endpoint {
+			o.Key = strings.TrimPrefix(o.Key, l.store.prefix)
+			l.page = append(l.page, o)
 		}
 	}
 	return nil
 }
 
-// Bucket returns another bucket, whole, under the same credentials. Only our own
-// keys are shared among the endpoints, so any one of them will do for it.
-func (s *S3) Bucket(ctx context.Context, name string) (Store, error) {
-	if name == s.bucket {
-		return &S3{bucket: name, endpoints: s.endpoints, gets: s.gets, others: s.others}, nil
+func (l *listing) request(ctx context.Context) (page, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	target, err := l.endpoint.locate(ctx, l.store.bucket)
+	if err != nil {
+		return page{}, err
 	}
-	e, err := newEndpoint(ctx, s.endpoints[rand.N(len(s.endpoints))].options, "", name)
-	return &S3{bucket: name, endpoints: []*endpoint{e}, gets: s.gets, others: s.others}, err
+	target.RawQuery = strings.ReplaceAll(l.query.Encode(), "+", "%20")
+	request, err := l.endpoint.signedGet(ctx, &target, Range{})
+	if err != nil {
+		return page{}, err
+	}
+	reply, err := l.store.others.Do(request)
+	if err != nil {
+		return page{}, err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return page{}, decodeError(reply)
+	}
+	var document strings.Builder
+	document.Grow(usualPage)
+	if _, err := io.Copy(&document, io.LimitReader(reply.Body, maxPage)); err != nil {
+		return page{}, err
+	}
+	return parsePage(document.String())
+}
+
+// Bucket returns another bucket, whole, under the same credentials. It is good for List alone.
+func (s *S3) Bucket(name string) Store {
+	return &S3{bucket: name, foreign: name != s.bucket, endpoints: s.endpoints, gets: s.gets, others: s.others}
 }

@@ -28,13 +28,9 @@ func (s importer) Import(req *api.ImportRequest, stream api.Importer_ImportServe
 	if cfg.Bucket == nil {
 		return api.Errorf(api.Code_INVALID, "", "this server's store has no other buckets")
 	}
-	bucket, err := cfg.Bucket(ctx, req.GetBucket())
-	if err != nil {
-		return api.AsError(err)
-	}
 	last, now := new(api.ImportProgress), rate.NewLimiter(rate.Every(progressEvery), 1)
 	err = ingest.Run(ctx, ingest.Config{
-		Log: t.log, Latest: t.replica.Latest, List: objstore.Retry(bucket).List,
+		Log: t.log, Latest: t.replica.Latest, List: objstore.Retry(cfg.Bucket(req.GetBucket())).List,
 		Owned: func(key string) bool { return cfg.Owns != nil && cfg.Owns(req.GetBucket(), key) },
 		Commit: func(ctx context.Context, r *commit.Request, ops ...*api.Op) (uint64, error) {
 			r.Who = access.From(ctx).Name()
