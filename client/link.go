@@ -17,6 +17,8 @@ const (
 	firstGreetingWait = time.Second
 	lastGreetingWait  = 16 * time.Second
 	maxServers        = 1024
+	// settleFor delays a move to a new server: a short-lived client need not make it, and the others not all at once.
+	settleFor = 3 * time.Second
 )
 
 // link keeps one session with one server, for a Client and its forks.
@@ -169,17 +171,25 @@ func (l *link) after(address string) string {
 
 // learn adds the servers of a greeting, shuffled so that the clients of a
 // server that fails do not all go to the same other.
-func (l *link) learn(servers []string) {
+//
+// It also moves to one of the newcomers, with the chance that evens out the load.
+func (l *link) learn(s *session, servers []string) {
 	if l.config.NoDiscovery {
 		return
 	}
 	shuffle(servers)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, address := range servers {
-		if len(l.servers) < maxServers && !slices.Contains(l.servers, address) {
-			l.servers = append(l.servers, address)
+	for i, address := range servers {
+		if len(l.servers) >= maxServers || slices.Contains(l.servers, address) {
+			continue
 		}
+		if i > 0 || l.config.InOrder {
+			l.servers = append(l.servers, address)
+			continue
+		}
+		l.servers = slices.Insert(l.servers, slices.Index(l.servers, s.address)+1, address)
+		time.AfterFunc(settleFor+rand.N(settleFor), s.shun)
 	}
 }
 

@@ -23,6 +23,102 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Attendance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
+	Serving       bool                   `protobuf:"varint,2,opt,name=serving" json:"serving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attendance) Reset() {
+	*x = Attendance{}
+	mi := &file_internal_peer_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attendance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attendance) ProtoMessage() {}
+
+func (x *Attendance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peer_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
+func (*Attendance) Descriptor() ([]byte, []int) {
+	return file_internal_peer_peer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Attendance) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Attendance) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
+type Servers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Servers) Reset() {
+	*x = Servers{}
+	mi := &file_internal_peer_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Servers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Servers) ProtoMessage() {}
+
+func (x *Servers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_peer_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Servers.ProtoReflect.Descriptor instead.
+func (*Servers) Descriptor() ([]byte, []int) {
+	return file_internal_peer_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Servers) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type Forwarded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*commit.Request      `protobuf:"bytes,1,rep,name=requests" json:"requests,omitempty"`
@@ -32,7 +128,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_internal_peer_peer_proto_msgTypes[0]
+	mi := &file_internal_peer_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +140,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peer_peer_proto_msgTypes[0]
+	mi := &file_internal_peer_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +153,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_internal_peer_peer_proto_rawDescGZIP(), []int{0}
+	return file_internal_peer_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Forwarded) GetRequests() []*commit.Request {
@@ -75,7 +171,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_internal_peer_peer_proto_msgTypes[1]
+	mi := &file_internal_peer_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -87,7 +183,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peer_peer_proto_msgTypes[1]
+	mi := &file_internal_peer_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -100,7 +196,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_peer_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_peer_peer_proto_rawDescGZIP(), []int{3}
 }
 
 type Pack struct {
@@ -113,7 +209,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_peer_peer_proto_msgTypes[2]
+	mi := &file_internal_peer_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -125,7 +221,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peer_peer_proto_msgTypes[2]
+	mi := &file_internal_peer_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -138,7 +234,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_peer_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_peer_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Pack) GetId() []byte {
@@ -165,7 +261,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_peer_peer_proto_msgTypes[3]
+	mi := &file_internal_peer_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -177,7 +273,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_peer_peer_proto_msgTypes[3]
+	mi := &file_internal_peer_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -190,7 +286,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_peer_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_peer_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Want) GetPack() []byte {
@@ -212,6 +308,12 @@ var File_internal_peer_peer_proto protoreflect.FileDescriptor
 const file_internal_peer_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x18internal/peer/peer.proto\x12\fcoppice.peer\x1a\x0eapi/tree.proto\x1a\x1dinternal/commit/request.proto\"@\n" +
+	"\n" +
+	"Attendance\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\aserving\x18\x02 \x01(\bR\aserving\"'\n" +
+	"\aServers\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"@\n" +
 	"\tForwarded\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.coppice.commit.RequestR\brequests\"\r\n" +
 	"\vFeedRequest\"*\n" +
@@ -220,11 +322,12 @@ const file_internal_peer_peer_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\",\n" +
 	"\x04Want\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
-	"\x03ref\x18\x02 \x01(\fR\x03ref2\xaa\x01\n" +
+	"\x03ref\x18\x02 \x01(\fR\x03ref2\xe5\x01\n" +
 	"\x04Peer\x12:\n" +
 	"\aForward\x12\x17.coppice.peer.Forwarded\x1a\x12.coppice.Responses(\x010\x01\x127\n" +
 	"\x04Feed\x12\x19.coppice.peer.FeedRequest\x1a\x12.coppice.peer.Pack0\x01\x12-\n" +
-	"\x03Ask\x12\x12.coppice.peer.Want\x1a\x12.coppice.peer.PackB1Z*github.com/coppicefs/coppice/internal/peer\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"\x03Ask\x12\x12.coppice.peer.Want\x1a\x12.coppice.peer.Pack\x129\n" +
+	"\x06Attend\x12\x18.coppice.peer.Attendance\x1a\x15.coppice.peer.ServersB1Z*github.com/coppicefs/coppice/internal/peer\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_internal_peer_peer_proto_rawDescOnce sync.Once
@@ -238,25 +341,29 @@ func file_internal_peer_peer_proto_rawDescGZIP() []byte {
 	return file_internal_peer_peer_proto_rawDescData
 }
 
-var file_internal_peer_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_peer_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_peer_peer_proto_goTypes = []any{
-	(*Forwarded)(nil),      // 0: coppice.peer.Forwarded
-	(*FeedRequest)(nil),    // 1: coppice.peer.FeedRequest
-	(*Pack)(nil),           // 2: coppice.peer.Pack
-	(*Want)(nil),           // 3: coppice.peer.Want
-	(*commit.Request)(nil), // 4: coppice.commit.Request
-	(*api.Responses)(nil),  // 5: coppice.Responses
+	(*Attendance)(nil),     // 0: coppice.peer.Attendance
+	(*Servers)(nil),        // 1: coppice.peer.Servers
+	(*Forwarded)(nil),      // 2: coppice.peer.Forwarded
+	(*FeedRequest)(nil),    // 3: coppice.peer.FeedRequest
+	(*Pack)(nil),           // 4: coppice.peer.Pack
+	(*Want)(nil),           // 5: coppice.peer.Want
+	(*commit.Request)(nil), // 6: coppice.commit.Request
+	(*api.Responses)(nil),  // 7: coppice.Responses
 }
 var file_internal_peer_peer_proto_depIdxs = []int32{
-	4, // 0: coppice.peer.Forwarded.requests:type_name -> coppice.commit.Request
-	0, // 1: coppice.peer.Peer.Forward:input_type -> coppice.peer.Forwarded
-	1, // 2: coppice.peer.Peer.Feed:input_type -> coppice.peer.FeedRequest
-	3, // 3: coppice.peer.Peer.Ask:input_type -> coppice.peer.Want
-	5, // 4: coppice.peer.Peer.Forward:output_type -> coppice.Responses
-	2, // 5: coppice.peer.Peer.Feed:output_type -> coppice.peer.Pack
-	2, // 6: coppice.peer.Peer.Ask:output_type -> coppice.peer.Pack
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
+	6, // 0: coppice.peer.Forwarded.requests:type_name -> coppice.commit.Request
+	2, // 1: coppice.peer.Peer.Forward:input_type -> coppice.peer.Forwarded
+	3, // 2: coppice.peer.Peer.Feed:input_type -> coppice.peer.FeedRequest
+	5, // 3: coppice.peer.Peer.Ask:input_type -> coppice.peer.Want
+	0, // 4: coppice.peer.Peer.Attend:input_type -> coppice.peer.Attendance
+	7, // 5: coppice.peer.Peer.Forward:output_type -> coppice.Responses
+	4, // 6: coppice.peer.Peer.Feed:output_type -> coppice.peer.Pack
+	4, // 7: coppice.peer.Peer.Ask:output_type -> coppice.peer.Pack
+	1, // 8: coppice.peer.Peer.Attend:output_type -> coppice.peer.Servers
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -273,7 +380,7 @@ func file_internal_peer_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_peer_peer_proto_rawDesc), len(file_internal_peer_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Peer_Forward_FullMethodName = "/coppice.peer.Peer/Forward"
 	Peer_Feed_FullMethodName    = "/coppice.peer.Peer/Feed"
 	Peer_Ask_FullMethodName     = "/coppice.peer.Peer/Ask"
+	Peer_Attend_FullMethodName  = "/coppice.peer.Peer/Attend"
 )
 
 // PeerClient is the client API for Peer service.
@@ -37,6 +38,8 @@ type PeerClient interface {
 	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Pack], error)
 	// Ask returns a pack or a block from memory, or nothing.
 	Ask(ctx context.Context, in *Want, opts ...grpc.CallOption) (*Pack, error)
+	// Attend tells the leader whether a server is there for clients, and returns all that are.
+	Attend(ctx context.Context, in *Attendance, opts ...grpc.CallOption) (*Servers, error)
 }
 
 type peerClient struct {
@@ -89,6 +92,16 @@ func (c *peerClient) Ask(ctx context.Context, in *Want, opts ...grpc.CallOption)
 	return out, nil
 }
 
+func (c *peerClient) Attend(ctx context.Context, in *Attendance, opts ...grpc.CallOption) (*Servers, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Servers)
+	err := c.cc.Invoke(ctx, Peer_Attend_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -101,6 +114,8 @@ type PeerServer interface {
 	Feed(*FeedRequest, grpc.ServerStreamingServer[Pack]) error
 	// Ask returns a pack or a block from memory, or nothing.
 	Ask(context.Context, *Want) (*Pack, error)
+	// Attend tells the leader whether a server is there for clients, and returns all that are.
+	Attend(context.Context, *Attendance) (*Servers, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -119,6 +134,9 @@ func (UnimplementedPeerServer) Feed(*FeedRequest, grpc.ServerStreamingServer[Pac
 }
 func (UnimplementedPeerServer) Ask(context.Context, *Want) (*Pack, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ask not implemented")
+}
+func (UnimplementedPeerServer) Attend(context.Context, *Attendance) (*Servers, error) {
+	return nil, status.Error(codes.Unimplemented, "method Attend not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -177,6 +195,24 @@ func _Peer_Ask_Handler(srv interface{}, ctx context.Context, dec func(interface{
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_Attend_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Attendance)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Attend(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Attend_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Attend(ctx, req.(*Attendance))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -187,6 +223,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Ask",
 			Handler:    _Peer_Ask_Handler,
+		},
+		{
+			MethodName: "Attend",
+			Handler:    _Peer_Attend_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -34,6 +34,8 @@ type Config struct {
 	Register register.Register
 	Members  func() []string // whom to ask for a pack
 	Dial     register.Dial
+	Roster   *Roster
+	Serving  func() bool // whether clients should come here
 }
 
 // Peers is one server's connections to the others.
@@ -52,12 +54,13 @@ func (p *Peers) named(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, treeHeader, string(p.cfg.Tree))
 }
 
-// Run keeps both streams to the register's leader open, and hands the packs that it feeds us to keep.
+// Run keeps one stream open for writes, and another for packs, which it hands to keep.
 func (p *Peers) Run(ctx context.Context, keep func(block.PackID, []byte)) {
 	var wg sync.WaitGroup
-	wg.Go(func() { p.followLeader(ctx, p.runForwarder) })
+	wg.Go(func() { p.keepAttending(ctx) })
+	wg.Go(func() { p.follow(ctx, p.leader, p.runForwarder) })
 	wg.Go(func() {
-		p.followLeader(ctx, func(ctx context.Context, leader PeerClient) error { return receive(ctx, leader, keep) })
+		p.follow(ctx, p.feeder, func(ctx context.Context, from PeerClient) error { return receive(ctx, from, keep) })
 	})
 	wg.Wait()
 	p.mu.Lock()
@@ -69,32 +72,48 @@ func (p *Peers) Run(ctx context.Context, keep func(block.PackID, []byte)) {
 }
 
 // leader returns the leader's address, or "" if there is none or it is this server.
-func (p *Peers) leader() (string, <-chan struct{}) {
-	view, changed := p.cfg.Register.Watch()
-	if view.Leader == p.cfg.Self {
-		return "", changed
+func (p *Peers) leader() string {
+	if view, _ := p.cfg.Register.Watch(); view.Leader != p.cfg.Self {
+		return view.Leader
 	}
-	return view.Leader, changed
+	return ""
 }
 
-// followLeader runs a stream to whichever other server leads, starting it again when it
-// breaks. Each has a connection of its own, so that writes never queue behind a pack.
-func (p *Peers) followLeader(ctx context.Context, stream func(context.Context, PeerClient) error) {
+func (p *Peers) feeder() string {
+	if leader := p.leader(); leader != "" {
+		return feeder(p.cfg.Self, leader, p.cfg.Members(), *p.cfg.Roster.Servers())
+	}
+	return ""
+}
+
+// awaitOther returns once choose no longer gives address, or ctx ends.
+func (p *Peers) awaitOther(ctx context.Context, choose func() string, address string) {
 	for ctx.Err() == nil {
-		leader, _ := p.leader()
+		_, viewChanged := p.cfg.Register.Watch()
+		rosterChanged := p.cfg.Roster.changes()
+		if choose() != address {
+			return
+		}
+		select {
+		case <-viewChanged:
+		case <-rosterChanged:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// follow runs a stream to whichever server choose gives, starting it again when it
+// breaks. Each has a connection of its own, so that writes never queue behind a pack.
+func (p *Peers) follow(ctx context.Context, choose func() string, stream func(context.Context, PeerClient) error) {
+	for ctx.Err() == nil {
+		address := choose()
 		tenure, end := context.WithCancel(ctx)
 		go func() {
 			defer end()
-			for now, changed := p.leader(); now == leader; now, changed = p.leader() {
-				select {
-				case <-changed:
-				case <-tenure.Done():
-					return
-				}
-			}
+			p.awaitOther(tenure, choose, address)
 		}()
-		for leader != "" && tenure.Err() == nil {
-			if conn, err := p.cfg.Dial(leader); err == nil {
+		for address != "" && tenure.Err() == nil {
+			if conn, err := p.cfg.Dial(address); err == nil {
 				_ = stream(p.named(tenure), NewPeerClient(conn)) // whatever broke it, the cure is the same
 				conn.Close()
 			}
@@ -124,7 +143,7 @@ func receive(ctx context.Context, from PeerClient, keep func(block.PackID, []byt
 // Ask implements depot.Peers.
 func (p *Peers) Ask(ctx context.Context, want depot.Want, everyone bool) []byte {
 	addresses := p.cfg.Members()
-	if leader, _ := p.leader(); !everyone && leader != "" {
+	if leader := p.leader(); !everyone && leader != "" {
 		addresses = []string{leader}
 	}
 	req := &Want{Pack: want.Pack.Append(nil)}
@@ -157,7 +176,7 @@ func (p *Peers) ask(ctx context.Context, address string, req *Want) []byte {
 func (p *Peers) conn(address string) grpc.ClientConnInterface {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if address == p.cfg.Self || p.conns == nil {
+	if address == "" || address == p.cfg.Self || p.conns == nil {
 		return nil
 	}
 	if p.conns[address] == nil {

@@ -18,6 +18,7 @@ import (
 // Service answers other servers.
 type Service struct {
 	UnimplementedPeerServer
+	Roster *Roster
 	// Parts returns this server's depot and committer, or an error before it has them.
 	Parts func() (*depot.Depot, *commit.Committer, error)
 }
@@ -72,6 +73,15 @@ func (s Service) Feed(_ *FeedRequest, stream Peer_FeedServer) error {
 	return d.Feed(stream.Context(), func(id block.PackID, pack []byte) error {
 		return stream.Send(&Pack{Id: id.Append(nil), Data: pack})
 	})
+}
+
+// Attend implements PeerServer.
+func (s Service) Attend(ctx context.Context, report *Attendance) (*Servers, error) {
+	if _, _, err := s.parts(ctx); err != nil {
+		return nil, err
+	}
+	s.Roster.hear(report)
+	return &Servers{Addresses: *s.Roster.Servers()}, nil
 }
 
 // Ask implements PeerServer.

@@ -45,7 +45,7 @@ type Config struct {
 	// Owns reports whether an object lies in Store, where the collector may delete it.
 	Owns func(bucket, key string) bool
 	// Bucket opens any bucket of the store, for an import to list. It may be nil.
-	Bucket func(ctx context.Context, name string) (objstore.Store, error)
+	Bucket func(name string) objstore.Store
 	// Keys turn tokens and TLS on. Without them the server is open to whoever can reach it.
 	Keys *access.Keys
 
@@ -75,6 +75,7 @@ type Server struct {
 	meter    *objstore.Metered
 	tree     atomic.Pointer[tree] // nil until the register has a root
 	members  atomic.Pointer[[]string]
+	roster   *peer.Roster
 	draining context.Context // ends when a planned stop begins
 	drain    context.CancelFunc
 	reads    atomic.Uint64
@@ -95,7 +96,7 @@ func New(cfg Config) *Server {
 	cfg.History, cfg.Trash = cmp.Or(cfg.History, DefaultHistory), cmp.Or(cfg.Trash, DefaultTrash)
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, DefaultCache)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{cfg: cfg, meter: objstore.Meter(cfg.Store)}
+	s := &Server{cfg: cfg, meter: objstore.Meter(cfg.Store), roster: peer.NewRoster(cfg.Peers)}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.members.Store(&cfg.Peers)
 	return s
@@ -109,7 +110,7 @@ func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterAccessServer(g, tokens{server: s})
 	api.RegisterImporterServer(g, importer{server: s})
 	api.RegisterMembersServer(g, members{server: s})
-	peer.RegisterPeerServer(g, peer.Service{Parts: func() (*depot.Depot, *commit.Committer, error) {
+	peer.RegisterPeerServer(g, peer.Service{Roster: s.roster, Parts: func() (*depot.Depot, *commit.Committer, error) {
 		t := s.tree.Load()
 		if t == nil {
 			return nil, nil, errStarting
@@ -169,7 +170,10 @@ func (s *Server) awaitRoot(ctx context.Context) (chain.Root, error) {
 
 func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk objstore.Store) *tree {
 	cfg, t := s.cfg, new(tree)
-	t.peers = peer.New(peer.Config{Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial})
+	t.peers = peer.New(peer.Config{
+		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, Roster: s.roster,
+		Serving: func() bool { return s.draining.Err() == nil && t.replica.Current() != nil },
+	})
 	t.log.Depot = depot.New(ctx, depot.Config{
 		Layout: id, Store: urgent, Bulk: bulk, Peers: t.peers,
 		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2, FreshBytes: freshBytes,
@@ -193,6 +197,11 @@ func (s *Server) resign(ctx context.Context) error {
 
 func (s *Server) memberList() []string { return *s.members.Load() }
 
+// serverList returns the members, running or not, and the other servers that are.
+func (s *Server) serverList() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.memberList(), *s.roster.Servers()))))
+}
+
 func (s *Server) trackMembers(ctx context.Context) {
 	const every = 2 * time.Second
 	for ctx.Err() == nil {
@@ -213,6 +222,9 @@ func (s *Server) trackMembers(ctx context.Context) {
 // clients are asked to go elsewhere. It returns when they have, or ctx ends.
 func (s *Server) Drain(ctx context.Context) {
 	s.drain()
+	if t := s.tree.Load(); t != nil {
+		t.peers.Attend(ctx)
+	}
 	if err := s.resign(ctx); err != nil {
 		s.cfg.Logger.Warn("stopping while still the leader", "error", err)
 	}

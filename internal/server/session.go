@@ -23,6 +23,7 @@ type session struct {
 	out    *outbox.Outbox[*call]
 	slots  *semaphore.Weighted
 	greet  atomic.Bool // the next frame carries a greeting
+	roster *[]string   // as of the last greeting
 }
 
 // call is one request, and then its response.
@@ -73,8 +74,9 @@ func (se *session) sendGreeting() {
 
 func (se *session) send(stream api.Tree_SessionServer, frame *api.Responses, calls []*call) error {
 	frame.Responses, frame.Greeting, frame.Version = frame.Responses[:0], nil, se.tree.replica.Current().Number
-	if se.greet.Swap(false) {
-		frame.Greeting = &api.Greeting{Servers: se.server.memberList(), Draining: se.server.draining.Err() != nil}
+	if roster := se.server.roster.Servers(); se.greet.Swap(false) || roster != se.roster {
+		se.roster = roster
+		frame.Greeting = &api.Greeting{Servers: se.server.serverList(), Draining: se.server.draining.Err() != nil}
 	}
 	var slots int64
 	for _, c := range calls {

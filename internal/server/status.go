@@ -15,7 +15,7 @@ import (
 // Status implements api.AdminServer.
 func (s *Server) Status(context.Context, *api.StatusRequest) (*api.ServerStatus, error) {
 	view, _ := s.cfg.Register.Watch()
-	status := &api.ServerStatus{Address: s.cfg.Address, Committer: view.Leader, Servers: s.memberList(), Counters: s.Counters()}
+	status := &api.ServerStatus{Address: s.cfg.Address, Committer: view.Leader, Servers: s.serverList(), Counters: s.Counters()}
 	if t, err := s.ready(); err == nil {
 		state := t.replica.Current()
 		status.Ready, status.Committing = true, t.committer.Accepting()
