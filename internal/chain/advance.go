@@ -2,54 +2,91 @@ package chain
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/namespace"
 )
-
-// prepareChanges is about how many changes are prepared at a time in a replay.
-const prepareChanges = 2048
 
 // Advance returns s after the commits that follow it.
 func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, error) {
 	src := l.Depot.Urgent(ctx)
 	d := NewDraft(src, s)
-	for fetched := false; len(commits) > 0; {
-		group := commits[:0]
-		for changes := 0; changes < prepareChanges && len(group) < len(commits); {
-			changes, group = changes+len(commits[len(group)].Changes), commits[:len(group)+1]
+	var once sync.Once
+	d.quick, d.fetch = l.Depot.Passing(), func(cold []string) {
+		// Where some blocks are missing, more will be: get them for all the commits at once.
+		once.Do(func() { cold = append(cold, origins(commits)...) })
+		l.fetchInto(d, src, cold)
+	}
+	for ; len(commits) > 0; commits = commits[1:] {
+		if err := d.Replay(commits[0]); err != nil {
+			return nil, err
 		}
-		if cold := d.Tree.Prepare(pathsOf(group), l.Depot.Passing()); len(cold) > 0 && !fetched {
-			// Where some blocks are missing, more will be: get them for all the commits at once.
-			l.fetchInto(d, src, origins(commits))
-			fetched = true
-			continue
-		}
-		for _, c := range group {
-			if err := d.Replay(c); err != nil {
-				return nil, err
-			}
-		}
-		commits = commits[len(group):]
 	}
 	return d.Freeze(), nil
 }
 
-func pathsOf(commits []*Commit) []string {
-	paths := make([]string, 0, len(commits[0].Changes)*5/4)
-	for _, c := range commits {
-		for i := range c.Changes {
-			if paths = append(paths, c.Changes[i].Path); c.Changes[i].From != "" {
-				paths = append(paths, c.Changes[i].From)
-			}
+// Replay applies the next commit. If it fails, the draft is spoilt.
+func (d *Draft) Replay(c *Commit) error {
+	head := d.state.Head
+	if c.Number != d.state.Number+1 || head.Hash != (block.Hash{}) && c.Parent != head {
+		return api.Errorf(api.Code_CORRUPT, "", "commit %d does not follow from version %d", c.Number, d.state.Number)
+	}
+	if err := d.Begin(c); err != nil {
+		return err
+	}
+	left := d.spread(c.Changes)
+	var paths []string
+	for _, i := range left {
+		if paths = append(paths, c.Changes[i].Path); c.Changes[i].From != "" {
+			paths = append(paths, c.Changes[i].From)
 		}
 	}
-	return paths
+	if cold := d.Tree.Prepare(paths, d.quick); len(cold) > 0 && d.fetch != nil {
+		d.fetch(cold)
+	}
+	for _, i := range left {
+		displaced, err := d.Tree.Replay(&c.Changes[i])
+		if err == nil {
+			err = d.trash(i, displaced)
+		}
+		if namespace.Absent(err) {
+			err = api.Errorf(api.Code_CORRUPT, "", "change %d does not fit the tree: %v", i, err)
+		}
+		if err != nil {
+			return fmt.Errorf("replaying commit %d: %w", c.Number, err)
+		}
+	}
+	d.End()
+	return d.apply(c.Rows...)
+}
+
+// spread replays, on several cores, the first changes for as long as they are in
+// order of scope, which is how the committer puts most. It returns the others.
+func (d *Draft) spread(changes []namespace.Change) (left []int) {
+	scopes := make([]namespace.Scope, 0, len(changes))
+	for i := range changes {
+		c := &changes[i]
+		scope := c.Scope()
+		if c.Type == namespace.Copy || c.Trash || i > 0 && scopes[i-1].Compare(scope) > 0 {
+			break
+		}
+		scopes = append(scopes, scope)
+	}
+	left = d.Tree.Spread(scopes, namespace.Totals{}, d.quick, func(e *namespace.Editor, i int) bool {
+		_, err := e.Replay(&changes[i])
+		return err == nil
+	})
+	for i := len(scopes); i < len(changes); i++ {
+		left = append(left, i)
+	}
+	return left
 }
 
 // origins returns the paths that commits change, each as it was before any of them moved things about.

@@ -1,10 +1,8 @@
 package chain
 
 import (
-	"fmt"
 	"slices"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/namespace"
@@ -51,6 +49,10 @@ type Draft struct {
 	rows   tree.Editor[books.Row]
 	state  State
 	commit *Commit
+
+	// For Replay: a source that never waits, and what to do about paths on which it lacks a block.
+	quick block.Source
+	fetch func(cold []string)
 }
 
 // NewDraft starts from s, and reads through src.
@@ -59,6 +61,7 @@ func NewDraft(src block.Source, s *State) *Draft {
 		Tree:  namespace.NewEditor(namespace.NewReader(src), s.Root),
 		rows:  tree.NewEditor(books.Open(src, s.Books).Reader),
 		state: *s,
+		quick: src,
 	}
 }
 
@@ -137,29 +140,4 @@ func (d *Draft) Freeze() *State {
 	d.rows.Freeze()
 	d.state.Root = d.Tree.Freeze()
 	return new(d.state)
-}
-
-// Replay applies the next commit. If it fails, the draft is spoilt.
-func (d *Draft) Replay(c *Commit) error {
-	head := d.state.Head
-	if c.Number != d.state.Number+1 || head.Hash != (block.Hash{}) && c.Parent != head {
-		return api.Errorf(api.Code_CORRUPT, "", "commit %d does not follow from version %d", c.Number, d.state.Number)
-	}
-	if err := d.Begin(c); err != nil {
-		return err
-	}
-	for i := range c.Changes {
-		displaced, err := d.Tree.Replay(&c.Changes[i])
-		if err == nil {
-			err = d.trash(i, displaced)
-		}
-		if namespace.Absent(err) {
-			err = api.Errorf(api.Code_CORRUPT, "", "change %d does not fit the tree: %v", i, err)
-		}
-		if err != nil {
-			return fmt.Errorf("replaying commit %d: %w", c.Number, err)
-		}
-	}
-	d.End()
-	return d.apply(c.Rows...)
 }

@@ -22,10 +22,8 @@ type transaction struct {
 
 // apply checks a request against the draft, and applies all of it or none.
 func apply(draft *chain.Draft, c *chain.Commit, req *Request) (err error) {
-	if who := req.GetWho(); who != "" {
-		if err := access.CheckRevoked(draft.Books(), who); err != nil {
-			return err
-		}
+	if err := checkSender(draft, req); err != nil {
+		return err
 	}
 	if !oneStep(req) {
 		undo := draft.Mark()
@@ -49,6 +47,13 @@ func apply(draft *chain.Draft, c *chain.Commit, req *Request) (err error) {
 	return nil
 }
 
+func checkSender(draft *chain.Draft, req *Request) error {
+	if req.GetWho() == "" {
+		return nil
+	}
+	return access.CheckRevoked(draft.Books(), req.GetWho())
+}
+
 // oneStep reports whether a request is guards and then one change to the tree
 // alone. Most are, and those fail before they change anything, so need no undo.
 func oneStep(req *Request) bool {
@@ -70,6 +75,20 @@ func oneStep(req *Request) bool {
 		return true
 	}
 	return false
+}
+
+// extent returns where the operations of a oneStep request act, and the most that they add.
+func extent(ops []*api.Op) (scope namespace.Scope, growth namespace.Totals) {
+	last := ops[len(ops)-1]
+	_, path := Describe(last)
+	scope = namespace.ScopeOf(path)
+	if move := last.GetMove(); move != nil {
+		scope = scope.With(move.GetTo())
+	}
+	for _, op := range ops[:len(ops)-1] {
+		scope = scope.With(op.GetGuard().GetPath())
+	}
+	return scope, namespace.Growth(last)
 }
 
 func (tx transaction) do(index int, op *api.Op) error {

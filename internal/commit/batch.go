@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/namespace"
 	"github.com/coppicefs/coppice/internal/planted"
 )
 
@@ -35,24 +36,88 @@ func (t *term) newBatch(ctx context.Context, head *chain.State, c *chain.Commit)
 	return b, err
 }
 
+// fill applies the requests. They are concurrent, so any order will do; it
+// picks the one that lets most be done side by side, here and in every replay.
 func (b *batch) fill(requests []*pending) {
-	b.draft.Tree.Prepare(pathsOf(requests), b.term.cfg.Log.Depot.Passing())
 	b.commit.Changes = slices.Grow(b.commit.Changes, len(requests))
 	b.commit.Outcomes = slices.Grow(b.commit.Outcomes, len(requests))
 	b.answers = make([]*pending, 0, len(requests))
-	// The requests of a batch are concurrent, so any order will do. Those that
-	// need an undo go last, since taking one discards what was prepared.
-	var last []*pending
-	for _, p := range requests {
-		if p.oneStep {
-			b.add(p)
+	jobs, others := sortOut(requests)
+
+	scopes, growth := make([]namespace.Scope, len(jobs)), namespace.Totals{}
+	for i, j := range jobs {
+		scopes[i], growth = j.scope, growth.Plus(j.growth)
+	}
+	results, passing := make([]result, len(jobs)), b.term.cfg.Log.Depot.Passing()
+	var left []*pending
+	for _, i := range b.draft.Tree.Spread(scopes, growth, passing, func(e *namespace.Editor, i int) bool {
+		results[i] = b.attempt(e, jobs[i].pending)
+		return results[i].done
+	}) {
+		left = append(left, jobs[i].pending)
+	}
+
+	b.draft.Tree.Prepare(pathsOf(left), passing)
+	for i, j := range jobs {
+		if r := &results[i]; r.done {
+			_ = b.draft.Record(r.effect, j.GetWho()) // only the trash can fail, and these send nothing there
+			b.settle(j.pending, r.err)
 		} else {
-			last = append(last, p)
+			b.add(j.pending)
 		}
 	}
-	for _, p := range last {
+	for _, p := range others {
 		b.add(p)
 	}
+}
+
+// job is a request that can be done beside others.
+type job struct {
+	scope namespace.Scope
+	*pending
+}
+
+// sortOut returns the jobs, in order of scope, and the requests that must come one by one after them.
+func sortOut(requests []*pending) (jobs []job, others []*pending) {
+	type id struct {
+		client   chain.ClientID
+		sequence uint64
+	}
+	jobs, seen := make([]job, 0, len(requests)), make(map[id]struct{}, len(requests))
+	for _, p := range requests {
+		before := len(seen)
+		seen[id{chain.ClientID(p.GetWrite().GetClient()), p.GetWrite().GetSequence()}] = struct{}{}
+		if repeat := len(seen) == before; p.oneStep && !repeat {
+			jobs = append(jobs, job{p.scope, p})
+		} else {
+			others = append(others, p)
+		}
+	}
+	slices.SortFunc(jobs, func(a, b job) int { return a.scope.Compare(b.scope) })
+	return jobs, others
+}
+
+// result is what attempting a job came to.
+type result struct {
+	done   bool
+	effect namespace.Effect
+	err    error
+}
+
+// attempt runs beside others, so it only reads the ledger and the books. It leaves all but the plain case to add.
+func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
+	if b.term.ledger.Recall(p.GetWrite()) != nil || checkSender(b.draft, p.Request) != nil {
+		return r
+	}
+	for _, op := range p.GetWrite().GetOps() {
+		if r.effect, r.err = e.Do(op); errors.Is(r.err, block.ErrCold) {
+			return result{}
+		} else if r.err != nil {
+			return result{done: true, err: blame(op, r.err)}
+		}
+	}
+	r.done = true
+	return r
 }
 
 func (b *batch) add(p *pending) {
@@ -69,7 +134,12 @@ func (b *batch) add(p *pending) {
 		return
 	}
 	b.source.held = p.held
-	err := apply(b.draft, b.commit, p.Request)
+	b.settle(p, apply(b.draft, b.commit, p.Request))
+}
+
+// settle records what applying a request returned.
+func (b *batch) settle(p *pending, err error) {
+	t, w := b.term, p.GetWrite()
 	if planted.On(planted.SkipRecheck) && p.outcome != nil && p.outcome.GetError() == nil && !errors.Is(err, block.ErrCold) {
 		err = nil // it passed on the tree of a swing that was lost
 	}

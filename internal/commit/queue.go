@@ -10,6 +10,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/namespace"
 )
 
 const (
@@ -25,6 +26,8 @@ type pending struct {
 	done    func(*api.Outcome)
 	size    int
 	oneStep bool
+	scope   namespace.Scope // if oneStep
+	growth  namespace.Totals
 	outcome *api.Outcome       // to be given once its commit is published
 	tried   bool               // some draft has had it
 	held    map[block.Hash]any // blocks fetched for it, which the cache might not keep
@@ -39,6 +42,9 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 		} else {
 			p.size += perOp + proto.Size(op) + parentBytes(op)
 		}
+	}
+	if p.oneStep {
+		p.scope, p.growth = extent(req.GetWrite().GetOps())
 	}
 	for _, graft := range req.GetGrafts() {
 		p.size += 2 * len(graft.GetEntry()) // it goes into the tree and the books

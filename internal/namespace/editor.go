@@ -44,6 +44,10 @@ type Editor struct {
 	timeMs  int64
 	dirs    [2][]*Entry       // reused by the two places that an operation may have
 	trails  map[string]*trail // see Prepare
+
+	// An Editor that Spread hands out starts from top, which skip bytes of every path lead to.
+	top  *Entry
+	skip int
 }
 
 // NewEditor starts from root. Call Begin before the first edit.
@@ -91,6 +95,8 @@ func (e *Editor) approach(path string, side int) (place, error) {
 	p := place{dirs: e.dirs[side][:0], missing: path[1:]}
 	if trail, ok := e.trails[path]; ok {
 		p.dirs, p.missing = append(p.dirs, trail.dirs...), trail.rest
+	} else if e.top != nil {
+		p.dirs, p.missing = append(p.dirs, e.top), path[e.skip:]
 	} else {
 		p.dirs = append(p.dirs, e.own(&e.root))
 	}
@@ -162,8 +168,12 @@ func (e *Editor) set(p place, entry *Entry) {
 	if err != nil {
 		panic(fmt.Sprintf("namespace: a place that was reached needed a block: %v", err))
 	}
-	delta := entry.Totals().minus(p.entry.Totals())
-	for _, dir := range p.dirs {
+	e.account(p.dirs, entry.Totals().minus(p.entry.Totals()))
+}
+
+// account notes a change beneath dirs.
+func (e *Editor) account(dirs []*Entry, delta Totals) {
+	for _, dir := range dirs {
 		dir.Size, dir.Files, dir.Dirs = dir.Size+delta.Bytes, dir.Files+delta.Files, dir.Dirs+delta.Dirs
 		dir.Changed = e.version
 	}

@@ -3,17 +3,9 @@ package namespace
 import (
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/tree"
-)
-
-const (
-	// branchPaths is how few paths make a branch not worth dividing further.
-	branchPaths = 48
-	maxWorkers  = 8
 )
 
 // trail is how far a path is known to lead: the directories on it, already ours to change.
@@ -35,10 +27,10 @@ type branch struct {
 // Prepare makes the edits of these paths cheap, and changes no meaning. It
 // reorders them, and returns those on which src, which must not wait, lacked a block.
 //
-// Nearly all the cost of an edit is in getting there: a cache miss, a copy and
-// perhaps a decode at each of a dozen levels. That much can be done for a whole
-// batch on several cores, since paths that have parted never meet again. The
-// edits themselves, which must see each other, then start from their parents.
+// It is for edits that Spread cannot part, such as those of one huge directory.
+// Most of their cost is in getting there: a cache miss, a copy and perhaps a
+// decode at each level. That much can be done on several cores, since paths that
+// have parted never meet again. The edits themselves then start from their parents.
 func (e *Editor) Prepare(paths []string, src block.Source) (cold []string) {
 	slices.SortFunc(paths, strings.Compare)
 	trails := make([]trail, 0, len(paths))
@@ -55,18 +47,11 @@ func (e *Editor) Prepare(paths []string, src block.Source) (cold []string) {
 
 	root := e.own(&e.root)
 	branches := e.divide(branch{trails, []*Entry{root}, &root.Children, 1})
-	var next atomic.Int64
-	work := func() {
-		for i := next.Add(1); i <= int64(len(branches)); i = next.Add(1) {
-			e.follow(branches[i-1])
+	inParallel(len(branches), len(trails), func(next func() (int, bool)) {
+		for i, ok := next(); ok; i, ok = next() {
+			e.follow(branches[i])
 		}
-	}
-	var wg sync.WaitGroup
-	for range min(maxWorkers-1, len(trails)/(2*branchPaths)) {
-		wg.Go(work)
-	}
-	work()
-	wg.Wait()
+	})
 
 	e.trails = make(map[string]*trail, len(trails))
 	for i := range trails {
@@ -85,7 +70,7 @@ func (e *Editor) divide(whole branch) (small []branch) {
 	for large := []branch{whole}; len(large) > 0; {
 		b := large[len(large)-1]
 		large = large[:len(large)-1]
-		if len(b.trails) <= branchPaths {
+		if len(b.trails) <= branchJobs || len(b.dirs) > branchDepth {
 			small = append(small, b)
 			continue
 		}

@@ -13,9 +13,9 @@ import (
 // A version between two folds keeps its changes since the first in memory, so only a few are held.
 const (
 	maxPublished = 64 // the newest: a client often comes back for the version that it was just told
-	maxOpened    = 6  // those asked for by number
+	maxOpened    = 4  // those asked for by number
 	maxBuilders  = 2  // versions being rebuilt at once
-	openedLifeMs = 30_000
+	openedLifeMs = 10_000
 )
 
 // shelf is the older versions that are in memory.
