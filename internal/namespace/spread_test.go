@@ -32,7 +32,7 @@ func drawJob(rng *rand.Rand) spreadJob {
 	path, other := below(dir), below(dir)
 	text := []string{
 		"mkdir %s -p", "mkdir %s -p", "put %s/f data", "put %s/g more -replace", "rm %s", "rm %s/f",
-		"mv %s " + other, "mv %s/f " + other + "/f -replace", "touch %s mtime=7", fmt.Sprint("quota %s entries=", 200*rng.IntN(8)),
+		"mv %s " + other, "mv %s/f " + other + "/f -replace", "touch %s mtime=7", "quota %s entries=" + fmt.Sprint(200*rng.IntN(8)),
 	}[rng.IntN(10)]
 	op := optest.Parse(fmt.Sprintf(text, path))
 	change := namespace.Change{From: op.GetMove().GetFrom(), Path: op.GetMove().GetTo() + op.GetPut().GetPath() +
