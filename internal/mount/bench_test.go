@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -88,8 +89,9 @@ func BenchmarkLargeFile(b *testing.B) {
 	b.ReportMetric(mib*r.inParallel(uploadBytes/chunkSize, chunks, func(i int) error {
 		return store.Put(ctx, fmt.Sprint("straight/", i), data)
 	}), "store-put-MiB/s")
+	data = slices.Clone(data) // a hedged PUT may still be reading it
 	b.ReportMetric(mib*chunks*r.inParallel(1, 1, func(int) error {
-		file, data := r.open(writer.at("f"), os.O_CREATE, ""), []byte(noise(chunkSize))
+		file := r.open(writer.at("f"), os.O_CREATE, "")
 		for i := range uint64(chunks) {
 			binary.BigEndian.PutUint64(data, i) // no two chunks alike
 			if _, err := file.Write(data); err != nil {

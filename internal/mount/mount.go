@@ -92,6 +92,7 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 		_ = m.Stop() // err says more
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
+	widenReadAhead(dir)
 	return m, nil
 }
 
@@ -145,7 +146,7 @@ func (f *fileSystem) options() *fuse.MountOptions {
 		FsName: "coppice", Name: "coppice",
 		DirectMount: true, AllowOther: f.AllowOther,
 		MaxWrite: maxRequest, MaxBackground: 256,
-		DisableXAttrs: true, DisableReadDirPlus: true, ExplicitDataCacheControl: true,
+		DisableSplice: true, DisableXAttrs: true, DisableReadDirPlus: true, ExplicitDataCacheControl: true,
 		// Without it, opening to overwrite would first save an empty file.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
 		Logger:            slog.NewLogLogger(f.Logger.Handler(), slog.LevelWarn),
