@@ -1,0 +1,63 @@
+# Access: one check, and no stored secret
+
+## The problem
+
+A request costs a server some tens of microseconds, on connections that stay open for days. A token has to
+be checked for far less than that, stop working on those connections when it is revoked, and serve as an
+S3 key too. SigV4 can be verified only with the secret itself, so the usual hash of it is not enough.
+
+These choices were made by argument. Only the chosen design was built and measured.
+
+## Secrets
+
+| option | why not |
+|---|---|
+| A hash in the books | S3 cannot use it. |
+| Sealed in the books, under the servers' key | It works, but every guess by a stranger makes a server read the books. |
+| **Derived: HMAC(key, id)** (3444e2b) | Chosen. It trusts the same key as sealing, and stores nothing. |
+
+Deriving also gave the first token for free: it exists before the tree does, so `init --keys` runs offline,
+and `status` can be authenticated on a server that has no tree.
+
+## Revocation
+
+| option | why not |
+|---|---|
+| Check once for each connection | A worker's session would outlive its token. |
+| A goroutine that follows commits and closes connections | It races with reads of the version that revoked. And a closed session leaves every write in it "outcome unknown". |
+| **Check at the committer, and before each answer** (3444e2b) | Chosen. |
+
+The committer looks up the writer's name in a table of the revoked. A server looks it up once for each token and
+version, and compares a version number otherwise. Checking a read only as it arrives is not enough: a
+linearizable one learns its version afterwards.
+
+## Certificates
+
+A certificate for each host means names to list at `init`, files to hand out, renewals, and another step for
+each new member. One shared certificate cannot name a host for a browser. So each server has the authority's key
+and signs its own. The price is that one server cannot be shut out alone; but it had the token key and
+the bucket's credentials in any case.
+
+## Cost
+
+Measured at 1b3daf8 and ffaada0, on a machine with a load average of 60 to 110.
+
+- `BenchmarkCheck`, all that a session adds to a write with four grants and an expiry: 245 ns, no allocation.
+- `bench lab --tls --rate 20000 --connections 1000 --entries 100000 --duration 15s` held its rate, with a write p99
+  of 125 ms. In 5 s profiles the checks were at most 1% of a server's processor time, and TLS's encryption and
+  decryption 1.5 to 2.6%. That does not say what the highest rate falls by.
+
+## What a first design would have missed
+
+- With delete on its own directory, a token could remove it and make it again without the quota, or restore it
+  from before the quota. Hence rights "above".
+- S3 and the mount ask to replace with every write. Refusing that without the delete right would have made a
+  write-only token useless, so it becomes "only if absent".
+- Client ids are chosen by clients. One token could have read another's outcomes, or made its writes look like
+  repeats, so that they were acknowledged and never applied. The server masks each id with a secret of the token.
+- Ids in the trash can be guessed before they exist, so a server's own look at one proves nothing. The committer checks.
+- gRPC reads a unary call's message, up to 64 MiB, before any interceptor runs. Strangers are now refused on
+  their headers (ffaada0).
+
+Of 14 checks that were broken on purpose, one at a time, the tests noticed 13. The other was the check of a read's answer:
+the racing test never hit its window. `TestReadOvertakenByARevocationIsWithheld` forces it.
