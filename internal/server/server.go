@@ -51,6 +51,7 @@ type Config struct {
 
 	History, Trash time.Duration
 	CacheBytes     int64
+	FreshBytes     int64 // see depot.Config; zero for the default
 	Commit         commit.Options
 	Collect        gc.Options
 	Logger         *slog.Logger
@@ -176,7 +177,7 @@ func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk obj
 	})
 	t.log.Depot = depot.New(ctx, depot.Config{
 		Layout: id, Store: urgent, Bulk: bulk, Peers: t.peers,
-		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2, FreshBytes: freshBytes,
+		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2, FreshBytes: cmp.Or(cfg.FreshBytes, freshBytes),
 	})
 	t.replica = replica.New(t.log, cfg.Register, cfg.Logger)
 	t.committer = commit.New(commit.Config{
