@@ -113,3 +113,17 @@ func TestCheck(t *testing.T) {
 		})
 	}
 }
+
+func TestDoubtsThatStayOpenForLongDoNotExhaustTheSearch(t *testing.T) {
+	var records []*Record
+	listing := &Record{Verb: List, Path: "/a", Version: 200}
+	for i, name := range []string{"/a/f", "/a/g", "/a/h", "/a/i"} {
+		records, listing.Entries = append(records, unknown(put(name))), append(listing.Entries, file(name, uint64(10+i)))
+	}
+	for version := range uint64(100) {
+		records = append(records, stat(3+version, "/b/f", 0))
+	}
+	if violations := story(append(records, listing)...).Check(Terms{}); len(violations) > 0 {
+		t.Error(violations)
+	}
+}

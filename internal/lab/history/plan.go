@@ -26,6 +26,8 @@ type doubt struct {
 	*Record
 	bit  uint64 // stands for it among those open at once
 	last uint64 // the last version that it can land in
+
+	unlikely bool // in this step: see narrow
 }
 
 // fence returns the next write of the same client that was decided, or nil. That
@@ -58,7 +60,7 @@ func makePlan(records []*Record, rules *rules) ([]*step, map[string]subject) {
 	var doubts []doubt
 	for _, r := range records {
 		if r.unknown() {
-			d := doubt{r, 1 << (len(doubts) % 64), math.MaxUint64}
+			d := doubt{Record: r, bit: 1 << (len(doubts) % 64), last: math.MaxUint64}
 			if f := fence(records, r); f != nil {
 				d.last = f.Version
 			}

@@ -38,6 +38,13 @@ type visit struct {
 func replayed(records []*Record, rules *rules) []Violation {
 	r := &replay{visited: map[visit]bool{}}
 	r.steps, r.trash = makePlan(records, rules)
+	// Any order that explains the history will do, and a few doubts that stay open for
+	// a hundred versions have too many. So look first where the history hints at one.
+	if hinted := narrow(r.steps, records); hinted != nil {
+		if first := (&replay{steps: hinted, trash: r.trash, visited: map[visit]bool{}}); first.search(position{}, emptyState()) {
+			return nil
+		}
+	}
 	switch {
 	case r.search(position{}, emptyState()):
 		return nil
@@ -70,7 +77,7 @@ func (r *replay) search(at position, s state) bool {
 	}
 	for _, d := range step.doubts {
 		next := at
-		if next.landed |= d.bit; next != at && r.try(next, s, d.Record) {
+		if next.landed |= d.bit; next != at && !d.unlikely && r.try(next, s, d.Record) {
 			return true
 		}
 	}
