@@ -36,6 +36,22 @@ func (f *folds) count(c *chain.Commit) {
 	}
 }
 
+// inherit counts the commits that earlier terms left unfolded, and the time that
+// those have waited. Otherwise a run of short terms would never fold.
+func (f *folds) inherit(tail []*chain.Commit, o Options) {
+	for _, c := range tail {
+		if f.count(c); f.weight > 0 && f.due == nil {
+			waited := max(0, o.Now().Sub(time.UnixMilli(c.TimeMs)))
+			f.dueIn(max(o.FoldEvery-waited, time.Millisecond))
+		}
+	}
+}
+
+func (f *folds) dueIn(d time.Duration) {
+	f.deadline = time.Now().Add(d) // first, or the timer could fire too early, and for the only time
+	f.due = time.NewTimer(d)
+}
+
 // behind reports whether requests must wait for folding to catch up.
 func (f *folds) behind() bool { return f.busy && f.weight > 2*foldWeight }
 
@@ -44,8 +60,7 @@ func (f *folds) behind() bool { return f.busy && f.weight > 2*foldWeight }
 func (t *term) tendFolds(ctx context.Context) <-chan time.Time {
 	f, head := &t.folds, t.head.Load()
 	if f.weight > 0 && f.due == nil {
-		f.deadline = time.Now().Add(t.cfg.FoldEvery) // first, or the timer could fire too early, and for the only time
-		f.due = time.NewTimer(t.cfg.FoldEvery)
+		f.dueIn(t.cfg.FoldEvery)
 	}
 	switch {
 	case f.busy:

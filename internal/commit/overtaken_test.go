@@ -1,6 +1,7 @@
 package commit_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
@@ -50,5 +51,19 @@ func TestRestoringTrashIsNotRefusedForTheAgeOfItsPreparation(t *testing.T) {
 		wantCode(t, attempt(s.Number, s.Base), api.Code_UNAVAILABLE)
 		wantCode(t, attempt(now.Number, now.Base), api.Code_OK)
 		wantPaths(t, n, "/collected", "/later", "/run", "/run/f")
+	})
+}
+
+func TestShortTermsFoldToo(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		var n *Node
+		for i := range 6 {
+			n = c.Lead(fmt.Sprint("n", i), commit.Options{})
+			n.Do("mkdir /%d", i)
+			Pass(FoldEvery / 2)
+		}
+		if n.Latest().Fold.Number == 1 {
+			t.Error("nothing has been folded")
+		}
 	})
 }

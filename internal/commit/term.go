@@ -32,9 +32,7 @@ func newTerm(c *Committer, root chain.Root, head *chain.State, ledger *chain.Led
 		folds: folds{stored: make(chan *chain.Fold, 1), rebased: make(chan *chain.State, 1)},
 	}
 	t.head.Store(head)
-	for _, commit := range head.Since(head.Fold.Number) {
-		t.folds.count(commit)
-	}
+	t.folds.inherit(head.Since(head.Fold.Number), c.cfg.Options)
 	return t
 }
 
