@@ -30,3 +30,6 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 | Restoring an item that was still in the trash was refused as expired, for good, because the version in which the server had looked it up fell behind the horizon (seed 93). So was any restore whose ticket a clock jump had ended. | Those are "unavailable", and the retry prepares again. | `commit.TestRestoringTrashIsNotRefusedForTheAgeOfItsPreparation` |
 | With a small cache, a fold's packs pushed the commit before them out of every server's memory, so each commit waited 10 s for the store (seeds 3499, 7258). | The newest eight packs stay, room or none. | `depot.TestAFoldDoesNotPushOutTheCommitBeforeIt` |
 | One failed quorum read abandoned a whole collection, and left its ticket to block the next. On a slow cluster none ever finished (the same seeds). | A collection waits out a failover. | `gc.TestACollectionOutlastsAFailover` |
+| Each new term started the wait for a fold afresh. While terms were shorter than that, nothing was ever folded, so nothing was collected and every restart replayed more (seed 423). | A term inherits the time that its tail has waited. | `commit.TestShortTermsFoldToo` |
+| A read that began on books which were then rewritten and collected waited 20 s for their pack. Two of those kept a server from opening any old version (seed 423). | The depot asks the newest books, and says so at once. | `gc.TestAReaderOfCollectedBooksIsToldAtOnce` |
+| The checker gave up on a history with three writes of unknown outcome that stayed open for 55 versions (seed 1944). | It first tries the versions stamped on what they would have made. | `history.TestDoubtsThatStayOpenForLongDoNotExhaustTheSearch` |

@@ -74,7 +74,7 @@ func (l Log) Start(ctx context.Context, f *Fold) (*State, error) {
 func (f *Fold) state() *State {
 	return &State{
 		Version: Version{Number: f.Number, TimeMs: f.TimeMs, Root: f.Root, Base: f.Number},
-		Head:    ID{Number: f.Number}, Books: books.TreeAt(f.Books), Fold: f,
+		Head:    ID{Number: f.Number}, Books: books.TreeAt(f.Books), BooksSince: f.BooksSince, Fold: f,
 	}
 }
 
@@ -142,7 +142,7 @@ func (l Log) guide(ctx context.Context, s *State, commits []*Commit) error {
 		}
 	}
 	s = d.Freeze()
-	l.Depot.Guide(s.Number, s.Books)
+	l.Depot.Guide(s.Number, s.Books, s.BooksSince)
 	return nil
 }
 

@@ -20,10 +20,11 @@ type Version struct {
 // State is a version together with its books, and the commits that made it. It is immutable.
 type State struct {
 	Version
-	Head  ID
-	Books books.Tree
-	Fold  *Fold // the newest, which may be newer than Base: see Log.Rebase
-	tail  *link
+	Head       ID
+	Books      books.Tree
+	BooksSince uint64 // that of the fold Base
+	Fold       *Fold  // the newest, which may be newer than Base: see Log.Rebase
+	tail       *link
 }
 
 // link is a list of the commits since Base, newest first.

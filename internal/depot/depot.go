@@ -99,6 +99,7 @@ type cached struct {
 type guide struct {
 	version uint64
 	books   books.Tree
+	since   uint64
 }
 
 // New returns a Depot whose background reads end with ctx.
@@ -120,18 +121,23 @@ func New(ctx context.Context, cfg Config) *Depot {
 }
 
 // Guide gives the depot the books of a confirmed version, unless it has newer ones.
-func (d *Depot) Guide(version uint64, t books.Tree) {
+// None of their own blocks may lie in a pack with a lower number than since.
+func (d *Depot) Guide(version uint64, t books.Tree, since uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if version >= d.guide.version {
-		d.guide = guide{version, t}
+		d.guide = guide{version, t, since}
 	}
 }
 
-func (d *Depot) books(ctx context.Context) books.Books {
+func (d *Depot) newest() guide {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return books.Open(d.Urgent(ctx), d.guide.books)
+	return d.guide
+}
+
+func (d *Depot) books(ctx context.Context) books.Books {
+	return books.Open(d.Urgent(ctx), d.newest().books)
 }
 
 // Offer returns what a peer wants, if it is in memory.

@@ -139,8 +139,21 @@ func (d *Depot) readBlock(ctx context.Context, ref *block.Ref) (string, error) {
 		return "", ref.Corrupt("the pack is too short")
 	case errors.Is(err, objstore.ErrMissing) && p.pack.Kind != block.Books && d.collected(ctx, ref):
 		return "", books.Collected(ref)
+	case errors.Is(err, objstore.ErrMissing) && p.pack.Kind == block.Books && d.outworn(ctx, p.pack):
+		return "", api.Errorf(api.Code_UNAVAILABLE, "", "%s is of books that have been replaced", ref)
 	}
 	return "", err
+}
+
+// outworn reports whether a pack of books has been collected, so that its reader must
+// start again from newer ones. It asks only books that cannot need that pack themselves.
+func (d *Depot) outworn(ctx context.Context, pack block.PackID) bool {
+	g := d.newest()
+	if pack.Number >= g.since {
+		return false
+	}
+	gone, err := books.Open(d.Urgent(ctx), g.books).Gone(pack)
+	return gone && err == nil
 }
 
 // collected consults one state of the books: the block may have moved since it was located.

@@ -365,7 +365,7 @@ func TestHedgedPutLandsAfterItsKeyWasDeleted(t *testing.T) {
 // coldReader returns a server with nothing cached that knows the books as they are now, and a file's body.
 func (w *world) coldReader(path string) (chain.Log, *block.Ref) {
 	s, log := w.latest(), w.newLog(w)
-	log.Depot.Guide(s.Number, s.Books)
+	log.Depot.Guide(s.Number, s.Books, s.BooksSince)
 	found, err := namespace.NewReader(w.log.Depot.Source(w.ctx)).Lookup(s.Root, path)
 	w.must(err)
 	log.Depot.Peers = booksOnly{w}
@@ -391,7 +391,7 @@ func TestReaderMeetsAMovedBlock(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		s := w.latest()
-		reader.Depot.Guide(s.Number, s.Books)
+		reader.Depot.Guide(s.Number, s.Books, s.BooksSince)
 		w.must(<-read)
 	})
 }
@@ -477,6 +477,31 @@ func TestACollectionOutlastsAFailover(t *testing.T) {
 		}
 		if c := w.collect(Request{}); c.GetDeletedBytes() == 0 {
 			t.Error("nothing was collected")
+		}
+	})
+}
+
+// A server knows newer books, so its readers need no patience to learn that theirs are gone.
+func TestAReaderOfCollectedBooksIsToldAtOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for i := range 100 {
+			w.do(name(fmt.Sprint("v", i), 1))
+		}
+		w.age()
+		old := w.latest()
+		for i := range 10 {
+			w.do(release(fmt.Sprint("v", 10*i)))
+			w.age()
+			w.collect(Request{})
+		}
+		w.age()
+		s, log := w.latest(), w.newLog(nil)
+		log.Depot.Guide(s.Number, s.Books, s.BooksSince)
+		ctx, cancel := context.WithTimeout(w.ctx, time.Hour)
+		defer cancel()
+		_, err := books.Names.Get(log.Books(ctx, old), "v5")
+		if w.refused(err, api.Code_UNAVAILABLE); ctx.Err() != nil {
+			t.Error("it waited for as long as it was let")
 		}
 	})
 }

@@ -107,7 +107,7 @@ func (r *Replica) AtLeast(ctx context.Context, version uint64) (*chain.State, er
 }
 
 func (r *Replica) publish(s *chain.State) {
-	r.log.Depot.Guide(s.Number, s.Books)
+	r.log.Depot.Guide(s.Number, s.Books, s.BooksSince)
 	r.shelf.published(s.Version)
 	r.current.Store(s)
 	r.mu.Lock()
