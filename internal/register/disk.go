@@ -67,9 +67,8 @@ func (d *fileDisk) Load() ([]byte, error) {
 	slots := make([]byte, 2*slotSize)
 	size, err := d.file.ReadAt(slots, 0)
 	if errors.Is(err, io.EOF) {
-		_, err = d.file.WriteAt(slots[size:], int64(size))
-	}
-	if err != nil {
+		_, _ = d.file.WriteAt(slots[size:], int64(size)) // if there is no room yet, Save will say so
+	} else if err != nil {
 		return nil, err
 	}
 	var newest []byte

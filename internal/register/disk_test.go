@@ -90,3 +90,20 @@ func FuzzSlot(f *testing.F) {
 		}
 	})
 }
+
+// The node then steps aside until its disk works, as it does if the disk fills later.
+func TestAnEmptyDiskLoadsEvenIfItIsFull(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "register")
+	unwritable, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	disk := &fileDisk{file: unwritable}
+	defer disk.Close()
+	if record, err := disk.Load(); record != nil || err != nil {
+		t.Errorf("loaded %q, %v", record, err)
+	}
+	if disk.Save([]byte("record")) == nil {
+		t.Error("a save that failed was not reported")
+	}
+}
