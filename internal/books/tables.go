@@ -28,7 +28,7 @@ var (
 
 	Imports     = Table[*Import]{"i"}     // the path imported to, a NUL, and the end of the span
 	Schedules   = Table[*Schedule]{"c"}   // the empty string
-	Checkpoints = Table[*Checkpoint]{"k"} // the empty string
+	Checkpoints = Table[*Checkpoint]{"q"} // the empty string
 )
 
 // HorizonKey is the setting for the oldest version that is kept without being held. It is always a fold's.
