@@ -56,6 +56,7 @@ Measured at 1b3daf8 and ffaada0, on a machine with a load average of 60 to 110.
 - Client ids are chosen by clients. One token could have read another's outcomes, or made its writes look like
   repeats, so that they were acknowledged and never applied. The server masks each id with a secret of the token.
 - Ids in the trash can be guessed before they exist, so a server's own look at one proves nothing. The committer checks.
+- Closing each new call to all but the admin was not enough for `import`, which makes references and so needs that right too.
 - gRPC reads a unary call's message, up to 64 MiB, before any interceptor runs. Strangers are now refused on
   their headers (ffaada0).
 

@@ -150,6 +150,27 @@ func TestReferences(t *testing.T) {
 	}
 }
 
+func TestImportNeedsTheRightToRefer(t *testing.T) {
+	l := newLab(t)
+	for _, c := range []struct {
+		rights, prefix string
+		denied         bool
+	}{
+		{"a:/ s3://archive/liver", "liver/", false},
+		{"a:/ s3://archive/liver", "liver", true},
+		{"a:/ s3://archive/liver", "", true},
+		{"a:/", "liver/", true},
+		{"rwd:/ s3://", "liver/", true},
+	} {
+		importer := api.NewImporterClient(l.connect(l.credential(c.rights, 0).Bearer()))
+		stream, err := importer.Import(l.Context(), &api.ImportRequest{Bucket: "archive", Prefix: c.prefix, Path: "/in"})
+		l.ok(err)
+		if _, err := stream.Recv(); (api.CodeOf(err) == client.ErrDenied) != c.denied {
+			l.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
 // send makes one attempt at a write whose client and sequence are given.
 func (l lab) send(h holder, sequence uint64, text string) *api.Outcome {
 	stream, err := api.NewTreeClient(l.connect(h.Bearer())).Session(l.Context())

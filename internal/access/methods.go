@@ -2,6 +2,7 @@ package access
 
 import (
 	"cmp"
+	"path"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -36,6 +37,12 @@ func (r rights) call(method string, request any) *api.Error {
 		return r.need(read, "/")
 	case api.Tree_SignUpload_FullMethodName: // and the ticket must be the token's own
 		return r.needSomewhere(write)
+	case api.Importer_Import_FullMethodName:
+		if request, ok := request.(*api.ImportRequest); ok {
+			// A prefix that ends within a name takes that name's neighbours too.
+			dir, _ := path.Split(request.GetPrefix())
+			return cmp.Or(r.need(admin, "/"), r.needReference(&api.Reference{Bucket: request.GetBucket(), Key: dir}))
+		}
 	}
 	return r.need(admin, "/")
 }
