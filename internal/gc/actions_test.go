@@ -195,6 +195,7 @@ func (w *world) stored(key string) bool {
 // that the bucket's packs and chunks are exactly those that the books name.
 func (w *world) leaksNothing() {
 	w.t.Helper()
+	time.Sleep(time.Hour) // a refused graft leaves its ticket live, and its packs are no leak until that ends
 	for range 2 {
 		time.Sleep(2 * time.Minute)
 		w.collect(Request{})

@@ -60,7 +60,9 @@ func bubble(t *testing.T, o options, test func(*world)) {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Hour)
 		defer cancel()
 		w := &world{t: t, ctx: ctx, rand: rand.New(rand.NewPCG(o.seed, 0)), fake: fakestore.NewInProcess(fakestore.Hostile(), o.seed)}
-		cluster := committest.New(t, w.fake)
+		hedged := objstore.Hedge(w.fake, objstore.HedgeConfig{})
+		defer hedged.Close()
+		cluster := committest.New(t, hedged)
 		w.store, w.root = objstore.Retry(w.fake), cluster.Register
 		w.node = cluster.Lead("committer", commit.Options{FoldEvery: o.foldEvery})
 		w.log, w.replica = w.node.Log, w.node.Replica
