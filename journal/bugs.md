@@ -33,3 +33,4 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 | Each new term started the wait for a fold afresh. While terms were shorter than that, nothing was ever folded, so nothing was collected and every restart replayed more (seed 423). | A term inherits the time that its tail has waited. | `commit.TestShortTermsFoldToo` |
 | A read that began on books which were then rewritten and collected waited 20 s for their pack. Two of those kept a server from opening any old version (seed 423). | The depot asks the newest books, and says so at once. | `gc.TestAReaderOfCollectedBooksIsToldAtOnce` |
 | The checker gave up on a history with three writes of unknown outcome that stayed open for 55 versions (seed 1944). | It first tries the versions stamped on what they would have made. | `history.TestDoubtsThatStayOpenForLongDoNotExhaustTheSearch` |
+| A collector renewed its ticket by its own clock. Once the committer's had jumped ahead, the ticket always looked expired, and routine collections revoked every long one (seed 11888). | Renewals count from the committer's first date. | `gc.TestACollectorWithASlowClockKeepsItsTicket` |

@@ -505,3 +505,18 @@ func TestAReaderOfCollectedBooksIsToldAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestACollectorWithASlowClockKeepsItsTicket(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		slow := w.newCollector(nil)
+		slow.cfg.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+		slow.cfg.Reach = func(ctx context.Context, p Point) {
+			if p == BeforeTrace {
+				w.collect(Request{Routine: true}) // which must see that another is at work
+			}
+		}
+		_, err := slow.Collect(w.ctx, Request{})
+		w.must(err)
+	})
+}

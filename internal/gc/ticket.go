@@ -20,6 +20,10 @@ type ticket struct {
 	block.Ticket
 	cfg   *Config
 	parts uint32 // packs named so far
+	taken time.Time
+	// firstMs is when it would have expired. Renewals count from that, as the
+	// committer's time may be any distance from this server's.
+	firstMs int64
 
 	turn  chan struct{} // held for the length of a commit; it guards what follows
 	lease *books.Lease  // as the books have it; nil once it is given up
@@ -74,6 +78,7 @@ func (c *collection) takeTicket(ctx context.Context) error {
 	if err == nil && lease.Value == nil {
 		err = errRevoked
 	}
+	t.taken, t.firstMs = time.Now(), lease.Value.GetExpiresMs()
 	t.lease, c.ticket = lease.Value, t
 	return err
 }
@@ -91,7 +96,7 @@ func (t *ticket) commit(ctx context.Context, e edit) error {
 	if t.lease == nil {
 		return errRevoked
 	}
-	renewed := &books.Lease{Who: t.lease.GetWho(), ExpiresMs: t.cfg.Now().Add(t.cfg.ticketLife()).UnixMilli()}
+	renewed := &books.Lease{Who: t.lease.GetWho(), ExpiresMs: t.firstMs + time.Since(t.taken).Milliseconds()}
 	e.change = append(e.change, books.Leases.Set(t.String(), renewed))
 	err := t.send(ctx, e)
 	if err == nil {
