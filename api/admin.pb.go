@@ -71,6 +71,11 @@ type ServerStatus struct {
 	// Totals since the process started, and gauges: "swings", "commits", "writes",
 	// "reads", "collections" (that freed data), "block_reads", "cpu_us", "rss_bytes" and more.
 	Counters      map[string]uint64 `protobuf:"bytes,10,rep,name=counters" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	WriteLatency  *Latency          `protobuf:"bytes,11,opt,name=write_latency,json=writeLatency" json:"write_latency,omitempty"`
+	ReadLatency   *Latency          `protobuf:"bytes,12,opt,name=read_latency,json=readLatency" json:"read_latency,omitempty"`
+	Store         *StoreStatus      `protobuf:"bytes,13,opt,name=store" json:"store,omitempty"`
+	Draining      bool              `protobuf:"varint,14,opt,name=draining" json:"draining,omitempty"` // it is making a planned stop
+	CollectionOff bool              `protobuf:"varint,15,opt,name=collection_off,json=collectionOff" json:"collection_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +180,231 @@ func (x *ServerStatus) GetCounters() map[string]uint64 {
 	return nil
 }
 
+func (x *ServerStatus) GetWriteLatency() *Latency {
+	if x != nil {
+		return x.WriteLatency
+	}
+	return nil
+}
+
+func (x *ServerStatus) GetReadLatency() *Latency {
+	if x != nil {
+		return x.ReadLatency
+	}
+	return nil
+}
+
+func (x *ServerStatus) GetStore() *StoreStatus {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+func (x *ServerStatus) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *ServerStatus) GetCollectionOff() bool {
+	if x != nil {
+		return x.CollectionOff
+	}
+	return false
+}
+
+// Latency is a sample of the times from a request's arrival to its answer, since the process started.
+type Latency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Counts        []uint64               `protobuf:"varint,1,rep,packed,name=counts" json:"counts,omitempty"` // one for each of LatencyBounds, and one for the slower
+	SumUs         uint64                 `protobuf:"varint,2,opt,name=sum_us,json=sumUs" json:"sum_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Latency) Reset() {
+	*x = Latency{}
+	mi := &file_api_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Latency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Latency) ProtoMessage() {}
+
+func (x *Latency) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Latency.ProtoReflect.Descriptor instead.
+func (*Latency) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Latency) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *Latency) GetSumUs() uint64 {
+	if x != nil {
+		return x.SumUs
+	}
+	return 0
+}
+
+// StoreStatus is the object store as one server has found it. Every attempt counts, hedges too.
+type StoreStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByVerb        map[string]*Traffic    `protobuf:"bytes,1,rep,name=by_verb,json=byVerb" json:"by_verb,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	PutUs         uint64                 `protobuf:"varint,2,opt,name=put_us,json=putUs" json:"put_us,omitempty"` // a moving average
+	GetUs         uint64                 `protobuf:"varint,3,opt,name=get_us,json=getUs" json:"get_us,omitempty"`
+	FailingMs     uint64                 `protobuf:"varint,4,opt,name=failing_ms,json=failingMs" json:"failing_ms,omitempty"` // from the first to the last failure since it last answered
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreStatus) Reset() {
+	*x = StoreStatus{}
+	mi := &file_api_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreStatus) ProtoMessage() {}
+
+func (x *StoreStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
+func (*StoreStatus) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoreStatus) GetByVerb() map[string]*Traffic {
+	if x != nil {
+		return x.ByVerb
+	}
+	return nil
+}
+
+func (x *StoreStatus) GetPutUs() uint64 {
+	if x != nil {
+		return x.PutUs
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetGetUs() uint64 {
+	if x != nil {
+		return x.GetUs
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetFailingMs() uint64 {
+	if x != nil {
+		return x.FailingMs
+	}
+	return 0
+}
+
+type Traffic struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      uint64                 `protobuf:"varint,1,opt,name=requests" json:"requests,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes" json:"bytes,omitempty"`
+	Missing       uint64                 `protobuf:"varint,3,opt,name=missing" json:"missing,omitempty"`
+	Errors        uint64                 `protobuf:"varint,4,opt,name=errors" json:"errors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_api_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Traffic) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *Traffic) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Traffic) GetMissing() uint64 {
+	if x != nil {
+		return x.Missing
+	}
+	return 0
+}
+
+func (x *Traffic) GetErrors() uint64 {
+	if x != nil {
+		return x.Errors
+	}
+	return 0
+}
+
 type CollectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DryRun        bool                   `protobuf:"varint,1,opt,name=dry_run,json=dryRun" json:"dry_run,omitempty"`
@@ -184,7 +414,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_admin_proto_msgTypes[2]
+	mi := &file_api_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +426,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[2]
+	mi := &file_api_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +439,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CollectRequest) GetDryRun() bool {
@@ -243,7 +473,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +485,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +498,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Collection) GetStep() string {
@@ -385,7 +615,7 @@ type SwitchCollectionRequest struct {
 
 func (x *SwitchCollectionRequest) Reset() {
 	*x = SwitchCollectionRequest{}
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +627,7 @@ func (x *SwitchCollectionRequest) String() string {
 func (*SwitchCollectionRequest) ProtoMessage() {}
 
 func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +640,7 @@ func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionRequest.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SwitchCollectionRequest) GetOn() bool {
@@ -428,7 +658,7 @@ type SwitchCollectionResponse struct {
 
 func (x *SwitchCollectionResponse) Reset() {
 	*x = SwitchCollectionResponse{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +670,7 @@ func (x *SwitchCollectionResponse) String() string {
 func (*SwitchCollectionResponse) ProtoMessage() {}
 
 func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +683,7 @@ func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionResponse.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 var File_api_admin_proto protoreflect.FileDescriptor
@@ -461,7 +691,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\xf6\x02\n" +
+	"\rStatusRequest\"\xd1\x04\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -475,10 +705,32 @@ const file_api_admin_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x04R\ahorizon\x12\x18\n" +
 	"\aservers\x18\t \x03(\tR\aservers\x12?\n" +
 	"\bcounters\x18\n" +
-	" \x03(\v2#.coppice.ServerStatus.CountersEntryR\bcounters\x1a;\n" +
+	" \x03(\v2#.coppice.ServerStatus.CountersEntryR\bcounters\x125\n" +
+	"\rwrite_latency\x18\v \x01(\v2\x10.coppice.LatencyR\fwriteLatency\x123\n" +
+	"\fread_latency\x18\f \x01(\v2\x10.coppice.LatencyR\vreadLatency\x12*\n" +
+	"\x05store\x18\r \x01(\v2\x14.coppice.StoreStatusR\x05store\x12\x1a\n" +
+	"\bdraining\x18\x0e \x01(\bR\bdraining\x12%\n" +
+	"\x0ecollection_off\x18\x0f \x01(\bR\rcollectionOff\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\")\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"8\n" +
+	"\aLatency\x12\x16\n" +
+	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
+	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\xe2\x01\n" +
+	"\vStoreStatus\x129\n" +
+	"\aby_verb\x18\x01 \x03(\v2 .coppice.StoreStatus.ByVerbEntryR\x06byVerb\x12\x15\n" +
+	"\x06put_us\x18\x02 \x01(\x04R\x05putUs\x12\x15\n" +
+	"\x06get_us\x18\x03 \x01(\x04R\x05getUs\x12\x1d\n" +
+	"\n" +
+	"failing_ms\x18\x04 \x01(\x04R\tfailingMs\x1aK\n" +
+	"\vByVerbEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.coppice.TrafficR\x05value:\x028\x01\"m\n" +
+	"\aTraffic\x12\x1a\n" +
+	"\brequests\x18\x01 \x01(\x04R\brequests\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
+	"\amissing\x18\x03 \x01(\x04R\amissing\x12\x16\n" +
+	"\x06errors\x18\x04 \x01(\x04R\x06errors\")\n" +
 	"\x0eCollectRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\xf6\x03\n" +
 	"\n" +
@@ -521,29 +773,38 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),            // 0: coppice.StatusRequest
 	(*ServerStatus)(nil),             // 1: coppice.ServerStatus
-	(*CollectRequest)(nil),           // 2: coppice.CollectRequest
-	(*Collection)(nil),               // 3: coppice.Collection
-	(*SwitchCollectionRequest)(nil),  // 4: coppice.SwitchCollectionRequest
-	(*SwitchCollectionResponse)(nil), // 5: coppice.SwitchCollectionResponse
-	nil,                              // 6: coppice.ServerStatus.CountersEntry
+	(*Latency)(nil),                  // 2: coppice.Latency
+	(*StoreStatus)(nil),              // 3: coppice.StoreStatus
+	(*Traffic)(nil),                  // 4: coppice.Traffic
+	(*CollectRequest)(nil),           // 5: coppice.CollectRequest
+	(*Collection)(nil),               // 6: coppice.Collection
+	(*SwitchCollectionRequest)(nil),  // 7: coppice.SwitchCollectionRequest
+	(*SwitchCollectionResponse)(nil), // 8: coppice.SwitchCollectionResponse
+	nil,                              // 9: coppice.ServerStatus.CountersEntry
+	nil,                              // 10: coppice.StoreStatus.ByVerbEntry
 }
 var file_api_admin_proto_depIdxs = []int32{
-	6, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
-	0, // 1: coppice.Admin.Status:input_type -> coppice.StatusRequest
-	2, // 2: coppice.Admin.Collect:input_type -> coppice.CollectRequest
-	4, // 3: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
-	1, // 4: coppice.Admin.Status:output_type -> coppice.ServerStatus
-	3, // 5: coppice.Admin.Collect:output_type -> coppice.Collection
-	5, // 6: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	9,  // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
+	2,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
+	2,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
+	3,  // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
+	10, // 4: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
+	4,  // 5: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
+	0,  // 6: coppice.Admin.Status:input_type -> coppice.StatusRequest
+	5,  // 7: coppice.Admin.Collect:input_type -> coppice.CollectRequest
+	7,  // 8: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
+	1,  // 9: coppice.Admin.Status:output_type -> coppice.ServerStatus
+	6,  // 10: coppice.Admin.Collect:output_type -> coppice.Collection
+	8,  // 11: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
+	9,  // [9:12] is the sub-list for method output_type
+	6,  // [6:9] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -557,7 +818,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

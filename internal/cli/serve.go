@@ -5,17 +5,13 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"net/http"
-	_ "net/http/pprof" // served on --http
 	"os"
 	"path"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/coppicefs/coppice/internal/access"
 	"github.com/coppicefs/coppice/internal/heap"
 	"github.com/coppicefs/coppice/internal/objstore"
 	"github.com/coppicefs/coppice/internal/server"
@@ -113,7 +109,7 @@ server hands over its work before it stops.`,
 	flags.BoolVar(&open, openFlag, false, "listen beyond loopback without tokens or TLS: anyone who can connect can read and destroy the tree")
 	flags.StringVar(&listen, "listen", "127.0.0.1:7300", "the `ADDRESS` for clients and other servers")
 	flags.StringVar(&cfg.Address, "advertise", "", "the `ADDRESS` by which others reach it (default: --listen)")
-	flags.StringVar(&httpAddr, "http", "", "the `ADDRESS` for profiles")
+	flags.StringVar(&httpAddr, "http", "", "the `ADDRESS` for the console, /metrics, /healthz and /readyz; HTTPS beyond loopback")
 	flags.StringSliceVar(&cfg.Peers, "peers", nil, "the `ADDRESS`es of the register's members")
 	flags.StringVar(&cfg.Dir, "data", "", "the `DIR` for this member's part of the register")
 	flags.BoolVar(&cfg.Follow, "follow", false, "serve clients without being a member of the register")
@@ -144,17 +140,19 @@ func serve(ctx context.Context, cfg server.NodeConfig, listen, httpAddr string) 
 	}
 	defer l.Close()
 	cfg.Address = cmp.Or(cfg.Address, l.Addr().String())
+	var web net.Listener
 	if httpAddr != "" {
-		web, err := net.Listen("tcp", httpAddr)
-		if err != nil {
+		if web, err = net.Listen("tcp", httpAddr); err != nil {
 			return err
 		}
 		defer web.Close()
-		go (&http.Server{Handler: access.LoopbackOnly(http.DefaultServeMux), ReadHeaderTimeout: 10 * time.Second}).Serve(web) //nolint:errcheck // it ends when web closes
 	}
 	node, err := server.NewNode(cfg)
 	if err != nil {
 		return err
+	}
+	if web != nil {
+		defer serveWeb(web, httpAddr, node, cfg.Config)()
 	}
 	return node.ServeUntil(ctx, l)
 }

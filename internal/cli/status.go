@@ -1,57 +1,105 @@
 package cli
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/health"
 )
 
-// statusWait is how long one server may take to describe itself.
-const statusWait = 2 * time.Second
+const (
+	// statusWait is how long one server may take to describe itself.
+	statusWait = 2 * time.Second
+	statusPoll = 250 * time.Millisecond
+)
 
 func statusCommand() *cobra.Command {
-	return timedCommand(&cobra.Command{
+	var wait time.Duration
+	cmd := timedCommand(&cobra.Command{
 		Use:   "status",
-		Short: "Show what each server is doing",
-		Long: `Show what each server is doing. Servers answer this without a quorum.
-The exit code is 7 if none of them is ready and knows of a committer.`,
-		Example: "  coppice status\n  coppice status --json | jq 'select(.committing).address'",
+		Short: "Show how the cluster is, and what to do about it",
+		Long: `Show who commits, who lags, whether there is a quorum, how the store behaves,
+and what to do about whatever is amiss. Servers answer this without a quorum.
+The exit code is 7 if none of them is ready and knows of a committer.
+
+With --json there is a line for each server, and a last one for the cluster.`,
+		Example: "  coppice status\n  coppice status --wait 1m && echo the next server may be restarted\n  coppice status --json | jq 'select(.committing).address'",
 		Args:    cobra.NoArgs,
 	}, func(in *invocation) error {
-		defer in.table("SERVER\tSTATE\tVERSION\tEPOCH\tHORIZON")()
 		in.config.Timeout = statusWait
-		var verdict error = api.Errorf(api.Code_UNAVAILABLE, "", "no server is ready and knows of a committer")
-		for _, report := range in.config.Survey(in.ctx) {
-			in.printReport(report)
-			if report.Status.GetReady() && report.Status.Committer != "" {
-				verdict = nil
-			} else if verdict != nil && api.CodeOf(report.Err) == api.Code_DENIED {
-				verdict = report.Err
-			}
+		cluster := health.Survey(in.ctx, in.config)
+		for end := time.Now().Add(wait); !cluster.Whole() && time.Now().Before(end) && in.ctx.Err() == nil; {
+			time.Sleep(statusPoll)
+			cluster = health.Survey(in.ctx, in.config)
 		}
-		return verdict
+		in.printServers(cluster)
+		in.printSummary(cluster)
+		return verdict(cluster, wait)
 	})
+	cmd.Flags().DurationVar(&wait, "wait", 0, "wait this long for every server to serve and every member to vote; exit code 7 if they do not")
+	return cmd
 }
 
-func (p *printer) printReport(r client.Report) {
-	if r.Err != nil {
-		p.print(object{"address": r.Address, "state": "down", "error": r.Err.Error()}, "%s\tdown\t-\t-\t-\t%v", r.Address, r.Err)
-		return
+func verdict(c health.Cluster, wait time.Duration) error {
+	if c.Serving() {
+		if wait > 0 && !c.Whole() {
+			return api.Errorf(api.Code_UNAVAILABLE, "", "the cluster is not whole after %v", wait)
+		}
+		return nil
 	}
-	s, state := r.Status, "following"
-	switch {
-	case !s.Ready:
-		state = "starting"
-	case s.Committing:
-		state = "committing"
-	case s.Committer == "":
-		state = "no committer"
+	for _, s := range c.Servers {
+		if api.CodeOf(s.Err) == api.Code_DENIED {
+			return s.Err
+		}
+	}
+	return api.Errorf(api.Code_UNAVAILABLE, "", "no server is ready and knows of a committer")
+}
+
+func (p *printer) printServers(c health.Cluster) {
+	defer p.table("SERVER\tSTATE\tREGISTER\tVERSION\tLAG\tSTORE PUT\tSTORE GET\tSTORE ERRORS")()
+	for _, r := range c.Servers {
+		if r.Err != nil {
+			p.print(object{"address": r.Address, "state": r.State(), "register": r.Role(), "error": r.Err.Error()},
+				"%s\t%s\t%s\t-\t-\t-\t-\t-\t%v", r.Address, r.State(), r.Role(), r.Err)
+			continue
+		}
+		s := r.Status
+		requests, failed := r.StoreTraffic()
+		p.print(object{
+			"address": r.Address, "state": r.State(), "register": r.Role(), "ready": s.Ready, "committing": s.Committing, "committer": s.Committer,
+			"version": s.Version, "lag": r.Lag, "epoch": s.Epoch, "folded": s.Folded, "horizon": s.Horizon, "counters": s.Counters, "store": s.Store,
+		}, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%d of %d", r.Address, r.State(), r.Role(), s.Version, r.Lag,
+			milliseconds(s.Store.GetPutUs()), milliseconds(s.Store.GetGetUs()), failed, requests)
+	}
+}
+
+func milliseconds(us uint64) string {
+	if us == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.0f ms", float64(us)/1000)
+}
+
+func (p *printer) printSummary(c health.Cluster) {
+	quorum := "No quorum"
+	if c.Quorum {
+		quorum = "Quorum"
+	}
+	text := ""
+	if c.Members > 0 {
+		text = fmt.Sprintf("\n%s: %d of %d members vote. Committer: %s.", quorum, c.Voters, c.Members, cmp.Or(c.Committer, "none"))
+	}
+	if len(c.Findings) == 0 {
+		text += " All is well."
+	}
+	for _, f := range c.Findings {
+		text += fmt.Sprintf("\n\n! %s\n  %s", printable(f.Problem), f.Advice)
 	}
 	p.print(object{
-		"address": r.Address, "state": state, "ready": s.Ready, "committing": s.Committing, "committer": s.Committer,
-		"version": s.Version, "epoch": s.Epoch, "folded": s.Folded, "horizon": s.Horizon, "counters": s.Counters,
-	}, "%s\t%s\t%d\t%d\t%d", r.Address, state, s.Version, s.Epoch, s.Horizon)
+		"quorum": c.Quorum, "members": c.Members, "voters": c.Voters, "whole": c.Whole(), "findings": append([]health.Finding{}, c.Findings...),
+	}, "%s", text)
 }

@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -84,6 +85,8 @@ type MeterStats struct {
 	PutLatency, GetLatency time.Duration
 	// When the store last answered anything, and last took a Put. Zero if never.
 	LastSuccess, LastPut time.Time
+	// The first and the last failure since LastSuccess. Zero if there has been none.
+	FirstFailure, LastFailure time.Time
 }
 
 // Metered is a Store that counts its requests.
@@ -110,10 +113,14 @@ func (m *Metered) record(verb Verb, key string, bytes int, began time.Time, err 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.stats.Count(verb, key, int64(bytes), err)
-	if err != nil && !errors.Is(err, ErrMissing) {
+	if errors.Is(err, context.Canceled) {
 		return
 	}
-	m.stats.LastSuccess = now
+	if err != nil && !errors.Is(err, ErrMissing) {
+		m.stats.FirstFailure, m.stats.LastFailure = cmp.Or(m.stats.FirstFailure, now), now
+		return
+	}
+	m.stats.LastSuccess, m.stats.FirstFailure, m.stats.LastFailure = now, time.Time{}, time.Time{}
 	switch verb {
 	case VerbPut:
 		m.stats.LastPut = now

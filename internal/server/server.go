@@ -22,6 +22,7 @@ import (
 	"github.com/coppicefs/coppice/internal/commit"
 	"github.com/coppicefs/coppice/internal/depot"
 	"github.com/coppicefs/coppice/internal/gc"
+	"github.com/coppicefs/coppice/internal/metrics"
 	"github.com/coppicefs/coppice/internal/objstore"
 	"github.com/coppicefs/coppice/internal/peer"
 	"github.com/coppicefs/coppice/internal/register"
@@ -81,6 +82,8 @@ type Server struct {
 	drain    context.CancelFunc
 	reads    atomic.Uint64
 	sessions atomic.Int64
+	voters   atomic.Uint64
+	latency  struct{ write, read metrics.Latency }
 }
 
 // tree is the parts of a server that must know which tree it serves.
@@ -208,9 +211,13 @@ func (s *Server) trackMembers(ctx context.Context) {
 	for ctx.Err() == nil {
 		round, cancel := context.WithTimeout(ctx, every)
 		var members []string
+		var voters uint64
 		for _, m := range s.cfg.Register.Status(round).Members {
-			members = append(members, m.Address)
+			if members = append(members, m.Address); m.Votes {
+				voters++
+			}
 		}
+		s.voters.Store(voters)
 		if slices.Sort(members); len(members) > 0 {
 			s.members.Store(&members)
 		}

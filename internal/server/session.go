@@ -11,6 +11,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/access"
+	"github.com/coppicefs/coppice/internal/metrics"
 	"github.com/coppicefs/coppice/internal/outbox"
 )
 
@@ -31,10 +32,16 @@ type call struct {
 	session  *session
 	slots    int64
 	spared   []string // see access.Pass.Write
+	began    metrics.Start
 	response api.Response
 }
 
-func (c *call) finish() { c.session.out.Put(c) }
+func (c *call) finish() {
+	if c.began.Sampled() {
+		c.observe()
+	}
+	c.session.out.Put(c)
+}
 
 func (c *call) fail(err error) {
 	c.response.Response = &api.Response_Error{Error: api.AsError(err)}
@@ -99,7 +106,7 @@ func (se *session) receive(stream api.Tree_SessionServer) error {
 		}
 		for _, req := range frame.GetRequests() {
 			size := proto.Size(req)
-			c := &call{session: se, slots: int64(api.Slots(size))}
+			c := &call{session: se, slots: int64(api.Slots(size)), began: metrics.Sample()}
 			c.response.Id = req.GetId()
 			if !se.slots.TryAcquire(c.slots) {
 				if err := se.slots.Acquire(se.ctx, c.slots); err != nil {

@@ -10,25 +10,73 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/objstore"
 )
 
 // Status implements api.AdminServer.
 func (s *Server) Status(context.Context, *api.StatusRequest) (*api.ServerStatus, error) {
+	return s.Describe(), nil
+}
+
+// Describe answers from memory, and never waits.
+func (s *Server) Describe() *api.ServerStatus {
 	view, _ := s.cfg.Register.Watch()
-	status := &api.ServerStatus{Address: s.cfg.Address, Committer: view.Leader, Servers: s.serverList(), Counters: s.Counters()}
+	status := &api.ServerStatus{
+		Address: s.cfg.Address, Committer: view.Leader, Servers: s.serverList(), Draining: s.draining.Err() != nil,
+		Counters: s.Counters(), Store: describeStore(s.meter.Stats()),
+		WriteLatency: s.latency.write.Describe(), ReadLatency: s.latency.read.Describe(),
+	}
 	if t, err := s.ready(); err == nil {
 		state := t.replica.Current()
 		status.Ready, status.Committing = true, t.committer.Accepting()
 		status.Version, status.Epoch, status.Folded = state.Number, uint64(state.Head.Epoch.Number), state.Fold.Number
-		status.Horizon, _ = books.Open(t.log.Depot.Resident(), state.Books).Horizon() // not worth waiting for
+		resident := books.Open(t.log.Depot.Resident(), state.Books) // the rest is not worth waiting for
+		status.Horizon, _ = resident.Horizon()
+		off, _ := books.Settings.Get(resident, books.CollectionOffKey)
+		status.CollectionOff = off.Value != nil
 	}
-	return status, nil
+	return status
+}
+
+func describeStore(stats objstore.MeterStats) *api.StoreStatus {
+	store := &api.StoreStatus{
+		ByVerb: make(map[string]*api.Traffic),
+		PutUs:  uint64(stats.PutLatency.Microseconds()), GetUs: uint64(stats.GetLatency.Microseconds()),
+		FailingMs: uint64(stats.LastFailure.Sub(stats.FirstFailure).Milliseconds()),
+	}
+	for verb, t := range stats.ByVerb {
+		store.ByVerb[string(verb)] = &api.Traffic{
+			Requests: uint64(t.Requests), Bytes: uint64(t.Bytes), Missing: uint64(t.Missing), Errors: uint64(t.Errors),
+		}
+	}
+	return store
+}
+
+// Check returns nil if a client should be sent here: the server could answer a linearizable read just now.
+func (s *Server) Check(ctx context.Context) error {
+	if s.draining.Err() != nil {
+		return api.Errorf(api.Code_UNAVAILABLE, "", "this server is stopping")
+	}
+	t, err := s.ready()
+	if err == nil {
+		_, err = t.replica.Latest(ctx)
+	}
+	return err
+}
+
+func (c *call) observe() {
+	if latency := &c.session.server.latency; c.response.GetOutcome() != nil {
+		latency.write.Observe(c.began)
+	} else {
+		latency.read.Observe(c.began)
+	}
 }
 
 // Counters returns the server's totals and gauges by name.
 func (s *Server) Counters() map[string]uint64 {
 	counters := map[string]uint64{
 		"reads": s.reads.Load(), "sessions": uint64(s.sessions.Load()),
+		"members": uint64(len(s.memberList())), "voters": s.voters.Load(),
 		"cpu_us": uint64(cpuTime().Microseconds()), "rss_bytes": residentBytes(),
 	}
 	t := s.tree.Load()

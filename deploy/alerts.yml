@@ -1,0 +1,79 @@
+# Alert rules for Prometheus. They expect one job, named coppice, for one cluster.
+groups:
+  - name: coppice
+    rules:
+      - alert: CoppiceNoCommitter
+        expr: max(max_over_time(coppice_committing[30s])) == 0 or absent(coppice_committing)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No server is committing, so every write is refused.
+          description: Run 'coppice status'. It tells a lost quorum from a lost store.
+      - alert: CoppiceStoreFailing
+        expr: coppice_store_failing_seconds > 15
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The store fails every request of {{ $labels.instance }}.
+          description: Check the store, the server's credentials and the network. The server's log has the error.
+      - alert: CoppiceServerDown
+        expr: up{job="coppice"} == 0 or coppice_ready == 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} is not serving."
+          description: Start it again, or see "Replacing a node" in docs/operations.md.
+      - alert: CoppiceQuorumAtRisk
+        expr: max(coppice_register_voters) < max(coppice_register_members)
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: Only {{ $value }} members of the register vote.
+          description: Stop no other member until 'coppice status' shows that they all do.
+      - alert: CoppiceServerLagging
+        expr: deriv(coppice_version[2m]) == 0 and coppice_ready == 1 and coppice_version < scalar(max(coppice_version offset 2m))
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped following the commits."
+          description: Check its way to the committer and to the store.
+      - alert: CoppiceCommitterFlapping
+        expr: sum(increase(coppice_terms_total[15m])) > 10
+        labels: {severity: warn}
+        annotations:
+          summary: The committer has changed more than ten times in 15 minutes.
+          description: Look for a member that is starved of processor time, has a slow disk, or cannot reach the store.
+      - alert: CoppiceSlow
+        expr: histogram_quantile(0.99, sum by (le, kind) (rate(coppice_request_duration_seconds_bucket[5m]))) > 0.25
+        for: 15m
+        labels: {severity: warn}
+        annotations:
+          summary: The slowest 1% of {{ $labels.kind }}s take over 250 ms.
+          description: If coppice_store_put_seconds has risen, it is the store. If coppice_block_reads_total has, raise --cache.
+      - alert: CoppiceShedding
+        expr: sum(rate(coppice_writes_shed_total[5m])) > 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: The committer refuses writes as overloaded.
+          description: See "Sizing" in docs/operations.md.
+      - alert: CoppiceStoreErrors
+        expr: sum(rate(coppice_store_errors_total[5m])) / sum(rate(coppice_store_requests_total[5m])) > 0.05
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests to the store fail."
+          description: Retries hide this for now. The store may be throttling.
+      - alert: CoppiceCollectionFailing
+        expr: sum(increase(coppice_collections_failed_total[6h])) >= 3 and sum(increase(coppice_collections_total[6h])) == 0
+        labels: {severity: warn}
+        annotations:
+          summary: Collections fail, so the bucket only grows.
+          description: Run 'coppice gc' to see the error, and then 'coppice fsck'.
+      - alert: CoppiceCollectionOff
+        expr: max(coppice_collection_off) == 1
+        for: 24h
+        labels: {severity: warn}
+        annotations:
+          summary: Collection has been off for a day.
+          description: Once 'coppice fsck' is clean, run 'coppice gc --resume'.

@@ -1,0 +1,27 @@
+# promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a failover wakes nobody, and a lost quorum does
+    interval: 15s
+    input_series:
+      - {series: 'coppice_committing{instance="a"}', values: 1x8 0x40}
+      - {series: 'coppice_committing{instance="b"}', values: 0x9 1x10 0x28}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[5m])
+        eval_time: 5m
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="CoppiceNoCommitter"}', value: 1}]
+  - name: a server that is stuck lags, and one that was scraped earlier does not
+    interval: 15s
+    input_series:
+      - {series: 'coppice_committing{instance="a"}', values: 1x40}
+      - {series: 'coppice_version{instance="a"}', values: 900+1000x40}
+      - {series: 'coppice_version{instance="b"}', values: 0+1000x40}
+      - {series: 'coppice_version{instance="c"}', values: 500x40}
+      - {series: 'coppice_ready{instance="b"}', values: 1x40}
+      - {series: 'coppice_ready{instance="c"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="CoppiceServerLagging", instance="c"}', value: 1}]

@@ -1,0 +1,148 @@
+// Package health asks every server how it is, and says what that means and what
+// to do about it. It serves `coppice status` and the console, and needs no quorum.
+package health
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// Cluster is all that a survey has learned.
+type Cluster struct {
+	Servers   []Server
+	Committer string // empty if no server says that it commits
+	Version   uint64 // the newest that any server has
+	// Members is 0 if the register's members are not known.
+	Members, Voters int
+	Quorum          bool
+	Findings        []Finding // the gravest first
+
+	waiting string // the register's own account of what is amiss
+}
+
+// Server is one server's report, set against the others'.
+type Server struct {
+	client.Report
+	Member *api.Member // nil if it only follows
+	Lag    uint64      // versions behind the newest
+}
+
+// Survey waits up to twice config.Timeout for servers that do not answer.
+func Survey(ctx context.Context, config client.Config) Cluster {
+	var (
+		membership *api.Membership
+		group      sync.WaitGroup
+	)
+	group.Go(func() { membership = askMembers(ctx, config) })
+	reports := config.Survey(ctx)
+	group.Wait()
+	return Judge(reports, membership)
+}
+
+// askMembers takes the first answer, so that a server that hangs holds nothing up.
+func askMembers(ctx context.Context, config client.Config) *api.Membership {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan *api.Membership, len(config.Servers))
+	for _, address := range config.Servers {
+		one := config
+		one.Servers = []string{address}
+		go func() {
+			membership, _ := one.Members(ctx) // the server's own report has the reason
+			answers <- membership
+		}()
+	}
+	var last *api.Membership
+	for range config.Servers {
+		if last = cmp.Or(<-answers, last); slices.ContainsFunc(last.GetMembers(), (*api.Member).GetLeads) {
+			break
+		}
+	}
+	return last
+}
+
+// Judge makes a Cluster of the servers' answers. The membership may be nil.
+func Judge(reports []client.Report, membership *api.Membership) Cluster {
+	c := Cluster{Members: len(membership.GetMembers()), waiting: membership.GetWaiting()}
+	members := make(map[string]*api.Member)
+	for _, m := range membership.GetMembers() {
+		members[m.GetAddress()], c.Quorum = m, c.Quorum || m.GetLeads()
+		if m.GetVotes() {
+			c.Voters++
+		}
+	}
+	c.Quorum = c.Quorum && c.Voters > c.Members/2
+	for _, r := range reports {
+		c.Version = max(c.Version, r.Status.GetVersion())
+	}
+	for _, r := range reports {
+		s := Server{Report: r, Member: members[cmp.Or(r.Status.GetAddress(), r.Address)]}
+		if r.Status.GetReady() {
+			s.Lag = c.Version - r.Status.GetVersion()
+		}
+		if r.Status.GetCommitting() {
+			c.Committer = r.Address
+		}
+		c.Servers = append(c.Servers, s)
+	}
+	slices.SortFunc(c.Servers, func(a, b Server) int { return cmp.Compare(a.Address, b.Address) })
+	c.Findings = c.examine()
+	return c
+}
+
+// Serving reports whether some server is ready and knows of a committer.
+func (c Cluster) Serving() bool {
+	return slices.ContainsFunc(c.Servers, func(s Server) bool { return s.Status.GetReady() && s.Status.GetCommitter() != "" })
+}
+
+// Whole reports whether every server serves and every member votes, so that any one may be stopped.
+func (c Cluster) Whole() bool {
+	return c.Quorum && c.Voters == c.Members && c.Committer != "" && !slices.ContainsFunc(c.Servers, func(s Server) bool {
+		return !s.Status.GetReady() || s.Status.GetDraining() || s.Lag > maxLag
+	})
+}
+
+// State says what the server is doing, in a word or two.
+func (s Server) State() string {
+	switch {
+	case s.Err != nil:
+		return "down"
+	case s.Status.GetDraining():
+		return "stopping"
+	case !s.Status.GetReady():
+		return "starting"
+	case s.Status.GetCommitting():
+		return "committing"
+	case s.Status.GetCommitter() == "":
+		return "no committer"
+	}
+	return "following"
+}
+
+// Role says what part the server has in the register.
+func (s Server) Role() string {
+	switch {
+	case s.Member == nil:
+		return "-"
+	case !s.Member.GetReachable():
+		return "absent"
+	case s.Member.GetLeads():
+		return "leads"
+	case s.Member.GetVotes():
+		return "votes"
+	}
+	return "rejoining"
+}
+
+// StoreTraffic adds up the server's requests to the store, and those that failed.
+func (s Server) StoreTraffic() (requests, failed uint64) {
+	for _, t := range s.Status.GetStore().GetByVerb() {
+		requests, failed = requests+t.GetRequests(), failed+t.GetErrors()
+	}
+	return requests, failed
+}

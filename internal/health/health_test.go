@@ -1,0 +1,64 @@
+package health
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// scene is a sound cluster of three, in which a commits, for a test to spoil.
+type scene struct {
+	reports    []client.Report
+	membership *api.Membership
+}
+
+func sound() *scene {
+	s := &scene{membership: new(api.Membership)}
+	for _, address := range []string{"a", "b", "c"} {
+		s.reports = append(s.reports, client.Report{Address: address, Status: &api.ServerStatus{
+			Address: address, Ready: true, Committer: "a", Committing: address == "a", Version: 1000, Store: new(api.StoreStatus),
+		}})
+		s.membership.Members = append(s.membership.Members, &api.Member{Address: address, Reachable: true, Votes: true, Leads: address == "a"})
+	}
+	return s
+}
+
+func (s *scene) fail(why error, servers ...int) {
+	for _, i := range servers {
+		s.reports[i].Status, s.reports[i].Err = nil, why
+		s.membership.Members[i] = &api.Member{Address: s.reports[i].Address}
+	}
+}
+
+func TestJudge(t *testing.T) {
+	for _, c := range []struct {
+		first        string // a part of the first finding
+		grave, whole bool
+		spoil        func(*scene)
+	}{
+		{"", false, true, func(s *scene) { s.reports[1].Status.Version -= 3 }},
+		{"b is 900 versions behind", false, false, func(s *scene) { s.reports[1].Status.Version = 100 }},
+		{"one more failure", false, false, func(s *scene) { s.fail(client.ErrUnavailable, 2) }},
+		{"one more failure", false, false, func(s *scene) { s.membership.Members[2].Votes = false }},
+		{"are refused", true, false, func(s *scene) { s.fail(client.ErrUnavailable, 1, 2) }},
+		{"no server answers", true, false, func(s *scene) { s.fail(client.ErrUnavailable, 0, 1, 2) }},
+		{"refuse this token", true, false, func(s *scene) { s.fail(client.ErrDenied, 0, 1, 2) }},
+		{"no server is committing", true, false, func(s *scene) { s.reports[0].Status.Committing = false }},
+		{"every request of a for 5s", true, true, func(s *scene) { s.reports[0].Status.Store.FailingMs = 5000 }},
+		{"takes 400ms", false, true, func(s *scene) { s.reports[0].Status.Store.PutUs = 400_000 }},
+		{"collection is off", false, true, func(s *scene) { s.reports[0].Status.CollectionOff = true }},
+		{"no tree", true, false, func(s *scene) {
+			s.membership, s.reports = nil, []client.Report{{Address: "a", Status: new(api.ServerStatus)}}
+		}},
+	} {
+		s := sound()
+		c.spoil(s)
+		got := Judge(s.reports, s.membership)
+		first := append(got.Findings, Finding{})[0]
+		if !strings.Contains(first.Problem, c.first) || (c.first == "") != (first.Problem == "") || first.Grave != c.grave || got.Whole() != c.whole {
+			t.Errorf("want %q, grave %v, whole %v; got whole %v and %+v", c.first, c.grave, c.whole, got.Whole(), got.Findings)
+		}
+	}
+}
