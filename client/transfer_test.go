@@ -198,3 +198,25 @@ func FuzzAnswers(f *testing.F) {
 		})
 	})
 }
+
+func TestNarrowFetchesNothingBeyondItsRange(t *testing.T) {
+	data := random(30 << 20)
+	const offset, length = 5<<20 - 1, 4 << 20 // the second and third of eight pieces
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		oneObject(s, &api.Entry{Size: uint64(len(data)), Reference: &api.Reference{}}, nil)
+		var gets atomic.Int32
+		file, err := s.dial(store(func(w http.ResponseWriter, r *http.Request) {
+			gets.Add(1)
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+		}).use).Open(t.Context(), "/f")
+		wantCode(t, err, api.Code_OK)
+		defer file.Close()
+		file.Narrow(offset, length)
+		got, err := io.ReadAll(file)
+		synctest.Wait()
+		if err != nil || !bytes.Equal(got, data[offset:offset+length]) || gets.Load() != 2 {
+			t.Fatalf("%d bytes in %d requests: %v", len(got), gets.Load(), err)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 )
+
+// otherMemory is what the process may need beside the bodies.
+const otherMemory = 256 << 20
 
 // Main runs the command line of coppice-s3 until SIGINT or SIGTERM, and returns the exit code.
 func Main() int {
@@ -89,6 +93,7 @@ func (o *options) run(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	o.Memory, o.Ready = o.memoryMiB<<20, o.announce
+	debug.SetMemoryLimit(o.Memory + o.Memory/2 + otherMemory) // or garbage would double what the bodies hold
 	return Serve(cmd.Context(), o.Config)
 }
 

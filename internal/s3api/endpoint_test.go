@@ -51,7 +51,7 @@ func start(t testing.TB, keys Keyring, memory int64) (url string) {
 		t.Fatal(err)
 	case url = <-ready:
 	}
-	t.Cleanup(func() { <-done })
+	t.Cleanup(func() { must(0, <-done) })
 	return "http://" + url
 }
 

@@ -45,6 +45,7 @@ func BenchmarkLargeFile(b *testing.B) {
 	endpoint := patient(dial(start(b, OneKey{"id", "secret", cluster.Client()}, DefaultMemory), "id", "secret"))
 	routes := []route{
 		straight(direct, store.Bucket, data, 8<<20), bySDK(tree, data), byEndpoint(endpoint, data, 8<<20),
+		straight(direct, store.Bucket, data, 16<<20), byEndpoint(endpoint, data, 16<<20),
 		straight(direct, store.Bucket, data, 64<<20), byEndpoint(endpoint, data, 64<<20),
 	}
 	spent := map[string]time.Duration{}

@@ -121,12 +121,12 @@ func TestCopyIsAClone(t *testing.T) {
 	body := noise(1 << 20)
 	in := &s3.PutObjectInput{Bucket: bucket, Key: new("from"), Body: strings.NewReader(body), Metadata: map[string]string{"lab": "4"}}
 	etag := *must(r.PutObject(r.ctx(), in)).ETag
-	stored := must(r.cluster.Store.Control.Usage(r.ctx(), dataPrefix(r)))
+	stored := must(r.cluster.Store.Usage(r.ctx(), dataPrefix(r)))
 	copied := must(r.CopyObject(r.ctx(), &s3.CopyObjectInput{Bucket: bucket, Key: new("a/to"), CopySource: new("runs/from")}))
 	r.expect("ETag", *copied.CopyObjectResult.ETag, etag)
 	r.expect("metadata", must(r.head("a/to")).Metadata["lab"], "4")
 	r.expect("bytes", r.get("a/to"), body)
-	if now := must(r.cluster.Store.Control.Usage(r.ctx(), dataPrefix(r))); stored.Bytes != int64(len(body)) || now != stored {
+	if now := must(r.cluster.Store.Usage(r.ctx(), dataPrefix(r))); stored.Bytes != int64(len(body)) || now != stored {
 		t.Errorf("the store had %v, and has %v", stored, now)
 	}
 	onto := &s3.CopyObjectInput{Bucket: bucket, Key: new("a/to"), CopySource: new("runs/from"), IfNoneMatch: new("*")}
