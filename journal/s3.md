@@ -1,0 +1,74 @@
+# The S3 endpoint
+
+Pipelines that speak S3 must keep every promise, through endpoints that hold no state. versitygw parses and
+checks signatures; the questions were where S3's model and a tree differ.
+
+## Where a multipart upload lives
+
+Any endpoint must be able to take the next part, so the list of parts cannot be in memory.
+
+- *In the parts' ETags.* It needs no commit. But clients compare a part's ETag with its MD5, and ListParts
+  would be impossible. Not built.
+- *On the ticket, in the books.* It is the right place: no version would show it, and it would expire with
+  the ticket. It needs new operations in the committer and the collector. Not built.
+- *In a hidden directory* (e91ad51), one empty file for each part. It needs only the SDK, and one transaction
+  makes the file, uses up the ticket and removes the directory. Chosen.
+
+The price showed when tokens came (cb8f300): a worker that may write but not delete could not finish an
+upload. It now takes the directory's label off and leaves it for a sweep. That clutter is the reason to move to the books some day.
+
+## The commit in each part
+
+A part is acknowledged once its chunks are stored and then recorded. 1 GiB in parts of 8 MiB, 8 at a time,
+on the `hostile` store, in MiB/s; each run beside its own baseline, with a load average of 90 to 190 on 32 cores:
+
+| chunks | commit | up | straight | down | straight |
+|---|---|---|---|---|---|
+| 8 MiB | 7c85ec3 | 240 | 370 | 424 | 519 |
+| 4 MiB | not kept | 238 | 424 | 505 | 516 |
+| 2 MiB | cb8f300 | 286, 268, 284 | 425, 403, 436 | 524, 520, 569 | 501, 515, 385 |
+
+We guessed that small chunks, sent side by side, would pay for the commit. They did not: uploads stayed near
+65%. The likely reason is that a part waits for the slowest of its PUTs. They are kept for the reads, at four
+times the objects. Parts of 16 MiB reach 78% and of 64 MiB 91%; the SDK, with no commit for a chunk, 91%.
+
+Recording a part while its chunks are on their way would hide the commit. But a client that resumes from
+ListParts after a crash could then make a file with a chunk missing. Rejected, so the goal is missed for small parts.
+
+## The order of keys
+
+`a-b` sorts before `a/b`, so a depth-first walk is in the wrong order, and sorting a directory of millions
+is out of the question. Only directories move, and only past names that extend theirs, so a stack of at most
+255 puts a stream right. To resume, the few earlier names that could still be waiting are looked up. A
+common prefix costs no descent, as an entry's totals tell that it holds a file. `TestListingsMatchAModel`
+compares random trees and queries with S3's definition.
+
+The first kind of listing has no token, so the version rides on `NextMarker`. Two of ceph's tests want a
+bare key there. We took the promise over the tests.
+
+## An ETag for a file that S3 did not write
+
+Its MD5 is unknown. Size, time and the entry's own stamp are not enough: two files made in one commit under
+`a/` and `b/` have them all in common, and swapping the directories would pass an `If-Match`. So the ETag is
+of the path and the last version that changed or attached any step of it, which is what a guard tests.
+
+## Empty directories
+
+S3 has none, yet `rm --recursive` must not take away a task directory that a worker was given. Only
+directories that a key implied are pruned, each by a plain rmdir, so a file moved in meanwhile stops it.
+
+## What the gateway leaves to its backend
+
+- Its hash readers take a broken connection for the end of the body, and it does not check a checksum in a
+  header. `TestADamagedBodyIsNeverSaved` covers both.
+- It passes over encryption headers, and routes an unknown action as a plain request: s3-tests got the object
+  for `?torrent`, and `PUT ?renameObject` would have emptied one. Both are refused before it sees them.
+- Its strings and its context are reused once a handler returns.
+
+s3-tests also found a doubled ETag header, which broke boto3's large downloads while all our tests passed.
+
+## Under faults
+
+`coppice torture` plays four races through two endpoints, which it kills too (481eadf). To see that they can
+fail, we removed in turn the guard of `If-Match`, the version in a cursor, and the emptiness check in pruning.
+The first or second race of its kind caught each.
