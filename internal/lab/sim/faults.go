@@ -130,9 +130,9 @@ func (w *world) check(ctx context.Context, _ dice, m *machine) {
 }
 
 // removeMember leaves it to the roll call to add the member again, if there is no time for that.
+// Only one is ever removed: a register that is down to one disk cannot survive its loss.
 func (w *world) removeMember(ctx context.Context, d dice, m *machine) {
-	if p := w.member(ctx, d).running(); p != nil {
-		m.removed.Store(true)
+	if p := w.member(ctx, d).running(); p != nil && w.removed.CompareAndSwap(nil, m) {
 		m.logger.Info("is removed", "error", p.member.Remove(ctx, m.address))
 		sleep(ctx, d.between(0, time.Second))
 		m.logger.Info("is added", "error", p.member.Add(ctx, m.address))

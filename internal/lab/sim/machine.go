@@ -23,7 +23,6 @@ type machine struct {
 	logger  *slog.Logger
 	disk    *registertest.Disk // nil on a follower
 	skew    atomic.Int64       // of its clock
-	removed atomic.Bool        // from the register, or at least an operator has asked for that
 
 	mu      sync.Mutex
 	process *process // nil while it is down

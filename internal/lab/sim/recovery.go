@@ -54,7 +54,7 @@ func (m *machine) serves(ctx context.Context) error {
 func (m *machine) votesAgain(ctx context.Context) error {
 	return insist(ctx, func() error {
 		var err error
-		if leader := m.world.leading(); leader != nil && m.removed.Load() {
+		if leader := m.world.leading(); leader != nil && m.world.removed.Load() == m {
 			err = leader.member.Add(ctx, m.address)
 		}
 		if m.disk != nil && !m.votes(ctx) {

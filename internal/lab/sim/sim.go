@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -42,7 +43,8 @@ type world struct {
 	machines []*machine // the members, then any follower
 	traps    traps
 	spoiling spoiling
-	tasks    sync.WaitGroup // the processes
+	removed  atomic.Pointer[machine] // the member whose removal has been asked for
+	tasks    sync.WaitGroup          // the processes
 }
 
 // Run runs the schedule of a seed, fails t if it breaks a rule, and returns what it reached.
