@@ -90,7 +90,7 @@ func (c *campaign) hopeless() bool {
 func (c *campaign) work(first, end uint64) error {
 	for first < end && !c.hopeless() {
 		cmd := exec.Command(os.Args[0], "-test.run=^TestSeed$", "-test.timeout=5m", fmt.Sprint("-seed=", first), fmt.Sprint("-schedules=", end-first))
-		cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+		cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GODEBUG=gcshrinkstackoff=1")
 		output, err := cmd.CombinedOutput()
 		if cmd.ProcessState == nil {
 			return err
