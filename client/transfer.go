@@ -30,7 +30,7 @@ const (
 	storeWait       = 3 * time.Minute
 	minStoreBackoff = 25 * time.Millisecond
 	maxStoreBackoff = 500 * time.Millisecond
-	resignEvery     = 2 * time.Second
+	resignEvery     = 12 * time.Second // longer than a fresh object is usually hidden
 	// maxStrikes is how often an answer that is unlikely to change is tried: damage, or a refusal.
 	maxStrikes = 6
 

@@ -48,7 +48,8 @@ func (l Log) Between(ctx context.Context, s *State, after, last uint64) ([]*Comm
 }
 
 // Open rebuilds a version that s keeps. Near, if not nil, is a version at or before it that may save work.
-func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version) (*Version, error) {
+// The caller will read only at and beneath dir, so the result may be Partial.
+func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, dir string) (*Version, error) {
 	fold, err := FoldAt(l.Books(ctx, s), number)
 	if err != nil {
 		return nil, err
@@ -64,10 +65,12 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version) (
 	if err != nil {
 		return nil, err
 	}
+	commits, dir = narrow(commits, dir)
 	opened, err := l.Advance(ctx, start, commits)
 	if err != nil {
 		return nil, err
 	}
+	opened.Partial = dir != "/"
 	return new(opened.Version), nil
 }
 

@@ -156,10 +156,10 @@ func (l Log) Rebase(ctx context.Context, s *State, latest func() *State) (_ *Sta
 	} else {
 		s, err = l.CatchUp(ctx, s, latest())
 	}
-	for behind := ^uint64(0); err == nil; {
+	const maxRounds = 8 // if it gains no ground, the loop that it chases must wait for it
+	for round := 0; round < maxRounds && err == nil; round++ {
 		now := latest()
-		was := behind
-		if behind = now.Number - s.Number; behind <= 1 || behind >= was {
+		if now.Number-s.Number <= 1 {
 			break
 		}
 		s, err = l.CatchUp(ctx, s, now)

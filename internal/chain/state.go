@@ -15,6 +15,8 @@ type Version struct {
 	TimeMs int64
 	Root   *namespace.Entry
 	Base   uint64 // the fold that it was built on; what changed since is in memory
+	// Partial says that it is right only for the directory that it was opened for.
+	Partial bool
 }
 
 // State is a version together with its books, and the commits that made it. It is immutable.

@@ -99,7 +99,7 @@ server hands over its work before it stops.`,
 			cfg.Bucket = s3.Bucket
 			cfg.CacheBytes, cfg.Logger = cacheMiB<<20, newLogger(cmd)
 			adjust(&cfg)
-			heap.Budget(2*cfg.CacheBytes+3<<30, reserve)
+			heap.Budget(2*cfg.CacheBytes+5632<<20, reserve)
 			return serve(cmd.Context(), cfg, listen, httpAddr)
 		},
 	}
@@ -117,7 +117,7 @@ server hands over its work before it stops.`,
 	flags.DurationVar(&cfg.Trash, "trash", server.DefaultTrash, "how long the trash keeps what is deleted")
 	flags.DurationVar(&cfg.Collect.Every, "gc-every", 0, "the time between collections; negative for none (default: half of --history, at most 1h)")
 	flags.Int64Var(&cacheMiB, "cache", server.DefaultCache>>20, "`MiB` of blocks and packs to keep in memory")
-	flags.BoolVar(&reserve, "reserve", false, "take all the memory that it may use (twice --cache, plus 3 GiB) now, rather than under load")
+	flags.BoolVar(&reserve, "reserve", false, "take all the memory that it may use (twice --cache, plus 5.5 GiB) now, rather than under load")
 	flags.DurationVar(&cfg.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
 	flags.DurationVar(&cfg.Commit.FoldEvery, "fold-every", 0, "the time between folds (default 4s)")
 	flags.IntVar(&cfg.Commit.MaxBatch, "max-batch", 0, "the most operations in a commit (default 16384)")

@@ -164,6 +164,9 @@ func (tx transaction) graft(index int, op *api.Copy) error {
 // the client named is refused as expired. The graft's ticket, and the version in which
 // an item of the trash was found, were the server's choice, and a retry chooses afresh.
 func (tx transaction) secure(g *Graft, op *api.Copy) (err error) {
+	if err := tx.checkName(op.GetAt().GetName(), g.GetVersion()); err != nil {
+		return err
+	}
 	if g.GetVersion() != 0 {
 		err = tx.draft.Books().CheckBase(g.GetVersion(), g.GetBase())
 	}
@@ -175,6 +178,18 @@ func (tx transaction) secure(g *Graft, op *api.Copy) (err error) {
 	}
 	if errors.Is(err, api.Code_EXPIRED) {
 		return api.Errorf(api.Code_UNAVAILABLE, "", "the collector overtook the preparation of the source")
+	}
+	return err
+}
+
+// checkName has a copy prepared again if the name of its source has since been released, or given to another version.
+func (tx transaction) checkName(name string, version uint64) error {
+	if name == "" {
+		return nil
+	}
+	row, err := books.Names.Get(tx.draft.Books(), name)
+	if err == nil && row.Value.GetVersion() != version {
+		err = api.Errorf(api.Code_UNAVAILABLE, name, "the name changed while the copy was being prepared")
 	}
 	return err
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// foldWeight is how much unfolded work starts a fold before its time. It
 	// bounds what a server holds in memory, and replays when it starts.
-	foldWeight = 256 << 20
+	foldWeight = 384 << 20
 	// changeWeight is about what a change costs in memory, beyond its bytes.
 	changeWeight = 256
 	// foldPatience is how long a fold or a rebase may wait for the store.

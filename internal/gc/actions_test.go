@@ -169,7 +169,7 @@ func (w *world) readsBack(snapshots ...snapshot) {
 	s, err := log.Reach(ctx, nil, w.root.Root().Head)
 	w.must(err)
 	for _, want := range snapshots {
-		v, err := log.Open(ctx, s, want.version, nil)
+		v, err := log.Open(ctx, s, want.version, nil, "/")
 		var got contents
 		if err == nil {
 			got, err = w.read(log.Depot.Source(ctx), v.Root, true)

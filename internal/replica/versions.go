@@ -69,6 +69,12 @@ func (s *shelf) nearest(number uint64) (best *chain.Version) {
 
 // Resolve returns the version that at selects.
 func (r *Replica) Resolve(ctx context.Context, at *api.At) (*chain.Version, error) {
+	return r.ResolveFor(ctx, at, "/")
+}
+
+// ResolveFor is Resolve for one who will read only at and beneath dir, and only
+// once. That can spare the replay of whatever happened elsewhere.
+func (r *Replica) ResolveFor(ctx context.Context, at *api.At, dir string) (*chain.Version, error) {
 	s, err := r.stateFor(ctx, at)
 	if err != nil {
 		return nil, err
@@ -89,7 +95,7 @@ func (r *Replica) Resolve(ctx context.Context, at *api.At) (*chain.Version, erro
 	if err != nil {
 		return nil, err
 	}
-	return r.open(ctx, s, number)
+	return r.open(ctx, s, number, dir)
 }
 
 // stateFor returns a state new enough to resolve at. A version that is here already needs no quorum.
@@ -108,7 +114,7 @@ func (r *Replica) stateFor(ctx context.Context, at *api.At) (*chain.State, error
 	return s, err
 }
 
-func (r *Replica) open(ctx context.Context, s *chain.State, number uint64) (*chain.Version, error) {
+func (r *Replica) open(ctx context.Context, s *chain.State, number uint64, dir string) (*chain.Version, error) {
 	switch number {
 	case 0:
 		return nil, api.Errorf(api.Code_INVALID, "", "versions start at 1")
@@ -132,20 +138,22 @@ func (r *Replica) open(ctx context.Context, s *chain.State, number uint64) (*cha
 		}
 		if v = r.shelf.nearest(number); !usable(v) {
 			var err error
-			if v, err = r.build(ctx, s, number, v); err != nil {
+			if v, err = r.build(ctx, s, number, v, dir); err != nil {
 				return nil, err
 			}
 		}
 	}
-	r.shelf.keep(v)
+	if !v.Partial {
+		r.shelf.keep(v)
+	}
 	return v, nil
 }
 
 // build gives up as soon as the version expires, or it would wait for commits that are gone.
-func (r *Replica) build(ctx context.Context, s *chain.State, number uint64, near *chain.Version) (*chain.Version, error) {
+func (r *Replica) build(ctx context.Context, s *chain.State, number uint64, near *chain.Version, dir string) (*chain.Version, error) {
 	kept, cancel := r.WhileKept(ctx, number)
 	defer cancel()
-	v, err := r.log.Open(kept, s, number, near)
+	v, err := r.log.Open(kept, s, number, near, dir)
 	return v, r.Explain(ctx, number, err)
 }
 

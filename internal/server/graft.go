@@ -53,7 +53,7 @@ func (t *tree) prepareGrafts(ctx context.Context, req *commit.Request) *api.Erro
 
 func (t *tree) graftSource(ctx context.Context, op *api.Op) (*namespace.Entry, *chain.Version, error) {
 	if c := op.GetCopy(); c != nil {
-		v, err := t.replica.Resolve(ctx, c.GetAt())
+		v, err := t.replica.ResolveFor(ctx, c.GetAt(), c.GetFrom())
 		if err != nil {
 			return nil, nil, err
 		}

@@ -31,10 +31,10 @@ func (t *tree) patientReader(ctx context.Context) namespace.Reader {
 	return namespace.NewReader(t.log.Depot.Scan(ctx, readPatience))
 }
 
-func (t *tree) resolve(ctx context.Context, at *api.At) (*chain.Version, error) {
+func (t *tree) resolve(ctx context.Context, at *api.At, dir string) (*chain.Version, error) {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	v, err := t.replica.Resolve(ctx, at)
+	v, err := t.replica.ResolveFor(ctx, at, dir)
 	if err != nil {
 		return nil, api.AsError(err)
 	}
@@ -48,7 +48,7 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 		return err
 	}
 	ctx := stream.Context()
-	v, err := t.resolve(ctx, req.GetAt())
+	v, err := t.resolve(ctx, req.GetAt(), req.GetPath())
 	if err != nil {
 		return err
 	}
@@ -103,11 +103,11 @@ func (s *Server) Diff(req *api.DiffRequest, stream api.Tree_DiffServer) error {
 		return err
 	}
 	ctx := stream.Context()
-	from, err := t.resolve(ctx, req.GetFrom())
+	from, err := t.resolve(ctx, req.GetFrom(), path)
 	if err != nil {
 		return err
 	}
-	to, err := t.resolve(ctx, req.GetTo())
+	to, err := t.resolve(ctx, req.GetTo(), path)
 	if err != nil {
 		return err
 	}

@@ -62,7 +62,7 @@ type Config struct {
 const (
 	DefaultHistory = 24 * time.Hour
 	DefaultTrash   = 7 * 24 * time.Hour
-	DefaultCache   = 2 << 30
+	DefaultCache   = 1 << 30
 )
 
 // freshBytes bounds the packs that a server holds, whatever its cache, while the store may still hide them.
