@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -149,6 +150,7 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 	}
 	if f.Rate >= reserveRate && heap.Machine() >= reserveMachine && f.cluster.Servers <= 3 {
 		heap.Budget(loadHeap, true)
+		shareCores()
 		f.cluster.ServerFlags = append([]string{"--reserve"}, f.cluster.ServerFlags...)
 	} else if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
@@ -197,4 +199,14 @@ func show(cmd *cobra.Command, v fmt.Stringer) error {
 	}
 	_, err := io.WriteString(cmd.OutOrStdout(), strings.TrimSuffix(v.String(), "\n")+"\n")
 	return err
+}
+
+// shareCores gives the load, and each process that it starts, three eighths of a
+// large machine. Five runtimes that each took it for their own would collect
+// garbage on every core at once, and stall one another.
+func shareCores() {
+	if cores := runtime.NumCPU() * 3 / 8; cores >= 8 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(cores)
+		_ = os.Setenv("GOMAXPROCS", fmt.Sprint(cores)) // the name is valid
+	}
 }
