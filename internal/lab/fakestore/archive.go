@@ -44,6 +44,7 @@ var fileKinds = [...]struct {
 type Archive struct {
 	Seed    uint64
 	Objects int64
+	Flat    bool // the keys have _ in place of /, so all lie in one directory
 }
 
 // DefaultArchive returns the Archive that `coppice fakestore` serves unless told otherwise.
@@ -63,6 +64,9 @@ func (a Archive) appendDir(b []byte, kind string, n, modulus int64) []byte {
 	b = append(appendDigits(append(b, kind...), n, modulus), '-')
 	for tag, i := a.hash(uint64(len(kind)), n), 0; i < 4; tag, i = tag>>4, i+1 {
 		b = append(b, "0123456789abcdef"[tag&15])
+	}
+	if a.Flat {
+		return append(b, '_')
 	}
 	return append(b, '/')
 }

@@ -55,6 +55,7 @@ Anyone who can reach it can read and change its faults under /_control/.`,
 	flags.StringVar(&f.ClassPrefix, "class-prefix", "", "count requests by the key segment that follows this prefix")
 	flags.Uint64Var(&f.Archive.Seed, "archive-seed", DefaultArchive().Seed, "seed of the archive")
 	flags.Int64Var(&f.Archive.Objects, "archive-objects", DefaultArchive().Objects, "objects in the archive, 2.5 MB each on average")
+	flags.BoolVar(&f.Archive.Flat, "archive-flat", false, "put the whole archive in one directory")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	return cmd
 }
