@@ -59,6 +59,7 @@ type Depot struct {
 	// commits, and so does every server on top of the next fold, while clients wait.
 	// That must not take a trip to the store, however small or busy the cache is.
 	edited    lately[cacheKey, string]
+	scanned   lately[cacheKey, struct{}] // read by a scan, and not cached
 	windows   windows
 	borrowing singleflight.Group
 
@@ -115,6 +116,7 @@ func New(ctx context.Context, cfg Config) *Depot {
 		reads:   make(chan struct{}, maxReads),
 		ahead:   make(chan struct{}, maxAhead),
 		edited:  lately[cacheKey, string]{bytes: editedBytes, life: editedLife},
+		scanned: lately[cacheKey, struct{}]{bytes: int(cfg.CacheBytes / 4)},
 		windows: windows{lately[page, window]{bytes: windowBytes}},
 		flights: map[flightKey]*flight{},
 	}

@@ -83,17 +83,17 @@ func TestAnEditedBlockOutlastsTheCache(t *testing.T) {
 
 func TestPacksStayWhileTheStoreMayHideThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := New(context.Background(), Config{RecentBytes: 100, FreshBytes: 300})
-		held := func(next uint64) (n int) {
-			d.Keep(block.PackID{Number: next}, make([]byte, 100))
-			return len(d.packs)
+		const few, many = 2 * minRecent, 4 * minRecent
+		d := New(context.Background(), Config{RecentBytes: few, FreshBytes: many})
+		for n := range uint64(2 * many) {
+			d.Keep(block.PackID{Number: n}, make([]byte, 1))
 		}
-		if a, b, c, e := held(1), held(2), held(3), held(4); a != 1 || b != 2 || c != 3 || e != 3 {
-			t.Errorf("held %d, %d, %d and %d fresh packs, with room for 3", a, b, c, e)
+		if len(d.packs) != many {
+			t.Errorf("held %d fresh packs, with room for %d", len(d.packs), many)
 		}
 		time.Sleep(freshFor)
-		if n := held(5); n != 1 {
-			t.Errorf("held %d packs, with room for 1 that is not fresh", n)
+		if d.Keep(block.PackID{Part: 1}, make([]byte, 1)); len(d.packs) != few {
+			t.Errorf("held %d old packs, with room for %d", len(d.packs), few)
 		}
 	})
 }

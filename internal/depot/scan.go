@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/internal/block"
@@ -31,13 +32,14 @@ type placed struct {
 func (p placed) end() uint32 { return p.offset + p.ref.Length }
 
 // scan is a Source for one who reads a great deal, once. It holds what it has read
-// ahead itself, since the cache rightly prefers blocks that have been used twice.
+// ahead itself, and so neither needs the cache nor disturbs it.
 type scan struct {
 	depot    *Depot
 	ctx      context.Context
 	patience time.Duration
 	ahead    lately[cacheKey, *flight]
 	windows  windows
+	room     atomic.Int64 // what it may still add to the cache
 }
 
 // Scan returns a Source that reads ahead when asked to, until ctx ends. It waits this long for each block.
@@ -91,6 +93,7 @@ func (s *scan) Prefetch(refs []*block.Ref, decode block.Decoder) {
 func (s *scan) prefetch(cold []fetch, decode block.Decoder) {
 	ctx, cancel := context.WithTimeout(s.ctx, flightTime)
 	defer cancel()
+	s.room.Store(s.depot.CacheBytes/2 - int64(s.depot.cache.WeightedSize()))
 	cold = slices.DeleteFunc(cold, func(f fetch) bool { return s.settle(ctx, f.ref, f.flight, decode) })
 	for i := range cold {
 		cold[i].placed, _ = s.depot.locate(ctx, cold[i].ref) // a wrong place fails the hash
@@ -113,17 +116,30 @@ func (s *scan) prefetch(cold []fetch, decode block.Decoder) {
 // settle ends a flight, if that needs no request for its block.
 func (s *scan) settle(ctx context.Context, ref *block.Ref, f *flight, decode block.Decoder) bool {
 	var err error
-	if f.block, err = s.depot.resident(ref, decode, true); err != nil {
+	if f.block, err = s.depot.resident(ref, decode, false); err != nil {
 		if p, err := s.depot.locate(ctx, ref); err == nil {
 			data, ok := s.windows.open(p)
 			if !ok {
 				return false
 			}
-			f.block, _ = s.depot.admit(ref, data, decode, true)
+			f.block, _ = s.depot.admit(ref, data, decode, false)
 		}
 	}
-	close(f.done)
+	s.land(ref, f)
 	return true
+}
+
+// land ends a flight. The cache gets its block only if it is half empty, or if another
+// scan read the same not long ago: one that is larger than the cache cannot flush it.
+func (s *scan) land(ref *block.Ref, f *flight) {
+	defer close(f.done)
+	if d, key, c := s.depot, keyOf(ref), f.block; c != nil {
+		if _, again := d.scanned.get(key); again || s.room.Add(-int64(c.weight)) > 0 {
+			d.cache.Set(key, c)
+		} else {
+			d.scanned.put(key, struct{}{}, int(c.weight))
+		}
+	}
 }
 
 func (s *scan) readSpan(span []fetch, decode block.Decoder) {
@@ -142,8 +158,8 @@ func (s *scan) readSpan(span []fetch, decode block.Decoder) {
 	var hidden []fetch
 	for _, f := range span {
 		if data, ok := w.open(f.placed); ok {
-			f.block, _ = d.admit(f.ref, data, decode, true)
-			close(f.done)
+			f.block, _ = d.admit(f.ref, data, decode, false)
+			s.land(f.ref, f.flight)
 		} else {
 			hidden = append(hidden, f)
 		}
@@ -169,7 +185,7 @@ func (s *scan) askPeers(ctx context.Context, hidden []fetch, decode block.Decode
 		})
 	}
 	for _, f := range hidden {
-		f.block, _ = d.resident(f.ref, decode, true)
-		close(f.done)
+		f.block, _ = d.resident(f.ref, decode, false)
+		s.land(f.ref, f.flight)
 	}
 }

@@ -63,7 +63,7 @@ type job struct {
 // Run carries out a request, or what is left of it.
 func Run(ctx context.Context, cfg Config, req *api.ImportRequest) error {
 	prefix := req.GetPrefix()
-	j := &job{Config: cfg, req: req, base: prefix[:strings.LastIndexByte(prefix, '/')+1], slots: make(chan struct{}, maxSpans)}
+	j := &job{Config: cfg, req: req, base: prefix[:strings.LastIndexByte(prefix, '/')+1]}
 	for try := 1; ; try++ {
 		spans, err := j.open(ctx)
 		if err == nil {
@@ -77,19 +77,20 @@ func Run(ctx context.Context, cfg Config, req *api.ImportRequest) error {
 }
 
 func (j *job) workAll(ctx context.Context, spans []span) error {
+	j.slots = make(chan struct{}, maxSpans)
 	j.spans, ctx = errgroup.WithContext(ctx)
 	for _, s := range spans {
 		j.slots <- struct{}{}
-		j.start(ctx, s)
+		j.start(ctx, s, firstPiece)
 	}
 	return j.spans.Wait()
 }
 
 // start works through a span, and then gives up the slot that the caller took for it.
-func (j *job) start(ctx context.Context, s span) {
+func (j *job) start(ctx context.Context, s span, size int) {
 	j.spans.Go(func() error {
 		defer func() { <-j.slots }()
-		return j.work(ctx, s)
+		return j.work(ctx, s, size)
 	})
 }
 

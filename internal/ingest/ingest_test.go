@@ -149,7 +149,7 @@ func TestInterruptedImportTakesEveryKeyOnce(t *testing.T) {
 		if runs > 100 || errors.Is(err, api.Code_EXISTS) || errors.Is(err, api.Code_CONFLICT) {
 			t.Fatalf("run %d: %v", runs, err)
 		}
-		f.bucket.left.Store(int64(6000 + 2000*runs))
+		f.bucket.left.Store(int64(12_000 + 2000*runs))
 		_, _, err = f.run("", "/in")
 	}
 	if runs < 2 {
@@ -164,11 +164,11 @@ func TestInterruptedImportTakesEveryKeyOnce(t *testing.T) {
 
 func TestImportStartsAfreshOnceItsDirectoryHasMoved(t *testing.T) {
 	var keys []string
-	for i := range 3000 {
-		keys = append(keys, fmt.Sprintf("%02d/%d", i/100, i))
+	for i := range 30_000 {
+		keys = append(keys, fmt.Sprintf("%03d/%d", i/100, i))
 	}
 	f := start(t, keys)
-	f.bucket.left.Store(1000)
+	f.bucket.left.Store(12_000)
 	if _, _, err := f.run("", "/in"); err == nil {
 		t.Fatal("it was not interrupted")
 	}

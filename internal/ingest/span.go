@@ -15,10 +15,10 @@ const (
 	// end follows every key. It is never sent to the store.
 	end = "\xff"
 
-	// A piece has as many keys as keep it within maxOps operations, between these bounds.
-	minPiece = 512
-	maxPiece = 32 << 10
-	maxOps   = 2048
+	// A piece has as many keys as keep it within maxOps operations, up to maxPiece.
+	firstPiece = 8 << 10
+	maxPiece   = 32 << 10
+	maxOps     = 2048
 )
 
 // span is the keys that follow after, up to and including last.
@@ -30,9 +30,8 @@ func (s span) divides(prefix string) bool {
 }
 
 // work lists a span and commits it, piece by piece.
-func (j *job) work(ctx context.Context, s span) (err error) {
+func (j *job) work(ctx context.Context, s span, size int) (err error) {
 	var listed []objstore.Object
-	size := minPiece
 	for o, err := range j.List(ctx, j.req.GetPrefix(), s.after) {
 		if err != nil {
 			return err
@@ -76,8 +75,8 @@ func (j *job) advance(ctx context.Context, s span, listed []objstore.Object, siz
 	if err := j.commit(ctx, p, s, rest); err != nil {
 		return s, nil, 0, err
 	}
-	if len(rest) > 1 {
-		j.start(ctx, rest[1])
+	for _, other := range rest[1:] {
+		j.start(ctx, other, size)
 	}
 	return rest[0], slices.Delete(listed, 0, n), size, nil
 }
@@ -115,32 +114,41 @@ func between(a, b string) string {
 	return a
 }
 
-// share divides s in two if a slot is free, which it then takes. Nobody knows how the keys
-// ahead are spread, so it gives away all that lies beyond the shortest prefix of the newest
-// key that has anything beyond it; whoever takes that does the same.
-func (j *job) share(ctx context.Context, s span, oldest, newest string) []span {
-	select {
-	case j.slots <- struct{}{}:
-	default:
-		return []span{s}
-	}
+// share divides s among the slots that are free, and takes one for each part but the first.
+// Nobody knows how the keys ahead are spread, so it finds the shortest prefix of the newest
+// key that has anything beyond it, and then steps from one prefix of that length to the next.
+func (j *job) share(ctx context.Context, s span, oldest, newest string) (parts []span) {
+	n := max(common(newest, s.last), len(j.req.GetPrefix())) + 1
 	// Under a longer prefix than the last piece's keys had in common, less than a piece is left.
-	for n := max(common(newest, s.last), len(j.req.GetPrefix())) + 1; n <= common(oldest, newest)+1 && n < len(newest); n++ {
+	for longest := common(oldest, newest); n <= longest && n < len(newest) && j.takeSlot(); {
 		bound := newest[:n] + top
 		if !utf8.RuneStart(newest[n]) || bound < newest || bound <= s.after || bound >= s.last {
+			<-j.slots
+			n++
 			continue
 		}
 		next, found, err := j.firstAfter(ctx, bound)
-		if err != nil {
+		if found && next <= s.last {
+			parts, s.after, newest = append(parts, span{s.after, bound}), bound, next
+			continue
+		}
+		if <-j.slots; err != nil {
 			break // the listing will meet it too
 		}
-		if found && next <= s.last {
-			return []span{{s.after, bound}, {bound, s.last}}
+		if s.last, n = bound, n+1; len(parts) > 0 { // there is nothing beyond, so nobody need look again
+			break
 		}
-		s.last = bound // there is nothing beyond, so nobody need look again
 	}
-	<-j.slots
-	return []span{s}
+	return append(parts, s)
+}
+
+func (j *job) takeSlot() bool {
+	select {
+	case j.slots <- struct{}{}:
+		return true
+	default:
+		return false
+	}
 }
 
 // firstAfter returns the first of the import's keys that follows after.
