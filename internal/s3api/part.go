@@ -26,9 +26,8 @@ const (
 	maxPartSize = 5 << 30
 
 	// A part is cut into chunksPerPart chunks, so that the most parts fit one
-	// file, within these sizes. Small chunks go to the store side by side while
-	// the rest still arrives, which makes up for the commit that records the
-	// part. Large ones cost memory, as a reader holds a whole chunk.
+	// file, within these sizes. Small chunks are stored and fetched side by
+	// side. Large ones cost memory, as a reader holds a whole chunk.
 	chunksPerPart = api.MaxChunks / maxParts
 	leastChunk    = 2 << 20
 	largestChunk  = 128 << 20
