@@ -145,10 +145,11 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 		n.mu.Unlock()
 	}
 	count, err := from.ReadAt(buf[:in.Size], int64(in.Offset))
-	if errors.Is(err, io.EOF) {
-		err = nil
+	if err != nil && !errors.Is(err, io.EOF) {
+		// With a result beside it, the library would drop the error, and the kernel take that for the end of the file.
+		return nil, f.status(err)
 	}
-	return fuse.ReadResultData(buf[:count]), f.status(err)
+	return fuse.ReadResultData(buf[:count]), fuse.OK
 }
 
 // Write goes to the spool.

@@ -186,3 +186,14 @@ func TestCloseFailsWithoutAQuorum(t *testing.T) {
 	}
 	r.kept(m, "result")
 }
+
+func TestAReadThatFailsIsNotTheEndOfTheFile(t *testing.T) {
+	r := newRig(t)
+	m, text := r.mount(Config{}), noise(api.MaxInline+1)
+	r.committed(r.other.Put(t.Context(), "/f", []byte(text), client.PutOptions{}))
+	r.ok(r.cluster.Store.Control.SetFaults(t.Context(), fakestore.Faults{FlipRate: 1}))
+	_, err := os.ReadFile(m.at("f"))
+	r.fails(err, syscall.EIO)
+	r.ok(r.cluster.Store.Control.SetFaults(t.Context(), fakestore.Calm()))
+	r.shows(m.at("f"), text)
+}
