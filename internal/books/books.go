@@ -137,6 +137,7 @@ func (t Table[M]) Scan(b Books, from string) iter.Seq2[Item[M], error] {
 			if item, err := t.item(key[len(t.prefix):], row); !yield(item, err) || err != nil {
 				return
 			}
+			c.ReadAhead = true // more than the first row is wanted
 		}
 		if c.Err() != nil {
 			yield(Item[M]{}, c.Err())

@@ -126,7 +126,7 @@ const (
 
 // NewPacker returns a Packer whose packs are named after t.
 func (l Log) NewPacker(ctx context.Context, t block.Ticket) *Packer {
-	p := &Packer{ticket: t, depot: l.Depot, source: l.Depot.Source(ctx)}
+	p := &Packer{ticket: t, depot: l.Depot, source: l.Depot.Scan(ctx, scanPatience)}
 	p.puts, ctx = errgroup.WithContext(ctx)
 	p.puts.SetLimit(parallelPuts)
 	var mu sync.Mutex

@@ -3,14 +3,18 @@ package chain
 import (
 	"context"
 	"sort"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/books"
 )
 
+// scanPatience is for callers whose context sets the limit.
+const scanPatience = time.Hour
+
 // Books opens the books of s.
 func (l Log) Books(ctx context.Context, s *State) books.Books {
-	return books.Open(l.Depot.Source(ctx), s.Books)
+	return books.Open(l.Depot.Scan(ctx, scanPatience), s.Books)
 }
 
 // EpochRow is the row that an epoch's first commit sets, by which its commits are found later.

@@ -127,7 +127,7 @@ func (c *collection) look(ctx context.Context) error {
 		s, err = c.cfg.Latest(ctx)
 	}
 	if err == nil {
-		c.state, c.books = s, books.Open(impatient{ctx, c.cfg.Log.Depot}, s.Books)
+		c.state, c.books = s, books.Open(c.cfg.Log.Depot.Scan(ctx, booksPatience), s.Books)
 	}
 	return err
 }

@@ -63,24 +63,6 @@ func (c *collection) recent(id block.PackID) []byte {
 	return c.cfg.Log.Depot.Offer(depot.Want{Pack: id})
 }
 
-// impatient is a collection's way to the books. If it has slept, those of its
-// snapshot may have been collected since, and the depot would wait for them for ever.
-type impatient struct {
-	ctx   context.Context
-	depot *depot.Depot
-}
-
-func (s impatient) Load(ref *block.Ref, decode block.Decoder) (any, error) {
-	if value, err := s.depot.Resident().Load(ref, decode); !errors.Is(err, block.ErrCold) {
-		return value, err
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, booksPatience)
-	defer cancel()
-	return s.depot.Source(ctx).Load(ref, decode)
-}
-
-func (impatient) Prefetch([]*block.Ref, block.Decoder) {}
-
 // packSource yields the blocks of one pack, from bytes of the object that holds it.
 type packSource struct {
 	data    []byte

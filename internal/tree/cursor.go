@@ -8,6 +8,7 @@ type Cursor[V any] struct {
 	start  Tree[V] // until the first call of Next
 	from   string
 	path   []step[V]
+	lead   int
 	err    error
 
 	// ReadAhead makes the cursor prefetch the nodes that it will come to.
@@ -67,17 +68,23 @@ func (c *Cursor[V]) enter(t Tree[V]) {
 	c.path = append(c.path, step[V]{n, first})
 }
 
+// maxLead is how many siblings a cursor reads ahead in. It starts with none, as its reader may want only a few keys.
+const maxLead = 16
+
 // readAhead prefetches the children of n, and above the leaves those of its
-// next sibling too, so that the store works while these are being read.
+// next siblings too, so that the store works while these are being read.
 func (c *Cursor[V]) readAhead(n *node[V], first int) {
 	c.reader.Prefetch(n.children[first:])
 	if n.height > 1 || len(c.path) == 0 {
 		return
 	}
-	if parent := c.path[len(c.path)-1]; parent.next < len(parent.node.children) {
+	parent := c.path[len(c.path)-1]
+	siblings := parent.node.children[parent.next:]
+	for _, t := range siblings[:min(c.lead, len(siblings))] {
 		// A failure will be met again, and reported, when the cursor gets there.
-		if sibling, err := c.reader.load(parent.node.children[parent.next]); err == nil {
+		if sibling, err := c.reader.load(t); err == nil {
 			c.reader.Prefetch(sibling.children)
 		}
 	}
+	c.lead = min(2*c.lead+1, maxLead)
 }

@@ -103,6 +103,9 @@ func (f *Folder[V]) fold(t Tree[V]) (Tree[V], error) {
 
 func (f *Folder[V]) write(n *node[V]) (*block.Ref, error) {
 	keys, children := f.mergeSmall(n)
+	if f.Rewrite {
+		f.Prefetch(children)
+	}
 	b := wire.AppendUint(append(f.buffer(), n.height), uint64(len(keys)))
 	for i, key := range keys {
 		if i == 0 && n.height > 0 {
