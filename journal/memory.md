@@ -1,0 +1,19 @@
+# Page faults and the Go collector
+
+**The problem.** Profiles of a busy server blamed plain stores: `atomic.Store`, `memclr`, the first write to a new span. On the virtual machines
+used here, touching 2 GiB for the first time took from 1.4 to 6.2 s. A server that grows to 6 GiB in its first half minute pays that on the path of
+its commits, and an open-loop load never lets it catch up.
+
+**What was done.**
+
+- The heap is asked to use huge pages. Go has no setting for that, but it reuses address space: so `heap.Budget` makes one untouched slice of the
+  whole budget, advises the kernel on it, and drops it. This was not measured on its own.
+- `serve --reserve` touches the budget at the start and keeps it (147164c). `memclr` fell from 9% of the committer's CPU to 1.4%. The price is that
+  the server takes 7.5 GiB whether it needs them or not, so it is off by default. `bench` turns it on from 50,000 operations/s, on a machine with the room.
+- Nodes that are decoded only to be replaced are not cached.
+- The default cache went from 2 GiB to 1 (6172466). That was the surprise: a larger cache made things *slower*. Decoded nodes are full of pointers, and with
+  4 GB live under a 7 GB limit Go marked the heap every 3 s. With 2.4 GB live it does so every 7 s. The cost is about 1,400 reads a second from the store at the peak.
+- On one machine, `bench` gives each of its five processes 12 of the 32 cores (520ea74). With 32 each, 189,000 of 200,000 operations/s were answered; with 12, 199,600.
+  Each is a single run.
+
+**Not tried.** Leaves that stay encoded, with no pointers for the collector to follow. It is the next thing to do.
