@@ -3,13 +3,16 @@ run:
   build-tags: [planted]
 linters:
   default: standard
-  enable: [copyloopvar, durationcheck, errorlint, misspell, nolintlint, unconvert, usestdlibvars, wastedassign]
+  enable: [copyloopvar, misspell, usestdlibvars, wastedassign]
   settings:
-    misspell:
-      ignore-rules: [cancelled]
+    staticcheck:
+      checks: [all, -QF*, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022]
   exclusions:
     generated: strict
     presets: [std-error-handling]
+    rules:
+      - { path: _test\.go, linters: [errcheck] }
+      - { text: "s2.Encode is deprecated" } # it is part of the format
 formatters:
   enable: [gofmt]
 issues:

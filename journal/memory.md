@@ -11,8 +11,8 @@ its commits, and an open-loop load never lets it catch up.
 - `serve --reserve` touches the budget at the start and keeps it (147164c). `memclr` fell from 9% of the committer's CPU to 1.4%. The price is that
   the server takes 7.5 GiB whether it needs them or not, so it is off by default. `bench` turns it on from 50,000 operations/s, on a machine with the room.
 - Nodes that are decoded only to be replaced are not cached.
-- The default cache went from 2 GiB to 1 (6172466). That was the surprise: a larger cache made things *slower*. Decoded nodes are full of pointers, and with
-  4 GB live under a 7 GB limit Go marked the heap every 3 s. With 2.4 GB live it does so every 7 s. The cost is about 1,400 reads a second from the store at the peak.
+- The default cache went from 2 GiB to 1 (6172466). A larger cache can make things *slower*. Decoded nodes are full of pointers, and with
+  4 GB live under a 7 GB limit Go marked the heap every 3 s. With 2.4 GB live (that commit also made less garbage) it does so every 7 s. The cost is about 1,400 reads a second from the store at the peak.
 - On one machine, `bench` gives each of its five processes 12 of the 32 cores (520ea74). With 32 each, 189,000 of 200,000 operations/s were answered; with 12, 199,600.
   Each is a single run.
 

@@ -4,7 +4,7 @@
 a path at depth 12 has five or six levels that no other request in the batch shares. With 100,000 operations/s offered by 40,000 workers,
 61,000 were answered, in five commits a second (842de4d, busy machine).
 
-**The options.** The rows with 200,000 offered are single 40 to 60 s runs on an idle 32-vCPU machine. Other things changed between the
+**The options.** The rows with 200,000 offered are single runs of 15 to 60 s on an idle 32-vCPU machine. Other things changed between the
 rows, as noted, so the last column is the fair comparison.
 
 | | commit | answered | the loop's own CPU, a write |
@@ -26,7 +26,7 @@ and old versions replay in parallel too, without sorting. Quotas do not commute:
 
 **Wrong guesses.**
 
-- That sorting a batch would be free. Comparing paths name by name took 2.8 s of every 10; as plain bytes it is a fraction of that (b817a54).
+- That sorting a batch would be free. Comparing paths name by name took 2.8 s of every 10; they are now compared as plain bytes (b817a54).
 - That the loop was the whole story. Each time it got faster, the limit moved: to page faults, to the rebase, to gRPC, to the Go collector.
 
 **What limits it now.** At 200,000 operations/s about 25 of 32 vCPUs are busy. On the committer, system calls for clients' sockets are 23% of the

@@ -64,7 +64,7 @@ func TestSpreadingIsDoingInOrder(t *testing.T) {
 			do := func(e *namespace.Editor, i int) bool {
 				_, err := e.Do(jobs[i].op)
 				got[i] = api.CodeOf(err)
-				return err != block.ErrCold //nolint:errorlint // it is never wrapped
+				return err != block.ErrCold
 			}
 			left := parallel.Spread(scopes, growth, patchy{blocks}, do)
 			for _, i := range left {

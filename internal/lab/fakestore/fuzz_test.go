@@ -40,7 +40,7 @@ func FuzzArchiveKeysAreInOrder(f *testing.F) {
 		f.Add(uint64(1), i)
 	}
 	f.Fuzz(func(t *testing.T, seed, n uint64) {
-		a, i := Archive{seed, MaxArchiveObjects}, int64(n%(MaxArchiveObjects-1))
+		a, i := Archive{Seed: seed, Objects: MaxArchiveObjects}, int64(n%(MaxArchiveObjects-1))
 		if index, found := a.Index(a.Key(i)); a.Key(i) >= a.Key(i+1) || index != i || !found {
 			t.Errorf("%s is found at %d, and precedes %s", a.Key(i), index, a.Key(i+1))
 		}
