@@ -8,7 +8,9 @@ import (
 	_ "net/http/pprof" // adds itself to http.DefaultServeMux
 	"time"
 
+	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/access"
+	"github.com/coppicefs/coppice/internal/console"
 	"github.com/coppicefs/coppice/internal/metrics"
 	"github.com/coppicefs/coppice/internal/server"
 )
@@ -19,8 +21,17 @@ func serveWeb(l net.Listener, given string, node *server.Node, cfg server.Config
 	mux := http.NewServeMux()
 	mux.Handle("/debug/", access.LoopbackOnly(http.DefaultServeMux))
 	metrics.Attach(mux, node)
+	pages := console.New(console.Config{
+		Client: client.Config{Servers: []string{cfg.Address}, TLS: cfg.Keys.ClientTLS()}, Open: cfg.Keys == nil,
+	})
+	loopback := access.Loopback(l.Addr().String())
+	if cfg.Keys == nil && loopback { // or any web page could rebind its name to it, and walk in
+		mux.Handle("/", access.LoopbackOnly(pages))
+	} else {
+		mux.Handle("/", pages)
+	}
 
-	if config := cfg.Keys.ServerTLS(hostOf(given), hostOf(cfg.Address), "localhost"); config != nil && !access.Loopback(l.Addr().String()) {
+	if config := cfg.Keys.ServerTLS(hostOf(given), hostOf(cfg.Address), "localhost"); config != nil && !loopback {
 		l = tls.NewListener(l, config)
 	}
 	web := &http.Server{
@@ -28,7 +39,10 @@ func serveWeb(l net.Listener, given string, node *server.Node, cfg server.Config
 		ErrorLog: slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
 	go web.Serve(l) //nolint:errcheck // it ends with Close
-	return func() { _ = web.Close() }
+	return func() {
+		_ = web.Close()
+		pages.Close()
+	}
 }
 
 func hostOf(address string) string {

@@ -1,0 +1,111 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"mime"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+const (
+	pageRows     = 200
+	previewBytes = 32 << 10
+)
+
+type browsePage struct {
+	client.Info
+	Rows    []*client.Entry
+	Later   bool   // this is not the first page
+	Next    string // the name that the next page starts after; empty on the last
+	Preview string
+}
+
+// browse shows one entry. A directory's pages all come from the version of the
+// first, which is the cursor, and each costs the same however far in it is.
+func browse(v *visit) error {
+	info, err := v.client.ParseView(cmp.Or(v.query.Get("cursor"), v.query.Get("at"))).Stat(v.ctx, v.path())
+	if err != nil {
+		return err
+	}
+	page, view := browsePage{Info: info}, v.client.At(info.Version)
+	switch info.GetKind() {
+	case api.Kind_DIRECTORY:
+		err = page.list(v, view)
+	case api.Kind_FILE:
+		page.Preview = preview(v.ctx, view, v.path())
+	default:
+	}
+	if err != nil {
+		return err
+	}
+	return v.render("browse", page)
+}
+
+func (p *browsePage) list(v *visit, view client.View) error {
+	jump := v.query.Get("jump")
+	after := cmp.Or(jump, v.query.Get("after"))
+	if api.CheckName(jump) == nil { // a listing starts after a name, and a jump at it
+		if info, err := view.Stat(v.ctx, api.Join(v.path(), jump)); err == nil {
+			p.Rows = append(p.Rows, info.Entry)
+		}
+	}
+	rows, err := entries(v.ctx, view, v.path(), client.ListOptions{After: after, Limit: pageRows + 1})
+	if p.Rows, p.Later = append(p.Rows, rows...), after != ""; len(p.Rows) > pageRows {
+		p.Rows, p.Next = p.Rows[:pageRows], p.Rows[pageRows-1].GetName()
+	}
+	return err
+}
+
+func entries(ctx context.Context, view client.View, dir string, o client.ListOptions) (all []*client.Entry, _ error) {
+	for page, err := range view.Pages(ctx, dir, o) {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, page.GetEntries()...)
+	}
+	return all, nil
+}
+
+// preview returns the start of a file, or nothing if that is not text or does not come soon.
+func preview(ctx context.Context, view client.View, name string) string {
+	ctx, cancel := context.WithTimeout(ctx, glance)
+	defer cancel()
+	file, err := view.Open(ctx, name)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	head := make([]byte, previewBytes)
+	n, err := file.ReadAt(head, 0)
+	if err != nil && !errors.Is(err, io.EOF) || !strings.HasPrefix(http.DetectContentType(head[:n]), "text/") {
+		return ""
+	}
+	return strings.ToValidUTF8(string(head[:n]), string(utf8.RuneError))
+}
+
+// download may take any time. Should it break off, the length tells the browser so.
+func download(v *visit) error {
+	file, err := v.view().Open(v.r.Context(), v.path())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	h := v.w.Header()
+	h.Set("Content-Type", "application/octet-stream")
+	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(v.path())}))
+	h.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	h.Set("Content-Length", strconv.FormatInt(file.Size(), 10))
+	if _, err := file.WriteTo(v.w); err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package console
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+// maxScan bounds how much of the names or of the trash is read for one page.
+const maxScan = 200_000
+
+type diffPage struct {
+	From, To uint64
+	Rows     []*client.Difference
+	Next     int // how many rows the next page skips; 0 on the last
+}
+
+type diffForm struct {
+	From, To string
+	Changes  *diffPage // nil until there are versions to compare
+}
+
+func diff(v *visit) error {
+	form := diffForm{From: v.query.Get("from"), To: v.query.Get("to")}
+	if form.From != "" {
+		skip, _ := strconv.Atoi(v.query.Get("skip")) // none is 0
+		page, err := compare(v, v.client.ParseView(form.From), v.client.ParseView(form.To), max(skip, 0))
+		if err != nil {
+			return err
+		}
+		form.Changes = &page
+	}
+	return v.render("diff", form)
+}
+
+func compare(v *visit, from, to client.View, skip int) (page diffPage, _ error) {
+	passed := 0
+	for batch, err := range v.client.DiffPages(v.ctx, from, to, v.path()) {
+		if err != nil {
+			return page, err
+		}
+		page.From, page.To = batch.GetFrom(), batch.GetTo()
+		for _, d := range batch.GetDifferences() {
+			if len(page.Rows) == pageRows {
+				page.Next = passed
+				return page, nil
+			}
+			if passed++; passed > skip {
+				page.Rows = append(page.Rows, d)
+			}
+		}
+	}
+	return page, nil
+}
+
+// row is a named version, or an item of the trash.
+type row interface{ GetTimeMs() int64 }
+
+// newestPage is the newest rows that match a filter.
+type newestPage[T row] struct {
+	Filter  string
+	Rows    []T
+	Matches uint64
+	Partial bool // not all was searched
+}
+
+func newest[T row](v *visit, name string, rows iter.Seq2[T, error], text func(T) string) error {
+	page, scanned := newestPage[T]{Filter: v.query.Get("filter")}, 0
+	trim := func() {
+		slices.SortStableFunc(page.Rows, func(a, b T) int { return cmp.Compare(b.GetTimeMs(), a.GetTimeMs()) })
+		page.Rows = page.Rows[:min(len(page.Rows), pageRows)]
+	}
+	for r, err := range rows {
+		if err != nil {
+			return err
+		}
+		if scanned++; scanned > maxScan {
+			page.Partial = true
+			break
+		}
+		if strings.Contains(text(r), page.Filter) {
+			page.Rows, page.Matches = append(page.Rows, r), page.Matches+1
+		}
+		if len(page.Rows) >= 2*pageRows {
+			trim()
+		}
+	}
+	trim()
+	return v.render(name, page)
+}
+
+func versions(v *visit) error {
+	return newest(v, "versions", v.client.Versions(v.ctx), (*client.NamedVersion).GetName)
+}
+
+func nameVersion(v *visit) (err error) {
+	name, version := v.r.PostFormValue("name"), uint64(0)
+	if at := v.r.PostFormValue("at"); at != "" {
+		version, err = v.client.ParseView(at).Version(v.ctx)
+	}
+	if err == nil {
+		_, err = v.client.NameVersion(v.ctx, name, version)
+	}
+	if err != nil {
+		return err
+	}
+	return v.done("/versions", "%s is kept until it is released.", show(name))
+}
+
+func releaseVersion(v *visit) error {
+	name := v.query.Get("name")
+	if _, err := v.client.ReleaseVersion(v.ctx, name); err != nil {
+		return err
+	}
+	return v.done("/versions", "%s is released.", show(name))
+}
+
+func trash(v *visit) error {
+	return newest(v, "trash", v.client.Trash(v.ctx), (*client.TrashItem).GetPath)
+}
+
+func restoreTrash(v *visit) error {
+	to := v.r.PostFormValue("to")
+	if _, err := v.client.RestoreTrash(v.ctx, v.query.Get("id"), to); err != nil {
+		return err
+	}
+	to = cmp.Or(to, v.path())
+	return v.done(link("/browse", "path", to), "%s is back from the trash.", show(to))
+}
+
+func discardTrash(v *visit) error {
+	if _, err := v.client.EmptyTrash(v.ctx, v.query.Get("id")); err != nil {
+		return err
+	}
+	return v.done("/trash", "%s is gone from the trash.", show(v.path()))
+}

@@ -1,0 +1,134 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// A directory's entry has its totals, so a treemap of two levels costs a few listings, whatever lies
+// beneath. What is not drawn of a wide directory is one tile, whose size is known by subtraction.
+const (
+	outerScan, outerTiles = 20_000, 60
+	innerScan, innerTiles = 2_000, 24
+	scansAtOnce           = 8
+	colours               = 8 // as in the style sheet
+	headingHeight         = 26
+)
+
+var canvas = box{W: 1100, H: 620}
+
+type tile struct {
+	box
+	Name, Amount string
+	Path         string // empty for the rest of a directory
+	Dir          bool
+	Colour       int
+	Inner        []tile
+	weight       uint64
+}
+
+type spacePage struct {
+	client.Info
+	By     string
+	Canvas box
+	Tiles  []tile
+}
+
+// mapper weighs the entries of one version.
+type mapper struct {
+	view    client.View
+	byFiles bool
+}
+
+func space(v *visit) error {
+	info, err := v.view().Stat(v.ctx, v.path())
+	if err != nil {
+		return err
+	}
+	page := spacePage{Info: info, By: v.query.Get("by"), Canvas: canvas}
+	m := mapper{view: v.client.At(info.Version), byFiles: page.By == "files"}
+	if page.Tiles, err = m.divide(v.ctx, m.tile(v.path(), info.Entry), canvas, outerScan, outerTiles); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(v.ctx)
+	group.SetLimit(scansAtOnce)
+	for i := range page.Tiles {
+		t := &page.Tiles[i]
+		if t.Colour = i % colours; t.Dir && t.W > 3*headingHeight && t.H > 3*headingHeight {
+			group.Go(func() (err error) {
+				t.Inner, err = m.divide(ctx, *t, box{t.X + 5, t.Y + headingHeight, t.W - 10, t.H - headingHeight - 5}, innerScan, innerTiles)
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return v.render("space", page)
+}
+
+func (m mapper) tile(path string, e *client.Entry) tile {
+	t := tile{Name: show(e.GetName()), Path: path, Dir: e.GetKind() == api.Kind_DIRECTORY, weight: e.GetSize()}
+	if m.byFiles {
+		if t.weight = 1; t.Dir {
+			t.weight = e.GetFiles()
+		}
+	}
+	return t
+}
+
+// divide shares a box out among the heaviest of a directory's first entries, and the rest.
+func (m mapper) divide(ctx context.Context, dir tile, within box, scan uint64, most int) ([]tile, error) {
+	all, err := entries(ctx, m.view, dir.Path, client.ListOptions{Limit: scan})
+	if err != nil {
+		return nil, err
+	}
+	var tiles []tile
+	for _, e := range all {
+		if t := m.tile(api.Join(dir.Path, e.GetName()), e); t.weight > 0 {
+			tiles = append(tiles, t)
+		}
+	}
+	slices.SortStableFunc(tiles, func(a, b tile) int { return cmp.Compare(b.weight, a.weight) })
+	tiles = tiles[:min(len(tiles), most)]
+	rest := tile{Name: "the rest", weight: dir.weight}
+	if uint64(len(all)) == scan {
+		rest.Name = "the rest (only the first " + count(scan) + " entries were compared)"
+	}
+	for _, t := range tiles {
+		rest.weight -= min(t.weight, rest.weight)
+	}
+	if rest.weight > 0 {
+		tiles = append(tiles, rest)
+	}
+	m.place(tiles, within)
+	return tiles, nil
+}
+
+func (m mapper) place(tiles []tile, within box) {
+	weights := make([]float64, len(tiles))
+	for i, t := range tiles {
+		weights[i] = float64(t.weight)
+	}
+	for i, b := range squarify(weights, within) {
+		t := &tiles[i]
+		if t.box, t.Amount = b.rounded(), humanize.IBytes(t.weight); m.byFiles {
+			t.Amount = count(t.weight) + " files"
+		}
+	}
+}
+
+// Link leads into a directory's own map, and from anything else to the files.
+func (t tile) Link(parent, at, by string) string {
+	if t.Dir {
+		return link("/space", "path", t.Path, "at", at, "by", by)
+	}
+	return link("/browse", "path", cmp.Or(t.Path, parent), "at", at)
+}

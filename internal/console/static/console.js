@@ -1,0 +1,28 @@
+// The pages are made on the server. This only keeps the overview fresh, and helps with forms.
+"use strict";
+
+// A browser would drop the query of a GET form's action, and that is where the path is, byte for byte.
+for (const form of document.querySelectorAll("form[data-go]")) {
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const [page, query = ""] = form.getAttribute("action").split("?");
+    const fields = new URLSearchParams([...new FormData(form)].filter(([, value]) => value));
+    location.assign(`${page}?${fields}&${query}`); // of two values, the first counts
+  });
+}
+
+const live = document.getElementById("live");
+
+async function refresh() {
+  try {
+    const answer = await fetch("/live", { signal: AbortSignal.timeout(10000) });
+    if (answer.redirected || answer.status === 403) return location.reload();
+    if (answer.ok) live.innerHTML = await answer.text();
+    document.getElementById("stale").hidden = answer.ok;
+  } catch {
+    document.getElementById("stale").hidden = false;
+  }
+  setTimeout(refresh, 2000);
+}
+
+if (live) setTimeout(refresh, 1000);

@@ -1,0 +1,119 @@
+package console
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"html/template"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+var templates = template.Must(template.New("").Funcs(functions).ParseFS(assets, "templates/*.html"))
+
+// visit is one request of a session.
+type visit struct {
+	ctx     context.Context //nolint:containedctx // it lasts as long as the request
+	w       http.ResponseWriter
+	r       *http.Request
+	query   url.Values
+	session *session
+	client  *client.Client // set by connected
+}
+
+// frame is what every page's template gets.
+type frame struct {
+	Name, Who, Proof, Notice string
+	Path, At                 string // as they were asked for
+	Page                     any
+}
+
+func (v *visit) path() string { return cmp.Or(v.query.Get("path"), "/") }
+
+func (v *visit) view() client.View { return v.client.ParseView(v.query.Get("at")) }
+
+// version reads a parameter that must be the number of a version.
+func (v *visit) version(name string) (uint64, error) {
+	n, err := strconv.ParseUint(v.query.Get(name), 10, 64)
+	if err != nil || n == 0 {
+		return 0, api.Errorf(client.ErrInvalid, "", "%s is not the number of a version", name)
+	}
+	return n, nil
+}
+
+func (v *visit) render(name string, page any) error {
+	write(v.w, http.StatusOK, name, v.frame(name, page))
+	return nil
+}
+
+func (v *visit) frame(name string, page any) frame {
+	f := frame{Name: name, Who: v.session.who(), Proof: v.session.proof, Path: v.path(), At: v.query.Get("at"), Page: page}
+	if notice := v.session.notice.Swap(nil); notice != nil {
+		f.Notice = *notice
+	}
+	return f
+}
+
+// done ends a change: the next page tells of it, and a reload does not repeat it.
+func (v *visit) done(next, format string, args ...any) error {
+	v.session.notice.Store(new(fmt.Sprintf(format, args...)))
+	http.Redirect(v.w, v.r, next, http.StatusSeeOther)
+	return nil
+}
+
+func write(w http.ResponseWriter, status int, name string, data any) {
+	var page bytes.Buffer
+	if err := templates.ExecuteTemplate(&page, name, data); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.WriteHeader(status)
+	_, _ = page.WriteTo(w) // the browser may have gone
+}
+
+type failurePage struct {
+	Title, Detail string
+	Grants        []*client.Grant // after a denial: where the token may go
+	Seen, Again   string          // after a guard has held: its version, and the way to look again
+}
+
+var failures = map[api.Code]struct {
+	status int
+	title  string
+}{
+	client.ErrInvalid:      {http.StatusBadRequest, "That is not valid"},
+	client.ErrNotDirectory: {http.StatusBadRequest, "That is not a directory"},
+	client.ErrIsDirectory:  {http.StatusBadRequest, "That is a directory"},
+	client.ErrNotFound:     {http.StatusNotFound, "There is no such thing"},
+	client.ErrDenied:       {http.StatusForbidden, "Your token does not allow that"},
+	client.ErrExpired:      {http.StatusGone, "That version is no longer kept"},
+	client.ErrExists:       {http.StatusConflict, "That name is taken"},
+	client.ErrConflict:     {http.StatusConflict, "It has changed since you looked, so nothing was done"},
+	client.ErrOverQuota:    {http.StatusConflict, "That would exceed a quota"},
+	client.ErrUnavailable:  {http.StatusServiceUnavailable, "The cluster cannot answer now; nothing was done"},
+	client.ErrOverloaded:   {http.StatusServiceUnavailable, "The cluster is overloaded; nothing was done"},
+	client.ErrUnknown:      {http.StatusGatewayTimeout, "That may or may not have happened: look before you try again"},
+}
+
+func statusOf(err error) int {
+	return cmp.Or(failures[api.CodeOf(err)].status, http.StatusInternalServerError)
+}
+
+func (v *visit) fail(err error) {
+	code := api.CodeOf(err)
+	page := failurePage{Title: cmp.Or(failures[code].title, "Something went wrong"), Detail: err.Error()}
+	switch {
+	case code == client.ErrDenied && v.client != nil:
+		token, _ := v.client.Whoami(v.ctx) // it fails if the token has ended
+		page.Grants = token.GetGrants()
+	case (code == client.ErrConflict || code == client.ErrExists) && v.query.Has("seen"):
+		page.Seen, page.Again = v.query.Get("seen"), link(v.r.URL.Path, "path", v.path(), "at", v.query.Get("at"))
+	}
+	write(v.w, statusOf(err), "failure", v.frame("failure", page))
+}
