@@ -39,6 +39,7 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 
 | what happened | the fix | test |
 |---|---|---|
+| **A wrong answer.** Through a mount, every read that failed looked like the end of the file, so a file of 65,537 bytes read as empty, with no error (seed 105, `--store calm`, after a minute without servers). The FUSE library drops an error that comes with a result. | A failed read has no result (597349f). | `mount.TestAReadThatFailsIsNotTheEndOfTheFile` |
 | With a fault every 2 s, three of four runs finished one or two collections in 150 s. Dead packs waited behind compaction, which waits for the store to show its copies, and that is where a collection was cut short. | The dead go first (30e4951). | `gc.TestTheDeadDoNotWaitForCompaction` |
 | A collector that had abandoned a collection took its own ticket for another's, and waited 15 s for it to expire. | It knows its last ticket (30e4951). | `gc.TestCollectorDoesNotWaitForItsOwnAbandonedTicket` |
 | A server whose disk was both empty and full exited at its start, and so never rejoined (seed 81, `--store calm --faults empty-disk,full-disk`). | It starts, and steps aside until it can write (ede3228). | `register.TestAnEmptyDiskLoadsEvenIfItIsFull` |

@@ -35,11 +35,13 @@ the search, but the checker would then believe the thing it checks, and a watch 
   that another has just made. Clients now look once before they race.
 - A round waited for all its clients, so a few on a dead server stopped a whole track. They now share the
   round's actions, and the next round starts without the stragglers (f6da9bc).
+- A server that torture starts inherits any file that it has open on a mount, and its exec then waits for that file
+  to be saved, perhaps by that very server. No process is started while the race holds one open.
 - The planted "skip the re-check" only dropped a few preconditions, and was missed in 25 faults. It now keeps
   the verdict from the lost swing's tree. The bug is easier to catch for it; the checker is no better.
 
-**What the runs found** is in [bugs.md](bugs.md): no wrong answer, but a collector that starved, and a server that
-would not start.
+**What the runs found** is in [bugs.md](bugs.md): no wrong answer from a server, but a mount that passed off a failed
+read as an empty file, a collector that starved, and a server that would not start.
 
 ## The planted bugs
 
@@ -61,6 +63,15 @@ on a busy machine:
 
 A pin that the collector ignored shows as a version that is never readable again, not as a wrong answer, so it
 takes the longest. `TestAReleaseBuildHasNoPlantedBugs` shows that an ordinary build cannot switch one on.
+
+## A long run
+
+    go build -o bin/ ./cmd/...    # with coppice-s3 beside it, S3 clients race too
+    seq 1 16  | xargs -P 4 -I{} bin/coppice torture --json --duration 160s --rate 4000 --seed {}
+    seq 17 24 | xargs -P 2 -I{} bin/coppice torture --json --duration 180s --rate 20000 --seed {}
+
+One such run at 20,000 (seed 102, 5 servers, on a machine with other work) answered 2,574,446 operations in 181 s
+under 83 faults, of which 1,643,854 were acknowledged writes. The load and checker peaked at 0.9 GB.
 
 ## Limits
 

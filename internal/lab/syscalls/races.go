@@ -52,10 +52,17 @@ func (r *race) closeAgainstMove() error {
 	if err != nil {
 		return err
 	}
-	if _, err := file.Write(body); err != nil {
-		return errors.Join(err, file.Close())
+	// A process started now would inherit the file, and could not begin until its
+	// own close had saved it: a long wait, if that process is the missing server.
+	syscall.ForkLock.RLock()
+	closeFile := func() error {
+		syscall.ForkLock.RUnlock()
+		return file.Close()
 	}
-	closing, moving := r.together(file.Close, func() error {
+	if _, err := file.Write(body); err != nil {
+		return errors.Join(err, closeFile())
+	}
+	closing, moving := r.together(closeFile, func() error {
 		if err := syscall.Rename(r.analyst("run"), r.analyst("done")); err != nil {
 			return err
 		}
