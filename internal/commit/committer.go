@@ -134,7 +134,7 @@ func (c *Committer) Run(ctx context.Context) {
 			continue
 		}
 		c.queue.open.Store(true)
-		if c.cfg.Rival && !c.queue.await(ctx, changed) {
+		if !view.Leading && !c.queue.await(ctx, changed) {
 			continue
 		}
 		c.recover(ctx, c.lead(ctx))

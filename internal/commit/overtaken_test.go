@@ -67,3 +67,13 @@ func TestShortTermsFoldToo(t *testing.T) {
 		}
 	})
 }
+
+func TestARivalThatLeadsFoldsWithoutBeingSentAnything(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		version := c.Lead("a", commit.Options{}).Do("mkdir /a")
+		rival := c.Lead("b", commit.Options{Rival: true})
+		if Fold(); rival.Latest().Fold.Number < version {
+			t.Error("the tail is not folded")
+		}
+	})
+}
