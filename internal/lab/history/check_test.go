@@ -120,6 +120,9 @@ func TestDoubtsThatStayOpenForLongDoNotExhaustTheSearch(t *testing.T) {
 	for i, name := range []string{"/a/f", "/a/g", "/a/h", "/a/i"} {
 		records, listing.Entries = append(records, unknown(put(name))), append(listing.Entries, file(name, uint64(10+i)))
 	}
+	for _, neverLands := range []string{"/a/w", "/a/x", "/a/y", "/a/z"} {
+		records = append(records, unknown(put(neverLands)))
+	}
 	for version := range uint64(100) {
 		records = append(records, stat(3+version, "/b/f", 0))
 	}

@@ -6,13 +6,14 @@ import (
 )
 
 // narrow returns a copy of the steps in which a doubt can land only in a version that
-// is stamped on an entry which it may have made, or nil if no doubt has such a hint.
+// is stamped on an entry which it may have made. One that would have made an entry, when
+// none such was seen, may land only if unseen is set. It returns nil if nothing is ruled out.
 // A hint may mislead, so only success with these steps proves anything.
-func narrow(steps []*step, records []*Record) []*step {
+func narrow(steps []*step, records []*Record, unseen bool) []*step {
 	hints := map[*Record]map[uint64]bool{}
 	for _, r := range records {
 		if r.unknown() {
-			if versions := hintsOf(r, records); len(versions) > 0 {
+			if versions := hintsOf(r, records); len(versions) > 0 || versions != nil && !unseen {
 				hints[r] = versions
 			}
 		}
@@ -31,16 +32,24 @@ func narrow(steps []*step, records []*Record) []*step {
 	return narrowed
 }
 
-// hintsOf returns the stamps of the entries that were seen with a name that u gives.
+// hintsOf returns the stamps of the entries that were seen with a name or a tag that u gives, or nil if it gives none.
 func hintsOf(u *Record, records []*Record) map[uint64]bool {
-	names, versions := map[string]bool{}, map[uint64]bool{}
+	names, tags, versions := map[string]bool{}, map[int64]bool{}, map[uint64]bool{}
 	for _, op := range u.Ops {
-		names[path.Base(op.GetPut().GetPath()+op.GetMkdir().GetPath()+op.GetMove().GetTo()+op.GetCopy().GetTo()+op.GetUpdate().GetPath())] = true
+		if made := op.GetPut().GetPath() + op.GetMkdir().GetPath() + op.GetMove().GetTo() + op.GetCopy().GetTo() + op.GetUpdate().GetPath(); made != "" {
+			names[path.Base(made)] = true
+		}
+		if tag := op.GetPut().GetMetadata().GetMtimeNs(); tag != 0 {
+			tags[tag] = true
+		}
+	}
+	if len(names) == 0 {
+		return nil
 	}
 	for _, r := range records {
 		for _, e := range r.Entries {
 			for _, stamp := range []uint64{e.Changed, e.Attached} {
-				if stamp > u.Floor && names[path.Base(e.Name)] {
+				if stamp > u.Floor && (names[path.Base(e.Name)] || tags[e.Tag]) {
 					versions[stamp] = true
 				}
 			}

@@ -40,8 +40,9 @@ func replayed(records []*Record, rules *rules) []Violation {
 	r.steps, r.trash = makePlan(records, rules)
 	// Any order that explains the history will do, and a few doubts that stay open for
 	// a hundred versions have too many. So look first where the history hints at one.
-	if hinted := narrow(r.steps, records); hinted != nil {
-		if first := (&replay{steps: hinted, trash: r.trash, visited: map[visit]bool{}}); first.search(position{}, emptyState()) {
+	for _, unseen := range []bool{false, true} {
+		hinted := &replay{steps: narrow(r.steps, records, unseen), trash: r.trash, visited: map[visit]bool{}}
+		if hinted.steps != nil && hinted.search(position{}, emptyState()) {
 			return nil
 		}
 	}
