@@ -1,10 +1,7 @@
 package sim
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -14,7 +11,6 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/objstore"
 	"github.com/coppicefs/coppice/internal/register"
 )
 
@@ -27,7 +23,7 @@ func (w *world) connect(ctx context.Context, servers ...string) (*client.Client,
 	return client.Dial(ctx, client.Config{
 		Servers: servers, InOrder: true, NoDiscovery: true,
 		DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(detour.invoke), grpc.WithStreamInterceptor(detour.newStream)},
-		HTTPClient:  &http.Client{Transport: storeTransport{w.store}},
+		HTTPClient:  &http.Client{Transport: storeTransport{writeOnce{w.store, w}}},
 	})
 }
 
@@ -86,39 +82,4 @@ func (d *detour) invoke(ctx context.Context, method string, request, reply any, 
 
 func (d *detour) newStream(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, _ grpc.Streamer, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 	return d.conn(cc).NewStream(ctx, desc, method)
-}
-
-// signer and storeTransport carry the chunks of large files between clients and the store.
-type (
-	signer         struct{}
-	storeTransport struct{ objstore.Store }
-)
-
-func (signer) SignGet(_ context.Context, key string) (objstore.SignedRequest, error) {
-	return objstore.SignedRequest{URL: "http://store/" + key}, nil
-}
-
-func (s signer) SignPut(ctx context.Context, key string, _ int64, _ [32]byte) (objstore.SignedRequest, error) {
-	return s.SignGet(ctx, key)
-}
-
-func (signer) SignForeignGet(context.Context, string, string) (objstore.SignedRequest, error) {
-	return objstore.SignedRequest{}, objstore.ErrRefused // the load makes no references
-}
-
-func (s storeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
-	var data []byte
-	var err error
-	if key := r.URL.Path[1:]; r.Method == http.MethodGet {
-		data, err = s.Get(r.Context(), key, objstore.Range{})
-	} else if data, err = io.ReadAll(r.Body); err == nil {
-		data, err = nil, s.Put(r.Context(), key, data)
-	}
-	response := &http.Response{StatusCode: http.StatusOK, ContentLength: int64(len(data)), Body: io.NopCloser(bytes.NewReader(data))}
-	if errors.Is(err, objstore.ErrMissing) {
-		response.StatusCode = http.StatusNotFound
-	} else if err != nil {
-		return nil, err
-	}
-	return response, nil
 }

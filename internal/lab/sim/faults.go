@@ -126,7 +126,7 @@ func (w *world) keepCollecting(ctx context.Context, d dice, m *machine) {
 }
 
 func (w *world) check(ctx context.Context, _ dice, m *machine) {
-	_ = m.check(ctx) // the faults excuse it for not finishing, but not for crying damage
+	_, _ = m.check(ctx) // the faults excuse it for not finishing, but not for crying damage
 }
 
 // removeMember leaves it to the roll call to add the member again, if there is no time for that.

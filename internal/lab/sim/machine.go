@@ -93,7 +93,7 @@ func (p *process) config() server.Config {
 	w := p.world
 	cfg := server.Config{
 		Address: p.address, Peers: w.addresses()[:w.members], Dial: p.host.Dial,
-		Store: w.store.As(p.address), Signer: signer{}, Logger: p.logger,
+		Store: writeOnce{w.store.As(p.address), w}, Signer: signer{}, Logger: p.logger,
 		History: w.history, Trash: w.trash, CacheBytes: w.cacheBytes, FreshBytes: w.cacheBytes / 2, Commit: w.commit,
 	}
 	cfg.Commit.Rival, cfg.Commit.Now, cfg.Collect.Now = p.index == w.rival, p.now, p.now

@@ -2,4 +2,4 @@
 
 package sim_test
 
-const defaultSchedules = 300
+const defaultSchedules = 250

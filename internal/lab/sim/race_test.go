@@ -3,4 +3,4 @@
 package sim_test
 
 // The race detector makes a schedule ten times dearer.
-const defaultSchedules = 30
+const defaultSchedules = 25

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -100,8 +101,8 @@ func (m *machine) collect(ctx context.Context) error {
 	return ended(err)
 }
 
-// check runs fsck, and fails the schedule if that finds damage.
-func (m *machine) check(ctx context.Context) error {
+// check runs fsck, fails the schedule if that finds damage, and returns the leaks.
+func (m *machine) check(ctx context.Context) (leaks []string, err error) {
 	conn := m.dial()
 	defer conn.Close()
 	stream, err := api.NewFsckClient(conn).Check(ctx, &api.CheckRequest{Data: true})
@@ -110,8 +111,25 @@ func (m *machine) check(ctx context.Context) error {
 		if report, err = stream.Recv(); report.GetDamage() != nil {
 			m.world.fail(fmt.Sprintf("fsck on %s: %v", m.address, report))
 		}
+		if leak := report.GetLeak(); leak != nil {
+			leaks = append(leaks, leak.GetKey())
+		}
 	}
-	return ended(err)
+	return leaks, ended(err)
+}
+
+// tidyUp demands that collections find all that the faults left lying about.
+// Newer garbage does not count: two committers never stop making it.
+func (w *world) tidyUp(ctx context.Context) error {
+	left, err := w.witness().check(ctx)
+	for err == nil && len(left) > 0 {
+		if err = w.collectAll(ctx); err != nil {
+			return fmt.Errorf("%w; still there: %v", err, left)
+		}
+		left = slices.DeleteFunc(left, func(key string) bool { return w.store.Usage(key).Objects == 0 })
+		sleep(ctx, w.history)
+	}
+	return err
 }
 
 func (m *machine) dial() register.Conn {
@@ -128,13 +146,13 @@ func ended(err error) error {
 }
 
 // audit restarts everything, on a store that no longer shows what was deleted.
-func (w *world) audit(ctx context.Context, load *race.Load) {
+func (w *world) audit(ctx context.Context, load *race.Load) bool {
 	for _, m := range w.machines {
 		m.crash()
 	}
 	w.store.SetFaults(fakestore.Calm())
 	w.bootAll()
-	w.step(ctx, "audit", func(ctx context.Context) error {
+	return w.step(ctx, "audit", func(ctx context.Context) error {
 		c, err := w.connect(ctx, w.witness().address)
 		if err != nil {
 			return err
@@ -142,6 +160,7 @@ func (w *world) audit(ctx context.Context, load *race.Load) {
 		defer c.Close()
 		load.Audit(ctx, c)
 		w.count("entries audited", load.Audited.Load())
-		return errors.Join(w.witness().serves(ctx), w.witness().check(ctx))
+		_, err = w.witness().check(ctx)
+		return errors.Join(err, w.witness().serves(ctx))
 	})
 }

@@ -31,6 +31,7 @@ type settings struct {
 	lull     time.Duration // for which the load goes on after them
 
 	lastCollection bool // a full one comes before the audit
+	tidy           bool // collections after the audit must leave no garbage
 }
 
 func drawSettings(seed uint64) *settings {
@@ -66,9 +67,10 @@ func drawSettings(seed uint64) *settings {
 	}
 	s.lastCollection = d.chance(2)
 	s.blows = drawBlows(d, s.duration)
+	s.tidy = d.chance(8)
 	for _, b := range s.blows {
-		if b.name == clockJump {
-			s.load.Terms = history.Terms{}
+		if b.name == clockJump { // history may then end early, or stand still for as long as the jump
+			s.load.Terms, s.tidy = history.Terms{}, false
 		}
 	}
 	return s

@@ -40,6 +40,7 @@ type world struct {
 	*record
 	network  *registertest.Network
 	store    *fakestore.InProcess
+	contents sync.Map   // of each key that has been put, as a hash
 	machines []*machine // the members, then any follower
 	traps    traps
 	spoiling spoiling
@@ -94,8 +95,12 @@ func (w *world) run(ctx context.Context) {
 	}
 	closeAll(connections)
 	w.takeStock(load)
-	if w.step(ctx, "roll call", w.callRoll) && (!w.lastCollection || w.step(ctx, "last collection", w.collectAll)) {
-		w.audit(ctx, load)
+	ok := w.step(ctx, "roll call", w.callRoll)
+	if ok && w.lastCollection {
+		ok = w.step(ctx, "last collection", w.collectAll)
+	}
+	if ok && w.audit(ctx, load) && w.tidy {
+		w.step(ctx, "tidying", w.tidyUp)
 	}
 }
 

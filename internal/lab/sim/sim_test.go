@@ -25,7 +25,7 @@ import (
 )
 
 var (
-	schedules   = flag.Uint64("schedules", 0, "how many seeds to run (default 300, and 1 for TestSeed)")
+	schedules   = flag.Uint64("schedules", 0, "how many seeds to run (default: a few hundred, and 1 for TestSeed)")
 	firstSeed   = flag.Uint64("seed", 1, "the first seed")
 	maxFailures = flag.Int("failures", 10, "stop after this many failed schedules")
 	keep        = flag.String("keep", "", "the directory for the logs of failures (default: a new one)")
@@ -53,16 +53,8 @@ func TestSeed(t *testing.T) {
 // TestSchedules shares seeds among copies of this program, each on one core.
 // That is cheaper than threads, and a panic or a hang then costs one schedule.
 func TestSchedules(t *testing.T) {
-	c := &campaign{t: t, total: sim.Tally{}, reached: sim.Tally{}, most: sim.Tally{}}
-	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	end := *firstSeed + cmp.Or(*schedules, defaultSchedules)
-	for first := *firstSeed; first < end && !c.hopeless(); first += share {
-		workers.Go(func() error { return c.work(first, min(first+share, end)) })
-	}
-	if err := workers.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	c := &campaign{limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, output) }}
+	c.run(t, cmp.Or(*schedules, defaultSchedules))
 	t.Log(c.summary())
 	if whole := c.reached["failover, fold and collection"]; c.passed >= 100 && whole < c.passed/2 {
 		t.Errorf("only %d of %d schedules saw a failover, a fold and a collection", whole, c.passed)
@@ -71,7 +63,9 @@ func TestSchedules(t *testing.T) {
 
 // campaign is the results of many schedules.
 type campaign struct {
-	t *testing.T
+	env     []string
+	limit   int                              // of failures
+	failure func(seed uint64, output []byte) // called for one at a time
 
 	mu                   sync.Mutex
 	passed               uint64
@@ -80,17 +74,29 @@ type campaign struct {
 	total, reached, most sim.Tally
 }
 
+func (c *campaign) run(t *testing.T, count uint64) {
+	c.total, c.reached, c.most = sim.Tally{}, sim.Tally{}, sim.Tally{}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for first, end := *firstSeed, *firstSeed+count; first < end && !c.hopeless(); first += share {
+		workers.Go(func() error { return c.work(first, min(first+share, end)) })
+	}
+	if err := workers.Wait(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func (c *campaign) hopeless() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.failed >= *maxFailures
+	return c.failed >= c.limit
 }
 
 // work runs the seeds from first up to end, starting a new process after each failure.
 func (c *campaign) work(first, end uint64) error {
 	for first < end && !c.hopeless() {
 		cmd := exec.Command(os.Args[0], "-test.run=^TestSeed$", "-test.timeout=5m", fmt.Sprint("-seed=", first), fmt.Sprint("-schedules=", end-first))
-		cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GODEBUG=gcshrinkstackoff=1")
+		cmd.Env = slices.Concat(os.Environ(), c.env, []string{"GOMAXPROCS=1", "GOGC=400", "GODEBUG=gcshrinkstackoff=1"})
 		output, err := cmd.CombinedOutput()
 		if cmd.ProcessState == nil {
 			return err
@@ -134,6 +140,10 @@ func (c *campaign) fail(seed uint64, output []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.failed++
+	c.failure(seed, output)
+}
+
+func report(t *testing.T, seed uint64, output []byte) {
 	if *keep == "" {
 		*keep, _ = os.MkdirTemp("", "coppice-sim-") // if this fails, so does the write
 	}
@@ -141,7 +151,7 @@ func (c *campaign) fail(seed uint64, output []byte) {
 	if err := os.WriteFile(path, output, 0o644); err != nil {
 		path = "\n" + string(output)
 	}
-	c.t.Errorf("seed %d: %s\nlog and history: %s\nreplay: go test ./internal/lab/sim -run TestSeed -cpu 1 -count 200 -failfast -seed %d",
+	t.Errorf("seed %d: %s\nlog and history: %s\nreplay: go test ./internal/lab/sim -run TestSeed -cpu 1 -count 200 -failfast -seed %d",
 		seed, headline.Find(output), path, seed)
 }
 

@@ -63,7 +63,7 @@ func (w *world) atCommitPoint(ctx context.Context, d dice) *machine {
 }
 
 func (w *world) atCollectionPoint(ctx context.Context, d dice) *machine {
-	return w.catch(ctx, string(pick(d, gc.BeforeExpiry, gc.BeforeHorizon, gc.BeforeTrace, gc.BeforeCopy, gc.BeforeForward,
+	return w.catch(ctx, string(pick(d, gc.BeforeExpiry, gc.BeforeHorizon, gc.BeforeTrace, gc.BeforeCopy, gc.BeforeForward, gc.AfterForward,
 		gc.BeforeCondemn, gc.BeforeDelete, gc.BeforeSweep, gc.BeforeFinish)))
 }
 

@@ -1,0 +1,32 @@
+//go:build planted
+
+package sim_test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"github.com/coppicefs/coppice/internal/planted"
+)
+
+// With -v it tells how rare a catch is, from the first -failures of them.
+func TestEachPlantedBugIsCaught(t *testing.T) {
+	for _, bug := range []planted.Bug{
+		planted.AnswerBeforeSwing, planted.RefuseEarly, planted.SkipRecheck, planted.SkipCycleCheck, planted.DropDeleteGuard,
+		planted.ApplyRetryTwice, planted.IgnorePins, planted.VoteFromOldDisk, planted.ReadWhenDeposed, planted.MissingIsEmpty,
+	} {
+		t.Run(string(bug), func(t *testing.T) {
+			var seeds []uint64
+			why := map[uint64][]byte{}
+			c := &campaign{env: []string{"COPPICE_PLANTED=" + string(bug)}, limit: *maxFailures, failure: func(seed uint64, output []byte) {
+				seeds, why[seed] = append(seeds, seed), headline.Find(output)
+			}}
+			if c.run(t, cmp.Or(*schedules, 3000)); len(seeds) == 0 {
+				t.Fatalf("%d schedules passed", c.passed)
+			}
+			slices.Sort(seeds)
+			t.Logf("caught by %d of %d schedules, seeds %v: %.100s", c.failed, c.passed+uint64(c.failed), seeds, why[seeds[0]])
+		})
+	}
+}

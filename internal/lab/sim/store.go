@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"hash/crc32"
+	"io"
+	"net/http"
+
+	"github.com/coppicefs/coppice/internal/objstore"
+)
+
+// writeOnce fails the schedule if a key is ever given a second content.
+type writeOnce struct {
+	objstore.Store
+	world *world
+}
+
+func (s writeOnce) Put(ctx context.Context, key string, data []byte) error {
+	sum := crc32.ChecksumIEEE(data)
+	if first, _ := s.world.contents.LoadOrStore(key, sum); first != sum {
+		s.world.fail("the key " + key + " was written with two contents")
+	}
+	return s.Store.Put(ctx, key, data)
+}
+
+// signer and storeTransport carry the chunks of large files between clients and the store.
+type (
+	signer         struct{}
+	storeTransport struct{ objstore.Store }
+)
+
+func (signer) SignGet(_ context.Context, key string) (objstore.SignedRequest, error) {
+	return objstore.SignedRequest{URL: "http://store/" + key}, nil
+}
+
+func (s signer) SignPut(ctx context.Context, key string, _ int64, _ [32]byte) (objstore.SignedRequest, error) {
+	return s.SignGet(ctx, key)
+}
+
+func (signer) SignForeignGet(context.Context, string, string) (objstore.SignedRequest, error) {
+	return objstore.SignedRequest{}, objstore.ErrRefused // the load makes no references
+}
+
+func (s storeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	var data []byte
+	var err error
+	if key := r.URL.Path[1:]; r.Method == http.MethodGet {
+		data, err = s.Get(r.Context(), key, objstore.Range{})
+	} else if data, err = io.ReadAll(r.Body); err == nil {
+		data, err = nil, s.Put(r.Context(), key, data)
+	}
+	response := &http.Response{StatusCode: http.StatusOK, ContentLength: int64(len(data)), Body: io.NopCloser(bytes.NewReader(data))}
+	if errors.Is(err, objstore.ErrMissing) {
+		response.StatusCode = http.StatusNotFound
+	} else if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
