@@ -29,3 +29,13 @@ func TestTorture(t *testing.T) {
 		t.Errorf("a violation, or nothing to find one in: %s", out)
 	}
 }
+
+func TestTortureAttachesToARunningCluster(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDev(t, dir, "--tls")
+	out := output(t, ". "+dir+`/env; "$0" torture attach --json --duration 3s --tracks 4 --rate 200`)
+	if v := parseVerdict(t, out); v.Violations > 0 || v.Acknowledged == 0 || v.Audited == 0 || len(v.Faults) > 0 {
+		t.Errorf("a violation, nothing to find one in, or faults of its own: %s", out)
+	}
+}

@@ -17,7 +17,6 @@ import (
 // Command returns `coppice torture`.
 func Command() *cobra.Command {
 	var c config
-	var verbose bool
 	cmd := &cobra.Command{
 		Use:   "torture",
 		Short: "Attack a throw-away cluster, and check every answer that it gives",
@@ -33,41 +32,47 @@ logs, and the command that repeats it. The kinds of fault are:
 		Example: `  coppice torture --duration 3m --seed 7
   coppice torture --rate 20000 --servers 5 --faults kill,partition`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if !cmd.Flags().Changed("seed") {
-				c.Seed = rand.Uint64N(1e6)
-			}
-			if c.progress = io.Discard; verbose {
-				c.progress = cmd.ErrOrStderr()
-			}
-			return execute(cmd, c)
-		},
+		RunE: func(cmd *cobra.Command, _ []string) error { return execute(cmd, c, (*run).torture) },
 	}
+	c.define(cmd)
+	flags := cmd.Flags()
+	flags.IntVar(&c.Servers, "servers", 0, "3 or 5 (default: 3 for an odd seed)")
+	flags.StringSliceVar(&c.Faults, "faults", nil, "only these `KIND`s of fault, or "+noFaults)
+	flags.StringVar(&c.Store, "store", c.Store, "the store between faults: hostile, or calm, on which far more collections finish")
+	flags.BoolVar(&c.Mounts, "mounts", true, "race through two mounts too, if this machine can make them")
+	cmd.AddCommand(attachCommand(), victimCommand())
+	return cmd
+}
+
+// define sets the defaults, and adds the flags of the load and its checks.
+func (c *config) define(cmd *cobra.Command) {
+	c.Store = "hostile"
 	flags := cmd.Flags()
 	flags.DurationVar(&c.Duration, "duration", time.Minute, "how long the faults go on")
 	flags.DurationVar(&c.Patience, "patience", 2*time.Minute, "how long the load has to finish after that, and then the audit")
 	flags.Uint64Var(&c.Seed, "seed", 0, "of the settings, the faults and the load (default: any)")
-	flags.IntVar(&c.Servers, "servers", 0, "3 or 5 (default: 3 for an odd seed)")
 	flags.IntVar(&c.Tracks, "tracks", 16, "how many groups of clients race at once, each on a few paths")
 	flags.IntVar(&c.Rate, "rate", 1000, "operations a second of a wide load beside them")
-	flags.StringSliceVar(&c.Faults, "faults", nil, "only these `KIND`s of fault, or "+noFaults)
-	flags.StringVar(&c.Store, "store", "hostile", "the store between faults: hostile, or calm, on which far more collections finish")
-	flags.BoolVar(&c.Mounts, "mounts", true, "race through two mounts too, if this machine can make them")
 	flags.StringVar(&c.Dir, "dir", "", "where to make the run's own directory (default: $TMPDIR)")
 	flags.BoolVar(&c.Keep, "keep", false, "leave the logs there even if all went well")
-	flags.BoolVarP(&verbose, "verbose", "v", false, "tell of each fault and each second")
-	cmd.AddCommand(victimCommand())
-	return cmd
+	flags.BoolP("verbose", "v", false, "tell of each fault and each second")
 }
 
-func execute(cmd *cobra.Command, c config) (err error) {
+func execute(cmd *cobra.Command, c config, steps func(*run) error) (err error) {
+	if !cmd.Flags().Changed("seed") {
+		c.Seed = rand.Uint64N(1e6)
+	}
+	c.progress = io.Discard
+	if verbose, _ := cmd.Flags().GetBool("verbose"); verbose {
+		c.progress = cmd.ErrOrStderr()
+	}
 	if err := c.validate(); err != nil {
 		return err
 	}
 	if c.Dir, err = os.MkdirTemp(c.Dir, fmt.Sprintf("coppice-torture-%d-", c.Seed)); err != nil {
 		return err
 	}
-	report, err := torture(cmd.Context(), c)
+	report, err := conduct(cmd.Context(), c, steps)
 	if !c.Keep && (cmd.Context().Err() != nil || err == nil && report.Violations == 0) {
 		defer os.RemoveAll(c.Dir)
 	} else {

@@ -63,7 +63,7 @@ func (r *run) fail(violations ...string) bool {
 		return false
 	}
 	r.report.Violations, r.report.Violation = len(violations), violations[0]
-	r.report.Evidence, r.report.Repeat = r.config.Dir, r.config.command()
+	r.report.Evidence, r.report.Repeat = r.config.Dir, r.repeat
 	r.log("VIOLATION %s", strings.Join(violations, "\n"))
 	r.end(errors.Join(errViolation, r.leave("repeat.sh", []byte(r.report.Repeat+"\n"))))
 	return true
@@ -91,7 +91,7 @@ func (r *run) gauge() {
 	began, ticker := time.Now(), time.NewTicker(time.Second)
 	defer ticker.Stop()
 	var operations, acknowledged uint64
-	silence, collections := 0, make([]uint64, len(r.members))
+	silence, collections := 0, make([]uint64, len(r.gauged))
 	for {
 		select {
 		case <-ticker.C:
@@ -111,9 +111,9 @@ func (r *run) gauge() {
 
 // poll describes the servers, and adds up their collections, whose counts start again with each life.
 func (r *run) poll(collections []uint64) (text string) {
-	for i, m := range r.members {
+	for i, server := range r.gauged {
 		ctx, cancel := context.WithTimeout(r.ctx, 100*time.Millisecond)
-		status, err := r.cluster.Status(ctx, m.Process)
+		status, err := r.client.Status(ctx, server)
 		if cancel(); err != nil {
 			text += " [-]"
 			continue

@@ -29,7 +29,13 @@ import (
 	"github.com/coppicefs/coppice/internal/server"
 )
 
-var errViolation = errors.New("a promise was broken")
+var (
+	errViolation = errors.New("a promise was broken")
+	errOver      = errors.New("the run is over")
+)
+
+// maxHold bounds how long a reader keeps a version, however long the history is.
+const maxHold = time.Minute
 
 // run is one run, from the start of its cluster to its report.
 type run struct {
@@ -38,11 +44,14 @@ type run struct {
 	kinds  []kind
 	began  time.Time
 	events *os.File
+	repeat string // the command
 
 	ctx    context.Context // ends at the first violation
 	end    context.CancelCauseFunc
 	faulty context.Context // ends when the faults are to stop
 
+	client   client.Config
+	gauged   []string // the servers' addresses, past any proxy
 	network  *network
 	cluster  *cluster.Cluster
 	members  []*member
@@ -57,10 +66,9 @@ type run struct {
 	report report
 }
 
-// torture returns an error if it could not come to a verdict.
-func torture(ctx context.Context, config config) (*report, error) {
-	r := &run{config: config, setup: config.setup(), began: time.Now(), spoilers: map[*fault]func(fakestore.Faults) fakestore.Faults{}}
-	r.kinds, r.report = config.kinds(r.setup), report{Seed: config.Seed, Setup: r.setup, Faults: map[string]int{}}
+// conduct makes a run of steps. It returns an error if they come to no verdict.
+func conduct(ctx context.Context, config config, steps func(*run) error) (*report, error) {
+	r := &run{config: config, began: time.Now(), report: report{Seed: config.Seed, Faults: map[string]int{}}}
 	r.ctx, r.end = context.WithCancelCause(ctx)
 	defer r.end(nil)
 	var err error
@@ -68,16 +76,24 @@ func torture(ctx context.Context, config config) (*report, error) {
 		return nil, err
 	}
 	defer r.events.Close()
-	if err := r.start(); err != nil {
+	r.must(steps(r))
+	if err := context.Cause(r.ctx); err != nil && !errors.Is(err, errViolation) && !errors.Is(err, errOver) {
 		return nil, err
+	}
+	return r.summary(), nil
+}
+
+// torture starts a cluster, attacks it and audits it.
+func (r *run) torture() error {
+	r.setup, r.spoilers = r.config.setup(), map[*fault]func(fakestore.Faults) fakestore.Faults{}
+	r.kinds, r.report.Setup, r.repeat = r.config.kinds(r.setup), r.setup, r.config.command()
+	if err := r.start(); err != nil {
+		return err
 	}
 	defer r.stop()
 	r.must(r.attack())
 	r.must(r.audit())
-	if err := context.Cause(r.ctx); err != nil && !errors.Is(err, errViolation) {
-		return nil, err
-	}
-	return r.summary(), nil
+	return nil
 }
 
 func (r *run) start() (err error) {
@@ -97,10 +113,11 @@ func (r *run) start() (err error) {
 	if err != nil {
 		return err
 	}
-	r.register = register.NewRemote(register.RemoteConfig{Peers: r.cluster.Client().Servers, Dial: server.Dialer()})
+	r.client = r.cluster.Client()
+	r.register = register.NewRemote(register.RemoteConfig{Peers: r.client.Servers, Dial: server.Dialer()})
 	for i, p := range r.cluster.Servers() {
 		m := &member{Process: p, run: r, number: byte(i), images: 1}
-		r.members = append(r.members, m)
+		r.members, r.gauged = append(r.members, m), append(r.gauged, p.Listen)
 		r.must(errors.Join(r.network.err, os.CopyFS(m.image(1), os.DirFS(m.Data))))
 		m.supervise()
 	}
@@ -108,7 +125,7 @@ func (r *run) start() (err error) {
 }
 
 func (r *run) stop() {
-	r.end(nil)
+	r.end(errOver)
 	_ = r.register.Close()
 	for _, p := range r.cluster.Servers() {
 		p.Kill()
@@ -119,13 +136,15 @@ func (r *run) stop() {
 // connect returns two connections for each server: one that moves on when
 // it fails, and one that stays, so that a server which is cut off is still asked.
 func (r *run) connect() (connections []*client.Client, err error) {
-	servers := r.cluster.Client().Servers
+	ctx, cancel := context.WithTimeout(r.ctx, r.config.Patience)
+	defer cancel()
+	servers := r.client.Servers
 	for i := range 2 * len(servers) {
 		order := slices.Concat(servers[i%len(servers):], servers[:i%len(servers)])
 		if i >= len(servers) {
 			order = order[:1]
 		}
-		c, err := client.Dial(r.ctx, client.Config{Servers: order, InOrder: true, NoDiscovery: true})
+		c, err := r.dial(ctx, order...)
 		if err != nil {
 			return nil, err
 		}
@@ -135,20 +154,38 @@ func (r *run) connect() (connections []*client.Client, err error) {
 	return connections, nil
 }
 
+func (r *run) dial(ctx context.Context, servers ...string) (*client.Client, error) {
+	config := r.client
+	config.Servers, config.InOrder, config.NoDiscovery = servers, true, true
+	return client.Dial(ctx, config)
+}
+
 // attack runs the load under faults, and then lets it finish without.
 func (r *run) attack() error {
 	connections, err := r.connect()
 	if err != nil {
 		return err
 	}
-	cfg := race.Config{
-		Connections: connections, Seed: r.config.Seed, Tracks: r.config.Tracks, Rate: r.config.Rate,
-		Hold: 4 * r.setup.History, Uploads: true, Report: r.convict,
-	}
+	var terms history.Terms
 	if !slices.ContainsFunc(r.kinds, func(k kind) bool { return k.name == clockJump }) {
-		cfg.Terms = history.Terms{History: r.setup.History, Trash: r.setup.Trash}
+		terms = history.Terms{History: r.setup.History, Trash: r.setup.Trash}
 	}
-	r.load = race.New(cfg)
+	r.offer(connections, terms, func(ctx context.Context, tasks *sync.WaitGroup) {
+		tasks.Go(r.inflictFaults)
+		tasks.Go(func() { r.raceEndpoints(ctx, connections[1]) })
+		if r.config.Mounts {
+			tasks.Go(func() { r.raceMounts(ctx, connections[0], terms.Trash) })
+		}
+	})
+	return nil
+}
+
+// offer runs the load, and the tasks that beside starts, until all have finished or the patience has.
+func (r *run) offer(connections []*client.Client, terms history.Terms, beside func(context.Context, *sync.WaitGroup)) {
+	r.load = race.New(race.Config{
+		Connections: connections, Seed: r.config.Seed, Tracks: r.config.Tracks, Rate: r.config.Rate,
+		Hold: min(4*r.setup.History, maxHold), Terms: terms, Uploads: true, Report: r.convict,
+	})
 	var cancel context.CancelFunc
 	r.faulty, cancel = context.WithTimeout(r.ctx, r.config.Duration)
 	defer cancel()
@@ -156,18 +193,13 @@ func (r *run) attack() error {
 	defer cancel()
 
 	var tasks sync.WaitGroup
-	tasks.Go(r.inflictFaults)
-	tasks.Go(func() { r.raceEndpoints(ctx, connections[1]) })
+	beside(ctx, &tasks)
 	tasks.Go(r.gauge)
 	tasks.Go(func() { r.load.Run(ctx, r.faulty.Done()) })
-	if r.config.Mounts {
-		tasks.Go(func() { r.raceMounts(ctx, connections[0], cfg.Terms.Trash) })
-	}
 	<-r.faulty.Done()
 	stopped := time.Now()
 	tasks.Wait()
 	r.report.SettleSeconds = time.Since(stopped).Round(time.Millisecond).Seconds()
-	return nil
 }
 
 // audit reads what is left through a new server, which is a plain `coppice serve`.
@@ -192,7 +224,11 @@ func (r *run) audit() error {
 		r.fail(fmt.Sprintf("%s: a new server cannot load the tree: %v", history.ProgressRule, err))
 		return nil
 	}
-	c, err := client.Dial(ctx, client.Config{Servers: []string{fresh.Listen}, NoDiscovery: true})
+	return r.auditThrough(ctx, fresh.Listen)
+}
+
+func (r *run) auditThrough(ctx context.Context, server string) error {
+	c, err := r.dial(ctx, server)
 	if err != nil {
 		return err
 	}
