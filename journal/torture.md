@@ -45,7 +45,7 @@ read as an empty file, a collector that starved, and a server that would not sta
 
 ## The planted bugs
 
-`.ci/planted` runs the ordinary load and checks against each, with the faults that bring it out. The last run,
+`.ci/planted` runs the ordinary load and checks against each, with the faults that bring it out. One run,
 on a busy machine:
 
 | bug | faults | the rule that it broke | caught after |
