@@ -104,7 +104,7 @@ func (f *Folder[V]) fold(t Tree[V]) (Tree[V], error) {
 func (f *Folder[V]) write(n *node[V]) (*block.Ref, error) {
 	keys, children := f.mergeSmall(n)
 	if f.Rewrite {
-		f.Prefetch(children)
+		f.fetchLevels(children, min(int(n.height), rewriteLevels))
 	}
 	b := wire.AppendUint(append(f.buffer(), n.height), uint64(len(keys)))
 	for i, key := range keys {
@@ -127,6 +127,23 @@ func (f *Folder[V]) write(n *node[V]) (*block.Ref, error) {
 	}
 	f.spare = append(f.spare, b)
 	return f.Writer.Add(b), nil
+}
+
+// rewriteLevels is how far a rewrite reads ahead. It is cold after a restart, and writes wait for it in the end.
+const rewriteLevels = 3
+
+// fetchLevels prefetches the top levels of these trees, each level at once.
+func (r Reader[V]) fetchLevels(level []Tree[V], levels int) {
+	for r.Prefetch(level); levels > 1; levels-- {
+		var below []Tree[V]
+		for _, t := range level {
+			if n, err := r.load(t); err == nil { // the rewrite will meet any failure
+				below = append(below, n.children...)
+			}
+		}
+		level = below
+		r.Prefetch(level)
+	}
 }
 
 func (f *Folder[V]) buffer() []byte {
