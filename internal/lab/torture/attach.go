@@ -18,6 +18,8 @@ const (
 	// leastGap is the shortest wait between acknowledged writes that is worth a line.
 	leastGap = 250 * time.Millisecond
 	gapTick  = 10 * time.Millisecond
+	// longestHidden is as for `coppice fsck`: this store cannot be calmed for the audit.
+	longestHidden = 30 * time.Second
 )
 
 // attachment is what a run is told of a cluster that it did not start.
@@ -74,7 +76,7 @@ func (a attachment) check(r *run) error {
 	r.log("audit")
 	ctx, cancel := context.WithTimeout(r.ctx, r.config.Patience)
 	defer cancel()
-	return r.auditThrough(ctx, cmp.Or(a.auditor, r.client.Servers[0]))
+	return r.auditThrough(ctx, cmp.Or(a.auditor, r.client.Servers[0]), longestHidden)
 }
 
 // logGaps tells what each fault cost, more finely than the gauge can.

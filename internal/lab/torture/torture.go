@@ -224,25 +224,27 @@ func (r *run) audit() error {
 		r.fail(fmt.Sprintf("%s: a new server cannot load the tree: %v", history.ProgressRule, err))
 		return nil
 	}
-	return r.auditThrough(ctx, fresh.Listen)
+	return r.auditThrough(ctx, fresh.Listen, 5*time.Second)
 }
 
-func (r *run) auditThrough(ctx context.Context, server string) error {
+// auditThrough takes an object for lost if the store hides it for longer than hidden.
+func (r *run) auditThrough(ctx context.Context, server string, hidden time.Duration) error {
 	c, err := r.dial(ctx, server)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	r.load.Audit(ctx, c)
-	if err := c.Call(ctx, r.fsck); err != nil {
+	fsck := func(ctx context.Context, conn grpc.ClientConnInterface) error { return r.fsck(ctx, conn, hidden) }
+	if err := c.Call(ctx, fsck); err != nil {
 		r.fail(fmt.Sprintf("%s: fsck cannot finish: %v", history.ProgressRule, err))
 	}
 	return nil
 }
 
 // fsck looks at what no client is left to ask for, too: the trash, the history and the books.
-func (r *run) fsck(ctx context.Context, conn grpc.ClientConnInterface) error {
-	stream, err := api.NewFsckClient(conn).Check(ctx, &api.CheckRequest{Data: true, PatienceMs: 5000})
+func (r *run) fsck(ctx context.Context, conn grpc.ClientConnInterface, hidden time.Duration) error {
+	stream, err := api.NewFsckClient(conn).Check(ctx, &api.CheckRequest{Data: true, PatienceMs: uint32(hidden.Milliseconds())})
 	for err == nil {
 		var report *api.CheckReport
 		if report, err = stream.Recv(); report.GetDamage() != nil {
