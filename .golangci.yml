@@ -12,7 +12,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - { path: _test\.go, linters: [errcheck] }
-      - { text: "s2.Encode is deprecated" } # it is part of the format
+      - { text: "s2.Encode is deprecated", linters: [staticcheck] } # it is part of the format
 formatters:
   enable: [gofmt]
 issues:
