@@ -47,7 +47,7 @@ With --json there is a line for each server, and a last one for the cluster.`,
 func verdict(c health.Cluster, wait time.Duration) error {
 	if c.Serving() {
 		if wait > 0 && !c.Whole() {
-			return api.Errorf(api.Code_UNAVAILABLE, "", "the cluster is not whole after %v", wait)
+			return hintedError{api.Errorf(api.Code_UNAVAILABLE, "", "the cluster is not whole after %v", wait), "stop no other server until it is"}
 		}
 		return nil
 	}
@@ -56,7 +56,7 @@ func verdict(c health.Cluster, wait time.Duration) error {
 			return s.Err
 		}
 	}
-	return api.Errorf(api.Code_UNAVAILABLE, "", "no server is ready and knows of a committer")
+	return hintedError{api.Errorf(api.Code_UNAVAILABLE, "", "no server is ready and knows of a committer"), "docs/operations.md has the procedures"}
 }
 
 func (p *printer) printServers(c health.Cluster) {

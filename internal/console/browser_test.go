@@ -28,7 +28,7 @@ var hostile = []string{
 // browser is Chromium, signed in as the admin.
 type browser struct {
 	*site
-	tab context.Context //nolint:containedctx // it is how chromedp names a tab
+	tab context.Context // it is how chromedp names a tab
 }
 
 func newBrowser(t *testing.T) *browser {

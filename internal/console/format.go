@@ -63,4 +63,4 @@ func count(n uint64) string { return humanize.Comma(int64(n)) }
 // share is a percentage.
 func share(part, whole uint64) int { return int(100 * float64(part) / float64(max(whole, 1))) }
 
-func when(t time.Time) string { return t.UTC().Format("2006-01-02 15:04") + " UTC" }
+func when(t time.Time) string { return t.UTC().Format("2006-01-02 15:04") }

@@ -25,7 +25,7 @@ func (c *Console) session(r *http.Request) *session {
 }
 
 func (c *Console) setCookie(w http.ResponseWriter, r *http.Request, value string, seconds int) {
-	http.SetCookie(w, &http.Cookie{ //nolint:gosec // it cannot be Secure on loopback, which has no TLS
+	http.SetCookie(w, &http.Cookie{ // it cannot be Secure on loopback, which has no TLS
 		Name: c.cookieName(), Value: value, Path: "/", MaxAge: seconds, HttpOnly: true, SameSite: http.SameSiteStrictMode,
 		Secure: r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https",
 	})

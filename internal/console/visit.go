@@ -18,7 +18,7 @@ var templates = template.Must(template.New("").Funcs(functions).ParseFS(assets, 
 
 // visit is one request of a session.
 type visit struct {
-	ctx     context.Context //nolint:containedctx // it lasts as long as the request
+	ctx     context.Context // it lasts as long as the request
 	w       http.ResponseWriter
 	r       *http.Request
 	query   url.Values

@@ -61,7 +61,7 @@ func (c Cluster) examineRegister(f *findings) {
 		f.add(true, "For a new cluster, run 'coppice init --peers'. If the bucket has a tree, do not: start its members, or if their disks are gone for good, run 'coppice recover'.",
 			"the servers have no tree")
 	case c.Members > 0 && !c.Quorum:
-		f.add(true, `Start the missing members, and restart no other. Nothing is lost meanwhile. If they are gone for good, see "A lost quorum" in docs/operations.md.`,
+		f.add(true, `Start the missing members with their disks as they are, and restart no other. Nothing is lost meanwhile. If they are gone for good, see "A lost quorum" in docs/operations.md.`,
 			"writes and linearizable reads are refused: %s", c.waiting)
 	case !c.any(func(s Server) bool { return s.Status.GetCommitting() || s.Err != nil }):
 		f.add(true, "This passes within seconds, unless the leader cannot write to the store: see its log.", "no server is committing")
@@ -72,8 +72,9 @@ func (c Cluster) examineRegister(f *findings) {
 
 func (c Cluster) examineServer(f *findings, s Server) {
 	switch {
+	case s.Err != nil && !c.Quorum: // the register's finding has named it, and it must not be wiped lightly
 	case s.Err != nil:
-		f.add(false, `Start it again; an empty disk will do. If its address is gone for good, see "Replacing a node" in docs/operations.md.`,
+		f.add(false, `Start it again. If it is gone for good, see "Replacing a node" in docs/operations.md.`,
 			"%s does not answer", s.Address)
 	case !s.Status.GetReady() && c.Quorum:
 		f.add(false, "Wait for it to read the newest commits. If that lasts, its log says what it waits for.", "%s has not loaded the tree", s.Address)

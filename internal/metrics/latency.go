@@ -21,7 +21,7 @@ type Start time.Duration
 
 // Sample is called as a request arrives.
 func Sample() Start {
-	if rand.Uint32()%sampleEvery != 0 { //nolint:gosec // nothing is secret about it
+	if rand.Uint32()%sampleEvery != 0 {
 		return 0
 	}
 	return Start(time.Since(origin))
