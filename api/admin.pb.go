@@ -274,7 +274,7 @@ type StoreStatus struct {
 	ByVerb        map[string]*Traffic    `protobuf:"bytes,1,rep,name=by_verb,json=byVerb" json:"by_verb,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	PutUs         uint64                 `protobuf:"varint,2,opt,name=put_us,json=putUs" json:"put_us,omitempty"` // a moving average
 	GetUs         uint64                 `protobuf:"varint,3,opt,name=get_us,json=getUs" json:"get_us,omitempty"`
-	FailingMs     uint64                 `protobuf:"varint,4,opt,name=failing_ms,json=failingMs" json:"failing_ms,omitempty"` // from the first to the last failure since it last answered
+	FailingMs     uint64                 `protobuf:"varint,4,opt,name=failing_ms,json=failingMs" json:"failing_ms,omitempty"` // for how long every request has failed, if any was made of late
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -89,6 +89,15 @@ type MeterStats struct {
 	FirstFailure, LastFailure time.Time
 }
 
+// Failing returns for how long every request has failed. That is forgotten after
+// half a minute without one: a server that has stopped asking does not know.
+func (s MeterStats) Failing() time.Duration {
+	if time.Since(s.LastFailure) > 30*time.Second {
+		return 0
+	}
+	return s.LastFailure.Sub(s.FirstFailure)
+}
+
 // Metered is a Store that counts its requests.
 type Metered struct {
 	store Store

@@ -42,7 +42,7 @@ func describeStore(stats objstore.MeterStats) *api.StoreStatus {
 	store := &api.StoreStatus{
 		ByVerb: make(map[string]*api.Traffic),
 		PutUs:  uint64(stats.PutLatency.Microseconds()), GetUs: uint64(stats.GetLatency.Microseconds()),
-		FailingMs: uint64(stats.LastFailure.Sub(stats.FirstFailure).Milliseconds()),
+		FailingMs: uint64(stats.Failing().Milliseconds()),
 	}
 	for verb, t := range stats.ByVerb {
 		store.ByVerb[string(verb)] = &api.Traffic{
