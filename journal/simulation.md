@@ -1,0 +1,92 @@
+# A whole cluster in one bubble
+
+`coppice torture` runs in real time, so an hour of it meets about a thousand faults. The rare
+orders of events need far more. `internal/lab/sim` runs the real register, servers, collector, fsck and
+SDK in one `testing/synctest` bubble, where waiting is free, under the load and checker that torture uses.
+
+    go test ./internal/lab/sim                                                    # 250 seeds
+    go test ./internal/lab/sim -run TestSchedules -v -schedules 3000              # CI
+    go test ./internal/lab/sim -run TestSchedules -v -schedules 100000 -timeout 0
+    go test ./internal/lab/sim -run TestSeed -v -seed 7                           # one, with its log
+    go test ./internal/lab/sim -tags planted -run Planted -v
+
+A seed draws the cluster and its settings (`settings.go`), and two to eight faults in three to six seconds
+(`schedule.go`). One seed in 25 is five times as long, and one in 25 has a heavier load. Once the faults
+stop, the load must finish, *every* machine must vote, write and read again, and in half the schedules a
+full collection must succeed. Then all lose power, the store stops showing what was deleted, and the
+audit and fsck read what is left. A leaked goroutine, a panic, a key put with two contents, or a
+"corrupt" in any server's log fails the schedule too.
+
+## Choices
+
+**The network carries messages, not bytes.** It is the register's test network. The SDK reaches it
+through gRPC interceptors, so it has no hook for tests. The price: gRPC's transport, the bare framing,
+TLS, tokens and the S3 client are not simulated. Torture covers the first two and the last.
+
+**One process to a core.** Each runs 25 seeds, so a panic or a hang costs one schedule and names its seed.
+
+**A seed does not repeat exactly.** It fixes the settings, the faults, the load's choices, the dice of
+the network and the store, and `crypto/rand`. It does not fix Go's choice among `select` cases, the order
+of maps, or the jitter of retries; only a patched runtime would. Ten seeds that had caught a planted bug
+were run 20 times each on one core, and failed 2, 13, 15, 16, 16, 17, 19, 20, 20 and 20 times. So the replay
+command tries 200 times, and a failure keeps its log, its history, and the stacks of whatever was stuck.
+
+**A pause holds one goroutine at a named point**, since a bubble cannot stop a process. Its register
+node goes on ticking. Whole-process pauses are left to torture.
+
+**The aim was 100 ms of CPU a schedule, and it was missed.** The first version took 113 ms (4b457a7);
+the roll call, fsck and the long schedules raised that. The profile is flat: the largest single item is
+growing the stacks of new goroutines, at 14%.
+
+## What the schedules reach
+
+At 320ed34, seeds 100,001 to 114,000 all passed, at 167 ms of CPU each on a machine that was busy
+with other work. `-v` prints the whole table.
+
+| | schedules | in all |
+|---|---|---|
+| operations answered | 14,000 | 4,345,404 |
+| writes acknowledged | 14,000 | 1,415,390 |
+| writes of unknown outcome | 13,171 | 66,037 |
+| writes checked again by a later term | 7,198 | 70,871 |
+| terms after the first ("failovers") | 13,727 | 49,226 |
+| folds | 13,999 | 239,252 |
+| collections that freed data | 11,437 | 34,838 |
+| all three of those | 11,211 | |
+| a compaction | 5,096 | |
+| empty or old disks | 4,733 | 5,162 |
+
+The rarest named point, a collector just after its forwarding, was held in 151. Trees are small,
+623 audited entries at most, so deep B+trees and the checkpoints of a long trace are left to their packages' tests.
+
+## Planted bugs
+
+At 320ed34, from seed 1, until ten schedules had failed:
+
+| bug | first seed that caught it | caught by |
+|---|---|---|
+| answer before the swing | 1 | 11 of 11 |
+| refuse early | 1 | 11 of 11 |
+| drop the delete guard | 1 | 11 of 14 |
+| skip the cycle check | 1 | 11 of 17 |
+| ignore pins | 2 | 11 of 24 |
+| take a 404 for empty | 5 | 11 of 56 |
+| apply a retry twice | 3 | 11 of 58 |
+| skip the re-check | 16 | 11 of 125 |
+| read when deposed | 28 | 10 of 183 |
+| vote from an old disk | 46 | 11 of 711 |
+
+## What it found, and our wrong guesses
+
+The bugs are in [bugs.md](bugs.md). None lost or forked data. One was a wrong refusal, one was the
+checker's, and the rest were ways to get stuck, nearly all where collection meets something slow.
+
+- We expected the load to show a stuck server. It does not: its clients go elsewhere. The first 2,500
+  schedules found no bug; with the roll call the next 2,000 found one.
+- Three failures were the simulation's own. Its network turned a handler's "context canceled" into an
+  unknown error, which gRPC does not. It removed two of three members and then wiped the third. And it
+  demanded a store with no garbage while two committers kept making more; it now demands that each
+  leaked object goes.
+
+Not fixed: the time of commits never goes back. After a committer's clock has jumped ahead and returned,
+it stands still until the clocks catch up, and so do history, the trash and leases. That costs space, and no answer.
