@@ -148,7 +148,7 @@ func describe(path string, e *namespace.Entry) *api.Entry {
 	if e == nil {
 		return nil
 	}
-	return e.Describe(path[strings.LastIndexByte(path, '/')+1:])
+	return e.Describe(cmp.Or(path[strings.LastIndexByte(path, '/')+1:], "/"))
 }
 
 // latestBooks returns the books as of now.

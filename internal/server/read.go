@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	gopath "path"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,8 +21,16 @@ const (
 	quickPaths = 16
 )
 
-// A lookup fills in a call's response from one version. If it may not wait, ctx is nil, and it fails with block.ErrCold.
-type lookup func(ctx context.Context, r namespace.Reader, v *chain.Version) error
+// view is what a read looks at.
+type view struct {
+	namespace.Reader
+	*chain.Version
+	ctx     context.Context
+	mayWait bool // if not, whatever would have to fails with block.ErrCold
+}
+
+// A lookup fills in a call's response from one version.
+type lookup func(view) error
 
 func (t *tree) reader(ctx context.Context) namespace.Reader {
 	return namespace.NewReader(t.log.Depot.Source(ctx))
@@ -40,7 +47,7 @@ func (c *call) serve(at *api.At, quick bool, look lookup) {
 	}
 	t.replica.WithLatest(func(s *chain.State, err error) {
 		if err == nil {
-			err = look(nil, namespace.NewReader(t.log.Depot.Resident()), &s.Version)
+			err = look(view{namespace.NewReader(t.log.Depot.Resident()), &s.Version, c.session.ctx, false})
 		}
 		switch {
 		case err == nil:
@@ -62,7 +69,7 @@ func (c *call) serveSlowly(at *api.At, v *chain.Version, look lookup) {
 		v, err = t.replica.Resolve(ctx, at)
 	}
 	if err == nil {
-		err = t.explain(c.session.ctx, at, v, look(ctx, t.reader(ctx), v))
+		err = t.explain(c.session.ctx, at, v, look(view{t.reader(ctx), v, ctx, true}))
 	}
 	if err != nil {
 		c.fail(err)
@@ -91,19 +98,19 @@ func (c *call) stat(req *api.Stat) {
 		c.fail(api.Errorf(api.Code_INVALID, "", "a stat cannot have over %d paths", api.MaxOps))
 		return
 	}
-	c.serve(req.GetAt(), len(paths) <= quickPaths, func(ctx context.Context, r namespace.Reader, v *chain.Version) error {
+	c.serve(req.GetAt(), len(paths) <= quickPaths, func(v view) error {
 		stats := &api.Stats{Version: v.Number, Found: make([]*api.Found, len(paths)), NowS: time.Now().Unix()}
-		if ctx != nil && len(paths) > 1 {
-			chain.Warm(r.Source, v.Root, validPaths(paths))
+		if v.mayWait && len(paths) > 1 {
+			chain.Warm(v.Source, v.Version.Root, validPaths(paths))
 		}
 		for i, path := range paths {
-			found, refusal, err := find(r, v, path)
+			found, refusal, err := find(v.Reader, v.Version, path)
 			if err != nil {
 				return err
 			}
 			stats.Found[i] = &api.Found{Error: refusal, PathMovedS: int64(found.PathMoved), PathAttached: found.PathAttached}
 			if refusal == nil {
-				stats.Found[i].Entry = found.Describe(gopath.Base(path))
+				stats.Found[i].Entry = describe(path, found.Entry)
 			}
 		}
 		c.session.pass.Screen(paths, stats)
@@ -137,14 +144,14 @@ func validPaths(paths []string) (valid []string) {
 }
 
 func (c *call) read(req *api.Read) {
-	c.serve(req.GetAt(), true, func(ctx context.Context, r namespace.Reader, v *chain.Version) error {
-		found, refusal, err := find(r, v, req.GetPath())
+	c.serve(req.GetAt(), true, func(v view) error {
+		found, refusal, err := find(v.Reader, v.Version, req.GetPath())
 		content := &api.Content{Version: v.Number, Error: refusal}
 		c.response.Response = &api.Response_Content{Content: content}
 		if err != nil || refusal != nil {
 			return err
 		}
-		content.Entry = found.Describe(gopath.Base(req.GetPath()))
+		content.Entry = describe(req.GetPath(), found.Entry)
 		start := min(req.GetOffset(), found.Size)
 		end := found.Size
 		if n := req.GetLength(); n != 0 && n < end-start {
@@ -156,12 +163,12 @@ func (c *call) read(req *api.Read) {
 		case namespace.Symlink:
 			content.Error = api.Errorf(api.Code_INVALID, req.GetPath(), "it is a symlink, to %s", found.Data)
 		case namespace.Small:
-			content.Data, err = readSmall(r, found.Entry, start, end)
+			content.Data, err = readSmall(v.Reader, found.Entry, start, end)
 		default:
-			if ctx == nil {
+			if !v.mayWait {
 				return block.ErrCold // signing may have to wait for credentials
 			}
-			content.Parts, err = c.session.server.parts(ctx, r, found.Entry, start, end)
+			content.Parts, err = c.session.server.parts(v.ctx, v.Reader, found.Entry, start, end)
 		}
 		return err
 	})
