@@ -59,7 +59,8 @@ func (t *term) loop(ctx context.Context) error {
 	for {
 		due := t.tendFolds(ctx)
 		requests := t.queue.ready
-		if t.folds.behind() {
+		// A rebased state goes first: each commit that it misses is one more to replay on this loop.
+		if t.folds.behind() || len(t.folds.rebased) > 0 {
 			requests = nil
 		}
 		var err error

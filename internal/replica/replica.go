@@ -108,7 +108,7 @@ func (r *Replica) AtLeast(ctx context.Context, version uint64) (*chain.State, er
 
 func (r *Replica) publish(s *chain.State) {
 	r.log.Depot.Guide(s.Number, s.Books, s.BooksSince)
-	r.shelf.published(s.Version)
+	r.shelf.publish(s)
 	r.current.Store(s)
 	r.mu.Lock()
 	defer r.mu.Unlock()

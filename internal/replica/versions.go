@@ -13,9 +13,12 @@ import (
 // A version between two folds keeps its changes since the first in memory, so only a few are held.
 const (
 	maxPublished = 64 // the newest: a client often comes back for the version that it was just told
-	maxOpened    = 4  // those asked for by number
-	maxBuilders  = 2  // versions being rebuilt at once
-	openedLifeMs = 10_000
+	// Each of those holds the nodes that the next one replaced, and Go's collector
+	// must mark them all. So they may span only this many changes.
+	maxPublishedChanges = 10_000
+	maxOpened           = 4 // those asked for by number
+	maxBuilders         = 2 // versions being rebuilt at once
+	openedLifeMs        = 10_000
 )
 
 // shelf is the older versions that are in memory.
@@ -23,10 +26,9 @@ type shelf struct {
 	builders chan struct{}
 
 	mu     sync.Mutex
-	newest [maxPublished]*chain.Version
-	next   int
-	opened []opened // the last used last
-	nowMs  int64    // by the chain's clock
+	newest []published // the oldest first
+	opened []opened    // the last used last
+	nowMs  int64       // by the chain's clock
 }
 
 type opened struct {
@@ -34,10 +36,26 @@ type opened struct {
 	usedMs int64
 }
 
-func (s *shelf) published(v chain.Version) {
+type published struct {
+	*chain.Version
+	changes int // of all versions published up to this one
+}
+
+func (s *shelf) publish(state *chain.State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.newest[s.next%maxPublished], s.next, s.nowMs = &v, s.next+1, v.TimeMs
+	now := published{Version: new(state.Version)}
+	if len(s.newest) > 0 {
+		last := s.newest[len(s.newest)-1]
+		now.changes = last.changes
+		for _, c := range state.Since(max(last.Number, state.Base)) {
+			now.changes += len(c.Changes)
+		}
+	}
+	s.newest, s.nowMs = append(s.newest, now), now.TimeMs
+	for len(s.newest) > maxPublished || now.changes-s.newest[0].changes > maxPublishedChanges {
+		s.newest = slices.Delete(s.newest, 0, 1)
+	}
 	s.opened = slices.DeleteFunc(s.opened, func(o opened) bool { return o.usedMs < s.nowMs-openedLifeMs })
 }
 
@@ -54,12 +72,12 @@ func (s *shelf) nearest(number uint64) (best *chain.Version) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	consider := func(v *chain.Version) {
-		if v != nil && v.Number <= number && (best == nil || v.Number > best.Number || v.Number == best.Number && v.Base > best.Base) {
+		if v.Number <= number && (best == nil || v.Number > best.Number || v.Number == best.Number && v.Base > best.Base) {
 			best = v
 		}
 	}
-	for _, v := range s.newest {
-		consider(v)
+	for _, p := range s.newest {
+		consider(p.Version)
 	}
 	for _, o := range s.opened {
 		consider(o.Version)
