@@ -34,6 +34,7 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 | A read that began on books which were then rewritten and collected waited 20 s for their pack. Two of those kept a server from opening any old version (seed 423). | The depot asks the newest books, and says so at once. | `gc.TestAReaderOfCollectedBooksIsToldAtOnce` |
 | The checker gave up on a history with three writes of unknown outcome that stayed open for 55 versions (seed 1944), and on one with seven, most of which never landed (seed 52580). | It first tries the versions stamped on what they would have made. | `history.TestDoubtsThatStayOpenForLongDoNotExhaustTheSearch` |
 | A collector renewed its ticket by its own clock. Once the committer's had jumped ahead, the ticket always looked expired, and routine collections revoked every long one (seed 11888). | Renewals count from the committer's first date. | `gc.TestACollectorWithASlowClockKeepsItsTicket` |
+| With `--rival`, a server that did lead began no term until it was sent a write, so the tail was never folded (seed 51790). | Only one that does not lead waits. | `commit.TestARivalThatLeadsFoldsWithoutBeingSentAnything` |
 
 ## Found by torture
 
@@ -44,4 +45,3 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 | A collector that had abandoned a collection took its own ticket for another's, and waited 15 s for it to expire. | It knows its last ticket (30e4951). | `gc.TestCollectorDoesNotWaitForItsOwnAbandonedTicket` |
 | A server whose disk was both empty and full exited at its start, and so never rejoined (seed 81, `--store calm --faults empty-disk,full-disk`). | It starts, and steps aside until it can write (ede3228). | `register.TestAnEmptyDiskLoadsEvenIfItIsFull` |
 | Two local clusters that started together chose the same port, and one took the other's server for its own. | A cluster holds its ports' numbers while it runs (86fcb2f). | `cluster.TestTwoClustersNeverChooseTheSamePort` |
-| With `--rival`, a server that did lead began no term until it was sent a write, so the tail was never folded (seed 51790). | Only one that does not lead waits. | `commit.TestARivalThatLeadsFoldsWithoutBeingSentAnything` |
