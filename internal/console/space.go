@@ -16,7 +16,7 @@ import (
 // beneath. What is not drawn of a wide directory is one tile, whose size is known by subtraction.
 const (
 	outerScan, outerTiles = 20_000, 60
-	innerScan, innerTiles = 2_000, 24
+	innerScan, innerTiles = 2_000, 100
 	scansAtOnce           = 8
 	colours               = 8 // as in the style sheet
 	headingHeight         = 26
