@@ -76,6 +76,23 @@ func (r *recent) staying(id block.PackID) bool {
 	return ok && time.Since(k.since) < freshFor/2
 }
 
+// Await returns once a pack has been kept, or ctx ends.
+func (r *recent) Await(ctx context.Context, id block.PackID) {
+	for ctx.Err() == nil {
+		r.mu.RLock()
+		_, have := r.packs[id]
+		arrival := r.arrival
+		r.mu.RUnlock()
+		if have {
+			return
+		}
+		select {
+		case <-arrival:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // Feed calls send with each pack that is kept from now on, until send fails or ctx ends.
 func (r *recent) Feed(ctx context.Context, send func(block.PackID, []byte) error) error {
 	for next := -1; ; {

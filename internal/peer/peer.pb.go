@@ -163,8 +163,10 @@ func (x *Forwarded) GetRequests() []*commit.Request {
 	return nil
 }
 
+// FeedRequest chooses commits, or all other packs. Readers wait for a commit, so it must not queue behind a fold.
 type FeedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commits       bool                   `protobuf:"varint,1,opt,name=commits" json:"commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +199,13 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
 	return file_internal_peer_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FeedRequest) GetCommits() bool {
+	if x != nil {
+		return x.Commits
+	}
+	return false
 }
 
 type Pack struct {
@@ -315,8 +324,9 @@ const file_internal_peer_peer_proto_rawDesc = "" +
 	"\aServers\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"@\n" +
 	"\tForwarded\x123\n" +
-	"\brequests\x18\x01 \x03(\v2\x17.coppice.commit.RequestR\brequests\"\r\n" +
-	"\vFeedRequest\"*\n" +
+	"\brequests\x18\x01 \x03(\v2\x17.coppice.commit.RequestR\brequests\"'\n" +
+	"\vFeedRequest\x12\x18\n" +
+	"\acommits\x18\x01 \x01(\bR\acommits\"*\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\",\n" +

@@ -54,14 +54,16 @@ func (p *Peers) named(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, treeHeader, string(p.cfg.Tree))
 }
 
-// Run keeps one stream open for writes, and another for packs, which it hands to keep.
+// Run keeps one stream open for writes, and two for packs, which it hands to keep.
 func (p *Peers) Run(ctx context.Context, keep func(block.PackID, []byte)) {
 	var wg sync.WaitGroup
 	wg.Go(func() { p.keepAttending(ctx) })
 	wg.Go(func() { p.follow(ctx, p.leader, p.runForwarder) })
-	wg.Go(func() {
-		p.follow(ctx, p.feeder, func(ctx context.Context, from PeerClient) error { return receive(ctx, from, keep) })
-	})
+	for _, req := range []*FeedRequest{{Commits: true}, {}} {
+		wg.Go(func() {
+			p.follow(ctx, p.feeder, func(ctx context.Context, from PeerClient) error { return receive(ctx, from, req, keep) })
+		})
+	}
 	wg.Wait()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -126,8 +128,8 @@ func (p *Peers) follow(ctx context.Context, choose func() string, stream func(co
 	}
 }
 
-func receive(ctx context.Context, from PeerClient, keep func(block.PackID, []byte)) error {
-	stream, err := from.Feed(ctx, &FeedRequest{})
+func receive(ctx context.Context, from PeerClient, req *FeedRequest, keep func(block.PackID, []byte)) error {
+	stream, err := from.Feed(ctx, req)
 	for err == nil {
 		var pack *Pack
 		if pack, err = stream.Recv(); err == nil {

@@ -65,12 +65,15 @@ func (s Service) Forward(stream Peer_ForwardServer) error {
 }
 
 // Feed implements PeerServer.
-func (s Service) Feed(_ *FeedRequest, stream Peer_FeedServer) error {
+func (s Service) Feed(req *FeedRequest, stream Peer_FeedServer) error {
 	d, _, err := s.parts(stream.Context())
 	if err != nil {
 		return err
 	}
 	return d.Feed(stream.Context(), func(id block.PackID, pack []byte) error {
+		if (id.Kind == block.Commit) != req.GetCommits() {
+			return nil
+		}
 		return stream.Send(&Pack{Id: id.Append(nil), Data: pack})
 	})
 }

@@ -25,6 +25,7 @@ const (
 	firstPatience = 2 * time.Second
 	maxPatience   = time.Minute
 	retryPause    = 50 * time.Millisecond
+	feedPatience  = 2 * time.Second
 )
 
 // Replica is one server's copy of the tree.
@@ -204,12 +205,25 @@ func (r *Replica) takeOffer() (target chain.ID, offer *chain.State, led bool) {
 func (r *Replica) rebase(ctx context.Context, from *chain.State) *chain.State {
 	ctx, cancel := context.WithTimeout(ctx, maxPatience)
 	defer cancel()
+	if from == nil {
+		r.awaitFold(ctx)
+	}
 	s, err := r.log.Rebase(ctx, from, r.Current)
 	if err != nil {
 		r.retreat(ctx, err)
 		return nil
 	}
 	return s
+}
+
+// awaitFold gives the newest fold's packs time to be fed here. A rebase without
+// them would ask the committer for one block after another, and so would every server's.
+func (r *Replica) awaitFold(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, feedPatience)
+	defer cancel()
+	for _, p := range r.Current().Fold.Packs {
+		r.log.Depot.Await(ctx, p.ID)
+	}
 }
 
 // adopt reports false if the last few commits need a block that is not here. Readers must not wait for it.
