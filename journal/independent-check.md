@@ -1,0 +1,87 @@
+# An independent check
+
+The project's fault tests were written beside the code that they test, and could share its blind spots. So a reviewer who wrote none of the
+code listed the promises from the brief and the documents, and wrote a second load, recorder, model and checker before reading the first.
+It shares only the SDK, the fake store and the code that starts processes, and is not in the repository. Where the documents do not say
+which of two refusals comes first, its model follows `internal/namespace`.
+
+**It found no violation of the five promises.** It found one way for a token to stop everybody's writes: see Findings.
+
+## The promises, and how each was judged
+
+| promise | what the record must show |
+|---|---|
+| What is acknowledged is saved | Each such write takes effect in the version that its answer named. A new server reads the end result, and `fsck --data` passes. |
+| A refusal did not happen; a write applies once at most | Each change in the feed is one acknowledged or unknown write of that client, used once. |
+| Operations are linearizable | Each version replays on the model. Each refusal is right at some point of its version. Versions never run against real time. |
+| Transactions, guards and quotas are exact; no cycle forms | The model gives the same outcome. |
+| A guarded delete swallows nothing | What it removed is the very node of the model that was there in the version seen. This does not use stamps. |
+| A reader sees one version | Each stat, read, listing and diff agrees with the model at its version: bytes, totals and stamps. |
+| A client reads its own writes | No lagging read is older than an answer that the client has had. |
+| Names and pins hold, and history lasts its term | Versions held for many times the history are read, restored from, and read again by a new server. |
+| No quorum, no answer; never a fork | Nothing linearizable is sent and answered while there is no quorum. Three watchers, which start on different servers, agree. |
+| The mount and S3 keep the same promises | Across two mounts, an endpoint and the SDK: no stale or torn file, one winner of `O_EXCL` and `If-None-Match`, no lost `If-Match` update, no file lost to `rename` against `rmdir`, and no torn listing of a directory whose files are all being renamed. |
+
+## Method
+
+700 clients, each with a token of its own, work on ten small trees, a directory of up to 2,500 entries, one whose quota is nearly full, and a
+part that seldom changes. Most send their writes on a common beat, so that batches are large enough to be applied in parallel. The feed
+suggests the order within a version, and the model judges each step. Some clients give up after 400 ms, some stay with one server whatever
+is done to it, and some lose one answer in 30.
+
+Three servers suffer one fault at a time: a kill, a pause (one longer than the history), a cut (both ways, one way, or from the store), a wipe,
+an old disk, an old disk beside a laggard while the committer is dead, a quorum killed or cut apart, or damaged reads.
+
+| commit | store; history | SDK operations | changed the tree | batches of 96 or more; largest | mount; S3 | faults | collections, at least | violations |
+|---|---|---|---|---|---|---|---|---|
+| 317aeac | `hostile`; 10 s | 460,447 | 100,078 | 624; 661 | 9,005; 7,143 | 21 | 4 | 0 |
+| 721e6bf, with `--rival` | 404s cut to 1 s, for more collections; 5 s | 578,048 | 122,766 | 578; 694 | 15,876; 12,781 | 14 | 24 | 0 |
+| 4d48cf2 | `hostile`; 10 s | 747,151 | 159,712 | 713; 695 | 14,753; 10,526 | 15 | 9 | 0 |
+
+Each run had 150 s of load. The first had no lost answers, and no listings through the mount or S3. Not tried: five members, changes of
+membership, clocks that jump, multipart uploads, import and `recover`.
+
+## The checker can fail
+
+Each of the ten planted bugs was caught, in a short run with a fault chosen for it.
+
+| planted | caught as |
+|---|---|
+| `answer-before-swing`, `skip-recheck` | lost writes |
+| `refuse-early` | refusals that no state explains |
+| `skip-cycle-check`, `drop-delete-guard` | a change that the model refuses |
+| `apply-retry-twice` | a change that the record cannot explain. Kills alone missed it, which is why answers are now lost on purpose. |
+| `vote-from-old-disk` | a fork |
+| `read-when-deposed` | stale reads |
+| `missing-is-empty` | wrong reads |
+| `ignore-pins` | damage, but by `fsck` alone, and with 404s cut to 0.5 s. Since then the new server reads pinned versions too. |
+
+## Access
+
+Nothing leaked, and nothing changed outside the token's path. Tried under TLS: bare sessions with nine false credentials, a second
+credential, broken frames, no TLS, and a token revoked while open; 30,000 random requests on one; and 3,960 random calls over every gRPC
+method, with no token and with a small one. Some 30 requests tried to leave a token's path through S3. The console was not attacked.
+
+## Findings
+
+1. **A token with no quota on its entries can stop everybody's writes.** It clones a directory into itself 60 times, and tops that up until `/`
+   holds 2^62 entries, the bound on every total. Any other create is then "over quota". Nothing is lost. Not fixed: [access.md](../docs/access.md) now says to set both quotas.
+2. `member remove` can leave one member, and then no old or empty disk can be made good. [guarantees.md](../docs/guarantees.md) did not say so.
+
+## Tests that their own authors changed
+
+| change | verdict |
+|---|---|
+| `storetest`: 501 is a refusal | Sound. It is a final answer, and any success still fails the test. |
+| `storetest`: deletes are repeated | Sound, since a failed PUT may land late. It now awaits every key, but would pass a delete that works only when repeated. |
+| `TestNobodyMovesWhenAllServersAreBusy` (8dbdbf8) | Stricter. |
+| `leaksNothing` waits an hour (d09c643) | Sound, since the graft's ticket lasts that long. Blunter: every caller waits, so it would not notice garbage that only an expiry frees. |
+| `TestCompactedPackIsNotVisibleYet` stopped at `BeforeSweep` (30e4951) | **Weaker**, as it read later, which gave the pack time to show. 5c490ed put that right. |
+| `history` tries likely orders first (9eb01c6, 39b5fad) | Sound. Hints only leave orders out, and the full search follows. A search that runs out still fails. |
+| `race`: a stat first (ad0f70c); a listing after an unknown outcome (681817d); shorter rounds (f6da9bc) | Sound. No rule was loosened, though fewer doubts stay open. |
+| no process starts while a mount race has a file open | Sound. It only delays a restart. |
+| `sim`: ten seconds a step (beec5c3) | Stricter: 13.5 s at most, where it was 60. |
+| `sim`: one member removed at most (ef8b1e7) | Sound, but narrower than it need be: five members could lose two. See finding 2. |
+| `sim`: each leaked object must go; 250 schedules for 300 (320ed34) | Sound. Seeds 251 to 300 pass. |
+| the test network maps context errors | Sound. gRPC's server does the same. |
+| `torture attach` gives `fsck` 30 s (8fc7176) | Sound. 5 s was less than the store may hide a key, and `torture` itself keeps 5 s. |
