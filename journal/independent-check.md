@@ -65,7 +65,7 @@ method, with no token and with a small one. Some 30 requests tried to leave a to
 ## Findings
 
 1. **A token with no quota on its entries can stop everybody's writes.** It clones a directory into itself 60 times, and tops that up until `/`
-   holds 2^62 entries, the bound on every total. Any other create is then "over quota". Nothing is lost. Not fixed: [access.md](../docs/access.md) now says to set both quotas.
+   holds 2^62 entries, the bound on every total. Any other create is then "over quota". Nothing is lost. Copies now stop short of that bound (`namespace.TestCopiesLeaveRoomForOtherFiles`), so only other copies are refused.
 2. `member remove` can leave one member, and then no old or empty disk can be made good. [guarantees.md](../docs/guarantees.md) did not say so.
 
 ## Tests that their own authors changed

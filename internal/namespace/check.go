@@ -8,6 +8,9 @@ import (
 	"github.com/coppicefs/coppice/internal/block"
 )
 
+// maxReference is far beyond the largest object of any store.
+const maxReference = 1 << 50
+
 // Check refuses a tree operation that no tree could accept.
 func Check(op *api.Op) error {
 	switch op := op.GetOp().(type) {
@@ -67,7 +70,7 @@ func checkContent(op *api.Put) error {
 			CheckChunks(content.Upload.GetChunks()))
 	case *api.Put_Reference:
 		r := content.Reference
-		return require(r.GetBucket() != "" && r.GetKey() != "" && r.GetSize() < maxTotal &&
+		return require(r.GetBucket() != "" && r.GetKey() != "" && r.GetSize() <= maxReference &&
 			len(r.GetBucket())+len(r.GetKey())+len(r.GetEtag()) <= api.MaxTarget,
 			path, "a reference needs a bucket and a key, of up to 4 KiB, and a possible size")
 	case *api.Put_Target:

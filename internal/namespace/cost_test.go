@@ -200,3 +200,18 @@ func TestADirectoryCopiedIntoItself(t *testing.T) {
 		t.Errorf("%d copies were refused, leaving %d files in %d bytes", refused, root.Files, bytes)
 	}
 }
+
+func TestCopiesLeaveRoomForOtherFiles(t *testing.T) {
+	h := newHistory(t, 4)
+	h.do("mkdir /a; put /a/f x; mkdir /sizes")
+	for i := range 70 {
+		h.apply(optest.Parse(fmt.Sprintf("cp /a /sizes/%d", i)))
+		h.apply(optest.Parse(fmt.Sprintf("cp /a /a/%d", i)))
+	}
+	for i := 69; i >= 0; i-- { // fill what is left, with ever smaller copies
+		h.apply(optest.Parse(fmt.Sprintf("cp /sizes/%d /fill%d", i, i)))
+	}
+	for i := range 100 {
+		h.do("put /mine%d x", i)
+	}
+}

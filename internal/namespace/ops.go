@@ -8,8 +8,13 @@ import (
 	"github.com/coppicefs/coppice/internal/wire"
 )
 
-// maxTotal keeps totals from wrapping: a directory copied into itself doubles.
-const maxTotal = 1 << 62
+const (
+	// maxTotal keeps totals from wrapping.
+	maxTotal = 3 << 61
+	// maxCopied is how far copies may take them. A directory copied into itself
+	// doubles, and one who does that must leave room for everyone else's files.
+	maxCopied = 1 << 62
+)
 
 // Effect is what an operation did. One that had nothing to do has no Type.
 type Effect struct {
@@ -183,6 +188,10 @@ func (e *Editor) copyTo(op *api.Copy, entry *Entry, c Change) (Effect, error) {
 		err = e.guard(c.Path, op.GetSeen(), true)
 	case !op.GetForce() && !to.entry.Children.Empty():
 		err = api.Errorf(api.Code_NOT_EMPTY, c.Path, "replacing it needs the version seen, or force")
+	}
+	if err == nil {
+		limits := Entry{Size: e.root.Size, Files: e.root.Files, Dirs: e.root.Dirs, Extra: &Extra{QuotaBytes: maxCopied, QuotaEntries: maxCopied}}
+		err = admit([]*Entry{&limits}, entry.Totals().minus(to.entry.Totals()), c.Path)
 	}
 	if err != nil {
 		return Effect{}, err
