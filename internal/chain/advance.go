@@ -1,8 +1,10 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -16,7 +18,10 @@ import (
 
 // Advance returns s after the commits that follow it.
 func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, error) {
-	src := l.Depot.Urgent(ctx)
+	return l.advance(l.Depot.Urgent(ctx), s, commits)
+}
+
+func (l Log) advance(src block.Source, s *State, commits []*Commit) (*State, error) {
 	d := NewDraft(src, s)
 	var once sync.Once
 	d.quick, d.fetch = l.Depot.Passing(), func(cold []string) {
@@ -128,7 +133,7 @@ func origins(commits []*Commit) (paths []string) {
 // fetchInto brings the nodes on these paths into a draft, a level at a time.
 // They go straight there, so it does not matter whether the cache could hold them.
 func (l Log) fetchInto(d *Draft, src block.Source, paths []string) {
-	level := &levelSource{Source: l.Depot.Passing(), wanted: map[block.Hash]wanted{}}
+	level := &levelSource{Source: l.Depot.Passing(), wanted: map[block.Hash]*block.Ref{}}
 	for {
 		if paths = d.Tree.Prepare(paths, level); len(paths) == 0 || !level.fetch(src) {
 			return // the replay will come to any failure, and report it
@@ -142,12 +147,8 @@ type levelSource struct {
 	fetched map[block.Hash]any
 
 	mu     sync.Mutex
-	wanted map[block.Hash]wanted
-}
-
-type wanted struct {
-	ref    *block.Ref
-	decode block.Decoder
+	wanted map[block.Hash]*block.Ref
+	decode block.Decoder // the same for all: they are directories
 }
 
 func (s *levelSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
@@ -158,7 +159,7 @@ func (s *levelSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 	if err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.wanted[ref.Hash] = wanted{ref, decode}
+		s.wanted[ref.Hash], s.decode = ref, decode
 	}
 	return value, err
 }
@@ -168,13 +169,19 @@ func (s *levelSource) fetch(src block.Source) bool {
 	s.fetched = make(map[block.Hash]any, len(s.wanted))
 	var loads errgroup.Group
 	loads.SetLimit(parallelReads)
-	for hash, w := range s.wanted {
+	refs := slices.SortedFunc(maps.Values(s.wanted), func(a, b *block.Ref) int {
+		return cmp.Or(cmp.Compare(a.Pack.Number, b.Pack.Number), cmp.Compare(a.Pack.Part, b.Pack.Part), cmp.Compare(a.Offset, b.Offset))
+	})
+	for i, ref := range refs {
+		if i%parallelReads == 0 { // neighbours can come in one request
+			src.Prefetch(refs[i:min(len(refs), i+4*parallelReads)], s.decode)
+		}
 		loads.Go(func() error {
-			value, err := src.Load(w.ref, w.decode)
+			value, err := src.Load(ref, s.decode)
 			if err == nil {
 				s.mu.Lock()
 				defer s.mu.Unlock()
-				s.fetched[hash] = value
+				s.fetched[ref.Hash] = value
 			}
 			return err
 		})
