@@ -5,8 +5,10 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Budget keeps the heap under limit bytes as far as it can, and asks for it to
@@ -33,6 +35,22 @@ func Budget(limit int64, reserve bool) {
 	}
 	runtime.GC()
 	debug.SetMemoryLimit(limit)
+	if reserve {
+		go collectEarly(uint64(limit))
+	}
+}
+
+// collectEarly starts each collection while there is still plenty of room. Left
+// to itself the runtime starts at the limit, and then makes every goroutine that
+// allocates stop and help, which requests feel as a pause of the whole process.
+func collectEarly(limit uint64) {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	for range time.Tick(100 * time.Millisecond) {
+		metrics.Read(samples)
+		if used, live := samples[0].Value.Uint64(), samples[1].Value.Uint64(); used > (live+2*limit)/3 {
+			runtime.GC()
+		}
+	}
 }
 
 func touch(region []byte) {
