@@ -72,12 +72,12 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, d
 	if err != nil {
 		return nil, err
 	}
-	commits, dir = narrow(commits, dir)
+	commits, partial := narrow(commits, dir)
 	opened, err := l.advance(l.Depot.Scan(ctx, openPatience), start, commits)
 	if err != nil {
 		return nil, err
 	}
-	opened.Partial = dir != "/"
+	opened.Partial = partial
 	return new(opened.Version), nil
 }
 

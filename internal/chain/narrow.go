@@ -1,49 +1,67 @@
 package chain
 
 import (
-	"path"
+	"slices"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/namespace"
 )
 
-// manyChanges is the length of tail from which it pays to replay only a part of it.
-const manyChanges = 20_000
+const (
+	// manyChanges is the length of tail from which it pays to replay only a part of it.
+	manyChanges = 20_000
+	// maxInterest is how many paths may be followed before the whole tail is simpler.
+	maxInterest = 8
+)
 
 // narrow returns commits with only the changes that decide what is at and
-// beneath dir, and the directory for which that holds: dir, or one above it if
-// things were moved or copied across its edge. A short tail is returned whole, for "/".
-func narrow(commits []*Commit, dir string) ([]*Commit, string) {
+// beneath dir. If that would save little, it returns them whole, and false.
+func narrow(commits []*Commit, dir string) ([]*Commit, bool) {
 	changes := 0
 	for _, c := range commits {
 		changes += len(c.Changes)
 	}
 	if changes < manyChanges {
-		dir = "/"
+		return commits, false
 	}
-	for ; dir != "/"; dir = path.Dir(dir) {
-		if narrowed, ok := narrowTo(commits, dir); ok {
-			return narrowed, dir
-		}
-	}
-	return commits, dir
+	return interest{dir}.narrow(commits)
 }
 
-func narrowTo(commits []*Commit, dir string) (narrowed []*Commit, ok bool) {
-	inside := func(p string) bool { return len(p) > len(dir) && api.Within(p, dir) }
-	matters := func(p string) bool { return api.Within(p, dir) || api.Within(dir, p) }
+// interest is the paths at and beneath which a replay must come out right. For
+// that, the directories that lead to them must also exist at the right times.
+type interest []string
+
+func (in interest) covers(path string) bool {
+	return slices.ContainsFunc(in, func(dir string) bool { return api.Within(path, dir) })
+}
+
+func (in interest) passes(path string) bool {
+	return slices.ContainsFunc(in, func(dir string) bool { return api.Within(dir, path) })
+}
+
+func (in interest) concerns(c *namespace.Change) bool {
+	return in.covers(c.Path) || in.passes(c.Path) ||
+		c.Parents > 0 && in.passes(c.Paths()[0]) ||
+		c.Type == namespace.Move && (in.covers(c.From) || in.passes(c.From))
+}
+
+// narrow starts again, with a wider interest, whenever something is moved or copied across its edge.
+func (in interest) narrow(commits []*Commit) (narrowed []*Commit, ok bool) {
+	if len(in) > maxInterest || in.covers("/") {
+		return commits, false
+	}
 	for _, c := range commits {
 		part := &Commit{ID: c.ID, Parent: c.Parent, TimeMs: c.TimeMs, Fold: c.Fold}
 		for i := range c.Changes {
-			change := &c.Changes[i]
-			switch {
-			case change.Parents > 0 && api.Within(dir, change.Paths()[0]): // it makes a directory on the way
-			case !matters(change.Path) && (change.Type != namespace.Move || !matters(change.From)):
-				continue
-			case change.From != "" && (!inside(change.From) || !inside(change.Path)):
-				return nil, false
+			switch change := &c.Changes[i]; {
+			case !in.concerns(change):
+			case change.From != "" && !in.covers(change.From):
+				return append(in, change.From).narrow(commits)
+			case change.From != "" && !in.covers(change.Path):
+				return append(in, change.Path).narrow(commits)
+			default:
+				part.Changes = append(part.Changes, *change)
 			}
-			part.Changes = append(part.Changes, *change)
 		}
 		narrowed = append(narrowed, part)
 	}

@@ -27,7 +27,7 @@ func TestNarrowedCommitsGiveTheSameDirectory(t *testing.T) {
 		}
 		return entries
 	}
-	for seed := range uint64(300) {
+	for seed := range uint64(1000) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		path := func(dir string) string {
 			for range 1 + rng.IntN(3) {
@@ -52,7 +52,7 @@ func TestNarrowedCommitsGiveTheSameDirectory(t *testing.T) {
 			whole = d.Freeze()
 
 			dir := path("")
-			commits, ok := narrowTo([]*Commit{c}, dir)
+			commits, ok := interest{dir}.narrow([]*Commit{c})
 			if !ok {
 				continue
 			}
