@@ -16,4 +16,13 @@ its commits, and an open-loop load never lets it catch up.
 - On one machine, `bench` gives each of its five processes 12 of the 32 cores (520ea74). With 32 each, 189,000 of 200,000 operations/s were answered; with 12, 199,600.
   Each is a single run.
 
+**The tail.** With all that, 140,000 operations/s still missed: a typical second had a write p99 of 130 ms, but every 5 to 10 s came one of 400.
+
+- The first guess, that the cache was what took Go so long to mark, was wrong. Each server kept its last 64 versions, in case a client came back for one, and with
+  them every node that 2 s of commits had replaced. Bounding that by changes (721e6bf) cut a mark from 400-900 ms to 90-280.
+- One spike remained, and it was the load generator's. With the heap reserved, Go starts to collect at the limit, and makes every goroutine help. Starting at two
+  thirds of the room (e6f3d1f) leaves the work to the background.
+
+After these, 180,000 held for 70 s (p99 132 and 55 ms), and 200,000 for 80 s (235 and 161).
+
 **Not tried.** Leaves that stay encoded, with no pointers for the collector to follow. It is the next thing to do.

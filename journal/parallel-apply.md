@@ -30,5 +30,6 @@ and old versions replay in parallel too, without sorting. Quotas do not commute:
 - That the loop was the whole story. Each time it got faster, the limit moved: to page faults, to the rebase, to gRPC, to the Go collector.
 
 **What limits it now.** At 200,000 operations/s about 25 of 32 vCPUs are busy. On the committer, system calls for clients' sockets are 23% of the
-CPU, applying and replaying 17%, and allocation 10%; the load generator takes 41 µs an operation, two fifths of it in system calls. While Go marks the
-heap, for 0.4 to 0.9 s in every 7, a server falls behind, and there is no slack to catch up with.
+CPU, applying and replaying 17%, and allocation 10%; the load generator takes 41 µs an operation, two fifths of it in system calls. So there is little slack, and
+whatever takes a few cores for a moment shows in the tail; [memory.md](memory.md) tells of the worst of those. In `bigdir` the limit is still the loop, which is busy for
+9.4 s of every 10 at 59,000 creates/s: all of them are in one directory, and nearly every one thaws a leaf of its own.

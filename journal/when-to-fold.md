@@ -34,6 +34,7 @@ work, and then switches. Nothing shared is ever changed.
   switch stopped all commits for 1.1 s (120,000 operations/s, 000b0cf). Folding on up to six cores (9521dcb) took the fold to 0.3 to 0.7 s, and
   the switch to 0.1 to 0.3 s at 170,000. It is still what makes overload worse: a server that is short of CPU replays more.
 - That old versions would be read rarely. The lab's analysts list one every second, and the SDK re-read one every 2 s while waiting for a fresh
-  chunk: 8 s of CPU in 10 on one server. A listing now replays only the changes that bear on its directory (6172466).
+  chunk: 8 s of CPU in 10 on one server. A listing now replays only the changes that bear on its directory (6172466). At first a move into that directory made it give up, and such a listing
+  took 8 to 14 s; it now follows the directory back to where it came from.
 - That a new server's replay would find its blocks quickly. It fetched them one commit at a time, and never caught up on `cold`. It now works
   out where each path was before the tail's moves, and fetches all of them a level at a time (000b0cf).
