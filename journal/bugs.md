@@ -45,3 +45,9 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 | A collector that had abandoned a collection took its own ticket for another's, and waited 15 s for it to expire. | It knows its last ticket (30e4951). | `gc.TestCollectorDoesNotWaitForItsOwnAbandonedTicket` |
 | A server whose disk was both empty and full exited at its start, and so never rejoined (seed 81, `--store calm --faults empty-disk,full-disk`). | It starts, and steps aside until it can write (ede3228). | `register.TestAnEmptyDiskLoadsEvenIfItIsFull` |
 | Two local clusters that started together chose the same port, and one took the other's server for its own. | A cluster holds its ports' numbers while it runs (86fcb2f). | `cluster.TestTwoClustersNeverChooseTheSamePort` |
+
+## Found by running every test together
+
+| what happened | the fix | test |
+|---|---|---|
+| A fold could be announced before the commits in it were stored. If the register was then lost, `recover` built on that fold, and left a hole in the history. No acknowledged write was affected. It showed once terms began to inherit the wait for a fold. | A fold is announced only when its commit is published. | `recovery.TestCommitsBeyondAGapAreLeftOut` |

@@ -89,12 +89,16 @@ func (t *term) background(ctx context.Context, step func(context.Context) error)
 	})
 }
 
-// fold writes s out. It may not be published yet, but it will be before the commit that announces the fold.
+// fold writes s out, which may not be published yet. It is announced only once s
+// is: otherwise a recovery could build on it across a commit that was never stored.
 func (t *term) fold(ctx context.Context, s *chain.State, ledger []byte) error {
 	packer := t.cfg.Log.NewPacker(ctx, block.Ticket{Number: s.Number, Nonce: t.epoch.Nonce})
 	fold, err := packer.FoldState(s, ledger)
 	if putErr := packer.Wait(); err != nil || putErr != nil {
 		return errors.Join(err, putErr)
+	}
+	if _, err := t.cfg.Replica.AtLeast(ctx, s.Number); err != nil {
+		return err
 	}
 	t.Folds.Add(1)
 	t.cfg.Reach(ctx, BeforeAnnounce)
