@@ -92,6 +92,8 @@ func (r *run) gauge() {
 	defer ticker.Stop()
 	var operations, acknowledged uint64
 	silence, collections := 0, make([]uint64, len(r.gauged))
+	r.poll(collections)
+	r.report.Collections = 0 // those were before the run
 	for {
 		select {
 		case <-ticker.C:
