@@ -60,7 +60,7 @@ Each of the ten planted bugs was caught, in a short run with a fault chosen for 
 
 Nothing leaked, and nothing changed outside the token's path. Tried under TLS: bare sessions with nine false credentials, a second
 credential, broken frames, no TLS, and a token revoked while open; 30,000 random requests on one; and 3,960 random calls over every gRPC
-method, with no token and with a small one. Some 30 requests tried to leave a token's path through S3. The console was not attacked.
+method, with no token and with a small one. Some 30 requests tried to leave a token's path through S3. The console came later: see the end.
 
 ## Findings
 
@@ -85,3 +85,26 @@ method, with no token and with a small one. Some 30 requests tried to leave a to
 | `sim`: each leaked object must go; 250 schedules for 300 (320ed34) | Sound. Seeds 251 to 300 pass. |
 | the test network maps context errors | Sound. gRPC's server does the same. |
 | `torture attach` gives `fsck` 30 s (8fc7176) | Sound. 5 s was less than the store may hide a key, and `torture` itself keeps 5 s. |
+
+## A second look: that wait, and the console
+
+By another reviewer who wrote none of the code, at a0f945d.
+
+**The wait (8fc7176) is as strict as it should be.** `hostile` hides a key for up to 10 s and flickers for one more, so 5 s failed a sound
+tree. A pack that is lost is still missing after 30 s, and an `fsck` that runs out of time fails the run too. What now passes is a key that
+is hidden for 5 to 30 s, which no promise forbids. This is from reading the code; no pack was removed under `attach`.
+
+**The console leaked nothing, and changed nothing outside the token's path,** in about 1,000 requests to `coppice dev`. They came from a script, not a browser, and without TLS.
+
+| tried | result |
+|---|---|
+| every page and form with no cookie or a false one; ten false tokens; a planted cookie | All refused. |
+| a cookie after signing out; a session after its token is revoked; 40 sign-ins with one token | The first two are refused. The third pushes out only that token's own sessions. |
+| 49 forged POSTs: no proof, another session's, another origin or port; other methods | All refused. |
+| five hostile names as files, trash and parameters; a file of script; paths that might redirect | Escaped, or sent as an attachment. No redirect leaves the site. |
+| a token for `/p/liver`, on 17 paths outside it (`..`, a symlink, `/p/liver2`), in old versions and the trash | No marked name or byte came back, and `diff` shows no change. |
+| secrets in answers and logs; names in `/metrics` | None. |
+
+Two limits were not written down, and now are, in [access.md](../docs/access.md). A local proxy that rewrites `Host` opens `/debug/`, whose
+command line holds the store's secret if that was given as an argument. And the cookie, which every port of the host gets, is enough to fetch a form's proof.
+Harmless: `/static/..%2ftemplates%2fframe.html` serves a template's source, and a token with a line end in it gets 500 for 403.
