@@ -87,6 +87,9 @@ func (ts *transfers) run(ctx context.Context, t transfer) ([]byte, error) {
 			strikes++
 		}
 		if strikes == maxStrikes || time.Since(started) > storeWait+t.stall() || !sleep(ctx, pause.next(maxStoreBackoff)) {
+			if failure.Code == ErrCorrupt && strikes < maxStrikes { // it may have been damaged on the way
+				failure = api.Errorf(ErrUnavailable, "", "time ran out before a second look: %s", failure.Detail)
+			}
 			return nil, gaveUp(ctx, failure)
 		}
 		if failure.Code == ErrDenied || time.Since(signedAt) > resignEvery {

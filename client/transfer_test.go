@@ -106,6 +106,16 @@ func TestReadOutlastsTheStore(t *testing.T) {
 	}
 }
 
+func TestOneDamagedCopyAtTheDeadlineIsNotCorruption(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, data := newStage(t, "a"), random(100_000)
+		oneObject(s, &api.Entry{Size: uint64(len(data))}, make([]byte, sha256.Size))
+		c := s.dial(store(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(data) }).use)
+		_, _, err := c.ReadFile(within(t, time.Millisecond), "/f")
+		wantCode(t, err, client.ErrUnavailable)
+	})
+}
+
 func TestMissingObjectOfAnExpiredVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStage(t, "a")
