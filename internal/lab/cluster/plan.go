@@ -19,7 +19,8 @@ const (
 	maxServers = 64
 	// Free ports are sought below the range that the system gives to outgoing
 	// connections, one of which could else take a server's port while it is down.
-	firstFreePort, lastFreePort = 10_000, 32_000
+	// That range starts at 32768 by default, but at 16384 on some machines.
+	firstFreePort, lastFreePort = 10_000, 16_000
 )
 
 // plan is what has to stay the same from one start to the next: the register knows its members by address.
