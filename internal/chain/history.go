@@ -12,9 +12,6 @@ import (
 // scanPatience is for callers whose context sets the limit.
 const scanPatience = time.Hour
 
-// openPatience is how long opening an old version waits for each block.
-const openPatience = time.Minute
-
 // Books opens the books of s.
 func (l Log) Books(ctx context.Context, s *State) books.Books {
 	return books.Open(l.Depot.Scan(ctx, scanPatience), s.Books)
@@ -73,7 +70,7 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, d
 		return nil, err
 	}
 	commits, partial := narrow(commits, dir)
-	opened, err := l.advance(l.Depot.Scan(ctx, openPatience), start, commits)
+	opened, err := l.advance(l.Depot.Scan(ctx, scanPatience), start, commits)
 	if err != nil {
 		return nil, err
 	}

@@ -3,13 +3,10 @@ package chain
 import (
 	"context"
 	"errors"
-	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/depot"
 )
@@ -95,42 +92,19 @@ func (l Log) Reach(ctx context.Context, s *State, head ID) (*State, error) {
 		}
 	}
 	commits, err := l.Ancestry(ctx, s.Number, last)
+	src := l.Depot.Urgent(ctx)
 	if err == nil && afresh {
-		l.keepNodes(ctx, last.Fold, commits)
-		err = l.guide(ctx, s, commits)
+		// A whole tail needs much of its fold, so neighbours are best read together.
+		src, err = l.Depot.Scan(ctx, scanPatience), l.guide(ctx, s, commits)
 	}
 	if err == nil {
-		s, err = l.Advance(ctx, s, commits)
+		s, err = l.advance(src, s, commits)
 	}
 	if err != nil {
 		return nil, err
 	}
 	s.Head = head
 	return s, nil
-}
-
-// keepNodes fetches a fold's directories whole, if a busy tail follows it. What
-// is busy now was busy then, so these few packs save the replay most of its reads.
-func (l Log) keepNodes(ctx context.Context, f *Fold, tail []*Commit) {
-	const busy = 1000 // changes
-	changes := 0
-	for _, c := range tail {
-		changes += len(c.Changes)
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	var wg sync.WaitGroup
-	for _, p := range f.Packs {
-		if p.ID.Kind == block.Nodes && changes >= busy {
-			wg.Go(func() {
-				_ = l.Depot.Pack(ctx, p.ID, func(pack []byte) error { // only a shortcut; each block is checked when used
-					l.Depot.Keep(p.ID, pack)
-					return nil
-				})
-			})
-		}
-	}
-	wg.Wait()
 }
 
 // guide replays the books alone: the tree's blocks may have moved, and only the newest books know where.
