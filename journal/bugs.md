@@ -51,3 +51,14 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 | what happened | the fix | test |
 |---|---|---|
 | A fold could be announced before the commits in it were stored. If the register was then lost, `recover` built on that fold, and left a hole in the history. No acknowledged write was affected. It showed once terms began to inherit the wait for a fold. | A fold is announced only when its commit is published. | `recovery.TestCommitsBeyondAGapAreLeftOut` |
+
+## Found by the long runs
+
+100,000 schedules and 28 runs of torture at 796ff5e. None lost a write; the first two called sound data corrupt.
+
+| what happened | the fix | test |
+|---|---|---|
+| A read outwaited a 404, got one copy with a flipped bit just as its time ran out, and reported the object as corrupt (torture, seed 4). | That is "unavailable". Only repeated damage is corruption. | `client.TestOneDamagedCopyAtTheDeadlineIsNotCorruption` |
+| A starting server fetched its fold's packs whole, and kept them unchecked. The collector took a truncated copy for the pack, again and again (schedule 246214). | Only packs from their writer are kept. The tail is read as a scan. | `replica.TestAStartingServerKeepsNoUncheckedPack` |
+| A listing that was both slow and in a brownout held up the collector long after the store had recovered (schedule 214820). | A listing, delete or head that stalls is sent again. | `objstore.TestAStalledListingOrDeleteIsSentAgain` |
+| A server of a local cluster could not restart, since an outgoing connection had its port: that machine gave those out from 16384 (torture, seed 24). | Ports are chosen below that. | seed 24, on such a machine |

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -12,6 +13,8 @@ import (
 const (
 	firstBackoff = 20 * time.Millisecond
 	maxBackoff   = time.Second
+	// firstStall is how long a request that is not hedged may go unanswered before it is sent again.
+	firstStall = 3 * time.Second
 )
 
 // Retry repeats each request that fails for a passing reason until its context
@@ -35,7 +38,7 @@ func (r retrying) Get(ctx context.Context, key string, part Range) (data []byte,
 }
 
 func (r retrying) Head(ctx context.Context, key string) (object Object, err error) {
-	err = retry(ctx, func() error {
+	err = retryStalled(ctx, func(ctx context.Context, _ *watchdog) error {
 		object, err = r.store.Head(ctx, key)
 		return err
 	})
@@ -45,7 +48,7 @@ func (r retrying) Head(ctx context.Context, key string) (object Object, err erro
 func (r retrying) Delete(ctx context.Context, keys ...string) error {
 	// Batch by batch, or a delete large enough to be throttled would never get to its end.
 	for batch := range slices.Chunk(keys, maxDelete) {
-		if err := retry(ctx, func() error { return r.store.Delete(ctx, batch...) }); err != nil {
+		if err := retryStalled(ctx, func(ctx context.Context, _ *watchdog) error { return r.store.Delete(ctx, batch...) }); err != nil {
 			return err
 		}
 	}
@@ -56,12 +59,13 @@ func (r retrying) Delete(ctx context.Context, keys ...string) error {
 func (r retrying) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		last := after
-		err := retry(ctx, func() error {
+		err := retryStalled(ctx, func(ctx context.Context, dog *watchdog) error {
 			for object, err := range r.store.List(ctx, prefix, last) {
-				if err != nil || !yield(object, nil) {
+				if dog.Stop(); err != nil || !yield(object, nil) {
 					return err
 				}
 				last = object.Key
+				dog.Reset(dog.patience)
 			}
 			return nil
 		})
@@ -69,6 +73,31 @@ func (r retrying) List(ctx context.Context, prefix, after string) iter.Seq2[Obje
 			yield(Object{}, err)
 		}
 	}
+}
+
+var errStalled = errors.New("the store did not answer")
+
+type watchdog struct {
+	*time.Timer
+	patience time.Duration
+}
+
+// retryStalled is retry, and also gives up on an attempt when its watchdog fires.
+// It waits twice as long each time, in case the whole store is slow.
+func retryStalled(ctx context.Context, attempt func(context.Context, *watchdog) error) error {
+	dog := &watchdog{patience: firstStall}
+	return retry(ctx, func() error {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		dog.Timer = time.AfterFunc(dog.patience, func() { cancel(errStalled) })
+		defer dog.Stop()
+		err := attempt(ctx, dog)
+		if err != nil && errors.Is(context.Cause(ctx), errStalled) {
+			dog.patience *= 2
+			return errStalled
+		}
+		return err
+	})
 }
 
 func retry(ctx context.Context, attempt func() error) error {
