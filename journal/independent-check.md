@@ -90,7 +90,7 @@ method, with no token and with a small one. Some 30 requests tried to leave a to
 
 By another reviewer who wrote none of the code, at a0f945d.
 
-**The wait (8fc7176) is as strict as it should be.** `hostile` hides a key for up to 10 s and flickers for one more, so 5 s failed a sound
+**The wait (8fc7176) is as strict as it should be.** `hostile` hides a key for up to 10 s, so 5 s could fail a sound
 tree. A pack that is lost is still missing after 30 s, and an `fsck` that runs out of time fails the run too. What now passes is a key that
 is hidden for 5 to 30 s, which no promise forbids. This is from reading the code; no pack was removed under `attach`.
 
