@@ -62,3 +62,5 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 | A starting server fetched its fold's packs whole, and kept them unchecked. The collector took a truncated copy for the pack, again and again (schedule 246214). | Only packs from their writer are kept. The tail is read as a scan. | `replica.TestAStartingServerKeepsNoUncheckedPack` |
 | A listing that was both slow and in a brownout held up the collector long after the store had recovered (schedule 214820). | A listing, delete or head that stalls is sent again. | `objstore.TestAStalledListingOrDeleteIsSentAgain` |
 | A server of a local cluster could not restart, since an outgoing connection had its port: that machine gave those out from 16384 (torture, seed 24). | Ports are chosen below that. | seed 24, on such a machine |
+| A follower waited a whole minute to adopt a fold, though newer ones had come, and could not collect meanwhile (schedule 268372). What it waited for was not found; the horizon had passed that fold. | A rebase ends when the horizon passes its fold. | that schedule only |
+| `fsck` held a mutex while its client was slow to read. That only delays a real server, but it stops a simulated clock (one of schedules 287451 to 287475). | It takes turns by a channel. | those schedules only |

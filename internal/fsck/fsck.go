@@ -14,7 +14,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,7 +58,7 @@ type check struct {
 
 	nodes, bodies, chunks, commits, read, damaged, leaked, leakedBytes atomic.Uint64
 
-	mu     sync.Mutex
+	turn   chan struct{} // to report. It is held while a slow client reads, which is too long for a mutex.
 	step   string
 	report func(*api.CheckReport)
 }
@@ -69,6 +68,7 @@ type check struct {
 func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) error {
 	c := &check{
 		Config: cfg, data: req.GetData(), report: report, slots: make(chan struct{}, parallel), pages: newPages(), memory: newMemory(),
+		turn:     make(chan struct{}, 1),
 		patience: cmp.Or(time.Duration(req.GetPatienceMs())*time.Millisecond, DefaultPatience),
 	}
 	if err := c.awaitFold(ctx); err != nil {
@@ -151,8 +151,8 @@ func (c *check) latestBooks(ctx context.Context) (books.Books, error) {
 
 // progress reports the totals, and moves on to a step unless that is empty.
 func (c *check) progress(step string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.turn <- struct{}{}
+	defer func() { <-c.turn }()
 	if c.step == "done" {
 		return
 	}
@@ -165,7 +165,7 @@ func (c *check) progress(step string) {
 }
 
 func (c *check) send(r *api.CheckReport) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.turn <- struct{}{}
+	defer func() { <-c.turn }()
 	c.report(r)
 }

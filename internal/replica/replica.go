@@ -205,10 +205,17 @@ func (r *Replica) takeOffer() (target chain.ID, offer *chain.State, led bool) {
 func (r *Replica) rebase(ctx context.Context, from *chain.State) *chain.State {
 	ctx, cancel := context.WithTimeout(ctx, maxPatience)
 	defer cancel()
+	var base uint64
 	if from == nil {
 		r.awaitFold(ctx)
+		base = r.Current().Fold.Number
+	} else {
+		base = from.Base
 	}
-	s, err := r.log.Rebase(ctx, from, r.Current)
+	// Once the horizon has passed that fold, whatever is missing of it may never come.
+	kept, stop := r.WhileKept(ctx, base)
+	defer stop()
+	s, err := r.log.Rebase(kept, from, r.Current)
 	if err != nil {
 		r.retreat(ctx, err)
 		return nil
