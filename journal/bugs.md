@@ -64,3 +64,7 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 | A server of a local cluster could not restart, since an outgoing connection had its port: that machine gave those out from 16384 (torture, seed 24). | Ports are chosen below that. | seed 24, on such a machine |
 | A follower waited a whole minute to adopt a fold, though newer ones had come, and could not collect meanwhile (schedule 268372). What it waited for was not found; the horizon had passed that fold. | A rebase ends when the horizon passes its fold. | that schedule only |
 | `fsck` held a mutex while its client was slow to read. That only delays a real server, but it stops a simulated clock (one of schedules 287451 to 287475). | It takes turns by a channel. | those schedules only |
+| Two collectors kept revoking each other's tickets, with a cache of 2 KiB and the books slow to read (schedule 224779, at fb5d5ce). Renewals were dated from after a slow read, so a live ticket could look expired. That is the likely cause, but the schedule did not repeat. | They are dated from the commit. | that schedule only |
+
+Not fixed: in schedule 210431, at 208332b, porcupine ran out of steps, which the simulation counts as a failure. The replay of the same
+history against real time and the model found nothing wrong.

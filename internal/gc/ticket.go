@@ -67,6 +67,7 @@ func (c *collection) takeTicket(ctx context.Context) error {
 	}
 	begin := &commit.Amendment{Expect: commit.RowsOf(row, expectOn), Change: commit.RowsOf(changes...)}
 	version, err := c.cfg.Commit(ctx, begin, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})
+	taken := time.Now() // before reading the books, which may be slow: every renewal would be that much short
 	if err == nil {
 		err = c.look(ctx)
 	}
@@ -78,7 +79,7 @@ func (c *collection) takeTicket(ctx context.Context) error {
 	if err == nil && lease.Value == nil {
 		err = errRevoked
 	}
-	t.taken, t.firstMs = time.Now(), lease.Value.GetExpiresMs()
+	t.taken, t.firstMs = taken, lease.Value.GetExpiresMs()
 	t.lease, c.ticket = lease.Value, t
 	return err
 }
