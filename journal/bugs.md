@@ -54,12 +54,13 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 
 ## Found by the long runs
 
-100,000 schedules and 28 runs of torture at 796ff5e. None lost a write; the first two called sound data corrupt.
+100,000 schedules and 28 runs of torture at 796ff5e, and again after each round of fixes. None lost a write; the first two called sound data corrupt.
 
 | what happened | the fix | test |
 |---|---|---|
 | A read outwaited a 404, got one copy with a flipped bit just as its time ran out, and reported the object as corrupt (torture, seed 4). | That is "unavailable". Only repeated damage is corruption. | `client.TestOneDamagedCopyAtTheDeadlineIsNotCorruption` |
-| A starting server fetched its fold's packs whole, and kept them unchecked. The collector took a truncated copy for the pack, again and again (schedule 246214). | Only packs from their writer are kept. The tail is read as a scan. | `replica.TestAStartingServerKeepsNoUncheckedPack` |
+| A collector that slept before its horizon, and had none to commit, traced its old fold with its successor's books, and reported a block that was rightly gone as corrupt. It could commit nothing (schedules 246214 and 292271). | It sees that the horizon has moved, and stops. | those schedules, which repeat |
+| The first guess at that was wrong, but found another bug: a starting server fetched its fold's packs whole, and kept them unchecked. | Only packs from their writer are kept. The tail is read as a scan. | `replica.TestAStartingServerKeepsNoUncheckedPack` |
 | A listing that was both slow and in a brownout held up the collector long after the store had recovered (schedule 214820). | A listing, delete or head that stalls is sent again. | `objstore.TestAStalledListingOrDeleteIsSentAgain` |
 | A server of a local cluster could not restart, since an outgoing connection had its port: that machine gave those out from 16384 (torture, seed 24). | Ports are chosen below that. | seed 24, on such a machine |
 | A follower waited a whole minute to adopt a fold, though newer ones had come, and could not collect meanwhile (schedule 268372). What it waited for was not found; the horizon had passed that fold. | A rebase ends when the horizon passes its fold. | that schedule only |

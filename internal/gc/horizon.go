@@ -112,6 +112,11 @@ func (c *collection) advanceHorizon(ctx context.Context, limit uint64) (*kept, e
 	if err := c.look(ctx); err != nil {
 		return nil, err
 	}
+	// With no horizon to commit, nothing above has shown that this collection is still the
+	// last. If another has moved the horizon on, these books no longer keep our fold's blocks.
+	if horizon, err := c.books.Horizon(); err != nil || horizon > next.Number {
+		return nil, cmp.Or(err, error(errRevoked))
+	}
 	if c.state.Base < next.Number {
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "this server has not adopted the horizon's fold yet")
 	}
