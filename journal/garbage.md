@@ -115,3 +115,8 @@ Thirty guards were taken out one at a time, and each then failed a deterministic
 - A node that cannot be read stops every collection that reaches it, before anything is deleted. The
   bucket then grows until the damage is repaired, or the damaged directory is deleted and has expired.
 - Packs that are small but full are not merged.
+
+## Its effect on the slowest writes
+
+Two runs of `coppice bench lab --duration 2m` side by side at e9dce62, one with `--server-flag=--gc-every=-1s`: the write p99 was 100.4 ms in both.
+With collection (5 of them) a write cost 895 bytes of metadata, and without, 811. This was not measured at the peak.

@@ -83,3 +83,9 @@ under 83 faults, of which 1,643,854 were acknowledged writes. The load and check
 - Early expiry is checked only where no clock jumps: on seeds that 3 divides. Seeds that 7 divides have two
   committers throughout. Even seeds have 5 servers.
 - `diff`, reads by time, references and byte quotas are not in the load.
+
+## The long runs
+
+At e9dce62, on 28 virtual machines of 8 cores: seeds 1 to 16 with `--duration 160s --rate 4000`, and 17 to 28 with `--duration 180s --rate 20000`,
+half of them on 5 nodes. That is 79 minutes, 2,127 faults, 54 million operations and 33.5 million acknowledged writes, with 12,505 races through
+mounts and 19,858 through S3, and no violation. The same seeds had failed twice at 796ff5e; see [bugs.md](bugs.md).
