@@ -18,9 +18,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"net"
+	"reflect"
 
-	"github.com/versity/versitygw/iamapi"
+	"github.com/gofiber/fiber/v3"
 	gateway "github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
@@ -52,27 +54,22 @@ type Config struct {
 
 // Serve runs an endpoint until the context ends, and then lets requests finish for a few seconds.
 func Serve(ctx context.Context, config Config) error {
-	address, err := choosePort(config.Listen)
-	if err != nil {
-		return err
-	}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	listening := make(chan struct{})
-	server, err := newGateway(life, config, func() { close(listening) })
+	server, err := newGateway(life, config)
 	if err != nil {
 		return err
 	}
-	failed := make(chan error, 1)
-	go func() { failed <- server.ServeMultiPort([]string{address}) }()
-	select {
-	case err := <-failed:
+	listener, err := listen(config)
+	if err != nil {
 		return err
-	case <-listening:
 	}
+	defer listener.Close()
 	if config.Ready != nil {
-		config.Ready(address)
+		config.Ready(listener.Addr().String())
 	}
+	failed := make(chan error, 1)
+	go func() { failed <- appOf(server).Listener(listener, fiber.ListenConfig{DisableStartupMessage: true}) }()
 	select {
 	case err := <-failed:
 		return err
@@ -81,21 +78,32 @@ func Serve(ctx context.Context, config Config) error {
 	}
 }
 
-func newGateway(life context.Context, config Config, onListen func()) (*gateway.S3ApiServer, error) {
+func listen(config Config) (net.Listener, error) {
+	if config.CertFile == "" && config.KeyFile == "" {
+		return net.Listen("tcp", config.Listen)
+	}
+	certificate, err := tls.LoadX509KeyPair(config.CertFile, config.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	return tls.Listen("tcp", config.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}})
+}
+
+// appOf reaches the gateway's HTTP server, which it does not export. The gateway itself takes no
+// listener and does not tell which port it got, and a port that we found free for it could be
+// taken before it binds.
+func appOf(server *gateway.S3ApiServer) *fiber.App {
+	field := reflect.ValueOf(server).Elem().FieldByName("app")
+	return reflect.NewAt(field.Type().Elem(), field.UnsafePointer()).Interface().(*fiber.App)
+}
+
+func newGateway(life context.Context, config Config) (*gateway.S3ApiServer, error) {
 	options := []gateway.Option{
 		gateway.WithQuiet(),
 		gateway.WithKeepAlive(),
 		gateway.WithConcurrencyLimiter(maxConnections, maxRequests),
 		gateway.WithMpMaxParts(maxParts),
 		gateway.WithMiddleware("/", screen),
-		gateway.WithOnListen(onListen),
-	}
-	if config.CertFile != "" || config.KeyFile != "" {
-		certificate := iamapi.NewCertStorage()
-		if err := certificate.SetCertificate(config.CertFile, config.KeyFile); err != nil {
-			return nil, err
-		}
-		options = append(options, gateway.WithTLS(certificate))
 	}
 	// Any top-level directory can be used. Only a new bucket needs a name that S3 would give.
 	utils.SetBucketNameValidationStrict(false)
@@ -104,16 +112,4 @@ func newGateway(life context.Context, config Config, onListen func()) (*gateway.
 	b := &backend{life: life, keys: config.Keys, memory: newBudget(cmp.Or(config.Memory, DefaultMemory))}
 	iam := accounts{life: life, keys: config.Keys}
 	return gateway.New(b, root, cmp.Or(config.Region, DefaultRegion), iam, nil, nil, nil, nil, options...)
-}
-
-// choosePort replaces port 0, as the gateway takes no listener and does not tell its address.
-func choosePort(address string) (string, error) {
-	if _, port, err := net.SplitHostPort(address); err != nil || port != "0" {
-		return address, err
-	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return "", err
-	}
-	return listener.Addr().String(), listener.Close()
 }
