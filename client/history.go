@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // Diff yields what differs at or beneath a path between two versions.
@@ -69,7 +70,7 @@ func (c *Client) WatchPages(ctx context.Context, path string, after uint64) iter
 					return
 				}
 			}
-			sleep(ctx, maxFailoverBackoff)
+			retry.Sleep(ctx, maxFailoverBackoff)
 		}
 	}
 }

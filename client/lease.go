@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (
@@ -61,7 +62,7 @@ func (l lease) abandon(ctx context.Context) {
 func (l lease) keep() (stop func()) {
 	ctx, cancel := context.WithCancel(l.client.link.ctx)
 	go func() {
-		for sleep(ctx, max(l.term, time.Second)/4) {
+		for retry.Sleep(ctx, max(l.term, time.Second)/4) {
 			if err := l.renew(ctx); err != nil && !api.CodeOf(err).Transient() {
 				return
 			}
@@ -142,7 +143,7 @@ func (c *Client) pinLater(version uint64) (release func()) {
 func (c *Client) pinWhile(ctx context.Context, version uint64) *Pin {
 	for {
 		pin, err := c.Pin(ctx, version)
-		if !api.CodeOf(err).Transient() || c.link.ctx.Err() != nil || !sleep(ctx, time.Second) {
+		if !api.CodeOf(err).Transient() || c.link.ctx.Err() != nil || !retry.Sleep(ctx, time.Second) {
 			return pin
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (
@@ -112,7 +113,7 @@ func (l *link) run() {
 			old = s
 		}
 		// A server that greets and then hangs up must not make us spin.
-		sleep(l.ctx, firstBackoff-time.Since(started))
+		retry.Sleep(l.ctx, firstBackoff-time.Since(started))
 		if old != nil {
 			old.awaitDoubt()
 		}
@@ -141,7 +142,7 @@ func (l *link) connect(old *session) *session {
 			}
 		}
 		wait = min(2*wait, lastGreetingWait)
-		sleep(l.ctx, pause.next(maxDialBackoff))
+		retry.Sleep(l.ctx, pause.next(maxDialBackoff))
 	}
 }
 

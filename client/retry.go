@@ -40,17 +40,6 @@ func (b *backoff) next(most time.Duration) time.Duration {
 
 func jitter(most time.Duration) time.Duration { return most/2 + rand.N(most/2) }
 
-// sleep reports whether d passed before the context ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}
-
 // retry repeats an attempt until it succeeds, fails for good, or runs out of time.
 func (l *link) retry(ctx context.Context, attempt func(context.Context, *session) *Error) error {
 	ctx, cancel := l.config.bound(ctx)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // opener starts a streaming call. It is called again after each break, and
@@ -31,7 +32,7 @@ func resume[T any](ctx context.Context, l *link, open opener[T]) iter.Seq2[*T, e
 			if failure == nil {
 				return
 			}
-			if !failure.Code.Transient() || !sleep(ctx, maxFailoverBackoff) {
+			if !failure.Code.Transient() || !retry.Sleep(ctx, maxFailoverBackoff) {
 				yield(nil, gaveUp(ctx, failure))
 				return
 			}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 	maxStoreBackoff = 500 * time.Millisecond
 	resignEvery     = 12 * time.Second // longer than a fresh object is usually hidden
 	// maxStrikes is how often an answer that is unlikely to change is tried: damage, or a refusal.
-	maxStrikes = 6
+	maxStrikes = retry.MaxDamaged
 
 	storeConnections = 512
 )
@@ -86,7 +87,7 @@ func (ts *transfers) run(ctx context.Context, t transfer) ([]byte, error) {
 		if !failure.Code.Transient() {
 			strikes++
 		}
-		if strikes == maxStrikes || time.Since(started) > storeWait+t.stall() || !sleep(ctx, pause.next(maxStoreBackoff)) {
+		if strikes == maxStrikes || time.Since(started) > storeWait+t.stall() || !retry.Sleep(ctx, pause.next(maxStoreBackoff)) {
 			if failure.Code == ErrCorrupt && strikes < maxStrikes { // it may have been damaged on the way
 				failure = api.Errorf(ErrUnavailable, "", "time ran out before a second look: %s", failure.Detail)
 			}

@@ -28,6 +28,7 @@ import (
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/replica"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // Point names a moment at which a test can stop the committer.
@@ -162,10 +163,7 @@ func (c *Committer) recover(ctx context.Context, err error) {
 	if errors.Is(err, errOutrun) {
 		pause = 400 * time.Millisecond
 	}
-	select {
-	case <-time.After(rand.N(pause)):
-	case <-ctx.Done():
-	}
+	retry.Sleep(ctx, rand.N(pause))
 }
 
 // lead runs one term, and says why it ended.

@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/planted"
 	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // maxFlights bounds the commits that are sealed but not published.
@@ -129,9 +130,7 @@ func (t *term) swing(ctx context.Context, old, next []byte) error {
 		case !bytes.Equal(now, old) || errors.Is(err, register.ErrConflict):
 			return errOutrun
 		}
-		select {
-		case <-time.After(5 * time.Millisecond):
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, 5*time.Millisecond) {
 			return context.Cause(ctx)
 		}
 	}

@@ -10,14 +10,13 @@ import (
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/objstore"
 	"github.com/coppicefs/coppice/internal/planted"
+	"github.com/coppicefs/coppice/internal/retry"
 	"github.com/coppicefs/coppice/internal/wire"
 )
 
 const (
 	// flightTime is how long one search for a block lasts. Whoever still waits then starts another.
 	flightTime = 10 * time.Second
-	// maxDamaged is how many damaged copies it takes to believe that the damage is in the store.
-	maxDamaged = 6
 	maxPause   = 400 * time.Millisecond
 )
 
@@ -81,7 +80,7 @@ func (d *Depot) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
 
 // search takes turns between memory, here and at the peers, and the store, until one has a good copy.
 func (d *Depot) search(ctx context.Context, want Want, urgent bool, accept func([]byte) bool, read func() error) error {
-	damaged := 0
+	var damage retry.Damage
 	for try := 0; ; try++ {
 		if offered := d.Offer(want); len(offered) > 0 && accept(offered) {
 			return nil
@@ -97,14 +96,10 @@ func (d *Depot) search(ctx context.Context, want Want, urgent bool, accept func(
 			if planted.On(planted.MissingIsEmpty) && want.Ref != nil {
 				return &api.Error{Code: api.Code_NOT_FOUND}
 			}
-		case errors.Is(err, api.Code_CORRUPT) && damaged < maxDamaged:
-			damaged++
-		default:
+		case !damage.Doubt(err):
 			return err
 		}
-		select {
-		case <-time.After(min(time.Duration(try)*25*time.Millisecond, maxPause)):
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, min(time.Duration(try)*25*time.Millisecond, maxPause)) {
 			return api.Errorf(api.Code_UNAVAILABLE, "", "the store does not show %s yet", d.Layout.Pack(want.Pack))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/namespace"
 	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // pieceSize is how much of a chunk is in memory at a time.
@@ -87,7 +88,7 @@ func (w *walk) chunk(key string, chunk namespace.Chunk) error {
 	if err != nil || !w.data {
 		return err
 	}
-	for range maxDamaged {
+	for range retry.MaxDamaged {
 		if hash, err := w.hash(key, int64(chunk.Size)); err != nil || hash == chunk.Hash {
 			return err
 		}

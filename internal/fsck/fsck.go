@@ -75,7 +75,7 @@ func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*
 		return err
 	}
 	release, err := c.pin(ctx)
-	for ; errors.Is(err, api.Code_EXPIRED) && pause(ctx) == nil; release, err = c.pin(ctx) {
+	for ; errors.Is(err, api.Code_EXPIRED) && pause(ctx); release, err = c.pin(ctx) {
 		c.state, c.start = c.Replica.Current(), time.Now() // history is so short that the horizon got there first
 	}
 	if err == nil { // a tree too damaged to take a write is checked without
@@ -106,7 +106,7 @@ func (c *check) awaitFold(ctx context.Context) (err error) {
 	}
 	patient, cancel := context.WithTimeout(ctx, c.patience)
 	defer cancel()
-	for changed := c.state.Root.Changed; c.state.Base < changed && pause(patient) == nil; {
+	for changed := c.state.Root.Changed; c.state.Base < changed && pause(patient); {
 		c.state = c.Replica.Current()
 	}
 	c.start = time.Now()
@@ -143,7 +143,7 @@ func (c *check) books() books.Books { return books.Open(c.Books, c.Replica.Curre
 func (c *check) latestBooks(ctx context.Context) (books.Books, error) {
 	for start := time.Now(); ; {
 		_, err := c.Replica.Latest(ctx)
-		if err == nil || time.Since(start) > c.patience || pause(ctx) != nil { // an election must not undo hours of work
+		if err == nil || time.Since(start) > c.patience || !pause(ctx) { // an election must not undo hours of work
 			return c.books(), err
 		}
 	}

@@ -12,14 +12,13 @@ import (
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (
 	// Folds write depth first, so a block's neighbours are wanted next, and packs are read a page at a time.
 	pageSize = 256 << 10
 	maxPages = 1024
-	// maxDamaged is how many damaged copies it takes to believe that the damage is in the store.
-	maxDamaged = 8
 )
 
 func damaged(format string, args ...any) error {
@@ -29,7 +28,7 @@ func damaged(format string, args ...any) error {
 // insist repeats a read of an object that was stored before a time, until it
 // succeeds or the store has had its chance. If not, the error is CORRUPT.
 func (c *check) insist(ctx context.Context, key string, stored time.Time, read func(context.Context) error) error {
-	for bad := 1; ; {
+	for damage := retry.Damage(0); ; {
 		asked := time.Now()
 		patient, cancel := context.WithTimeout(ctx, max(c.patience, DefaultPatience))
 		err := read(patient)
@@ -37,13 +36,12 @@ func (c *check) insist(ctx context.Context, key string, stored time.Time, read f
 		switch {
 		case errors.Is(err, objstore.ErrRange):
 			return damaged("%s is too short", key)
-		case errors.Is(err, api.Code_CORRUPT) && bad < maxDamaged:
-			bad++
+		case damage.Doubt(err):
 		case !errors.Is(err, objstore.ErrMissing):
 			return err
 		case asked.Sub(stored) > c.patience:
 			return damaged("%s is missing", key)
-		case pause(ctx) != nil:
+		case !pause(ctx):
 			return ctx.Err()
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // tasks runs functions side by side while the check has goroutines to spare, and
@@ -55,7 +57,7 @@ func every(ctx context.Context, interval time.Duration, do func(context.Context)
 	ctx, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		for sleep(ctx, interval) == nil {
+		for retry.Sleep(ctx, interval) {
 			do(ctx)
 		}
 	})
@@ -65,14 +67,5 @@ func every(ctx context.Context, interval time.Duration, do func(context.Context)
 	}
 }
 
-// pause waits before something is asked for again.
-func pause(ctx context.Context) error { return sleep(ctx, 250*time.Millisecond) }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
+// pause waits before something is asked for again, and reports whether the check goes on.
+func pause(ctx context.Context) bool { return retry.Sleep(ctx, 250*time.Millisecond) }

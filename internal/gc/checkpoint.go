@@ -2,14 +2,13 @@ package gc
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/retry"
 	"github.com/coppicefs/coppice/internal/wire"
 )
 
@@ -100,19 +99,18 @@ func (c *collection) readParts(ctx context.Context, refs [][]byte) (string, erro
 		if err := in.Close(); err != nil {
 			return "", err
 		}
-		for try := 1; ; try++ {
-			var part string
+		var part string
+		err := retry.WhileDamaged(func() error {
 			pack, err := c.get(ctx, ref.Pack, objstore.Range{})
 			if err == nil {
 				part, err = ref.Open(pack, 0)
 			}
-			if all.WriteString(part); err == nil {
-				break
-			}
-			if !errors.Is(err, api.Code_CORRUPT) || try == maxDamaged {
-				return "", err
-			}
+			return err
+		})
+		if err != nil {
+			return "", err
 		}
+		all.WriteString(part)
 	}
 	return all.String(), nil
 }

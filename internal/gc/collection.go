@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/retry"
 	"github.com/coppicefs/coppice/internal/tree"
 )
 
@@ -123,7 +124,7 @@ func (c *collection) look(ctx context.Context) error {
 		return nil
 	}
 	s, err := c.cfg.Latest(ctx)
-	for start := time.Now(); api.CodeOf(err).Transient() && time.Since(start) < booksPatience && sleep(ctx, showPause) == nil; {
+	for start := time.Now(); api.CodeOf(err).Transient() && time.Since(start) < booksPatience && retry.Sleep(ctx, showPause); {
 		s, err = c.cfg.Latest(ctx)
 	}
 	if err == nil {

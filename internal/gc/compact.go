@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (
@@ -164,7 +165,7 @@ func (c *collection) readSound(ctx context.Context, o *candidate) ([]byte, error
 		return data, nil
 	}
 	var last []byte
-	for range 2 * maxDamaged {
+	for range 2 * retry.MaxDamaged {
 		data, err := c.get(ctx, o.id, objstore.Range{})
 		if err != nil || uint64(len(data)) == o.row.GetSize() && bytes.Equal(data, last) {
 			return data, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // A store throttles by prefix and counts each key of a batch, and dead commits share their prefix with new ones.
@@ -96,8 +97,8 @@ func (c *collection) deleteDoomed(ctx context.Context, at Point) error {
 	doomed := c.doomed
 	c.doomed = nil
 	if !c.DryRun {
-		if err := sleep(ctx, c.cfg.slack()); err != nil {
-			return err
+		if !retry.Sleep(ctx, c.cfg.slack()) {
+			return ctx.Err()
 		}
 		c.cfg.Reach(ctx, at)
 	}

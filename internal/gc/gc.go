@@ -203,15 +203,3 @@ func (g *Collector) Switch(ctx context.Context, on bool) error {
 	_, err := g.cfg.Commit(ctx, &commit.Amendment{Change: commit.RowsOf(change)})
 	return err
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return ctx.Err()
-	}
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

@@ -11,11 +11,10 @@ import (
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/depot"
 	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (
-	// maxDamaged is how many damaged copies it takes to believe that the damage is in the store.
-	maxDamaged = 8
 	// showPatience is how long a collection waits for the store to show a pack before it is abandoned.
 	showPatience  = 2 * time.Minute
 	booksPatience = 20 * time.Second
@@ -29,8 +28,8 @@ func (c *collection) untilShown(ctx context.Context, id block.PackID, request fu
 		if err := request(key); !errors.Is(err, objstore.ErrMissing) {
 			return err
 		}
-		if err := sleep(ctx, showPause); err != nil {
-			return err
+		if !retry.Sleep(ctx, showPause) {
+			return ctx.Err()
 		}
 	}
 	return api.Errorf(api.Code_UNAVAILABLE, "", "the store does not show %s", key)

@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // ticketLife is how long a silent collector keeps routine collections elsewhere waiting.
@@ -131,7 +132,7 @@ func (t *ticket) keepAlive(ctx context.Context, every time.Duration, abandon con
 	ctx, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		for sleep(ctx, every) == nil {
+		for retry.Sleep(ctx, every) {
 			if err := t.commit(ctx, edit{}); err != nil && ctx.Err() == nil {
 				abandon(err)
 			}

@@ -3,14 +3,13 @@ package gc
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/namespace"
+	"github.com/coppicefs/coppice/internal/retry"
 	"github.com/coppicefs/coppice/internal/tree"
 )
 
@@ -170,9 +169,9 @@ func (t *tracer) tracePack(ctx context.Context, id block.PackID) error {
 
 // open decodes a node, and fetches its pack again if it came damaged.
 func (t *tracer) open(ctx context.Context, f *fetch, ref *block.Ref) (tree.Node[*namespace.Entry], error) {
-	for try := 1; ; try++ {
+	for damage := retry.Damage(0); ; {
 		node, err := namespace.NewReader(f.source).Root(tree.At[*namespace.Entry](ref))
-		if !errors.Is(err, api.Code_CORRUPT) || try == maxDamaged {
+		if !damage.Doubt(err) {
 			return node, err
 		}
 		if f.source, err = t.fetch(ctx, ref.Pack); err != nil {

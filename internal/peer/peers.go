@@ -17,6 +17,7 @@ import (
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/depot"
 	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/retry"
 	"github.com/coppicefs/coppice/internal/wire"
 )
 
@@ -119,10 +120,7 @@ func (p *Peers) follow(ctx context.Context, choose func() string, stream func(co
 				_ = stream(p.named(tenure), NewPeerClient(conn)) // whatever broke it, the cure is the same
 				conn.Close()
 			}
-			select {
-			case <-time.After(redialPause):
-			case <-tenure.Done():
-			}
+			retry.Sleep(tenure, redialPause)
 		}
 		<-tenure.Done()
 	}

@@ -5,12 +5,12 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // maxListings is how often the bucket may change before it is clear that someone is writing to it.
@@ -56,8 +56,8 @@ func settled(ctx context.Context, cfg Config) (*listing, error) {
 			return now, nil
 		}
 		cfg.Progress("waiting " + cfg.Settle.String() + " to see whether the listing has settled")
-		if err := sleep(ctx, cfg.Settle); err != nil {
-			return nil, err
+		if !retry.Sleep(ctx, cfg.Settle) {
+			return nil, ctx.Err()
 		}
 		last = now
 	}
@@ -102,13 +102,4 @@ func onlyTree(ctx context.Context, store objstore.Store) (block.Layout, error) {
 		return "", api.Errorf(api.Code_INVALID, "", "the bucket holds several trees, so say which: %s", strings.Join(trees, ", "))
 	}
 	return block.Layout(strings.Join(trees, "")), nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

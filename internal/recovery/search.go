@@ -14,14 +14,13 @@ import (
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/commit"
 	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (
 	// readAhead is how many commits are read at a time.
 	readAhead = 32
-	// maxDamaged is how many damaged copies it takes to believe that the damage is in the store.
-	maxDamaged = 8
-	showPause  = 250 * time.Millisecond
+	showPause = 250 * time.Millisecond
 )
 
 // header is what the search needs of a commit.
@@ -120,7 +119,7 @@ func (s *search) header(ctx context.Context, id chain.ID) (*header, error) {
 func (s *search) read(ctx context.Context, id chain.ID) (*header, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(s.patience, DefaultSettle))
 	defer cancel()
-	for range maxDamaged {
+	for range retry.MaxDamaged {
 		pack, err := getShown(ctx, s.store, s.log.tree.Pack(id.Pack()))
 		if err != nil {
 			return nil, err
@@ -139,8 +138,8 @@ func getShown(ctx context.Context, store objstore.Store, key string) ([]byte, er
 		if !errors.Is(err, objstore.ErrMissing) {
 			return data, err
 		}
-		if err := sleep(ctx, showPause); err != nil {
-			return nil, fmt.Errorf("the store does not show %s: %w", key, err)
+		if !retry.Sleep(ctx, showPause) {
+			return nil, fmt.Errorf("the store does not show %s: %w", key, ctx.Err())
 		}
 	}
 }

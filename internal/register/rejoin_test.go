@@ -1,7 +1,6 @@
 package register_test
 
 import (
-	"context"
 	"fmt"
 	"path"
 	"strings"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/internal/register/registertest"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // Two of three nodes acknowledge a write. One of them returns with an older
@@ -209,17 +209,10 @@ func TestANodeWithAFullDiskStepsAside(t *testing.T) {
 
 func TestNodesThatAreSlowToAnswerStillFormAGroup(t *testing.T) {
 	play(t, 3, func(s *scenario) {
-		s.Intercept(func(registertest.Call) { sleepUnlessDone(s.t.Context(), 500*time.Millisecond) })
+		s.Intercept(func(registertest.Call) { retry.Sleep(s.t.Context(), 500*time.Millisecond) })
 		s.restartOn("b", s.Disk("b").Image())
 		s.restartOn("c", s.Disk("c").Image())
 		s.pass(20 * time.Second)
 		s.write("a")
 	})
-}
-
-func sleepUnlessDone(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

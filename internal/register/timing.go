@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // defaultTick suits machines that are a few milliseconds apart at most.
@@ -42,10 +44,5 @@ func (c clock) within(ctx context.Context, n int) (context.Context, context.Canc
 
 // sleep reports whether n ticks passed before ctx ended.
 func (c clock) sleep(ctx context.Context, n int) bool {
-	select {
-	case <-time.After(c.ticks(n)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return retry.Sleep(ctx, c.ticks(n))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // An attempt to reach a root has a time limit, since what it waits for may have
@@ -160,10 +161,7 @@ func (r *Replica) retreat(ctx context.Context, err error) {
 	if ctx.Err() == nil {
 		r.logger.Warn("cannot follow the root yet", "error", err)
 	}
-	select {
-	case <-time.After(retryPause):
-	case <-ctx.Done():
-	}
+	retry.Sleep(ctx, retryPause)
 }
 
 // follow brings current up to the target. It reports whether a committer is making offers.

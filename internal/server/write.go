@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/retry"
 	"github.com/coppicefs/coppice/internal/wire"
 )
 
@@ -88,9 +89,7 @@ func (t *tree) insist(ctx context.Context, req *commit.Request, ops ...*api.Op) 
 			}
 		case <-ctx.Done():
 		}
-		select {
-		case <-time.After(50 * time.Millisecond):
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, 50*time.Millisecond) {
 			return 0, api.Errorf(api.Code_UNKNOWN, "", "%v", ctx.Err())
 		}
 	}

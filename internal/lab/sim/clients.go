@@ -12,6 +12,7 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // clientHost is the address of all clients.
@@ -32,7 +33,7 @@ func (w *world) connectAll(ctx context.Context) (connections []*client.Client, e
 	all := w.addresses()
 	for i, m := range w.machines {
 		for !m.running().ready(ctx) && ctx.Err() == nil { // or all would settle on the first that is
-			sleep(ctx, 20*ms)
+			retry.Sleep(ctx, 20*ms)
 		}
 		c, err := w.connect(ctx, slices.Concat(all[i:], all[:i])...)
 		if err != nil {

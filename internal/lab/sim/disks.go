@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // spoiling keeps to what the register promises to survive: one empty or old disk at a time.
@@ -62,7 +63,7 @@ func (w *world) forgetfulMajority(ctx context.Context, d dice, leader *machine) 
 	w.spoil(ctx, victim, func() {
 		w.separate(members[len(majority):]...)
 		image := victim.disk.Image()
-		sleep(ctx, d.between(100*ms, 600*ms))
+		retry.Sleep(ctx, d.between(100*ms, 600*ms))
 		for _, m := range majority {
 			m.crash()
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 func (w *world) pause(ctx context.Context, _ dice, _ *machine)    { <-ctx.Done() }
@@ -121,7 +122,7 @@ func (w *world) overtake(ctx context.Context, d dice, m *machine) {
 func (w *world) keepCollecting(ctx context.Context, d dice, m *machine) {
 	for ctx.Err() == nil {
 		_ = m.collect(ctx) // it is logged, and the faults excuse it
-		sleep(ctx, d.between(100*ms, time.Second))
+		retry.Sleep(ctx, d.between(100*ms, time.Second))
 	}
 }
 
@@ -134,7 +135,7 @@ func (w *world) check(ctx context.Context, _ dice, m *machine) {
 func (w *world) removeMember(ctx context.Context, d dice, m *machine) {
 	if p := w.member(ctx, d).running(); p != nil && w.removed.CompareAndSwap(nil, m) {
 		m.logger.Info("is removed", "error", p.member.Remove(ctx, m.address))
-		sleep(ctx, d.between(0, time.Second))
+		retry.Sleep(ctx, d.between(0, time.Second))
 		m.logger.Info("is added", "error", p.member.Add(ctx, m.address))
 	}
 }

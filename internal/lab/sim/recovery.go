@@ -14,6 +14,7 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/race"
 	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // callRoll demands that every machine is back at work. The load alone would not
@@ -71,7 +72,7 @@ func insist(ctx context.Context, call func() error) error {
 		if err := call(); !api.CodeOf(err).Transient() || ctx.Err() != nil {
 			return err
 		}
-		sleep(ctx, 100*ms)
+		retry.Sleep(ctx, 100*ms)
 	}
 }
 
@@ -127,7 +128,7 @@ func (w *world) tidyUp(ctx context.Context) error {
 			return fmt.Errorf("%w; still there: %v", err, left)
 		}
 		left = slices.DeleteFunc(left, func(key string) bool { return w.store.Usage(key).Objects == 0 })
-		sleep(ctx, w.history)
+		retry.Sleep(ctx, w.history)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // A fault is a way to choose a machine, and something to do to it.
@@ -98,7 +99,7 @@ func (w *world) inflict(ctx context.Context) {
 func (w *world) deal(ctx context.Context, b blow) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	sleep(ctx, b.at)
+	retry.Sleep(ctx, b.at)
 	victim := b.aim(w, ctx, b.dice)
 	if victim == nil {
 		return

@@ -150,12 +150,3 @@ func (d dice) between(least, most time.Duration) time.Duration {
 }
 
 func pick[T any](d dice, among ...T) T { return among[d.IntN(len(among))] }
-
-func sleep(ctx context.Context, d time.Duration) {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (
@@ -112,13 +113,7 @@ func (f *fault) others(but *member) []*member {
 }
 
 // wait reports whether faults go on.
-func (r *run) wait(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-r.faulty.Done():
-	}
-	return r.faulty.Err() == nil
-}
+func (r *run) wait(d time.Duration) bool { return retry.Sleep(r.faulty, d) }
 
 func (r *run) awaitVote(m *member) {
 	for r.wait(100 * time.Millisecond) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // Disk is a register's disk in memory. It outlives the processes that use it.
@@ -69,13 +70,13 @@ func (m mounted) Save(record []byte) error {
 	before, after := m.random.Int64N(int64(m.latency)+1), m.random.Int64N(int64(m.latency)+1)
 	full := m.full
 	m.mu.Unlock()
-	if !sleep(m.alive, time.Duration(before)) {
+	if !retry.Sleep(m.alive, time.Duration(before)) {
 		return m.alive.Err()
 	}
 	if full {
 		return syscall.ENOSPC
 	}
 	m.Restore(record)
-	sleep(m.alive, time.Duration(after))
+	retry.Sleep(m.alive, time.Duration(after))
 	return m.alive.Err()
 }

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // Network carries gRPC calls between hosts in memory, for any service.
@@ -97,7 +99,7 @@ func (n *Network) arrival() time.Time {
 
 // travel waits until a message is due and its route is open. It reports false if ctx ends first.
 func (n *Network) travel(ctx context.Context, r route, due time.Time) bool {
-	if !sleep(ctx, time.Until(due)) {
+	if !retry.Sleep(ctx, time.Until(due)) {
 		return false
 	}
 	n.mu.Lock()
@@ -121,16 +123,4 @@ func (n *Network) reach(address string) (*Host, func(Call)) {
 		return h, n.intercept
 	}
 	return nil, nil
-}
-
-// sleep reports whether d passed before ctx ended. It never selects on a timer
-// that has already expired: under -race, in a bubble, that can crash Go 1.26.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
