@@ -719,7 +719,7 @@ type Content struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
 	Entry   *Entry                 `protobuf:"bytes,2,opt,name=entry" json:"entry,omitempty"`
 	Data    []byte                 `protobuf:"bytes,3,opt,name=data" json:"data,omitempty"`
-	// The objects that overlap the range, up to MaxParts of them. For more, read on at this version.
+	// The first parts that overlap the range, at most MaxParts. For more, read on at this version.
 	Parts         []*Part `protobuf:"bytes,4,rep,name=parts" json:"parts,omitempty"`
 	Error         *Error  `protobuf:"bytes,5,opt,name=error" json:"error,omitempty"` // not found, or not a file, at this version
 	unknownFields protoimpl.UnknownFields
@@ -791,7 +791,7 @@ func (x *Content) GetError() *Error {
 	return nil
 }
 
-// Part is one whole object of a file. A fresh one may be missing for a while.
+// Part is what one GET fetches: a whole chunk, or a range of a Reference. A fresh one may be missing for a while.
 type Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        uint64                 `protobuf:"varint,1,opt,name=offset" json:"offset,omitempty"` // in the file

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	referencePiece = 4 << 20 // bytes in one ranged GET of a Reference
 	// A sequential reader has this much fetched ahead of it, and at least one piece.
 	aheadBytes  = 64 << 20
 	aheadPieces = 16
@@ -41,7 +40,7 @@ type pieces struct {
 	wanted int64
 
 	mu     sync.Mutex
-	parts  []*api.Part // a run of the file's objects: the latest that a server told of
+	parts  []*api.Part // a run of the file's parts: the latest that a server told of
 	cached []*piece    // the most recently wanted last
 }
 
@@ -110,12 +109,12 @@ func (ps *pieces) piece(offset int64) (*piece, error) {
 		}
 		ps.parts, part = parts, partAt(parts, offset)
 	}
-	p := ps.fetch(part, offset)
+	p := ps.fetch(part)
 	ps.cached = append(ps.cached, p)
 	return p, nil
 }
 
-// locate asks a server where the file's objects are, from the one that holds offset on.
+// locate asks a server where the file's parts are, from the one that holds offset on.
 func (ps *pieces) locate(ctx context.Context, offset int64) ([]*api.Part, error) {
 	content, err := ps.view.read(ctx, ps.path, offset)
 	if err != nil {
@@ -129,20 +128,19 @@ func (ps *pieces) locate(ctx context.Context, offset int64) ([]*api.Part, error)
 
 func partAt(parts []*api.Part, offset int64) *api.Part {
 	for _, part := range parts {
-		bounded := part.Size <= api.MaxChunk || len(part.Sha256) == 0
-		if start := int64(part.Offset); bounded && 0 <= start && start <= offset && offset-start < int64(part.Size) {
+		if start := int64(part.Offset); part.Size <= api.MaxChunk && 0 <= start && start <= offset && offset-start < int64(part.Size) {
 			return part
 		}
 	}
 	return nil
 }
 
-// fetch starts the GET of the piece of part that holds offset.
-func (ps *pieces) fetch(part *api.Part, offset int64) *piece {
+// fetch starts the GET of a part.
+func (ps *pieces) fetch(part *api.Part) *piece {
+	offset := int64(part.Offset)
 	t := transfer{method: http.MethodGet, size: int64(part.Size), signed: part.Get, sha256: part.Sha256}
 	if t.ranged() {
-		t.offset = (offset - int64(part.Offset)) / referencePiece * referencePiece
-		t.size, t.etag = min(referencePiece, t.size-t.offset), ps.entry.Reference.GetEtag()
+		t.offset, t.etag = offset, ps.entry.Reference.GetEtag()
 	}
 	t.sign = func(ctx context.Context) (*api.SignedRequest, error) {
 		parts, err := ps.locate(ctx, offset)
@@ -154,7 +152,7 @@ func (ps *pieces) fetch(part *api.Part, offset int64) *piece {
 		ps.parts = parts // if this signature had run out, so had its neighbours'
 		return partAt(parts, offset).Get, nil
 	}
-	p := &piece{offset: int64(part.Offset) + t.offset, size: t.size, done: make(chan struct{})}
+	p := &piece{offset: offset, size: t.size, done: make(chan struct{})}
 	go func() {
 		defer close(p.done)
 		p.data, p.err = ps.view.client.link.transfers.run(ps.ctx, t)

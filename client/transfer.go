@@ -156,9 +156,6 @@ func (t transfer) request(ctx context.Context) (*http.Request, error) {
 		request.Header.Set(name, value)
 	}
 	request.Host = cmp.Or(request.Header.Get("Host"), request.Host)
-	if t.ranged() {
-		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", t.offset, t.offset+t.size-1))
-	}
 	return request, nil
 }
 

@@ -53,12 +53,22 @@ func content(c *api.Content) *api.Response {
 
 // oneObject scripts a file that is one object, and grants any write.
 func oneObject(s *stage, entry *api.Entry, sum []byte) {
-	part := &api.Part{Size: entry.Size, Sha256: sum, Get: &api.SignedRequest{Url: "http://store/the-object?signature=secret"}}
+	var parts []*api.Part
+	step := entry.Size
+	if entry.Reference != nil {
+		step = 4 << 20
+	}
+	for offset := uint64(0); offset < entry.Size; offset += step {
+		size := min(step, entry.Size-offset)
+		parts = append(parts, &api.Part{Offset: offset, Size: size, Sha256: sum, Get: &api.SignedRequest{
+			Url: "http://store/the-object?signature=secret", Header: map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)},
+		}})
+	}
 	s.answer = func(_ *actor, r *api.Request) *api.Response {
 		if r.GetWrite() != nil {
 			return applied(11)
 		}
-		return content(&api.Content{Version: 7, Entry: entry, Parts: []*api.Part{part}})
+		return content(&api.Content{Version: 7, Entry: entry, Parts: parts})
 	}
 }
 

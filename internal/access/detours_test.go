@@ -173,16 +173,8 @@ func TestImportNeedsTheRightToRefer(t *testing.T) {
 
 // send makes one attempt at a write whose client and sequence are given.
 func (l lab) send(h holder, sequence uint64, text string) *api.Outcome {
-	stream, err := api.NewTreeClient(l.connect(h.Bearer())).Session(l.Context())
-	l.ok(err)
 	w := &api.Write{Client: []byte("a client's name."), Sequence: sequence, Awaited: sequence, Since: l.version(), Ops: optest.Ops("%s", text)}
-	l.ok(stream.Send(&api.Requests{Requests: []*api.Request{{Request: &api.Request_Write{Write: w}}}}))
-	for {
-		frame, err := stream.Recv()
-		if l.ok(err); len(frame.GetResponses()) > 0 {
-			return frame.GetResponses()[0].GetOutcome()
-		}
-	}
+	return l.ask(h, &api.Request{Request: &api.Request_Write{Write: w}}).GetOutcome()
 }
 
 func TestOutcomesAreATokensOwn(t *testing.T) {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"log/slog"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -200,4 +202,32 @@ func first[T any](items iter.Seq2[T, error]) error {
 		return err
 	}
 	return nil
+}
+
+// ask sends one request of a session, as a client that is not the SDK could.
+func (l lab) ask(h holder, request *api.Request) *api.Response {
+	stream, err := api.NewTreeClient(l.connect(h.Bearer())).Session(l.Context())
+	l.ok(err)
+	l.ok(stream.Send(&api.Requests{Requests: []*api.Request{request}}))
+	for {
+		frame, err := stream.Recv()
+		if l.ok(err); len(frame.GetResponses()) > 0 {
+			return frame.GetResponses()[0]
+		}
+	}
+}
+
+// fetch returns the status of a GET, and the size of its body.
+func (l lab) fetch(url string, header map[string]string) (status int, size int64) {
+	request, err := http.NewRequestWithContext(l.Context(), http.MethodGet, url, nil)
+	l.ok(err)
+	for name, value := range header {
+		request.Header.Set(name, value)
+	}
+	response, err := http.DefaultClient.Do(request)
+	l.ok(err)
+	defer response.Body.Close()
+	size, err = io.Copy(io.Discard, response.Body)
+	l.ok(err)
+	return response.StatusCode, size
 }

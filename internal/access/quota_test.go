@@ -2,13 +2,16 @@ package access_test
 
 import (
 	"errors"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
 func TestQuotaHoldsOnEveryWayIn(t *testing.T) {
@@ -86,5 +89,41 @@ func TestQuotaIsExactUnderARace(t *testing.T) {
 	usage, err := l.admin.Usage(l.Context(), "/q")
 	if l.ok(err); admitted.Load() != room || usage.Bytes != room*size || usage.Files != room {
 		l.Errorf("%d were admitted, and the totals are %+v; want %d", admitted.Load(), usage, room)
+	}
+}
+
+// A writer may lie about the size of what it uploads or refers to. It then has a file of the size that it was charged for.
+func TestAFileGivesNoMoreThanItsQuotaWasCharged(t *testing.T) {
+	const charged = 10
+	l := newLab(t)
+	l.prepare("mkdir /q; quota /q bytes=%d", 2*charged)
+	ctx, h := l.Context(), l.holder("rw:/q s3://")
+	ticket, err := h.NewTicket(ctx, time.Minute)
+	l.ok(err)
+	chunk, err := ticket.UploadChunk(ctx, make([]byte, 1<<20))
+	l.ok(err)
+	chunk.Size = charged
+	l.ok(failure(h.PutChunks(ctx, "/q/upload", ticket, []*api.Chunk{chunk}, client.PutOptions{})))
+	object := &api.Reference{Bucket: fakestore.ArchiveBucket, Key: fakestore.DefaultArchive().Key(7), Size: charged}
+	l.ok(failure(h.PutReference(ctx, "/q/reference", object, client.PutOptions{})))
+
+	for _, path := range []string{"/q/upload", "/q/reference"} {
+		read := func(offset uint64) []*api.Part {
+			request := &api.Request{Request: &api.Request_Read{Read: &api.Read{Path: path, Offset: offset, Length: 1 << 20}}}
+			return l.ask(h, request).GetContent().GetParts()
+		}
+		parts := read(0)
+		if len(parts) != 1 || len(read(charged)) != 0 {
+			l.Fatalf("%s has the parts %v, and then %v", path, parts, read(charged))
+		}
+		get := parts[0].GetGet()
+		if status, size := l.fetch(get.GetUrl(), get.GetHeader()); status != http.StatusPartialContent || size != charged {
+			l.Errorf("%s as signed: status %d, %d bytes", path, status, size)
+		}
+		for _, header := range []map[string]string{nil, {"Range": "bytes=0-"}, {"Range": "bytes=10-19"}} {
+			if status, size := l.fetch(get.GetUrl(), header); status < http.StatusBadRequest {
+				l.Errorf("%s with %v: status %d, %d bytes", path, header, status, size)
+			}
+		}
 	}
 }

@@ -55,8 +55,8 @@ type SignedRequest struct {
 type Signer interface {
 	// SignPut allows writing key with exactly the content that has this size and SHA-256.
 	SignPut(ctx context.Context, key string, size int64, sha256 [32]byte) (SignedRequest, error)
-	// SignGet allows reading any range of key.
-	SignGet(ctx context.Context, key string) (SignedRequest, error)
-	// SignForeignGet allows reading an object outside this Store, named by its bucket and full key.
-	SignForeignGet(ctx context.Context, bucket, key string) (SignedRequest, error)
+	// SignGet allows reading this range of key, and no other.
+	SignGet(ctx context.Context, key string, r Range) (SignedRequest, error)
+	// SignForeignGet is SignGet for an object outside this Store, named by its bucket and full key.
+	SignForeignGet(ctx context.Context, bucket, key string, r Range) (SignedRequest, error)
 }

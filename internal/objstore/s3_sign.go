@@ -34,17 +34,17 @@ func (s *S3) SignPut(ctx context.Context, key string, size int64, sha256 [32]byt
 }
 
 // SignGet implements Signer.
-func (s *S3) SignGet(ctx context.Context, key string) (SignedRequest, error) {
-	return s.SignForeignGet(ctx, s.bucket, s.prefix+key)
+func (s *S3) SignGet(ctx context.Context, key string, r Range) (SignedRequest, error) {
+	return s.SignForeignGet(ctx, s.bucket, s.prefix+key, r)
 }
 
 // SignForeignGet implements Signer.
-func (s *S3) SignForeignGet(ctx context.Context, bucket, key string) (SignedRequest, error) {
+func (s *S3) SignForeignGet(ctx context.Context, bucket, key string, r Range) (SignedRequest, error) {
 	if bucket == "" || key == "" || strings.Contains(bucket, "/") {
 		// A GET of the bucket itself would list it.
 		return SignedRequest{}, fmt.Errorf("sign s3://%s/%s: %w: not the name of an object", bucket, key, ErrRefused)
 	}
-	return s.presign(ctx, &http.Request{Method: http.MethodGet, Header: http.Header{}}, bucket, key, "UNSIGNED-PAYLOAD")
+	return s.presign(ctx, &http.Request{Method: http.MethodGet, Header: http.Header{"Range": {r.header()}}}, bucket, key, "UNSIGNED-PAYLOAD")
 }
 
 func (s *S3) presign(ctx context.Context, request *http.Request, bucket, key, payload string) (SignedRequest, error) {

@@ -12,19 +12,27 @@ import (
 	"github.com/coppicefs/coppice/internal/objstore"
 )
 
+const (
+	// A referenced object is read in parts of referencePart bytes, and a reader is given partsAhead at a time.
+	referencePart = 4 << 20
+	partsAhead    = 16
+)
+
 func signed(r objstore.SignedRequest) *api.SignedRequest {
 	return &api.SignedRequest{Url: r.URL, Header: r.Header}
 }
 
 // parts says where in the store the bytes of a large file are, from start up to end.
+//
+// The sizes of chunks and references are their writer's word, which a store that
+// hides new keys cannot confirm in time. So each signature is for a range within
+// that size: a file gives no more bytes than its quotas have been charged.
 func (s *Server) parts(ctx context.Context, r namespace.Reader, file *namespace.Entry, start, end uint64) ([]*api.Part, error) {
 	if start == end {
 		return nil, nil
 	}
 	if file.Form == namespace.Foreign {
-		ref := file.Reference()
-		get, err := s.cfg.Signer.SignForeignGet(ctx, ref.GetBucket(), ref.GetKey())
-		return []*api.Part{{Size: file.Size, Get: signed(get)}}, err
+		return s.referenceParts(ctx, file.Reference(), start, end)
 	}
 	list, err := r.Data(file)
 	if err != nil {
@@ -39,13 +47,29 @@ func (s *Server) parts(ctx context.Context, r namespace.Reader, file *namespace.
 	var offset uint64
 	for _, chunk := range chunks {
 		if offset < end && offset+chunk.Size > start && len(parts) < api.MaxParts {
-			get, err := s.cfg.Signer.SignGet(ctx, layout.Chunk(file.Extra.Ticket, chunk.Hash))
+			get, err := s.cfg.Signer.SignGet(ctx, layout.Chunk(file.Extra.Ticket, chunk.Hash), objstore.Range{Length: int64(chunk.Size)})
 			if err != nil {
 				return nil, err
 			}
 			parts = append(parts, &api.Part{Offset: offset, Size: chunk.Size, Sha256: chunk.Hash[:], Get: signed(get)})
 		}
 		offset += chunk.Size
+	}
+	return parts, nil
+}
+
+func (s *Server) referenceParts(ctx context.Context, ref *api.Reference, start, end uint64) (parts []*api.Part, _ error) {
+	most := partsAhead
+	if start == 0 {
+		most = 1 // many who open a large file want only its head
+	}
+	for offset := start - start%referencePart; offset < end && len(parts) < most; offset += referencePart {
+		size := min(referencePart, ref.GetSize()-offset)
+		get, err := s.cfg.Signer.SignForeignGet(ctx, ref.GetBucket(), ref.GetKey(), objstore.Range{Offset: int64(offset), Length: int64(size)})
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, &api.Part{Offset: offset, Size: size, Get: signed(get)})
 	}
 	return parts, nil
 }

@@ -31,15 +31,15 @@ type (
 	storeTransport struct{ objstore.Store }
 )
 
-func (signer) SignGet(_ context.Context, key string) (objstore.SignedRequest, error) {
+func (signer) SignGet(_ context.Context, key string, _ objstore.Range) (objstore.SignedRequest, error) {
 	return objstore.SignedRequest{URL: "http://store/" + key}, nil
 }
 
 func (s signer) SignPut(ctx context.Context, key string, _ int64, _ [32]byte) (objstore.SignedRequest, error) {
-	return s.SignGet(ctx, key)
+	return s.SignGet(ctx, key, objstore.Range{})
 }
 
-func (signer) SignForeignGet(context.Context, string, string) (objstore.SignedRequest, error) {
+func (signer) SignForeignGet(context.Context, string, string, objstore.Range) (objstore.SignedRequest, error) {
 	return objstore.SignedRequest{}, objstore.ErrRefused // the load makes no references
 }
 

@@ -30,14 +30,13 @@ func RunSigner(t *testing.T, s objstore.Store, signer objstore.Signer) {
 func checkSignedRoundTrip(ctx context.Context, signer objstore.Signer, key string) error {
 	data := content(5000)
 	put, putErr := signer.SignPut(ctx, key, int64(len(data)), sha256.Sum256(data))
-	get, getErr := signer.SignGet(ctx, key)
+	get, getErr := signer.SignGet(ctx, key, objstore.Range{Offset: 100, Length: 100})
 	if err := cmp.Or(putErr, getErr); err != nil {
 		return err
 	}
 	if _, err := send(ctx, http.MethodPut, put, data); err != nil {
 		return err
 	}
-	get.Header["Range"] = "bytes=100-199"
 	return eventually(ctx, func() error {
 		got, err := send(ctx, http.MethodGet, get, nil)
 		if err == nil && !bytes.Equal(got, data[100:200]) {
@@ -53,7 +52,7 @@ func checkForgeries(ctx context.Context, s objstore.Store, signer objstore.Signe
 	put, putErr := signer.SignPut(ctx, key, int64(len(data)), sha256.Sum256(data))
 	theirs, theirErr := signer.SignPut(ctx, key, int64(len(other)), sha256.Sum256(other))
 	short, shortErr := signer.SignPut(ctx, key, 1, sha256.Sum256(data))
-	get, getErr := signer.SignGet(ctx, key)
+	get, getErr := signer.SignGet(ctx, key, objstore.Range{Length: 1})
 	if err := cmp.Or(putErr, theirErr, shortErr, getErr); err != nil {
 		return err
 	}
@@ -72,6 +71,8 @@ func checkForgeries(ctx context.Context, s objstore.Store, signer objstore.Signe
 	refuse("another size", http.MethodPut, short.URL, short.Header, data)
 	refuse("another key", http.MethodPut, strings.Replace(put.URL, key, key+"2", 1), put.Header, data)
 	refuse("a PUT with a GET's signature", http.MethodPut, get.URL, get.Header, other)
+	refuse("another range", http.MethodGet, get.URL, map[string]string{"Range": "bytes=0-1"}, nil)
+	refuse("no range", http.MethodGet, get.URL, nil, nil)
 	refuse("a DELETE with a PUT's signature", http.MethodDelete, put.URL, put.Header, data)
 	if _, err := s.Head(ctx, key); !errors.Is(err, objstore.ErrMissing) {
 		errs = append(errs, fmt.Errorf("after the forgeries, head gave %v", err))
