@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"time"
@@ -130,8 +131,9 @@ func (c Config) bound(ctx context.Context) (context.Context, context.CancelFunc)
 
 type bearer string
 
+// GetRequestMetadata escapes what no header can carry, and no token has, so that the server refuses it as any other wrong token.
 func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return map[string]string{"authorization": "Bearer " + string(b)}, nil
+	return map[string]string{"authorization": "Bearer " + url.PathEscape(string(b))}, nil
 }
 
 func (bearer) RequireTransportSecurity() bool { return false }

@@ -176,7 +176,7 @@ func TestASessionHasItsTokensRightsAndNoMore(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, wrong := range []string{"", "x", token.Bearer() + "A"} {
+	for _, wrong := range []string{"", "x", token.Bearer() + "A", token.Bearer() + "\r\nA", "\x00\xff", strings.Repeat("é", 2000)} {
 		if page := s.signIn(wrong, http.StatusForbidden).get("/browse", 200); !strings.Contains(page, `name="token"`) {
 			t.Errorf("%q got in", wrong)
 		}
