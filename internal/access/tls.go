@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"net"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -65,6 +66,10 @@ func (k *Keys) issue(usage x509.ExtKeyUsage, hosts []string) []tls.Certificate {
 	}
 	der := must(x509.CreateCertificate(rand.Reader, template, k.ca, key.Public(), k.caKey))
 	return []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}
+}
+
+func isHostname(host string) bool {
+	return host != "" && strings.Trim(strings.ToLower(host), "abcdefghijklmnopqrstuvwxyz0123456789.-") == ""
 }
 
 func (k *Keys) authority() *x509.CertPool {

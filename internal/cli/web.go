@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	_ "net/http/pprof" // adds itself to http.DefaultServeMux
+	"net/http/pprof"
 	"time"
 
 	"github.com/coppicefs/coppice/client"
@@ -19,7 +19,7 @@ import (
 // listen in, and a proxy with a certificate that browsers know can stand in front.
 func serveWeb(l net.Listener, given string, node *server.Node, cfg server.Config) (stop func()) {
 	mux := http.NewServeMux()
-	mux.Handle("/debug/", access.LoopbackOnly(http.DefaultServeMux))
+	mux.Handle("/debug/", access.LoopbackOnly(node.AdminOnly(profiles())))
 	metrics.Attach(mux, node)
 	pages := console.New(console.Config{
 		Client: client.Config{Servers: []string{cfg.Address}, TLS: cfg.Keys.ClientTLS()}, Open: cfg.Keys == nil,
@@ -43,6 +43,15 @@ func serveWeb(l net.Listener, given string, node *server.Node, cfg server.Config
 		_ = web.Close()
 		pages.Close()
 	}
+}
+
+// profiles are those of net/http/pprof, without the command line, which may hold the store's secret.
+func profiles() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
 }
 
 func hostOf(address string) string {

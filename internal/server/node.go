@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"slices"
 	"time"
 
@@ -55,7 +56,8 @@ type NodeConfig struct {
 type Node struct {
 	*Server
 	grpc        *grpc.Server
-	tokens      tokens // for the gate, which is older than the Server
+	tokens      tokens       // for the gate, which is older than the Server
+	gate        *access.Gate // nil without keys
 	runRegister func(context.Context) error
 	endBare     func()
 }
@@ -91,6 +93,14 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	return n, nil
 }
 
+// AdminOnly keeps a handler to the admin of "/", if the node asks for tokens.
+func (n *Node) AdminOnly(h http.Handler) http.Handler {
+	if n.gate == nil {
+		return h
+	}
+	return n.gate.AdminOnly(h)
+}
+
 // entrance returns the options that decide who gets in, and how. A session may
 // come as a bare stream, and then goes through the same gate as any other.
 func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
@@ -98,9 +108,9 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 		func(d grpc.StreamDesc) bool { return d.StreamName == "Session" })].Handler
 	handle := func(s grpc.ServerStream) error { return session(n.Server, s) }
 	if cfg.Keys != nil {
-		gate := access.NewGate(cfg.Keys, &n.tokens, cfg.now)
-		options, handle = gate.ServerOptions(), func(s grpc.ServerStream) error {
-			return gate.Stream(n.Server, s, &grpc.StreamServerInfo{FullMethod: api.Tree_Session_FullMethodName}, session)
+		n.gate = access.NewGate(cfg.Keys, &n.tokens, cfg.now)
+		options, handle = n.gate.ServerOptions(), func(s grpc.ServerStream) error {
+			return n.gate.Stream(n.Server, s, &grpc.StreamServerInfo{FullMethod: api.Tree_Session_FullMethodName}, session)
 		}
 	}
 	host, _, _ := net.SplitHostPort(cfg.Address)

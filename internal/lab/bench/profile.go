@@ -43,7 +43,7 @@ func (r *run) profile(ctx context.Context) error {
 		if status, _ := r.target.cluster.Status(ctx, p); status.GetCommitting() {
 			name += "-committer"
 		}
-		both(name, fetch(ctx, fmt.Sprint(url, "profile?seconds=", span.Seconds())), fetch(ctx, url+"heap"))
+		both(name, r.fetch(ctx, fmt.Sprint(url, "profile?seconds=", span.Seconds())), r.fetch(ctx, url+"heap"))
 	}
 	return g.Wait()
 }
@@ -67,7 +67,7 @@ func ownCPU(ctx context.Context, span time.Duration) func(io.Writer) error {
 	}
 }
 
-func fetch(ctx context.Context, url string) func(io.Writer) error {
+func (r *run) fetch(ctx context.Context, url string) func(io.Writer) error {
 	return func(w io.Writer) error {
 		ctx, cancel := context.WithTimeout(ctx, 3*maxProfile)
 		defer cancel()
@@ -75,6 +75,7 @@ func fetch(ctx context.Context, url string) func(io.Writer) error {
 		if err != nil {
 			return err
 		}
+		request.Header.Set("Authorization", "Bearer "+r.target.client.Token)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			return err
