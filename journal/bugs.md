@@ -44,7 +44,7 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 | With a fault every 2 s, three of four runs finished one or two collections in 150 s. Dead packs waited behind compaction, which waits for the store to show its copies, and that is where a collection was cut short. | The dead go first (30e4951). | `gc.TestTheDeadDoNotWaitForCompaction` |
 | A collector that had abandoned a collection took its own ticket for another's, and waited 15 s for it to expire. | It knows its last ticket (30e4951). | `gc.TestCollectorDoesNotWaitForItsOwnAbandonedTicket` |
 | A server whose disk was both empty and full exited at its start, and so never rejoined (seed 81, `--store calm --faults empty-disk,full-disk`). | It starts, and steps aside until it can write (ede3228). | `register.TestAnEmptyDiskLoadsEvenIfItIsFull` |
-| Two local clusters that started together chose the same port, and one took the other's server for its own. | A cluster holds its ports' numbers while it runs (86fcb2f). | `cluster.TestTwoClustersNeverChooseTheSamePort` |
+| Two local clusters that started together chose the same port, and one took the other's server for its own. | A cluster holds its ports' numbers while it runs (86fcb2f). | `ports.TestTwoClustersNeverChooseTheSamePort` |
 
 ## Found by running every test together
 

@@ -3,7 +3,6 @@ package register_test
 import (
 	"context"
 	"errors"
-	"net"
 	"strconv"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/coppicefs/coppice/internal/lab/ports"
 	"github.com/coppicefs/coppice/internal/register"
 )
 
@@ -25,9 +25,18 @@ func dialLoopback(address string) (register.Conn, error) {
 	return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 }
 
+// reserve returns an address that stays free while its process is down.
+func reserve(t testing.TB) string {
+	var reserved ports.Set
+	t.Cleanup(reserved.Release)
+	address, err := reserved.Any()
+	check(t, err)
+	return address
+}
+
 func startProcess(t testing.TB, address, dir string) *process {
 	t.Helper()
-	listener, err := net.Listen("tcp", address)
+	listener, err := ports.Listen(address)
 	check(t, err)
 	p := &process{address: listener.Addr().String(), dir: dir, server: grpc.NewServer()}
 	p.Node, err = register.Open(register.Config{Dir: dir, Address: p.address, Dial: dialLoopback})
@@ -47,7 +56,7 @@ func (p *process) kill() {
 // startProcesses returns the members of a new register that holds "0", the leader first.
 func startProcesses(t testing.TB, n int) (processes []*process, addresses []string) {
 	for range n {
-		p := startProcess(t, "127.0.0.1:0", t.TempDir())
+		p := startProcess(t, reserve(t), t.TempDir())
 		processes, addresses = append(processes, p), append(addresses, p.address)
 	}
 	check(t, register.Init(t.Context(), dialLoopback, addresses, []byte("0")))

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -48,11 +47,9 @@ type rig struct {
 func newRig(b *testing.B) *rig {
 	r := &rig{b: b, dir: b.TempDir(), processes: make(map[string]*exec.Cmd)}
 	for range 3 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		check(b, err)
-		check(b, listener.Close())
-		r.addresses = append(r.addresses, listener.Addr().String())
-		r.start(listener.Addr().String())
+		address := reserve(b)
+		r.addresses = append(r.addresses, address)
+		r.start(address)
 	}
 	check(b, register.Init(b.Context(), dialLoopback, r.addresses, []byte("0")))
 	r.remote = register.NewRemote(register.RemoteConfig{Peers: r.addresses, Dial: dialLoopback})

@@ -66,7 +66,7 @@ type Cluster struct {
 
 	mu      sync.Mutex
 	servers []*Process
-	ports   ports
+	ports   addresses
 }
 
 // Start starts a cluster, makes a tree unless the directory has one, and returns when all servers answer.
@@ -200,7 +200,7 @@ func (c *Cluster) Stop() {
 		c.store.Stop()
 	}
 	c.mu.Lock()
-	c.ports.release()
+	c.ports.Release()
 	c.mu.Unlock()
 	if c.unlock != nil {
 		c.unpublish()

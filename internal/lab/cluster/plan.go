@@ -6,21 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	mathrand "math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/coppicefs/coppice/internal/lab/ports"
 )
 
 const (
 	planFile   = "plan.json"
-	host       = "127.0.0.1"
 	maxServers = 64
-	// Free ports are sought below the range that the system gives to outgoing
-	// connections, one of which could else take a server's port while it is down.
-	// That range starts at 32768 by default, but at 16384 on some machines.
-	firstFreePort, lastFreePort = 10_000, 16_000
 )
 
 // plan is what has to stay the same from one start to the next: the register knows its members by address.
@@ -40,7 +35,7 @@ type serverPorts struct {
 }
 
 // makePlan reads the directory's plan, or begins one, and extends it to all the servers wanted.
-func makePlan(config Config, ports *ports) (p plan, err error) {
+func makePlan(config Config, free *addresses) (p plan, err error) {
 	path := filepath.Join(config.Dir, planFile)
 	if err := readJSON(path, &p); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return p, err
@@ -49,19 +44,21 @@ func makePlan(config Config, ports *ports) (p plan, err error) {
 		p = plan{StoreSecret: rand.Text()[:16], Members: members(config)}
 	}
 	p.Tokens, p.TLS = config.Tokens || config.TLS, config.TLS
-	defer func() { ports.next = 0 }()
+	defer func() { free.next = 0 }()
 	if p.Store == "" {
-		ports.next = config.Port // servers added to an old plan take any
+		free.next = config.Port // servers added to an old plan take any
+	} else {
+		free.keep(p)
 	}
 	for len(p.Servers) < config.Servers {
-		s, err := ports.forServer()
+		s, err := free.forServer()
 		if err != nil {
 			return p, err
 		}
 		p.Servers = append(p.Servers, s)
 	}
 	if p.Store == "" {
-		if p.Store, err = ports.take(); err != nil {
+		if p.Store, err = free.take(); err != nil {
 			return p, err
 		}
 	}
@@ -86,60 +83,37 @@ func members(config Config) int {
 	return 3
 }
 
-// ports hands out addresses that are free: consecutive ones from next, or any if that is 0.
-type ports struct {
+// addresses hands out reserved addresses: consecutive ones from next, or any if that is 0.
+type addresses struct {
+	ports.Set
 	next int
-	// A port is free until its server starts, and again whenever that is down. To
-	// keep other clusters from choosing it then, its number is held under UDP.
-	held []net.PacketConn
 }
 
-func (p *ports) hold(address string) error {
-	conn, err := net.ListenPacket("udp", address)
-	if err == nil {
-		p.held = append(p.held, conn)
+func (a *addresses) take() (string, error) {
+	if a.next == 0 {
+		return a.Any()
 	}
-	return err
+	address := ports.Address(a.next)
+	a.next++
+	if err := a.Reserve(address); err != nil {
+		return "", fmt.Errorf("%w (--port 0 takes any free ports)", err)
+	}
+	return address, nil
 }
 
-func (p *ports) release() {
-	for _, conn := range p.held {
-		_ = conn.Close()
-	}
-	p.held = nil
-}
-
-func (p *ports) take() (address string, err error) {
-	if p.next != 0 {
-		p.next++
-		return probe(p.next - 1)
-	}
-	for range 100 {
-		address, err = probe(firstFreePort + mathrand.IntN(lastFreePort-firstFreePort))
-		if err == nil {
-			err = p.hold(address)
-		}
-		if err == nil {
-			return address, nil
-		}
-	}
-	return "", fmt.Errorf("find a free port: %w", err)
-}
-
-func (p *ports) forServer() (s serverPorts, err error) {
-	if s.Listen, err = p.take(); err == nil {
-		s.HTTP, err = p.take()
+func (a *addresses) forServer() (s serverPorts, err error) {
+	if s.Listen, err = a.take(); err == nil {
+		s.HTTP, err = a.take()
 	}
 	return s, err
 }
 
-func probe(port int) (string, error) {
-	address := fmt.Sprintf("%s:%d", host, port)
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return "", fmt.Errorf("%w (--port 0 takes any free ports)", err)
+// keep reserves the addresses of an earlier start. If one is taken, its server will say so.
+func (a *addresses) keep(p plan) {
+	_ = a.Reserve(p.Store)
+	for _, s := range p.Servers {
+		_, _ = a.Reserve(s.Listen), a.Reserve(s.HTTP)
 	}
-	return address, listener.Close()
 }
 
 // lockDir keeps a second cluster from starting on the same directory.

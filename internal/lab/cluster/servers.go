@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -79,7 +80,8 @@ func (c *Cluster) AddFollower(ctx context.Context) (*Process, error) {
 		c.mu.Unlock()
 		return nil, err
 	}
-	name := "follower" + ports.Listen[len(host)+1:]
+	_, port, _ := strings.Cut(ports.Listen, ":")
+	name := "follower" + port
 	p := c.describeServer(name, max(len(c.servers), len(c.plan.Servers)), ports, c.front(ports.Listen))
 	c.servers = append(c.servers, p)
 	c.mu.Unlock()

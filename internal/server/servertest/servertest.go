@@ -14,6 +14,7 @@ import (
 	"github.com/coppicefs/coppice/internal/access"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
+	"github.com/coppicefs/coppice/internal/lab/ports"
 	"github.com/coppicefs/coppice/internal/server"
 )
 
@@ -25,6 +26,7 @@ type Cluster struct {
 	Admin     string       // the first token, if there are keys
 	t         testing.TB
 	nodes     []*node
+	ports     ports.Set
 }
 
 type node struct {
@@ -57,9 +59,10 @@ func Start(t testing.TB, n int, options ...Option) *Cluster {
 func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *Cluster {
 	t.Helper()
 	c := &Cluster{Store: fakestoretest.Start(t, faults), t: t}
+	t.Cleanup(c.ports.Release)
 	var listeners []net.Listener
 	for range n {
-		l := c.listen("127.0.0.1:0")
+		l := c.listenAnywhere()
 		listeners, c.Addresses = append(listeners, l), append(c.Addresses, l.Addr().String())
 	}
 	for i, l := range listeners {
@@ -89,7 +92,7 @@ func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *C
 
 // AddServer starts one more server like the first, blank and not yet a member, and returns its index.
 func (c *Cluster) AddServer() int {
-	i, l, cfg := len(c.nodes), c.listen("127.0.0.1:0"), c.nodes[0].cfg
+	i, l, cfg := len(c.nodes), c.listenAnywhere(), c.nodes[0].cfg
 	cfg.Address, cfg.Dir, cfg.Peers = l.Addr().String(), c.t.TempDir(), slices.Clone(c.Addresses)
 	c.nodes, c.Addresses = append(c.nodes, &node{cfg: cfg}), append(c.Addresses, cfg.Address)
 	c.serve(i, l)
@@ -97,8 +100,17 @@ func (c *Cluster) AddServer() int {
 	return i
 }
 
+// listenAnywhere listens on a port that stays the cluster's while its server is down.
+func (c *Cluster) listenAnywhere() net.Listener {
+	address, err := c.ports.Any()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return c.listen(address)
+}
+
 func (c *Cluster) listen(address string) net.Listener {
-	l, err := net.Listen("tcp", address)
+	l, err := ports.Listen(address)
 	if err != nil {
 		c.t.Fatal(err)
 	}
