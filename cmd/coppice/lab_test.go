@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -148,6 +149,24 @@ func TestDev(t *testing.T) {
 	}
 }
 
+// checkProfiles asks from loopback, as a proxy on the server's machine would.
+func checkProfiles(t *testing.T, site, admin string) {
+	for _, c := range []struct {
+		name, token string
+		status      int
+	}{{"heap", "", http.StatusForbidden}, {"heap", admin, http.StatusOK}, {"cmdline", admin, http.StatusNotFound}} {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, site+"/debug/pprof/"+c.name, nil)
+		request.Header.Set("Authorization", "Bearer "+c.token)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Body.Close(); response.StatusCode != c.status {
+			t.Errorf("%s: %s, want %d", c.name, response.Status, c.status)
+		}
+	}
+}
+
 func TestDevWithTLSKeepsItsSecrets(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
@@ -156,6 +175,8 @@ func TestDevWithTLSKeepsItsSecrets(t *testing.T) {
 	checkReport(t, output(t, client+`"$0" bench moves --duration 1s`+smallBench))
 	output(t, client+`COPPICE_TOKEN=${COPPICE_TOKEN}X "$0" ls / 2>`+dir+`/client.log; test $? = 9`)
 	output(t, client+`COPPICE_CA= "$0" ls --timeout 200ms / 2>>`+dir+`/client.log; test $? = 7`)
+	web := strings.Fields(string(output(t, client+`echo $COPPICE_CONSOLE $COPPICE_TOKEN`)))
+	checkProfiles(t, web[0], web[1])
 	secrets := strings.Fields(string(output(t, client+`echo $AWS_SECRET_ACCESS_KEY; "$0" token create --allow read:/ a | cut -d: -f2
 		cat `+dir+`/keys/store.secret; echo; sed -n '/KEY-/,$p' `+dir+`/keys/server.key | grep -E '^[^-]{20}'`)))
 	_, _ = dev.Process.Signal(syscall.SIGTERM), dev.Wait()
