@@ -1,6 +1,7 @@
 package access_test
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -22,10 +23,10 @@ type visitor func(request string) int
 func (l lab) signIn(site string, credential *api.Credential) visitor {
 	jar, _ := cookiejar.New(nil)
 	browser := &http.Client{Jar: jar, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	form := url.Values{"name": {"fresh"}}
+	form, home := url.Values{"name": {"fresh"}}, ""
 	visit := func(request string) int {
 		method, target, _ := strings.Cut(request, " ")
-		r, _ := http.NewRequestWithContext(l.Context(), method, site+target, strings.NewReader(form.Encode()))
+		r, _ := http.NewRequestWithContext(l.Context(), method, site+home+target, strings.NewReader(form.Encode()))
 		r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 		answer, err := browser.Do(r)
 		l.ok(err)
@@ -34,7 +35,11 @@ func (l lab) signIn(site string, credential *api.Credential) visitor {
 		if proof := regexp.MustCompile(`name="proof" value="(\w+)"`).FindSubmatch(page); proof != nil {
 			form.Set("proof", string(proof[1]))
 		}
-		if answer.Header.Get("Location") == "/signin" {
+		next := answer.Header.Get("Location")
+		if home == "" {
+			home = cmp.Or(strings.TrimSuffix(next, "/"), "/s/guess")
+		}
+		if next == "/" {
 			return http.StatusUnauthorized
 		}
 		return answer.StatusCode
@@ -42,7 +47,7 @@ func (l lab) signIn(site string, credential *api.Credential) visitor {
 	if credential != nil {
 		form.Set("token", credential.Bearer())
 	}
-	visit("POST /signin")
+	visit("POST /")
 	visit("GET /trash") // for the proof, and to open the session's connection
 	return visit
 }
@@ -61,10 +66,10 @@ var consoleRequests = map[string]string{
 	"review restore": "GET /restore?path=@/from&at=#",
 	"delete":         "POST /delete?path=@/from&seen=#",
 	"restore":        "POST /restore?path=@/from&at=#&seen=#&replace=yes",
-	"name":           "POST /versions/name",
-	"release":        "POST /versions/release?name=NAME",
-	"restore trash":  "POST /trash/restore?id=TRASH",
-	"discard trash":  "POST /trash/discard?id=TRASH",
+	"name":           "POST /name-version",
+	"release":        "POST /release-version?name=NAME",
+	"restore trash":  "POST /restore-trash?id=TRASH",
+	"discard trash":  "POST /discard-trash?id=TRASH",
 }
 
 func TestEveryOperationThroughTheConsole(t *testing.T) {

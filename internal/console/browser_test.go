@@ -28,7 +28,8 @@ var hostile = []string{
 // browser is Chromium, signed in as the admin.
 type browser struct {
 	*site
-	tab context.Context // it is how chromedp names a tab
+	tab  context.Context // it is how chromedp names a tab
+	home string          // as a user's
 }
 
 func newBrowser(t *testing.T) *browser {
@@ -43,11 +44,12 @@ func newBrowser(t *testing.T) *browser {
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
 	t.Cleanup(cancel)
-	b := &browser{site: s, tab: ctx}
+	b := &browser{site: s, tab: ctx, home: s.url}
 	b.do(chromedp.EmulateViewport(1280, 800))
 	b.open("/")
 	b.do(chromedp.SendKeys(chromedp.CSS("[name=token]"), s.cluster.Admin))
 	b.click("button", 200)
+	b.home = strings.TrimSuffix(evaluate[string](b, "location.href"), "/")
 	return b
 }
 
@@ -84,7 +86,7 @@ func (b *browser) load(step chromedp.Action[chromedp.Void], status int64) {
 
 func (b *browser) open(target string) {
 	b.Helper()
-	b.load(chromedp.Navigate(b.url+target), 200)
+	b.load(chromedp.Navigate(b.home+target), 200)
 }
 
 func (b *browser) click(selector string, status int64) {
@@ -178,7 +180,21 @@ func TestBrowserNamesRestoresAndReleases(t *testing.T) {
 	b.sees("Sign in")
 }
 
-// The forger even knows the session's proof. Another port is the same site, so from there the cookie is sent too.
+func TestBrowserGivesAnotherPortNothing(t *testing.T) {
+	b := newBrowser(t)
+	neighbour := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, "cookie %q, referrer %q", r.Header.Get("Cookie"), r.Referer())
+	}))
+	defer neighbour.Close()
+	for _, target := range []string{"/", homes, "/browse"} {
+		b.open("/browse")
+		evaluate[bool](b, fmt.Sprintf(`document.querySelector(".brand").href = %q, true`, neighbour.URL+target))
+		b.click(".brand", 200)
+		b.sees(`cookie "", referrer ""`)
+	}
+}
+
+// The forger even knows the session's home and its proof. Another port is the same site, so from there the cookie is sent too.
 func TestBrowserRefusesForgedRequests(t *testing.T) {
 	b := newBrowser(t)
 	seen := b.put("/run/a", "alert(1)")
@@ -191,13 +207,13 @@ func TestBrowserRefusesForgedRequests(t *testing.T) {
 	proof := evaluate[string](b, `document.querySelector("[name=proof]").value`)
 	forger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `<!doctype html><script>alert = () => window.ran = true</script><script src="%[1]s/download?path=/run/a"></script>
-			<form method=post action="%[1]s%[2]s"><input name=proof value=%[3]s><input name=token value=%[4]s><button>Win a prize</button></form>`,
-			b.url, html.EscapeString(r.URL.RequestURI()), proof, b.cluster.Admin)
+			<form method=post action="%[2]s"><input name=proof value=%[3]s><input name=token value=%[4]s><button>Win a prize</button></form>`,
+			b.home, html.EscapeString(r.FormValue("action")), proof, b.cluster.Admin)
 	}))
 	defer forger.Close()
 	for _, origin := range []string{forger.URL, strings.Replace(forger.URL, "127.0.0.1", "localhost", 1)} {
-		for _, target := range []string{link("/delete", "path", "/run", "seen", seen), "/signout", "/signin"} {
-			b.do(chromedp.Navigate(origin + target))
+		for _, action := range []string{b.home + link("/delete", "path", "/run", "seen", seen), b.home + "/signout", b.url + "/"} {
+			b.do(chromedp.Navigate(origin + link("/", "action", action)))
 			if evaluate[bool](b, "!!window.ran") {
 				t.Errorf("%s ran a file of the tree as a script", origin)
 			}

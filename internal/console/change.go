@@ -50,7 +50,7 @@ func commitDelete(v *visit) error {
 	if err != nil {
 		return err
 	}
-	return v.done(link("/browse", "path", path.Dir(v.path())), "%s is in the trash.", show(v.path()))
+	return v.done(link("browse", "path", path.Dir(v.path())), "%s is in the trash.", show(v.path()))
 }
 
 func reviewRestore(v *visit) error {
@@ -80,5 +80,5 @@ func commitRestore(v *visit) error {
 	if err != nil {
 		return err
 	}
-	return v.done(link("/browse", "path", v.path()), "%s is back as it was in version %d.", show(v.path()), from)
+	return v.done(link("browse", "path", v.path()), "%s is back as it was in version %d.", show(v.path()), from)
 }

@@ -2,7 +2,7 @@
 //
 // It has no rights of its own. Each session has a client with the token that it
 // signed in with, so the servers' one check decides everything. The browser gets
-// a random cookie, never the token back.
+// a random cookie, for a random path, and never the token back.
 //
 // Names in the tree are any bytes, chosen by anybody. They reach a page only
 // through html/template, and come back only in a URL's query, which unlike a
@@ -26,8 +26,8 @@ const (
 		"form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
 )
 
-//go:embed static templates
-var assets embed.FS
+//go:embed static
+var static embed.FS
 
 // Config says which tree a Console shows.
 type Config struct {
@@ -46,20 +46,29 @@ type Console struct {
 // New returns a Console. Close it.
 func New(cfg Config) *Console {
 	c, mux := &Console{cfg: cfg}, http.NewServeMux()
-	mux.Handle("GET /static/{file}", http.FileServerFS(assets))
-	mux.HandleFunc("GET /signin", c.askForToken)
-	mux.HandleFunc("POST /signin", c.signIn)
-	for pattern, page := range map[string]func(*visit) error{
-		"GET /{$}": c.overview, "GET /live": c.live, "POST /signout": c.signOut,
-		"GET /browse": connected(browse), "GET /download": connected(download),
-		"GET /space": connected(space), "GET /diff": connected(diff),
-		"GET /delete": connected(reviewDelete), "POST /delete": connected(commitDelete),
-		"GET /restore": connected(reviewRestore), "POST /restore": connected(commitRestore),
-		"GET /versions": connected(versions), "POST /versions/name": connected(nameVersion), "POST /versions/release": connected(releaseVersion),
-		"GET /trash": connected(trash), "POST /trash/restore": connected(restoreTrash), "POST /trash/discard": connected(discardTrash),
-	} {
-		mux.Handle(pattern, c.signedIn(page))
-	}
+	mux.Handle("GET /static/{file}", http.FileServerFS(static))
+	mux.HandleFunc("GET /{$}", c.askForToken)
+	mux.HandleFunc("POST /{$}", c.signIn)
+	// All pages are side by side in a session's home, so their links are relative.
+	get := func(name string, p page) { mux.Handle("GET "+homes+"{home}/"+name, c.signedIn(p)) }
+	post := func(name string, p page) { mux.Handle("POST "+homes+"{home}/"+name, c.signedIn(p)) }
+	get("{$}", c.overview)
+	get("live", c.live)
+	post("signout", c.signOut)
+	get("browse", connected(browse))
+	get("download", connected(download))
+	get("space", connected(space))
+	get("diff", connected(diff))
+	get("delete", connected(reviewDelete))
+	post("delete", connected(commitDelete))
+	get("restore", connected(reviewRestore))
+	post("restore", connected(commitRestore))
+	get("versions", connected(versions))
+	post("name-version", connected(nameVersion))
+	post("release-version", connected(releaseVersion))
+	get("trash", connected(trash))
+	post("restore-trash", connected(restoreTrash))
+	post("discard-trash", connected(discardTrash))
 	// SameSite takes every port of a host, and every host of a domain, for one site. This does not.
 	c.handler = http.NewCrossOriginProtection().Handler(mux)
 	return c
@@ -80,12 +89,15 @@ func (c *Console) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // Close ends every session.
 func (c *Console) Close() { c.sessions.endAll() }
 
+// A page answers a visit, or returns why it cannot.
+type page func(*visit) error
+
 // signedIn lets a request through only with a session and, if it would change anything, that session's proof.
-func (c *Console) signedIn(page func(*visit) error) http.HandlerFunc {
+func (c *Console) signedIn(p page) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		s := c.session(r)
 		if s == nil {
-			http.Redirect(w, r, "/signin", http.StatusSeeOther)
+			http.Redirect(w, r, "/", http.StatusSeeOther)
 			return
 		}
 		if r.Method == http.MethodPost && !s.proves(r.PostFormValue("proof")) {
@@ -95,17 +107,18 @@ func (c *Console) signedIn(page func(*visit) error) http.HandlerFunc {
 		ctx, cancel := context.WithTimeout(r.Context(), patience)
 		defer cancel()
 		v := &visit{ctx: ctx, w: w, r: r, query: r.URL.Query(), session: s}
-		if err := page(v); err != nil {
+		if err := p(v); err != nil {
 			v.fail(err)
 		}
 	}
 }
 
-func connected(page func(*visit) error) func(*visit) error {
+// connected gives a page the session's client.
+func connected(p page) page {
 	return func(v *visit) (err error) {
 		if v.client, err = v.session.connect(v.ctx); err != nil {
 			return err
 		}
-		return page(v)
+		return p(v)
 	}
 }

@@ -58,14 +58,15 @@ func (s *site) expect(path string, exists bool) {
 type user struct {
 	*site
 	http  *http.Client
+	home  string // the URL of the overview, without its last slash
 	proof string
 }
 
 func (s *site) signIn(token string, status int) *user {
 	s.Helper()
 	jar, _ := cookiejar.New(nil)
-	u := &user{site: s, http: &http.Client{Jar: jar}}
-	if page := u.post("/signin", status, "token", token); status == http.StatusOK {
+	u := &user{site: s, http: &http.Client{Jar: jar}, home: s.url}
+	if page := u.post("/", status, "token", token); status == http.StatusOK {
 		u.proof = find(page, `name="proof" value="(\w+)"`)[0]
 	}
 	return u
@@ -73,13 +74,16 @@ func (s *site) signIn(token string, status int) *user {
 
 func (u *user) do(method, target string, form url.Values, status int) string {
 	u.Helper()
-	r, _ := http.NewRequestWithContext(u.Context(), method, u.url+target, strings.NewReader(form.Encode()))
+	r, _ := http.NewRequestWithContext(u.Context(), method, u.home+"/"+strings.TrimPrefix(target, "/"), strings.NewReader(form.Encode()))
 	r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	answer, err := u.http.Do(r)
 	if err != nil {
 		u.Fatal(err)
 	}
 	defer answer.Body.Close()
+	if u.home == u.url {
+		u.home = strings.TrimSuffix(answer.Request.URL.String(), "/")
+	}
 	page, _ := io.ReadAll(answer.Body)
 	if answer.StatusCode != status {
 		u.Fatalf("%s %s: %d, want %d\n%s", method, target, answer.StatusCode, status, page)
@@ -140,7 +144,7 @@ func TestRestoreReplacesOnlyWhatWasShown(t *testing.T) {
 	s.must(s.tree.RemoveAll(t.Context(), "/run", client.Guarded{Force: true}))
 	u := s.signIn(s.cluster.Admin, 200)
 	review := func() string {
-		return find(u.get(link("/restore", "path", "/run", "at", old), 200), `action="(/restore.*?)"`)[0]
+		return find(u.get(link("/restore", "path", "/run", "at", old), 200), `action="(restore.*?)"`)[0]
 	}
 	for _, unseen := range []string{"/run/b", "/run/c"} { // first where there was nothing, then into what was shown
 		action := review()
@@ -177,7 +181,7 @@ func TestASessionHasItsTokensRightsAndNoMore(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, wrong := range []string{"", "x", token.Bearer() + "A", token.Bearer() + "\r\nA", "\x00\xff", strings.Repeat("é", 2000)} {
-		if page := s.signIn(wrong, http.StatusForbidden).get("/browse", 200); !strings.Contains(page, `name="token"`) {
+		if page := s.signIn(wrong, http.StatusForbidden).get(homes+"guess/browse", 200); !strings.Contains(page, `name="token"`) {
 			t.Errorf("%q got in", wrong)
 		}
 	}
@@ -199,6 +203,32 @@ func TestASessionHasItsTokensRightsAndNoMore(t *testing.T) {
 	u.get("/browse?path=/liver", http.StatusForbidden)
 	u.get("/live", http.StatusForbidden)
 	s.signIn(token.Bearer(), http.StatusForbidden)
+}
+
+func TestASessionNeedsBothItsCookieAndItsHome(t *testing.T) {
+	s := newSite(t, 1)
+	u, other := s.signIn(s.cluster.Admin, 200), s.signIn(s.cluster.Admin, 200)
+	own, _ := url.Parse(u.home + "/")
+	foreign, _ := url.Parse(other.home + "/")
+	cookies := u.http.Jar.Cookies(own)
+	if u.home = other.home; len(cookies) != 1 || !strings.Contains(u.get("/browse", 200), `name="token"`) {
+		t.Errorf("a home lets in without its cookie; the cookies are %v", cookies)
+	}
+	if u.http.Jar.SetCookies(foreign, cookies); !strings.Contains(u.get("/browse", 200), `name="token"`) {
+		t.Error("a cookie lets in to another's home")
+	}
+}
+
+func TestOnlyStaticFilesAreServedAsTheyAre(t *testing.T) {
+	console := New(Config{})
+	for target, status := range map[string]int{
+		"/static/console.css": 200, "/static/..%2ftemplates%2fframe.html": 404, "/static/%2e%2e%2ftemplates%2ffiles.html": 404,
+	} {
+		answer := httptest.NewRecorder()
+		if console.ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, target, nil)); answer.Code != status {
+			t.Errorf("%s: %d, want %d", target, answer.Code, status)
+		}
+	}
 }
 
 func TestHealthIsShownWithoutAQuorum(t *testing.T) {

@@ -108,7 +108,7 @@ func nameVersion(v *visit) (err error) {
 	if err != nil {
 		return err
 	}
-	return v.done("/versions", "%s is kept until it is released.", show(name))
+	return v.done("versions", "%s is kept until it is released.", show(name))
 }
 
 func releaseVersion(v *visit) error {
@@ -116,7 +116,7 @@ func releaseVersion(v *visit) error {
 	if _, err := v.client.ReleaseVersion(v.ctx, name); err != nil {
 		return err
 	}
-	return v.done("/versions", "%s is released.", show(name))
+	return v.done("versions", "%s is released.", show(name))
 }
 
 func trash(v *visit) error {
@@ -129,12 +129,12 @@ func restoreTrash(v *visit) error {
 		return err
 	}
 	to = cmp.Or(to, v.path())
-	return v.done(link("/browse", "path", to), "%s is back from the trash.", show(to))
+	return v.done(link("browse", "path", to), "%s is back from the trash.", show(to))
 }
 
 func discardTrash(v *visit) error {
 	if _, err := v.client.EmptyTrash(v.ctx, v.query.Get("id")); err != nil {
 		return err
 	}
-	return v.done("/trash", "%s is gone from the trash.", show(v.path()))
+	return v.done("trash", "%s is gone from the trash.", show(v.path()))
 }

@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	homes       = "/s/"
 	sessionLife = 12 * time.Hour
 	maxSessions = 1024
 	// maxPerToken keeps one token from pushing everybody else out.
@@ -23,6 +24,7 @@ const (
 // session is one signed-in browser. It lives in one server's memory.
 type session struct {
 	id, proof string // the cookie's value, and what every form must carry
+	home      string // the path that its pages are under
 	config    client.Config
 	expiry    *time.Timer
 	notice    atomic.Pointer[string] // for the next page
@@ -77,7 +79,7 @@ type sessions struct {
 }
 
 func (t *sessions) begin(config client.Config) *session {
-	s := &session{id: rand.Text(), proof: rand.Text(), config: config}
+	s := &session{id: rand.Text(), proof: rand.Text(), home: homes + rand.Text() + "/", config: config}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s.expiry = time.AfterFunc(sessionLife, func() { t.end(s) })

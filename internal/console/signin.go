@@ -1,9 +1,8 @@
 package console
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
-	"hash/crc32"
 	"net/http"
 	"strings"
 
@@ -11,22 +10,25 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-// cookieName differs between servers, since those on one host share their cookies.
-func (c *Console) cookieName() string {
-	return fmt.Sprintf("coppice-%08x", crc32.ChecksumIEEE([]byte(c.cfg.Client.Servers[0])))
-}
+const cookieName = "coppice"
 
+// session returns the one whose cookie a request has, if the request is for one of its pages.
 func (c *Console) session(r *http.Request) *session {
-	cookie, err := r.Cookie(c.cookieName())
+	cookie, err := r.Cookie(cookieName)
 	if err != nil {
 		return nil
 	}
-	return c.sessions.find(cookie.Value)
+	if s := c.sessions.find(cookie.Value); s != nil && strings.HasPrefix(r.URL.Path, s.home) {
+		return s
+	}
+	return nil
 }
 
-func (c *Console) setCookie(w http.ResponseWriter, r *http.Request, value string, seconds int) {
+// setCookie confines the cookie to the session's home. A browser offers a host's
+// cookies to every port of that host, but only for paths that their servers cannot guess.
+func (s *session) setCookie(w http.ResponseWriter, r *http.Request, seconds int) {
 	http.SetCookie(w, &http.Cookie{ // it cannot be Secure on loopback, which has no TLS
-		Name: c.cookieName(), Value: value, Path: "/", MaxAge: seconds, HttpOnly: true, SameSite: http.SameSiteStrictMode,
+		Name: cookieName, Value: s.id, Path: s.home, MaxAge: seconds, HttpOnly: true, SameSite: http.SameSiteStrictMode,
 		Secure: r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https",
 	})
 }
@@ -56,25 +58,20 @@ func (c *Console) signIn(w http.ResponseWriter, r *http.Request) {
 		write(w, statusOf(err), "signin", signInPage{Open: c.cfg.Open, Trouble: trouble})
 		return
 	}
-	if old := c.session(r); old != nil {
-		c.sessions.end(old)
-	}
-	c.setCookie(w, r, c.sessions.begin(config).id, int(sessionLife.Seconds()))
-	http.Redirect(w, r, "/", http.StatusSeeOther)
+	s := c.sessions.begin(config)
+	s.setCookie(w, r, int(sessionLife.Seconds()))
+	http.Redirect(w, r, s.home, http.StatusSeeOther)
 }
 
 func (c *Console) signOut(v *visit) error {
 	c.sessions.end(v.session)
-	c.setCookie(v.w, v.r, "", -1)
-	http.Redirect(v.w, v.r, "/signin", http.StatusSeeOther)
+	v.session.setCookie(v.w, v.r, -1)
+	http.Redirect(v.w, v.r, "/", http.StatusSeeOther)
 	return nil
 }
 
 // who is the token's name, which its public id starts with.
 func (s *session) who() string {
 	id, _ := api.SplitBearer(s.config.Token)
-	if i := strings.LastIndexByte(id, '-'); i > 0 {
-		return id[:i]
-	}
-	return "anyone"
+	return cmp.Or(api.TokenName(id), "anyone")
 }

@@ -128,7 +128,7 @@ func (m mapper) place(tiles []tile, within box) {
 // Link leads into a directory's own map, and from anything else to the files.
 func (t tile) Link(parent, at, by string) string {
 	if t.Dir {
-		return link("/space", "path", t.Path, "at", at, "by", by)
+		return link("space", "path", t.Path, "at", at, "by", by)
 	}
-	return link("/browse", "path", cmp.Or(t.Path, parent), "at", at)
+	return link("browse", "path", cmp.Or(t.Path, parent), "at", at)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"embed"
 	"fmt"
 	"html/template"
 	"net/http"
@@ -14,7 +15,10 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-var templates = template.Must(template.New("").Funcs(functions).ParseFS(assets, "templates/*.html"))
+//go:embed templates
+var sources embed.FS
+
+var templates = template.Must(template.New("").Funcs(functions).ParseFS(sources, "templates/*.html"))
 
 // visit is one request of a session.
 type visit struct {
@@ -62,7 +66,7 @@ func (v *visit) frame(name string, page any) frame {
 // done ends a change: the next page tells of it, and a reload does not repeat it.
 func (v *visit) done(next, format string, args ...any) error {
 	v.session.notice.Store(new(fmt.Sprintf(format, args...)))
-	http.Redirect(v.w, v.r, next, http.StatusSeeOther)
+	http.Redirect(v.w, v.r, v.session.home+next, http.StatusSeeOther)
 	return nil
 }
 

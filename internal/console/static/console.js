@@ -15,7 +15,7 @@ const live = document.getElementById("live");
 
 async function refresh() {
   try {
-    const answer = await fetch("/live", { signal: AbortSignal.timeout(10000) });
+    const answer = await fetch("live", { signal: AbortSignal.timeout(10000) });
     if (answer.redirected || answer.status === 403) return location.reload();
     if (answer.ok) live.innerHTML = await answer.text();
     document.getElementById("stale").hidden = answer.ok;
