@@ -54,6 +54,9 @@ const (
 	BeforeFinish    Point = "before-finish"
 )
 
+// DefaultRate is the bytes a second that a collection may move. Tracing that many takes about a core.
+const DefaultRate = 128 << 20
+
 // Options tune a Collector. No answer depends on them, and zero means the default.
 type Options struct {
 	Every time.Duration // between routine collections; negative for none
@@ -78,7 +81,7 @@ type Config struct {
 
 func (c Config) withDefaults() Config {
 	c.Every = cmp.Or(c.Every, min(max(min(c.History, c.Trash)/2, 500*time.Millisecond), time.Hour))
-	c.Rate = cmp.Or(c.Rate, 128<<20)
+	c.Rate = cmp.Or(c.Rate, DefaultRate)
 	if c.Now == nil {
 		c.Now = time.Now
 	}
@@ -122,7 +125,7 @@ func New(cfg Config) *Collector {
 		bytes:      rate.NewLimiter(rate.Limit(cfg.Rate), 2*block.PackSize),
 		deletes:    rate.NewLimiter(deletesPerSecond, deleteBatch),
 		renewEvery: cfg.ticketLife() / 3,
-		saveEvery:  2 * time.Minute,
+		saveEvery:  time.Minute,
 		turn:       make(chan struct{}, 1),
 		cursors:    map[string]string{},
 	}

@@ -9,13 +9,11 @@ import (
 
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/namespace"
-	"github.com/coppicefs/coppice/internal/retry"
-	"github.com/coppicefs/coppice/internal/tree"
 )
 
 const (
-	// readAhead is how many packs a trace has on their way from the store.
-	readAhead = 16
+	// readAhead is how many packs a trace reads and surveys at a time.
+	readAhead = 32
 	// maxFrontier is how many nodes may wait for their packs, at about 100 bytes each.
 	maxFrontier = 2 << 20
 )
@@ -27,6 +25,9 @@ const (
 // children, so taking the newest pack first means that each is read once, with
 // all that points into it known. If that lets the frontier outgrow its bound,
 // the oldest goes first instead, which drains it at the price of second reads.
+//
+// The packs that are next in line are read and surveyed side by side, from the
+// nodes known to be wanted by then. Only marking is done one pack at a time.
 type tracer struct {
 	from  uint64
 	limit int // of the frontier
@@ -37,21 +38,15 @@ type tracer struct {
 	frontier map[block.PackID]map[uint32]block.Ref
 	order    []block.PackID // the frontier's packs, oldest first
 	waiting  int            // the frontier's nodes
-	fetches  map[block.PackID]*fetch
+	surveys  map[block.PackID]*survey
 
 	blocks, bytes uint64
-}
-
-type fetch struct {
-	done   chan struct{}
-	source block.Source
-	err    error
 }
 
 func newTracer(from uint64, read func(context.Context, block.PackID) (block.Source, error)) *tracer {
 	return &tracer{
 		from: from, limit: maxFrontier, fetch: read,
-		live: map[block.PackID]extents{}, frontier: map[block.PackID]map[uint32]block.Ref{}, fetches: map[block.PackID]*fetch{},
+		live: map[block.PackID]extents{}, frontier: map[block.PackID]map[uint32]block.Ref{}, surveys: map[block.PackID]*survey{},
 	}
 }
 
@@ -60,21 +55,25 @@ func comparePacks(a, b block.PackID) int {
 }
 
 // root marks a folded entry, and queues what lies beneath it.
-func (t *tracer) root(e *namespace.Entry) { t.entry(e, t.queue) }
+func (t *tracer) root(e *namespace.Entry) {
+	var found references
+	found.note(e, t.queue)
+	t.mark(found)
+}
 
-func (t *tracer) entry(e *namespace.Entry, descend func(*block.Ref)) {
-	if ref := e.Children.Ref(); ref != nil {
-		descend(ref)
+func (t *tracer) mark(found references) {
+	for _, ticket := range found.uploads {
+		t.uploads.mark(ticket)
 	}
-	if e.Form == namespace.Chunked {
-		t.uploads.mark(e.Extra.Ticket)
-	}
-	if body := e.Body; body != nil && body.Pack.Number >= t.from {
-		x := t.live[body.Pack].add(extentOf(body))
-		if len(x) >= 2*maxExtents {
-			x = x.tidy().coarsen(maxExtents)
+	for pack, bodies := range found.bodies {
+		if pack.Number < t.from {
+			continue
 		}
-		t.live[body.Pack] = x
+		x := append(t.live[pack], bodies...)
+		if len(x) >= 2*maxExtents {
+			x = slices.Clone(x.tidy().coarsen(maxExtents))
+		}
+		t.live[pack] = x
 	}
 }
 
@@ -106,13 +105,10 @@ func (t *tracer) run(ctx context.Context, between func() error) error {
 			next, step = 0, 1
 		}
 		for i := range min(readAhead, len(t.order)) {
-			if id := t.order[next+i*step]; t.fetches[id] == nil && (i == 0 || len(t.fetches) < 2*readAhead) {
-				f := &fetch{done: make(chan struct{})}
-				t.fetches[id] = f
-				wg.Go(func() {
-					defer close(f.done)
-					f.source, f.err = t.fetch(ctx, id)
-				})
+			if id := t.order[next+i*step]; t.surveys[id] == nil && (i == 0 || len(t.surveys) < 2*readAhead) {
+				s, wanted := newSurvey(id, t.live[id], t.fetch), slices.Collect(maps.Values(t.frontier[id]))
+				t.surveys[id] = s
+				wg.Go(func() { s.begin(ctx, wanted) })
 			}
 		}
 		id := t.order[next]
@@ -127,55 +123,20 @@ func (t *tracer) run(ctx context.Context, between func() error) error {
 	return nil
 }
 
-// tracePack visits the frontier's nodes in one pack, and all that they reach within it.
+// tracePack marks the frontier's nodes in one pack, and all that they reach within it.
 func (t *tracer) tracePack(ctx context.Context, id block.PackID) error {
-	f, stack := t.fetches[id], slices.Collect(maps.Values(t.frontier[id]))
-	delete(t.fetches, id)
+	s, wanted := t.surveys[id], slices.Collect(maps.Values(t.frontier[id]))
+	delete(t.surveys, id)
 	delete(t.frontier, id)
-	t.waiting -= len(stack)
-	if <-f.done; f.err != nil {
-		return f.err
+	t.waiting -= len(wanted)
+	if err := s.finish(ctx, wanted); err != nil {
+		return err
 	}
-	descend := func(ref *block.Ref) {
-		if ref.Pack == id {
-			stack = append(stack, *ref)
-		} else {
-			t.queue(ref)
-		}
+	for i := range s.elsewhere {
+		t.queue(&s.elsewhere[i])
 	}
-	earlier, visited := t.live[id], map[uint32]extent{}
-	for len(stack) > 0 {
-		ref := stack[len(stack)-1]
-		stack = stack[:len(stack)-1]
-		if _, seen := visited[ref.Offset]; seen || earlier.covers(ref.Offset) {
-			continue
-		}
-		node, err := t.open(ctx, f, &ref)
-		if err != nil {
-			return err
-		}
-		visited[ref.Offset] = extentOf(&ref)
-		t.blocks, t.bytes = t.blocks+1, t.bytes+uint64(ref.Length)
-		for _, child := range node.Children {
-			descend(child.Ref())
-		}
-		for _, e := range node.Values {
-			t.entry(e, descend)
-		}
-	}
-	t.live[id] = slices.Clone(slices.AppendSeq(earlier, maps.Values(visited)).tidy())
+	t.mark(s.references)
+	t.live[id] = slices.Clone(slices.AppendSeq(t.live[id], maps.Values(s.visited)).tidy())
+	t.blocks, t.bytes = t.blocks+uint64(len(s.visited)), t.bytes+s.bytes
 	return nil
-}
-
-// open decodes a node, and fetches its pack again if it came damaged.
-func (t *tracer) open(ctx context.Context, f *fetch, ref *block.Ref) (tree.Node[*namespace.Entry], error) {
-	for damage := retry.Damage(0); ; {
-		node, err := namespace.NewReader(f.source).Root(tree.At[*namespace.Entry](ref))
-		if !damage.Doubt(err) {
-			return node, err
-		}
-		if f.source, err = t.fetch(ctx, ref.Pack); err != nil {
-			return node, err
-		}
-	}
 }
