@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/coppicefs/coppice/internal/gc"
 	"github.com/coppicefs/coppice/internal/heap"
 	"github.com/coppicefs/coppice/internal/objstore"
 	"github.com/coppicefs/coppice/internal/server"
@@ -70,6 +71,7 @@ func ServeCommand(adjust func(*server.NodeConfig)) *cobra.Command {
 		listen, httpAddr string
 		reserve          bool
 		cacheMiB         int64
+		gcMiB            int
 	)
 	cmd := &cobra.Command{
 		Use:   "serve",
@@ -82,6 +84,9 @@ server hands over its work before it stops.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if len(cfg.Peers) == 0 || cfg.Dir == "" && !cfg.Follow {
 				return usagef("a server needs --peers, and a member needs --data")
+			}
+			if gcMiB < 1 {
+				return usagef("--gc-rate is at least 1")
 			}
 			var err error
 			if cfg.Keys, err = keys.load(); err != nil {
@@ -98,8 +103,13 @@ server hands over its work before it stops.`,
 			cfg.Store, cfg.Signer, cfg.Owns, cfg.Dial = s3, s3, store.owns, server.Dialer(cfg.Keys.DialOptions()...)
 			cfg.Bucket = s3.Bucket
 			cfg.CacheBytes, cfg.Logger = cacheMiB<<20, newLogger(cmd)
+			cfg.Collect.Rate = gcMiB << 20
 			adjust(&cfg)
-			heap.Budget(2*cfg.CacheBytes+5632<<20, reserve)
+			if reserve {
+				heap.Reserve(2*cfg.CacheBytes + 5632<<20)
+			} else {
+				heap.Budget(2*cfg.CacheBytes + 1536<<20)
+			}
 			return serve(cmd.Context(), cfg, listen, httpAddr)
 		},
 	}
@@ -116,8 +126,9 @@ server hands over its work before it stops.`,
 	flags.DurationVar(&cfg.History, "history", server.DefaultHistory, "how long every version stays readable")
 	flags.DurationVar(&cfg.Trash, "trash", server.DefaultTrash, "how long the trash keeps what is deleted")
 	flags.DurationVar(&cfg.Collect.Every, "gc-every", 0, "the time between collections; negative for none (default: half of --history, at most 1h)")
+	flags.IntVar(&gcMiB, "gc-rate", gc.DefaultRate>>20, "`MiB` a second that a collection may read and write; each 100 take about a core")
 	flags.Int64Var(&cacheMiB, "cache", server.DefaultCache>>20, "`MiB` of blocks and packs to keep in memory")
-	flags.BoolVar(&reserve, "reserve", false, "take all the memory that it may use (twice --cache, plus 5.5 GiB) now, rather than under load")
+	flags.BoolVar(&reserve, "reserve", false, "for the highest rates: take twice --cache plus 5.5 GiB now (default: grow to twice --cache plus 1.5 GiB)")
 	flags.DurationVar(&cfg.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
 	flags.DurationVar(&cfg.Commit.FoldEvery, "fold-every", 0, "the time between folds (default 4s)")
 	flags.IntVar(&cfg.Commit.MaxBatch, "max-batch", 0, "the most operations in a commit (default 16384)")

@@ -1,4 +1,10 @@
 // Package heap sets up the Go heap for a process that holds gigabytes of small, linked objects.
+// GOGC or GOMEMLIMIT, if set, win.
+//
+// Walking a tree misses the TLB at nearly every step, and in a virtual machine
+// that costs more than the cache miss that follows. The runtime has no setting
+// for huge pages, but it does reuse address space: so the heap to be is made as one
+// untouched slice, the kernel is advised on that, and it is let go.
 package heap
 
 import (
@@ -11,32 +17,43 @@ import (
 	"time"
 )
 
-// Budget keeps the heap under limit bytes as far as it can, and asks for it to
-// be backed by huge pages. GOGC or GOMEMLIMIT, if set, win.
-//
-// Walking a tree misses the TLB at nearly every step, and in a virtual machine
-// that costs more than the cache miss that follows. The runtime has no setting
-// for huge pages, but it does reuse address space: so make the budget one
-// untouched slice, advise the kernel on that, and let it go.
-//
-// A virtual machine may also take seconds to find each gigabyte that is touched
-// for the first time. With reserve that is done now, and the memory is kept.
-func Budget(limit int64, reserve bool) {
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+// Budget keeps the process under limit bytes, for as long as what is live leaves room to work in.
+func Budget(limit int64) {
+	if setByUser() {
 		return
 	}
-	percent := 150
-	if reserve {
-		percent = -1 // or the runtime would give back what it does not need yet
-	}
-	debug.SetGCPercent(percent)
-	if region := hugeRegion(limit - limit/16); reserve {
-		touch(region)
-	}
+	debug.SetGCPercent(150)
+	hugeRegion(limit - limit/16)
 	runtime.GC()
 	debug.SetMemoryLimit(limit)
-	if reserve {
-		go collectEarly(uint64(limit))
+	go yield(limit)
+}
+
+// Reserve takes limit bytes now, and keeps them. A virtual machine may take seconds
+// to find each gigabyte that is touched for the first time, which is too late under load.
+func Reserve(limit int64) {
+	if setByUser() {
+		return
+	}
+	debug.SetGCPercent(-1) // or the runtime would give back what it does not need yet
+	touch(hugeRegion(limit - limit/16))
+	runtime.GC()
+	debug.SetMemoryLimit(limit)
+	go collectEarly(uint64(limit))
+}
+
+func setByUser() bool { return os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" }
+
+// yield raises the limit while the live heap is too near it. A fixed one would have the runtime
+// collect without pause just when a server is behind, and so holds the most and can least spare the time.
+func yield(limit int64) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for now := limit; ; time.Sleep(100 * time.Millisecond) {
+		metrics.Read(live)
+		if next := max(limit, int64(live[0].Value.Uint64())*3/2); next != now {
+			now = next
+			debug.SetMemoryLimit(now)
+		}
 	}
 }
 

@@ -149,7 +149,7 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 		return err
 	}
 	if f.Rate >= reserveRate && heap.Machine() >= reserveMachine && f.cluster.Servers <= 3 {
-		heap.Budget(loadHeap, true)
+		heap.Reserve(loadHeap)
 		shareCores()
 		f.cluster.ServerFlags = append([]string{"--reserve"}, f.cluster.ServerFlags...)
 	} else if os.Getenv("GOGC") == "" {
