@@ -25,7 +25,8 @@ type CheckRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  bool                   `protobuf:"varint,1,opt,name=data" json:"data,omitempty"` // read and hash the chunks of large files, rather than only look for them
 	// How long the store may hide an object before it counts as missing; 0 for the default.
-	PatienceMs    uint32 `protobuf:"varint,2,opt,name=patience_ms,json=patienceMs" json:"patience_ms,omitempty"`
+	PatienceMs    uint32      `protobuf:"varint,2,opt,name=patience_ms,json=patienceMs" json:"patience_ms,omitempty"`
+	Passed        []*Landmark `protobuf:"bytes,3,rep,name=passed" json:"passed,omitempty"` // by a check that was cut short; what lies beneath them is not read again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +75,13 @@ func (x *CheckRequest) GetPatienceMs() uint32 {
 	return 0
 }
 
+func (x *CheckRequest) GetPassed() []*Landmark {
+	if x != nil {
+		return x.Passed
+	}
+	return nil
+}
+
 type CheckReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Report:
@@ -81,6 +89,7 @@ type CheckReport struct {
 	//	*CheckReport_Totals
 	//	*CheckReport_Damage
 	//	*CheckReport_Leak
+	//	*CheckReport_Landmark
 	Report        isCheckReport_Report `protobuf_oneof:"report"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -150,6 +159,15 @@ func (x *CheckReport) GetLeak() *Leak {
 	return nil
 }
 
+func (x *CheckReport) GetLandmark() *Landmark {
+	if x != nil {
+		if x, ok := x.Report.(*CheckReport_Landmark); ok {
+			return x.Landmark
+		}
+	}
+	return nil
+}
+
 type isCheckReport_Report interface {
 	isCheckReport_Report()
 }
@@ -166,11 +184,120 @@ type CheckReport_Leak struct {
 	Leak *Leak `protobuf:"bytes,3,opt,name=leak,oneof"`
 }
 
+type CheckReport_Landmark struct {
+	Landmark *Landmark `protobuf:"bytes,4,opt,name=landmark,oneof"`
+}
+
 func (*CheckReport_Totals) isCheckReport_Report() {}
 
 func (*CheckReport_Damage) isCheckReport_Report() {}
 
 func (*CheckReport_Leak) isCheckReport_Report() {}
+
+func (*CheckReport_Landmark) isCheckReport_Report() {}
+
+// Landmark is a node with much beneath it, all of which has been found sound.
+// It is named by its place, so it holds whatever is moved or written afterwards.
+type Landmark struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Pack   string                 `protobuf:"bytes,1,opt,name=pack" json:"pack,omitempty"`
+	Offset uint32                 `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
+	Data   bool                   `protobuf:"varint,3,opt,name=data" json:"data,omitempty"` // as in the request
+	// What its parent is checked against.
+	Bytes         uint64 `protobuf:"varint,4,opt,name=bytes" json:"bytes,omitempty"`
+	Files         uint64 `protobuf:"varint,5,opt,name=files" json:"files,omitempty"`
+	Directories   uint64 `protobuf:"varint,6,opt,name=directories" json:"directories,omitempty"`
+	Changed       uint64 `protobuf:"varint,7,opt,name=changed" json:"changed,omitempty"`
+	Height        uint32 `protobuf:"varint,8,opt,name=height" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Landmark) Reset() {
+	*x = Landmark{}
+	mi := &file_api_fsck_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Landmark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Landmark) ProtoMessage() {}
+
+func (x *Landmark) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fsck_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Landmark.ProtoReflect.Descriptor instead.
+func (*Landmark) Descriptor() ([]byte, []int) {
+	return file_api_fsck_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Landmark) GetPack() string {
+	if x != nil {
+		return x.Pack
+	}
+	return ""
+}
+
+func (x *Landmark) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Landmark) GetData() bool {
+	if x != nil {
+		return x.Data
+	}
+	return false
+}
+
+func (x *Landmark) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Landmark) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Landmark) GetDirectories() uint64 {
+	if x != nil {
+		return x.Directories
+	}
+	return 0
+}
+
+func (x *Landmark) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *Landmark) GetHeight() uint32 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
 
 // CheckTotals is what a check has covered so far.
 type CheckTotals struct {
@@ -191,7 +318,7 @@ type CheckTotals struct {
 
 func (x *CheckTotals) Reset() {
 	*x = CheckTotals{}
-	mi := &file_api_fsck_proto_msgTypes[2]
+	mi := &file_api_fsck_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +330,7 @@ func (x *CheckTotals) String() string {
 func (*CheckTotals) ProtoMessage() {}
 
 func (x *CheckTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fsck_proto_msgTypes[2]
+	mi := &file_api_fsck_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +343,7 @@ func (x *CheckTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTotals.ProtoReflect.Descriptor instead.
 func (*CheckTotals) Descriptor() ([]byte, []int) {
-	return file_api_fsck_proto_rawDescGZIP(), []int{2}
+	return file_api_fsck_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckTotals) GetStep() string {
@@ -302,7 +429,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_api_fsck_proto_msgTypes[3]
+	mi := &file_api_fsck_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +441,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fsck_proto_msgTypes[3]
+	mi := &file_api_fsck_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +454,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_api_fsck_proto_rawDescGZIP(), []int{3}
+	return file_api_fsck_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Damage) GetHolder() string {
@@ -362,7 +489,7 @@ type Leak struct {
 
 func (x *Leak) Reset() {
 	*x = Leak{}
-	mi := &file_api_fsck_proto_msgTypes[4]
+	mi := &file_api_fsck_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +501,7 @@ func (x *Leak) String() string {
 func (*Leak) ProtoMessage() {}
 
 func (x *Leak) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fsck_proto_msgTypes[4]
+	mi := &file_api_fsck_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +514,7 @@ func (x *Leak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leak.ProtoReflect.Descriptor instead.
 func (*Leak) Descriptor() ([]byte, []int) {
-	return file_api_fsck_proto_rawDescGZIP(), []int{4}
+	return file_api_fsck_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Leak) GetKey() string {
@@ -408,16 +535,27 @@ var File_api_fsck_proto protoreflect.FileDescriptor
 
 const file_api_fsck_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/fsck.proto\x12\acoppice\"C\n" +
+	"\x0eapi/fsck.proto\x12\acoppice\"n\n" +
 	"\fCheckRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\bR\x04data\x12\x1f\n" +
 	"\vpatience_ms\x18\x02 \x01(\rR\n" +
-	"patienceMs\"\x97\x01\n" +
+	"patienceMs\x12)\n" +
+	"\x06passed\x18\x03 \x03(\v2\x11.coppice.LandmarkR\x06passed\"\xc8\x01\n" +
 	"\vCheckReport\x12.\n" +
 	"\x06totals\x18\x01 \x01(\v2\x14.coppice.CheckTotalsH\x00R\x06totals\x12)\n" +
 	"\x06damage\x18\x02 \x01(\v2\x0f.coppice.DamageH\x00R\x06damage\x12#\n" +
-	"\x04leak\x18\x03 \x01(\v2\r.coppice.LeakH\x00R\x04leakB\b\n" +
-	"\x06report\"\x9e\x02\n" +
+	"\x04leak\x18\x03 \x01(\v2\r.coppice.LeakH\x00R\x04leak\x12/\n" +
+	"\blandmark\x18\x04 \x01(\v2\x11.coppice.LandmarkH\x00R\blandmarkB\b\n" +
+	"\x06report\"\xca\x01\n" +
+	"\bLandmark\x12\x12\n" +
+	"\x04pack\x18\x01 \x01(\tR\x04pack\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\bR\x04data\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x14\n" +
+	"\x05files\x18\x05 \x01(\x04R\x05files\x12 \n" +
+	"\vdirectories\x18\x06 \x01(\x04R\vdirectories\x12\x18\n" +
+	"\achanged\x18\a \x01(\x04R\achanged\x12\x16\n" +
+	"\x06height\x18\b \x01(\rR\x06height\"\x9e\x02\n" +
 	"\vCheckTotals\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -453,25 +591,28 @@ func file_api_fsck_proto_rawDescGZIP() []byte {
 	return file_api_fsck_proto_rawDescData
 }
 
-var file_api_fsck_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_fsck_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_fsck_proto_goTypes = []any{
 	(*CheckRequest)(nil), // 0: coppice.CheckRequest
 	(*CheckReport)(nil),  // 1: coppice.CheckReport
-	(*CheckTotals)(nil),  // 2: coppice.CheckTotals
-	(*Damage)(nil),       // 3: coppice.Damage
-	(*Leak)(nil),         // 4: coppice.Leak
+	(*Landmark)(nil),     // 2: coppice.Landmark
+	(*CheckTotals)(nil),  // 3: coppice.CheckTotals
+	(*Damage)(nil),       // 4: coppice.Damage
+	(*Leak)(nil),         // 5: coppice.Leak
 }
 var file_api_fsck_proto_depIdxs = []int32{
-	2, // 0: coppice.CheckReport.totals:type_name -> coppice.CheckTotals
-	3, // 1: coppice.CheckReport.damage:type_name -> coppice.Damage
-	4, // 2: coppice.CheckReport.leak:type_name -> coppice.Leak
-	0, // 3: coppice.Fsck.Check:input_type -> coppice.CheckRequest
-	1, // 4: coppice.Fsck.Check:output_type -> coppice.CheckReport
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: coppice.CheckRequest.passed:type_name -> coppice.Landmark
+	3, // 1: coppice.CheckReport.totals:type_name -> coppice.CheckTotals
+	4, // 2: coppice.CheckReport.damage:type_name -> coppice.Damage
+	5, // 3: coppice.CheckReport.leak:type_name -> coppice.Leak
+	2, // 4: coppice.CheckReport.landmark:type_name -> coppice.Landmark
+	0, // 5: coppice.Fsck.Check:input_type -> coppice.CheckRequest
+	1, // 6: coppice.Fsck.Check:output_type -> coppice.CheckReport
+	6, // [6:7] is the sub-list for method output_type
+	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_fsck_proto_init() }
@@ -483,6 +624,7 @@ func file_api_fsck_proto_init() {
 		(*CheckReport_Totals)(nil),
 		(*CheckReport_Damage)(nil),
 		(*CheckReport_Leak)(nil),
+		(*CheckReport_Landmark)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -490,7 +632,7 @@ func file_api_fsck_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fsck_proto_rawDesc), len(file_api_fsck_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

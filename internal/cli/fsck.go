@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/fsck"
@@ -16,6 +20,7 @@ func fsckCommand() *cobra.Command {
 		req      api.CheckRequest
 		patience time.Duration
 		leaks    bool
+		resume   string
 	)
 	cmd := timedCommand(&cobra.Command{
 		Use:   "fsck",
@@ -26,23 +31,55 @@ caches, while writes and collections go on. Nothing is repaired.
 
 Damage is reported by path, and makes the exit code 10. What several paths or
 versions share is reported once. A leak is an object that nothing keeps: it is
-harmless, and 'coppice gc' deletes it.`,
-		Example: "  coppice fsck\n  coppice fsck --data --leaks",
+harmless, and 'coppice gc' deletes it.
+
+With --resume a long check notes its progress in a file. If it is cut short, the
+same command goes on from there, on any server, and reports all damage again.`,
+		Example: "  coppice fsck\n  coppice fsck --data --leaks --resume fsck.progress",
 		Args:    cobra.NoArgs,
 	}, func(in *invocation) error {
 		if patience < time.Millisecond || patience > 24*time.Hour {
 			return usagef("--patience is from 1ms to 24h")
 		}
 		req.PatienceMs = uint32(patience.Milliseconds())
-		return in.fsck(&req, leaks)
+		if resume == "" {
+			return in.fsck(&req, leaks, io.Discard)
+		}
+		return in.resumeFsck(&req, leaks, resume)
 	})
 	cmd.Flags().BoolVar(&req.Data, "data", false, "read and hash large files too, rather than only look for their chunks")
 	cmd.Flags().BoolVar(&leaks, "leaks", false, "list the leaks, rather than only count them")
+	cmd.Flags().StringVar(&resume, "resume", "", "keep progress in this `FILE`, which is removed at the end")
 	cmd.Flags().DurationVar(&patience, "patience", fsck.DefaultPatience, "how long the store may hide a fresh object")
 	return cmd
 }
 
-func (in *invocation) fsck(req *api.CheckRequest, leaks bool) error {
+// resumeFsck keeps landmarks in a file, one line of JSON each, until a check gets to the end.
+func (in *invocation) resumeFsck(req *api.CheckRequest, leaks bool, name string) error {
+	file, err := os.OpenFile(name, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	lines := bufio.NewScanner(file)
+	for lines.Scan() {
+		l := new(api.Landmark)
+		if protojson.Unmarshal(lines.Bytes(), l) != nil || l.GetPack() == "" {
+			return usagef("--resume: %s is not the progress of a check", name)
+		}
+		// A later landmark often stands for earlier ones, so those are the ones to drop.
+		req.Passed = append(req.Passed[max(0, len(req.GetPassed())+1-fsck.MaxLandmarks):], l)
+	}
+	if err := lines.Err(); err != nil {
+		return err
+	}
+	if err = in.fsck(req, leaks, file); err == nil || errors.Is(err, api.Code_CORRUPT) {
+		return errors.Join(err, os.Remove(name))
+	}
+	return err
+}
+
+func (in *invocation) fsck(req *api.CheckRequest, leaks bool, progress io.Writer) error {
 	address, err := in.idleServer()
 	if err != nil {
 		return err
@@ -59,6 +96,8 @@ func (in *invocation) fsck(req *api.CheckRequest, leaks bool) error {
 		if r, err = stream.Recv(); r.GetTotals() != nil {
 			totals = r.GetTotals()
 			in.showProgress("%s: %d nodes, %d commits, %s read", totals.GetStep(), totals.GetNodes(), totals.GetCommits(), in.size(totals.GetReadBytes()))
+		} else if l := r.GetLandmark(); l != nil {
+			_, err = fmt.Fprintln(progress, protojson.MarshalOptions{}.Format(l))
 		} else if r.GetDamage() != nil || r.GetLeak() != nil && leaks {
 			in.showProgress("")
 			err = in.printFinding(r)

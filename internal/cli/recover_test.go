@@ -2,7 +2,9 @@ package cli_test
 
 import (
 	"errors"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -48,7 +50,19 @@ func TestRecoverAndThenFsck(t *testing.T) {
 	}
 	run(0, "ACGT", "cat", "/reads")
 	run(5, "turned off", "gc")
-	run(0, "damaged  0", "fsck")
+	progress := filepath.Join(t.TempDir(), "progress")
+	for _, try := range []struct {
+		holds, want string
+		code        int
+	}{{"someone's notes", "not the progress", 2}, {`{"pack":"gone"}`, "damaged  0", 0}} {
+		if err := os.WriteFile(progress, []byte(try.holds+"\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		run(try.code, try.want, "fsck", "--resume", progress)
+		if _, err := os.Stat(progress); (err == nil) != (try.code != 0) {
+			t.Errorf("after exit code %d, looking for the file gave %v", try.code, err)
+		}
+	}
 	run(0, "", "gc", "--resume")
 
 	s3 := fakestoretest.Open(t, store)

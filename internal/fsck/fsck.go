@@ -67,7 +67,7 @@ type check struct {
 // not an error: an error means that the check could not be finished.
 func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) error {
 	c := &check{
-		Config: cfg, data: req.GetData(), report: report, slots: make(chan struct{}, parallel), pages: newPages(), memory: newMemory(),
+		Config: cfg, data: req.GetData(), report: report, slots: make(chan struct{}, parallel), pages: newPages(), memory: newMemory(req),
 		turn:     make(chan struct{}, 1),
 		patience: cmp.Or(time.Duration(req.GetPatienceMs())*time.Millisecond, DefaultPatience),
 	}

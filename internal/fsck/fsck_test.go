@@ -250,3 +250,51 @@ func TestChurnAndCollectionRaiseNoFalseAlarm(t *testing.T) {
 		}
 	})
 }
+
+// vast makes a directory that is large enough to be a landmark, out of clones, with one body and one upload of its own.
+func (w *world) vast(dir string) (chunk string) {
+	w.fill(dir, 1)
+	chunk = w.upload(dir+"/large", 1)
+	for i := range 16 {
+		w.Do("cp %s %s/copy%d", dir, dir, i)
+	}
+	Fold()
+	return chunk
+}
+
+func TestAResumedCheckReadsOnlyWhatIsLeft(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		chunk := w.vast("/done")
+		settle()
+		w.collect()
+		first := w.check(nil)
+		w.wantDamage(first)
+
+		w.Do("mv /done /moved")
+		w.fill("/left", 1)
+		Fold()
+		settle()
+		w.Flip(w.entry("/left/000").Body)
+		FlipBit(t, w.Store, chunk, 0)
+		settle()
+		left := "/left/000 in the live tree: ..."
+		resumed := w.check(&api.CheckRequest{Passed: first.landmarks})
+		if w.wantDamage(resumed, left); resumed.GetChunks() != 0 {
+			t.Errorf("it went beneath a landmark: {%v}", resumed.CheckTotals)
+		}
+		// Those landmarks did not read the chunks, so they count for nothing here.
+		w.wantDamage(w.check(&api.CheckRequest{Passed: first.landmarks, Data: true}), left, "/moved/...do not match their hash")
+	})
+}
+
+func TestNoLandmarkHidesDamage(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		chunk := w.vast("/vast")
+		settle()
+		w.remove(chunk)
+		settle()
+		first := w.check(nil)
+		w.wantDamage(first, "/vast/...is missing")
+		w.wantDamage(w.check(&api.CheckRequest{Passed: first.landmarks}), "/vast/...is missing")
+	})
+}

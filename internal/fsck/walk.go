@@ -15,42 +15,8 @@ import (
 	"github.com/coppicefs/coppice/internal/tree"
 )
 
-const (
-	// maxRemembered bounds the nodes, and apart from them the files, that are known to have been
-	// checked, at about 150 bytes each. What is forgotten is checked again if it is met again.
-	maxRemembered = 2 << 20
-	// stackDepth is how many directories deep a walk goes on one goroutine's stack.
-	stackDepth = 1024
-)
-
-// memory is what has been checked already. Clones and versions share nearly everything.
-type memory struct {
-	nodes, files *otter.Cache[identity, summary]
-}
-
-// identity is a block's place, or an upload's ticket. Equal blocks in two places are two things to check.
-type identity struct {
-	pack   block.PackID
-	offset uint32
-}
-
-func newMemory() *memory {
-	options := &otter.Options[identity, summary]{MaximumSize: maxRemembered}
-	return &memory{otter.Must(options), otter.Must(options)}
-}
-
-// summary is what a parent needs to know of a subtree.
-type summary struct {
-	namespace.Totals
-	changed uint64 // the newest stamp in it
-	height  uint8
-	unknown bool // part of it could not be read, which has been reported
-}
-
-func (s *summary) add(part summary) {
-	s.Bytes, s.Files, s.Dirs = s.Bytes+part.Bytes, s.Files+part.Files, s.Dirs+part.Dirs
-	s.changed, s.unknown = max(s.changed, part.changed), s.unknown || part.unknown
-}
+// stackDepth is how many directories deep a walk goes on one goroutine's stack.
+const stackDepth = 1024
 
 // trail is a path, kept as a list since a tree may be a million deep. Nil is the root.
 type trail struct {
@@ -173,20 +139,32 @@ func (w *walk) descend(dir *trail, ref *block.Ref) (s summary, err error) {
 type span struct{ from, to string }
 
 func (w *walk) node(dir *trail, ref *block.Ref, names span) (summary, error) {
-	return w.once(w.memory.nodes, identity{ref.Pack, ref.Offset}, dir, func() (summary, error) {
-		n, err := namespace.NewReader(source{w.check, w.ctx}).Root(tree.At[*namespace.Entry](ref))
-		if err != nil {
-			return summary{}, err
+	id := identity{ref.Pack, ref.Offset}
+	if s, ok := w.memory.landmarks.GetIfPresent(id); ok {
+		return s, nil
+	}
+	return w.once(w.memory.nodes, id, dir, func() (summary, error) {
+		s, err := w.readNode(dir, ref, names)
+		if err == nil {
+			w.pass(id, s)
 		}
-		w.nodes.Add(1)
-		if len(n.Children) > 0 {
-			return w.inner(dir, ref, n, names)
-		}
-		if n.Keys[0] < names.from || names.to != "" && n.Keys[len(n.Keys)-1] >= names.to {
-			return summary{}, ref.Corrupt("it holds names that a lookup would seek elsewhere")
-		}
-		return w.leaf(dir, ref, n)
+		return s, err
 	})
+}
+
+func (w *walk) readNode(dir *trail, ref *block.Ref, names span) (summary, error) {
+	n, err := namespace.NewReader(source{w.check, w.ctx}).Root(tree.At[*namespace.Entry](ref))
+	if err != nil {
+		return summary{}, err
+	}
+	w.nodes.Add(1)
+	if len(n.Children) > 0 {
+		return w.inner(dir, ref, n, names)
+	}
+	if n.Keys[0] < names.from || names.to != "" && n.Keys[len(n.Keys)-1] >= names.to {
+		return summary{}, ref.Corrupt("it holds names that a lookup would seek elsewhere")
+	}
+	return w.leaf(dir, ref, n)
 }
 
 func (w *walk) inner(dir *trail, ref *block.Ref, n tree.Node[*namespace.Entry], names span) (sum summary, err error) {

@@ -109,6 +109,7 @@ func settle() { Pass(time.Minute) }
 type result struct {
 	*api.CheckTotals
 	damage, leaks []string
+	landmarks     []*api.Landmark
 }
 
 func (w *world) check(req *api.CheckRequest) (r result) {
@@ -123,6 +124,8 @@ func (w *world) check(req *api.CheckRequest) (r result) {
 			r.damage = append(r.damage, fmt.Sprintf("%s in %s: %s", d.GetPath(), d.GetHolder(), d.GetDetail()))
 		case totals != nil:
 			r.CheckTotals = totals
+		case report.GetLandmark() != nil:
+			r.landmarks = append(r.landmarks, report.GetLandmark())
 		default:
 			r.leaks = append(r.leaks, report.GetLeak().GetKey())
 		}
