@@ -10,28 +10,29 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// meanings has each code's words, and the nearest gRPC code.
+// meanings has each code's words, the nearest gRPC code, and the exit code of a command that fails with it.
 var meanings = map[Code]struct {
 	text string
 	grpc codes.Code
+	exit int
 }{
-	Code_OK:            {"ok", codes.OK},
-	Code_INTERNAL:      {"internal error", codes.Internal},
-	Code_INVALID:       {"invalid request", codes.InvalidArgument},
-	Code_NOT_FOUND:     {"not found", codes.NotFound},
-	Code_EXISTS:        {"already exists", codes.AlreadyExists},
-	Code_CONFLICT:      {"precondition failed", codes.FailedPrecondition},
-	Code_CYCLE:         {"would make a cycle", codes.FailedPrecondition},
-	Code_UNAVAILABLE:   {"unavailable", codes.Unavailable},
-	Code_UNKNOWN:       {"outcome unknown", codes.Unknown},
-	Code_DENIED:        {"denied", codes.PermissionDenied},
-	Code_CORRUPT:       {"corrupt", codes.DataLoss},
-	Code_EXPIRED:       {"expired", codes.OutOfRange},
-	Code_OVER_QUOTA:    {"over quota", codes.ResourceExhausted},
-	Code_OVERLOADED:    {"overloaded", codes.Unavailable},
-	Code_NOT_DIRECTORY: {"not a directory", codes.FailedPrecondition},
-	Code_IS_DIRECTORY:  {"is a directory", codes.FailedPrecondition},
-	Code_NOT_EMPTY:     {"directory not empty", codes.FailedPrecondition},
+	Code_OK:            {"ok", codes.OK, 0},
+	Code_INTERNAL:      {"internal error", codes.Internal, 1},
+	Code_INVALID:       {"invalid request", codes.InvalidArgument, 2},
+	Code_NOT_FOUND:     {"not found", codes.NotFound, 3},
+	Code_EXISTS:        {"already exists", codes.AlreadyExists, 4},
+	Code_CONFLICT:      {"precondition failed", codes.FailedPrecondition, 5},
+	Code_CYCLE:         {"would make a cycle", codes.FailedPrecondition, 6},
+	Code_UNAVAILABLE:   {"unavailable", codes.Unavailable, 7},
+	Code_UNKNOWN:       {"outcome unknown", codes.Unknown, 8},
+	Code_DENIED:        {"denied", codes.PermissionDenied, 9},
+	Code_CORRUPT:       {"corrupt", codes.DataLoss, 10},
+	Code_EXPIRED:       {"expired", codes.OutOfRange, 11},
+	Code_OVER_QUOTA:    {"over quota", codes.ResourceExhausted, 12},
+	Code_OVERLOADED:    {"overloaded", codes.Unavailable, 7},
+	Code_NOT_DIRECTORY: {"not a directory", codes.FailedPrecondition, 5},
+	Code_IS_DIRECTORY:  {"is a directory", codes.FailedPrecondition, 5},
+	Code_NOT_EMPTY:     {"directory not empty", codes.FailedPrecondition, 5},
 }
 
 // Error makes a Code usable as the target of errors.Is.
@@ -40,6 +41,14 @@ func (c Code) Error() string {
 		return m.text
 	}
 	return c.String()
+}
+
+// ExitCode returns what a command exits with when it ends with err.
+func ExitCode(err error) int {
+	if m, ok := meanings[CodeOf(err)]; ok {
+		return m.exit
+	}
+	return 1
 }
 
 // Errorf makes an Error. The path may be empty.
@@ -108,7 +117,11 @@ func fromStatus(s *status.Status) *Error {
 	case codes.InvalidArgument, codes.ResourceExhausted:
 		code = Code_INVALID
 	}
-	return &Error{Code: code, Detail: s.Message()}
+	detail := s.Message()
+	if cause, ok := strings.CutPrefix(detail, `connection error: desc = "transport: Error while dialing: `); ok {
+		detail = strings.TrimSuffix(cause, `"`)
+	}
+	return &Error{Code: code, Detail: detail}
 }
 
 // CodeOf returns the code of any error, and OK for nil.

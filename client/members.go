@@ -13,23 +13,17 @@ type Membership = api.Membership
 func (c Config) Members(ctx context.Context) (membership *Membership, err error) {
 	err = api.Errorf(ErrInvalid, "", "no server is given: set %s", EnvServer)
 	for _, address := range c.Servers {
-		if membership, err = c.members(ctx, address); !api.CodeOf(err).Transient() {
+		membership, err = unaryAt(ctx, c, address, api.NewMembersClient, api.MembersClient.ListMembers, &api.ListMembersRequest{})
+		if !api.CodeOf(err).Transient() {
 			break
 		}
 	}
 	return membership, err
 }
 
-func (c Config) members(ctx context.Context, address string) (*Membership, error) {
-	conn, err := c.Connect(address)
-	if err != nil {
-		return nil, api.Errorf(ErrInvalid, "", "server %s: %v", address, err)
-	}
-	defer conn.Close()
-	ctx, cancel := c.bound(ctx)
-	defer cancel()
-	membership, err := api.NewMembersClient(conn).ListMembers(ctx, &api.ListMembersRequest{})
-	return membership, asError(api.AsError(err))
+// Members asks the server that the client is connected to.
+func (c *Client) Members(ctx context.Context) (*Membership, error) {
+	return unary(ctx, c, api.NewMembersClient, api.MembersClient.ListMembers, &api.ListMembersRequest{})
 }
 
 // AddMember makes a running server with an empty disk a member of the register. It needs the admin right on "/".

@@ -5,31 +5,17 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/grpc"
-
 	"github.com/coppicefs/coppice/api"
 )
 
 // Status asks the server that the client is connected to. It needs no quorum.
-func (c *Client) Status(ctx context.Context) (status *ServerStatus, err error) {
-	err = c.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		status, err = api.NewAdminClient(conn).Status(ctx, &api.StatusRequest{})
-		return err
-	})
-	return status, err
+func (c *Client) Status(ctx context.Context) (*ServerStatus, error) {
+	return unary(ctx, c, api.NewAdminClient, api.AdminClient.Status, &api.StatusRequest{})
 }
 
 // Status asks one given server, once, and waits at most Timeout.
 func (c Config) Status(ctx context.Context, address string) (*ServerStatus, error) {
-	conn, err := c.Connect(address)
-	if err != nil {
-		return nil, api.Errorf(ErrInvalid, "", "server %s: %v", address, err)
-	}
-	defer conn.Close()
-	ctx, cancel := c.bound(ctx)
-	defer cancel()
-	status, err := api.NewAdminClient(conn).Status(ctx, &api.StatusRequest{})
-	return status, asError(api.AsError(err))
+	return unaryAt(ctx, c, address, api.NewAdminClient, api.AdminClient.Status, &api.StatusRequest{})
 }
 
 // Report is one server's answer to a survey, or why it gave none.

@@ -29,25 +29,6 @@ type TokenOptions struct {
 	Lifetime   time.Duration // 0 for no end
 }
 
-// unary calls one method until it is answered.
-func unary[Service, Request, Response any](ctx context.Context, c *Client, bind func(grpc.ClientConnInterface) Service,
-	method func(Service, context.Context, *Request, ...grpc.CallOption) (*Response, error), req *Request,
-) (response *Response, err error) {
-	err = c.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		response, err = method(bind(conn), ctx, req)
-		return err
-	})
-	return response, err
-}
-
-// doubtful is for a change whose call cannot tell whether an attempt that got no answer arrived.
-func doubtful[T any](response T, err error) (T, error) {
-	if api.CodeOf(err).Transient() {
-		err = api.Errorf(ErrUnknown, "", "%v", err)
-	}
-	return response, err
-}
-
 // CreateToken makes a token under a name that none has had. Like the other calls
 // on tokens, but for Whoami, it needs the admin right on "/".
 func (c *Client) CreateToken(ctx context.Context, name string, o TokenOptions) (*Credential, error) {

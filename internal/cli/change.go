@@ -62,7 +62,7 @@ func lnCommand() *cobra.Command {
 		return in.wrote(object{"path": in.args[1], "target": in.args[0]}, version, err)
 	}, otherWord, treePath)
 	cmd.Flags().BoolP("symbolic", "s", false, "required: there are no hard links, but 'cp' is as cheap")
-	_ = cmd.MarkFlagRequired("symbolic")
+	needFlag(cmd, "there are no hard links, but 'coppice cp' costs as little as one", "symbolic")
 	return cmd
 }
 
@@ -81,7 +81,7 @@ asks on a terminal and refuses elsewhere.`,
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "remove a directory with all that is in it, into the trash")
 	seen := versionFlag(cmd, "seen", "only if nothing at or beneath the path has changed since this `VERSION`")
 	force := cmd.Flags().Bool("force", false, "skip the guard, but never the trash")
-	cmd.MarkFlagsMutuallyExclusive("seen", "force")
+	rivalFlags(cmd, "seen", "force")
 	return clientCommand(cmd, func(in *invocation) error {
 		path := in.args[0]
 		version, err := in.number(*seen)

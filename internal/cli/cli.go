@@ -1,24 +1,43 @@
-// Package cli is the command line of Coppice. Its commands parse and print;
-// whatever they do is done by the client package or by a server.
+// Package cli is the command line of Coppice. Its commands parse and print.
+// Whatever they do is done by the SDK, by a server, or by the server that serve starts.
 package cli
 
 import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime/debug"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/api"
 )
 
-// commands lists the product's commands.
+// commands lists the product's commands, under their headings in the help.
 func commands() []*cobra.Command {
-	return []*cobra.Command{
-		mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
-		mvCommand(), cpCommand(), lnCommand(), rmCommand(),
-		versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand(), mountCommand(),
-		quotaCommand(), tokenCommand(), memberCommand(), statusCommand(), gcCommand(), importCommand(), fsckCommand(), recoverCommand(), serveCommand(), initCommand(),
+	return slices.Concat(
+		under(files, mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
+			mvCommand(), cpCommand(), lnCommand(), rmCommand(), importCommand(), mountCommand()),
+		under(history, versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand()),
+		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), quotaCommand(),
+			gcCommand(), fsckCommand(), recoverCommand()),
+	)
+}
+
+const (
+	trials    = "Trying it out:"
+	files     = "Files and directories:"
+	history   = "History:"
+	operation = "Running a cluster:"
+)
+
+func under(heading string, commands ...*cobra.Command) []*cobra.Command {
+	for _, cmd := range commands {
+		cmd.GroupID = heading
 	}
+	return commands
 }
 
 // Main runs the command line, with extra commands beside its own, and returns
@@ -28,18 +47,20 @@ func Main(extra ...*cobra.Command) int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
-	root := newRoot(append(commands(), extra...))
+	root := newRoot(append(commands(), under(trials, extra...)...))
 	started := false
-	markStart(root, &started)
+	watchUsage(root, &started)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
 	}
+	asJSON := wantsJSON(cmd)
 	if !started {
-		err = usageError{err}
+		// The mistake may have come before the flag was reached.
+		err, asJSON = usageError{err}, asJSON || slices.Contains(os.Args, "--json")
 	}
-	report(cmd, err)
-	return exitCode(err)
+	report(cmd, err, asJSON)
+	return api.ExitCode(err)
 }
 
 func newRoot(commands []*cobra.Command) *cobra.Command {
@@ -55,27 +76,27 @@ Exit codes: 0 done, 1 other, 2 usage or invalid name, 3 not found, 4 exists,
 5 precondition failed, 6 cycle, 7 unavailable (it did not happen), 8 outcome
 unknown, 9 denied, 10 corrupt, 11 version expired, 12 over quota.`,
 		Example: `  coppice dev --dir /tmp/tree &
-  . /tmp/tree/env
+  until [ -e /tmp/tree/env ]; do sleep 1; done; . /tmp/tree/env
   coppice mkdir -p /runs/42
   coppice put reads.bam /runs/42/reads.bam`,
+		Version:       build(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
 	root.PersistentFlags().Bool("json", false, "print one JSON object a line")
+	root.Flags().Bool("version", false, "print which build of coppice this is")
+	for _, heading := range []string{trials, files, history, operation} {
+		root.AddGroup(&cobra.Group{ID: heading, Title: heading})
+	}
 	root.AddCommand(commands...)
+	addCompletion(root)
 	return root
 }
 
-// markStart notes when any command begins to run. Cobra's errors have no type:
-// they are known as mistakes of usage by coming before that.
-func markStart(cmd *cobra.Command, started *bool) {
-	if run := cmd.RunE; run != nil {
-		cmd.RunE = func(cmd *cobra.Command, args []string) error {
-			*started = true
-			return run(cmd, args)
-		}
+// build returns the version of the module, which Go takes from the tag or the commit.
+func build() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
 	}
-	for _, sub := range cmd.Commands() {
-		markStart(sub, started)
-	}
+	return "(devel)"
 }

@@ -18,6 +18,17 @@ const (
 	maxCompletions = 1000
 )
 
+// addCompletion adds cobra's own command, with the examples that it lacks.
+func addCompletion(root *cobra.Command) {
+	root.InitDefaultCompletionCmd()
+	completion, _, _ := root.Find([]string{"completion"})
+	completion.Short = "Print a script with which a shell completes commands, paths and versions"
+	completion.Example = "  source <(coppice completion bash)"
+	for _, shell := range completion.Commands() {
+		shell.Example = "  " + shell.CommandPath() + " > completion." + shell.Name()
+	}
+}
+
 func completeArguments(kinds []argument) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, args []string, typed string) ([]string, cobra.ShellCompDirective) {
 		kind := kindOf(kinds, len(args))

@@ -2,13 +2,16 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/coppicefs/coppice/api"
@@ -22,7 +25,7 @@ func fsckCommand() *cobra.Command {
 		leaks    bool
 		resume   string
 	)
-	cmd := timedCommand(&cobra.Command{
+	cmd := jobCommand(&cobra.Command{
 		Use:   "fsck",
 		Short: "Check the tree, and all that is held, against the store",
 		Long: `Check every hash, total and reference of the live tree, the named and pinned
@@ -37,15 +40,15 @@ With --resume a long check notes its progress in a file. If it is cut short, the
 same command goes on from there, on any server, and reports all damage again.`,
 		Example: "  coppice fsck\n  coppice fsck --data --leaks --resume fsck.progress",
 		Args:    cobra.NoArgs,
-	}, func(in *invocation) error {
+	}, func(in *invocation, conn *grpc.ClientConn) error {
 		if patience < time.Millisecond || patience > 24*time.Hour {
 			return usagef("--patience is from 1ms to 24h")
 		}
 		req.PatienceMs = uint32(patience.Milliseconds())
 		if resume == "" {
-			return in.fsck(&req, leaks, io.Discard)
+			return in.fsck(api.NewFsckClient(conn), &req, leaks, io.Discard)
 		}
-		return in.resumeFsck(&req, leaks, resume)
+		return in.resumeFsck(api.NewFsckClient(conn), &req, leaks, resume)
 	})
 	cmd.Flags().BoolVar(&req.Data, "data", false, "read and hash large files too, rather than only look for their chunks")
 	cmd.Flags().BoolVar(&leaks, "leaks", false, "list the leaks, rather than only count them")
@@ -55,7 +58,7 @@ same command goes on from there, on any server, and reports all damage again.`,
 }
 
 // resumeFsck keeps landmarks in a file, one line of JSON each, until a check gets to the end.
-func (in *invocation) resumeFsck(req *api.CheckRequest, leaks bool, name string) error {
+func (in *invocation) resumeFsck(checker api.FsckClient, req *api.CheckRequest, leaks bool, name string) error {
 	file, err := os.OpenFile(name, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -73,62 +76,54 @@ func (in *invocation) resumeFsck(req *api.CheckRequest, leaks bool, name string)
 	if err := lines.Err(); err != nil {
 		return err
 	}
-	if err = in.fsck(req, leaks, file); err == nil || errors.Is(err, api.Code_CORRUPT) {
+	if err = in.fsck(checker, req, leaks, file); err == nil || errors.Is(err, api.Code_CORRUPT) {
 		return errors.Join(err, os.Remove(name))
 	}
 	return err
 }
 
-func (in *invocation) fsck(req *api.CheckRequest, leaks bool, progress io.Writer) error {
-	address, err := in.idleServer()
+func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks bool, progress io.Writer) error {
+	stream, err := checker.Check(in.ctx, req)
 	if err != nil {
-		return err
-	}
-	conn, err := in.config.Connect(address)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	stream, err := api.NewFsckClient(conn).Check(in.ctx, req)
-	var totals *api.CheckTotals
-	for err == nil {
-		var r *api.CheckReport
-		if r, err = stream.Recv(); r.GetTotals() != nil {
-			totals = r.GetTotals()
-			in.showProgress("%s: %d nodes, %d commits, %s read", totals.GetStep(), totals.GetNodes(), totals.GetCommits(), in.size(totals.GetReadBytes()))
-		} else if l := r.GetLandmark(); l != nil {
-			_, err = fmt.Fprintln(progress, protojson.MarshalOptions{}.Format(l))
-		} else if r.GetDamage() != nil || r.GetLeak() != nil && leaks {
-			in.showProgress("")
-			err = in.printFinding(r)
-		}
-	}
-	in.showProgress("")
-	if !errors.Is(err, io.EOF) {
 		return api.AsError(err)
+	}
+	var totals *api.CheckTotals
+	err = follow(in, stream, func(r *api.CheckReport) (err error) {
+		totals = cmp.Or(r.GetTotals(), totals)
+		switch {
+		case r.GetDamage() != nil || r.GetLeak() != nil && leaks:
+			in.printFinding(r)
+			return nil
+		case r.GetLandmark() != nil:
+			_, err = fmt.Fprintln(progress, protojson.MarshalOptions{}.Format(r.GetLandmark()))
+		}
+		in.showProgress("%s: %d nodes, %d commits, %s read", totals.GetStep(), totals.GetNodes(), totals.GetCommits(), humanize.IBytes(totals.GetReadBytes()))
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	return in.printCheck(totals)
 }
 
-func (p *printer) printFinding(r *api.CheckReport) error {
+func (p *printer) printFinding(r *api.CheckReport) {
 	switch d, l := r.GetDamage(), r.GetLeak(); {
 	case d == nil:
-		p.print(object{"leak": l.GetKey(), "size": l.GetSize()}, "leak     %s, %s", p.name(l.GetKey()), p.size(l.GetSize()))
+		p.print(object{"leak": l.GetKey(), "size": l.GetSize()}, "leak     %s, %s", p.name(l.GetKey()), humanize.IBytes(l.GetSize()))
 	case d.GetPath() == "":
 		p.print(fieldsOf(d.ProtoReflect()), "damage   in %s: %s", p.name(d.GetHolder()), d.GetDetail())
 	default:
 		p.print(fieldsOf(d.ProtoReflect()), "damage   %s in %s: %s", p.name(d.GetPath()), p.name(d.GetHolder()), d.GetDetail())
 	}
-	return p.flush()
 }
 
 func (p *printer) printCheck(t *api.CheckTotals) error {
 	p.print(fieldsOf(t.ProtoReflect()), `checked  version %d and all that is held: %d nodes, %d bodies, %d chunks, %d commits
 leaked   %d objects, %s
 damaged  %d`,
-		t.GetVersion(), t.GetNodes(), t.GetBodies(), t.GetChunks(), t.GetCommits(), t.GetLeakedObjects(), p.size(t.GetLeakedBytes()), t.GetDamaged())
+		t.GetVersion(), t.GetNodes(), t.GetBodies(), t.GetChunks(), t.GetCommits(), t.GetLeakedObjects(), humanize.IBytes(t.GetLeakedBytes()), t.GetDamaged())
 	if t.GetDamaged() > 0 {
-		return api.Errorf(api.Code_CORRUPT, "", "the tree is damaged")
+		return hintedError{api.Errorf(api.Code_CORRUPT, "", "the tree is damaged"), "put the objects back from a copy of the bucket, or remove the damaged paths"}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -29,28 +29,28 @@ type invocation struct {
 	view   client.View // as --at says
 }
 
-// argument says what one of a command's arguments is, for checking and completing it.
-type argument int
-
-const (
-	treePath argument = iota
-	localPath
-	versionName
-	otherWord
-)
-
 // clientCommand makes cmd check its arguments, connect, and then run. The last
 // kind of argument stands for all that follow.
 func clientCommand(cmd *cobra.Command, run func(*invocation) error, kinds ...argument) *cobra.Command {
-	return timedCommand(cmd, func(in *invocation) (err error) {
-		if in.client, err = client.Dial(in.ctx, in.config); err != nil {
-			return err
-		}
-		defer in.client.Close()
-		at, _ := cmd.Flags().GetString("at")
-		in.view = in.client.ParseView(at)
-		return run(in)
-	}, kinds...)
+	return timedCommand(cmd, func(in *invocation) error { return in.connected(run) }, kinds...)
+}
+
+// connected runs a command with its client and its view.
+func (in *invocation) connected(run func(*invocation) error) (err error) {
+	end := in.sayIfSlow()
+	in.client, err = client.Dial(in.ctx, in.config)
+	if end(); err != nil {
+		return err
+	}
+	defer in.client.Close()
+	in.view = in.client.ParseView(in.at())
+	return run(in)
+}
+
+// at returns --at, which is empty if it is not given or the command has none.
+func (in *invocation) at() string {
+	at, _ := in.cmd.Flags().GetString("at")
+	return at
 }
 
 // timedCommand is clientCommand without the connection.
@@ -63,9 +63,10 @@ func timedCommand(cmd *cobra.Command, run func(*invocation) error, kinds ...argu
 			return err
 		}
 		in := &invocation{printer: newPrinter(cmd), cmd: cmd, ctx: cmd.Context(), args: args, config: client.FromEnv()}
+		if err := checkServers(in.config.Servers); err != nil {
+			return err
+		}
 		switch {
-		case len(in.config.Servers) == 0:
-			return usagef("%s is not set: give it the servers' addresses, or source the env file of 'coppice dev'", client.EnvServer)
 		case *timeout < 0:
 			return usagef("--timeout cannot be negative")
 		case *timeout == 0:
@@ -78,35 +79,6 @@ func timedCommand(cmd *cobra.Command, run func(*invocation) error, kinds ...argu
 		return errors.Join(run(in), in.flush())
 	}
 	return cmd
-}
-
-func kindOf(kinds []argument, i int) argument {
-	if len(kinds) == 0 {
-		return otherWord
-	}
-	return kinds[min(i, len(kinds)-1)]
-}
-
-// checkArguments refuses bad paths before anything is dialled. It takes off
-// the one slash that shells complete a directory with.
-func checkArguments(args []string, kinds []argument) error {
-	for i, arg := range args {
-		switch kindOf(kinds, i) {
-		case treePath:
-			if len(arg) > 2 {
-				args[i] = strings.TrimSuffix(arg, "/")
-			}
-			if err := api.CheckPath(args[i]); err != nil {
-				return err
-			}
-		case versionName:
-			if err := api.CheckName(arg); err != nil {
-				return err
-			}
-		default:
-		}
-	}
-	return nil
 }
 
 // withAt gives a command that reads its --at.
@@ -143,6 +115,16 @@ func (in *invocation) arg(i int, otherwise string) string {
 		return in.args[i]
 	}
 	return otherwise
+}
+
+// warn says something on standard error that does not fail the command.
+func (in *invocation) warn(format string, args ...any) {
+	text := fmt.Sprintf(format, args...)
+	if in.json != nil {
+		_ = json.NewEncoder(in.cmd.ErrOrStderr()).Encode(object{"warning": text})
+		return
+	}
+	in.cmd.PrintErrln("coppice:", printable(text))
 }
 
 // interactive reports whether there is a person to ask.

@@ -83,7 +83,7 @@ With --peers, make a new, empty tree on running servers that have none.`,
 			case len(members) > 0:
 				ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 				defer cancel()
-				return makeTree(ctx, keys, members)
+				return makeTree(ctx, newPrinter(cmd), keys, members)
 			case keys.dir != "":
 				return makeKeys(newPrinter(cmd), keys.dir)
 			}
@@ -96,7 +96,10 @@ With --peers, make a new, empty tree on running servers that have none.`,
 	return cmd
 }
 
-func makeTree(ctx context.Context, flags keyFlags, members []string) error {
+func makeTree(ctx context.Context, p *printer, flags keyFlags, members []string) error {
+	if err := checkAddresses("--peers", members); err != nil {
+		return err
+	}
 	keys, err := flags.load()
 	if err != nil {
 		return err
@@ -108,7 +111,11 @@ func makeTree(ctx context.Context, flags keyFlags, members []string) error {
 	if errors.Is(err, context.DeadlineExceeded) {
 		return hintedError{err, "the servers must be running, with the same --keys as this command"}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	p.print(object{"members": members}, "The tree is made. To use it, set COPPICE_SERVER=%s", strings.Join(members, ","))
+	return p.flush()
 }
 
 func makeKeys(p *printer, dir string) error {

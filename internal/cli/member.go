@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"slices"
+
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
@@ -40,7 +42,14 @@ func memberRemoveCommand() *cobra.Command {
 		Short:   "End the membership of a server, which need not be running",
 		Example: "  coppice member remove a:7300",
 		Args:    cobra.ExactArgs(1),
-	}, func(in *invocation) error { return in.printMembers(in.client.RemoveMember(in.ctx, in.args[0])) })
+	}, func(in *invocation) error {
+		// To the register this is a repeat, and succeeds. From a person it is more likely a slip.
+		named := func(m *api.Member) bool { return m.GetAddress() == in.args[0] }
+		if before, err := in.client.Members(in.ctx); err == nil && !slices.ContainsFunc(before.GetMembers(), named) {
+			in.warn("%s is not among the members", in.args[0])
+		}
+		return in.printMembers(in.client.RemoveMember(in.ctx, in.args[0]))
+	})
 }
 
 func (in *invocation) printMembers(membership *api.Membership, err error) error {
@@ -48,7 +57,7 @@ func (in *invocation) printMembers(membership *api.Membership, err error) error 
 		return err
 	}
 	if waiting := membership.GetWaiting(); waiting != "" {
-		in.cmd.PrintErrln("coppice:", printable(waiting))
+		in.warn("%s", waiting)
 	}
 	defer in.table("ADDRESS\tSTATE")()
 	for _, m := range membership.GetMembers() {

@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"errors"
+	"io/fs"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,7 +36,10 @@ the version is pinned and the mount is read-only.`,
 		if timeout, _ := cmd.Flags().GetDuration("timeout"); timeout > 0 {
 			in.ctx, in.config.Timeout = cmd.Context(), timeout
 		}
-		return runMount(in, flags)
+		if _, err := os.Stat(in.args[0]); errors.Is(err, fs.ErrNotExist) {
+			return hintedError{err, "DIR is a local directory, which must exist"}
+		}
+		return in.connected(func(in *invocation) error { return runMount(in, flags) })
 	}, localPath)
 	cmd.Flag("timeout").Usage = "fail a system call when a request has had no answer for this long (default " + answerTimeout.String() + ")"
 	return cmd

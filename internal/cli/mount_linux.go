@@ -2,23 +2,17 @@ package cli
 
 import (
 	"context"
-	"log/slog"
 
-	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/mount"
 )
 
-func runMount(in *invocation, flags mountFlags) (err error) {
-	if in.client, err = client.Dial(in.ctx, in.config); err != nil {
-		return err
-	}
-	defer in.client.Close()
+func runMount(in *invocation, flags mountFlags) error {
 	config := mount.Config{
 		Client: in.client, Cache: flags.cache, AllowOther: flags.allowOther, Spool: flags.spool,
-		Logger: slog.New(slog.NewTextHandler(in.cmd.ErrOrStderr(), nil)),
+		Logger: newLogger(in.cmd),
 	}
-	if at, _ := in.cmd.Flags().GetString("at"); at != "" {
-		version, err := in.client.ParseView(at).Version(in.ctx)
+	if in.at() != "" {
+		version, err := in.view.Version(in.ctx)
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // printer writes a command's results, as text or as JSON. Its first error is kept for flush.
@@ -27,11 +28,16 @@ type printer struct {
 
 func newPrinter(cmd *cobra.Command) *printer {
 	p := &printer{out: bufio.NewWriter(cmd.OutOrStdout()), terminal: isTerminal(cmd.OutOrStdout())}
-	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+	if wantsJSON(cmd) {
 		p.json = json.NewEncoder(p.out)
 		p.json.SetEscapeHTML(false)
 	}
 	return p
+}
+
+func wantsJSON(cmd *cobra.Command) bool {
+	asJSON, _ := cmd.Flags().GetBool("json")
+	return asJSON
 }
 
 func isTerminal(w io.Writer) bool {
@@ -91,7 +97,7 @@ func printable(text string) string {
 	return text
 }
 
-// size is exact for programs, and rounded for people.
+// size fills a column: exactly for programs, and rounded for people. Sentences use humanize.IBytes.
 func (p *printer) size(bytes uint64) string {
 	if p.terminal {
 		return humanize.IBytes(bytes)
@@ -107,4 +113,13 @@ func rawIfInvalid(name string) []byte {
 		return nil
 	}
 	return []byte(name)
+}
+
+// fieldsOf returns a flat message as a JSON object, with the zeros that its own tags would leave out.
+func fieldsOf(m protoreflect.Message) object {
+	out, fields := object{}, m.Descriptor().Fields()
+	for i := range fields.Len() {
+		out[string(fields.Get(i).Name())] = m.Get(fields.Get(i)).Interface()
+	}
+	return out
 }

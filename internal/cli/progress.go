@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,6 +17,28 @@ const (
 	barDelay   = 500 * time.Millisecond // a copy that ends sooner shows no bar
 	barRefresh = 100 * time.Millisecond
 )
+
+// showProgress rewrites one line, if there is a terminal to write it on.
+func (in *invocation) showProgress(format string, args ...any) {
+	if w := in.cmd.ErrOrStderr(); in.json == nil && isTerminal(w) {
+		fmt.Fprintf(w, "\r\x1b[K"+format, args...)
+	}
+}
+
+// sayIfSlow tells a person what is being waited for, if end is not called soon.
+func (in *invocation) sayIfSlow() (end func()) {
+	said := make(chan struct{})
+	timer := time.AfterFunc(statusWait, func() {
+		defer close(said)
+		in.showProgress("waiting for a server: %s", strings.Join(in.config.Servers, ", "))
+	})
+	return func() {
+		if !timer.Stop() {
+			<-said
+			in.showProgress("")
+		}
+	}
+}
 
 // withProgress runs a copy, with a bar if there is a terminal to draw on, and reports it.
 func (in *invocation) withProgress(path string, run func(*mirror.Progress) error) error {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"strconv"
 
 	"github.com/dustin/go-humanize"
@@ -47,7 +48,7 @@ func quotaSetCommand() *cobra.Command {
 	var quota client.Quota
 	cmd.Flags().Var((*sizeValue)(&quota.Bytes), "bytes", "the most that the files beneath may total, such as 500GB or 2TiB")
 	cmd.Flags().Uint64Var(&quota.Entries, "entries", 0, "the most files and directories that may be beneath")
-	cmd.MarkFlagsOneRequired("bytes", "entries")
+	needFlag(cmd, "to take a quota away, use 'coppice quota clear'", "bytes", "entries")
 	return clientCommand(cmd, func(in *invocation) error { return setQuota(in, quota) }, treePath)
 }
 
@@ -80,6 +81,9 @@ func (s *sizeValue) Type() string   { return "SIZE" }
 
 func (s *sizeValue) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
+	if err != nil {
+		return errors.New("a size is a number of bytes, with or without a unit, such as 500GB or 2TiB")
+	}
 	*s = sizeValue(n)
-	return err
+	return nil
 }

@@ -34,6 +34,9 @@ func (f *storeFlags) add(flags *pflag.FlagSet) {
 }
 
 func (f *storeFlags) open(ctx context.Context) (*objstore.S3, error) {
+	if f.url == "" {
+		return nil, usagef("--store is needed: it says where the tree lives, as s3://BUCKET/PREFIX")
+	}
 	where, err := objstore.ParseURL(f.url)
 	if err != nil {
 		return nil, usagef("--store: %v", err)
@@ -138,7 +141,7 @@ server hands over its work before it stops.`,
 }
 
 func newLogger(cmd *cobra.Command) *slog.Logger {
-	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+	if wantsJSON(cmd) {
 		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
 	}
 	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))

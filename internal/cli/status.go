@@ -3,12 +3,14 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/health"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (
@@ -32,8 +34,7 @@ With --json there is a line for each server, and a last one for the cluster.`,
 	}, func(in *invocation) error {
 		in.config.Timeout = statusWait
 		cluster := health.Survey(in.ctx, in.config)
-		for end := time.Now().Add(wait); !cluster.Whole() && time.Now().Before(end) && in.ctx.Err() == nil; {
-			time.Sleep(statusPoll)
+		for end := time.Now().Add(wait); !cluster.Whole() && time.Now().Before(end) && retry.Sleep(in.ctx, statusPoll); {
 			cluster = health.Survey(in.ctx, in.config)
 		}
 		in.printServers(cluster)
@@ -91,7 +92,7 @@ func (p *printer) printSummary(c health.Cluster) {
 	}
 	text := ""
 	if c.Members > 0 {
-		text = fmt.Sprintf("\n%s: %d of %d members vote. Committer: %s.", quorum, c.Voters, c.Members, cmp.Or(c.Committer, "none"))
+		text = fmt.Sprintf("%s: %d of %d members vote. Committer: %s.", quorum, c.Voters, c.Members, cmp.Or(c.Committer, "none"))
 	}
 	if len(c.Findings) == 0 {
 		text += " All is well."
@@ -101,5 +102,5 @@ func (p *printer) printSummary(c health.Cluster) {
 	}
 	p.print(object{
 		"quorum": c.Quorum, "members": c.Members, "voters": c.Voters, "whole": c.Whole(), "findings": append([]health.Finding{}, c.Findings...),
-	}, "%s", text)
+	}, "\n%s", strings.TrimSpace(text))
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -35,11 +36,7 @@ func tokenAdminCommand(cmd *cobra.Command, run func(*invocation) error) *cobra.C
 		if keys != nil {
 			in.config.Token, in.config.CA, in.config.DialOptions = "", "", keys.DialOptions()
 		}
-		if in.client, err = client.Dial(in.ctx, in.config); err != nil {
-			return err
-		}
-		defer in.client.Close()
-		return run(in)
+		return in.connected(run)
 	})
 }
 
@@ -63,7 +60,7 @@ Rights hold on a path and on all that is beneath it:
 	cmd.Flags().Var((*grantsValue)(&o.Grants), "allow", "rights on a path, such as read,write:/projects/liver; repeat it for more paths")
 	cmd.Flags().StringArrayVar(&o.References, "reference", nil, "let its files refer to the objects under `s3://BUCKET/PREFIX`; s3:// for any")
 	cmd.Flags().DurationVar(&o.Lifetime, "expires", defaultLifetime, "how long it lasts; 0 for ever")
-	_ = cmd.MarkFlagRequired("allow")
+	needFlag(cmd, "it says what the token may do, as in --allow read,write:/projects/liver", "allow")
 	return tokenAdminCommand(cmd, func(in *invocation) error {
 		credential, err := in.client.CreateToken(in.ctx, in.args[0], o)
 		if err != nil {
@@ -143,7 +140,10 @@ func tokenEnd(t *api.Token) string {
 }
 
 func describeToken(t *api.Token) object {
-	o := object{"name": t.GetName(), "id": t.GetId(), "allow": formatGrants(t.GetGrants()), "references": t.GetReferences(), "creator": t.GetCreator()}
+	o := object{
+		"name": t.GetName(), "id": t.GetId(), "creator": t.GetCreator(),
+		"allow": formatGrants(t.GetGrants()), "references": append([]string{}, t.GetReferences()...),
+	}
 	for name, ms := range map[string]int64{"created": t.GetCreatedMs(), "expires": t.GetExpiresMs(), "revoked": t.GetRevokedMs()} {
 		if ms != 0 {
 			o[name] = time.UnixMilli(ms).UTC()
@@ -178,7 +178,10 @@ func (v *grantsValue) String() string { return strings.Join(formatGrants(*v), " 
 func (v *grantsValue) Type() string   { return "RIGHTS:PATH" }
 
 func (v *grantsValue) Set(text string) error {
-	names, path, _ := strings.Cut(text, ":")
+	names, path, ok := strings.Cut(text, ":")
+	if !ok {
+		return errors.New("it needs a path, as in read,write:/projects/liver")
+	}
 	if len(path) > 2 {
 		path = strings.TrimSuffix(path, "/")
 	}

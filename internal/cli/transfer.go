@@ -47,6 +47,7 @@ to publish them all at once, put them somewhere else and then 'mv' the directory
 			}
 			return putter.File(in.ctx, local, path)
 		})
+		err = hint(err, client.ErrNotFound, "'coppice mkdir -p' makes the missing parents")
 		err = hint(err, client.ErrExists, "PATH is the full new path; --replace replaces a file")
 		return hint(err, client.ErrIsDirectory, "PATH is the full new path; -r copies a directory")
 	}, localPath, treePath)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -81,7 +80,7 @@ func diffCommand() *cobra.Command {
 		Short: "Show what differs between two versions",
 		Long: `Show what differs between two versions: A for added, R for removed, M for modified.
 A directory that is on one side only is one line.`,
-		Example: "  coppice diff before-cleanup after-cleanup /runs",
+		Example: "  coppice diff before-cleanup after-cleanup /runs\n  coppice diff monday \"$(coppice stat --json / | jq .version)\"   # since monday",
 		Args:    cobra.RangeArgs(2, 3),
 	}, func(in *invocation) error {
 		from, to := in.client.ParseView(in.args[0]), in.client.ParseView(in.args[1])
@@ -114,14 +113,14 @@ there during the last minute, and on a terminal asks before it goes on.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	from := versionFlag(cmd, "from", "the `VERSION` to take it from")
-	_ = cmd.MarkFlagRequired("from")
+	needFlag(cmd, "it says which version to go back to; 'coppice trash restore' undoes a delete", "from")
 	return clientCommand(cmd, func(in *invocation) error {
 		view, path := in.client.ParseView(*from), in.args[0]
 		version, err := in.client.Restore(in.ctx, view, path, client.Guarded{})
 		if arrival, ok := errors.AsType[*client.ArrivalError](err); ok {
 			warning := printable(arrival.What()) + ", and goes to the trash."
 			if !in.interactive() {
-				fmt.Fprintln(cmd.ErrOrStderr(), "coppice:", warning)
+				in.warn("%s", warning)
 			} else if !in.confirm("%s Restore all the same?", warning) {
 				return err
 			}

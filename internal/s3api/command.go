@@ -5,14 +5,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -27,17 +30,18 @@ func Main() int {
 
 	var o options
 	err := o.command().ExecuteContext(ctx)
-	switch {
-	case err == nil:
+	if err == nil {
 		return 0
-	case !o.parsed:
-		return 2
-	case errors.Is(err, client.ErrUnavailable):
-		return 7
-	case errors.Is(err, client.ErrDenied):
-		return 9
 	}
-	return 1
+	if !o.parsed {
+		err = api.Errorf(api.Code_INVALID, "", "%v; see 'coppice-s3 --help'", err)
+	}
+	if o.json {
+		_ = json.NewEncoder(os.Stderr).Encode(map[string]string{"error": err.Error(), "code": strings.ToLower(api.CodeOf(err).String())})
+	} else {
+		fmt.Fprintln(os.Stderr, "coppice-s3:", err)
+	}
+	return api.ExitCode(err)
 }
 
 type options struct {
@@ -62,9 +66,10 @@ that token. It keeps no state, so run as many as you like behind one name.`,
 		Example: `  . /tmp/tree/env
   coppice-s3 --listen 127.0.0.1:9000 &
   aws --endpoint-url http://127.0.0.1:9000 s3 cp reads.bam s3://runs/42/reads.bam`,
-		Args:         cobra.NoArgs,
-		SilenceUsage: true,
-		RunE:         o.run,
+		Args:          cobra.NoArgs,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		RunE:          o.run,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Listen, "listen", "127.0.0.1:9000", "host:port to serve on (port 0: any free one)")
@@ -80,6 +85,9 @@ that token. It keeps no state, so run as many as you like behind one name.`,
 func (o *options) run(cmd *cobra.Command, _ []string) error {
 	if o.memoryMiB <= 0 {
 		return errors.New("--memory must be positive")
+	}
+	if _, _, err := net.SplitHostPort(o.Listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
 	}
 	o.parsed = true
 	config := client.FromEnv()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/access"
@@ -49,7 +50,7 @@ func (s members) change(ctx context.Context, what string, do func(changeable, co
 	}
 	switch err := do(r, ctx, address); {
 	case errors.Is(err, register.ErrInvalid):
-		return nil, api.Errorf(api.Code_INVALID, "", "%v", err)
+		return nil, api.Errorf(api.Code_INVALID, "", "%s", strings.TrimPrefix(err.Error(), register.ErrInvalid.Error()+": "))
 	case errors.Is(err, register.ErrUnavailable):
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "%v", err)
 	case err != nil:

@@ -126,7 +126,7 @@ func lockDir(dir string) (unlock func() error, err error) {
 		return nil, err
 	}
 	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("another cluster is running in %s: %w", dir, err), f.Close())
+		return nil, errors.Join(fmt.Errorf("another cluster is running in %s", dir), f.Close())
 	}
 	return f.Close, nil
 }

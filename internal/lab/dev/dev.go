@@ -33,10 +33,10 @@ is not restarted: its argv in cluster.json does that.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&config.Dir, "dir", "", "where the cluster keeps its data and logs")
-	flags.IntVar(&config.Servers, "servers", 3, "how many servers; 3 of them, or 5 of 5, hold the register")
+	flags.IntVar(&config.Servers, "servers", 3, "how many servers; 1, 3 or 5 all hold the register, and of any other number some only follow")
 	flags.StringVar(&config.Store, "store", "hostile", "how the fake store behaves: hostile or calm")
-	flags.DurationVar(&config.History, "history", 0, "how long versions are kept (default: as for serve)")
-	flags.DurationVar(&config.Trash, "trash", 0, "how long the trash is kept (default: as for serve)")
+	flags.DurationVar(&config.History, "history", 0, "how long every version stays readable (default 24h)")
+	flags.DurationVar(&config.Trash, "trash", 0, "how long the trash keeps what is deleted (default 168h)")
 	flags.BoolVar(&config.TLS, "tls", false, "speak TLS too; tokens are always on")
 	flags.IntVar(&config.Port, "port", 7600, "the first server's port, which the others follow; 0 for any free ports")
 	flags.StringArrayVar(&config.ServerFlags, "server-flag", nil, "one more argument for every server, such as --server-flag=--cache=64")
@@ -73,8 +73,8 @@ func announce(cmd *cobra.Command, c *cluster.Cluster, store string) error {
 			"dir": c.Dir(), "env": c.EnvFile(), "servers": servers, "store": c.Store().Address,
 		})
 	}
-	_, err := fmt.Fprintf(cmd.OutOrStdout(), "%d servers are ready, on a %s store. Ctrl-C stops them. To use them:\n\n    . %s\n",
-		len(servers), store, c.EnvFile())
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), "%d servers are ready, on a %s store. Ctrl-C stops them. To use them:\n\n    . %s\n\nThe console is at http://%s; sign in with $COPPICE_TOKEN.\n",
+		len(servers), store, c.EnvFile(), c.Servers()[0].HTTP)
 	return err
 }
 

@@ -3,7 +3,6 @@ package fakestore
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"net"
 	"os"
 	"os/signal"
@@ -11,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/api"
 )
 
 // Ready is the one line of JSON that `coppice fakestore` prints, once it answers requests.
@@ -62,7 +63,7 @@ Anyone who can reach it can read and change its faults under /_control/.`,
 
 func (f *commandFlags) run(cmd *cobra.Command) (err error) {
 	if f.Faults, err = Named(f.faults); err != nil {
-		return err
+		return api.Errorf(api.Code_INVALID, "", "%v", err)
 	}
 	if f.credentialsFile != "" {
 		pairs, err := os.ReadFile(f.credentialsFile)
@@ -104,7 +105,7 @@ func parseCredentials(pairs []string) (map[string]string, error) {
 	for _, pair := range pairs {
 		accessKey, secret, _ := strings.Cut(pair, ":")
 		if accessKey == "" || secret == "" {
-			return nil, errors.New("give --credentials ACCESS:SECRET, once for each access key")
+			return nil, api.Errorf(api.Code_INVALID, "", "give --credentials ACCESS:SECRET, once for each access key")
 		}
 		secrets[accessKey] = secret
 	}

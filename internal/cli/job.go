@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/retry"
+)
+
+// jobCommand is for work that one server does while the command follows it:
+// a collection, a check or an import. run gets a connection to that server.
+func jobCommand(cmd *cobra.Command, run func(*invocation, *grpc.ClientConn) error, kinds ...argument) *cobra.Command {
+	return timedCommand(cmd, func(in *invocation) error {
+		address, err := in.awaitIdleServer()
+		if err != nil {
+			return err
+		}
+		conn, err := in.config.Connect(address)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		return run(in, conn)
+	}, kinds...)
+}
+
+// awaitIdleServer outwaits a restart, for as long as any other command would.
+func (in *invocation) awaitIdleServer() (string, error) {
+	ctx, cancel := context.WithTimeout(in.ctx, answerTimeout)
+	defer cancel()
+	defer in.sayIfSlow()()
+	for {
+		address, err := in.idleServer(ctx)
+		if !api.CodeOf(err).Transient() || !retry.Sleep(ctx, statusPoll) {
+			return address, err
+		}
+	}
+}
+
+// idleServer picks a server that is ready and, if it can, one that is not the committer.
+func (in *invocation) idleServer(ctx context.Context) (address string, err error) {
+	config := in.config
+	config.Timeout = statusWait
+	err = api.Errorf(api.Code_UNAVAILABLE, "", "no server is ready")
+	for _, r := range config.Survey(ctx) {
+		switch {
+		case r.Status.GetReady() && !r.Status.GetCommitting():
+			return r.Address, nil
+		case r.Status.GetReady():
+			address, err = r.Address, nil
+		case address == "" && r.Err != nil && !api.CodeOf(r.Err).Transient():
+			err = r.Err
+		}
+	}
+	return address, err
+}
+
+// follow hands each of a job's reports to show, with the line of progress erased, until the job ends.
+func follow[T any](in *invocation, stream grpc.ServerStreamingClient[T], show func(*T) error) error {
+	for {
+		report, err := stream.Recv()
+		in.showProgress("")
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return api.AsError(err)
+		}
+		if err := errors.Join(show(report), in.flush()); err != nil {
+			return err
+		}
+	}
+}

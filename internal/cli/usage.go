@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"fmt"
+	"net"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// usageError is a mistake in the command line itself.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+func (usageError) Unwrap() error { return api.Code_INVALID }
+
+// watchUsage notes when any command begins to run. Cobra's errors have no type:
+// they are known as mistakes of usage by coming before that. Its words for
+// a wrong number of arguments give way to the command's own synopsis.
+func watchUsage(cmd *cobra.Command, started *bool) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			*started = true
+			return run(cmd, args)
+		}
+	}
+	if check := cmd.Args; check != nil {
+		cmd.Args = func(cmd *cobra.Command, args []string) error {
+			err := check(cmd, args)
+			if err != nil && strings.Contains(err.Error(), "arg(s)") {
+				return fmt.Errorf("wrong number of arguments; usage: %s %s", cmd.Parent().CommandPath(), cmd.Use)
+			}
+			return err
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		watchUsage(sub, started)
+	}
+}
+
+// checkFlags adds a check of cmd's flags, which is made before anything is dialled.
+func checkFlags(cmd *cobra.Command, check func(*pflag.FlagSet) error) {
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return check(cmd.Flags()) }
+}
+
+// needFlag refuses, with a reason, a command line that has none of the named flags.
+func needFlag(cmd *cobra.Command, why string, names ...string) {
+	checkFlags(cmd, func(flags *pflag.FlagSet) error {
+		if len(given(flags, names)) == 0 {
+			return fmt.Errorf("--%s is needed: %s", strings.Join(names, " or --"), why)
+		}
+		return nil
+	})
+}
+
+// rivalFlags refuses a command line that has more than one of the named flags.
+func rivalFlags(cmd *cobra.Command, names ...string) {
+	checkFlags(cmd, func(flags *pflag.FlagSet) error {
+		if set := given(flags, names); len(set) > 1 {
+			return fmt.Errorf("--%s cannot be given together", strings.Join(set, " and --"))
+		}
+		return nil
+	})
+}
+
+func given(flags *pflag.FlagSet, names []string) (set []string) {
+	for _, name := range names {
+		if flags.Changed(name) {
+			set = append(set, name)
+		}
+	}
+	return set
+}
+
+// checkServers refuses addresses that could only be tried until the time is up.
+func checkServers(addresses []string) error {
+	if len(addresses) == 0 {
+		return usagef("%s is not set: give it the servers' addresses, or source the env file of 'coppice dev'", client.EnvServer)
+	}
+	return checkAddresses(client.EnvServer, addresses)
+}
+
+func checkAddresses(source string, addresses []string) error {
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
+			return usagef("%s has %q, which is not of the form HOST:PORT", source, address)
+		}
+	}
+	return nil
+}
+
+// argument says what one of a command's arguments is, for checking and completing it.
+type argument int
+
+const (
+	treePath argument = iota
+	localPath
+	versionName
+	otherWord
+)
+
+func kindOf(kinds []argument, i int) argument {
+	if len(kinds) == 0 {
+		return otherWord
+	}
+	return kinds[min(i, len(kinds)-1)]
+}
+
+// checkArguments refuses bad paths before anything is dialled. It takes off
+// the one slash that shells complete a directory with.
+func checkArguments(args []string, kinds []argument) error {
+	for i, arg := range args {
+		switch kindOf(kinds, i) {
+		case treePath:
+			if len(arg) > 2 {
+				args[i] = strings.TrimSuffix(arg, "/")
+			}
+			if err := api.CheckPath(args[i]); err != nil {
+				return err
+			}
+		case versionName:
+			if err := api.CheckName(arg); err != nil {
+				return err
+			}
+		default:
+		}
+	}
+	return nil
+}
