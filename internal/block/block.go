@@ -56,6 +56,15 @@ func (r *Ref) Corrupt(why any) error { return api.Errorf(api.Code_CORRUPT, "", "
 // estimates the memory that this takes on top of the bytes.
 type Decoder func(data string) (value any, weight int, err error)
 
+// Parse decodes the bytes of r for a Source that keeps no cache. Bytes that do not decode are corrupt.
+func (r *Ref) Parse(data string, decode Decoder) (any, error) {
+	value, _, err := decode(data)
+	if err != nil {
+		return nil, r.Corrupt(err)
+	}
+	return value, nil
+}
+
 // ErrCold is how a Source that must not wait says that a block is not in memory.
 var ErrCold = errors.New("block is not in memory")
 

@@ -38,11 +38,7 @@ func (m *Memory) Load(ref *Ref, decode Decoder) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	value, _, err := decode(data)
-	if err != nil {
-		return nil, ref.Corrupt(err)
-	}
-	return value, nil
+	return ref.Parse(data, decode)
 }
 
 // Prefetch implements Source.

@@ -114,11 +114,7 @@ func (s *packSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	value, _, err := decode(data)
-	if err != nil {
-		return nil, ref.Corrupt(err)
-	}
-	return value, nil
+	return ref.Parse(data, decode)
 }
 
 func (*packSource) Prefetch([]*block.Ref, block.Decoder) {}

@@ -28,9 +28,6 @@ func (p *Peers) Forward(req *commit.Request, done func(*api.Outcome)) {
 	}
 }
 
-// Connected reports whether Forward has a committer to send to.
-func (p *Peers) Connected() bool { return p.forward.Load() != nil }
-
 func (f *forwarder) send(req *commit.Request, done func(*api.Outcome)) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
