@@ -3,6 +3,21 @@
 One file for each decision: the problem, the options with their numbers and commits, and what went wrong on the way.
 A figure here is as it was measured that day, often on a busy machine. The current ones are in [docs/performance.md](../docs/performance.md).
 
+[docs/architecture.md](../docs/architecture.md) defines the words of the design, such as *fold*, *swing* and *books*. The entries also use these:
+
+| word | meaning |
+|---|---|
+| `hostile`, `calm` | The fake store's two modes. `hostile` takes 30 ms a PUT, hides each new object for up to 10 s, and now and then stalls or fails. `calm` does none of that. |
+| `lab`, `lookups`, `bigdir`, `cold`, `moves` | The workloads of `coppice bench`, whose `--help` describes them. |
+| worker, analyst | Their two kinds of client. Workers create and look up files; analysts move, list and delete whole runs. |
+| offered, holds | The load is sent at a fixed rate, whether or not answers keep up. A run *holds* if 99% of writes and of reads are answered within 250 ms. |
+| hedge | To send a slow request again without cancelling it, and take the first answer. |
+| brownout | A spell in which the store is ten times slower. |
+| schedule | One run of the simulation, with the faults that its seed draws. |
+| planted bug | A deliberate bug, built in only for tests, which a checker must catch. |
+
+Seven hex digits name a commit of this repository, which `git checkout` takes.
+
 **The tree and its commits**
 
 - [prior-art.md](prior-art.md): what was taken from ZFS, WAFL, Dolt, lakeFS, Icechunk and Hyder
@@ -19,7 +34,8 @@ A figure here is as it was measured that day, often on a busy machine. The curre
 - [parallel-apply.md](parallel-apply.md): one apply loop, or several
 - [bare-sessions.md](bare-sessions.md): sessions without HTTP/2
 - [memory.md](memory.md): page faults, and Go's collector
-- [store-client.md](store-client.md), [client-failover.md](client-failover.md): the two clients
+- [store-client.md](store-client.md): the cost of a request to the store, and the fake store
+- [client-failover.md](client-failover.md): when the SDK retries, and when it leaves a server
 
 **Size**
 
@@ -28,7 +44,10 @@ A figure here is as it was measured that day, often on a busy machine. The curre
 
 **Ways in**
 
-- [mount.md](mount.md), [s3.md](s3.md), [access.md](access.md), [console.md](console.md)
+- [mount.md](mount.md): the tree as a file system
+- [s3.md](s3.md): the tree as buckets and keys
+- [access.md](access.md): tokens, rights and TLS
+- [console.md](console.md): the web console, the metrics, and rolling restarts
 
 **Evidence**
 

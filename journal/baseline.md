@@ -19,6 +19,6 @@ An empty percentile fell among operations that were never sent, or is of reads i
 wrong, but the audit of `cold` did not finish: it was cut off after 89 s. Each run began while earlier ones
 were still being audited, so the short runs may understate it.
 
-It meets the brief's 20,000 a second with some 10 ms to spare. Folding every few seconds instead
+It meets the first goal, 20,000 a second within 250 ms, with some 10 ms to spare. Folding every few seconds instead
 ([when-to-fold.md](when-to-fold.md)), with the work that followed, more than halved the write latency at that rate and wrote
 a fifth of the bytes; overloaded, it answers six times as much. [docs/performance.md](../docs/performance.md) has both side by side.

@@ -15,8 +15,8 @@ the order is given, and only has to be verified (`internal/lab/workload`):
   `bigdir` and `cold` only a count for each worker is kept.
 - A worker's "not found" can arrive before the answer to the analyst's move that caused it. Allowing
   any such answer while a move is under way would hide a lost file; queueing them until the move
-  is answered needs a special case for a move whose outcome stays unknown. So each stay of a directory at
-  a path has a range in which its end can lie, every answer narrows it, and an empty range is a wrong answer.
+  is answered needs a special case for a move whose outcome stays unknown. So the checker keeps, for each
+  directory, the range of versions in which it may have left its path. Every answer narrows the range, and an empty one means a wrong answer.
 
 `TestLiesAreCaught` runs the workloads on a plain model that tells one of eleven lies: a lost write, a write
 applied twice, a stale read that admits its version and one that does not, a delete that ignores its guard, and so on.
@@ -49,6 +49,6 @@ On a machine that other work kept fully busy, so these are upper bounds:
 | generator and checker alone, 400,000/s, no network (638ac1b) | 12 µs |
 | through the SDK on 4,000 connections, 54,000/s (46cc662) | 77 µs |
 
-I had expected the generator to matter. In the profile of the second, the workers' own goroutines take 19%, encoding
+We had expected the generator to matter. In the profile of the second, the workers' own goroutines take 19%, encoding
 included. The rest is mostly gRPC's goroutines and system calls: at 50 operations a second on each connection, nearly every
 message travels alone.

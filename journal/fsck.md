@@ -14,8 +14,8 @@ So `fsck` reads packs from the store in pages of 256 KiB, and remembers blocks b
 - Take one snapshot of the books and pin all that it holds. Trash cannot be pinned, pinning a day of history is
   a row for each fold, and the snapshot's own blocks are collected during a long check.
 - Pin the live tree only, read the books a page at a time from the newest state, and ask before reporting a
-  finding whether its holder is still there. Nothing that is let go of comes back, so a holder that is there
-  afterwards was there throughout.
+  finding whether its holder is still there. (A holder is the name, pin or item of the trash that keeps the data.)
+  One that is released never comes back, so if it is there afterwards it was there throughout.
 
 The live tree is the first fold with every change acknowledged before the check, so all of it is in blocks.
 Later versions are checked as commits.

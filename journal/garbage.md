@@ -16,7 +16,7 @@ versions need no trace, since they are made from those. The committer refuses an
 **One ticket fences everything.** A collection's first commit revokes the last one's ticket, and each of its
 others expects its own. Only collections move packs, so that also proves that a copy's sources are in place.
 
-**No list of the condemned,** though DESIGN.md has one. Removing a pack's row already makes it an orphan, and
+**No list of the condemned,** though the first design had one. Removing a pack's row already makes it an orphan, and
 the sweep has to find orphans anyway, for PUTs that land late. A list would add a table, a commit and a way
 to go wrong, to hasten at most one batch of deletes after a crash. Commits are found by listing alone: their
 keys sort by epoch and number, so the listing stops at the horizon and is nearly all garbage.

@@ -1,7 +1,7 @@
 # An independent check
 
 The project's fault tests were written beside the code that they test, and could share its blind spots. So a reviewer who wrote none of the
-code listed the promises from the brief and the documents, and wrote a second load, recorder, model and checker before reading the first.
+code listed the promises from the project's requirements and its documents, and wrote a second load, recorder, model and checker before reading the first.
 It shares only the SDK, the fake store and the code that starts processes, and is not in the repository. Where the documents do not say
 which of two refusals comes first, its model follows `internal/namespace`.
 

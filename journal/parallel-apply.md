@@ -1,6 +1,6 @@
 # One apply loop, or several
 
-**The problem.** The model said 5 µs a create. On the real tree the loop took about 10 µs of wall time, nearly all of it cache misses:
+**The problem.** A paper design had put the cost of applying a create at 5 µs. On the real tree the loop took about 10 µs of wall time, nearly all of it cache misses:
 a path at depth 12 has five or six levels that no other request in the batch shares. With 100,000 operations/s offered by 40,000 workers,
 61,000 were answered, in five commits a second (842de4d, busy machine).
 
@@ -32,4 +32,4 @@ and old versions replay in parallel too, without sorting. Quotas do not commute:
 **What limits it now.** At 200,000 operations/s about 25 of 32 vCPUs are busy. On the committer, system calls for clients' sockets are 23% of the
 CPU, applying and replaying 17%, and allocation 10%; the load generator takes 41 µs an operation, two fifths of it in system calls. So there is little slack, and
 whatever takes a few cores for a moment shows in the tail; [memory.md](memory.md) tells of the worst of those. In `bigdir` the limit is still the loop, which is busy for
-9.4 s of every 10 at 59,000 creates/s: all of them are in one directory, and nearly every one thaws a leaf of its own.
+9.4 s of every 10 at 59,000 creates/s: all of them are in one directory, and nearly every one decodes and copies a leaf of its own.

@@ -1,6 +1,7 @@
 # Rebuilding the root from the bucket
 
-The rule is the highest epoch's longest unbroken chain. Three things about it were not obvious.
+If the register is lost, `coppice recover` must find the newest commit in the bucket. It takes the highest epoch, and in that
+the end of the longest chain of commits with none missing. Three things about it were not obvious.
 
 **Unbroken back to where?** Not to the epoch's first commit: the collector deletes old ones. A commit is a
 candidate if it is linked by hash back to the fold that it names, which is all that a server needs to start.

@@ -4,7 +4,7 @@
 
 Raft assumes that a disk never goes back in time, and a node cannot tell that its own has. Two of three
 acknowledge a write; one returns from an older disk while the other is down; it and the third are a
-majority, and the write is gone. Spin finds that in 828 states (`-DTRUST_OLD_DISK`).
+majority, and the write is gone. The model checker Spin finds that in 828 states (`-DTRUST_OLD_DISK`).
 
 ## Options
 
@@ -13,8 +13,8 @@ otherwise make a balloted cold start. Not built, so there are no numbers. On pap
 configuration changes, a restart can fall between any two, and a cold start has to read whatever
 half-made configuration it finds, while racing the rejoin. That looked like too many cases to model.
 
-**One protocol** (4cd07e0), chosen. A *group* is one Raft instance, in memory, among a fixed set of process
-*lives*. Any restart or change of members forms a new group by ballot: promise, confirm, install. Rejoin,
+**One protocol** (4cd07e0), chosen. A *group* is one Raft instance, in memory, among a fixed set of running
+processes; one that restarts counts as a new process. Any restart or change of members forms a new group by ballot: promise, confirm, install. Rejoin,
 cold start, init and membership then differ only in whose answers suffice (`roll.covers`): two of three
 that never restarted, or else all three; three of five, or else four. The expected price was that a rejoin
 stops the group for two disk writes. It does, and that does not show between swaps 10 ms apart (below).
@@ -63,7 +63,7 @@ were half a second apart and the leader did not change in 20 trials.
   Six broken variants are rejected. It covers safety only, and not changes of members.
 - `TestSimulation`: real nodes, 60 seeded faults a schedule, changes of members among them; then recovery
   within two simulated seconds, and porcupine. 2,000 schedules at 20e9bd0, no failure. Of 100 schedules, 67
-  catch `vote-from-old-disk` and 42 catch `read-when-deposed`. A seed repeats the dice but not Go's
+  catch `vote-from-old-disk` and 42 catch `read-when-deposed`. A seed repeats the random choices but not Go's
   scheduling, so a failure may take several runs to repeat.
 
 ## Wrong guesses

@@ -1,4 +1,4 @@
-# A whole cluster in one bubble
+# A whole cluster in simulated time
 
 `coppice torture` runs in real time, so an hour of it meets about a thousand faults. The rare
 orders of events need far more. `internal/lab/sim` runs the real register, servers, collector, fsck and
@@ -12,7 +12,7 @@ SDK in one `testing/synctest` bubble, where waiting is free, under the load and 
 
 A seed draws the cluster and its settings (`settings.go`), and two to eight faults in three to six seconds
 (`schedule.go`). One seed in 25 is five times as long, and one in 25 has a heavier load. Once the faults
-stop, the load must finish, *every* machine must vote, write and read again, and in half the schedules a
+stop, the load must finish, *every* machine must vote, write and read again (the *roll call*), and in half the schedules a
 full collection must succeed. Then all lose power, the store stops showing what was deleted, and the
 audit and fsck read what is left. A leaked goroutine, a panic, a key put with two contents, or a
 "corrupt" in any server's log fails the schedule too.
@@ -25,7 +25,7 @@ TLS, tokens and the S3 client are not simulated. Torture covers the first two an
 
 **One process to a core.** Each runs 25 seeds, so a panic or a hang costs one schedule and names its seed.
 
-**A seed does not repeat exactly.** It fixes the settings, the faults, the load's choices, the dice of
+**A seed does not repeat exactly.** It fixes the settings, the faults, the load's choices, the random choices of
 the network and the store, and `crypto/rand`. It does not fix Go's choice among `select` cases, the order
 of maps, or the jitter of retries; only a patched runtime would. Ten seeds that had caught a planted bug
 were run 20 times each on one core, and failed 2, 13, 15, 16, 16, 17, 19, 20, 20 and 20 times. So the replay

@@ -1,7 +1,7 @@
 # The store's client, and the fake store
 
 A server may make 20,000 small Gets a second beside its commits, and in a benchmark the fake store shares
-its machine and its disk. Both must be cheap, and the fake must be no kinder than the contract.
+its machine and its disk. Both must be cheap, and the fake must be no kinder than its stated faults (`internal/lab/fakestore/faults.go`).
 The figures here are single runs on a 32-core machine that was busy with other work.
 
 ## The cost of a Get
@@ -10,10 +10,10 @@ The figures here are single runs on a 32-core machine that was busy with other w
 
 | client | time | garbage |
 |---|---|---|
-| the SDK's `GetObject` (6c7e4a3) | 241 µs | 45 KB |
-| the SDK's signer and `net/http` (d3b42ce, kept) | 117 µs | 19 KB |
+| the AWS SDK's `GetObject` (6c7e4a3) | 241 µs | 45 KB |
+| the AWS SDK's signer and `net/http` (d3b42ce, kept) | 117 µs | 19 KB |
 
-Every other verb goes through the SDK. We first tried to keep `GetObject` and cache its resolved endpoint;
+Every other verb goes through the AWS SDK. We first tried to keep `GetObject` and cache its resolved endpoint;
 the SDK writes to that value, and the race detector said so.
 
 ## A pool without a bound collapses
@@ -42,7 +42,7 @@ segments would need fewer syncs, but also its own compaction, and was not built.
 which cost the store 0.7 cores. Kills are tested. Power loss is not: it relies on the file system
 making a file's data durable no later than its length.
 
-Where the contract leaves room, we chose:
+Where those stated faults leave room, we chose:
 
 - Real work counts towards a request's drawn time, and does not add to it.
 - A repeated PUT does not shorten its key's 404 window or its listing lag. Neither does a restart reveal fresh keys.

@@ -1,7 +1,7 @@
 # Checking ten million writes
 
 **The problem.** Every answer of a run under faults must be checked, at 20,000 operations a second, for an
-hour. Porcupine alone cannot: its search grows with the calls that overlap, and there are 4,000 clients.
+hour. Porcupine, a linearizability checker, cannot do that alone: its search grows with the calls that overlap, and there are 4,000 clients.
 A checker that keeps a whole run in memory cannot either.
 
 **What was chosen.**
@@ -30,10 +30,10 @@ the search, but the checker would then believe the thing it checks, and a watch 
   later version, the wide rounds seldom list, and so the guesses of many such writes multiplied. Now the client
   follows one with an empty write, after which it cannot land, and a listing (681817d); the same runs settled
   and were audited in 8 to 11 s. That an abandoned write cannot land after its client's next one is more than
-  the contract promises. The servers do keep to it, and the checker holds them to it.
+  the guarantees promise. The servers do keep to it, and the checker holds them to it.
 - The first violation was the load's own mistake: a new client's lagging read may rightly miss a directory
   that another has just made. Clients now look once before they race.
-- A round waited for all its clients, so a few on a dead server stopped a whole track. They now share the
+- A round waited for all its clients, so a few on a dead server stopped a whole series of rounds. They now share the
   round's actions, and the next round starts without the stragglers (f6da9bc).
 - A server that torture starts inherits any file that it has open on a mount, and its exec then waits for that file
   to be saved, perhaps by that very server. No process is started while the race holds one open.
@@ -75,7 +75,7 @@ under 83 faults, of which 1,643,854 were acknowledged writes. The load and check
 
 ## Limits
 
-- A seed fixes settings, faults and dice, not the interleaving. For a failure that repeats, see the simulation.
+- A seed fixes settings, faults and random choices, not the interleaving. For a failure that repeats, see the simulation.
 - On the hostile store, with a fault every 2 s, few collections finish: from 0 to 11 in 150 s. Each waits 10 s to
   see its copies, and its server is often killed meanwhile. They do delete. `--store calm` finished 2 to 22 in 90 s.
 - When every server loses its memory during the minute of 404s, nothing is answered until that minute ends. That is

@@ -1,6 +1,6 @@
 # When to fold
 
-**The problem.** In the plain design every commit writes the nodes that it changed. A batch of 150 creates from 4,000 workers shares
+**The problem.** To *fold* is to write the tree's changed nodes out as blocks. In the plain design every commit does that. A batch of 150 creates from 4,000 workers shares
 little but the top of the tree, so each create rewrites five or six nodes of its own, and the commit cannot be stored until they are
 encoded, hashed and compressed.
 
@@ -23,7 +23,7 @@ The plain form was not tuned: it wrote its fold as three objects beside the comm
 - Restoring from such a version must fold the part that it takes, under a ticket. That is the graft.
 - A held version keeps its tail, up to 4 s of commits.
 
-**Adopting a fold.** Three ways were weighed, and one built. Nodes could be turned into references in place, but followers would have
+**Adopting a fold.** Once a fold is stored, every server should drop the changes that it holds in memory, and use the blocks. Three ways were weighed, and one built. Nodes could be turned into references in place, but followers would have
 to learn which node became which block, and old versions would come to depend on newer packs. Every server could fold for itself, but that
 makes the compressor's output part of the protocol. Instead each server loads the fold and replays the commits made since, beside its
 work, and then switches. Nothing shared is ever changed.
