@@ -129,7 +129,7 @@ server hands over its work before it stops.`,
 	flags.DurationVar(&cfg.History, "history", server.DefaultHistory, "how long every version stays readable")
 	flags.DurationVar(&cfg.Trash, "trash", server.DefaultTrash, "how long the trash keeps what is deleted")
 	flags.DurationVar(&cfg.Collect.Every, "gc-every", 0, "the time between collections; negative for none (default: half of --history, at most 1h)")
-	flags.IntVar(&gcMiB, "gc-rate", gc.DefaultRate>>20, "`MiB` a second that a collection may read and write; each 100 take about a core")
+	flags.IntVar(&gcMiB, "gc-rate", gc.DefaultRate>>20, "`MiB` a second that a collection may move, and a check read; each 100 take about a core")
 	flags.Int64Var(&cacheMiB, "cache", server.DefaultCache>>20, "`MiB` of blocks and packs to keep in memory")
 	flags.BoolVar(&reserve, "reserve", false, "for the highest rates: take twice --cache plus 5.5 GiB now (default: grow to twice --cache plus 1.5 GiB)")
 	flags.DurationVar(&cfg.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")

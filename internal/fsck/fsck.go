@@ -17,6 +17,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/time/rate"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
@@ -39,6 +42,7 @@ type Config struct {
 	Layout  block.Layout
 	Store   objstore.Store
 	Replica *replica.Replica
+	Rate    int // bytes a second that it may read
 	// Books yields the blocks of the newest books, which say what to check. It may be a cache.
 	Books block.Source
 	// Commit makes one write, and returns its version.
@@ -53,7 +57,9 @@ type check struct {
 	start    time.Time    // all that is checked had been stored by then
 	state    *chain.State // likewise, committed; its books may not stay readable
 	slots    chan struct{}
-	pages    *pages
+	pace     *rate.Limiter
+	pages    pages
+	missed   *otter.Cache[block.PackID, time.Time] // when each compacted pack was first missed
 	memory   *memory
 
 	nodes, bodies, chunks, commits, read, damaged, leaked, leakedBytes atomic.Uint64
@@ -67,7 +73,10 @@ type check struct {
 // not an error: an error means that the check could not be finished.
 func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) error {
 	c := &check{
-		Config: cfg, data: req.GetData(), report: report, slots: make(chan struct{}, parallel), pages: newPages(), memory: newMemory(req),
+		Config: cfg, data: req.GetData(), report: report, slots: make(chan struct{}, parallel), memory: newMemory(req),
+		pace:     rate.NewLimiter(rate.Limit(cfg.Rate), block.PackSize),
+		pages:    pages{held: map[page]*reading{}},
+		missed:   otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
 		turn:     make(chan struct{}, 1),
 		patience: cmp.Or(time.Duration(req.GetPatienceMs())*time.Millisecond, DefaultPatience),
 	}

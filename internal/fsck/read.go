@@ -6,19 +6,11 @@ import (
 	"errors"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/objstore"
 	"github.com/coppicefs/coppice/internal/retry"
-)
-
-const (
-	// Folds write depth first, so a block's neighbours are wanted next, and packs are read a page at a time.
-	pageSize = 256 << 10
-	maxPages = 1024
 )
 
 func damaged(format string, args ...any) error {
@@ -50,25 +42,8 @@ func (c *check) insist(ctx context.Context, key string, stored time.Time, read f
 func (c *check) get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
 	data, err := c.Store.Get(ctx, key, r)
 	c.read.Add(uint64(len(data)))
+	retry.Sleep(ctx, c.pace.ReserveN(time.Now(), min(len(data), block.PackSize)).Delay())
 	return data, err
-}
-
-// pages is what has been read of packs lately.
-type pages struct {
-	data  *otter.Cache[page, []byte]
-	known *otter.Cache[block.PackID, time.Time] // when each was first missed
-}
-
-type page struct {
-	pack   block.PackID
-	offset uint32
-}
-
-func newPages() *pages {
-	return &pages{
-		data:  otter.Must(&otter.Options[page, []byte]{MaximumSize: maxPages}),
-		known: otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
-	}
 }
 
 // place is where the books say that a block is.
@@ -137,26 +112,8 @@ func (c *check) storedBy(at place) time.Time {
 	if !at.compacted {
 		return c.start
 	}
-	known, _ := c.pages.known.SetIfAbsent(at.pack, time.Now())
+	known, _ := c.missed.SetIfAbsent(at.pack, time.Now())
 	return known
-}
-
-// paged makes one try at the bytes of a block. The caller's hash says whether it worked.
-func (c *check) paged(ctx context.Context, at place, length uint32) (stored []byte) {
-	load := otter.LoaderFunc[page, []byte](func(ctx context.Context, p page) ([]byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, c.patience)
-		defer cancel()
-		return c.get(ctx, c.Layout.Pack(p.pack), objstore.Range{Offset: int64(p.offset), Length: min(pageSize, int64(at.size)-int64(p.offset))})
-	})
-	for from := at.offset; len(stored) < int(length); from = at.offset + uint32(len(stored)) {
-		data, _ := c.pages.data.Get(ctx, page{at.pack, from - from%pageSize}, load)
-		if len(data) <= int(from%pageSize) {
-			return nil
-		}
-		data = data[from%pageSize:]
-		stored = append(stored, data[:min(len(data), int(length)-len(stored))]...)
-	}
-	return stored
 }
 
 // source is a block.Source on the store alone.

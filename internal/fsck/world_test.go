@@ -115,7 +115,7 @@ type result struct {
 func (w *world) check(req *api.CheckRequest) (r result) {
 	w.t.Helper()
 	cfg := fsck.Config{
-		Layout: w.layout, Store: w.Store, Replica: w.Replica, Books: w.Log.Depot.Source(w.t.Context()),
+		Layout: w.layout, Store: w.Store, Replica: w.Replica, Rate: gc.DefaultRate, Books: w.Log.Depot.Source(w.t.Context()),
 		Commit: func(ctx context.Context, ops ...*api.Op) (uint64, error) { return w.commit(ctx, nil, ops...) },
 	}
 	w.must(fsck.Check(w.t.Context(), cfg, req, func(report *api.CheckReport) {

@@ -13,7 +13,7 @@ import (
 
 const (
 	// readAhead is how many packs a trace reads and surveys at a time.
-	readAhead = 32
+	readAhead = 16
 	// maxFrontier is how many nodes may wait for their packs, at about 100 bytes each.
 	maxFrontier = 2 << 20
 )
