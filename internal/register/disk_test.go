@@ -2,6 +2,8 @@ package register
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"math"
 	"os"
 	"path/filepath"
@@ -51,6 +53,15 @@ func TestDamageCostsAtMostWhatItTouches(t *testing.T) {
 		if got := reopen(t, dir); got != "fourth" {
 			t.Errorf("%s: loaded %q after the next save", name, got)
 		}
+	}
+}
+
+func TestANewerFormatIsNotTakenForDamage(t *testing.T) {
+	slot := encodeSlot(1, []byte("record"))
+	binary.LittleEndian.PutUint16(slot[4:], slotFormat+1)
+	binary.LittleEndian.PutUint32(slot, crc32.Checksum(slot[4:], castagnoli))
+	if _, record, err := decodeSlot(slot); err == nil {
+		t.Errorf("it was read as %q", record)
 	}
 }
 
