@@ -168,5 +168,6 @@ func serve(ctx context.Context, cfg server.NodeConfig, listen, httpAddr string) 
 	if web != nil {
 		defer serveWeb(web, httpAddr, node, cfg.Config)()
 	}
+	cfg.Logger.Info("listening", "address", cfg.Address, "http", httpAddr, "tokens", cfg.Keys != nil, "tls", cfg.Keys.ClientTLS() != nil)
 	return node.ServeUntil(ctx, l)
 }
