@@ -1,9 +1,15 @@
 # From the root of the repository: docker build -f deploy/Dockerfile -t coppice .
+# With a server.key in /etc/coppice that user 65532 owns, and coppice.env's flags and credentials:
+#   docker run --network host -v /etc/coppice:/etc/coppice:ro -v coppice:/var/lib/coppice --ulimit nofile=262144 \
+#     -e COPPICE_STORE_ACCESS_KEY -e COPPICE_STORE_SECRET_KEY coppice serve --keys /etc/coppice --data /var/lib/coppice $COPPICE_FLAGS
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
-COPY . .
+COPY api api
+COPY client client
+COPY cmd cmd
+COPY internal internal
 RUN CGO_ENABLED=0 go build -trimpath -o /out/bin/ ./cmd/... && mkdir /out/data
 
 FROM scratch
