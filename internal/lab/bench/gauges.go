@@ -156,6 +156,11 @@ func (g *gauges) counted(name string) (sum float64) {
 	return sum
 }
 
+// sameStore reports whether one run of the store was read at both ends. A restart begins its counts again.
+func (g *gauges) sameStore() bool {
+	return g.first.store != nil && g.last.store != nil && g.first.store.Since.Equal(g.last.store.Since)
+}
+
 // traffic is what the store counted of one verb, in all and for metadata alone.
 func (g *gauges) traffic(verb objstore.Verb) (requests, metadataRequests, metadataBytes float64) {
 	for class, after := range g.last.store.ByClass {

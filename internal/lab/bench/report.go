@@ -61,7 +61,7 @@ type Report struct {
 	LoadCPUUSPerOp  float64 `json:"load_cpu_us_per_op"`
 	ServerRSSMiB    float64 `json:"server_rss_mib"` // the most that any one had
 
-	// These are null where the store's counters, or its process, are out of reach.
+	// These are null where the store's counters, or its process, are out of reach, or it was restarted.
 	StoreCPUUSPerOp    *float64 `json:"store_cpu_us_per_op"`
 	StorePutsPerS      *float64 `json:"store_puts_per_s"` // hedges, retries and uploads included
 	MetadataPutsPerS   *float64 `json:"metadata_puts_per_s"`
@@ -130,10 +130,10 @@ func (r *Report) measure(duration time.Duration, l load.Result, g *gauges) {
 	r.SwingsPerS, r.Collections = ratio(g.counted("swings"), seconds), int(g.counted("collections"))
 	r.BlockReadsPerOp, r.CPUUSPerOp = ratio(g.counted("block_reads"), ops), ratio(g.counted("cpu_us"), ops)
 	r.LoadCPUUSPerOp = ratio(float64((g.last.loadCPU - g.first.loadCPU).Microseconds()), ops)
-	if g.last.storeCPU > 0 {
+	if g.last.storeCPU > 0 && g.sameStore() {
 		r.StoreCPUUSPerOp = new(ratio(float64((g.last.storeCPU - g.first.storeCPU).Microseconds()), ops))
 	}
-	if g.first.store != nil && g.last.store != nil {
+	if g.sameStore() {
 		puts, metadataPuts, metadataBytes := g.traffic(objstore.VerbPut)
 		gets, _, _ := g.traffic(objstore.VerbGet)
 		r.StorePutsPerS, r.MetadataPutsPerS = new(ratio(puts, seconds)), new(ratio(metadataPuts, seconds))

@@ -39,6 +39,7 @@ type bodyReader interface {
 
 // An engine serves requests from a keyspace and a medium, as the dice decide.
 type engine struct {
+	started     time.Time
 	dice        *dice
 	keys        *keyspace
 	medium      medium
@@ -53,7 +54,7 @@ type engine struct {
 
 func newEngine(faults Faults, seed uint64, m medium) *engine {
 	d := newDice(faults, seed)
-	return &engine{dice: d, keys: newKeyspace(d), medium: m}
+	return &engine{dice: d, keys: newKeyspace(d), medium: m, started: time.Now()}
 }
 
 // A caller is who sent a request, and when it arrived.
@@ -231,6 +232,7 @@ func (e *engine) list(ctx context.Context, c caller, b bucket, q query) (p page,
 type Stats struct {
 	objstore.Tally
 	Faults map[Fault]int64 `json:"faults"`
+	Since  time.Time       `json:"since"` // when the store started, and so began to count
 }
 
 func (e *engine) count(verb objstore.Verb, key string, bytes int64, err error) {
@@ -242,7 +244,7 @@ func (e *engine) count(verb objstore.Verb, key string, bytes int64, err error) {
 func (e *engine) stats() Stats {
 	e.tallyMu.Lock()
 	defer e.tallyMu.Unlock()
-	return Stats{e.tally.Clone(), e.dice.counted()}
+	return Stats{e.tally.Clone(), e.dice.counted(), e.started}
 }
 
 // etagOf ends like the ETag of a multipart upload, so that no client takes it for an MD5.
