@@ -60,6 +60,7 @@ func (*ListMembersRequest) Descriptor() ([]byte, []int) {
 type MemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
+	Force         bool                   `protobuf:"varint,2,opt,name=force" json:"force,omitempty"` // remove it even if that leaves fewer than three
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +100,13 @@ func (x *MemberRequest) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *MemberRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type Membership struct {
@@ -226,9 +234,10 @@ var File_api_members_proto protoreflect.FileDescriptor
 const file_api_members_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/members.proto\x12\acoppice\"\x14\n" +
-	"\x12ListMembersRequest\")\n" +
+	"\x12ListMembersRequest\"?\n" +
 	"\rMemberRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"Q\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"Q\n" +
 	"\n" +
 	"Membership\x12)\n" +
 	"\amembers\x18\x01 \x03(\v2\x0f.coppice.MemberR\amembers\x12\x18\n" +

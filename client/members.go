@@ -31,7 +31,12 @@ func (c *Client) AddMember(ctx context.Context, address string) (*Membership, er
 	return doubtful(unary(ctx, c, api.NewMembersClient, api.MembersClient.AddMember, &api.MemberRequest{Address: address}))
 }
 
+// RemoveMemberOptions are the options of RemoveMember.
+type RemoveMemberOptions struct {
+	Force bool // even if that leaves fewer than three, which cannot outlast the loss of one
+}
+
 // RemoveMember ends the membership of a server, which need not be running. It needs the admin right on "/".
-func (c *Client) RemoveMember(ctx context.Context, address string) (*Membership, error) {
-	return doubtful(unary(ctx, c, api.NewMembersClient, api.MembersClient.RemoveMember, &api.MemberRequest{Address: address}))
+func (c *Client) RemoveMember(ctx context.Context, address string, o RemoveMemberOptions) (*Membership, error) {
+	return doubtful(unary(ctx, c, api.NewMembersClient, api.MembersClient.RemoveMember, &api.MemberRequest{Address: address, Force: o.Force}))
 }

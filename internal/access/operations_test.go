@@ -125,7 +125,9 @@ var operations = []operation{
 	{"add a member", "a:/", func(s scene, c *client.Client) error {
 		return failure(c.AddMember(s.Context(), s.cluster.Addresses[0]))
 	}},
-	{"remove a member", "a:/", func(s scene, c *client.Client) error { return failure(c.RemoveMember(s.Context(), "127.0.0.1:1")) }},
+	{"remove a member", "a:/", func(s scene, c *client.Client) error {
+		return failure(c.RemoveMember(s.Context(), "127.0.0.1:1", client.RemoveMemberOptions{}))
+	}},
 }
 
 // weaker returns the nearest misses of some needs: for each word, the others with every right but that one.

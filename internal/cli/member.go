@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
 )
 
 func memberCommand() *cobra.Command {
@@ -37,18 +38,23 @@ func memberAddCommand() *cobra.Command {
 }
 
 func memberRemoveCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
-		Use:     "remove ADDRESS",
-		Short:   "End the membership of a server, which need not be running",
+	cmd := &cobra.Command{
+		Use:   "remove ADDRESS",
+		Short: "End the membership of a server, which need not be running",
+		Long: `End the membership of a server, which need not be running. It refuses to leave fewer
+than three: with two, writes stop when either does; with one, a lost or old disk loses writes.`,
 		Example: "  coppice member remove a:7300",
 		Args:    cobra.ExactArgs(1),
-	}, func(in *invocation) error {
+	}
+	var options client.RemoveMemberOptions
+	cmd.Flags().BoolVar(&options.Force, "force", false, "even if that leaves fewer than three members")
+	return clientCommand(cmd, func(in *invocation) error {
 		// To the register this is a repeat, and succeeds. From a person it is more likely a slip.
 		named := func(m *api.Member) bool { return m.GetAddress() == in.args[0] }
 		if before, err := in.client.Members(in.ctx); err == nil && !slices.ContainsFunc(before.GetMembers(), named) {
 			in.warn("%s is not among the members", in.args[0])
 		}
-		return in.printMembers(in.client.RemoveMember(in.ctx, in.args[0]))
+		return in.printMembers(in.client.RemoveMember(in.ctx, in.args[0], options))
 	})
 }
 

@@ -9,6 +9,9 @@ import (
 	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
 
+// safeMembers is the fewest that have a quorum without one of them, and can outvote its old disk.
+const safeMembers = 3
+
 // Add makes the running, blank node at address a member. To replace a member,
 // add the new one and remove the old; at the same address, just start it.
 func (n *Node) Add(ctx context.Context, address string) error {
@@ -16,8 +19,9 @@ func (n *Node) Add(ctx context.Context, address string) error {
 }
 
 // Remove ends the membership of the node at address, which need not be running.
-func (n *Node) Remove(ctx context.Context, address string) error {
-	return n.peers.change(ctx, n, &pb.ChangeRequest{Address: address, Remove: true})
+// It leaves fewer than three members only by force.
+func (n *Node) Remove(ctx context.Context, address string, force bool) error {
+	return n.peers.change(ctx, n, &pb.ChangeRequest{Address: address, Remove: true, Force: force})
 }
 
 // change asks the leader, and asks again if the outcome is unknown, as it is
@@ -59,6 +63,10 @@ func (n *Node) change(ctx context.Context, request *pb.ChangeRequest) error {
 	}
 	if err := checkMembers(successors); err != nil || slices.Equal(successors, members) {
 		return err
+	}
+	if request.GetRemove() && len(successors) < safeMembers && !request.GetForce() {
+		return fmt.Errorf("%w: that leaves %d members, and fewer than %d cannot outlast the loss of one machine or disk; add another first, or use force",
+			ErrInvalid, len(successors), safeMembers)
 	}
 	everyone := union(members, successors)
 	r := n.peers.callRoll(ctx, record.GetIdentity(), everyone).able(everyone)

@@ -75,10 +75,10 @@ func TestReplacingADeadMember(t *testing.T) {
 	play(t, 3, func(s *scenario) {
 		s.Crash("c")
 		wantError(s.t, s.Node("b").Add(s.t.Context(), "d"), register.ErrInvalid)
-		wantError(s.t, s.Node("b").Remove(s.t.Context(), "a"), register.ErrUnavailable)
+		wantError(s.t, s.Node("b").Remove(s.t.Context(), "a", true), register.ErrUnavailable)
 		s.Boot("d")
 		check(s.t, s.Node("b").Add(s.t.Context(), "d"))
-		check(s.t, s.Node("b").Remove(s.t.Context(), "c"))
+		check(s.t, s.Node("b").Remove(s.t.Context(), "c", false))
 		s.wantWhole("a", "b", "d")
 
 		s.Boot("c") // with a disk that says it is a member
@@ -87,14 +87,21 @@ func TestReplacingADeadMember(t *testing.T) {
 	})
 }
 
+func TestOnlyForceLeavesFewerThanThree(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		wantError(s.t, s.Node("b").Remove(s.t.Context(), "c", false), register.ErrInvalid)
+		s.wantWhole("a", "b", "c")
+	})
+}
+
 func TestTheLeaderCanBeRemovedButNotTheLastMember(t *testing.T) {
 	play(t, 3, func(s *scenario) {
-		check(s.t, s.Node("c").Remove(s.t.Context(), "a"))
+		check(s.t, s.Node("c").Remove(s.t.Context(), "a", true))
 		s.pass(time.Second)
-		check(s.t, s.Node("b").Remove(s.t.Context(), "b"))
+		check(s.t, s.Node("b").Remove(s.t.Context(), "b", true))
 		s.wantWhole("c")
 		s.wantWaiting("is not a member", "a", "b")
-		wantError(s.t, s.Node("c").Remove(s.t.Context(), "c"), register.ErrInvalid)
+		wantError(s.t, s.Node("c").Remove(s.t.Context(), "c", true), register.ErrInvalid)
 	})
 }
 

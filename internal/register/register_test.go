@@ -171,7 +171,7 @@ func TestRemoteOutlivesItsLeaderAndItsSeeds(t *testing.T) {
 		}
 		for _, address := range []string{"a", "b", "c"} {
 			s.pass(time.Second)
-			check(s.t, remote.Remove(s.t.Context(), address))
+			check(s.t, remote.Remove(s.t.Context(), address, true))
 			s.Crash(address)
 		}
 		s.wantWhole("d", "e")

@@ -99,9 +99,9 @@ func (r *Remote) Add(ctx context.Context, address string) error {
 }
 
 // Remove is as for a Node.
-func (r *Remote) Remove(ctx context.Context, address string) error {
+func (r *Remote) Remove(ctx context.Context, address string, force bool) error {
 	r.findLeader(ctx)
-	return r.peers.change(ctx, r, &pb.ChangeRequest{Address: address, Remove: true})
+	return r.peers.change(ctx, r, &pb.ChangeRequest{Address: address, Remove: true, Force: force})
 }
 
 // Status is as for a Node.

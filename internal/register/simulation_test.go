@@ -284,7 +284,7 @@ func (s *simulation) changeMembers(ctx context.Context, x string) string {
 		})
 		return "add " + x
 	case len(members) > 3:
-		s.tasks.Go(func() { _ = s.operator.Remove(ctx, x) })
+		s.tasks.Go(func() { _ = s.operator.Remove(ctx, x, true) })
 		return "remove " + x
 	}
 	return "none"

@@ -20,7 +20,7 @@ type members struct {
 // changeable is a Register whose members can be changed.
 type changeable interface {
 	Add(ctx context.Context, address string) error
-	Remove(ctx context.Context, address string) error
+	Remove(ctx context.Context, address string, force bool) error
 }
 
 func (s members) ListMembers(ctx context.Context, _ *api.ListMembersRequest) (*api.Membership, error) {
@@ -37,7 +37,10 @@ func (s members) AddMember(ctx context.Context, req *api.MemberRequest) (*api.Me
 }
 
 func (s members) RemoveMember(ctx context.Context, req *api.MemberRequest) (*api.Membership, error) {
-	return s.change(ctx, "removed a member", changeable.Remove, req.GetAddress())
+	remove := func(r changeable, ctx context.Context, address string) error {
+		return r.Remove(ctx, address, req.GetForce())
+	}
+	return s.change(ctx, "removed a member", remove, req.GetAddress())
 }
 
 func (s members) change(ctx context.Context, what string, do func(changeable, context.Context, string) error, address string) (*api.Membership, error) {

@@ -24,7 +24,7 @@ func TestReplaceEveryMember(t *testing.T) {
 		if _, err := admin.AddMember(ctx, c.Addresses[added]); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := admin.RemoveMember(ctx, c.Addresses[old]); err != nil {
+		if _, err := admin.RemoveMember(ctx, c.Addresses[old], client.RemoveMemberOptions{}); err != nil {
 			t.Fatal(err)
 		}
 		c.Kill(old)

@@ -134,7 +134,7 @@ func (w *world) check(ctx context.Context, _ dice, m *machine) {
 // Only one is ever removed: a register that is down to one disk cannot survive its loss.
 func (w *world) removeMember(ctx context.Context, d dice, m *machine) {
 	if p := w.member(ctx, d).running(); p != nil && w.removed.CompareAndSwap(nil, m) {
-		m.logger.Info("is removed", "error", p.member.Remove(ctx, m.address))
+		m.logger.Info("is removed", "error", p.member.Remove(ctx, m.address, true))
 		retry.Sleep(ctx, d.between(0, time.Second))
 		m.logger.Info("is added", "error", p.member.Add(ctx, m.address))
 	}

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: register.proto
+// source: internal/register/registerpb/register.proto
 
 package registerpb
 
@@ -60,11 +60,11 @@ func (x Result_Outcome) String() string {
 }
 
 func (Result_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_register_proto_enumTypes[0].Descriptor()
+	return file_internal_register_registerpb_register_proto_enumTypes[0].Descriptor()
 }
 
 func (Result_Outcome) Type() protoreflect.EnumType {
-	return &file_register_proto_enumTypes[0]
+	return &file_internal_register_registerpb_register_proto_enumTypes[0]
 }
 
 func (x Result_Outcome) Number() protoreflect.EnumNumber {
@@ -73,7 +73,7 @@ func (x Result_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Outcome.Descriptor instead.
 func (Result_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Empty struct {
@@ -84,7 +84,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_register_proto_msgTypes[0]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +96,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[0]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +109,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{0}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{0}
 }
 
 // State is what the commands of a log add up to.
@@ -126,7 +126,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_register_proto_msgTypes[1]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -138,7 +138,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[1]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -151,7 +151,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{1}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *State) GetValue() []byte {
@@ -188,7 +188,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_register_proto_msgTypes[2]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +200,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[2]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +213,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{2}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Command) GetId() uint64 {
@@ -255,7 +255,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_register_proto_msgTypes[3]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +267,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[3]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +280,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{3}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Result) GetOutcome() Result_Outcome {
@@ -312,7 +312,7 @@ type Tip struct {
 
 func (x *Tip) Reset() {
 	*x = Tip{}
-	mi := &file_register_proto_msgTypes[4]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +324,7 @@ func (x *Tip) String() string {
 func (*Tip) ProtoMessage() {}
 
 func (x *Tip) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[4]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +337,7 @@ func (x *Tip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tip.ProtoReflect.Descriptor instead.
 func (*Tip) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{4}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tip) GetBallot() uint64 {
@@ -388,7 +388,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_register_proto_msgTypes[5]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +400,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[5]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +413,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{5}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Record) GetIdentity() string {
@@ -463,7 +463,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_register_proto_msgTypes[6]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +475,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[6]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +488,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{6}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetRecord() *Record {
@@ -567,7 +567,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_register_proto_msgTypes[7]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +579,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[7]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +592,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{7}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ballot) GetIdentity() string {
@@ -633,7 +633,7 @@ type Charter struct {
 
 func (x *Charter) Reset() {
 	*x = Charter{}
-	mi := &file_register_proto_msgTypes[8]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +645,7 @@ func (x *Charter) String() string {
 func (*Charter) ProtoMessage() {}
 
 func (x *Charter) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[8]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +658,7 @@ func (x *Charter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charter.ProtoReflect.Descriptor instead.
 func (*Charter) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{8}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Charter) GetId() uint64 {
@@ -714,7 +714,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_register_proto_msgTypes[9]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +726,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[9]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +739,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{9}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Envelope) GetGroup() uint64 {
@@ -772,7 +772,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_register_proto_msgTypes[10]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +784,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[10]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +797,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{10}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *View) GetIdentity() string {
@@ -846,13 +846,14 @@ type ChangeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Remove        bool                   `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	Force         bool                   `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"` // even if that leaves fewer than three
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_register_proto_msgTypes[11]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +865,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_register_proto_msgTypes[11]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +878,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_register_proto_rawDescGZIP(), []int{11}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeRequest) GetAddress() string {
@@ -894,11 +895,18 @@ func (x *ChangeRequest) GetRemove() bool {
 	return false
 }
 
-var File_register_proto protoreflect.FileDescriptor
+func (x *ChangeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
 
-const file_register_proto_rawDesc = "" +
+var File_internal_register_registerpb_register_proto protoreflect.FileDescriptor
+
+const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\n" +
-	"\x0eregister.proto\x12\x10coppice.register\"\a\n" +
+	"+internal/register/registerpb/register.proto\x12\x10coppice.register\"\a\n" +
 	"\x05Empty\"S\n" +
 	"\x05State\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
@@ -963,10 +971,11 @@ const file_register_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06ballot\x18\x04 \x01(\x04R\x06ballot\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
-	"\amembers\x18\x06 \x03(\tR\amembers\"A\n" +
+	"\amembers\x18\x06 \x03(\tR\amembers\"W\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\bR\x06remove2\xbf\x04\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force2\xbf\x04\n" +
 	"\bRegister\x127\n" +
 	"\x04Read\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View\x12>\n" +
 	"\aPropose\x12\x19.coppice.register.Command\x1a\x18.coppice.register.Result\x12:\n" +
@@ -979,20 +988,20 @@ const file_register_proto_rawDesc = "" +
 	"\aDeliver\x12\x1a.coppice.register.Envelope\x1a\x17.coppice.register.Empty(\x01B;Z9github.com/coppicefs/coppice/internal/register/registerpbb\x06proto3"
 
 var (
-	file_register_proto_rawDescOnce sync.Once
-	file_register_proto_rawDescData []byte
+	file_internal_register_registerpb_register_proto_rawDescOnce sync.Once
+	file_internal_register_registerpb_register_proto_rawDescData []byte
 )
 
-func file_register_proto_rawDescGZIP() []byte {
-	file_register_proto_rawDescOnce.Do(func() {
-		file_register_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_register_proto_rawDesc), len(file_register_proto_rawDesc)))
+func file_internal_register_registerpb_register_proto_rawDescGZIP() []byte {
+	file_internal_register_registerpb_register_proto_rawDescOnce.Do(func() {
+		file_internal_register_registerpb_register_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_register_registerpb_register_proto_rawDesc), len(file_internal_register_registerpb_register_proto_rawDesc)))
 	})
-	return file_register_proto_rawDescData
+	return file_internal_register_registerpb_register_proto_rawDescData
 }
 
-var file_register_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_register_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
-var file_register_proto_goTypes = []any{
+var file_internal_register_registerpb_register_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_register_registerpb_register_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_register_registerpb_register_proto_goTypes = []any{
 	(Result_Outcome)(0),   // 0: coppice.register.Result.Outcome
 	(*Empty)(nil),         // 1: coppice.register.Empty
 	(*State)(nil),         // 2: coppice.register.State
@@ -1007,7 +1016,7 @@ var file_register_proto_goTypes = []any{
 	(*View)(nil),          // 11: coppice.register.View
 	(*ChangeRequest)(nil), // 12: coppice.register.ChangeRequest
 }
-var file_register_proto_depIdxs = []int32{
+var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	0,  // 0: coppice.register.Result.outcome:type_name -> coppice.register.Result.Outcome
 	2,  // 1: coppice.register.Tip.state:type_name -> coppice.register.State
 	5,  // 2: coppice.register.Record.tip:type_name -> coppice.register.Tip
@@ -1039,27 +1048,27 @@ var file_register_proto_depIdxs = []int32{
 	0,  // [0:6] is the sub-list for field type_name
 }
 
-func init() { file_register_proto_init() }
-func file_register_proto_init() {
-	if File_register_proto != nil {
+func init() { file_internal_register_registerpb_register_proto_init() }
+func file_internal_register_registerpb_register_proto_init() {
+	if File_internal_register_registerpb_register_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_register_proto_rawDesc), len(file_register_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_register_registerpb_register_proto_rawDesc), len(file_internal_register_registerpb_register_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_register_proto_goTypes,
-		DependencyIndexes: file_register_proto_depIdxs,
-		EnumInfos:         file_register_proto_enumTypes,
-		MessageInfos:      file_register_proto_msgTypes,
+		GoTypes:           file_internal_register_registerpb_register_proto_goTypes,
+		DependencyIndexes: file_internal_register_registerpb_register_proto_depIdxs,
+		EnumInfos:         file_internal_register_registerpb_register_proto_enumTypes,
+		MessageInfos:      file_internal_register_registerpb_register_proto_msgTypes,
 	}.Build()
-	File_register_proto = out.File
-	file_register_proto_goTypes = nil
-	file_register_proto_depIdxs = nil
+	File_internal_register_registerpb_register_proto = out.File
+	file_internal_register_registerpb_register_proto_goTypes = nil
+	file_internal_register_registerpb_register_proto_depIdxs = nil
 }

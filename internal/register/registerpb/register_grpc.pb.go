@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: register.proto
+// source: internal/register/registerpb/register.proto
 
 package registerpb
 
@@ -440,5 +440,5 @@ var Register_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "register.proto",
+	Metadata: "internal/register/registerpb/register.proto",
 }
