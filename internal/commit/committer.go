@@ -94,6 +94,7 @@ type Committer struct {
 	Counters
 	cfg   Config
 	queue queue
+	clock chain.Clock // for the batch loop; it outlasts terms, however short
 }
 
 // New returns a Committer that refuses everything until it is Run.

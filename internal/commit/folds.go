@@ -38,11 +38,11 @@ func (f *folds) count(c *chain.Commit) {
 
 // inherit counts the commits that earlier terms left unfolded, and the time that
 // those have waited. Otherwise a run of short terms would never fold.
-func (f *folds) inherit(tail []*chain.Commit, o Options) {
+func (f *folds) inherit(tail []*chain.Commit, nowMs int64, every time.Duration) {
 	for _, c := range tail {
 		if f.count(c); f.weight > 0 && f.due == nil {
-			waited := max(0, o.Now().Sub(time.UnixMilli(c.TimeMs)))
-			f.dueIn(max(o.FoldEvery-waited, time.Millisecond))
+			waited := time.Duration(nowMs-c.TimeMs) * time.Millisecond
+			f.dueIn(max(every-waited, time.Millisecond))
 		}
 	}
 }

@@ -32,7 +32,8 @@ func newTerm(c *Committer, root chain.Root, head *chain.State, ledger *chain.Led
 		folds: folds{stored: make(chan *chain.Fold, 1), rebased: make(chan *chain.State, 1)},
 	}
 	t.head.Store(head)
-	t.folds.inherit(head.Since(head.Fold.Number), c.cfg.Options)
+	t.clock.See(head.TimeMs)
+	t.folds.inherit(head.Since(head.Fold.Number), t.clock.Ms(c.cfg.Now()), c.cfg.FoldEvery)
 	return t
 }
 
@@ -95,7 +96,7 @@ func (t *term) commit(ctx context.Context, pace *time.Timer, fold *chain.Fold) e
 	c := &chain.Commit{
 		ID:     chain.ID{Number: head.Number + 1, Epoch: t.epoch},
 		Parent: head.Head, EpochStart: t.root.Head.Number + 1,
-		TimeMs: max(head.TimeMs, t.cfg.Now().UnixMilli()), Fold: head.Fold,
+		TimeMs: t.clock.Ms(t.cfg.Now()), Fold: head.Fold,
 	}
 	if fold != nil {
 		c.Fold = fold
@@ -121,6 +122,7 @@ func (t *term) commit(ctx context.Context, pace *time.Timer, fold *chain.Fold) e
 }
 
 func (t *term) setHead(s *chain.State) {
+	t.clock.See(s.TimeMs)
 	t.head.Store(s)
 	t.cfg.Replica.Offer(s)
 }

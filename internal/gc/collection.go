@@ -129,6 +129,7 @@ func (c *collection) look(ctx context.Context) error {
 	}
 	if err == nil {
 		c.state, c.books = s, books.Open(c.cfg.Log.Depot.Scan(ctx, booksPatience), s.Books)
+		c.clock.See(s.TimeMs)
 	}
 	return err
 }
@@ -138,7 +139,7 @@ func (c *collection) nowMs() int64 {
 	if c.ticket != nil {
 		return c.state.TimeMs
 	}
-	return max(c.state.TimeMs, c.cfg.Now().UnixMilli())
+	return c.clock.Ms(c.cfg.Now())
 }
 
 // An edit is rows that must change in one commit, if others are as expected.

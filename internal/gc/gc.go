@@ -113,6 +113,7 @@ type Collector struct {
 
 	turn    chan struct{} // held for the length of a collection; it guards what follows
 	nonce   uint64        // of its last ticket
+	clock   chain.Clock
 	cursors map[string]string
 	deleted recentKeys
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,6 +42,7 @@ type world struct {
 	replica *replica.Replica
 	node    *committest.Node
 	gc      *Collector
+	skew    atomic.Int64 // of the committer's clock
 }
 
 type options struct {
@@ -64,7 +66,7 @@ func bubble(t *testing.T, o options, test func(*world)) {
 		defer hedged.Close()
 		cluster := committest.New(t, hedged)
 		w.store, w.root = objstore.Retry(w.fake), cluster.Register
-		w.node = cluster.Lead("committer", commit.Options{FoldEvery: o.foldEvery})
+		w.node = cluster.Lead("committer", commit.Options{FoldEvery: o.foldEvery, Now: w.committersClock})
 		w.log, w.replica = w.node.Log, w.node.Replica
 		w.gc = w.newCollector(nil)
 		test(w)
@@ -73,6 +75,8 @@ func bubble(t *testing.T, o options, test func(*world)) {
 		time.Sleep(time.Minute) // reads in flight see that it is over
 	})
 }
+
+func (w *world) committersClock() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
 
 // newLog returns the way to the store of a server that has nothing cached.
 func (w *world) newLog(peers depot.Peers) chain.Log {
