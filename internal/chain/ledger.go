@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/coppicefs/coppice/api"
@@ -167,7 +168,8 @@ func (l Log) Ledger(ctx context.Context, s *State) (*Ledger, error) {
 		// Forgetting is always safe. Without a ledger nobody could commit again.
 		ledger = &Ledger{clients: map[ClientID]*client{}, floor: s.Fold.Number}
 	} else if err != nil {
-		return nil, err
+		// A missing one is not forgotten: it may only be late, and its pack holds books as well.
+		return nil, fmt.Errorf("nobody can commit without the ledger in %s: %w", l.Depot.Layout.Pack(s.Fold.Ledger.Pack), err)
 	}
 	for _, c := range s.Since(s.Fold.Number) {
 		for _, o := range c.Outcomes {

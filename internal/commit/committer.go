@@ -119,7 +119,7 @@ func (c *Committer) Submit(req *Request, done func(*api.Outcome)) {
 var (
 	errDeposed = errors.New("this server no longer leads")
 	errOutrun  = errors.New("another committer swung the root")
-	errNoStore = errors.New("the store does not take commits")
+	errNoStore = errors.New("the store does not serve this committer")
 )
 
 // Run commits, one term after another, until ctx ends.
@@ -237,7 +237,7 @@ func (c *Committer) takeOver(ctx context.Context) (*term, error) {
 	}
 	ledger, err := c.cfg.Log.Ledger(ctx, head)
 	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+		return nil, errors.Join(context.Cause(ctx), err)
 	}
 	return newTerm(c, root, head, ledger), nil
 }

@@ -1,8 +1,11 @@
 package commit_test
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,6 +18,7 @@ import (
 	. "github.com/coppicefs/coppice/internal/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/namespace/optest"
+	"github.com/coppicefs/coppice/internal/objstore"
 	"github.com/coppicefs/coppice/internal/register"
 )
 
@@ -99,6 +103,35 @@ func TestADamagedLedgerCostsOnlyItsOutcomes(t *testing.T) {
 		b.Do("put /g")
 		wantStale(t, b.Send(old))
 		wantPaths(t, b, "/g")
+	})
+}
+
+// Only a stranger can delete it: the collector takes no books from the horizon on.
+func TestAMissingLedgerIsNamedAndAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, log := objstore.NewMemory(), new(strings.Builder)
+		c := New(t, store)
+		a, old := c.Lead("a", commit.Options{}), Write("put /f")
+		wantCode(t, a.Send(old), api.Code_OK)
+		Fold()
+		c.Logger = slog.New(slog.NewTextHandler(log, nil))
+		b := c.Start("b", commit.Options{})
+		key := c.Register.Root().Tree.Pack(b.Latest().Fold.Ledger.Pack)
+		pack, err := store.Get(t.Context(), key, objstore.Range{})
+		if err := errors.Join(err, store.Delete(t.Context(), key)); err != nil {
+			t.Fatal(err)
+		}
+		a.Kill()
+		c.Register.Lead("b")
+		if Pass(time.Minute); !strings.Contains(log.String(), "without the ledger in "+key) {
+			t.Errorf("the log does not name %s:\n%s", key, log)
+		}
+
+		if err := store.Put(t.Context(), key, pack); err != nil {
+			t.Fatal(err)
+		}
+		Pass(time.Minute)
+		wantCode(t, b.Send(old), api.Code_OK) // its first outcome, not "exists"
 	})
 }
 

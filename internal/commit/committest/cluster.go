@@ -27,6 +27,7 @@ type Cluster struct {
 	Register   *Register
 	Store      objstore.Store // of the nodes started from now on
 	CacheBytes int64          // likewise
+	Logger     *slog.Logger   // likewise
 
 	t     *testing.T
 	mu    sync.Mutex
@@ -40,7 +41,7 @@ func New(t *testing.T, store objstore.Store) *Cluster { return At(t, store, chai
 func At(t *testing.T, store objstore.Store, root chain.Root) *Cluster {
 	return &Cluster{
 		Register: &Register{value: root.Encode(), deaf: map[string][]byte{}, changed: make(chan struct{})},
-		Store:    store, CacheBytes: 256 << 20, t: t, nodes: map[string]*Node{},
+		Store:    store, CacheBytes: 256 << 20, Logger: slog.New(slog.DiscardHandler), t: t, nodes: map[string]*Node{},
 	}
 }
 
@@ -60,7 +61,7 @@ type Node struct {
 func (c *Cluster) Start(name string, options commit.Options) *Node {
 	ctx, cancel := context.WithCancel(context.Background())
 	n := &Node{t: c.t, stops: map[commit.Point]*Stop{}}
-	store, reg, logger := objstore.Retry(c.Store), member{c.Register, name}, slog.New(slog.DiscardHandler)
+	store, reg, logger := objstore.Retry(c.Store), c.Register.As(name), c.Logger
 	options.FoldEvery, options.Reach = cmp.Or(options.FoldEvery, FoldEvery), n.reach
 	n.Log.Depot = depot.New(ctx, depot.Config{
 		Layout: c.Register.Root().Tree, Store: store, Bulk: store, Peers: peers{c},

@@ -37,6 +37,9 @@ func (r *Register) Deafen(name string) { r.change(func() { r.deaf[name] = r.valu
 // Intercept has f decide if and when each swap is made, and what its caller is told. Nil ends that.
 func (r *Register) Intercept(f func(swap func() error) error) { r.change(func() { r.intercept = f }) }
 
+// As returns the register as the node of a name sees it.
+func (r *Register) As(name string) register.Register { return member{r, name} }
+
 // Root returns the value now.
 func (r *Register) Root() chain.Root {
 	r.mu.Lock()
