@@ -298,3 +298,12 @@ func TestNoLandmarkHidesDamage(t *testing.T) {
 		w.wantDamage(w.check(&api.CheckRequest{Passed: first.landmarks}), "/vast/...is missing")
 	})
 }
+
+// Whoever waits for a mutex stops a bubble's clock, so with one around the reports this never ends.
+func TestASlowReaderOfReportsStopsNothingElse(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		w.fill("/d", 3)
+		w.reading = 5 * time.Second // progress comes due meanwhile
+		w.wantDamage(w.check(&api.CheckRequest{}))
+	})
+}

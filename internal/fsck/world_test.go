@@ -29,13 +29,15 @@ type world struct {
 	*Node
 	t      *testing.T
 	layout block.Layout
+
+	reading time.Duration // that it takes to read a report
 }
 
 func simulate(t *testing.T, test func(*testing.T, *world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		c := New(t, objstore.Retry(fakestore.NewInProcess(fakestore.Hostile(), 1)))
-		test(t, &world{c, c.Lead("a", commit.Options{}), t, c.Register.Root().Tree})
+		test(t, &world{c, c.Lead("a", commit.Options{}), t, c.Register.Root().Tree, 0})
 	})
 }
 
@@ -119,6 +121,7 @@ func (w *world) check(req *api.CheckRequest) (r result) {
 		Commit: func(ctx context.Context, ops ...*api.Op) (uint64, error) { return w.commit(ctx, nil, ops...) },
 	}
 	w.must(fsck.Check(w.t.Context(), cfg, req, func(report *api.CheckReport) {
+		time.Sleep(w.reading)
 		switch d, totals := report.GetDamage(), report.GetTotals(); {
 		case d != nil:
 			r.damage = append(r.damage, fmt.Sprintf("%s in %s: %s", d.GetPath(), d.GetHolder(), d.GetDetail()))
