@@ -66,7 +66,7 @@ tree had deleted them, in each of six runs with collection.
 
 | write p99 | collecting | not |
 |---|---|---|
-| simulated clock, 500 writes/s, three runs (`go test ./internal/gc -latency -v -run Latency`) | 85.0, 84.6, 85.0 ms | 84.0, 85.5, 85.0 ms |
+| simulated clock, 500 writes/s, three runs (`go test ./internal/gc -latency -v -run Latency`, last at f65eb26) | 85.0, 84.6, 85.0 ms | 84.0, 85.5, 85.0 ms |
 | real, side by side, 6,000 operations/s, load average over 160 on 32 cores | 3,392, 1,425, 905 ms | 3,834, 1,499, 1,098 ms |
 | the same at 10,000, load average about 80 | 1,098 ms | 705 ms |
 
