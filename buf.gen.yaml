@@ -1,4 +1,4 @@
-# Regenerate with `buf generate`.
+# Regenerate one directory with `buf generate --path DIR`.
 version: v2
 plugins:
   - local: protoc-gen-go

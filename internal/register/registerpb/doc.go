@@ -1,4 +1,2 @@
 // Package registerpb holds the register's messages, on the wire and on disk.
 package registerpb
-
-//go:generate buf generate --template buf.gen.yaml
