@@ -23,15 +23,15 @@ type treeFS struct {
 }
 
 func (t treeFS) Open(name string) (fs.File, error) {
-	real, info, err := t.resolve(name, true)
+	resolved, info, err := t.resolve(name, true)
 	if err != nil {
 		return nil, pathError("open", name, err)
 	}
 	view, stat := t.view.client.At(info.Version), fileInfo{info: info, name: path.Base(name)}
 	if info.IsDir() {
-		return &fsDir{fs: treeFS{ctx: t.ctx, view: view}, path: real, stat: stat}, nil
+		return &fsDir{fs: treeFS{ctx: t.ctx, view: view}, path: resolved, stat: stat}, nil
 	}
-	f, err := view.Open(t.ctx, real)
+	f, err := view.Open(t.ctx, resolved)
 	if err != nil {
 		return nil, pathError("open", name, err)
 	}
@@ -65,17 +65,17 @@ func (t treeFS) resolve(name string, followLast bool) (string, Info, error) {
 	if !fs.ValidPath(name) {
 		return "", Info{}, fs.ErrInvalid
 	}
-	view, real := t.view, path.Join("/", name)
+	view, resolved := t.view, path.Join("/", name)
 	for range maxLinks {
-		link, info, err := view.firstLink(t.ctx, real)
-		if err != nil || info.Kind != api.Kind_SYMLINK || link == real && !followLast {
-			return real, info, err
+		link, info, err := view.firstLink(t.ctx, resolved)
+		if err != nil || info.Kind != api.Kind_SYMLINK || link == resolved && !followLast {
+			return resolved, info, err
 		}
 		base := path.Dir(link)
 		if path.IsAbs(info.Target) {
 			base = "/"
 		}
-		view, real = view.client.At(info.Version), path.Join(base, info.Target, real[len(link):])
+		view, resolved = view.client.At(info.Version), path.Join(base, info.Target, resolved[len(link):])
 	}
 	return "", Info{}, api.Errorf(ErrInvalid, "", "too many symlinks")
 }

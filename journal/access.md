@@ -50,7 +50,7 @@ Measured at 1b3daf8 and ffaada0, on a machine with a load average of 60 to 110.
 ## What a first design would have missed
 
 - With delete on its own directory, a token could remove it and make it again without the quota, or restore it
-  from before the quota. Hence rights "above".
+  from before the quota. So removing a directory takes the right on its parent.
 - S3 and the mount ask to replace with every write. Refusing that without the delete right would have made a
   write-only token useless, so it becomes "only if absent".
 - Client ids are chosen by clients. One token could have read another's outcomes, or made its writes look like

@@ -26,7 +26,7 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 
 | what happened | the fix | test |
 |---|---|---|
-| A second committer that was outrun while idle never noticed, so its replica never rebased. Once that base was collected, every write failed before it could lose a swing, and the server was stuck for good (seed 1019). | A term ends as soon as a later epoch has committed. | `commit.TestAnIdleCommitterNoticesThatItWasOutrun` |
+| A second committer that was superseded while idle never noticed, so its replica never rebased. Once that base was collected, every write failed before it could lose a swing, and the server was stuck for good (seed 1019). | A term ends as soon as a later epoch has committed. | `commit.TestAnIdleCommitterNoticesThatItWasOutrun` |
 | Restoring an item that was still in the trash was refused as expired, for good, because the version in which the server had looked it up fell behind the horizon (seed 93). So was any restore whose ticket a clock jump had ended. | Those are "unavailable", and the retry prepares again. | `commit.TestRestoringTrashIsNotRefusedForTheAgeOfItsPreparation` |
 | With a small cache, a fold's packs pushed the commit before them out of every server's memory, so each commit waited 10 s for the store (seeds 3499, 7258). | The newest eight packs stay, room or none. | `depot.TestAFoldDoesNotPushOutTheCommitBeforeIt` |
 | One failed quorum read abandoned a whole collection, and left its ticket to block the next. On a slow cluster none ever finished (the same seeds). | A collection waits out a failover. | `gc.TestACollectionOutlastsAFailover` |

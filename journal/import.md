@@ -3,8 +3,8 @@
 **The problem.** Ordinary writes load about 400,000 entries a second through the one committer, so a billion
 would take most of an hour of all that it has. One listing yields 1,000 keys a round trip: 40,000 a second.
 
-**What we do** (914c5f1). The keys are cut into spans that are listed side by side. A directory that lies wholly
-within a piece (up to 32,768 keys, cut where keys part highest) is written straight to a pack under a ticket, and
+**What we do** (914c5f1). The keys are cut into *spans* that are listed side by side, and each span is committed in *pieces* of up to
+32,768 keys, cut at the shallowest directory boundary in reach. A directory that lies wholly within a piece is written straight to a pack under a ticket, and
 costs the committer one graft. The spans still to do are rows of the books, changed in the piece's own
 transaction, so a second run takes each key exactly once.
 
@@ -14,13 +14,13 @@ file instead.
 
 | separate virtual machines of 8 cores, `hostile` store | keys | time | a second |
 |---|---|---|---|
-| listings read by the SDK's XML decoder (4c3ff17) | 10 million | 37 s | 270,000 |
+| listings read by the AWS SDK's XML decoder (4c3ff17) | 10 million | 37 s | 270,000 |
 | our own reader (829e4a5); three servers and the store on one machine | 100 million | 164 s | 610,000 |
 | the same, ten servers at once on four stores | 1 billion | 241 s | 4.1 million |
 | one flat directory; one server and the store on one machine (about e3ac1d3) | 20 million | 67 s | 300,000 |
 
-The SDK's decoder was 72% of the profile. Small imports were slow to get going (1 million keys in 10 s), since a
-span gave away one neighbour for each piece. Since e3ac1d3 it fills every free slot at once; that was not timed again.
+That decoder was 72% of the profile. Small imports were slow to get going (1 million keys in 10 s), since a
+span split off only one new span for each piece. Since e3ac1d3 it splits off as many as there are idle listers; that was not timed again.
 
 **A wrong guess.** That an interrupted import had nothing left in flight. Its last piece could land after the next
 run had read the rows, which then failed with a conflict. `TestInterruptedImportTakesEveryKeyOnce` found it; a run

@@ -12,7 +12,7 @@ which of two refusals comes first, its model follows `internal/namespace`.
 | promise | what the record must show |
 |---|---|
 | What is acknowledged is saved | Each such write takes effect in the version that its answer named. A new server reads the end result, and `fsck --data` passes. |
-| A refusal did not happen; a write applies once at most | Each change in the feed is one acknowledged or unknown write of that client, used once. |
+| A refusal did not happen; a write applies once at most | Each change that `watch` reports (the *feed*) is one acknowledged or unknown write of that client, used once. |
 | Operations are linearizable | Each version replays on the model. Each refusal is right at some point of its version. Versions never run against real time. |
 | Transactions, guards and quotas are exact; no cycle forms | The model gives the same outcome. |
 | A guarded delete swallows nothing | What it removed is the very node of the model that was there in the version seen. This does not use stamps. |
@@ -78,7 +78,7 @@ method, with no token and with a small one. Some 30 requests tried to leave a to
 | `leaksNothing` waits an hour (d09c643) | Sound, since the graft's ticket lasts that long. Blunter: every caller waits, so it would not notice garbage that only an expiry frees. |
 | `TestCompactedPackIsNotVisibleYet` stopped at `BeforeSweep` (30e4951) | **Weaker**, as it read later, which gave the pack time to show. 5c490ed put that right. |
 | `history` tries likely orders first (9eb01c6, 39b5fad) | Sound. Hints only leave orders out, and the full search follows. A search that runs out still fails. |
-| `race`: a stat first (ad0f70c); a listing after an unknown outcome (681817d); shorter rounds (f6da9bc) | Sound. No rule was loosened, though fewer doubts stay open. |
+| `race`: a stat first (ad0f70c); a listing after an unknown outcome (681817d); shorter rounds (f6da9bc) | Sound. No rule was loosened, though fewer writes stay of unknown outcome. |
 | no process starts while a mount race has a file open | Sound. It only delays a restart. |
 | `sim`: ten seconds a step (beec5c3) | Stricter: 13.5 s at most, where it was 60. |
 | `sim`: one member removed at most (ef8b1e7) | Sound, but narrower than it need be: five members could lose two. See finding 2. |

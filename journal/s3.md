@@ -15,7 +15,7 @@ Any endpoint must be able to take the next part, so the list of parts cannot be 
   makes the file, uses up the ticket and removes the directory. Chosen.
 
 The price showed when tokens came (cb8f300): a worker that may write but not delete could not finish an
-upload. It now takes the directory's label off and leaves it for a sweep. That clutter is the reason to move to the books some day.
+upload. It now marks the directory as finished, and leaves it for a token that may delete. That clutter is the reason to move to the books some day.
 
 ## The commit in each part
 
@@ -38,12 +38,12 @@ ListParts after a crash could then make a file with a chunk missing. Rejected, s
 ## The order of keys
 
 `a-b` sorts before `a/b`, so a depth-first walk is in the wrong order, and sorting a directory of millions
-is out of the question. Only directories move, and only past names that extend theirs, so a stack of at most
-255 puts a stream right. To resume, the few earlier names that could still be waiting are looked up. A
+is out of the question. Only directories are out of place, and only relative to names that extend theirs, so holding back
+at most 255 of them puts a stream in S3's order. To resume, the few earlier names that could still be waiting are looked up. A
 common prefix costs no descent, as an entry's totals tell that it holds a file. `TestListingsMatchAModel`
 compares random trees and queries with S3's definition.
 
-The first kind of listing has no token, so the version rides on `NextMarker`. Two of ceph's tests want a
+The older `ListObjects` call has no continuation token, so the version rides on `NextMarker`. Two of ceph's tests want a
 bare key there. We took the promise over the tests.
 
 ## An ETag for a file that S3 did not write

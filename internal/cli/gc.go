@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"context"
-
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
@@ -35,7 +33,7 @@ and never touches an object that a file only refers to.`,
 }
 
 func (in *invocation) switchCollection(admin api.AdminClient, on bool) error {
-	ctx, cancel := context.WithTimeout(in.ctx, answerTimeout)
+	ctx, cancel := in.forOneAnswer()
 	defer cancel()
 	if _, err := admin.SwitchCollection(ctx, &api.SwitchCollectionRequest{On: on}); err != nil {
 		return api.AsError(err)

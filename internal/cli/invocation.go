@@ -47,6 +47,14 @@ func (in *invocation) connected(run func(*invocation) error) (err error) {
 	return run(in)
 }
 
+// forOneAnswer bounds a wait that the SDK does not: by --timeout if that is given.
+func (in *invocation) forOneAnswer() (context.Context, context.CancelFunc) {
+	if in.config.Timeout == 0 {
+		return context.WithCancel(in.ctx)
+	}
+	return context.WithTimeout(in.ctx, in.config.Timeout)
+}
+
 // at returns --at, which is empty if it is not given or the command has none.
 func (in *invocation) at() string {
 	at, _ := in.cmd.Flags().GetString("at")

@@ -31,7 +31,7 @@ func jobCommand(cmd *cobra.Command, run func(*invocation, *grpc.ClientConn) erro
 
 // awaitIdleServer outwaits a restart, for as long as any other command would.
 func (in *invocation) awaitIdleServer() (string, error) {
-	ctx, cancel := context.WithTimeout(in.ctx, answerTimeout)
+	ctx, cancel := in.forOneAnswer()
 	defer cancel()
 	defer in.sayIfSlow()()
 	for {
