@@ -18,7 +18,7 @@ func TestLargeColdBooksAreRewrittenInFewRequests(t *testing.T) {
 	}
 	fold := func(l Log, s *State, nonce uint64) *Fold {
 		p := l.NewPacker(ctx, block.Ticket{Number: s.Number, Nonce: nonce})
-		f, err := p.FoldState(s, nil)
+		f, err := p.FoldState(t.Context(), s, nil)
 		if err != nil || p.Wait() != nil {
 			t.Fatal(err)
 		}

@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -122,6 +123,8 @@ const (
 	// laneChanges is how many changes make another core worth the two packs that it adds to a fold.
 	laneChanges = 50_000
 	maxLanes    = 6
+	// tidyPatience is how long a fold waits, in all, for leaves to tidy. What has not come by then is left to the next.
+	tidyPatience = 2 * time.Second
 )
 
 // NewPacker returns a Packer whose packs are named after t.
@@ -163,7 +166,7 @@ func (p *Packer) Flush() {
 
 // foldTree uses several cores if there is much to do: the longer a fold takes,
 // the more commits every server has to replay on top of it.
-func (p *Packer) foldTree(s *State) (namespace.Entry, error) {
+func (p *Packer) foldTree(ctx context.Context, s *State) (namespace.Entry, error) {
 	changes := 0
 	for _, c := range s.Since(s.Base) {
 		changes += len(c.Changes)
@@ -171,6 +174,11 @@ func (p *Packer) foldTree(s *State) (namespace.Entry, error) {
 	lanes := []*namespace.Folder{p.Folder}
 	for len(lanes) < min(maxLanes, changes/laneChanges) {
 		lanes = append(lanes, p.newFolder())
+	}
+	ctx, cancel := context.WithTimeout(ctx, tidyPatience)
+	defer cancel()
+	for _, lane := range lanes {
+		lane.TidyFrom(p.depot.Scan(ctx, tidyPatience))
 	}
 	if len(lanes) > 1 {
 		if err := namespace.Share(s.Root, lanes); err != nil {
@@ -184,8 +192,8 @@ func (p *Packer) foldTree(s *State) (namespace.Entry, error) {
 func (p *Packer) Wait() error { return p.puts.Wait() }
 
 // FoldState writes s out, with a Snapshot of its ledger. The fold may be named in a commit once Wait returns.
-func (p *Packer) FoldState(s *State, ledger []byte) (*Fold, error) {
-	root, err := p.foldTree(s)
+func (p *Packer) FoldState(ctx context.Context, s *State, ledger []byte) (*Fold, error) {
+	root, err := p.foldTree(ctx, s)
 	if err != nil {
 		return nil, err
 	}

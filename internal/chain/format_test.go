@@ -54,8 +54,8 @@ func TestTheFormatIsPinned(t *testing.T) {
 	c.Seal(0)
 	root := Root{Tree: "0123456789abcdef", Epoch: Epoch{5, 6}, Head: c.ID}.Encode()
 	for _, pin := range []struct{ what, got, want string }{
-		{"commit", c.Hash.String(), "531797c398d959d907dcac7df1bbe0aa8834ace12034e01a7de2bbeb3c22dabb"},
-		{"root", block.Sum(root).String(), "1732f4183e169565373a0832f7f3397e757bdbe0e18aca3f5176700c7a02620a"},
+		{"commit", c.Hash.String(), "51f3703bf5650ddca2e0681f0f435afb3c6f7bff0fea96d8316c69c25a63322d"},
+		{"root", block.Sum(root).String(), "b50ce29e7ee3e6f96b959ca927c42b096fc602cfad9a5ce9960e197c7d435717"},
 		{"key", block.Layout("tree").Pack(c.Pack()), "log/tree/00000003-0000000000000004/0000000000000002"},
 	} {
 		if pin.got != pin.want {

@@ -18,7 +18,7 @@ import (
 )
 
 // format is the number of the encodings in this package. A binary refuses any other.
-const format = 1
+const format = 2
 
 // Epoch is one committer's tenure. The nonce keeps its keys apart from those of
 // an epoch that had the same number under a register since lost.

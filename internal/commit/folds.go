@@ -93,7 +93,7 @@ func (t *term) background(ctx context.Context, step func(context.Context) error)
 // is: otherwise a recovery could build on it across a commit that was never stored.
 func (t *term) fold(ctx context.Context, s *chain.State, ledger []byte) error {
 	packer := t.cfg.Log.NewPacker(ctx, block.Ticket{Number: s.Number, Nonce: t.epoch.Nonce})
-	fold, err := packer.FoldState(s, ledger)
+	fold, err := packer.FoldState(ctx, s, ledger)
 	if putErr := packer.Wait(); err != nil || putErr != nil {
 		return errors.Join(err, putErr)
 	}

@@ -135,8 +135,27 @@ func (w *walk) descend(dir *trail, ref *block.Ref) (s summary, err error) {
 	return s, err
 }
 
-// span is the names that a node may hold: from one, up to another unless that is empty.
-type span struct{ from, to string }
+// span is the names that a node may hold: from one, up to another unless that
+// is empty. If its parent has prints of them, it holds just those.
+type span struct{ from, to, prints string }
+
+// of returns the span of a child of n, given that of n.
+func (s span) of(n tree.Node[*namespace.Entry], child int) span {
+	if child > 0 && child < len(n.Keys) {
+		s.from = n.Keys[child]
+	}
+	if child+1 < len(n.Keys) {
+		s.to = n.Keys[child+1]
+	}
+	if n.Prints != nil {
+		s.prints = n.Prints[child]
+	}
+	return s
+}
+
+func (s span) holds(keys []string) bool {
+	return keys[0] >= s.from && (s.to == "" || keys[len(keys)-1] < s.to) && (s.prints == "" || s.prints == tree.Prints(keys))
+}
 
 func (w *walk) node(dir *trail, ref *block.Ref, names span) (summary, error) {
 	id := identity{ref.Pack, ref.Offset}
@@ -161,7 +180,7 @@ func (w *walk) readNode(dir *trail, ref *block.Ref, names span) (summary, error)
 	if len(n.Children) > 0 {
 		return w.inner(dir, ref, n, names)
 	}
-	if n.Keys[0] < names.from || names.to != "" && n.Keys[len(n.Keys)-1] >= names.to {
+	if !names.holds(n.Keys) {
 		return summary{}, ref.Corrupt("it holds names that a lookup would seek elsewhere")
 	}
 	return w.leaf(dir, ref, n)
@@ -169,13 +188,12 @@ func (w *walk) readNode(dir *trail, ref *block.Ref, names span) (summary, error)
 
 func (w *walk) inner(dir *trail, ref *block.Ref, n tree.Node[*namespace.Entry], names span) (sum summary, err error) {
 	parts, t := make([]summary, len(n.Children)), w.tasks()
-	bounds := slices.Concat([]string{names.from}, n.Keys[1:], []string{names.to})
 	for i, child := range n.Children {
 		t.start(func() (err error) {
 			if child.Ref().Pack.Number > ref.Pack.Number {
 				return ref.Corrupt("it refers to a pack that is newer than its own")
 			}
-			parts[i], err = w.node(dir, child.Ref(), span{bounds[i], bounds[i+1]})
+			parts[i], err = w.node(dir, child.Ref(), names.of(n, i))
 			return err
 		})
 	}

@@ -13,7 +13,11 @@ import (
 var Format = NewFormat(64)
 
 // NewFormat returns the directory format with another fanout. Answers never depend on it.
-func NewFormat(fanout int) *tree.Format[*Entry] { return tree.NewFormat(fanout, decodeLeaf) }
+func NewFormat(fanout int) *tree.Format[*Entry] {
+	f := tree.NewFormat(fanout, decodeLeaf)
+	f.Piles = true
+	return f
+}
 
 // An entry starts with one byte: its Form in the low bits, and what follows in the others.
 const (

@@ -42,10 +42,9 @@ type Editor struct {
 	root    *Entry
 	version uint64
 	timeMs  int64
-	dirs    [2][]*Entry       // reused by the two places that an operation may have
-	trails  map[string]*trail // see Prepare
+	dirs    [2][]*Entry // reused by the two places that an operation may have
 
-	// An Editor that Spread hands out starts from top, which skip bytes of every path lead to.
+	// An Editor that Spread hands out starts from top, a stand-in for the directory that skip bytes of every path lead to.
 	top  *Entry
 	skip int
 }
@@ -61,12 +60,11 @@ func (e *Editor) Begin(version uint64, timeMs int64) { e.version, e.timeMs = ver
 // Freeze returns the tree as it stands. Later edits will not change it.
 func (e *Editor) Freeze() *Entry {
 	e.nodes.Freeze()
-	e.trails = nil
 	return e.root
 }
 
 // Reset goes back to a tree that Freeze returned.
-func (e *Editor) Reset(root *Entry) { e.root, e.trails = root, nil }
+func (e *Editor) Reset(root *Entry) { e.root = root }
 
 func (e *Editor) reader() Reader { return Reader{e.nodes.Reader} }
 
@@ -93,25 +91,23 @@ func (e *Editor) approach(path string, side int) (place, error) {
 		return place{entry: e.root}, nil
 	}
 	p := place{dirs: e.dirs[side][:0], missing: path[1:]}
-	if trail, ok := e.trails[path]; ok {
-		p.dirs, p.missing = append(p.dirs, trail.dirs...), trail.rest
-	} else if e.top != nil {
+	if e.top != nil {
 		p.dirs, p.missing = append(p.dirs, e.top), path[e.skip:]
 	} else {
 		p.dirs = append(p.dirs, e.own(&e.root))
 	}
-	err := e.descend(&p, &p.dirs[len(p.dirs)-1].Children)
+	err := e.descend(&p)
 	if e.dirs[side] = p.dirs; err == nil && p.entry != nil && p.missing != "" {
 		err = notDirectory(path, p.missing)
 	}
 	return p, err
 }
 
-// descend follows p.missing from t, a part of the last of p.dirs, until it ends or meets something that is not a directory.
-func (e *Editor) descend(p *place, t *tree.Tree[*Entry]) error {
-	for {
+// descend follows p.missing from the last of p.dirs, until it ends or meets something that is not a directory.
+func (e *Editor) descend(p *place) error {
+	for dir := p.dirs[len(p.dirs)-1]; ; p.dirs = append(p.dirs, dir) {
 		p.name, p.missing, _ = strings.Cut(p.missing, "/")
-		slot, err := e.nodes.Slot(t, p.name)
+		slot, err := e.nodes.Slot(&dir.Children, p.name)
 		if slot == nil {
 			return err
 		}
@@ -119,8 +115,7 @@ func (e *Editor) descend(p *place, t *tree.Tree[*Entry]) error {
 			p.entry = *slot
 			return nil
 		}
-		dir := e.own(slot)
-		p.dirs, t = append(p.dirs, dir), &dir.Children
+		dir = e.own(slot)
 	}
 }
 
@@ -145,15 +140,14 @@ func (e *Editor) reachEntry(path string, side int) (place, error) {
 // link puts another entry, or nothing, at p. As in POSIX, that modifies its directory.
 func (e *Editor) link(p place, entry *Entry) {
 	if e.set(p, entry); len(p.dirs) > 0 {
-		p.dirs[len(p.dirs)-1].Mtime = e.timeMs * 1e6
+		e.modify(p.dirs[len(p.dirs)-1])
 	}
 }
 
+func (e *Editor) modify(dir *Entry) { dir.Mtime = e.timeMs * 1e6 }
+
 // set changes what is at p, and brings the stamps and totals above it up to date.
 func (e *Editor) set(p place, entry *Entry) {
-	if p.entry != nil && p.entry.IsDir() {
-		e.trails = nil // some may run through it
-	}
 	if len(p.dirs) == 0 {
 		e.root = entry
 		return

@@ -34,6 +34,9 @@ func NewFolder(r Reader, nodes, bodies *block.Writer) *Folder {
 	return f
 }
 
+// TidyFrom gives f a source to wait for when it tidies a large directory. See tree.Folder.Cold.
+func (f *Folder) TidyFrom(src block.Source) { f.nodes.Cold = src }
+
 // Append folds e and encodes the result.
 func (f *Folder) Append(b []byte, e *Entry) ([]byte, error) {
 	folded, err := f.Fold(e)
@@ -75,17 +78,13 @@ func (f *Folder) foldChildren(t tree.Tree[*Entry]) (tree.Tree[*Entry], error) {
 // The lanes' writers must be of the same fold as the one that does that.
 func Share(root *Entry, lanes []*Folder) error {
 	const partsPerLane = 64
-	level := []tree.Tree[*Entry]{root.Children}
-	// Below the first few levels, paths that have not parted yet may never do.
-	for depth := 0; depth < 64 && len(level) > 0 && len(level) < partsPerLane*len(lanes); depth++ {
-		level = lanes[0].dirtyBelow(level)
-	}
+	parts := lanes[0].parts(root.Children, partsPerLane*len(lanes))
 	var next atomic.Int64
 	var g errgroup.Group
 	for _, lane := range lanes {
 		g.Go(func() (err error) {
-			for i := next.Add(1); i <= int64(len(level)) && err == nil; i = next.Add(1) {
-				_, err = lane.nodes.Fold(level[i-1])
+			for i := next.Add(1); i <= int64(len(parts)) && err == nil; i = next.Add(1) {
+				_, err = lane.nodes.Fold(parts[i-1])
 			}
 			return err
 		})
@@ -93,18 +92,25 @@ func Share(root *Entry, lanes []*Folder) error {
 	return g.Wait()
 }
 
-func (f *Folder) dirtyBelow(level []tree.Tree[*Entry]) (below []tree.Tree[*Entry]) {
-	for _, t := range level {
-		if !t.Dirty() {
-			continue
+// parts descends from t, a level at a time, until it has found enough dirty trees.
+func (f *Folder) parts(t tree.Tree[*Entry], enough int) (parts []tree.Tree[*Entry]) {
+	level := []tree.Tree[*Entry]{t}
+	for depth := 0; depth < branchDepth && len(level) > 0 && len(parts)+len(level) < enough; depth++ {
+		var below []tree.Tree[*Entry]
+		for _, t := range level {
+			if f.nodes.Tidies(t) {
+				parts = append(parts, t)
+			} else if t.Dirty() {
+				n, _ := f.nodes.Root(t) // a dirty node needs no loading
+				below = append(below, n.Children...)
+				for _, e := range n.Values {
+					below = append(below, e.Children)
+				}
+			}
 		}
-		n, _ := f.nodes.Root(t) // a dirty node needs no loading
-		below = append(below, n.Children...)
-		for _, e := range n.Values {
-			below = append(below, e.Children)
-		}
+		level = slices.DeleteFunc(below, func(t tree.Tree[*Entry]) bool { return !t.Dirty() })
 	}
-	return slices.DeleteFunc(below, func(t tree.Tree[*Entry]) bool { return !t.Dirty() })
+	return append(parts, level...)
 }
 
 // Folded reports whether e can be encoded as it is.

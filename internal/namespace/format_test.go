@@ -48,6 +48,26 @@ func TestTheFormatIsPinned(t *testing.T) {
 	}
 }
 
+// withAPile returns a directory with prints and a loose leaf.
+func withAPile(t tester) (*history, *namespace.Entry) {
+	h := newHistory(t, 4)
+	h.do("put /a; put /c; put /e; put /g; put /i")
+	h.fold()
+	h.do("put /b; put /h")
+	return h, h.fold()
+}
+
+func TestThePileIsPinned(t *testing.T) {
+	const want = "3f67fb14a12a400b6c1261050eb16757c37dbbb704f24f1d903e760530887b93"
+	h, root := withAPile(t)
+	if n, err := h.Root(root.Children); err != nil || len(n.Children) != len(n.Keys)+1 {
+		t.Errorf("it has %d children for %d keys: %v", len(n.Children), len(n.Keys), err)
+	}
+	if got := root.Children.Ref().Hash.String(); got != want {
+		t.Errorf("the root's hash is %s, want %s", got, want)
+	}
+}
+
 func TestFoldingChangesNothingThatClientsSee(t *testing.T) {
 	h, _ := withEveryForm(t, 2)
 	dirty := h.next()
@@ -77,11 +97,16 @@ func FuzzNode(f *testing.F) {
 		must(f, err)
 		f.Add([]byte(data))
 	}
+	h, root := withAPile(f)
+	data, err := block.Bytes(h.blocks, root.Children.Ref())
+	must(f, err)
+	f.Add([]byte(data))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		h := newHistory(t, 4)
+		h, _ := withAPile(t) // so that the refs in that seed lead somewhere
 		w := block.NewWriter(block.PackID{}, h.blocks.Store)
 		dir := &namespace.Entry{Children: tree.At[*namespace.Entry](w.Add(data))}
 		w.Flush()
+		_, _ = h.Lookup(dir, "/b")
 		for e, err := range h.List(dir, namespace.Listing{}) {
 			if err != nil {
 				if api.CodeOf(err) != api.Code_CORRUPT {

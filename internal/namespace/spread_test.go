@@ -30,10 +30,14 @@ func drawJob(rng *rand.Rand) spreadJob {
 	}
 	dir := []string{"", below(""), below(""), below(below(""))}[rng.IntN(4)]
 	path, other := below(dir), below(dir)
+	if rng.IntN(3) == 0 {
+		wide := func() string { return fmt.Sprintf("/a/%d%s", rng.IntN(40), []string{"", "-b", "/b"}[rng.IntN(3)]) }
+		path, other = wide(), wide()
+	}
 	text := []string{
-		"mkdir %s -p", "mkdir %s -p", "put %s/f data", "put %s/g more -replace", "rm %s", "rm %s/f",
+		"mkdir %s -p", "mkdir %s -p", "put %s data", "put %s/f data", "put %s/g more -replace", "rm %s", "rm %s/f",
 		"mv %s " + other, "mv %s/f " + other + "/f -replace", "touch %s mtime=7", "quota %s entries=" + fmt.Sprint(200*rng.IntN(8)),
-	}[rng.IntN(10)]
+	}[rng.IntN(11)]
 	op := optest.Parse(fmt.Sprintf(text, path))
 	change := namespace.Change{From: op.GetMove().GetFrom(), Path: op.GetMove().GetTo() + op.GetPut().GetPath() +
 		op.GetMkdir().GetPath() + op.GetRemove().GetPath() + op.GetUpdate().GetPath()}
@@ -42,9 +46,10 @@ func drawJob(rng *rand.Rand) spreadJob {
 
 func TestSpreadingIsDoingInOrder(t *testing.T) {
 	var spread atomic.Int64
-	for seed := range uint64(20) {
+	for seed := range uint64(30) {
 		rng, blocks := rand.New(rand.NewPCG(seed, 0)), new(block.Memory)
 		reader, root := namespace.NewReader(blocks), namespace.NewRoot()
+		reader.Format = namespace.NewFormat([]int{2, 3, 64}[seed%3]) // the small ones make directories high enough to divide by range
 		for version := uint64(2); version < 8; version++ {
 			jobs, growth := make([]spreadJob, 600), namespace.Totals{}
 			for i := range jobs {

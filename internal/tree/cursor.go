@@ -2,12 +2,13 @@ package tree
 
 import "slices"
 
-// Cursor visits a tree in key order, in memory that grows only with the tree's height.
+// Cursor visits a tree in key order, in memory that grows only with the tree's height, and with one pile.
 type Cursor[V any] struct {
 	reader Reader[V]
 	start  Tree[V] // until the first call of Next
 	from   string
 	path   []step[V]
+	loose  step[V] // what is in the pile of the twig on the path, gathered
 	lead   int
 	err    error
 
@@ -34,6 +35,10 @@ func (c *Cursor[V]) Next() (key string, value V, ok bool) {
 	for len(c.path) > 0 && c.err == nil {
 		top := &c.path[len(c.path)-1]
 		n, i := top.node, top.next
+		if loose := &c.loose; loose.precedes(top) {
+			loose.next++
+			return loose.node.keys[loose.next-1], loose.node.values[loose.next-1], true
+		}
 		top.next++
 		switch {
 		case i >= len(n.keys):
@@ -47,10 +52,24 @@ func (c *Cursor[V]) Next() (key string, value V, ok bool) {
 	return "", value, false
 }
 
+// precedes reports whether the next loose key comes before what is next in a leaf, or is all that is left of its twig.
+func (s *step[V]) precedes(top *step[V]) bool {
+	if s.node == nil || s.next == len(s.node.keys) {
+		return false
+	}
+	if top.next >= len(top.node.keys) {
+		return top.node.height > 0
+	}
+	return top.node.height == 0 && s.node.keys[s.next] < top.node.keys[top.next]
+}
+
 // Err returns what stopped the cursor, or nil if it came to the end.
 func (c *Cursor[V]) Err() error { return c.err }
 
 func (c *Cursor[V]) enter(t Tree[V]) {
+	if t.Empty() {
+		return
+	}
 	n, err := c.reader.load(t)
 	if err != nil {
 		c.err = err
@@ -66,6 +85,11 @@ func (c *Cursor[V]) enter(t Tree[V]) {
 		}
 	}
 	c.path = append(c.path, step[V]{n, first})
+	if n.pile != nil {
+		if c.loose.node, c.err = c.reader.gather(n.leavesFrom(len(n.keys))); c.err == nil {
+			c.loose.next, _ = slices.BinarySearch(c.loose.node.keys, c.from)
+		}
+	}
 }
 
 // maxLead is how many siblings a cursor reads ahead in. It starts with none, as its reader may want only a few keys.

@@ -22,7 +22,7 @@ type frontier[V any] []item[V]
 type item[V any] struct {
 	height int
 	tree   Tree[V]
-	key    string
+	key    string // of a subtree, a lower bound
 	value  V
 }
 
@@ -45,14 +45,16 @@ func (d *Differ[V]) Next() (pair Pair[V], ok bool, err error) {
 		case a.height >= 0 && b.height >= 0 && a.tree.Same(b.tree):
 			d.before.pop()
 			d.after.pop()
-		case a.height >= 0 && a.height >= b.height:
-			err = d.before.open(d.reader)
-		case b.height >= 0:
-			err = d.after.open(d.reader)
-		case len(d.after) == 0 || len(d.before) > 0 && a.key < b.key:
+		case a.height < 0 && d.before.leads(d.after):
 			return Pair[V]{Key: a.key, Before: d.before.pop().value}, true, nil
-		case len(d.before) == 0 || b.key < a.key:
+		case b.height < 0 && d.after.leads(d.before):
 			return Pair[V]{Key: b.key, After: d.after.pop().value}, true, nil
+		case a.height >= 0 && a.height == b.height:
+			err = d.open(&d.before, &d.after)
+		case a.height > b.height:
+			err = d.open(&d.before)
+		case b.height >= 0:
+			err = d.open(&d.after)
 		default:
 			return Pair[V]{a.key, d.before.pop().value, d.after.pop().value}, true, nil
 		}
@@ -67,23 +69,65 @@ func (f frontier[V]) peek() item[V] {
 	return f[len(f)-1]
 }
 
+// leads reports whether the next key of f comes before all that is left of the other side.
+func (f frontier[V]) leads(other frontier[V]) bool {
+	return len(f) > 0 && (len(other) == 0 || f.peek().key < other.peek().key)
+}
+
 func (f *frontier[V]) pop() item[V] {
 	next := f.peek()
 	*f = (*f)[:len(*f)-1]
 	return next
 }
 
-// open replaces the next subtree with its parts.
-func (f *frontier[V]) open(r Reader[V]) error {
-	n, err := r.load(f.pop().tree)
-	if err != nil {
-		return err
+// open replaces the next subtree of one side, or of both, with its parts.
+func (d *Differ[V]) open(sides ...*frontier[V]) (err error) {
+	nodes := make([]*node[V], len(sides))
+	for i, f := range sides {
+		if nodes[i], err = d.reader.load(f.pop().tree); err != nil {
+			return err
+		}
 	}
+	if slices.ContainsFunc(nodes, (*node[V]).untidy) {
+		err = d.gather(nodes)
+	}
+	for i := 0; i < len(sides) && err == nil; i++ {
+		sides[i].push(nodes[i])
+	}
+	return err
+}
+
+// gather replaces untidy twigs with their keys, in order. Leaves that two piled twigs share are left out.
+func (d *Differ[V]) gather(nodes []*node[V]) (err error) {
+	leaves := make([][]Tree[V], len(nodes))
+	for i, n := range nodes {
+		if n.pile != nil {
+			leaves[i] = n.leaves()
+		}
+	}
+	for i, own := range leaves {
+		if own == nil {
+			continue
+		}
+		differing := slices.DeleteFunc(slices.Clone(own), func(t Tree[V]) bool {
+			return len(leaves) == 2 && slices.ContainsFunc(leaves[1-i], t.Same)
+		})
+		if nodes[i], err = d.reader.gather(differing); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *frontier[V]) push(n *node[V]) {
 	for i, value := range slices.Backward(n.values) {
 		*f = append(*f, item[V]{height: -1, key: n.keys[i], value: value})
 	}
-	for _, child := range slices.Backward(n.children) {
-		*f = append(*f, item[V]{height: int(n.height) - 1, tree: child})
+	for i, child := range slices.Backward(n.children) {
+		next := item[V]{height: int(n.height) - 1, tree: child}
+		if i > 0 {
+			next.key = n.keys[i]
+		}
+		*f = append(*f, next)
 	}
-	return nil
 }

@@ -39,9 +39,12 @@ func (e *Editor[V]) thaw(t *Tree[V]) (*node[V], error) {
 		return nil, err
 	}
 	n := &node[V]{keys: old.keys, height: old.height, owner: e.owner}
-	if n.height == 0 {
+	switch {
+	case n.height == 0:
 		n.values = roomy(old.values)
-	} else {
+	case old.pile != nil:
+		n.children, n.pile = old.children, &pile[V]{prints: old.pile.prints, fresh: old.pile.fresh}
+	default:
 		n.children = roomy(old.children)
 	}
 	*t = Tree[V]{node: n}
@@ -61,31 +64,26 @@ func (n *node[V]) ownKeys() []string {
 // Slot returns where the value of key is kept, for the caller to change, or nil
 // if there is none. The pointer is good until the next Put, Delete or Freeze.
 // Either way the path to key is now in memory: a Put or Delete of it cannot fail.
-func (e *Editor[V]) Slot(t *Tree[V], key string) (slot *V, err error) {
-	for t != nil && err == nil {
-		t, slot, err = e.Step(t, key)
+func (e *Editor[V]) Slot(t *Tree[V], key string) (*V, error) {
+	for !t.Empty() {
+		n, err := e.thaw(t)
+		switch {
+		case err != nil:
+			return nil, err
+		case n.pile != nil:
+			if t, err = e.holder(n, key); err != nil {
+				return nil, err
+			}
+		case n.height > 0:
+			t = &n.children[n.childFor(key)]
+		default:
+			if i, found := slices.BinarySearch(n.keys, key); found {
+				return &n.values[i], nil
+			}
+			return nil, nil
+		}
 	}
-	return slot, err
-}
-
-// Step is one level of Slot: it returns the child to go on in or, at a leaf, the slot.
-// Different goroutines may go on in different children.
-func (e *Editor[V]) Step(t *Tree[V], key string) (child *Tree[V], slot *V, err error) {
-	if t.Empty() {
-		return nil, nil, nil
-	}
-	n, err := e.thaw(t)
-	if err != nil {
-		return nil, nil, err
-	}
-	if n.height > 0 {
-		return &n.children[n.childFor(key)], nil, nil
-	}
-	if i, found := slices.BinarySearch(n.keys, key); found {
-		return nil, &n.values[i], nil
-	}
-	n.ownKeys() // an insertion usually follows
-	return nil, nil, nil
+	return nil, nil
 }
 
 // Put sets the value of key.
@@ -121,15 +119,21 @@ func (e *Editor[V]) put(t *Tree[V], key string, value V, last bool) (*node[V], e
 		n.keys, n.values = slices.Insert(n.ownKeys(), i, key), slices.Insert(n.values, i, value)
 		return e.split(n, last && i == len(n.keys)-1), nil
 	}
+	if n.pile != nil {
+		if t, err = e.holder(n, key); err != nil {
+			return nil, err
+		}
+		return nil, e.Put(t, key, value)
+	}
 	i := n.childFor(key)
 	last = last && i == len(n.keys)-1
 	right, err := e.put(&n.children[i], key, value, last)
 	if right == nil {
-		return nil, err
+		return e.split(n, false), err // a fold may have left it overfull
 	}
 	n.keys = slices.Insert(n.ownKeys(), i+1, right.keys[0])
 	n.children = slices.Insert(n.children, i+1, Tree[V]{node: right})
-	return e.split(n, last), nil
+	return e.split(n, last), err
 }
 
 // split halves an overfull node. When keys are being appended in order it
@@ -161,21 +165,21 @@ func (e *Editor[V]) Delete(t *Tree[V], key string) error {
 	if err != nil {
 		return err
 	}
-	if n.height == 0 {
+	switch {
+	case n.height == 0:
 		if i, found := slices.BinarySearch(n.keys, key); found {
 			n.keys, n.values = slices.Delete(n.ownKeys(), i, i+1), slices.Delete(n.values, i, i+1)
 		}
-	} else {
+	case n.pile != nil:
+		err = e.deletePiled(n, key)
+	default:
 		i := n.childFor(key)
-		if err := e.Delete(&n.children[i], key); err != nil {
-			return err
-		}
-		if n.children[i].Empty() {
+		if err = e.Delete(&n.children[i], key); n.children[i].Empty() {
 			n.keys, n.children = slices.Delete(n.ownKeys(), i, i+1), slices.Delete(n.children, i, i+1)
 		}
 	}
 	if len(n.keys) == 0 {
 		*t = Tree[V]{}
 	}
-	return nil
+	return err
 }

@@ -84,7 +84,8 @@ func (f *forest) shape(t numbers) (height, leaves int) {
 	}
 	n, err := f.Root(t)
 	must(f.t, err)
-	if len(n.Keys) == 0 || len(n.Keys) > f.Format.Fanout {
+	overfull := len(n.Keys) > f.Format.Fanout && !(f.Format.Piles && len(n.Children) > 0) // tidying may leave one so
+	if len(n.Values)+len(n.Children) == 0 || overfull {
 		f.t.Fatalf("a node has %d keys, and the fanout is %d", len(n.Keys), f.Format.Fanout)
 	}
 	for i, child := range n.Children {

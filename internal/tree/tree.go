@@ -10,6 +10,7 @@
 //   - An edit loads only the nodes on the path to its key. That is why nodes
 //     split during edits but merge during folds: merging needs a neighbour,
 //     and an edit must not wait for a block that its caller could not foresee.
+//   - A key is in one leaf. That is the one its order gives, or a loose one beside it: see pile.
 //   - A node changes in place only while the Editor that made it still owns it.
 package tree
 
@@ -50,8 +51,9 @@ type node[V any] struct {
 	keys     []string
 	values   []V
 	children []Tree[V]
-	height   uint8 // 0 for a leaf
-	ownsKeys bool  // most edits leave the keys alone, so copies share them until one does not
+	pile     *pile[V] // of some nodes of height 1, which may then have more children than keys
+	height   uint8    // 0 for a leaf
+	ownsKeys bool     // most edits leave the keys alone, so copies share them until one does not
 	owner    Owner
 	folded   atomic.Pointer[block.Ref] // lets a fold write a node once, however many clones share it
 }
@@ -92,6 +94,9 @@ func (r Reader[V]) Get(t Tree[V], key string) (value V, found bool, err error) {
 		if err != nil {
 			return value, false, err
 		}
+		if n.pile != nil {
+			return r.getPiled(n, key)
+		}
 		if n.height > 0 {
 			t = n.children[n.childFor(key)]
 			continue
@@ -121,14 +126,20 @@ func (r Reader[V]) Prefetch(trees []Tree[V]) {
 type Node[V any] struct {
 	Keys     []string
 	Values   []V
-	Children []Tree[V]
+	Children []Tree[V] // any beyond the last key are loose leaves, which may hold any key of the node's range
+	Prints   []string  // of a folded twig with a pile: for each child, Prints of its keys, or empty
 }
 
 // Root returns the root node of a tree that is not empty. It must not be changed.
 func (r Reader[V]) Root(t Tree[V]) (Node[V], error) {
 	n, err := r.load(t)
-	if err != nil {
+	switch {
+	case err != nil:
 		return Node[V]{}, err
+	case n.pile == nil:
+		return Node[V]{n.keys, n.values, n.children, nil}, nil
+	case t.Dirty():
+		return Node[V]{Children: n.leaves()}, nil
 	}
-	return Node[V]{n.keys, n.values, n.children}, nil
+	return Node[V]{n.keys, nil, n.children, n.pile.prints}, nil
 }

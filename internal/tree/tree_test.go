@@ -23,7 +23,8 @@ type twin struct {
 
 func TestAgreesWithAMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f := newForest(t, rapid.SampledFrom([]int{2, 3, 4, 8, 64}).Draw(t, "fanout"))
+		f := newForest(t, rapid.SampledFrom([]int{2, 3, 4, 8, 16, 64}).Draw(t, "fanout"))
+		f.Format.Piles = rapid.Bool().Draw(t, "piles")
 		live := twin{model: map[string]uint64{}}
 		var snapshots []twin
 		span := func(t *rapid.T, edit func(key string)) {
@@ -41,7 +42,16 @@ func TestAgreesWithAMap(t *testing.T) {
 				span(t, func(key string) { must(t, f.Delete(&live.tree, key)); delete(live.model, key) })
 			},
 			"increment": func(t *rapid.T) { span(t, func(key string) { f.increment(&live, key) }) },
-			"fold":      func(*rapid.T) { live.tree = f.fold(live.tree) },
+			"in parts": func(t *rapid.T) {
+				fork, ok := f.Fork(&live.tree)
+				if !ok {
+					t.Skip("it is too low")
+				}
+				span(t, func(key string) { must(t, f.Delete(fork.Part(key), key)); delete(live.model, key) })
+				span(t, func(key string) { must(t, f.Put(fork.Part(key), key, 4)); live.model[key] = 4 })
+				f.Join(fork)
+			},
+			"fold": func(*rapid.T) { live.tree = f.fold(live.tree) },
 			"snapshot": func(*rapid.T) {
 				f.Freeze()
 				snapshots = append(snapshots, twin{live.tree, maps.Clone(live.model)})
@@ -50,6 +60,7 @@ func TestAgreesWithAMap(t *testing.T) {
 		for _, old := range append(snapshots, live) {
 			f.check(old, key(rapid.IntRange(0, keySpace).Draw(t, "from")))
 			f.checkDiff(old, live)
+			f.checkDiff(live, old)
 		}
 	})
 }
