@@ -38,6 +38,31 @@ each new member. One shared certificate cannot name a host for a browser. So eac
 and signs its own. The price is that one server cannot be shut out alone; but it had the token key and
 the bucket's credentials in any case.
 
+## Sizes that a client declares
+
+An attack showed that a client could upload a megabyte, declare ten bytes, and read it all back: the file's URL gave the whole object.
+References had the same gap. Only the last design was built.
+
+| option | why not |
+|---|---|
+| HEAD each object before the commit | A fresh key gives 404 for up to 10 s, so each upload would wait that long. A fifth of `lab`'s creates are references, and a referenced object can grow afterwards. |
+| A receipt from `SignUpload` for (hash, size) | A client can ask for two, and upload under the larger. |
+| The size in the chunk's key | A new format, and it does nothing for references. |
+| **Sign each GET for a range within the declared size** (2227721) | Chosen. A create pays nothing, and the store is asked nothing. |
+
+So the server, not the client, now cuts a reference into parts, and a long read asks it for more every 64 MiB.
+`TestAFileGivesNoMoreThanItsQuotaWasCharged` tells both lies. The surplus bytes stay in the bucket until the file goes; to
+delete them sooner, the collector would have to read every list of chunks.
+
+The range was tried on radosgw 16.2.15, which enforces it. That showed a gap of the store's own: it takes `x-amz-` headers
+that were not signed. `X-Amz-Acl: public-read` made a chunk public. Two tries to copy another object into one failed, which proves
+little. `TestUnsignedHeadersAreRefused/real` fails there, and is kept apart from the conformance suite, which passes.
+
+## Profiles
+
+They were for loopback alone, but a proxy on the same machine is loopback too. Refusing `X-Forwarded-For` would miss a proxy that adds
+none. So they take the admin's token, through the same gate, and the command line is not served at all.
+
 ## Cost
 
 Measured at 1b3daf8 and ffaada0, on a machine with a load average of 60 to 110.

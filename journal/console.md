@@ -13,6 +13,11 @@ form's field rewrites line ends and stray bytes. The browser test deletes 18 hos
 the token, a POST from another origin is refused, and each form carries a proof as well. Taking out the origin check, the proof, or
 the delete's guard each makes a test fail.
 
+That left the cookie itself: a server on another port received it, and could use it. Cookies know paths but not ports, so a
+session's pages now lie under a random path, and its cookie is for that path alone (ecd65b6, `TestBrowserGivesAnotherPortNothing`).
+The price is that a link is good in one session only. Basic authentication knows ports, but has no signing out; a key in
+`sessionStorage` does too, but cannot go with a plain link or a download. Neither was built.
+
 In a directory of 2,000,100 files, with the cache warm, a page of 200 took 7 to 21 ms at the start and 10 to 16 ms far in, and its
 treemap 62 to 74 ms (five requests each). The treemap compares only a directory's first 20,000 entries, says so, and gets "the rest" from the totals.
 

@@ -108,5 +108,6 @@ is hidden for 5 to 30 s, which no promise forbids. This is from reading the code
 Two limits were not written down, and now are, in [access.md](../docs/access.md). A local proxy that rewrites `Host` opens `/debug/`, whose
 command line holds the store's secret if that was given as an argument. And the cookie, which every port of the host gets, is enough to fetch a form's proof.
 Harmless: `/static/..%2ftemplates%2fframe.html` serves a template's source, and a token with a line end in it gets 500 for 403.
+All four have since been closed ([access.md](access.md), [console.md](console.md)).
 
 The same harness was run again after the last fix, at e9dce62: 779,016 operations, 16 faults, no violation.

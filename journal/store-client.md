@@ -59,7 +59,8 @@ loopback, with pools of size 1, a user from `radosgw-admin user create`, and an 
     AWS_ACCESS_KEY_ID=… AWS_SECRET_ACCESS_KEY=… COPPICE_TEST_S3=s3://conformance/suite \
     COPPICE_TEST_S3_ENDPOINT=127.0.0.1:17480 go test -run RealServer ./internal/objstore
 
-It refused all eight forgeries of a signed request. One it refuses with 501, which the suite at first took
+It refused all ten forgeries of a signed request, but takes headers that were not signed ([access.md](access.md)).
+One it refuses with 501, which the suite at first took
 for a passing failure and repeated. The suite has not been run on AWS itself.
 
 Over a socket, `go test` runs the suite on `hostile` with its windows cut to a tenth, to save a minute; the

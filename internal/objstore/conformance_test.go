@@ -69,9 +69,18 @@ func TestSeveralServersConform(t *testing.T) {
 	}
 }
 
+func TestRealServerConforms(t *testing.T) { runS3(t, realServer(t)) }
+
+func TestUnsignedHeadersAreRefused(t *testing.T) {
+	t.Run("fake", func(t *testing.T) {
+		storetest.RunUnsignedHeaders(t, fakestoretest.Open(t, fakestoretest.Start(t, fakestore.Calm()).Config))
+	})
+	t.Run("real", func(t *testing.T) { storetest.RunUnsignedHeaders(t, fakestoretest.Open(t, realServer(t))) })
+}
+
 // COPPICE_TEST_S3 is s3://BUCKET/PREFIX. The endpoint, if it is not AWS, is in
 // COPPICE_TEST_S3_ENDPOINT, and the credentials are wherever the SDK finds them.
-func TestRealServerConforms(t *testing.T) {
+func realServer(t *testing.T) objstore.S3Config {
 	address := os.Getenv("COPPICE_TEST_S3")
 	if address == "" {
 		t.Skip("COPPICE_TEST_S3 is not set")
@@ -83,5 +92,5 @@ func TestRealServerConforms(t *testing.T) {
 	cfg.Prefix = path.Join(cfg.Prefix, rand.Text())
 	cfg.Endpoints = strings.Fields(os.Getenv("COPPICE_TEST_S3_ENDPOINT"))
 	t.Logf("leaving a few objects under %s", cfg.Prefix)
-	runS3(t, cfg)
+	return cfg
 }

@@ -27,6 +27,21 @@ func RunSigner(t *testing.T, s objstore.Store, signer objstore.Signer) {
 	})
 }
 
+// RunUnsignedHeaders checks that the bearer of a signed PUT cannot add headers of its own, such as one
+// that makes the object public. A store that fails this can hold a tree, but not for workers that are distrusted.
+func RunUnsignedHeaders(t *testing.T, signer objstore.Signer) {
+	t.Helper()
+	data := content(100)
+	put, err := signer.SignPut(t.Context(), "unsigned/object", int64(len(data)), sha256.Sum256(data))
+	if err != nil {
+		t.Fatal(err)
+	}
+	put.Header["X-Amz-Acl"] = "public-read"
+	if _, err := send(t.Context(), http.MethodPut, put, data); !errors.Is(err, objstore.ErrRefused) {
+		t.Errorf("a header that was not signed gave %v, want a refusal", err)
+	}
+}
+
 func checkSignedRoundTrip(ctx context.Context, signer objstore.Signer, key string) error {
 	data := content(5000)
 	put, putErr := signer.SignPut(ctx, key, int64(len(data)), sha256.Sum256(data))
