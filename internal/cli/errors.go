@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -37,22 +38,31 @@ var hints = map[api.Code]string{
 	api.Code_EXPIRED:     "'coppice version create' keeps a version for as long as it is needed",
 }
 
+// plainly puts Go's words for an ended context into a person's.
+var plainly = strings.NewReplacer(context.DeadlineExceeded.Error(), "timed out", context.Canceled.Error(), "interrupted")
+
+// advise returns what to do about an error, if there is anything to say.
+func advise(cmd *cobra.Command, err error) string {
+	if hinted, ok := errors.AsType[hintedError](err); ok {
+		return hinted.hint
+	}
+	if _, ok := errors.AsType[usageError](err); ok {
+		return fmt.Sprintf("see '%s --help'", cmd.CommandPath())
+	}
+	if text := err.Error(); strings.Contains(text, "server preface") || strings.Contains(text, "tls: ") { // gRPC keeps only the words
+		return "COPPICE_CA must name the cluster's ca.pem if its servers speak TLS, and be empty if they do not"
+	}
+	return hints[api.CodeOf(err)]
+}
+
 // report writes an error to standard error, as one object if JSON is asked for.
 func report(cmd *cobra.Command, err error, asJSON bool) {
-	advice := hints[api.CodeOf(err)]
-	if hinted, ok := errors.AsType[hintedError](err); ok {
-		advice = hinted.hint
-	} else if _, ok := errors.AsType[usageError](err); ok {
-		advice = fmt.Sprintf("see '%s --help'", cmd.CommandPath())
-	} else if text := err.Error(); strings.Contains(text, "server preface") || strings.Contains(text, "tls: ") { // gRPC keeps only the words
-		advice = "COPPICE_CA must name the cluster's ca.pem if its servers speak TLS, and be empty if they do not"
-	}
-	w := cmd.ErrOrStderr()
+	w, text, advice := cmd.ErrOrStderr(), plainly.Replace(err.Error()), advise(cmd, err)
 	if asJSON {
-		_ = json.NewEncoder(w).Encode(object{"error": err.Error(), "code": word(api.CodeOf(err)), "hint": advice})
+		_ = json.NewEncoder(w).Encode(object{"error": text, "code": word(api.CodeOf(err)), "hint": advice})
 		return
 	}
-	for line := range strings.SplitSeq(strings.TrimSpace(err.Error()), "\n") {
+	for line := range strings.SplitSeq(strings.TrimSpace(text), "\n") {
 		if line != "" {
 			fmt.Fprintln(w, "coppice:", printable(strings.ReplaceAll(line, "\t", "  ")))
 		}

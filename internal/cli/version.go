@@ -126,6 +126,7 @@ there during the last minute, and on a terminal asks before it goes on.`,
 			}
 			version, err = in.client.Restore(in.ctx, view, path, client.Guarded{Seen: arrival.Seen})
 		}
+		err = hint(err, client.ErrNotFound, "PATH must exist in that version, and its parent must exist now")
 		return in.wrote(object{"path": path}, version, err)
 	}, treePath)
 }

@@ -110,6 +110,8 @@ func (c Cluster) Whole() bool {
 // State says what the server is doing, in a word or two.
 func (s Server) State() string {
 	switch {
+	case api.CodeOf(s.Err) == api.Code_DENIED:
+		return "denies access"
 	case s.Err != nil:
 		return "down"
 	case s.Status.GetDraining():
