@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// roundGap spaces quorum rounds: back to back, they would cost a core and gain little.
+	// roundGap spaces quorum rounds once each serves a crowd, on average: back to back,
+	// they would cost a core and gain little. A few readers, who may be walking a
+	// path or holding a lock, would wait several times as long for the gap as for a round.
 	roundGap = time.Millisecond
+	crowd    = 8
 	// roundPatience is how long readers wait for a round, and for this server
 	// to catch up with it, before they are told to try another server.
 	roundPatience = 2 * time.Second
@@ -57,6 +60,7 @@ func (r *Replica) Latest(ctx context.Context) (*chain.State, error) {
 }
 
 func (r *Replica) runBarrier(ctx context.Context) {
+	var usual float64 // readers in a round, of late
 	for {
 		select {
 		case <-r.barrier.wake:
@@ -67,9 +71,12 @@ func (r *Replica) runBarrier(ctx context.Context) {
 		readers := r.barrier.waiting
 		r.barrier.waiting = make([]Reader, 0, len(readers))
 		r.barrier.mu.Unlock()
-		if len(readers) > 0 {
-			start := time.Now()
-			r.round(ctx, readers)
+		if len(readers) == 0 {
+			continue
+		}
+		start := time.Now()
+		r.round(ctx, readers)
+		if usual += (float64(len(readers)) - usual) / 32; usual >= crowd {
 			time.Sleep(roundGap - time.Since(start))
 		}
 	}
