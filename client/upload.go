@@ -7,8 +7,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -77,7 +79,9 @@ func (c *Client) upload(ctx context.Context, path string, r io.Reader, o PutOpti
 type Ticket struct {
 	// ChunkSize, if set, is the size that Upload gives to all but the last chunk.
 	ChunkSize int
-	lease     lease
+	// Hash, if set, is given all that Upload reads, while that is on its way to the store.
+	Hash  hash.Hash
+	lease lease
 }
 
 // NewTicket takes a ticket that lasts for term, up to api.MaxLease, unless it is renewed.
@@ -134,7 +138,7 @@ func (t *Ticket) Upload(ctx context.Context, r io.Reader) ([]*Chunk, error) {
 // feed cuts r into chunks, and starts the upload of each as there is room.
 func (t *Ticket) feed(ctx context.Context, group *errgroup.Group, r io.Reader) ([]*Chunk, error) {
 	var chunks []*Chunk
-	room := semaphore.NewWeighted(uploadBytes)
+	room, hashed := semaphore.NewWeighted(uploadBytes), func() {}
 	for {
 		size := cmp.Or(t.ChunkSize, chunkSize(len(chunks)))
 		weight := int64(min(max(size, uploadBytes/uploadChunks), uploadBytes))
@@ -150,14 +154,26 @@ func (t *Ticket) feed(ctx context.Context, group *errgroup.Group, r io.Reader) (
 		}
 		chunk := &Chunk{}
 		chunks = append(chunks, chunk)
+		wait := t.hashAfter(hashed, data)
+		hashed = wait
 		group.Go(func() error {
 			defer room.Release(weight)
+			defer wait()
 			return t.store(ctx, chunk, data)
 		})
 		if len(data) < size {
 			return chunks, nil
 		}
 	}
+}
+
+// hashAfter gives data to t.Hash in the background, once the chunk before it is done.
+func (t *Ticket) hashAfter(before func(), data []byte) (wait func()) {
+	var done sync.WaitGroup
+	if t.Hash != nil {
+		done.Go(func() { before(); t.Hash.Write(data) })
+	}
+	return done.Wait
 }
 
 func chunkSize(index int) int { return min(firstChunk<<(index/chunksPerStep), lastChunk) }
@@ -178,9 +194,10 @@ func readChunk(r io.Reader, size int, first bool) ([]byte, error) {
 }
 
 // UploadChunk stores data as one chunk. Readers hold a whole chunk in memory.
+// Data must never be changed again: a hedged PUT may outlast the call.
 func (t *Ticket) UploadChunk(ctx context.Context, data []byte) (*Chunk, error) {
 	chunk := &Chunk{}
-	if err := t.store(ctx, chunk, bytes.Clone(data)); err != nil {
+	if err := t.store(ctx, chunk, data); err != nil {
 		return nil, err
 	}
 	return chunk, nil

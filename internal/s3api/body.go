@@ -28,7 +28,8 @@ type body struct {
 	r      io.Reader
 	length int64 // as announced
 	size   int64 // so far
-	md5    hash.Hash
+	// md5 is left to whoever reads the body: it is slow, and need not hold up the chunks.
+	md5 hash.Hash
 	// sum is the checksum by this algorithm, once the body has ended.
 	algorithm types.ChecksumAlgorithm
 	sum       func() string
@@ -71,7 +72,6 @@ func (b *body) Read(p []byte) (n int, err error) {
 		return 0, b.err
 	}
 	n, b.err = b.r.Read(p)
-	b.md5.Write(p[:n])
 	b.size += int64(n)
 	// The gateway's readers can take a broken connection for the end.
 	if b.length != unknownLength && (b.size > b.length || errors.Is(b.err, io.EOF) && b.size < b.length) {

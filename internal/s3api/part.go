@@ -150,6 +150,7 @@ func (c *call) storePart(ctx context.Context, u upload, number int32, b *body) (
 		return nil, err
 	}
 	u.ticket.ChunkSize = int(min(max((b.length+chunksPerPart-1)/chunksPerPart, leastChunk), largestChunk))
+	u.ticket.Hash = b.md5
 	chunks, err := u.ticket.Upload(ctx, b)
 	release()
 	l := label{}

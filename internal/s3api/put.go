@@ -55,12 +55,13 @@ func (c *call) write(ctx context.Context, p place, when conditions, b *body, l l
 		return err
 	}
 	if len(head) <= api.MaxInline {
+		b.md5.Write(head)
 		return commit(content{data: head})
 	}
 	if err := c.rehearse(ctx, p, when); err != nil && !errors.Is(err, client.ErrDenied) {
 		return err
 	}
-	return c.stage(ctx, io.MultiReader(bytes.NewReader(head), b), b.length, commit)
+	return c.stage(ctx, head, b, commit)
 }
 
 // putUnseen is for a caller who may write a place, but not read it.
@@ -88,8 +89,8 @@ func (c *call) rehearse(ctx context.Context, p place, when conditions) error {
 }
 
 // stage stores a large body under a ticket, which lives until commit has returned.
-func (c *call) stage(ctx context.Context, r io.Reader, length int64, commit func(content) error) error {
-	release, err := c.memory.reserve(ctx, length)
+func (c *call) stage(ctx context.Context, head []byte, b *body, commit func(content) error) error {
+	release, err := c.memory.reserve(ctx, b.length)
 	if err != nil {
 		return err
 	}
@@ -99,7 +100,8 @@ func (c *call) stage(ctx context.Context, r io.Reader, length int64, commit func
 		return err
 	}
 	defer ticket.Keep()()
-	chunks, err := ticket.Upload(ctx, r)
+	ticket.Hash = b.md5
+	chunks, err := ticket.Upload(ctx, io.MultiReader(bytes.NewReader(head), b))
 	if err != nil {
 		return err
 	}
