@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -19,10 +18,6 @@ import (
 )
 
 const (
-	// A request gets a twin once it has taken hedgeAfter, and the time that its
-	// bytes would take at a third of the speed last seen.
-	hedgeAfter = 100 * time.Millisecond
-	firstSpeed = 64 << 20 // bytes a second
 	// An attempt is given up after stallAfter, and the time of its bytes at leastSpeed.
 	stallAfter = 30 * time.Second
 	leastSpeed = 64 << 10
@@ -64,8 +59,8 @@ type transfer struct {
 
 // transfers moves bodies between the client and the store.
 type transfers struct {
-	http  *http.Client
-	speed atomic.Int64 // bytes a second, of the last large transfer
+	http       *http.Client
+	puts, gets paces
 }
 
 // run retries a transfer until it succeeds, and returns the bytes of a GET.
@@ -103,35 +98,11 @@ func (t transfer) stall() time.Duration {
 	return stallAfter + time.Duration(t.size/leastSpeed)*time.Second
 }
 
-// hedge makes one attempt, and a second beside it if the first is slow.
-func (ts *transfers) hedge(ctx context.Context, t transfer) ([]byte, *Error) {
-	ctx, cancel := context.WithTimeout(ctx, t.stall())
-	defer cancel()
-	type result struct {
-		data    []byte
-		failure *Error
-	}
-	results := make(chan result, 2)
-	attempt := func() {
-		data, failure := ts.attempt(ctx, t)
-		results <- result{data, failure}
-	}
-	go attempt()
-	usual := float64(t.size) / float64(cmp.Or(ts.speed.Load(), firstSpeed))
-	twin := time.AfterFunc(hedgeAfter+time.Duration(3*usual*float64(time.Second)), attempt)
-	r := <-results
-	if hedged := !twin.Stop(); hedged && r.failure != nil {
-		r = <-results
-	}
-	return r.data, r.failure
-}
-
 func (ts *transfers) attempt(ctx context.Context, t transfer) ([]byte, *Error) {
 	request, err := t.request(ctx)
 	if err != nil {
 		return nil, errMalformed()
 	}
-	started := time.Now()
 	response, err := cmp.Or(ts.http, sharedHTTP).Do(request)
 	if err != nil {
 		if e, ok := errors.AsType[*url.Error](err); ok {
@@ -140,11 +111,7 @@ func (ts *transfers) attempt(ctx context.Context, t transfer) ([]byte, *Error) {
 		return nil, t.failure(ErrUnavailable, "%v", err)
 	}
 	defer response.Body.Close()
-	data, failure := t.receive(response)
-	if failure == nil && t.size >= firstChunk/2 {
-		ts.speed.Store(int64(float64(t.size) / max(time.Since(started), time.Millisecond).Seconds()))
-	}
-	return data, failure
+	return t.receive(response)
 }
 
 func (t transfer) request(ctx context.Context) (*http.Request, error) {

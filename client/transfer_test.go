@@ -21,6 +21,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // store answers HTTP requests without a socket.
@@ -175,6 +176,37 @@ func TestUploadRetriesAndKeepsItsTicket(t *testing.T) {
 		w := s.received()
 		if len(w) != 3 || w[1].Ops[0].GetRenewLease() == nil || len(w[2].Ops[0].GetPut().GetUpload().GetChunks()) != 3 || stored.Load() != 17<<20 {
 			t.Fatalf("stored %d bytes, with writes %v", stored.Load(), w)
+		}
+	})
+}
+
+func TestOnlyAChunkThatIsLateForItsSizeGetsATwin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var puts atomic.Int32
+		var takes atomic.Int64
+		c := newStage(t, "a").dial(store(func(_ http.ResponseWriter, r *http.Request) {
+			puts.Add(1)
+			retry.Sleep(r.Context(), time.Duration(takes.Load()))
+		}).use)
+		ticket, err := c.ResumeTicket("1-0000000000000001", time.Hour)
+		ok(t, err)
+		for i, step := range []struct {
+			size  int
+			takes time.Duration
+			puts  int32
+		}{
+			{1000, 60 * time.Millisecond, 1},
+			{1000, 70 * time.Millisecond, 1},
+			{1000, 90 * time.Millisecond, 2},
+			{9000, 90 * time.Millisecond, 1},
+		} {
+			puts.Store(0)
+			takes.Store(int64(step.takes))
+			_, err := ticket.UploadChunk(t.Context(), random(step.size))
+			ok(t, err)
+			if got := puts.Load(); got != step.puts {
+				t.Errorf("chunk %d took %d PUTs, want %d", i, got, step.puts)
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"crypto/md5"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -40,6 +41,7 @@ func TestAnyEndpointServesAnyStepOfAnUpload(t *testing.T) {
 	id := a.begin()
 	stale := must(b.part(id, 1, noise(minPartSize)))
 	one, unused := must(a.part(id, 1, first)), must(b.part(id, 2, "small"))
+	a.expect("the ETag of several chunks", *one.ETag, fmt.Sprintf(`"%x"`, md5.Sum([]byte(first))))
 	copied := must(b.UploadPartCopy(b.ctx(), &s3.UploadPartCopyInput{
 		Bucket: bucket, Key: largeKey, UploadId: id, PartNumber: new(int32(7)), CopySource: new("runs/source"), CopySourceRange: new("bytes=4-7"),
 	}))

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math/bits"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A transfer gets a twin once it has taken this much longer than is usual for its size.
+	// On the hostile store, one in five of 2 MiB does (journal/s3.md).
+	lateness = 1.25
+	// A store that is faster than leastDelay is not worth a second request.
+	leastDelay = 50 * time.Millisecond
+	// Until one of its size has been timed, a transfer is given firstDelay, and its bytes' time at firstSpeed.
+	firstDelay = 100 * time.Millisecond
+	firstSpeed = 32 << 20 // bytes a second
+)
+
+// paces holds a running mean of the time that transfers take, for each power of two of their size.
+type paces [64]atomic.Int64
+
+func (p *paces) of(size int64) *atomic.Int64 { return &p[bits.Len64(uint64(max(size-1, 0)))] }
+
+// delay returns how long a transfer may take before it gets a twin.
+func (p *paces) delay(size int64) time.Duration {
+	if usual := p.of(size).Load(); usual > 0 {
+		return max(time.Duration(lateness*float64(usual)), leastDelay)
+	}
+	return firstDelay + time.Duration(size)*time.Second/firstSpeed
+}
+
+// observe may lose one of two times that come at once, which a mean can spare.
+func (p *paces) observe(size int64, took time.Duration) {
+	mean := p.of(size)
+	usual := cmp.Or(mean.Load(), int64(took))
+	mean.Store(usual + (int64(took)-usual)/16)
+}
+
+// hedge makes one attempt, and a second beside it if the first is slow.
+func (ts *transfers) hedge(ctx context.Context, t transfer) ([]byte, *Error) {
+	ctx, cancel := context.WithTimeout(ctx, t.stall())
+	defer cancel()
+	type result struct {
+		data    []byte
+		failure *Error
+	}
+	results := make(chan result, 2)
+	attempt := func() {
+		data, failure := ts.attempt(ctx, t)
+		results <- result{data, failure}
+	}
+	pace, started := &ts.gets, time.Now()
+	if t.method == http.MethodPut {
+		pace = &ts.puts
+	}
+	go attempt()
+	twin := time.AfterFunc(pace.delay(t.size), attempt)
+	r := <-results
+	if hedged := !twin.Stop(); hedged && r.failure != nil {
+		r = <-results
+	}
+	if r.failure == nil {
+		pace.observe(t.size, time.Since(started))
+	}
+	return r.data, r.failure
+}
