@@ -4,6 +4,7 @@ package mount
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -90,16 +91,16 @@ func BenchmarkLargeFile(b *testing.B) {
 		return store.Put(ctx, fmt.Sprint("straight/", i), data)
 	}), "store-put-MiB/s")
 	data = slices.Clone(data) // a hedged PUT may still be reading it
-	b.ReportMetric(mib*chunks*r.inParallel(1, 1, func(int) error {
-		file := r.open(writer.at("f"), os.O_CREATE, "")
-		for i := range uint64(chunks) {
-			binary.BigEndian.PutUint64(data, i) // no two chunks alike
-			if _, err := file.Write(data); err != nil {
-				return err
+	for name, access := range map[string]int{"write-only": os.O_WRONLY, "read-write": os.O_RDWR} {
+		b.ReportMetric(mib*chunks*r.inParallel(1, 1, func(int) error {
+			file, err := os.OpenFile(writer.at(name), os.O_CREATE|access, 0o644)
+			for i := uint64(0); i < chunks && err == nil; i++ {
+				binary.BigEndian.PutUint64(data, i) // no two chunks alike
+				_, err = file.Write(data)
 			}
-		}
-		return file.Close()
-	}), "write-MiB/s")
+			return errors.Join(err, file.Close())
+		}), name+"-MiB/s")
+	}
 
 	// Neither reader should be timed waiting for fresh keys to show.
 	time.Sleep(11 * time.Second)
@@ -110,7 +111,7 @@ func BenchmarkLargeFile(b *testing.B) {
 	b.ReportMetric(mib*r.inParallel(reading, chunks, get), "store-get-MiB/s")
 	b.ReportMetric(mib*r.inParallel(reading, chunks, inOrder(chunks, get)), "store-get-in-order-MiB/s")
 	b.ReportMetric(mib*chunks*r.inParallel(1, 1, func(int) error {
-		file, err := os.Open(reader.at("f"))
+		file, err := os.Open(reader.at("write-only"))
 		for err == nil {
 			_, err = file.Read(data[:1<<20])
 		}

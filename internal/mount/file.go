@@ -17,11 +17,13 @@ import (
 const (
 	forReading = iota + 1
 	forWriting
+	forWritingPastCache
 )
 
 // content is where a file's bytes are. It is under the node's mu.
 type content struct {
 	handles int
+	cached  bool         // the kernel may have pages of it
 	stored  *client.File // while the file is open, unless there is a spool
 	spool   *spool       // all the bytes, from the first write until some time after the last close
 	upload  *upload      // what has been sent of the spool since it was last saved
@@ -46,7 +48,7 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 		f.nodes.forget(n.id, 1)
 		return f.status(errOverwritten)
 	}
-	f.opened(n, forWriting, &out.OpenOut)
+	f.opened(n, in.Flags|syscall.O_TRUNC, &out.OpenOut)
 	if n.spool == nil {
 		n.spool = &spool{dir: f.Spool}
 	}
@@ -69,10 +71,9 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	err := f.recheck(n)
-	handle, truncate := uint64(forWriting), in.Flags&syscall.O_TRUNC != 0
 	switch {
 	case err != nil:
-	case truncate:
+	case in.Flags&syscall.O_TRUNC != 0:
 		err = f.resize(n, 0)
 	default:
 		err = f.openStored(n)
@@ -80,10 +81,7 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	if err != nil {
 		return f.status(err)
 	}
-	if in.Flags&syscall.O_ACCMODE == syscall.O_RDONLY && !truncate {
-		handle = forReading
-	}
-	f.opened(n, handle, out)
+	f.opened(n, in.Flags, out)
 	return fuse.OK
 }
 
@@ -122,14 +120,20 @@ func (f *fileSystem) openStored(n *node) (err error) {
 	return err
 }
 
-func (f *fileSystem) opened(n *node, handle uint64, out *fuse.OpenOut) {
-	n.handles++
-	out.Fh, out.OpenFlags = handle, fuse.FOPEN_KEEP_CACHE
-	if handle == forWriting {
+// opened makes a handle. A file that has only ever been opened to be written
+// bypasses the page cache, where a second copy of the spool costs a third of the time.
+func (f *fileSystem) opened(n *node, flags uint32, out *fuse.OpenOut) {
+	switch access := flags & syscall.O_ACCMODE; {
+	case access == syscall.O_RDONLY && flags&syscall.O_TRUNC == 0:
+		out.Fh, out.OpenFlags, n.cached = forReading, fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_NOFLUSH, true
+	case access == syscall.O_WRONLY && !n.cached:
+		out.Fh, out.OpenFlags = forWritingPastCache, fuse.FOPEN_DIRECT_IO
+	default:
+		out.Fh, out.OpenFlags, n.cached = forWriting, fuse.FOPEN_KEEP_CACHE, true
+	}
+	if n.handles++; out.Fh != forReading {
 		n.ours = false
 		f.nodes.countWriter(n, +1)
-	} else {
-		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 }
 
@@ -150,17 +154,6 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 		return nil, f.status(err)
 	}
 	return fuse.ReadResultData(buf[:count]), fuse.OK
-}
-
-// Write goes to the spool.
-func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	n := f.nodes.get(in.NodeId)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if err := f.write(n, data, int64(in.Offset)); err != nil {
-		return 0, f.status(err)
-	}
-	return uint32(len(data)), fuse.OK
 }
 
 // Flush is close, of any one descriptor: the kernel does not say which is the last.
@@ -191,7 +184,7 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	n := f.nodes.get(in.NodeId)
 	n.mu.Lock()
-	if in.Fh == forWriting && f.nodes.countWriter(n, -1) == 0 {
+	if in.Fh != forReading && f.nodes.countWriter(n, -1) == 0 {
 		if !n.failed {
 			_ = f.save(n) // logged, and the bytes kept
 		}

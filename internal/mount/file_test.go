@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -113,6 +114,40 @@ func TestAChunkThatWasSentIsSentAgainWhenItChanges(t *testing.T) {
 	r.ok(err)
 	r.ok(file.Close())
 	r.holds("/f", "header"+text[6:])
+}
+
+// seen reads a mapping inside a system call: a goroutine that took the page
+// fault itself could not be stopped for the collector, nor so its fault be served.
+func (r *rig) seen(mapping []byte) ([]byte, error) {
+	path := r.TempDir() + "/copy"
+	r.ok(os.WriteFile(path, mapping, 0o644))
+	return os.ReadFile(path)
+}
+
+func TestReadersSeeWritesThatBypassThePageCache(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	writer, err := os.OpenFile(m.at("f"), os.O_CREATE|os.O_WRONLY, 0o644)
+	r.ok(err)
+	defer writer.Close()
+	reader := r.open(m.at("f"), 0, "")
+	mapping, err := syscall.Mmap(int(reader.Fd()), 0, blockSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	r.ok(err)
+	defer func() { r.ok(syscall.Munmap(mapping)) }()
+	for _, text := range []string{"one", "two", "two, three"} {
+		_, err := writer.WriteAt([]byte(text), 0)
+		r.ok(err)
+		r.shows(m.at("f"), text)
+		got, err := r.seen(mapping[:len(text)])
+		r.same("the mapping", got, err, text)
+	}
+
+	r.write(m.spool+"/letter", "T")
+	_, err = r.open(m.spool+"/letter", 0, "").Read(mapping[5:6]) // leaves the page dirty
+	r.ok(err)
+	_, err = writer.WriteAt([]byte("TWO"), 0)
+	r.ok(errors.Join(err, reader.Sync()))
+	r.holds("/f", "TWO, Three")
 }
 
 func TestWhatWasJustWrittenIsReadWithoutTheStore(t *testing.T) {

@@ -44,10 +44,9 @@ type Config struct {
 
 // Mount is a mounted tree.
 type Mount struct {
-	dir    string
-	fs     *fileSystem
-	server *fuse.Server
-	done   chan struct{}
+	dir  string
+	fs   *fileSystem
+	done chan struct{}
 }
 
 // fileSystem answers the kernel. It ignores interrupts: a write that has been
@@ -57,6 +56,7 @@ type fileSystem struct {
 	Config
 
 	ctx      context.Context // ends with the mount
+	kernel   *fuse.Server
 	view     client.View
 	owner    fuse.Owner // of entries that name none
 	nodes    *table
@@ -72,23 +72,22 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	if err != nil {
 		return nil, err
 	}
-	server, err := fuse.NewServer(f, dir, f.options())
-	if err != nil {
+	if f.kernel, err = fuse.NewServer(f, dir, f.options()); err != nil {
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
-	m := &Mount{dir: dir, fs: f, server: server, done: make(chan struct{})}
+	m := &Mount{dir: dir, fs: f, done: make(chan struct{})}
 	go func() {
 		defer close(m.done)
 		var tending sync.WaitGroup
 		tending.Go(f.tend)
-		server.Serve()
+		f.kernel.Serve()
 		cancel()
 		tending.Wait()
 		f.abandon()
 	}()
-	if err := server.WaitMount(); err != nil {
+	if err := f.kernel.WaitMount(); err != nil {
 		_ = m.Stop() // err says more
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
@@ -102,7 +101,7 @@ func (m *Mount) Done() <-chan struct{} { return m.done }
 // Stop unmounts. If the mount is in use it is detached: files that are open
 // can still be written and saved, and Done waits for them.
 func (m *Mount) Stop() error {
-	if err := m.server.Unmount(); err != nil {
+	if err := m.fs.kernel.Unmount(); err != nil {
 		return detach(m.dir)
 	}
 	<-m.done

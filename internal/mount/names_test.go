@@ -51,6 +51,18 @@ func TestMetadataReachesOtherMounts(t *testing.T) {
 	}
 }
 
+func TestStatfsGivesWhatIsLeftOfTheQuota(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.committed(r.other.SetQuota(t.Context(), "/", client.Quota{Bytes: 10 * blockSize, Entries: 5}))
+	r.write(m.at("f"), noise(blockSize+1))
+	var s syscall.Statfs_t
+	r.ok(syscall.Statfs(m.dir, &s))
+	if s.Blocks != 10 || s.Bavail != 8 || s.Files != 5 || s.Ffree != 4 {
+		t.Fatalf("got %+v", s)
+	}
+}
+
 func TestRefusals(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})

@@ -4,78 +4,13 @@ package mount
 
 import (
 	"errors"
-	"io"
 	"os"
-	"syscall"
-	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
 // All in this file runs under the node's mu.
-
-func (f *fileSystem) write(n *node, data []byte, offset int64) error {
-	end := offset + int64(len(data))
-	if end > maxFile {
-		return syscall.EFBIG
-	}
-	if err := f.fillSpool(n, maxFile); err != nil {
-		return err
-	}
-	defer f.modified(n) // a write that fails may be half done
-	was := n.spool.size
-	n.upload.spoil(min(offset, was), end)
-	if err := n.spool.writeAt(data, offset); err != nil {
-		return err
-	}
-	if offset == n.spool.frontier || offset == was {
-		n.spool.frontier = end
-		f.uploadAhead(n, offset, end)
-	}
-	return nil
-}
-
-func (f *fileSystem) resize(n *node, size uint64) error {
-	if size > maxFile {
-		return syscall.EFBIG
-	}
-	if err := f.fillSpool(n, int64(size)); err != nil {
-		return err
-	}
-	defer f.modified(n)
-	n.upload.spoil(min(int64(size), n.spool.size), maxFile)
-	return n.spool.truncate(int64(size))
-}
-
-func (f *fileSystem) modified(n *node) {
-	n.failed = false
-	f.nodes.locked(func() {
-		a := n.state.attrs()
-		a.size, a.mtime = uint64(n.spool.size), time.Now().UnixNano()
-		n.state.unsaved = &a
-	})
-}
-
-// fillSpool gives n a spool, if it has none, with up to limit of the stored bytes.
-func (f *fileSystem) fillSpool(n *node, limit int64) error {
-	if n.spool != nil {
-		return nil
-	}
-	s := &spool{dir: f.Spool}
-	if limit > 0 {
-		err := f.openStored(n)
-		if err == nil {
-			err = s.fill(io.NewSectionReader(n.stored, 0, min(limit, n.stored.Size())))
-		}
-		if err != nil {
-			s.close()
-			return err
-		}
-	}
-	n.spool = s
-	return nil
-}
 
 // save commits what has been written to n, or keeps a copy of it. Like any
 // file system, it drops what is written to a file that its own user has unlinked.
