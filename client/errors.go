@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/coppicefs/coppice/api"
@@ -29,6 +30,9 @@ const (
 	ErrIsDirectory  = api.Code_IS_DIRECTORY
 	ErrNotEmpty     = api.Code_NOT_EMPTY
 )
+
+// Absent reports whether err says that a path leads nowhere: to no entry, or through a file.
+func Absent(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrNotDirectory) }
 
 // asError keeps a nil *Error from becoming an error that is not nil.
 func asError(e *Error) error {

@@ -16,7 +16,10 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-const parallelGets = 128
+const (
+	parallelGets = 128
+	largeGet     = 1 << 20 // bytes, beyond which a file counts against parallelLarge
+)
 
 // Getter copies out of the tree. A local file appears whole or not at all.
 type Getter struct {
@@ -51,6 +54,7 @@ func (g Getter) File(ctx context.Context, from, local string) error {
 	return g.save(f, root, filepath.Base(local))
 }
 
+// overwrite copies into what is there.
 func (g Getter) overwrite(f *client.File, local string) error {
 	out, err := os.OpenFile(local, os.O_WRONLY, 0)
 	if err == nil {
@@ -63,7 +67,7 @@ func (g Getter) overwrite(f *client.File, local string) error {
 }
 
 func (g Getter) copy(f *client.File, out *os.File) error {
-	_, err := f.WriteTo(io.MultiWriter(out, g.Progress.meter()))
+	_, err := f.WriteTo(io.MultiWriter(out, g.Progress))
 	return errors.Join(err, out.Close())
 }
 
@@ -127,6 +131,7 @@ func (g Getter) Tree(ctx context.Context, from, local string) error {
 // dirMode keeps a directory writable by its owner, who has yet to fill it.
 func dirMode(info client.Info) fs.FileMode { return info.FileMode().Perm() | 0o700 }
 
+// walk makes each directory before it starts on what is in it.
 func (g Getter) walk(ctx context.Context, from string, root *os.Root) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelGets)
@@ -143,7 +148,7 @@ func (g Getter) walk(ctx context.Context, from string, root *os.Root) error {
 			continue
 		}
 		group.Go(func() error {
-			if info.Size > 1<<20 {
+			if info.Size > largeGet {
 				large <- struct{}{}
 				defer func() { <-large }()
 			}

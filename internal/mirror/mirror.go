@@ -2,10 +2,7 @@
 // system and the tree, many at a time, with their permissions and times.
 package mirror
 
-import (
-	"io"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // parallelLarge bounds the large files under way, each of which has several chunks in memory.
 const parallelLarge = 8
@@ -25,12 +22,8 @@ func (p *Progress) done(files int, version uint64) {
 	}
 }
 
-// meter counts the bytes written to it.
-type meter struct{ progress *Progress }
-
-func (m meter) Write(data []byte) (int, error) {
-	m.progress.Bytes.Add(int64(len(data)))
+// Write counts bytes as copied.
+func (p *Progress) Write(data []byte) (int, error) {
+	p.Bytes.Add(int64(len(data)))
 	return len(data), nil
 }
-
-func (p *Progress) meter() io.Writer { return meter{p} }

@@ -62,7 +62,7 @@ func (p Putter) foresee(ctx context.Context, to string) error {
 }
 
 func (p Putter) stream(ctx context.Context, r io.Reader, to string, o client.PutOptions) error {
-	version, err := p.Client.PutFrom(ctx, to, io.TeeReader(r, p.Progress.meter()), o)
+	version, err := p.Client.PutFrom(ctx, to, io.TeeReader(r, p.Progress), o)
 	if err == nil {
 		p.Progress.done(1, version)
 	}

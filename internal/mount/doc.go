@@ -13,4 +13,10 @@
 //   - Writes gather in a spool. A close or fsync saves them in one commit, or
 //     fails and keeps a copy of the bytes.
 //   - Whatever is unlinked or overwritten goes to the trash.
+//
+// To follow one file: Lookup (names.go) finds no such name, Create (file.go)
+// makes a pending node, Write (write.go) fills its spool and sends whole chunks
+// ahead (upload.go), and Flush commits it (save.go).
+//
+// Locks are taken in this order: a node's mu, then the table's.
 package mount

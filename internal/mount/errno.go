@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
 )
 
 // The ways in which a node ceases to stand for anything in the tree.
@@ -61,12 +62,7 @@ func (f *fileSystem) status(err error) fuse.Status {
 	return fuse.Status(errno)
 }
 
-// absent reports whether err says that a path leads nowhere.
-func absent(err error) bool {
-	return errors.Is(err, api.Code_NOT_FOUND) || errors.Is(err, api.Code_NOT_DIRECTORY)
-}
-
 // misplaced reports whether a transaction failed because a place was out of date.
 func misplaced(err error) bool {
-	return api.AsError(err).GetOp() == "guard" && (absent(err) || errors.Is(err, api.Code_CONFLICT))
+	return api.AsError(err).GetOp() == "guard" && (client.Absent(err) || errors.Is(err, api.Code_CONFLICT))
 }

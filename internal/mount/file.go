@@ -57,7 +57,7 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 
 func (f *fileSystem) create(dir *node, name string, a attrs, exclusive bool) (*node, error) {
 	if exclusive {
-		return f.make(dir, name, a)
+		return f.commitNew(dir, name, a)
 	}
 	if gone := f.nodes.stateOf(dir).gone; gone != nil {
 		return nil, gone
@@ -114,7 +114,7 @@ func (f *fileSystem) openStored(n *node) (err error) {
 	}
 	at := f.nodes.stateOf(n)
 	n.stored, err = f.Client.At(at.seen).Open(f.ctx, at.path)
-	if absent(err) {
+	if client.Absent(err) {
 		return errRemoved // in the version that made it
 	}
 	return err

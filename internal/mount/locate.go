@@ -33,7 +33,7 @@ func (f *fileSystem) statChild(dir *node, name string) (sighting, error) {
 		if parent, child := infos[0], infos[1]; at.holds(parent) {
 			s := f.sighting(at.path, parent)
 			f.nodes.locked(func() { dir.confirm(s) })
-			if absent(child.Err) {
+			if client.Absent(child.Err) {
 				return sighting{place: place{path, child.Version}}, nil
 			}
 			return f.sighting(path, child), child.Err
@@ -73,7 +73,7 @@ func (f *fileSystem) seek(at state) (s sighting, found bool, err error) {
 	switch {
 	case at.holds(info):
 		return f.sighting(at.path, info), true, nil
-	case err != nil && !absent(err):
+	case err != nil && !client.Absent(err):
 		return s, false, err
 	case at.parent == nil || at.parent.id == fuse.FUSE_ROOT_ID && at.path == "/"+at.name:
 		return s, false, nil

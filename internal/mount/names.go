@@ -44,8 +44,8 @@ func (f *fileSystem) lookup(dir *node, name string) (*node, error) {
 	return n, nil
 }
 
-// make commits a new entry with no content.
-func (f *fileSystem) make(dir *node, name string, a attrs) (*node, error) {
+// commitNew commits a new entry with no content.
+func (f *fileSystem) commitNew(dir *node, name string, a attrs) (*node, error) {
 	p, err := f.commit(dir, func(tx *client.Tx, path string) {
 		path, m := api.Join(path, name), a.metadata(f.owner)
 		switch a.kind() {
@@ -60,7 +60,7 @@ func (f *fileSystem) make(dir *node, name string, a attrs) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f.nodes.adopt(dir, name, sighting{place{api.Join(p.path, name), p.seen}, p.seen, a}), nil
+	return f.nodes.adopt(dir, name, sighting{p.child(name), p.seen, a}), nil
 }
 
 // Mkdir commits before it returns, as do all the requests in this file.
@@ -68,7 +68,7 @@ func (f *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out
 	dir := f.nodes.get(in.NodeId)
 	a := f.newAttrs(dir, in.Owner, syscall.S_IFDIR|in.Mode&permissions)
 	a.size = blockSize
-	n, err := f.make(dir, name, a)
+	n, err := f.commitNew(dir, name, a)
 	return f.answerEntry(n, err, out)
 }
 
@@ -77,7 +77,7 @@ func (f *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out
 	dir := f.nodes.get(in.NodeId)
 	a := f.newAttrs(dir, in.Owner, in.Mode)
 	a.rdev = in.Rdev
-	n, err := f.make(dir, name, a)
+	n, err := f.commitNew(dir, name, a)
 	return f.answerEntry(n, err, out)
 }
 
@@ -86,7 +86,7 @@ func (f *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name 
 	dir := f.nodes.get(in.NodeId)
 	a := f.newAttrs(dir, in.Owner, syscall.S_IFLNK|0o777)
 	a.target, a.size = target, uint64(len(target))
-	n, err := f.make(dir, name, a)
+	n, err := f.commitNew(dir, name, a)
 	return f.answerEntry(n, err, out)
 }
 

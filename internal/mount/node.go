@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -15,6 +16,8 @@ type place struct {
 	path string
 	seen uint64
 }
+
+func (p place) child(name string) place { return place{api.Join(p.path, name), p.seen} }
 
 // sighting is an entry as one version has it.
 type sighting struct {

@@ -33,6 +33,7 @@ func (f *fileSystem) save(n *node) error {
 	return err
 }
 
+// put is one attempt at a save.
 func (f *fileSystem) put(n *node, a attrs) error {
 	defer n.dropUpload()
 	add, err := f.body(n)
@@ -40,40 +41,49 @@ func (f *fileSystem) put(n *node, a attrs) error {
 		return err
 	}
 	o := client.PutOptions{Replace: true, Trash: true, Metadata: a.metadata(f.owner)}
-	p, err := f.putOver(n, add, o)
-	at := f.nodes.stateOf(n)
-	// The last close wins, so a file that another writer has overwritten is put as a new one is.
-	anew := at.pending() || err == errOverwritten && at.parent != nil
-	if anew {
-		p, err = f.commit(at.parent, func(tx *client.Tx, dir string) { add(tx, api.Join(dir, at.name), o) })
-		p.path = api.Join(p.path, at.name)
+	if f.nodes.stateOf(n).pending() {
+		return f.putNew(n, a, add, o)
 	}
+	err = f.putOver(n, a, add, o)
+	if err == errOverwritten && f.nodes.stateOf(n).parent != nil {
+		return f.putNew(n, a, add, o) // the last close wins
+	}
+	return err
+}
+
+// putNew puts n under its name, wherever its directory is now.
+func (f *fileSystem) putNew(n *node, a attrs, add addPut, o client.PutOptions) error {
+	at := f.nodes.stateOf(n)
+	p, err := f.commit(at.parent, func(tx *client.Tx, dir string) { add(tx, api.Join(dir, at.name), o) })
+	if err == nil {
+		f.nodes.locked(func() {
+			n.savedAs(p.child(at.name), a)
+			n.link(at.parent, at.name)
+		})
+	}
+	return err
+}
+
+// putOver replaces n's own entry, wherever that is now. The trash is spared
+// an empty file, and the earlier saves of one that is still open.
+func (f *fileSystem) putOver(n *node, a attrs, add addPut, o client.PutOptions) error {
+	was := f.nodes.stateOf(n).saved
+	s, err := f.locate(n)
 	if err != nil {
 		return err
 	}
-	n.ours = true
-	f.nodes.locked(func() {
-		n.state.sighting, n.state.unsaved, n.state.gone = sighting{p, p.seen, a}, nil, nil
-		if anew {
-			n.link(at.parent, at.name)
-		}
-	})
-	return nil
+	o.Trash = !s.saved.mayShareContent(was) || s.saved.size > 0 && !n.ours
+	p, err := f.commit(n, func(tx *client.Tx, path string) { add(tx, path, o) })
+	if err == nil {
+		f.nodes.locked(func() { n.savedAs(p, a) })
+	}
+	return err
 }
 
-// putOver replaces n's own entry, if it has one, wherever that is now. The
-// trash is spared an empty file, and the earlier saves of one that is still open.
-func (f *fileSystem) putOver(n *node, add addPut, o client.PutOptions) (place, error) {
-	at := f.nodes.stateOf(n)
-	if at.pending() {
-		return place{}, nil
-	}
-	s, err := f.locate(n)
-	if err != nil {
-		return place{}, err
-	}
-	o.Trash = !s.saved.mayShareContent(at.saved) || s.saved.size > 0 && !n.ours
-	return f.commit(n, func(tx *client.Tx, path string) { add(tx, path, o) })
+// savedAs needs the table's lock too.
+func (n *node) savedAs(p place, a attrs) {
+	n.ours = true
+	n.state.sighting, n.state.unsaved, n.state.gone = sighting{p, p.seen, a}, nil, nil
 }
 
 // addPut adds to a transaction the put of a body that is ready.

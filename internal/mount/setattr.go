@@ -38,7 +38,7 @@ func (f *fileSystem) setAttr(n *node, in *fuse.SetAttrIn) error {
 	// No close follows a truncate by name.
 	n.ours = false
 	err := f.save(n)
-	if f.nodes.countWriter(n, 0) == 0 {
+	if !f.nodes.hasWriters(n) {
 		f.endWriting(n)
 	}
 	return err

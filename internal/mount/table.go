@@ -109,6 +109,7 @@ func (t *table) pendingIn(dir *node) map[string]*node {
 	return pending
 }
 
+// countWriter returns how many handles have n open for writing, after the change.
 func (t *table) countWriter(n *node, delta int) (writers int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -116,6 +117,11 @@ func (t *table) countWriter(n *node, delta int) (writers int) {
 		delete(t.writers, n)
 	}
 	return t.writers[n]
+}
+
+func (t *table) hasWriters(n *node) (yes bool) {
+	t.locked(func() { yes = t.writers[n] > 0 })
+	return yes
 }
 
 func (t *table) beingWritten() (nodes []*node) {

@@ -52,7 +52,7 @@ func (f *fileSystem) trace(from place) (fate, error) {
 	if err == nil {
 		events, err = f.eventsAround(ctx, from.path, version)
 	}
-	if absent(err) || errors.Is(err, client.ErrExpired) {
+	if client.Absent(err) || errors.Is(err, client.ErrExpired) {
 		return fate{gone: errLost}, nil
 	}
 	return start.after(events), err

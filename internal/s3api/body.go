@@ -1,6 +1,8 @@
 package s3api
 
 import (
+	"bytes"
+	"context"
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
@@ -14,6 +16,9 @@ import (
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
 )
 
 const (
@@ -26,10 +31,10 @@ const (
 // every hash that came with it is right, so nothing is committed before that.
 type body struct {
 	r      io.Reader
-	length int64 // as announced
-	size   int64 // so far
-	// md5 is left to whoever reads the body: it is slow, and need not hold up the chunks.
-	md5 hash.Hash
+	length int64  // as announced
+	size   int64  // so far
+	head   []byte // what inline has read
+	md5    hash.Hash
 	// sum is the checksum by this algorithm, once the body has ended.
 	algorithm types.ChecksumAlgorithm
 	sum       func() string
@@ -78,6 +83,22 @@ func (b *body) Read(p []byte) (n int, err error) {
 		b.err = errIncomplete
 	}
 	return n, b.err
+}
+
+// inline returns the whole of a body that can travel with its commit. Any other is left for store.
+func (b *body) inline() (data []byte, ok bool, err error) {
+	b.head, err = io.ReadAll(io.LimitReader(b, api.MaxInline+1))
+	if err != nil || len(b.head) > api.MaxInline {
+		return nil, false, err
+	}
+	b.md5.Write(b.head)
+	return b.head, true, nil
+}
+
+// store uploads the body. Its MD5, which is slow, is taken while the chunks are on their way.
+func (b *body) store(ctx context.Context, ticket *client.Ticket) ([]*client.Chunk, error) {
+	ticket.Hash = b.md5
+	return ticket.Upload(ctx, io.MultiReader(bytes.NewReader(b.head), b))
 }
 
 // describe records what is known of a body that has ended.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -13,7 +14,6 @@ import (
 	protocol "github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -57,11 +57,11 @@ func (c *call) deleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) (ou
 }
 
 func together(n int, do func(i int)) {
-	var group errgroup.Group
+	var group sync.WaitGroup
 	for i := range n {
-		group.Go(func() error { do(i); return nil })
+		group.Go(func() { do(i) })
 	}
-	_ = group.Wait() // none fails
+	group.Wait()
 }
 
 // remove sends one object to the trash. It never removes what is beneath a
@@ -137,7 +137,7 @@ func (s sight) deadEnd() (dead []string) {
 	steps := s.steps()
 	for i := len(steps) - 1; i > 0; i-- {
 		dir := s.trail[i]
-		if absent(dir.Err) {
+		if client.Absent(dir.Err) {
 			continue
 		}
 		if !dir.IsDir() || dir.Attrs[impliedAttr] == nil || dir.Attrs[labelAttr] != nil || dir.Files+dir.Directories > uint64(len(dead)) {

@@ -69,8 +69,3 @@ func invalid(description string) s3err.APIError {
 func notImplemented(what string) s3err.APIError {
 	return refusal(http.StatusNotImplemented, "NotImplemented", what+" is not supported.")
 }
-
-// absent reports whether err says that a path leads nowhere.
-func absent(err error) bool {
-	return errors.Is(err, api.Code_NOT_FOUND) || errors.Is(err, api.Code_NOT_DIRECTORY)
-}

@@ -29,9 +29,9 @@ func (c *call) look(ctx context.Context, p place) (sight, error) {
 	}
 	for i, step := range trail {
 		switch {
-		case i == 0 && (absent(step.Err) || step.Err == nil && !step.IsDir()):
+		case i == 0 && (client.Absent(step.Err) || step.Err == nil && !step.IsDir()):
 			return sight{}, errNoSuchBucket
-		case step.Err != nil && !absent(step.Err):
+		case step.Err != nil && !client.Absent(step.Err):
 			return sight{}, step.Err
 		}
 	}
@@ -78,7 +78,7 @@ func (s sight) makeRoom(tx *client.Tx) error {
 		if step.Entry != nil && !step.IsDir() {
 			return errParentIsFile
 		}
-		if !absent(step.Err) {
+		if !client.Absent(step.Err) {
 			continue
 		}
 		if s.trail[i-1].Entry != nil {

@@ -62,7 +62,7 @@ func (w *walker) entries(ctx context.Context, dir spot) iter.Seq2[client.Info, e
 		infos, err := w.view.StatAll(ctx, earlier)
 		for more := true; err == nil; {
 			for _, info := range infos {
-				if !absent(info.Err) && !yield(info, info.Err) {
+				if !client.Absent(info.Err) && !yield(info, info.Err) {
 					return
 				}
 			}

@@ -72,7 +72,7 @@ func partOf(info client.Info) (part, error) {
 // parts returns those of an upload at one version, in order.
 func (c *call) parts(ctx context.Context, version uint64, dir string) (parts []part, err error) {
 	for info, err := range c.client.At(version).List(ctx, dir, client.ListOptions{Limit: maxParts}) {
-		if absent(err) {
+		if client.Absent(err) {
 			return nil, errNoSuchUpload
 		}
 		if errors.Is(err, client.ErrExpired) {
@@ -150,23 +150,28 @@ func (c *call) storePart(ctx context.Context, u upload, number int32, b *body) (
 		return nil, err
 	}
 	u.ticket.ChunkSize = int(min(max((b.length+chunksPerPart-1)/chunksPerPart, leastChunk), largestChunk))
-	u.ticket.Hash = b.md5
-	chunks, err := u.ticket.Upload(ctx, b)
+	chunks, err := b.store(ctx, u.ticket)
 	release()
 	l := label{}
 	if err == nil {
 		b.describe(l)
-		record := client.Metadata{Attrs: map[string][]byte{labelAttr: l.encode(), chunksAttr: encodeChunks(chunks)}}
-		path := partPath(u.dir, number)
-		if _, err = c.client.Put(ctx, path, nil, client.PutOptions{Metadata: record}); errors.Is(err, client.ErrExists) {
-			record.ModTime = time.Now()
-			_, err = c.client.Update(ctx, path, record) // to replace it would take the right to delete
-		}
+		err = c.recordPart(ctx, partPath(u.dir, number), l, chunks)
 	}
-	if absent(err) || errors.Is(err, client.ErrExpired) {
+	if client.Absent(err) || errors.Is(err, client.ErrExpired) {
 		err = errNoSuchUpload
 	}
 	return l, err
+}
+
+// recordPart is the reverse of partOf.
+func (c *call) recordPart(ctx context.Context, path string, l label, chunks []*client.Chunk) error {
+	record := client.Metadata{Attrs: map[string][]byte{labelAttr: l.encode(), chunksAttr: encodeChunks(chunks)}}
+	_, err := c.client.Put(ctx, path, nil, client.PutOptions{Metadata: record})
+	if errors.Is(err, client.ErrExists) {
+		record.ModTime = time.Now()
+		_, err = c.client.Update(ctx, path, record) // to replace it would take the right to delete
+	}
+	return err
 }
 
 func (c *call) listParts(ctx context.Context, in *s3.ListPartsInput) (out s3response.ListPartsResult, err error) {

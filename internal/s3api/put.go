@@ -1,16 +1,13 @@
 package s3api
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -42,7 +39,7 @@ func (c *call) putObject(ctx context.Context, in *s3response.PutObjectInput) (ou
 
 // write makes an object of a body, and completes its label.
 func (c *call) write(ctx context.Context, p place, when conditions, b *body, l label) error {
-	head, err := io.ReadAll(io.LimitReader(b, api.MaxInline+1))
+	data, small, err := b.inline()
 	if err != nil {
 		return err
 	}
@@ -54,14 +51,13 @@ func (c *call) write(ctx context.Context, p place, when conditions, b *body, l l
 		}
 		return err
 	}
-	if len(head) <= api.MaxInline {
-		b.md5.Write(head)
-		return commit(content{data: head})
+	if small {
+		return commit(content{data: data})
 	}
 	if err := c.rehearse(ctx, p, when); err != nil && !errors.Is(err, client.ErrDenied) {
 		return err
 	}
-	return c.stage(ctx, head, b, commit)
+	return c.stage(ctx, b, commit)
 }
 
 // putUnseen is for a caller who may write a place, but not read it.
@@ -89,7 +85,7 @@ func (c *call) rehearse(ctx context.Context, p place, when conditions) error {
 }
 
 // stage stores a large body under a ticket, which lives until commit has returned.
-func (c *call) stage(ctx context.Context, head []byte, b *body, commit func(content) error) error {
+func (c *call) stage(ctx context.Context, b *body, commit func(content) error) error {
 	release, err := c.memory.reserve(ctx, b.length)
 	if err != nil {
 		return err
@@ -100,8 +96,7 @@ func (c *call) stage(ctx context.Context, head []byte, b *body, commit func(cont
 		return err
 	}
 	defer ticket.Keep()()
-	ticket.Hash = b.md5
-	chunks, err := ticket.Upload(ctx, io.MultiReader(bytes.NewReader(head), b))
+	chunks, err := b.store(ctx, ticket)
 	if err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func (c *call) uploadsAbove(ctx context.Context, a address) (uploads []s3respons
 			continue
 		}
 		dirs, err := c.uploadsIn(ctx, home, maxUploads)
-		if err != nil && !absent(err) && !errors.Is(err, client.ErrDenied) {
+		if err != nil && !client.Absent(err) && !errors.Is(err, client.ErrDenied) {
 			return nil, err
 		}
 		for _, dir := range dirs {
