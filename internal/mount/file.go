@@ -48,7 +48,7 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 		f.nodes.forget(n.id, 1)
 		return f.status(errOverwritten)
 	}
-	f.opened(n, in.Flags|syscall.O_TRUNC, &out.OpenOut)
+	f.opened(n, in.Flags|syscall.O_TRUNC, &out.OpenOut) // even one made to be read has to be saved
 	if n.spool == nil {
 		n.spool = &spool{dir: f.Spool}
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -148,6 +149,26 @@ func TestReadersSeeWritesThatBypassThePageCache(t *testing.T) {
 	_, err = writer.WriteAt([]byte("TWO"), 0)
 	r.ok(errors.Join(err, reader.Sync()))
 	r.holds("/f", "TWO, Three")
+}
+
+func TestAWriteTakesTheSetIDBitsOff(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file, err := os.OpenFile(m.at("f"), os.O_CREATE|os.O_WRONLY, 0o755)
+	r.ok(err)
+	defer file.Close()
+	r.ok(file.Chmod(os.ModeSetuid | os.ModeSetgid | 0o755))
+	written := make(chan error)
+	go func() {
+		runtime.LockOSThread()  // for good, so that the thread ends with the goroutine
+		_ = syscall.Setfsuid(1) // root would keep them, and nobody else can do this
+		_, err := file.WriteString("#!")
+		written <- err
+	}()
+	r.ok(errors.Join(<-written, file.Close()))
+	if info, err := r.other.Stat(t.Context(), "/f"); err != nil || info.Mode != 0o755 {
+		t.Fatal(info, err)
+	}
 }
 
 func TestWhatWasJustWrittenIsReadWithoutTheStore(t *testing.T) {

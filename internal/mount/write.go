@@ -22,6 +22,9 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 	if err := f.write(n, data, int64(in.Offset)); err != nil {
 		return 0, f.status(err)
 	}
+	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		f.dropPrivileges(n)
+	}
 	return uint32(len(data)), fuse.OK
 }
 
@@ -76,6 +79,18 @@ func (f *fileSystem) modified(n *node) {
 	f.nodes.locked(func() {
 		a := n.state.attrs()
 		a.size, a.mtime = uint64(n.spool.size), time.Now().UnixNano()
+		n.state.unsaved = &a
+	})
+}
+
+// dropPrivileges takes the set-id bits off a program that has just been
+// written to. The kernel does that itself only for a write through its cache.
+func (f *fileSystem) dropPrivileges(n *node) {
+	f.nodes.locked(func() {
+		a := n.state.attrs()
+		if a.mode &^= syscall.S_ISUID; a.mode&syscall.S_IXGRP != 0 {
+			a.mode &^= syscall.S_ISGID
+		}
 		n.state.unsaved = &a
 	})
 }
