@@ -142,10 +142,10 @@ type span struct{ from, to, prints string }
 // of returns the span of a child of n, given that of n.
 func (s span) of(n tree.Node[*namespace.Entry], child int) span {
 	if child > 0 && child < len(n.Keys) {
-		s.from = n.Keys[child]
+		s.from = n.Keys[child].Text
 	}
 	if child+1 < len(n.Keys) {
-		s.to = n.Keys[child+1]
+		s.to = n.Keys[child+1].Text
 	}
 	if n.Prints != nil {
 		s.prints = n.Prints[child]
@@ -153,8 +153,8 @@ func (s span) of(n tree.Node[*namespace.Entry], child int) span {
 	return s
 }
 
-func (s span) holds(keys []string) bool {
-	return keys[0] >= s.from && (s.to == "" || keys[len(keys)-1] < s.to) && (s.prints == "" || s.prints == tree.Prints(keys))
+func (s span) holds(keys []tree.Key) bool {
+	return keys[0].Text >= s.from && (s.to == "" || keys[len(keys)-1].Text < s.to) && (s.prints == "" || s.prints == tree.Prints(keys))
 }
 
 func (w *walk) node(dir *trail, ref *block.Ref, names span) (summary, error) {
@@ -214,10 +214,10 @@ func (w *walk) leaf(dir *trail, ref *block.Ref, n tree.Node[*namespace.Entry]) (
 	for i, e := range n.Values {
 		sum.add(summary{Totals: e.Totals(), changed: e.Changed})
 		inspect := func() error {
-			if api.CheckName(n.Keys[i]) != nil {
-				return w.complain(dir, "it holds an entry named %.255q", n.Keys[i])
+			if api.CheckName(n.Keys[i].Text) != nil {
+				return w.complain(dir, "it holds an entry named %.255q", n.Keys[i].Text)
 			}
-			return w.entry(dir.child(n.Keys[i]), e, ref.Pack.Number)
+			return w.entry(dir.child(n.Keys[i].Text), e, ref.Pack.Number)
 		}
 		if e.Children.Empty() && e.Body == nil && e.Form != namespace.Chunked {
 			_ = t.fail(inspect()) // there is nothing to wait for

@@ -1,7 +1,5 @@
 package tree
 
-import "slices"
-
 // Cursor visits a tree in key order, in memory that grows only with the tree's height, and with one pile.
 type Cursor[V any] struct {
 	reader Reader[V]
@@ -37,7 +35,7 @@ func (c *Cursor[V]) Next() (key string, value V, ok bool) {
 		n, i := top.node, top.next
 		if loose := &c.loose; loose.precedes(top) {
 			loose.next++
-			return loose.node.keys[loose.next-1], loose.node.values[loose.next-1], true
+			return loose.node.keys[loose.next-1].Text, loose.node.values[loose.next-1], true
 		}
 		top.next++
 		switch {
@@ -46,7 +44,7 @@ func (c *Cursor[V]) Next() (key string, value V, ok bool) {
 		case n.height > 0:
 			c.enter(n.children[i])
 		default:
-			return n.keys[i], n.values[i], true
+			return n.keys[i].Text, n.values[i], true
 		}
 	}
 	return "", value, false
@@ -60,7 +58,7 @@ func (s *step[V]) precedes(top *step[V]) bool {
 	if top.next >= len(top.node.keys) {
 		return top.node.height > 0
 	}
-	return top.node.height == 0 && s.node.keys[s.next] < top.node.keys[top.next]
+	return top.node.height == 0 && s.node.keys[s.next].compare(top.node.keys[top.next]) < 0
 }
 
 // Err returns what stopped the cursor, or nil if it came to the end.
@@ -77,7 +75,7 @@ func (c *Cursor[V]) enter(t Tree[V]) {
 	}
 	var first int
 	if n.height == 0 {
-		first, _ = slices.BinarySearch(n.keys, c.from)
+		first, _ = search(n.keys, c.from)
 	} else {
 		first = n.childFor(c.from)
 		if c.ReadAhead {
@@ -87,7 +85,7 @@ func (c *Cursor[V]) enter(t Tree[V]) {
 	c.path = append(c.path, step[V]{n, first})
 	if n.pile != nil {
 		if c.loose.node, c.err = c.reader.gather(n.leavesFrom(len(n.keys))); c.err == nil {
-			c.loose.next, _ = slices.BinarySearch(c.loose.node.keys, c.from)
+			c.loose.next, _ = search(c.loose.node.keys, c.from)
 		}
 	}
 }

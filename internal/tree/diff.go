@@ -121,12 +121,12 @@ func (d *Differ[V]) gather(nodes []*node[V]) (err error) {
 
 func (f *frontier[V]) push(n *node[V]) {
 	for i, value := range slices.Backward(n.values) {
-		*f = append(*f, item[V]{height: -1, key: n.keys[i], value: value})
+		*f = append(*f, item[V]{height: -1, key: n.keys[i].Text, value: value})
 	}
 	for i, child := range slices.Backward(n.children) {
 		next := item[V]{height: int(n.height) - 1, tree: child}
 		if i > 0 {
-			next.key = n.keys[i]
+			next.key = n.keys[i].Text
 		}
 		*f = append(*f, next)
 	}

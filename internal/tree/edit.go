@@ -54,7 +54,7 @@ func (e *Editor[V]) thaw(t *Tree[V]) (*node[V], error) {
 // roomy copies s with space for the one insertion that usually follows.
 func roomy[T any](s []T) []T { return append(make([]T, 0, len(s)+1), s...) }
 
-func (n *node[V]) ownKeys() []string {
+func (n *node[V]) ownKeys() []Key {
 	if !n.ownsKeys {
 		n.keys, n.ownsKeys = roomy(n.keys), true
 	}
@@ -77,7 +77,7 @@ func (e *Editor[V]) Slot(t *Tree[V], key string) (*V, error) {
 		case n.height > 0:
 			t = &n.children[n.childFor(key)]
 		default:
-			if i, found := slices.BinarySearch(n.keys, key); found {
+			if i, found := search(n.keys, key); found {
 				return &n.values[i], nil
 			}
 			return nil, nil
@@ -89,13 +89,13 @@ func (e *Editor[V]) Slot(t *Tree[V], key string) (*V, error) {
 // Put sets the value of key.
 func (e *Editor[V]) Put(t *Tree[V], key string, value V) error {
 	if t.Empty() {
-		t.node = &node[V]{keys: []string{key}, values: []V{value}, ownsKeys: true, owner: e.owner}
+		t.node = &node[V]{keys: []Key{keyOf(key)}, values: []V{value}, ownsKeys: true, owner: e.owner}
 		return nil
 	}
 	right, err := e.put(t, key, value, true)
 	if right != nil {
 		*t = Tree[V]{node: &node[V]{
-			keys:     []string{"", right.keys[0]},
+			keys:     []Key{{}, right.keys[0]},
 			children: []Tree[V]{*t, {node: right}},
 			height:   right.height + 1, ownsKeys: true, owner: e.owner,
 		}}
@@ -111,12 +111,12 @@ func (e *Editor[V]) put(t *Tree[V], key string, value V, last bool) (*node[V], e
 		return nil, err
 	}
 	if n.height == 0 {
-		i, found := slices.BinarySearch(n.keys, key)
+		i, found := search(n.keys, key)
 		if found {
 			n.values[i] = value
 			return nil, nil
 		}
-		n.keys, n.values = slices.Insert(n.ownKeys(), i, key), slices.Insert(n.values, i, value)
+		n.keys, n.values = slices.Insert(n.ownKeys(), i, keyOf(key)), slices.Insert(n.values, i, value)
 		return e.split(n, last && i == len(n.keys)-1), nil
 	}
 	if n.pile != nil {
@@ -167,7 +167,7 @@ func (e *Editor[V]) Delete(t *Tree[V], key string) error {
 	}
 	switch {
 	case n.height == 0:
-		if i, found := slices.BinarySearch(n.keys, key); found {
+		if i, found := search(n.keys, key); found {
 			n.keys, n.values = slices.Delete(n.ownKeys(), i, i+1), slices.Delete(n.values, i, i+1)
 		}
 	case n.pile != nil:

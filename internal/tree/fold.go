@@ -135,7 +135,7 @@ func (f *Folder[V]) mergeSmall(n *node[V]) *node[V] {
 
 // join returns two neighbours, which meet at key, as one node, or nil if they do not fit.
 // One that cannot be read stays as it is: a damaged block must not fail every fold from then on.
-func (f *Folder[V]) join(a Tree[V], key string, b Tree[V]) *node[V] {
+func (f *Folder[V]) join(a Tree[V], key Key, b Tree[V]) *node[V] {
 	left, err := f.load(a)
 	if err != nil {
 		return nil

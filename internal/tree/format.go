@@ -32,7 +32,7 @@ func NewFormat[V any](fanout int, decodeValues func(*wire.Reader, []V) int) *For
 		in := wire.NewReader(data)
 		n := &node[V]{height: in.Byte()}
 		n.keys = decodeKeys(in)
-		weight := int(unsafe.Sizeof(*n)) + len(n.keys)*int(unsafe.Sizeof("")+unsafe.Sizeof(Tree[V]{}))
+		weight := int(unsafe.Sizeof(*n)) + len(n.keys)*int(unsafe.Sizeof(Key{})+unsafe.Sizeof(Tree[V]{}))
 		switch {
 		case n.height == 0:
 			n.values = make([]V, len(n.keys))
@@ -53,11 +53,11 @@ func NewFormat[V any](fanout int, decodeValues func(*wire.Reader, []V) int) *For
 	}}
 }
 
-func decodeKeys(in *wire.Reader) []string {
-	keys := make([]string, in.Count(2))
+func decodeKeys(in *wire.Reader) []Key {
+	keys := make([]Key, in.Count(2))
 	for i := range keys {
-		keys[i] = in.Text()
-		if i > 0 && keys[i] <= keys[i-1] {
+		keys[i] = keyOf(in.Text())
+		if i > 0 && keys[i].compare(keys[i-1]) <= 0 {
 			in.Fail()
 		}
 	}
@@ -85,9 +85,9 @@ func (n *node[V]) appendHead(b []byte) []byte {
 	b = wire.AppendUint(append(b, height), uint64(len(n.keys)))
 	for i, key := range n.keys {
 		if i == 0 && n.height > 0 {
-			key = "" // it bounds nothing
+			key = Key{} // it bounds nothing
 		}
-		b = wire.AppendString(b, key)
+		b = wire.AppendString(b, key.Text)
 	}
 	if n.pile != nil {
 		b = wire.AppendUint(b, uint64(len(n.children)-len(n.keys)))

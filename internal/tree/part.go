@@ -41,7 +41,7 @@ func (n *node[V]) level(owner Owner) {
 		case t.node == nil || t.node.height == n.height-1:
 			i++
 		case t.node.height < n.height:
-			n.children[i].node = &node[V]{keys: []string{""}, children: []Tree[V]{t}, height: t.node.height + 1, owner: owner}
+			n.children[i].node = &node[V]{keys: []Key{{}}, children: []Tree[V]{t}, height: t.node.height + 1, owner: owner}
 		default:
 			n.keys = slices.Insert(n.ownKeys(), i+1, t.node.keys[1:]...)
 			n.children = slices.Replace(n.children, i, i+1, t.node.children...)
@@ -64,6 +64,6 @@ func (f *Format[V]) grow(t *Tree[V], owner Owner) {
 			}
 			t.node.keys, t.node.children = append(t.node.keys, n.keys[from]), append(t.node.children, Tree[V]{node: part})
 		}
-		t.node.keys[0] = ""
+		t.node.keys[0] = Key{}
 	}
 }

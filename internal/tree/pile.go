@@ -38,10 +38,10 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func checksum(key string) uint32 { return crc32.Checksum(wire.View(key), castagnoli) }
 
 // Prints returns what a twig records of a leaf with these keys.
-func Prints(keys []string) string {
+func Prints(keys []Key) string {
 	b := make([]byte, 0, printSize*len(keys))
 	for _, key := range keys {
-		b = binary.BigEndian.AppendUint32(b, checksum(key))
+		b = binary.BigEndian.AppendUint32(b, checksum(key.Text))
 	}
 	return wire.Freeze(b)
 }
@@ -125,7 +125,7 @@ func (n *node[V]) untidy() bool {
 // gather returns one leaf, of any size, with all that these hold.
 func (r Reader[V]) gather(leaves []Tree[V]) (*node[V], error) {
 	type pair struct {
-		key   string
+		key   Key
 		value *V
 	}
 	r.Prefetch(leaves)
@@ -139,8 +139,8 @@ func (r Reader[V]) gather(leaves []Tree[V]) (*node[V], error) {
 			pairs = append(pairs, pair{leaf.keys[i], &leaf.values[i]})
 		}
 	}
-	slices.SortFunc(pairs, func(a, b pair) int { return strings.Compare(a.key, b.key) })
-	all := &node[V]{keys: make([]string, len(pairs)), values: make([]V, len(pairs))}
+	slices.SortFunc(pairs, func(a, b pair) int { return a.key.compare(b.key) })
+	all := &node[V]{keys: make([]Key, len(pairs)), values: make([]V, len(pairs))}
 	for i, p := range pairs {
 		all.keys[i], all.values[i] = p.key, *p.value
 	}

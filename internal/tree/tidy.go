@@ -25,7 +25,7 @@ func (f *Format[V]) due(t Tree[V]) bool {
 		}
 	}
 	// Twigs under an even load fill together. Each has a limit of its own, so that no one fold tidies them all.
-	limit := f.Fanout/2 + int(checksum(n.keys[len(n.keys)-1])%uint32(f.Fanout))
+	limit := f.Fanout/2 + int(checksum(n.keys[len(n.keys)-1].Text)%uint32(f.Fanout))
 	leaves := len(n.children) + len(fresh)
 	return leaves-len(n.keys) > limit || 4*keys < f.Fanout*max(leaves, f.Fanout/2)
 }
@@ -97,7 +97,7 @@ func (n *node[V]) settle() *node[V] {
 		}
 	}
 	if len(twig.keys) == 0 {
-		twig.keys = []string{""} // a first child has no bounds, so a loose leaf will do
+		twig.keys = []Key{{}} // a first child has no bounds, so a loose leaf will do
 	}
 	return twig
 }

@@ -15,7 +15,6 @@
 package tree
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/coppicefs/coppice/internal/block"
@@ -48,7 +47,7 @@ func (t Tree[V]) Same(u Tree[V]) bool {
 // for each key. Child i holds the keys from keys[i] up to keys[i+1], except
 // that the first child has no lower bound.
 type node[V any] struct {
-	keys     []string
+	keys     []Key
 	values   []V
 	children []Tree[V]
 	pile     *pile[V] // of some nodes of height 1, which may then have more children than keys
@@ -59,7 +58,7 @@ type node[V any] struct {
 }
 
 func (n *node[V]) childFor(key string) int {
-	i, found := slices.BinarySearch(n.keys[1:], key)
+	i, found := search(n.keys[1:], key)
 	if found {
 		return i + 1
 	}
@@ -101,7 +100,7 @@ func (r Reader[V]) Get(t Tree[V], key string) (value V, found bool, err error) {
 			t = n.children[n.childFor(key)]
 			continue
 		}
-		if i, found := slices.BinarySearch(n.keys, key); found {
+		if i, found := search(n.keys, key); found {
 			return n.values[i], true, nil
 		}
 		break
@@ -124,7 +123,7 @@ func (r Reader[V]) Prefetch(trees []Tree[V]) {
 
 // Node is one node as a tracer sees it: a leaf's values, or an inner node's children.
 type Node[V any] struct {
-	Keys     []string
+	Keys     []Key
 	Values   []V
 	Children []Tree[V] // any beyond the last key are loose leaves, which may hold any key of the node's range
 	Prints   []string  // of a folded twig with a pile: for each child, Prints of its keys, or empty
