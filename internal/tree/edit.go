@@ -38,31 +38,17 @@ func (e *Editor[V]) thaw(t *Tree[V]) (*node[V], error) {
 	if err != nil {
 		return nil, err
 	}
-	*t = Tree[V]{node: old.clone()}
-	t.node.owner = e.owner
-	return t.node, nil
-}
-
-// smallLeaf is a leaf in one allocation. Most directories on a deep path have
-// few entries, and each further allocation would be a further cache miss.
-type smallLeaf[V any] struct {
-	node   node[V]
-	keys   [4]Key
-	values [4]V
-}
-
-func (n *node[V]) clone() *node[V] {
+	n := &node[V]{keys: old.keys, height: old.height, owner: e.owner}
 	switch {
-	case n.pile != nil:
-		return &node[V]{keys: n.keys, children: n.children, pile: &pile[V]{prints: n.pile.prints, fresh: n.pile.fresh}, height: 1}
-	case n.height > 0:
-		return &node[V]{keys: n.keys, children: roomy(n.children), height: n.height}
-	case len(n.keys) > len(smallLeaf[V]{}.keys):
-		return &node[V]{keys: n.keys, values: roomy(n.values)}
+	case n.height == 0:
+		n.values = roomy(old.values)
+	case old.pile != nil:
+		n.children, n.pile = old.children, &pile[V]{prints: old.pile.prints, fresh: old.pile.fresh}
+	default:
+		n.children = roomy(old.children)
 	}
-	s := new(smallLeaf[V])
-	s.node.keys, s.node.values, s.node.ownsKeys = append(s.keys[:0], n.keys...), append(s.values[:0], n.values...), true
-	return &s.node
+	*t = Tree[V]{node: n}
+	return n, nil
 }
 
 // roomy copies s with space for the one insertion that usually follows.
