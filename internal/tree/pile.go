@@ -28,6 +28,7 @@ type pile[V any] struct {
 	prints       []string // for each child, those of at least its keys; empty if unknown
 	fresh        Tree[V]  // all dirty
 	ownsChildren bool
+	newcomer     string // the last key that no child had, since a Put follows each Slot
 }
 
 const printSize = 4
@@ -72,6 +73,9 @@ func (r Reader[V]) getPiled(n *node[V], key string) (value V, found bool, err er
 
 // holder returns the part of a thawed, piled twig that has key, or is to have it.
 func (e *Editor[V]) holder(n *node[V], key string) (*Tree[V], error) {
+	if key == n.pile.newcomer && key != "" {
+		return &n.pile.fresh, nil
+	}
 	for i := range n.suspects(key) {
 		if !n.pile.ownsChildren {
 			n.children, n.pile.ownsChildren = slices.Clone(n.children), true
@@ -80,6 +84,7 @@ func (e *Editor[V]) holder(n *node[V], key string) (*Tree[V], error) {
 			return &n.children[i], err
 		}
 	}
+	n.pile.newcomer = key
 	return &n.pile.fresh, nil
 }
 
