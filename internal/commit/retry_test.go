@@ -106,10 +106,28 @@ func TestADamagedLedgerCostsOnlyItsOutcomes(t *testing.T) {
 	})
 }
 
+// transcript is a log that can be read while it is being written.
+type transcript struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (t *transcript) Write(b []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.Write(b)
+}
+
+func (t *transcript) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.String()
+}
+
 // Only a stranger can delete it: the collector takes no books from the horizon on.
 func TestAMissingLedgerIsNamedAndAwaited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, log := objstore.NewMemory(), new(strings.Builder)
+		store, log := objstore.NewMemory(), new(transcript)
 		c := New(t, store)
 		a, old := c.Lead("a", commit.Options{}), Write("put /f")
 		wantCode(t, a.Send(old), api.Code_OK)
