@@ -1,15 +1,11 @@
 package chain
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
@@ -27,7 +23,7 @@ func (l Log) advance(src block.Source, s *State, commits []*Commit) (*State, err
 	d.quick, d.fetch = l.Depot.Passing(), func(cold []string) {
 		// Where some blocks are missing, more will be: get them for all the commits at once.
 		once.Do(func() { cold = append(cold, origins(commits)...) })
-		l.fetchInto(d, src, cold)
+		warm(d.Tree, d.quick, src, cold)
 	}
 	for ; len(commits) > 0; commits = commits[1:] {
 		if err := d.Replay(commits[0]); err != nil {
@@ -128,78 +124,4 @@ func origins(commits []*Commit) (paths []string) {
 		}
 	}
 	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
-}
-
-// fetchInto brings the nodes on these paths into a draft, a level at a time.
-// They go straight there, so it does not matter whether the cache could hold them.
-func (l Log) fetchInto(d *Draft, src block.Source, paths []string) {
-	level := &levelSource{Source: l.Depot.Passing(), wanted: map[block.Hash]*block.Ref{}}
-	for {
-		if paths = d.Tree.Prepare(paths, level); len(paths) == 0 || !level.fetch(src) {
-			return // the replay will come to any failure, and report it
-		}
-	}
-}
-
-// levelSource notes the blocks that it lacks, and has them the next time round.
-type levelSource struct {
-	block.Source
-	fetched map[block.Hash]any
-
-	mu     sync.Mutex
-	wanted map[block.Hash]*block.Ref
-	decode block.Decoder // the same for all: they are directories
-}
-
-func (s *levelSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
-	if value, ok := s.fetched[ref.Hash]; ok {
-		return value, nil
-	}
-	value, err := s.Source.Load(ref, decode)
-	if err != nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.wanted[ref.Hash], s.decode = ref, decode
-	}
-	return value, err
-}
-
-// fetch reports whether it got all that was wanted.
-func (s *levelSource) fetch(src block.Source) bool {
-	s.fetched = make(map[block.Hash]any, len(s.wanted))
-	var loads errgroup.Group
-	loads.SetLimit(parallelReads)
-	refs := slices.SortedFunc(maps.Values(s.wanted), func(a, b *block.Ref) int {
-		return cmp.Or(cmp.Compare(a.Pack.Number, b.Pack.Number), cmp.Compare(a.Pack.Part, b.Pack.Part), cmp.Compare(a.Offset, b.Offset))
-	})
-	for i, ref := range refs {
-		if i%parallelReads == 0 { // neighbours can come in one request
-			src.Prefetch(refs[i:min(len(refs), i+4*parallelReads)], s.decode)
-		}
-		loads.Go(func() error {
-			value, err := src.Load(ref, s.decode)
-			if err == nil {
-				s.mu.Lock()
-				defer s.mu.Unlock()
-				s.fetched[ref.Hash] = value
-			}
-			return err
-		})
-	}
-	err := loads.Wait()
-	clear(s.wanted)
-	return err == nil
-}
-
-// Warm fetches the nodes on these paths side by side, for one who will then need them one by one.
-func Warm(src block.Source, root *namespace.Entry, paths []string) {
-	var lookups errgroup.Group
-	lookups.SetLimit(parallelReads)
-	for _, path := range paths {
-		lookups.Go(func() error {
-			_, _ = namespace.NewReader(src).Lookup(root, path) // whoever needs it will meet the error
-			return nil
-		})
-	}
-	_ = lookups.Wait()
 }

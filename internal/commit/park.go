@@ -57,7 +57,7 @@ func (t *term) rehearse(ctx context.Context, p *pending) *api.Error {
 	}
 	head, cold := t.head.Load(), t.cfg.Log.Depot.Editing(ctx)
 	if p.ops() > 1 {
-		chain.Warm(cold, head.Root, pathsOf([]*pending{p}))
+		t.cfg.Log.Warm(cold, head.Root, pathsOf([]*pending{p}))
 	}
 	src := &holdingSource{Source: cold, held: p.held}
 	c := &chain.Commit{ID: chain.ID{Number: head.Number + 1}, TimeMs: head.TimeMs, Fold: head.Fold}

@@ -101,7 +101,7 @@ func (c *call) stat(req *api.Stat) {
 	c.serve(req.GetAt(), len(paths) <= quickPaths, func(v view) error {
 		stats := &api.Stats{Version: v.Number, Found: make([]*api.Found, len(paths)), NowS: time.Now().Unix()}
 		if v.mayWait && len(paths) > 1 {
-			chain.Warm(v.Source, v.Version.Root, validPaths(paths))
+			v.Version = &chain.Version{Number: v.Number, Root: c.session.tree.log.Warm(v.Source, v.Version.Root, validPaths(paths))}
 		}
 		for i, path := range paths {
 			found, refusal, err := find(v.Reader, v.Version, path)
