@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/depot"
 	"github.com/coppicefs/coppice/internal/namespace"
 	"github.com/coppicefs/coppice/internal/planted"
 )
@@ -19,20 +20,21 @@ type batch struct {
 	commit  *chain.Commit
 	draft   *chain.Draft
 	source  *loopSource
+	kit     *depot.Kit
 	answers []*pending
 }
 
 func (t *term) newBatch(ctx context.Context, head *chain.State, c *chain.Commit) (*batch, error) {
-	depot := t.cfg.Log.Depot
+	d := t.cfg.Log.Depot
 	patient, cancel := context.WithTimeout(ctx, 3*t.cfg.StorePatience)
 	defer cancel()
-	b := &batch{term: t, ctx: ctx, commit: c, source: &loopSource{Source: depot.Urgent(patient)}}
+	b := &batch{term: t, ctx: ctx, commit: c, kit: d.NewKit(), source: &loopSource{Source: d.Urgent(patient)}}
 	b.draft = chain.NewDraft(b.source, head)
 	err := b.draft.Begin(c)
 	if err == nil && c.Number == c.EpochStart {
 		err = b.draft.Set(chain.EpochRow(c))
 	}
-	b.source.Source = depot.Resident() // from here on, a request that would wait is set aside
+	b.source.Source = b.kit // from here on, a request that would wait is set aside
 	return b, err
 }
 
@@ -48,16 +50,16 @@ func (b *batch) fill(requests []*pending) {
 	for i, j := range jobs {
 		scopes[i], growth = j.scope, growth.Plus(j.growth)
 	}
-	results, passing := make([]result, len(jobs)), b.term.cfg.Log.Depot.Passing()
+	results := make([]result, len(jobs))
 	var left []*pending
-	for _, i := range b.draft.Tree.Spread(scopes, growth, passing, func(e *namespace.Editor, i int) bool {
+	for _, i := range b.draft.Tree.Spread(scopes, growth, b.kit, func(e *namespace.Editor, i int) bool {
 		results[i] = b.attempt(e, jobs[i].pending)
 		return results[i].done
 	}) {
 		left = append(left, jobs[i].pending)
 	}
 
-	b.draft.Tree.Prepare(pathsOf(left), passing)
+	b.draft.Tree.Prepare(pathsOf(left), b.kit)
 	for i, j := range jobs {
 		if r := &results[i]; r.done {
 			_ = b.draft.Record(r.effect, j.GetWho()) // only the trash can fail, and these send nothing there

@@ -21,10 +21,11 @@ type loopSource struct {
 }
 
 func (s *loopSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
-	if value, ok := s.held[ref.Hash]; ok {
-		return value, nil
+	value, err := s.Source.Load(ref, decode) // first, so that the block gets into the commit's kit
+	if held, ok := s.held[ref.Hash]; ok && err != nil {
+		return held, nil
 	}
-	return s.Source.Load(ref, decode)
+	return value, err
 }
 
 // park takes a request off the loop, so that one cold path stalls nobody else.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/internal/chain"
+	"github.com/coppicefs/coppice/internal/depot"
 	"github.com/coppicefs/coppice/internal/planted"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/retry"
@@ -36,11 +37,13 @@ func (f *flight) isStored() bool {
 	}
 }
 
-func (t *term) store(ctx context.Context, f *flight, canonical []byte) {
+func (t *term) store(ctx context.Context, f *flight, canonical []byte, kit [][]byte) {
 	t.cfg.Reach(ctx, BeforeStore)
 	ctx, cancel := context.WithTimeout(ctx, t.cfg.StorePatience)
 	defer cancel()
-	if err := t.cfg.Log.Depot.Put(ctx, f.id.Pack(), chain.PackCommit(f.id.Hash, canonical)); err != nil {
+	fresh := depot.Fresh{ID: f.id.Pack(), Pack: chain.PackCommit(f.id.Hash, canonical), Kit: kit}
+	t.cfg.Log.Depot.Send(fresh)
+	if err := t.cfg.Log.Depot.Put(ctx, fresh.ID, fresh.Pack); err != nil {
 		t.end(fmt.Errorf("%w: %w", errNoStore, err))
 		return
 	}

@@ -112,7 +112,7 @@ func (t *term) commit(ctx context.Context, pace *time.Timer, fold *chain.Fold) e
 	canonical := c.Seal(t.lastSize + t.lastSize/4)
 	b.draft.End()
 	f := &flight{id: c.ID, answers: b.answers, stored: make(chan struct{})}
-	t.tasks.Go(func() { t.store(ctx, f, canonical) })
+	t.tasks.Go(func() { t.store(ctx, f, canonical, b.kit.Blocks()) })
 	t.lastSize = c.Size
 	t.Commits.Add(1)
 	t.folds.count(c)

@@ -189,6 +189,10 @@ func (d *Depot) admit(ref *block.Ref, data string, decode block.Decoder, keep bo
 // noteEdit holds on to a block that a commit is about to change. See Depot.edited.
 func (d *Depot) noteEdit(ref *block.Ref, c *cached) {
 	if !d.staying(ref.Pack) {
-		d.edited.put(keyOf(ref), c.data, len(c.data)+cacheOverhead)
+		d.holdEdited(keyOf(ref), c.data)
 	}
+}
+
+func (d *Depot) holdEdited(key cacheKey, data string) {
+	d.edited.put(key, data, len(data)+cacheOverhead)
 }

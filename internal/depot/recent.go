@@ -15,8 +15,16 @@ const maxBacklog = 256
 // freshFor is how long a store may hide a new object, as a rule, and a little more.
 const freshFor = 12 * time.Second
 
+// Fresh is a pack on its way to the followers.
+type Fresh struct {
+	ID   block.PackID
+	Pack []byte
+	Kit  [][]byte // of a commit
+}
+
 type kept struct {
 	pack  []byte
+	kit   [][]byte
 	since time.Time
 }
 
@@ -41,14 +49,21 @@ func newRecent(bytes, freshBytes int64) *recent {
 
 // Keep holds a fresh pack in memory for a while, and passes it on to followers.
 // It proves nothing: the pack may never be stored, or never committed.
-func (r *recent) Keep(id block.PackID, pack []byte) {
+func (r *recent) Keep(id block.PackID, pack []byte) { r.Send(Fresh{ID: id, Pack: pack}) }
+
+// Send is Keep, for a pack that may have a kit.
+func (r *recent) Send(f Fresh) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if _, have := r.packs[id]; have {
+	if _, have := r.packs[f.ID]; have {
 		return
 	}
-	r.packs[id], r.order = kept{pack, time.Now()}, append(r.order, id)
-	r.room -= int64(cap(pack))
+	r.packs[f.ID], r.order = kept{f.Pack, f.Kit, time.Now()}, append(r.order, f.ID)
+	r.room -= int64(cap(f.Pack))
+	if i := len(r.order) - 1 - keptKits; i >= 0 {
+		k := r.packs[r.order[i]]
+		r.packs[r.order[i]] = kept{pack: k.pack, since: k.since}
+	}
 	for r.room < 0 && len(r.order) > minRecent {
 		oldest := r.packs[r.order[0]]
 		if r.room >= -r.credit && time.Since(oldest.since) < freshFor {
@@ -94,7 +109,7 @@ func (r *recent) Await(ctx context.Context, id block.PackID) {
 }
 
 // Feed calls send with each pack that is kept from now on, until send fails or ctx ends.
-func (r *recent) Feed(ctx context.Context, send func(block.PackID, []byte) error) error {
+func (r *recent) Feed(ctx context.Context, send func(Fresh) error) error {
 	for next := -1; ; {
 		r.mu.RLock()
 		end, arrival := r.dropped+len(r.order), r.arrival
@@ -105,11 +120,11 @@ func (r *recent) Feed(ctx context.Context, send func(block.PackID, []byte) error
 		if next = max(next, r.dropped); next < end {
 			id = r.order[next-r.dropped]
 		}
-		pack := r.packs[id].pack
+		k := r.packs[id]
 		r.mu.RUnlock()
 
 		if next < end {
-			if err := send(id, pack); err != nil {
+			if err := send(Fresh{id, k.pack, k.kit}); err != nil {
 				return err
 			}
 			next++

@@ -212,6 +212,7 @@ type Pack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id" json:"id,omitempty"` // a block.PackID
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data" json:"data,omitempty"`
+	Kit           [][]byte               `protobuf:"bytes,3,rep,name=kit" json:"kit,omitempty"` // with a commit that is fed: see depot.Kit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +257,13 @@ func (x *Pack) GetId() []byte {
 func (x *Pack) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *Pack) GetKit() [][]byte {
+	if x != nil {
+		return x.Kit
 	}
 	return nil
 }
@@ -326,10 +334,11 @@ const file_internal_peer_peer_proto_rawDesc = "" +
 	"\tForwarded\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.coppice.commit.RequestR\brequests\"'\n" +
 	"\vFeedRequest\x12\x18\n" +
-	"\acommits\x18\x01 \x01(\bR\acommits\"*\n" +
+	"\acommits\x18\x01 \x01(\bR\acommits\"<\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\",\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x10\n" +
+	"\x03kit\x18\x03 \x03(\fR\x03kit\",\n" +
 	"\x04Want\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\fR\x03ref2\xe5\x01\n" +

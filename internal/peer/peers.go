@@ -56,7 +56,7 @@ func (p *Peers) named(ctx context.Context) context.Context {
 }
 
 // Run keeps one stream open for writes, and two for packs, which it hands to keep.
-func (p *Peers) Run(ctx context.Context, keep func(block.PackID, []byte)) {
+func (p *Peers) Run(ctx context.Context, keep func(depot.Fresh)) {
 	var wg sync.WaitGroup
 	wg.Go(func() { p.keepAttending(ctx) })
 	wg.Go(func() { p.follow(ctx, p.leader, p.runForwarder) })
@@ -126,14 +126,14 @@ func (p *Peers) follow(ctx context.Context, choose func() string, stream func(co
 	}
 }
 
-func receive(ctx context.Context, from PeerClient, req *FeedRequest, keep func(block.PackID, []byte)) error {
+func receive(ctx context.Context, from PeerClient, req *FeedRequest, keep func(depot.Fresh)) error {
 	stream, err := from.Feed(ctx, req)
 	for err == nil {
 		var pack *Pack
 		if pack, err = stream.Recv(); err == nil {
 			in := wire.NewReader(wire.Freeze(pack.GetId()))
 			if id := block.DecodePackID(in); in.Close() == nil {
-				keep(id, pack.GetData())
+				keep(depot.Fresh{ID: id, Pack: pack.GetData(), Kit: pack.GetKit()})
 			}
 		}
 	}

@@ -70,11 +70,11 @@ func (s Service) Feed(req *FeedRequest, stream Peer_FeedServer) error {
 	if err != nil {
 		return err
 	}
-	return d.Feed(stream.Context(), func(id block.PackID, pack []byte) error {
-		if (id.Kind == block.Commit) != req.GetCommits() {
+	return d.Feed(stream.Context(), func(f depot.Fresh) error {
+		if (f.ID.Kind == block.Commit) != req.GetCommits() {
 			return nil
 		}
-		return stream.Send(&Pack{Id: id.Append(nil), Data: pack})
+		return stream.Send(&Pack{Id: f.ID.Append(nil), Data: f.Pack, Kit: f.Kit})
 	})
 }
 

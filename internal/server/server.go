@@ -152,7 +152,7 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { t.replica.Run(ctx) })
 	wg.Go(func() { t.committer.Run(ctx) })
 	wg.Go(func() { t.collector.Run(ctx) })
-	wg.Go(func() { t.peers.Run(ctx, t.log.Depot.Keep) })
+	wg.Go(func() { t.peers.Run(ctx, t.log.Depot.Receive) })
 	wg.Go(func() { s.trackMembers(ctx) })
 	wg.Wait()
 	return nil
