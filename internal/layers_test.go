@@ -15,7 +15,7 @@ var layers = [][]string{
 	{"api", "wire", "planted", "outbox", "bare", "heap", "objstore", "register/registerpb"},
 	{"retry"},
 	{"block", "register", "client", "metrics"},
-	{"tree"},
+	{"tree", "diskcache"},
 	{"namespace"},
 	{"books"},
 	{"depot"},

@@ -7,11 +7,13 @@ import (
 	"net"
 	"os"
 	"path"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/coppicefs/coppice/internal/diskcache"
 	"github.com/coppicefs/coppice/internal/gc"
 	"github.com/coppicefs/coppice/internal/heap"
 	"github.com/coppicefs/coppice/internal/objstore"
@@ -75,6 +77,7 @@ func ServeCommand(adjust func(*server.NodeConfig)) *cobra.Command {
 		reserve          bool
 		cacheMiB         int64
 		gcMiB            int
+		diskCache        sizeValue
 	)
 	cmd := &cobra.Command{
 		Use:   "serve",
@@ -107,6 +110,12 @@ server hands over its work before it stops.`,
 			cfg.Bucket = s3.Bucket
 			cfg.CacheBytes, cfg.Logger = cacheMiB<<20, newLogger(cmd)
 			cfg.Collect.Rate = gcMiB << 20
+			if diskCache > 0 {
+				if cfg.DiskCache, err = openDiskCache(cfg.Dir, diskCache); err != nil {
+					return err
+				}
+				defer cfg.DiskCache.Close()
+			}
 			adjust(&cfg)
 			if reserve {
 				heap.Reserve(2*cfg.CacheBytes + 5632<<20)
@@ -131,6 +140,7 @@ server hands over its work before it stops.`,
 	flags.DurationVar(&cfg.Collect.Every, "gc-every", 0, "the time between collections; negative for none (default: half of --history, at most 1h)")
 	flags.IntVar(&gcMiB, "gc-rate", gc.DefaultRate>>20, "`MiB` a second that a collection may move, and a check read; each 100 take about a core")
 	flags.Int64Var(&cacheMiB, "cache", server.DefaultCache>>20, "`MiB` of blocks and packs to keep in memory")
+	flags.Var(&diskCache, "disk-cache", "keep this much of what is read from the store in --data too, such as 20GiB")
 	flags.BoolVar(&reserve, "reserve", false, "for the highest rates: take twice --cache plus 5.5 GiB now (default: grow to twice --cache plus 1.5 GiB)")
 	flags.DurationVar(&cfg.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
 	flags.DurationVar(&cfg.Commit.FoldEvery, "fold-every", 0, "the time between folds (default 4s)")
@@ -138,6 +148,13 @@ server hands over its work before it stops.`,
 	flags.BoolVar(&cfg.Commit.Rival, "rival", false, "commit even when not the leader; slow, and for fault tests")
 	_ = flags.MarkHidden("rival")
 	return cmd
+}
+
+func openDiskCache(dir string, size sizeValue) (*diskcache.Cache, error) {
+	if dir == "" || int64(size) < diskcache.MinSize {
+		return nil, usagef("--disk-cache needs --data, and a size of at least 1MiB")
+	}
+	return diskcache.Open(filepath.Join(dir, "cache"), int64(size))
 }
 
 func newLogger(cmd *cobra.Command) *slog.Logger {

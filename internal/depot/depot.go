@@ -1,5 +1,5 @@
 // Package depot gets blocks and commits to whoever needs them, from the nearest
-// place that has them: the cache, the packs written lately, a peer, the store.
+// place that has them: the cache, the packs written lately, the local disk, a peer, the store.
 //
 // The store may hide a fresh object for any length of time, which is why
 // servers keep recent packs and answer each other from memory. All of it may be
@@ -18,6 +18,7 @@ import (
 
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/diskcache"
 	"github.com/coppicefs/coppice/internal/objstore"
 	"github.com/coppicefs/coppice/internal/wire"
 )
@@ -37,12 +38,13 @@ type Peers interface {
 // Config describes a Depot.
 type Config struct {
 	Layout      block.Layout
-	Store       objstore.Store // for reads and commits, which someone waits for
-	Bulk        objstore.Store // for writing other packs, where hedging less saves bytes
-	Peers       Peers          // may be nil
-	CacheBytes  int64          // for decoded blocks
-	RecentBytes int64          // for whole packs
-	FreshBytes  int64          // the same, if more are needed to outlast the store's delay
+	Store       objstore.Store   // for reads and commits, which someone waits for
+	Bulk        objstore.Store   // for writing other packs, where hedging less saves bytes
+	Peers       Peers            // may be nil
+	Disk        *diskcache.Cache // likewise
+	CacheBytes  int64            // for decoded blocks
+	RecentBytes int64            // for whole packs
+	FreshBytes  int64            // the same, if more are needed to outlast the store's delay
 }
 
 // Depot is one server's way to the tree's objects.

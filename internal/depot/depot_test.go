@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/diskcache"
 	"github.com/coppicefs/coppice/internal/objstore"
 )
 
@@ -94,6 +97,45 @@ func TestPacksStayWhileTheStoreMayHideThem(t *testing.T) {
 		time.Sleep(freshFor)
 		if d.Keep(block.PackID{Part: 1}, make([]byte, 1)); len(d.packs) != few {
 			t.Errorf("held %d old packs, with room for %d", len(d.packs), few)
+		}
+	})
+}
+
+// restarted returns a depot like d with nothing in memory, and a disk cache of 1 MiB in this file.
+func restarted(t *testing.T, d *Depot, file string) *Depot {
+	t.Helper()
+	cfg := d.Config
+	var err error
+	if cfg.Disk, err = diskcache.Open(file, diskcache.MinSize); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { cfg.Disk.Close() })
+	go cfg.Disk.Run(t.Context())
+	return New(t.Context(), cfg)
+}
+
+func TestTheDiskOutlastsARestartAndAScan(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "cache")
+	synctest.Test(t, func(t *testing.T) {
+		d, refs := stocked(t, 1, 2100, 2000)
+		hot, rest := refs[:100], refs[100:]
+		d = restarted(t, d, file)
+		reads(t, d, d.Source(t.Context()), hot...)
+		scan := d.Scan(t.Context(), time.Minute)
+		for some := range slices.Chunk(rest, 50) {
+			scan.Prefetch(some, plain)
+			reads(t, d, scan, some...)
+			synctest.Wait()
+		}
+
+		d = restarted(t, d, file)
+		if n := reads(t, d, d.Source(t.Context()), hot...); n != 0 {
+			t.Errorf("%d of %d hot blocks came from the store", n, len(hot))
+		}
+		scan = d.Scan(t.Context(), time.Minute)
+		scan.Prefetch(rest[:100], plain)
+		if reads(t, d, scan, rest[:100]...); d.BlockReads.Load() != 0 {
+			t.Error("the scan left nothing on a disk that had room")
 		}
 	})
 }

@@ -57,16 +57,7 @@ func (d *Depot) land(key flightKey, c *cached, err error) {
 func (d *Depot) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
 	ctx, cancel := context.WithTimeout(d.life, flightTime)
 	defer cancel()
-	var data string
-	err := d.search(ctx, Want{ref.Pack, ref}, key.urgent,
-		func(offered []byte) bool {
-			data = wire.Freeze(offered)
-			return block.Sum(offered) == ref.Hash
-		},
-		func() (err error) {
-			data, err = d.readBlock(ctx, ref)
-			return err
-		})
+	data, err := d.fetch(ctx, ref, key.urgent)
 	switch {
 	case err == nil:
 		c, err := d.admit(ref, data, decode, true)
@@ -76,6 +67,27 @@ func (d *Depot) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
 	default:
 		d.land(key, nil, err)
 	}
+}
+
+// fetch returns a block that is not in memory.
+func (d *Depot) fetch(ctx context.Context, ref *block.Ref, urgent bool) (string, error) {
+	data, ok := d.Disk.Get(ref.Hash)
+	if ok {
+		return data, nil
+	}
+	err := d.search(ctx, Want{ref.Pack, ref}, urgent,
+		func(offered []byte) bool {
+			data = wire.Freeze(offered)
+			return block.Sum(offered) == ref.Hash
+		},
+		func() (err error) {
+			data, err = d.readBlock(ctx, ref)
+			return err
+		})
+	if err == nil {
+		d.Disk.Put(ref.Hash, data)
+	}
+	return data, err
 }
 
 // search takes turns between memory, here and at the peers, and the store, until one has a good copy.

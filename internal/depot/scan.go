@@ -116,17 +116,28 @@ func (s *scan) prefetch(cold []fetch, decode block.Decoder) {
 // settle ends a flight, if that needs no request for its block.
 func (s *scan) settle(ctx context.Context, ref *block.Ref, f *flight, decode block.Decoder) bool {
 	var err error
-	if f.block, err = s.depot.resident(ref, decode, false); err != nil {
-		if p, err := s.depot.locate(ctx, ref); err == nil {
-			data, ok := s.windows.open(p)
-			if !ok {
-				return false
-			}
-			f.block, _ = s.depot.admit(ref, data, decode, false)
-		}
+	if f.block, err = s.depot.resident(ref, decode, false); err == nil {
+		s.land(ref, f)
+	} else if data, ok := s.depot.Disk.Get(ref.Hash); ok {
+		f.block, _ = s.depot.admit(ref, data, decode, false)
+		s.land(ref, f)
+	} else if p, err := s.depot.locate(ctx, ref); err != nil {
+		s.land(ref, f)
+	} else if data, ok := s.windows.open(p); ok {
+		s.take(ref, f, data, decode)
+	} else {
+		return false
 	}
-	s.land(ref, f)
 	return true
+}
+
+// take ends a flight with a block from the store. The disk gets it only while that pushes nothing out.
+func (s *scan) take(ref *block.Ref, f *flight, data string, decode block.Decoder) {
+	if s.depot.Disk.Roomy() {
+		s.depot.Disk.Put(ref.Hash, data)
+	}
+	f.block, _ = s.depot.admit(ref, data, decode, false)
+	s.land(ref, f)
 }
 
 // land ends a flight. The cache gets its block only if it is half empty, or if another
@@ -158,8 +169,7 @@ func (s *scan) readSpan(span []fetch, decode block.Decoder) {
 	var hidden []fetch
 	for _, f := range span {
 		if data, ok := w.open(f.placed); ok {
-			f.block, _ = d.admit(f.ref, data, decode, false)
-			s.land(f.ref, f.flight)
+			s.take(f.ref, f.flight, data, decode)
 		} else {
 			hidden = append(hidden, f)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/commit"
 	"github.com/coppicefs/coppice/internal/depot"
+	"github.com/coppicefs/coppice/internal/diskcache"
 	"github.com/coppicefs/coppice/internal/gc"
 	"github.com/coppicefs/coppice/internal/metrics"
 	"github.com/coppicefs/coppice/internal/objstore"
@@ -52,7 +53,8 @@ type Config struct {
 
 	History, Trash time.Duration
 	CacheBytes     int64
-	FreshBytes     int64 // see depot.Config; zero for the default
+	FreshBytes     int64            // see depot.Config; zero for the default
+	DiskCache      *diskcache.Cache // may be nil
 	Commit         commit.Options
 	Collect        gc.Options
 	Logger         *slog.Logger
@@ -153,6 +155,7 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { t.committer.Run(ctx) })
 	wg.Go(func() { t.collector.Run(ctx) })
 	wg.Go(func() { t.peers.Run(ctx, t.log.Depot.Receive) })
+	wg.Go(func() { s.cfg.DiskCache.Run(ctx) })
 	wg.Go(func() { s.trackMembers(ctx) })
 	wg.Wait()
 	return nil
@@ -179,7 +182,7 @@ func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk obj
 		Serving: func() bool { return s.draining.Err() == nil && t.replica.Current() != nil },
 	})
 	t.log.Depot = depot.New(ctx, depot.Config{
-		Layout: id, Store: urgent, Bulk: bulk, Peers: t.peers,
+		Layout: id, Store: urgent, Bulk: bulk, Peers: t.peers, Disk: cfg.DiskCache,
 		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2, FreshBytes: cmp.Or(cfg.FreshBytes, freshBytes),
 	})
 	t.replica = replica.New(t.log, cfg.Register, cfg.Logger)

@@ -79,6 +79,9 @@ func (s *Server) Counters() map[string]uint64 {
 		"members": uint64(len(s.memberList())), "voters": s.voters.Load(),
 		"cpu_us": uint64(cpuTime().Microseconds()), "rss_bytes": residentBytes(),
 	}
+	if disk := s.cfg.DiskCache; disk != nil {
+		counters["disk_cache_hits"], counters["disk_cache_failures"] = disk.Hits.Load(), disk.Failures.Load()
+	}
 	t := s.tree.Load()
 	if t == nil {
 		return counters
