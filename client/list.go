@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/ahead"
 )
 
 // List yields the entries of a directory in name order, all from one version.
@@ -33,6 +34,13 @@ func (v View) Walk(ctx context.Context, path string) iter.Seq2[Info, error] {
 // one that lasts pins that version. Should it expire all the same, the listing
 // fails with ErrExpired: it never mixes two.
 func (v View) Pages(ctx context.Context, path string, o ListOptions) iter.Seq2[*Page, error] {
+	return ahead.By(ctx, pagesAhead, func(ctx context.Context) iter.Seq2[*Page, error] { return v.pages(ctx, path, o) })
+}
+
+// pagesAhead is how many pages are decoded while the caller works on one.
+const pagesAhead = 2
+
+func (v View) pages(ctx context.Context, path string, o ListOptions) iter.Seq2[*Page, error] {
 	return func(yield func(*Page, error) bool) {
 		next := &api.ListRequest{Path: path, At: v.selector(), Recursive: o.Recursive, After: o.After, Limit: o.Limit}
 		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[Page], error) {

@@ -12,7 +12,7 @@ const module = "github.com/coppicefs/coppice/"
 
 // layers lists the product's packages from the bottom up. Each may import only those on earlier lines.
 var layers = [][]string{
-	{"api", "wire", "planted", "outbox", "bare", "heap", "objstore", "register/registerpb"},
+	{"api", "ahead", "wire", "planted", "outbox", "bare", "heap", "objstore", "register/registerpb"},
 	{"retry"},
 	{"block", "register", "client", "metrics"},
 	{"tree", "diskcache"},

@@ -3,9 +3,11 @@ package server
 import (
 	"cmp"
 	"context"
+	"iter"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/ahead"
 	"github.com/coppicefs/coppice/internal/books"
 	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/namespace"
@@ -52,7 +54,22 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 	if err != nil {
 		return err
 	}
-	return t.explain(ctx, req.GetAt(), v, list(t.patientReader(ctx), v, req, stream))
+	// Sending a page, which encodes it, takes as long as filling one.
+	for page, err := range ahead.By(ctx, 2, func(ctx context.Context) iter.Seq2[*api.Page, error] {
+		return func(yield func(*api.Page, error) bool) {
+			if err := list(t.patientReader(ctx), v, req, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
+				yield(nil, err)
+			}
+		}
+	}) {
+		if err != nil {
+			return t.explain(ctx, req.GetAt(), v, err)
+		}
+		if err := stream.Send(page); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func checkCursor(req *api.ListRequest) error {
@@ -68,7 +85,7 @@ func checkCursor(req *api.ListRequest) error {
 	return nil
 }
 
-func list(r namespace.Reader, v *chain.Version, req *api.ListRequest, stream api.Tree_ListServer) error {
+func list(r namespace.Reader, v *chain.Version, req *api.ListRequest, send func(*api.Page) bool) error {
 	dir, err := r.Lookup(v.Root, req.GetPath())
 	if err != nil {
 		return err
@@ -82,17 +99,19 @@ func list(r namespace.Reader, v *chain.Version, req *api.ListRequest, stream api
 			return err
 		}
 		if size >= pageBytes {
-			if err := stream.Send(page); err != nil {
-				return err
+			next := &api.Page{Version: v.Number, Entries: make([]*api.Entry, 0, len(page.Entries))}
+			if !send(page) {
+				return nil
 			}
-			page.Entries, size = page.Entries[:0], 0
+			page, size = next, 0
 		}
 		page.Entries, size = append(page.Entries, e.Describe(e.Name)), size+entryBytes(e.Name, e.Entry)
 		if count++; count == req.GetLimit() {
 			break
 		}
 	}
-	return stream.Send(page)
+	send(page)
+	return nil
 }
 
 // Diff implements api.TreeServer.
