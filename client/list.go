@@ -34,7 +34,19 @@ func (v View) Walk(ctx context.Context, path string) iter.Seq2[Info, error] {
 // one that lasts pins that version. Should it expire all the same, the listing
 // fails with ErrExpired: it never mixes two.
 func (v View) Pages(ctx context.Context, path string, o ListOptions) iter.Seq2[*Page, error] {
-	return ahead.By(ctx, pagesAhead, func(ctx context.Context) iter.Seq2[*Page, error] { return v.pages(ctx, path, o) })
+	return func(yield func(*Page, error) bool) {
+		first := true
+		for page, err := range ahead.By(ctx, pagesAhead, func(ctx context.Context) iter.Seq2[*Page, error] { return v.pages(ctx, path, o) }) {
+			if first && err == nil {
+				first = false
+				v.client.seen.raise(page.Version)
+				defer v.client.pinLater(page.Version)()
+			}
+			if !yield(page, err) {
+				return
+			}
+		}
+	}
 }
 
 // pagesAhead is how many pages are decoded while the caller works on one.
@@ -46,17 +58,12 @@ func (v View) pages(ctx context.Context, path string, o ListOptions) iter.Seq2[*
 		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[Page], error) {
 			return tree.List(ctx, next)
 		}
-		first := true
 		for page, err := range resume(ctx, v.client.link, open) {
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			if first {
-				first, next.At = false, v.client.At(page.Version).at
-				v.client.seen.raise(page.Version)
-				defer v.client.pinLater(page.Version)()
-			}
+			next.At = v.client.At(page.Version).at
 			if more := advance(next, page); !yield(page, nil) || !more {
 				return
 			}
