@@ -294,6 +294,7 @@ type Greeting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Servers       []string               `protobuf:"bytes,1,rep,name=servers" json:"servers,omitempty"`    // addresses of all the servers known
 	Draining      bool                   `protobuf:"varint,2,opt,name=draining" json:"draining,omitempty"` // this server is about to stop: send new requests elsewhere
+	Absent        []string               `protobuf:"bytes,3,rep,name=absent" json:"absent,omitempty"`      // those of servers that are not running just now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +341,13 @@ func (x *Greeting) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *Greeting) GetAbsent() []string {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
 }
 
 type Response struct {
@@ -1757,10 +1765,11 @@ const file_api_tree_proto_rawDesc = "" +
 	"\tResponses\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.coppice.ResponseR\tresponses\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
-	"\bgreeting\x18\x03 \x01(\v2\x11.coppice.GreetingR\bgreeting\"@\n" +
+	"\bgreeting\x18\x03 \x01(\v2\x11.coppice.GreetingR\bgreeting\"X\n" +
 	"\bGreeting\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\tR\aservers\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xd2\x01\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x16\n" +
+	"\x06absent\x18\x03 \x03(\tR\x06absent\"\xd2\x01\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorH\x00R\x05error\x12,\n" +

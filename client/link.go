@@ -41,10 +41,12 @@ type link struct {
 	transfers transfers
 	spare     spareCalls
 
-	mu      sync.Mutex
-	servers []string      // in the order in which they are tried
-	failure *Error        // of the last dial, if it failed
-	changed chan struct{} // closed and replaced after each dial
+	mu          sync.Mutex
+	servers     []string      // in the order in which they are tried
+	running     []string      // by the last greeting or, before one, as configured
+	destination string        // the last newcomer chosen
+	failure     *Error        // of the last dial, if it failed
+	changed     chan struct{} // closed and replaced after each dial
 }
 
 func newLink(config Config) *link {
@@ -56,6 +58,7 @@ func newLink(config Config) *link {
 			l.servers = append(l.servers, address)
 		}
 	}
+	l.running = slices.Clone(l.servers)
 	if !config.InOrder {
 		shuffle(l.servers)
 	}
@@ -170,28 +173,52 @@ func (l *link) after(address string) string {
 	return l.servers[(slices.Index(l.servers, address)+1)%len(l.servers)]
 }
 
-// learn adds the servers of a greeting, shuffled so that the clients of a
-// server that fails do not all go to the same other.
+// learn takes in the servers of a greeting, shuffled so that the clients of a server that
+// fails do not all go to the same other. Those that are not running are tried last.
 //
-// It also moves to one of the newcomers, with the chance that evens out the load.
-func (l *link) learn(s *session, servers []string) {
+// It also moves to a server that is new, or back, with the chance that evens out the load.
+func (l *link) learn(s *session, g *api.Greeting) {
 	if l.config.NoDiscovery {
 		return
 	}
-	shuffle(servers)
+	named := slices.Clone(g.Servers)
+	shuffle(named)
+	running := slices.DeleteFunc(slices.Clone(named), func(address string) bool { return slices.Contains(g.Absent, address) })
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for i, address := range servers {
-		if len(l.servers) >= maxServers || slices.Contains(l.servers, address) {
-			continue
-		}
-		if i > 0 || l.config.InOrder {
+	before := l.running
+	l.running = running
+	for _, address := range named {
+		if !slices.Contains(l.servers, address) {
 			l.servers = append(l.servers, address)
-			continue
 		}
-		l.servers = slices.Insert(l.servers, slices.Index(l.servers, s.address)+1, address)
-		time.AfterFunc(settleFor+rand.N(settleFor), s.shun)
 	}
+	if !l.config.InOrder {
+		move := len(running) > 0 && running[0] != s.address && !slices.Contains(before, running[0])
+		if move {
+			l.destination = running[0]
+			time.AfterFunc(settleFor+rand.N(settleFor), s.shun)
+		}
+		l.sortServers(s.address)
+	}
+	l.servers = l.servers[:min(len(l.servers), maxServers)]
+}
+
+// sortServers starts the order at the server in use. One that has left is not
+// forgotten: it may be the server that told of it that is cut off.
+func (l *link) sortServers(current string) {
+	rank := func(address string) int {
+		switch {
+		case address == current:
+			return 0
+		case !slices.Contains(l.running, address):
+			return 3
+		case address == l.destination:
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(l.servers, func(a, b string) int { return rank(a) - rank(b) })
 }
 
 func shuffle(servers []string) {

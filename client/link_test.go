@@ -1,9 +1,12 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/coppicefs/coppice/api"
 )
 
 func TestClientsMoveToNewServersInProportion(t *testing.T) {
@@ -11,8 +14,8 @@ func TestClientsMoveToNewServersInProportion(t *testing.T) {
 		const clients = 4000
 		next := map[string]int{}
 		for range clients {
-			l, s := &link{servers: []string{"a", "b"}}, &session{address: "a"}
-			l.learn(s, []string{"a", "b", "c", "d"})
+			l, s := &link{servers: []string{"a", "b"}, running: []string{"a", "b"}}, &session{address: "a"}
+			l.learn(s, &api.Greeting{Servers: []string{"a", "b", "c", "d"}})
 			time.Sleep(2 * settleFor)
 			if synctest.Wait(); s.shunned {
 				next[l.after(s.address)]++
@@ -23,4 +26,13 @@ func TestClientsMoveToNewServersInProportion(t *testing.T) {
 			t.Errorf("of %d clients, these moved: %v", clients, next)
 		}
 	})
+}
+
+func TestServersThatLeftAreTriedLast(t *testing.T) {
+	all := []string{"gone", "a", "down", "b"}
+	l := &link{servers: slices.Clone(all), running: all}
+	l.learn(&session{address: "a"}, &api.Greeting{Servers: []string{"a", "b", "down"}, Absent: []string{"down"}})
+	if want := []string{"a", "b", "gone", "down"}; !slices.Equal(l.servers, want) {
+		t.Errorf("the order is %v, want %v", l.servers, want)
+	}
 }

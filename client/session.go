@@ -187,7 +187,7 @@ func (s *session) receive() {
 func (s *session) deliver(frame *api.Responses) {
 	s.link.newest.raise(frame.Version)
 	if frame.Greeting != nil {
-		s.link.learn(s, frame.Greeting.Servers)
+		s.link.learn(s, frame.Greeting)
 	}
 	if frame.GetGreeting().GetDraining() {
 		s.shun()

@@ -209,6 +209,12 @@ func (s *Server) serverList() []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.memberList(), *s.roster.Servers()))))
 }
 
+func (s *Server) greeting() *api.Greeting {
+	running := *s.roster.Servers()
+	absent := slices.DeleteFunc(slices.Clone(s.memberList()), func(member string) bool { return slices.Contains(running, member) })
+	return &api.Greeting{Servers: slices.Concat(running, absent), Absent: absent, Draining: s.draining.Err() != nil}
+}
+
 func (s *Server) trackMembers(ctx context.Context) {
 	const every = 2 * time.Second
 	for ctx.Err() == nil {

@@ -83,7 +83,7 @@ func (se *session) send(stream api.Tree_SessionServer, frame *api.Responses, cal
 	frame.Responses, frame.Greeting, frame.Version = frame.Responses[:0], nil, se.tree.replica.Current().Number
 	if roster := se.server.roster.Servers(); se.greet.Swap(false) || roster != se.roster {
 		se.roster = roster
-		frame.Greeting = &api.Greeting{Servers: se.server.serverList(), Draining: se.server.draining.Err() != nil}
+		frame.Greeting = se.server.greeting()
 	}
 	var slots int64
 	for _, c := range calls {

@@ -91,8 +91,14 @@ func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *C
 }
 
 // AddServer starts one more server like the first, blank and not yet a member, and returns its index.
-func (c *Cluster) AddServer() int {
+func (c *Cluster) AddServer() int { return c.add(false) }
+
+// AddFollower is AddServer for one that serves without ever being a member.
+func (c *Cluster) AddFollower() int { return c.add(true) }
+
+func (c *Cluster) add(follow bool) int {
 	i, l, cfg := len(c.nodes), c.listenAnywhere(), c.nodes[0].cfg
+	cfg.Follow = follow
 	cfg.Address, cfg.Dir, cfg.Peers = l.Addr().String(), c.t.TempDir(), slices.Clone(c.Addresses)
 	c.nodes, c.Addresses = append(c.nodes, &node{cfg: cfg}), append(c.Addresses, cfg.Address)
 	c.serve(i, l)
