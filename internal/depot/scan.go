@@ -73,15 +73,16 @@ func (s *scan) Prefetch(refs []*block.Ref, decode block.Decoder) {
 	const expansion = 6 // from a stored node to a decoded one, about
 	var cold []fetch
 	for _, ref := range refs {
-		key := keyOf(ref)
-		if _, have := s.ahead.get(key); have {
+		key, size := keyOf(ref), expansion*int(ref.Length)+cacheOverhead
+		if f, have := s.ahead.get(key); have {
+			s.ahead.put(key, f, size) // it is still wanted
 			continue
 		}
 		if _, warm := s.depot.cache.GetEntryQuietly(key); warm {
 			continue
 		}
 		f := &flight{done: make(chan struct{})}
-		s.ahead.put(key, f, expansion*int(ref.Length)+cacheOverhead)
+		s.ahead.put(key, f, size)
 		cold = append(cold, fetch{placed{ref: ref}, f})
 	}
 	if len(cold) > 0 {

@@ -7,7 +7,7 @@ type Cursor[V any] struct {
 	from   string
 	path   []step[V]
 	loose  step[V] // what is in the pile of the twig on the path, gathered
-	lead   int
+	scout  scout[V]
 	err    error
 
 	// ReadAhead makes the cursor prefetch the nodes that it will come to.
@@ -88,25 +88,4 @@ func (c *Cursor[V]) enter(t Tree[V]) {
 			c.loose.next, _ = search(c.loose.node.keys, c.from)
 		}
 	}
-}
-
-// maxLead is how many siblings a cursor reads ahead in. It starts with none, as its reader may want only a few keys.
-const maxLead = 16
-
-// readAhead prefetches the children of n, and above the leaves those of its
-// next siblings too, so that the store works while these are being read.
-func (c *Cursor[V]) readAhead(n *node[V], first int) {
-	c.reader.Prefetch(n.children[first:])
-	if n.height > 1 || len(c.path) == 0 {
-		return
-	}
-	parent := c.path[len(c.path)-1]
-	siblings := parent.node.children[parent.next:]
-	for _, t := range siblings[:min(c.lead, len(siblings))] {
-		// A failure will be met again, and reported, when the cursor gets there.
-		if sibling, err := c.reader.load(t); err == nil {
-			c.reader.Prefetch(sibling.children)
-		}
-	}
-	c.lead = min(2*c.lead+1, maxLead)
 }

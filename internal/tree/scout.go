@@ -1,0 +1,64 @@
+package tree
+
+import "slices"
+
+// maxLead is how many twigs a scout is ahead of its cursor: enough to outlast a slow request.
+const maxLead = 40
+
+// scout goes ahead of a Cursor, one level above the leaves, and prefetches them.
+// A failure stops it short. The cursor will meet that again, and report it.
+type scout[V any] struct {
+	path  []step[V]
+	lead  int // starts at none, as the cursor's reader may want only a few keys
+	ahead int
+}
+
+// readAhead is called as the cursor enters n, an inner node.
+func (c *Cursor[V]) readAhead(n *node[V], first int) {
+	c.reader.Prefetch(n.children[first:])
+	if n.height > 1 || len(c.path) == 0 {
+		return
+	}
+	s := &c.scout
+	if s.ahead == 0 {
+		s.path = slices.Clone(c.path)
+	} else {
+		s.ahead--
+	}
+	for ; s.ahead < s.lead && s.advance(c.reader); s.ahead++ {
+	}
+	if s.lead > 0 {
+		c.reader.remind(c.path)
+		c.reader.remind(s.path)
+	}
+	s.lead = min(2*s.lead+1, maxLead)
+}
+
+// advance prefetches the leaves of the next twig, if there is one.
+func (s *scout[V]) advance(r Reader[V]) bool {
+	for len(s.path) > 0 {
+		top := &s.path[len(s.path)-1]
+		if top.next == len(top.node.children) {
+			s.path = s.path[:len(s.path)-1]
+			continue
+		}
+		n, err := r.load(top.node.children[top.next])
+		if err != nil {
+			return false
+		}
+		top.next++
+		if r.Prefetch(n.children); n.height <= 1 {
+			return true
+		}
+		s.path = append(s.path, step[V]{node: n})
+	}
+	return false
+}
+
+// remind prefetches what is still to come along a path. It is a long way from one
+// high node to the next, and a Source does not keep for ever what it was told once.
+func (r Reader[V]) remind(path []step[V]) {
+	for _, s := range path {
+		r.Prefetch(s.node.children[s.next:])
+	}
+}
