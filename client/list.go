@@ -56,7 +56,7 @@ func (v View) pages(ctx context.Context, path string, o ListOptions) iter.Seq2[*
 	return func(yield func(*Page, error) bool) {
 		next := &api.ListRequest{Path: path, At: v.selector(), Recursive: o.Recursive, After: o.After, Limit: o.Limit}
 		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[Page], error) {
-			return tree.List(ctx, next)
+			return tree.List(ctx, next, grpc.ForceCodec(pageCodec{}))
 		}
 		for page, err := range resume(ctx, v.client.link, open) {
 			if err != nil {

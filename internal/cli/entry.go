@@ -63,7 +63,8 @@ func (p *printer) printRow(path string, info client.Info, long bool) {
 	case p.json != nil:
 		p.print(describe(path, info), "")
 	case !long:
-		p.print(nil, "%s", name)
+		_, _ = p.out.WriteString(name) // formatting would take longer than the listing does
+		_ = p.out.WriteByte('\n')
 	default:
 		if info.Kind == api.Kind_SYMLINK {
 			name += " -> " + p.name(info.Target)
