@@ -29,6 +29,20 @@ const (
 // so that a session holds 8 MiB of requests at most.
 func Slots(size int) int { return min(1+size/(2<<10), MaxInFlight) }
 
+// MaxPace is the most that a server may ask for in Responses.pace_ms.
+const MaxPace = 30 * time.Millisecond
+
+// Rest returns how long to wait after sending a frame of a session, so that the
+// next one holds more. That is futile if the frame was well filled, or if no
+// other request is under way: a client that asks one thing at a time never waits.
+func Rest(pace time.Duration, inFrame, others int) time.Duration {
+	const wellFilled = 8
+	if others == 0 || inFrame >= wellFilled {
+		return 0
+	}
+	return min(pace, MaxPace)
+}
+
 // CheckPath accepts "/" and absolute paths whose every element is a valid name.
 // Nothing is cleaned up: a path with "//", "." or ".." is a mistake.
 func CheckPath(path string) error {

@@ -231,10 +231,13 @@ func (*Request_Stat) isRequest_Request() {}
 func (*Request_Read) isRequest_Request() {}
 
 type Responses struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses" json:"responses,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"`  // the newest that this server has: a fresh value for Write.since
-	Greeting      *Greeting              `protobuf:"bytes,3,opt,name=greeting" json:"greeting,omitempty"` // in the first frame, and whenever it changes
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Responses []*Response            `protobuf:"bytes,1,rep,name=responses" json:"responses,omitempty"`
+	Version   uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"`  // the newest that this server has: a fresh value for Write.since
+	Greeting  *Greeting              `protobuf:"bytes,3,opt,name=greeting" json:"greeting,omitempty"` // in the first frame, and whenever it changes
+	// A busy server asks for this long between frames, so that each holds more.
+	// It does not apply to a client that has only one request under way.
+	PaceMs        uint32 `protobuf:"varint,4,opt,name=pace_ms,json=paceMs" json:"pace_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +291,13 @@ func (x *Responses) GetGreeting() *Greeting {
 		return x.Greeting
 	}
 	return nil
+}
+
+func (x *Responses) GetPaceMs() uint32 {
+	if x != nil {
+		return x.PaceMs
+	}
+	return 0
 }
 
 type Greeting struct {
@@ -1761,11 +1771,12 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05write\x18\x02 \x01(\v2\x0e.coppice.WriteH\x00R\x05write\x12#\n" +
 	"\x04stat\x18\x03 \x01(\v2\r.coppice.StatH\x00R\x04stat\x12#\n" +
 	"\x04read\x18\x04 \x01(\v2\r.coppice.ReadH\x00R\x04readB\t\n" +
-	"\arequest\"\x85\x01\n" +
+	"\arequest\"\x9e\x01\n" +
 	"\tResponses\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.coppice.ResponseR\tresponses\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
-	"\bgreeting\x18\x03 \x01(\v2\x11.coppice.GreetingR\bgreeting\"X\n" +
+	"\bgreeting\x18\x03 \x01(\v2\x11.coppice.GreetingR\bgreeting\x12\x17\n" +
+	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\"X\n" +
 	"\bGreeting\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\tR\aservers\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x16\n" +

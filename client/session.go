@@ -41,6 +41,7 @@ type session struct {
 	slots   int               // that sent takes of api.MaxInFlight
 	streams int               // other calls under way on conn
 	failure *Error            // why the session ended
+	pace    time.Duration     // between frames, as the server asks
 	retired bool              // another has taken over
 	health
 }
@@ -126,7 +127,8 @@ func (s *session) send() {
 			return
 		}
 		var due bool
-		if buffer, due = s.fill(buffer[:0]); !due {
+		var rest time.Duration
+		if buffer, rest, due = s.fill(buffer[:0]); !due {
 			continue
 		}
 		// Callers encode their own requests, so that nothing of theirs is read
@@ -139,17 +141,18 @@ func (s *session) send() {
 			buffer = nil
 			frame.Reset()
 		}
+		time.Sleep(rest)
 	}
 }
 
-// fill makes a frame of the waiting requests, and reports whether to send it.
-func (s *session) fill(frame []byte) ([]byte, bool) {
+// fill makes a frame of the waiting requests, and says how long to rest after it, and whether to send it.
+func (s *session) fill(frame []byte) (_ []byte, rest time.Duration, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.pingDue {
 		s.pingDue = false
 		signal(s.wake)
-		return frame, true
+		return frame, 0, true
 	}
 	n := 0
 	for ; n < len(s.queue) && len(frame) < frameTarget; n++ {
@@ -168,7 +171,7 @@ func (s *session) fill(frame []byte) ([]byte, bool) {
 	} else if s.queue = s.queue[n:]; n > 0 {
 		signal(s.wake)
 	}
-	return frame, n > 0
+	return frame, api.Rest(s.pace, n, len(s.sent)-n), n > 0
 }
 
 func (s *session) receive() {
@@ -195,6 +198,7 @@ func (s *session) deliver(frame *api.Responses) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.hear()
+	s.pace = time.Duration(frame.PaceMs) * time.Millisecond
 	for _, response := range frame.Responses {
 		f := s.sent[response.Id]
 		if f.call != nil {

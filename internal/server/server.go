@@ -84,6 +84,7 @@ type Server struct {
 	drain    context.CancelFunc
 	reads    atomic.Uint64
 	sessions atomic.Int64
+	pacer    pacer
 	voters   atomic.Uint64
 	latency  struct{ write, read metrics.Latency }
 }
@@ -157,6 +158,7 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { t.peers.Run(ctx, t.log.Depot.Receive) })
 	wg.Go(func() { s.cfg.DiskCache.Run(ctx) })
 	wg.Go(func() { s.trackMembers(ctx) })
+	wg.Go(func() { s.pacer.run(ctx) })
 	wg.Wait()
 	return nil
 }

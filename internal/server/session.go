@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
@@ -23,8 +24,9 @@ type session struct {
 	pass   *access.Pass
 	out    *outbox.Outbox[*call]
 	slots  *semaphore.Weighted
-	greet  atomic.Bool // the next frame carries a greeting
-	roster *[]string   // as of the last greeting
+	open   atomic.Int32 // requests received and not yet answered
+	greet  atomic.Bool  // the next frame carries a greeting
+	roster *[]string    // as of the last greeting
 }
 
 // call is one request, and then its response.
@@ -89,9 +91,14 @@ func (se *session) send(stream api.Tree_SessionServer, frame *api.Responses, cal
 	for _, c := range calls {
 		frame.Responses, slots = append(frame.Responses, &c.response), slots+c.slots
 	}
-	defer se.slots.Release(slots)
-	defer clear(frame.Responses)
-	return stream.Send(frame)
+	pace := se.server.pacer.pace()
+	frame.PaceMs = uint32(pace.Milliseconds())
+	others := se.open.Add(-int32(len(calls)))
+	err := stream.Send(frame)
+	se.slots.Release(slots)
+	clear(frame.Responses)
+	time.Sleep(api.Rest(pace, len(calls), int(others)))
+	return err
 }
 
 // receive stops reading while the session's slots are taken, which pushes back on this connection alone.
@@ -104,6 +111,8 @@ func (se *session) receive(stream api.Tree_SessionServer) error {
 		if len(frame.GetRequests()) == 0 {
 			se.out.Put()
 		}
+		se.open.Add(int32(len(frame.GetRequests())))
+		se.server.pacer.requests.Add(int64(len(frame.GetRequests())))
 		for _, req := range frame.GetRequests() {
 			size := proto.Size(req)
 			c := &call{session: se, slots: int64(api.Slots(size)), began: metrics.Sample()}
