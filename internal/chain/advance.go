@@ -68,15 +68,18 @@ func (d *Draft) Replay(c *Commit) error {
 	return d.apply(c.Rows...)
 }
 
-// spread replays, on several cores, the first changes for as long as they are in
-// order of scope, which is how the committer puts most. It returns the others.
+// spread replays on several cores what it can, and returns the other changes. The
+// committer puts most in order of scope. One that is out of order gets a wider scope, which is always safe.
 func (d *Draft) spread(changes []namespace.Change) (left []int) {
 	scopes := make([]namespace.Scope, 0, len(changes))
 	for i := range changes {
 		c := &changes[i]
-		scope := c.Scope()
-		if c.Type == namespace.Copy || c.Trash || i > 0 && scopes[i-1].Compare(scope) > 0 {
+		if c.Type == namespace.Copy || c.Trash {
 			break
+		}
+		scope := c.Scope()
+		if i > 0 && scopes[i-1].Compare(scope) > 0 {
+			scope = scope.With(string(scopes[i-1])) // the committer's was wider too, for a guard that left no change
 		}
 		scopes = append(scopes, scope)
 	}
