@@ -3,12 +3,20 @@ package peer
 import (
 	"context"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/commit"
 	"github.com/coppicefs/coppice/internal/outbox"
+)
+
+// Writes that come faster than they can be sent one by one gather for forwardGap, which is little
+// beside their wait for a commit. After a frame of fullFrame writes there is no more to gain.
+const (
+	forwardGap = 2 * time.Millisecond
+	fullFrame  = 256
 )
 
 // forwarder is one stream to the committer, and the writes that wait on it.
@@ -59,7 +67,13 @@ func (p *Peers) runForwarder(ctx context.Context, committer PeerClient) error {
 	defer p.forward.Store(nil)
 	go func() {
 		defer cancel()
-		_ = f.out.Drain(ctx, func(frame []*commit.Request) error { return stream.Send(&Forwarded{Requests: frame}) })
+		_ = f.out.Drain(ctx, func(frame []*commit.Request) error {
+			err := stream.Send(&Forwarded{Requests: frame})
+			if len(frame) > 1 && len(frame) < fullFrame {
+				time.Sleep(forwardGap)
+			}
+			return err
+		})
 	}()
 	for {
 		frame, err := stream.Recv()
