@@ -31,6 +31,7 @@ type stage struct {
 
 	mu      sync.Mutex
 	version uint64 // in every frame
+	pace    time.Duration
 	writes  []*api.Write
 	frames  int
 }
@@ -119,7 +120,7 @@ func (a *actor) Session(stream api.Tree_SessionServer) error {
 func (a *actor) respond(in *api.Requests, first bool) *api.Responses {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	out := &api.Responses{}
+	out := &api.Responses{PaceMs: uint32(a.pace.Milliseconds())}
 	for _, request := range in.Requests {
 		if w := request.GetWrite(); w != nil {
 			a.writes = append(a.writes, w)
