@@ -201,12 +201,11 @@ func show(cmd *cobra.Command, v fmt.Stringer) error {
 	return err
 }
 
-// shareCores gives the load, and each process that it starts, three eighths of a
-// large machine. Five runtimes that each took it for their own would collect
-// garbage on every core at once, and stall one another.
+// shareCores gives the load half of a large machine, and each process that it starts three eighths.
+// Five runtimes that each took it all for their own would collect garbage on every core at once, and stall one another.
 func shareCores() {
-	if cores := runtime.NumCPU() * 3 / 8; cores >= 8 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(cores)
-		_ = os.Setenv("GOMAXPROCS", fmt.Sprint(cores)) // the name is valid
+	if cores := runtime.NumCPU(); cores >= 22 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(cores / 2)
+		_ = os.Setenv("GOMAXPROCS", fmt.Sprint(cores*3/8)) // the name is valid
 	}
 }
