@@ -48,7 +48,8 @@ type Terms struct{ History, Trash time.Duration }
 // Check judges a history, in which no call may be under way.
 func (h *History) Check(terms Terms) []Violation {
 	rules := newRules(h.records, terms)
-	return append(rules.check(), replayed(h.records, rules)...)
+	_, unexplained := replayed(h.records, rules)
+	return append(rules.check(), unexplained...)
 }
 
 // CheckLinearizable is a second opinion, which believes no version number. It
@@ -57,5 +58,10 @@ func (h *History) CheckLinearizable() (violations []Violation, checked bool) {
 	if slices.ContainsFunc(h.records, restores) {
 		return nil, false
 	}
-	return linearizable(h.records), true
+	// Eight doubts at once have too many orders to try. So the replay's is tried first, but on no trust.
+	order, _ := replayed(h.records, newRules(h.records, Terms{}))
+	if order != nil && linearizable(following(order, operations(h.records))) == nil {
+		return nil, true
+	}
+	return linearizable(operations(h.records)), true
 }

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -127,6 +129,20 @@ func TestDoubtsThatStayOpenForLongDoNotExhaustTheSearch(t *testing.T) {
 		records = append(records, stat(3+version, "/b/f", 0))
 	}
 	if violations := story(append(records, listing)...).Check(Terms{}); len(violations) > 0 {
+		t.Error(violations)
+	}
+}
+
+// A failover leaves every client in doubt at once, and the outcome depends on the order.
+func TestManyDoubtsAtOnceDoNotExhaustPorcupine(t *testing.T) {
+	var records []*Record
+	for i := 10; i > 0; i-- {
+		records = append(records, unknown(move(fmt.Sprint("/", i-1), fmt.Sprint("/", i)), put(fmt.Sprint("/a/", i))).by(i))
+		records = append(records, unknown(put(fmt.Sprint("/b/", i))).by(10+i))
+	}
+	last := stat(5, "/10", 5)
+	h := story(slices.Concat([]*Record{write(3, ok, put("/0"))}, records, []*Record{last})...)
+	if violations, _ := h.CheckLinearizable(); len(violations) > 0 {
 		t.Error(violations)
 	}
 }

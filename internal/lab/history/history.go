@@ -16,6 +16,7 @@
 //     order in which a plain model gives every answer. The model is a tree, so
 //     a cycle, an orphan, a torn listing or a fork is a difference from it.
 //   - Porcupine, which is given the times of calls and returns, and no versions.
+//     The replay's order tells it where to look first.
 package history
 
 import (

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/anishathalye/porcupine"
 
@@ -16,39 +15,22 @@ func restores(r *Record) bool {
 	return slices.ContainsFunc(r.Ops, func(op *api.Op) bool { return trashID(op) != "" || op.GetCopy().GetAt() != nil })
 }
 
-// Porcupine wants every operation to take effect, and a doubt may not have. If it had two
-// outcomes, eight at once would have more sets of outcomes than can be tried. So it has one:
-// it lands if its turn comes before its deadline, and is dropped if that comes after.
-type (
-	// deadline is an operation too, which takes no time. No doubt that it ends can land after it.
-	deadline time.Duration
-	// doubtful is a write of unknown outcome.
-	doubtful struct {
-		*Record
-		deadline deadline
-	}
-	// blind is the state of a model without versions.
-	blind struct {
-		state
-		passed deadline // the latest
-	}
-)
-
 // linearizable has porcupine look for an order from the times alone. Its bound
 // is on work, since the clock stands still in a simulation.
-func linearizable(records []*Record) []Violation {
+func linearizable(operations []porcupine.Operation) []Violation {
 	var visits atomic.Int64
-	model := porcupine.Model{
-		Init: func() any { return blind{state: emptyState()} },
-		Step: func(s, op, _ any) (bool, any) {
-			next, possible := s.(blind).step(op) //nolint:forcetypeassert // as given above
-			return visits.Add(1) <= maxVisits && possible, next
+	model := porcupine.NondeterministicModel{
+		Init: func() []any { return []any{emptyState()} },
+		Step: func(s, r, _ any) []any {
+			if visits.Add(1) > maxVisits {
+				return nil
+			}
+			return blindStep(s.(state), r.(*Record)) //nolint:forcetypeassert // as given below
 		},
-		// It compares only states that follow the same operations, and so the same deadlines.
-		Equal: func(a, b any) bool { return a.(blind).hash() == b.(blind).hash() }, //nolint:forcetypeassert // as given above
+		Equal: func(a, b any) bool { return a.(state).hash() == b.(state).hash() }, //nolint:forcetypeassert // as given above
 	}
 	switch {
-	case porcupine.CheckOperations(model, operations(records)):
+	case porcupine.CheckOperations(model.ToModel(), operations):
 		return nil
 	case visits.Load() > maxVisits:
 		return []Violation{{Rule: LinearRule, Detail: "porcupine gave up"}}
@@ -58,57 +40,70 @@ func linearizable(records []*Record) []Violation {
 
 func operations(records []*Record) (operations []porcupine.Operation) {
 	for _, r := range records {
-		switch {
-		case r.unknown():
-			end := int64(math.MaxInt64 - 1)
+		op := porcupine.Operation{ClientId: r.Client, Input: r, Call: int64(r.Call), Return: int64(r.Return)}
+		if r.unknown() {
+			op.Return = math.MaxInt64
 			if f := fence(records, r); f != nil {
-				end = int64(f.Return)
+				op.Return = int64(f.Return)
 			}
-			operations = append(operations,
-				porcupine.Operation{Input: doubtful{r, deadline(end)}, Call: int64(r.Call), Return: end + 1},
-				porcupine.Operation{Input: deadline(end), Call: end, Return: end})
+		}
 		// Whether a guard had to fail is a matter of versions.
-		case r.decided() && r.Code != api.Code_CONFLICT && r.Code != api.Code_EXPIRED, r.observes() && r.At == (At{}):
-			operations = append(operations, porcupine.Operation{Input: r, Call: int64(r.Call), Return: int64(r.Return)})
+		if r.unknown() || r.decided() && r.Code != api.Code_CONFLICT && r.Code != api.Code_EXPIRED || r.observes() && r.At == (At{}) {
+			operations = append(operations, op)
 		}
 	}
 	return operations
 }
 
-// step returns the state after an operation, and whether that can have its turn now.
-func (s blind) step(op any) (blind, bool) {
-	switch op := op.(type) {
-	case deadline:
-		return blind{s.state, max(s.passed, op)}, true
-	case doubtful:
-		if s.passed >= op.deadline {
-			return s, true
-		}
-		next, code := s.apply(op.Ops)
-		return next, code == ok && next.hash() != s.hash() // if it changes nothing, it may as well be dropped
-	case *Record:
-		if op.Verb != Write {
-			return s, s.shows(op)
-		}
-		next, code := s.apply(op.Ops)
-		return next, code == op.Code
+// following takes away every choice that an order settles. An operation keeps one instant of its
+// own time, and a doubt one of its two outcomes. So whatever explains these explains the
+// originals too, however wrong the order is.
+func following(order []*Record, operations []porcupine.Operation) (narrowed []porcupine.Operation) {
+	open := map[*Record]porcupine.Operation{}
+	for _, op := range operations {
+		open[op.Input.(*Record)] = op //nolint:forcetypeassert // as given above
 	}
-	return s, false
+	var now int64
+	for _, r := range order {
+		op, found := open[r]
+		if !found {
+			continue
+		}
+		delete(open, r)
+		now = min(max(now+1, op.Call), op.Return)
+		if op.Call, op.Return = now, now; r.unknown() {
+			op.Input = &Record{Verb: Write, Ops: r.Ops, Code: ok}
+		}
+		narrowed = append(narrowed, op)
+	}
+	for r, op := range open {
+		if !r.unknown() {
+			narrowed = append(narrowed, op)
+		}
+	}
+	return narrowed
 }
 
-func (s blind) apply(ops []*api.Op) (blind, api.Code) {
-	e := &edit{state: s.state}
-	code := e.apply(ops)
-	if code == ok {
-		s.state = e.state
+// blindStep returns the states that can follow r, in a model without versions.
+func blindStep(s state, r *Record) []any {
+	if r.Verb != Write {
+		want, code := s.root.answer(r)
+		if code == r.Code && slices.EqualFunc(want, r.Entries, func(want, got Entry) bool {
+			got.Changed, got.Attached = 0, 0
+			return want == got
+		}) {
+			return []any{s}
+		}
+		return nil
 	}
-	return s, code
-}
-
-func (s blind) shows(read *Record) bool {
-	want, code := s.root.answer(read)
-	return code == read.Code && slices.EqualFunc(want, read.Entries, func(want, got Entry) bool {
-		got.Changed, got.Attached = 0, 0
-		return want == got
-	})
+	e := &edit{state: s}
+	switch code := e.apply(r.Ops); {
+	case r.unknown() && code == ok:
+		return []any{e.state, s}
+	case r.unknown() || code == r.Code && code != ok:
+		return []any{s}
+	case code == r.Code:
+		return []any{e.state}
+	}
+	return nil
 }

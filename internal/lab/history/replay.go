@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -16,6 +17,7 @@ type replay struct {
 	steps   []*step
 	trash   map[string]subject
 	visited map[visit]bool
+	order   []*Record // that explains everything, gathered last first as the search returns
 
 	// The furthest that any order got, and what stopped it there.
 	furthest int
@@ -35,7 +37,8 @@ type visit struct {
 	state uint64
 }
 
-func replayed(records []*Record, rules *rules) []Violation {
+// replayed returns an order of the writes that landed and of the reads, or why there is none.
+func replayed(records []*Record, rules *rules) ([]*Record, []Violation) {
 	r := &replay{visited: map[visit]bool{}}
 	r.steps, r.trash = makePlan(records, rules)
 	// Any order that explains the history will do, and a few doubts that stay open for
@@ -43,18 +46,23 @@ func replayed(records []*Record, rules *rules) []Violation {
 	for _, unseen := range []bool{false, true} {
 		hinted := &replay{steps: narrow(r.steps, records, unseen), trash: r.trash, visited: map[visit]bool{}}
 		if hinted.steps != nil && hinted.search(position{}, emptyState()) {
-			return nil
+			return hinted.found(), nil
 		}
 	}
 	switch {
 	case r.search(position{}, emptyState()):
-		return nil
+		return r.found(), nil
 	case len(r.visited) >= maxVisits:
 		v := r.obstacle()
 		v.Detail = "the search gave up; the furthest that it got: " + v.Detail
-		return []Violation{v}
+		return nil, []Violation{v}
 	}
-	return []Violation{r.obstacle()}
+	return nil, []Violation{r.obstacle()}
+}
+
+func (r *replay) found() []*Record {
+	slices.Reverse(r.order)
+	return r.order
 }
 
 func (r *replay) search(at position, s state) bool {
@@ -68,22 +76,27 @@ func (r *replay) search(at position, s state) bool {
 	r.visited[here] = true
 	step := r.steps[at.step]
 	if bits.OnesCount64(at.done) == len(step.writes) && r.finish(at, s) {
+		r.order = append(r.order, slices.SortedFunc(slices.Values(step.reads), laterFirst)...)
 		return true
 	}
 	for i, w := range step.writes {
 		next := at
 		if next.done |= 1 << i; next != at && r.try(next, s, w) {
+			r.order = append(r.order, w)
 			return true
 		}
 	}
 	for _, d := range step.doubts {
 		next := at
 		if next.landed |= d.bit; next != at && !d.unlikely && r.try(next, s, d.Record) {
+			r.order = append(r.order, d.Record)
 			return true
 		}
 	}
 	return false
 }
+
+func laterFirst(a, b *Record) int { return cmp.Compare(b.Call, a.Call) }
 
 // try gives w its turn, and searches on.
 func (r *replay) try(at position, s state, w *Record) bool {
