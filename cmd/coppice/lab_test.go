@@ -4,16 +4,18 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/coppicefs/coppice/internal/lab/ports"
 )
 
 // asProgram makes the test binary stand in for coppice, in the processes that a cluster starts too.
@@ -102,16 +104,17 @@ func startDev(t *testing.T, dir string, flags ...string) (*exec.Cmd, []process) 
 	return dev, manifest.Processes
 }
 
-func listens(p process) bool {
-	conn, err := net.Dial("tcp", p.Address)
-	return err == nil && conn.Close() == nil
-}
-
 func TestDev(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	client := ". " + dir + "/env; "
-	dev, processes := startDev(t, dir)
+	var reserved ports.Set // so that no other test takes them between the two starts
+	t.Cleanup(reserved.Release)
+	port, err := reserved.Consecutive(7)
+	if err != nil {
+		t.Fatal(err)
+	}
+	dev, processes := startDev(t, dir, "--port", strconv.Itoa(port))
 	output(t, client+`echo kept | "$0" put - /note`)
 	checkReport(t, output(t, client+`"$0" bench moves --duration 2s`+smallBench))
 
@@ -131,7 +134,7 @@ func TestDev(t *testing.T) {
 		t.Fatalf("dev, on SIGTERM: %v", err)
 	}
 	for _, p := range processes {
-		if listens(p) {
+		if ports.Listens(p.Address) {
 			t.Fatalf("the %s at %s has outlived dev", p.Role, p.Address)
 		}
 	}
@@ -142,7 +145,7 @@ func TestDev(t *testing.T) {
 	}
 	if _, _ = dev.Process.Kill(), dev.Wait(); runtime.GOOS == "linux" {
 		for _, p := range processes {
-			for listens(p) { // the kernel ends them; if it does not, the test times out
+			for ports.Listens(p.Address) { // the kernel ends them; if it does not, the test times out
 				time.Sleep(10 * time.Millisecond)
 			}
 		}

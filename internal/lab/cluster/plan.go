@@ -95,9 +95,10 @@ func (a *addresses) take() (string, error) {
 	}
 	address := ports.Address(a.next)
 	a.next++
-	if err := a.Reserve(address); err != nil {
-		return "", fmt.Errorf("%w (--port 0 takes any free ports)", err)
+	if ports.Listens(address) {
+		return "", fmt.Errorf("%s is in use (--port 0 takes any free ports)", address)
 	}
+	_ = a.Reserve(address) // whoever chose it may have done that
 	return address, nil
 }
 

@@ -30,14 +30,23 @@ type Set struct{ held []net.PacketConn }
 func Address(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
 // Any reserves some free port, and returns its address.
-func (s *Set) Any() (address string, err error) {
+func (s *Set) Any() (string, error) {
+	port, err := s.Consecutive(1)
+	return Address(port), err
+}
+
+// Consecutive reserves n free ports in a row, and returns the lowest.
+func (s *Set) Consecutive(n int) (port int, err error) {
 	for range tries {
-		address = Address(first + rand.IntN(last-first))
-		if err = s.Reserve(address); err == nil {
-			return address, nil
+		port, err = first+rand.IntN(last-first-n), nil
+		for i := 0; i < n && err == nil; i++ {
+			err = s.Reserve(Address(port + i))
+		}
+		if err == nil {
+			return port, nil
 		}
 	}
-	return "", fmt.Errorf("find a free port: %w", err)
+	return 0, fmt.Errorf("find a free port: %w", err)
 }
 
 // Reserve reserves an address at which nothing listens.
@@ -46,12 +55,18 @@ func (s *Set) Reserve(address string) error {
 	if err != nil {
 		return err
 	}
-	// To find out by listening would take the port, for a moment, from whoever is about to use it.
-	if conn, err := net.DialTimeout("tcp", address, patience); err == nil {
-		return errors.Join(fmt.Errorf("%s: %w", address, syscall.EADDRINUSE), conn.Close(), held.Close())
+	if Listens(address) {
+		return errors.Join(fmt.Errorf("%s: %w", address, syscall.EADDRINUSE), held.Close())
 	}
 	s.held = append(s.held, held)
 	return nil
+}
+
+// Listens reports whether anything listens at an address. To find that out by
+// listening would take the port, for a moment, from whoever is about to use it.
+func Listens(address string) bool {
+	conn, err := net.DialTimeout("tcp", address, patience)
+	return err == nil && conn.Close() == nil
 }
 
 // Release gives up all the ports.
