@@ -90,7 +90,7 @@ func random(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(os.WriteFile(ts.MkAbs(args[0]), data, 0o644))
 }
 
-// refuser is a server that answers "mkdir /CODE" with that code, and any other not at all.
+// refuser is a server that answers "mkdir /CODE" or "stat /CODE" with that code, and any other not at all.
 type refuser struct{ api.UnimplementedTreeServer }
 
 func startRefuser(ts *testscript.TestScript, _ bool, _ []string) {
@@ -114,10 +114,20 @@ func (refuser) Session(stream api.Tree_SessionServer) error {
 		}
 		out = &api.Responses{}
 		for _, request := range in.Requests {
-			if code, ok := api.Code_value[strings.TrimPrefix(request.GetWrite().Ops[0].GetMkdir().Path, "/")]; ok {
-				outcome := &api.Outcome{Error: &api.Error{Code: api.Code(code)}}
-				out.Responses = append(out.Responses, &api.Response{Id: request.Id, Response: &api.Response_Outcome{Outcome: outcome}})
+			if refusal := refusalOf(request); refusal != nil {
+				out.Responses = append(out.Responses, refusal)
 			}
 		}
 	}
+}
+
+func refusalOf(request *api.Request) *api.Response {
+	named := func(path string) *api.Error { return &api.Error{Code: api.Code(api.Code_value[path[1:]])} }
+	if stat := request.GetStat(); stat != nil {
+		return &api.Response{Id: request.Id, Response: &api.Response_Error{Error: named(stat.Paths[0])}}
+	}
+	if refusal := named(request.GetWrite().Ops[0].GetMkdir().Path); refusal.Code != api.Code_OK {
+		return &api.Response{Id: request.Id, Response: &api.Response_Outcome{Outcome: &api.Outcome{Error: refusal}}}
+	}
+	return nil
 }
