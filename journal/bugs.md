@@ -59,13 +59,32 @@ Seeds are those of the commit before each fix; [simulation.md](simulation.md) sa
 | what happened | the fix | test |
 |---|---|---|
 | A read outwaited a 404, got one copy with a flipped bit just as its time ran out, and reported the object as corrupt (torture, seed 4). | That is "unavailable". Only repeated damage is corruption. | `client.TestOneDamagedCopyAtTheDeadlineIsNotCorruption` |
-| A collector that slept before its horizon, and had none to commit, traced its old fold with its successor's books, and reported a block that was rightly gone as corrupt. It could commit nothing (schedules 246214 and 292271). | It sees that the horizon has moved, and stops. | those schedules, which repeat |
+| A collector that slept before its horizon, and had none to commit, traced its old fold with its successor's books, and reported a block that was rightly gone as corrupt. It could commit nothing (schedules 246214 and 292271). | It sees that the horizon has moved, and stops. | `gc.TestASleeperDoesNotTraceAFoldThatTheHorizonHasPassed` |
 | The first guess at that was wrong, but found another bug: a starting server fetched its fold's packs whole, and kept them unchecked. | Only packs from their writer are kept. The tail is read as a scan. | `replica.TestAStartingServerKeepsNoUncheckedPack` |
 | A listing that was both slow and in a brownout held up the collector long after the store had recovered (schedule 214820). | A listing, delete or head that stalls is sent again. | `objstore.TestAStalledListingOrDeleteIsSentAgain` |
 | A server of a local cluster could not restart, since an outgoing connection had its port: that machine gave those out from 16384 (torture, seed 24). | Ports are chosen below that. | seed 24, on such a machine |
-| A follower waited a whole minute to adopt a fold, though newer ones had come, and could not collect meanwhile (schedule 268372). What it waited for was not found; the horizon had passed that fold. | A rebase ends when the horizon passes its fold. | that schedule only |
-| `fsck` held a mutex while its client was slow to read. That only delays a real server, but it stops a simulated clock (one of schedules 287451 to 287475). | It takes turns by a channel. | those schedules only |
-| Two collectors kept revoking each other's tickets, with a cache of 2 KiB and the books slow to read (schedule 224779, at fb5d5ce). Renewals were dated from after a slow read, so a live ticket could look expired. That is the likely cause, but the schedule did not repeat. | They are dated from the commit. | that schedule only |
+| A follower waited a whole minute to adopt a fold, though newer ones had come, and could not collect meanwhile (schedule 268372). What it waited for was not found; the horizon had passed that fold. | A rebase ends when the horizon passes its fold. | `replica.TestARebaseEndsWhenTheHorizonPassesItsFold` |
+| `fsck` held a mutex while its client was slow to read. That only delays a real server, but it stops a simulated clock (one of schedules 287451 to 287475). | It takes turns by a channel. | `fsck.TestASlowReaderOfReportsStopsNothingElse` |
+| Two collectors kept revoking each other's tickets, with a cache of 2 KiB and the books slow to read (schedule 224779, at fb5d5ce). Renewals were dated from after a slow read, so a live ticket could look expired. That is the likely cause, but the schedule did not repeat. | They are dated from the commit. | `gc.TestSlowBooksDoNotShortenATicket` |
+| Porcupine ran out of steps, on a history in which a failover left eight writes in doubt at once (schedule 210431, at 208332b). | It first checks the order that the replay found. See [torture.md](torture.md). | `history.TestManyDoubtsAtOnceDoNotExhaustPorcupine` |
 
-Not fixed: in schedule 210431, at 208332b, porcupine ran out of steps, which the simulation counts as a failure. The replay of the same
-history against real time and the model found nothing wrong.
+The tests for 268372 and 224779 fail without their fixes. They stage the likely cause, which does not prove that it was those schedules'.
+
+## Noticed, and fixed later
+
+| what happened | the fix | test |
+|---|---|---|
+| After a committer's clock had jumped ahead and come back, the chain's time stood still, and nothing expired until the clocks caught up. | It runs on at half speed, so things expire at most twice as late, and it meets the time of day again (6777f88). At full speed every mtime would be wrong for ever. | `gc.TestThingsExpireAfterAClockHasJumpedAheadAndBack`, `gc.TestTheChainComesBackToTheTimeOfDay` |
+| `member remove` left two members, or one, without a word. | The register refuses that without `--force` (a9c70ec). | `register.TestOnlyForceLeavesFewerThanThree`, `cli/testdata/members.txt` |
+| With the ledger's pack deleted, every takeover failed with "the store does not take commits". Only a stranger can delete it: the collector takes no books from the horizon on. | It still waits, since a 404 proves nothing and the pack holds books too. But the log names the object, and writes resume once that is put back (667cbdc). | `commit.TestAMissingLedgerIsNamedAndAwaited` |
+| `bench` gave negative figures for a store that had been restarted. | It gives none (597d45e). | `bench.TestARestartedStoreGivesNoFigures` |
+
+## Tests that failed by chance, or could have
+
+| what happened | the fix |
+|---|---|
+| The S3 endpoint found a free port, closed it, and had its library bind it again. CI lost that race once. | It serves on the listener that it opened (26e5277). |
+| Tests restarted servers on ports that the kernel had chosen, and could give to anyone meanwhile. A local cluster probed a port by listening on it, even another's. | `internal/lab/ports` (dc74a4d). |
+| A script expected "unavailable" of a write that ran out of time. A stall of 20 ms in its last attempt makes that "unknown". | It asks that of a read, and of a write with no server. |
+| The race detector crashed in a bubble, and CI ran the package again. Go 1.26 fires a bubble's timers in one context of the detector, from any thread. Sixteen goroutines that only read due timers crashed it in 4 of 100 runs on 8 threads, and in none of 100 on one. | Packages with bubbles get one thread under `-race`. Nothing is run again. |
+| `FuzzKeys` failed once, and saved no input. Its output was not kept. But Go 1.26 can take the end of `-fuzztime` for a failure, "context deadline exceeded", and saves no input then: an empty target did so in 1 of 150 runs. | None. `go test` without `-fuzz` never runs that code. |

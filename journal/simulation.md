@@ -88,10 +88,7 @@ checker's, and the rest were ways to get stuck, nearly all where collection meet
   demanded a store with no garbage while two committers kept making more; it now demands that each
   leaked object goes.
 
-Not fixed: the time of commits never goes back. After a committer's clock has jumped ahead and returned,
-it stands still until the clocks catch up, and so do history, the trash and leases. That costs space, and no answer.
-
 ## 100,000 schedules
 
 `go test ./internal/lab/sim -run TestSchedules -schedules 100000 -seed 200001`, split among 16 machines, passes at e9dce62. It took five rounds on
-those seeds, with fixes between them: the first four had 4, 1, 1 and 2 failures, and the second was cut short. [bugs.md](bugs.md) has each, and one that was not fixed.
+those seeds, with fixes between them: the first four had 4, 1, 1 and 2 failures, and the second was cut short. [bugs.md](bugs.md) has each.
