@@ -21,6 +21,15 @@ A checker that keeps a whole run in memory cannot either.
   disk is the kernel's limit on file size, so it tears writes. Clocks are moved in a hidden command,
   `coppice torture serve`, which is `serve` with its own clock and dialer; `serve` has no such flag.
 
+**When porcupine gave up.** It keeps, for writes of unknown outcome, the set of all states that they could have led to. About
+one run in a few thousand of schedule 210431 leaves eight of them open at once, and that took over a million steps. We tried:
+
+- *One outcome for each* (c75393e): it lands if its turn comes before a deadline, which is an operation too. That gives the
+  same verdicts, and decided such a history in 15,476 steps. But it gave up on another, which the old search decided in 57.
+- *The replay's order first* (780d598), which we kept. Each operation is narrowed to one instant of its own time, and each doubt to one
+  of its outcomes, so a wrong order can only fail, and then the whole search runs. Such a history took 88 steps. Of 17,489
+  histories spoiled at random, the whole search refused 3,957, and the narrowed one passed none of those.
+
 **Not built.** Asking the server for a write's place within its commit, or reading that from a watch, would end
 the search, but the checker would then believe the thing it checks, and a watch expires with the history.
 
