@@ -1,21 +1,11 @@
 package cli
 
 import (
-	"context"
-	"errors"
-	"io/fs"
 	"net"
-	"path/filepath"
-	"strings"
-	"time"
 
-	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/access"
-	"github.com/coppicefs/coppice/internal/register"
-	"github.com/coppicefs/coppice/internal/server"
 )
 
 const openFlag = "insecure-open-to-the-network"
@@ -59,79 +49,4 @@ func checkExposure(keys *access.Keys, open bool, addresses ...string) error {
 		}
 	}
 	return nil
-}
-
-func initCommand() *cobra.Command {
-	var (
-		members []string
-		keys    keyFlags
-		timeout time.Duration
-	)
-	cmd := &cobra.Command{
-		Use:   "init",
-		Short: "Make a cluster's keys, and then its tree",
-		Long: `With --keys alone, make a new cluster's keys: server.key for every server, ca.pem
-for every client, and admin.token, the first token, for you.
-
-With --peers, make a new, empty tree on running servers that have none.`,
-		Example: `  coppice init --keys ./keys
-  # copy server.key to the servers, and start them
-  coppice init --keys ./keys --peers a:7300,b:7300,c:7300`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			switch {
-			case len(members) > 0:
-				ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
-				defer cancel()
-				return makeTree(ctx, newPrinter(cmd), keys, members)
-			case keys.dir != "":
-				return makeKeys(newPrinter(cmd), keys.dir)
-			}
-			return usagef("init needs --keys to make keys, or --peers to make a tree")
-		},
-	}
-	keys.add(cmd.Flags())
-	cmd.Flags().StringSliceVar(&members, "peers", nil, "the `ADDRESS`es of the register's members: one, three or five")
-	cmd.Flags().DurationVar(&timeout, "timeout", answerTimeout, "how long to wait for them")
-	return cmd
-}
-
-func makeTree(ctx context.Context, p *printer, flags keyFlags, members []string) error {
-	if err := checkAddresses("--peers", members); err != nil {
-		return err
-	}
-	keys, err := flags.load()
-	if err != nil {
-		return err
-	}
-	err = server.Init(ctx, server.Dialer(keys.DialOptions()...), members)
-	if errors.Is(err, register.ErrExists) {
-		return api.Errorf(api.Code_EXISTS, "", "these servers already have a tree")
-	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		return hintedError{err, "the servers must be running, with the same --keys as this command"}
-	}
-	if err != nil {
-		return err
-	}
-	p.print(object{"members": members}, "The tree is made. To use it, set COPPICE_SERVER=%s", strings.Join(members, ","))
-	return p.flush()
-}
-
-func makeKeys(p *printer, dir string) error {
-	if err := access.NewKeys().Save(dir); errors.Is(err, fs.ErrExist) {
-		return api.Errorf(api.Code_EXISTS, dir, "it holds keys, which stay as they are; to make the tree, add --peers")
-	} else if err != nil {
-		return err
-	}
-	key, ca, token := filepath.Join(dir, access.KeyFile), filepath.Join(dir, access.CAFile), filepath.Join(dir, access.TokenFile)
-	p.print(object{"key": key, "ca": ca, "token": token}, strings.TrimSpace(`
-The keys are made. Next:
-
-  1. Copy %[2]s to each server, and to nobody else.
-  2. Start each one: coppice serve --keys DIR --peers A,B,C ...
-  3. Make the tree:  coppice init --keys %[1]s --peers A,B,C
-  4. Use it:         export COPPICE_SERVER=A,B,C COPPICE_CA=%[3]s COPPICE_TOKEN=$(cat %[4]s)
-`), dir, key, ca, token)
-	return p.flush()
 }

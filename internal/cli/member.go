@@ -7,6 +7,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/health"
 )
 
 func memberCommand() *cobra.Command {
@@ -68,19 +69,7 @@ func (in *invocation) printMembers(membership *api.Membership, err error) error 
 	defer in.table("ADDRESS\tSTATE")()
 	for _, m := range membership.GetMembers() {
 		in.print(object{"address": m.GetAddress(), "reachable": m.GetReachable(), "votes": m.GetVotes(), "leads": m.GetLeads()},
-			"%s\t%s", m.GetAddress(), memberState(m))
+			"%s\t%s", m.GetAddress(), health.Role(m))
 	}
 	return nil
-}
-
-func memberState(m *api.Member) string {
-	switch {
-	case !m.GetReachable():
-		return "does not answer"
-	case m.GetLeads():
-		return "leads"
-	case m.GetVotes():
-		return "votes"
-	}
-	return "has yet to rejoin"
 }

@@ -127,15 +127,18 @@ func (s Server) State() string {
 }
 
 // Role says what part the server has in the register.
-func (s Server) Role() string {
+func (s Server) Role() string { return Role(s.Member) }
+
+// Role says in a word what a member of the register is doing. A server that is none has a dash.
+func Role(m *api.Member) string {
 	switch {
-	case s.Member == nil:
+	case m == nil:
 		return "-"
-	case !s.Member.GetReachable():
+	case !m.GetReachable():
 		return "absent"
-	case s.Member.GetLeads():
+	case m.GetLeads():
 		return "leads"
-	case s.Member.GetVotes():
+	case m.GetVotes():
 		return "votes"
 	}
 	return "rejoining"

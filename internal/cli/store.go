@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/coppicefs/coppice/internal/objstore"
+)
+
+// storeFlags say where the bucket is.
+type storeFlags struct {
+	url, secretFile string
+	config          objstore.S3Config
+}
+
+func (f *storeFlags) add(flags *pflag.FlagSet) {
+	flags.StringVar(&f.url, "store", "", "where the tree lives: `s3://BUCKET/PREFIX`")
+	flags.StringSliceVar(&f.config.Endpoints, "store-endpoint", nil, "the store's `URL`s (default: AWS)")
+	flags.StringVar(&f.config.Region, "store-region", "", "the store's region")
+	flags.StringVar(&f.config.AccessKey, "store-access-key", "", "default: $COPPICE_STORE_ACCESS_KEY, or the AWS SDK's credentials")
+	flags.StringVar(&f.config.SecretKey, "store-secret-key", "", "default: $COPPICE_STORE_SECRET_KEY; here, other users can read it")
+	flags.StringVar(&f.secretFile, "store-secret-key-file", "", "a `FILE` that holds the store's secret key")
+}
+
+func (f *storeFlags) open(ctx context.Context) (*objstore.S3, error) {
+	if f.url == "" {
+		return nil, usagef("--store is needed: it says where the tree lives, as s3://BUCKET/PREFIX")
+	}
+	where, err := objstore.ParseURL(f.url)
+	if err != nil {
+		return nil, usagef("--store: %v", err)
+	}
+	c := &f.config
+	c.Bucket, c.Prefix = where.Bucket, where.Prefix
+	if f.secretFile != "" {
+		secret, err := os.ReadFile(f.secretFile)
+		if err != nil {
+			return nil, err
+		}
+		c.SecretKey = strings.TrimSpace(string(secret))
+	}
+	c.AccessKey = cmp.Or(c.AccessKey, os.Getenv("COPPICE_STORE_ACCESS_KEY"))
+	c.SecretKey = cmp.Or(c.SecretKey, os.Getenv("COPPICE_STORE_SECRET_KEY"))
+	return objstore.OpenS3(ctx, *c)
+}
+
+// owns reports whether an object is, or on some stores could be taken for, one of the tree's.
+func (f *storeFlags) owns(bucket, key string) bool {
+	prefix := strings.TrimSuffix(path.Clean("/"+f.config.Prefix), "/") + "/"
+	return bucket == f.config.Bucket && strings.HasPrefix(path.Clean("/"+key), prefix)
+}
