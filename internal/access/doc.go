@@ -2,7 +2,9 @@
 // S3 endpoint and the console are all clients, and present their user's token.
 //
 // [Keys] are what the servers of a cluster share. A [Gate] stands before every
-// gRPC call, and gives the caller a [Pass] if it holds a live token.
+// gRPC call, and gives the caller a [Pass] if it holds a live token. To follow a
+// request, read gate.go, then methods.go for a call or ops.go for a write, and
+// then stream.go for what is checked again on the way out.
 //
 // Invariants:
 //   - What is not listed needs the admin right on "/". So a new call, or a new

@@ -46,37 +46,3 @@ func (r rights) call(method string, request any) *api.Error {
 	}
 	return r.need(admin, "/")
 }
-
-// censor takes out of an answer what the token may not see, and reports whether any is left to send.
-func (r rights) censor(answer any) bool {
-	switch a := answer.(type) {
-	case *api.TrashItem:
-		return r.has(read, a.GetPath())
-	case *api.Events:
-		for _, e := range a.GetEvents() {
-			r.censorEvent(e)
-		}
-	}
-	return true
-}
-
-// censorEvent hides the far end of a move or a copy: to this watcher, something just came or went.
-func (r rights) censorEvent(e *api.Event) {
-	known := func(path string) bool { return r.has(read, path) || r.leadsTo(path) }
-	switch {
-	case !known(e.GetPath()):
-		e.Type, e.Path, e.From = api.Event_REMOVE, e.GetFrom(), ""
-	case e.GetFrom() != "" && !known(e.GetFrom()):
-		e.Type, e.From = api.Event_PUT, ""
-	}
-}
-
-// withhold replaces the answers to a session's reads. The outcomes of its writes
-// go through: the committer has judged those, and their sender needs to know.
-func withhold(frame *api.Responses, why *api.Error) {
-	for _, r := range frame.GetResponses() {
-		if r.GetOutcome() == nil {
-			r.Response = &api.Response_Error{Error: why}
-		}
-	}
-}
