@@ -28,13 +28,22 @@ cluster's plot has gaps. The time runs from a request's arrival at a server to i
 
 ## A rolling restart
 
-`.ci/operations` restarts three servers in turn with SIGTERM, under `bench lab` at 2,000 operations/s from 400 workers, with TLS. These are all the runs:
+At first `.ci/operations` restarted three servers in turn with SIGTERM, under `bench lab` at 2,000 operations/s from 400 workers, with TLS. These are all the runs:
 
 | at | operations | errors | wrong | longest gap in writes | write p99 |
 |---|---|---|---|---|---|
 | 31c8a2b | 90,000 | 0 | 0 | 178 ms | 125 ms |
 | 61b3097 | 90,000 | 0 | 0 | 210 ms | 287 ms |
 | 01c0e8b | 90,000 | 0 | 0 | 110 ms | 102 ms |
+
+Those were processes on loopback, and the script only imitated the page. It now reads the commands from docs/operations.md, and runs them
+on containers that boot systemd, with the unit as shipped. Two steps had to be mended: nothing put `coppice` on the operator's path,
+and a lost register's first steps gave no commands. The restarts are `systemctl restart`, with tokens and TLS, for 45 s, on a shared machine:
+
+| command | at | operations | errors | wrong | longest gap in writes | write p99 |
+|---|---|---|---|---|---|---|
+| `RATE=20000 .ci/operations upgrading` | e6ab938 | 899,918 | 0 | 0 | 151 ms | 332 ms |
+| `RATE=200 .ci/operations`, all procedures, at the lowest priority | 9b1cba1 | 9,000 | 0 | 0 | 369 ms | 778 ms |
 
 ## Wrong guesses
 
