@@ -43,6 +43,7 @@ and a lost register's first steps gave no commands. The restarts are `systemctl 
 | command | at | operations | errors | wrong | longest gap in writes | write p99 |
 |---|---|---|---|---|---|---|
 | `RATE=20000 .ci/operations upgrading` | e6ab938 | 899,918 | 0 | 0 | 151 ms | 332 ms |
+| the same | 73bb3e6 | 900,000 | 0 | 0 | 215 ms | 336 ms |
 | `RATE=200 .ci/operations`, all procedures, at the lowest priority | 9b1cba1 | 9,000 | 0 | 0 | 369 ms | 778 ms |
 
 ## Wrong guesses
