@@ -6,7 +6,7 @@ one PUT in a thousand takes 1 to 3 s; at 67 commits a second that is one every 1
 
 ## What was measured
 
-**These figures are simulated.** `TestHedgingTable` (d3b42ce; set `COPPICE_TEST_SLOW=1`) runs the real
+**These figures are simulated.** `TestHedgingTable` (at d3b42ce, with `COPPICE_TEST_SLOW=1`; since removed) runs the real
 `Hedge` and `Retry` over the in-process `hostile` store, for 10 minutes of `testing/synctest` time a row.
 Writes arrive evenly, a commit is cut at a fixed cadence, a swing takes 2 ms, and nothing else takes time.
 A PUT is repeated each time that it has waited as long as the given quantile of PUT latency. The budget

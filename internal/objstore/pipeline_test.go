@@ -3,7 +3,6 @@ package objstore_test
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -95,25 +94,5 @@ func TestDefaultHedgingTamesAnOrderedPipeline(t *testing.T) {
 	p.hedge = &objstore.HedgeConfig{}
 	if got := p.simulate(t, 2*time.Minute); got.p50 > 75*time.Millisecond || got.p99 > 150*time.Millisecond || got.putsPerSecond > 170 {
 		t.Errorf("with hedging: %+v", got)
-	}
-}
-
-// TestHedgingTable prints the table in journal/hedging.md.
-func TestHedgingTable(t *testing.T) {
-	if os.Getenv("COPPICE_TEST_SLOW") == "" {
-		t.Skip("COPPICE_TEST_SLOW is not set")
-	}
-	for _, size := range []int64{64 << 10, 512 << 10, 2 << 20, 8 << 20} {
-		for _, cadence := range []time.Duration{10, 15, 20} {
-			for _, quantile := range []float64{0, 0.9, 0.7, 0.5, 0.4, 0.3, 0.2} {
-				p := pipeline{cadence: cadence * time.Millisecond, size: size}
-				if quantile > 0 {
-					p.hedge = &objstore.HedgeConfig{PutQuantile: quantile, PutBudget: 2.5}
-				}
-				r := p.simulate(t, 10*time.Minute)
-				fmt.Printf("| %d KiB | %v | %.1f | %d | %d | %d | %.0f |\n", size>>10, p.cadence, quantile,
-					r.p50.Milliseconds(), r.p99.Milliseconds(), r.p999.Milliseconds(), r.putsPerSecond)
-			}
-		}
 	}
 }
