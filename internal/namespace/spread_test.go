@@ -36,11 +36,11 @@ func drawJob(rng *rand.Rand) spreadJob {
 	}
 	text := []string{
 		"mkdir %s -p", "mkdir %s -p", "put %s data", "put %s/f data", "put %s/g more -replace", "rm %s", "rm %s/f",
-		"mv %s " + other, "mv %s/f " + other + "/f -replace", "touch %s mtime=7", "quota %s entries=" + fmt.Sprint(200*rng.IntN(8)),
-	}[rng.IntN(11)]
+		"mv %s " + other, "mv %s/f " + other + "/f -replace", "touch %s mtime=7", "guard %s seen=3 -unchanged", "quota %s entries=" + fmt.Sprint(200*rng.IntN(8)),
+	}[rng.IntN(12)]
 	op := optest.Parse(fmt.Sprintf(text, path))
 	change := namespace.Change{From: op.GetMove().GetFrom(), Path: op.GetMove().GetTo() + op.GetPut().GetPath() +
-		op.GetMkdir().GetPath() + op.GetRemove().GetPath() + op.GetUpdate().GetPath()}
+		op.GetMkdir().GetPath() + op.GetRemove().GetPath() + op.GetUpdate().GetPath() + op.GetGuard().GetPath()}
 	return spreadJob{op, change.Scope()}
 }
 

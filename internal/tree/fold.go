@@ -27,7 +27,10 @@ func (f *Folder[V]) Fold(t Tree[V]) (Tree[V], error) {
 		t = t.node.children[0]
 	}
 	if f.Format.due(t) {
-		t = f.tidy(t)
+		if t.node.pile.tidied.Load() == nil {
+			t.node.pile.tidied.CompareAndSwap(nil, f.tidy(t).node)
+		}
+		t = Tree[V]{node: t.node.pile.tidied.Load()}
 	}
 	return f.fold(t)
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/coppicefs/coppice/internal/wire"
 )
@@ -29,6 +30,8 @@ type pile[V any] struct {
 	fresh        Tree[V]  // all dirty
 	ownsChildren bool
 	newcomer     string // the last key that no child had, since a Put follows each Slot
+
+	tidied atomic.Pointer[node[V]] // lets a fold tidy a root once, however often it comes to it
 }
 
 const printSize = 4
