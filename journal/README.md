@@ -32,6 +32,7 @@ Seven hex digits name a commit of this repository, which `git checkout` takes.
 - [benchmark.md](benchmark.md): how the load is offered, and every answer checked
 - [hedging.md](hedging.md): repeated PUTs, and the cadence of commits
 - [parallel-apply.md](parallel-apply.md): one apply loop, or several
+- [huge-directories.md](huge-directories.md): random names, without rewriting every leaf
 - [bare-sessions.md](bare-sessions.md): sessions without HTTP/2
 - [memory.md](memory.md): page faults, and Go's collector
 - [store-client.md](store-client.md): the cost of a request to the store, and the fake store

@@ -20,6 +20,9 @@ at 9e36dea. Nothing is cached, and the next fold is included. Without `-full` th
 | clone the directory | 326 | 3,187 in 4 |
 | delete it | 328 | 3,474 in 4 |
 
+Since [large twigs have prints](huge-directories.md), the first row is 14, 15 and 16,655, and the diff reads 103 blocks (2b9cc9a).
+The create through a committer was not counted again.
+
 Listing the 2 million entries while they were being added to gave one version, and the live heap did not grow.
 A tree made a million deep by moves folds, diffs and restarts. A directory copied into itself doubles
 until its totals would pass 2^62, and further copies are refused as over quota.

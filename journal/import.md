@@ -42,5 +42,15 @@ now reads the rows again.
 We stay with s2 and 64. The bound is 100 bytes, and zstd would pay for room that we do not need with four times
 the processor in every fold. A fanout of 128 saves two nodes only because these directories happen to hold 100
 entries; [reading a window](cold-reads.md) saves those requests anyway, and every create would copy a leaf twice
-the size. Its cost to writes was not measured. Much of an entry is its ETag, in hexadecimal, and its key: longer
-keys, or inline bodies, take more.
+the size. Much of an entry is its ETag, in hexadecimal, and its key: longer keys, or inline bodies, take more.
+
+What the fanout costs writes: `go test ./internal/namespace -run '^$' -bench Writes -benchtime 5x -cpu 1`, with s2, at 3e88744.
+One run each on a busy machine, where a tenth either way is noise. Times are in µs a write.
+
+| fanout | `lab`: apply | fold | rebase | bytes stored | `bigdir`: apply | fold | rebase | bytes stored |
+|---|---|---|---|---|---|---|---|---|
+| 32 | 6.5 | 1.8 | 3.2 | 140 | 4.3 | 2.1 | 1.3 | 120 |
+| **64** | 6.6 | 1.5 | 3.5 | 139 | 4.7 | 2.1 | 1.6 | 118 |
+| 128 | 7.0 | 1.8 | 3.6 | 139 | 8.4 | 2.1 | 2.3 | 120 |
+
+`lab`'s directories are too small to care. In `bigdir` 128 nearly doubles the cost of applying, and 32 gains little.

@@ -25,4 +25,5 @@ its commits, and an open-loop load never lets it catch up.
 
 After these, 180,000 held for 70 s (p99 132 and 55 ms), and 200,000 for 80 s (235 and 161).
 
-**Not tried.** Leaves that stay encoded, with no pointers for the collector to follow. It is the next thing to do.
+**Not tried.** Leaves that stay encoded, with no pointers for the collector to follow. By the time it came up, marking in the background and decoding nodes were
+together about 2% of the committer's CPU in `lab` at 200,000 operations/s, and [a huge directory](huge-directories.md) needed something else.

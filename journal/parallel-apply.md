@@ -22,7 +22,17 @@ concurrent, so the committer may order them as it likes. It sorts them so that a
 directories commute, except for the totals above them, which are added up afterwards. The commit records that order, so followers, rebases
 and old versions replay in parallel too, without sorting. Quotas do not commute: a directory is divided only if it has room for the whole batch.
 
-`Prepare` stays, for what cannot be parted: one huge directory, or moves between distant ones. Together they are about 300 lines.
+Since 19073be the unit is a name, not a directory: a huge directory is divided by ranges of names, each a subtree of its B+tree that is
+edited as a tree of its own and joined up afterwards. `Prepare` stays for what cannot be parted, such as moves between distant directories.
+It once divided paths in a way of its own; it is now `Spread` with jobs that only walk their paths.
+
+**Fewer cache misses.** `go test ./internal/namespace -run '^$' -bench Writes/lab/fanout=64 -benchtime 4x -cpu 1`, four runs each, side by side on a busy machine.
+
+| | commit | apply, µs a write | |
+|---|---|---|---|
+| keys as strings | the parent of 19073be | 6.1–7.3 | |
+| each key's first 8 bytes in the node | c65b454 | 5.4–6.4 | kept |
+| and a small leaf in one allocation | 56c7460 | 5.3–6.0 | dropped: within the noise |
 
 **Wrong guesses.**
 
@@ -31,5 +41,4 @@ and old versions replay in parallel too, without sorting. Quotas do not commute:
 
 **What limits it now.** At 200,000 operations/s about 25 of 32 vCPUs are busy. On the committer, system calls for clients' sockets are 23% of the
 CPU, applying and replaying 17%, and allocation 10%; the load generator takes 41 µs an operation, two fifths of it in system calls. So there is little slack, and
-whatever takes a few cores for a moment shows in the tail; [memory.md](memory.md) tells of the worst of those. In `bigdir` the limit is still the loop, which is busy for
-9.4 s of every 10 at 59,000 creates/s: all of them are in one directory, and nearly every one decodes and copies a leaf of its own.
+whatever takes a few cores for a moment shows in the tail; [memory.md](memory.md) tells of the worst of those. For `bigdir`, see [huge-directories.md](huge-directories.md).
