@@ -7,9 +7,9 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-// pageCodec is protobuf, for the List call alone. The library takes six allocations
-// to decode an entry, which held a listing under a million a second; this takes a
-// few for a whole page. It leaves any entry that is out of the ordinary to the library.
+// pageCodec is protobuf, for the List call alone. It allocates by the page and not by
+// the entry, which takes a fifth off a long listing; so one entry that is kept keeps
+// the text of its page. It leaves any entry that is out of the ordinary to the library.
 type pageCodec struct{}
 
 func (pageCodec) Name() string { return "proto" }

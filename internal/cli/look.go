@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,8 @@ func lsCommand() *cobra.Command {
 	long := cmd.Flags().BoolP("long", "l", false, "show mode, size and time too; a directory's size is all that it holds")
 	recursive := cmd.Flags().BoolP("recursive", "R", false, "list all that is beneath, depth first")
 	return withAt(clientCommand(cmd, func(in *invocation) error {
+		// Never touched, so it takes no memory. Without it the heap is so small that a long listing is mostly collecting.
+		defer runtime.KeepAlive(make([]byte, 64<<20))
 		dir := in.arg(0, "/")
 		for info, err := range in.view.List(in.ctx, dir, client.ListOptions{Recursive: *recursive}) {
 			if errors.Is(err, client.ErrNotDirectory) {
