@@ -66,7 +66,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.IntVar(&f.gcMiB, "gc-rate", gc.DefaultRate>>20, "`MiB` a second that a collection may move, and a check read; each 100 take about a core")
 	flags.Int64Var(&f.cacheMiB, "cache", server.DefaultCache>>20, "`MiB` of blocks and packs to keep in memory")
 	flags.Var(&f.diskCache, "disk-cache", "keep this much of what is read from the store in --data too, such as 20GiB")
-	flags.BoolVar(&f.reserve, "reserve", false, "for the highest rates: take twice --cache plus 5.5 GiB now (default: grow to twice --cache plus 1.5 GiB)")
+	flags.BoolVar(&f.reserve, "reserve", false, "for the highest rates: take twice --cache plus 5.5 GiB now (default: grow to twice --cache plus 1.5 GiB, or to 3.5 GiB if that is more)")
 	flags.DurationVar(&f.node.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
 	flags.DurationVar(&f.node.Commit.FoldEvery, "fold-every", 0, "the time between folds (default 4s)")
 	flags.IntVar(&f.node.Commit.MaxBatch, "max-batch", 0, "the most operations in a commit (default 16384)")
@@ -115,7 +115,8 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 	if f.reserve {
 		heap.Reserve(2*cfg.CacheBytes + 5632<<20)
 	} else {
-		heap.Budget(2*cfg.CacheBytes + 1536<<20)
+		// A smaller cache saves little under load: the fresh packs and the edited blocks are held regardless.
+		heap.Budget(2*max(cfg.CacheBytes, server.DefaultCache) + 1536<<20)
 	}
 	return serve(cmd.Context(), cfg, f.listen, f.httpAddr)
 }
