@@ -2,8 +2,9 @@ package tree
 
 import "slices"
 
-// maxLead is how many twigs a scout is ahead of its cursor: enough to outlast a slow request.
-const maxLead = 40
+// maxLead is how many twigs a scout is ahead of its cursor: enough to
+// outlast a slow request, and no more than a Source should be asked to hold.
+const maxLead = 32
 
 // scout goes ahead of a Cursor, one level above the leaves, and prefetches them.
 // A failure stops it short. The cursor will meet that again, and report it.
@@ -15,15 +16,16 @@ type scout[V any] struct {
 
 // readAhead is called as the cursor enters n, an inner node.
 func (c *Cursor[V]) readAhead(n *node[V], first int) {
-	c.reader.Prefetch(n.children[first:])
-	if n.height > 1 || len(c.path) == 0 {
-		return
-	}
 	s := &c.scout
-	if s.ahead == 0 {
-		s.path = slices.Clone(c.path)
-	} else {
+	switch {
+	case n.height > 1:
+		c.reader.Prefetch(n.children[first:])
+		return
+	case s.ahead > 0:
 		s.ahead--
+	default:
+		c.reader.Prefetch(n.children[first:])
+		s.path = slices.Clone(c.path)
 	}
 	for ; s.ahead < s.lead && s.advance(c.reader); s.ahead++ {
 	}
