@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// manyChanges is the length of tail from which it pays to replay only a part of it.
-	manyChanges = 20_000
+	// manyChanges is the length of tail from which it pays to replay only a part of it: each may be on a cold path.
+	manyChanges = 2_000
 	// maxInterest is how many paths may be followed before the whole tail is simpler.
 	maxInterest = 8
 )
