@@ -305,6 +305,7 @@ type Greeting struct {
 	Servers       []string               `protobuf:"bytes,1,rep,name=servers" json:"servers,omitempty"`    // addresses of all the servers known
 	Draining      bool                   `protobuf:"varint,2,opt,name=draining" json:"draining,omitempty"` // this server is about to stop: send new requests elsewhere
 	Absent        []string               `protobuf:"bytes,3,rep,name=absent" json:"absent,omitempty"`      // those of servers that are not running just now
+	Spared        []string               `protobuf:"bytes,4,rep,name=spared" json:"spared,omitempty"`      // those that run, and have enough to do without clients: try them last
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +357,13 @@ func (x *Greeting) GetDraining() bool {
 func (x *Greeting) GetAbsent() []string {
 	if x != nil {
 		return x.Absent
+	}
+	return nil
+}
+
+func (x *Greeting) GetSpared() []string {
+	if x != nil {
+		return x.Spared
 	}
 	return nil
 }
@@ -1776,11 +1784,12 @@ const file_api_tree_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x03(\v2\x11.coppice.ResponseR\tresponses\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
 	"\bgreeting\x18\x03 \x01(\v2\x11.coppice.GreetingR\bgreeting\x12\x17\n" +
-	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\"X\n" +
+	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\"p\n" +
 	"\bGreeting\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\tR\aservers\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x16\n" +
-	"\x06absent\x18\x03 \x03(\tR\x06absent\"\xd2\x01\n" +
+	"\x06absent\x18\x03 \x03(\tR\x06absent\x12\x16\n" +
+	"\x06spared\x18\x04 \x03(\tR\x06spared\"\xd2\x01\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorH\x00R\x05error\x12,\n" +

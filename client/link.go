@@ -20,6 +20,8 @@ const (
 	maxServers        = 1024
 	// settleFor delays a move to a new server: a short-lived client need not make it, and the others not all at once.
 	settleFor = 3 * time.Second
+	// sparedWithin is shorter: a server that has just become the committer may be falling behind.
+	sparedWithin = time.Second
 )
 
 // link keeps one session with one server, for a Client and its forks.
@@ -176,14 +178,20 @@ func (l *link) after(address string) string {
 // learn takes in the servers of a greeting, shuffled so that the clients of a server that
 // fails do not all go to the same other. Those that are not running are tried last.
 //
-// It also moves to a server that is new, or back, with the chance that evens out the load.
+// It also moves to a server that is new, or back, with the chance that evens out the load,
+// and away from one that is to be spared.
 func (l *link) learn(s *session, g *api.Greeting) {
 	if l.config.NoDiscovery {
 		return
 	}
 	named := slices.Clone(g.Servers)
 	shuffle(named)
-	running := slices.DeleteFunc(slices.Clone(named), func(address string) bool { return slices.Contains(g.Absent, address) })
+	running := slices.DeleteFunc(slices.Clone(named), func(address string) bool {
+		return slices.Contains(g.Absent, address) || slices.Contains(g.Spared, address)
+	})
+	if slices.Contains(g.Spared, s.address) {
+		time.AfterFunc(rand.N(sparedWithin), s.shun)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	before := l.running

@@ -12,7 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/outbox"
 )
 
-// Writes that come faster than they can be sent one by one gather for forwardGap, which is little
+// Writes that come faster than they can be sent one by one gather for forwardGap or more, which is little
 // beside their wait for a commit. After a frame of fullFrame writes there is no more to gain.
 const (
 	forwardGap = 2 * time.Millisecond
@@ -70,7 +70,7 @@ func (p *Peers) runForwarder(ctx context.Context, committer PeerClient) error {
 		_ = f.out.Drain(ctx, func(frame []*commit.Request) error {
 			err := stream.Send(&Forwarded{Requests: frame})
 			if len(frame) > 1 && len(frame) < fullFrame {
-				time.Sleep(forwardGap)
+				time.Sleep(max(forwardGap, p.cfg.Roster.Gap()))
 			}
 			return err
 		})

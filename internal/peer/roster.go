@@ -14,8 +14,11 @@ const (
 	attendEvery = time.Second
 	absentAfter = 4 * attendEvery
 	maxServers  = 1024
-	// feedFanout is how many servers outside the register each server feeds.
-	feedFanout = 4
+	// See Roster.Gap.
+	minGap, gapPerServer, maxGap = time.Millisecond, 200 * time.Microsecond, 10 * time.Millisecond
+	// feedFanout is how many servers outside the register each server feeds. A fold comes
+	// as a burst of tens of megabytes, and all else that a relay sends waits behind its copies.
+	feedFanout = 2
 )
 
 // Roster is the servers that are running, members or not. The leader hears from each
@@ -25,6 +28,7 @@ type Roster struct {
 
 	mu      sync.Mutex
 	heard   map[string]time.Time
+	leader  string        // as of the last report
 	changed chan struct{} // closed, and replaced, when list changes
 }
 
@@ -36,8 +40,14 @@ func NewRoster(servers []string) *Roster {
 	return r
 }
 
-// Servers returns their addresses, in order. The pointer changes only when they do.
+// Servers returns their addresses, in order. The pointer changes only when they do, or their leader does.
 func (r *Roster) Servers() *[]string { return r.list.Load() }
+
+// Gap is the least time between one server's messages of a kind to the leader, under
+// load. It grows with the cluster, so that what the leader has to answer does not.
+func (r *Roster) Gap() time.Duration {
+	return min(max(time.Duration(len(*r.Servers()))*gapPerServer, minGap), maxGap)
+}
 
 func (r *Roster) changes() <-chan struct{} {
 	r.mu.Lock()
@@ -67,6 +77,16 @@ func (r *Roster) hear(a *Attendance) {
 	r.publish()
 }
 
+// ledBy counts a new leader as a change, since clients are told who commits.
+func (r *Roster) ledBy(leader string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if leader != r.leader {
+		r.leader = leader
+		r.list.Store(new(*r.Servers()))
+	}
+}
+
 func (r *Roster) publish() {
 	if list := slices.Sorted(maps.Keys(r.heard)); !slices.Equal(list, *r.Servers()) {
 		r.list.Store(&list)
@@ -81,7 +101,7 @@ func (p *Peers) Attend(ctx context.Context) {
 	defer cancel()
 	report := &Attendance{Address: p.cfg.Self, Serving: p.cfg.Serving()}
 	view, _ := p.cfg.Register.Watch()
-	if view.Leader == p.cfg.Self {
+	if p.cfg.Roster.ledBy(view.Leader); view.Leader == p.cfg.Self {
 		p.cfg.Roster.hear(report)
 	} else if conn := p.conn(view.Leader); conn != nil {
 		if reply, err := NewPeerClient(conn).Attend(ctx, report); err == nil {

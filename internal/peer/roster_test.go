@@ -20,8 +20,8 @@ func TestPacksReachEveryServerAndTheLeaderFeedsOnlyMembers(t *testing.T) {
 			fed[feeder(s, leader, members, servers)]++
 		}
 		for at, hops := s, 0; at != leader; at, hops = feeder(at, leader, members, servers), hops+1 {
-			if hops == 3 {
-				t.Fatalf("%s is over three hops from the leader", s)
+			if hops == 5 {
+				t.Fatalf("%s is over five hops from the leader", s)
 			}
 		}
 	}

@@ -77,7 +77,7 @@ func (r *Replica) runBarrier(ctx context.Context) {
 		start := time.Now()
 		r.round(ctx, readers)
 		if usual += (float64(len(readers)) - usual) / 32; usual >= crowd {
-			time.Sleep(roundGap - time.Since(start))
+			time.Sleep(r.RoundGap() - time.Since(start))
 		}
 	}
 }

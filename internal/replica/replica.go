@@ -31,6 +31,9 @@ const (
 
 // Replica is one server's copy of the tree.
 type Replica struct {
+	// RoundGap spaces quorum rounds under load. It may be replaced before Run.
+	RoundGap func() time.Duration
+
 	log      chain.Log
 	register register.Register
 	logger   *slog.Logger
@@ -48,7 +51,8 @@ type Replica struct {
 // New returns a Replica that holds nothing until it is Run.
 func New(log chain.Log, reg register.Register, logger *slog.Logger) *Replica {
 	return &Replica{
-		log: log, register: reg, logger: logger,
+		RoundGap: func() time.Duration { return roundGap },
+		log:      log, register: reg, logger: logger,
 		wake: make(chan struct{}, 1), changed: make(chan struct{}),
 		barrier: barrier{wake: make(chan struct{}, 1)},
 		shelf:   shelf{builders: make(chan struct{}, maxBuilders)},

@@ -129,3 +129,22 @@ func TestAServerJoinsAndLeavesUnderLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestClientsLeaveTheCommitterOfALargeCluster(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3)
+	cr := startCrowd(t, c, 80) // the chance that a member has none of them is 1 in 100 trillion
+	cr.turn()
+	for range 3 {
+		c.AddFollower()
+	}
+	spared := func(s *api.ServerStatus) bool { return !s.GetCommitting() || s.GetCounters()["sessions"] == 0 }
+	first := c.Committer()
+	c.Await(first, spared)
+	cr.turn()
+
+	c.Kill(first)
+	c.Restart(first)
+	cr.turn()
+	c.Await(c.Committer(), spared)
+}

@@ -188,6 +188,7 @@ func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk obj
 		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2, FreshBytes: cmp.Or(cfg.FreshBytes, freshBytes),
 	})
 	t.replica = replica.New(t.log, cfg.Register, cfg.Logger)
+	t.replica.RoundGap = s.roster.Gap
 	t.committer = commit.New(commit.Config{
 		Options: cfg.Commit, Log: t.log, Register: cfg.Register, Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,
 	})
@@ -209,12 +210,6 @@ func (s *Server) memberList() []string { return *s.members.Load() }
 // serverList returns the members, running or not, and the other servers that are.
 func (s *Server) serverList() []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.memberList(), *s.roster.Servers()))))
-}
-
-func (s *Server) greeting() *api.Greeting {
-	running := *s.roster.Servers()
-	absent := slices.DeleteFunc(slices.Clone(s.memberList()), func(member string) bool { return slices.Contains(running, member) })
-	return &api.Greeting{Servers: slices.Concat(running, absent), Absent: absent, Draining: s.draining.Err() != nil}
 }
 
 func (s *Server) trackMembers(ctx context.Context) {
