@@ -2,6 +2,7 @@ package chain
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -118,8 +119,8 @@ type Packer struct {
 }
 
 const (
-	// parallelPuts is how many packs a Packer has on their way to the store.
-	parallelPuts = 16
+	// A Packer has so many packs on their way to the store for each lane that it may use, and in all.
+	lanePuts, maxPuts = 4, 16
 	// laneChanges is how many changes make another core worth the two packs that it adds to a fold.
 	laneChanges = 50_000
 	maxLanes    = 6
@@ -127,11 +128,15 @@ const (
 	tidyPatience = 2 * time.Second
 )
 
+// spareLanes is how many cores a fold may take. On a small machine a fold
+// at full speed, with the sending of its packs, holds up every commit.
+func spareLanes() int { return min(max((runtime.GOMAXPROCS(0)-2)*3/5, 1), maxLanes) }
+
 // NewPacker returns a Packer whose packs are named after t.
 func (l Log) NewPacker(ctx context.Context, t block.Ticket) *Packer {
 	p := &Packer{ticket: t, depot: l.Depot, source: l.Depot.Scan(ctx, scanPatience)}
 	p.puts, ctx = errgroup.WithContext(ctx)
-	p.puts.SetLimit(parallelPuts)
+	p.puts.SetLimit(min(lanePuts*spareLanes(), maxPuts))
 	var mu sync.Mutex
 	p.emit = func(id block.PackID, pack []byte) {
 		mu.Lock()
@@ -172,7 +177,7 @@ func (p *Packer) foldTree(ctx context.Context, s *State) (namespace.Entry, error
 		changes += len(c.Changes)
 	}
 	lanes := []*namespace.Folder{p.Folder}
-	for len(lanes) < min(maxLanes, changes/laneChanges) {
+	for len(lanes) < min(spareLanes(), changes/laneChanges) {
 		lanes = append(lanes, p.newFolder())
 	}
 	ctx, cancel := context.WithTimeout(ctx, tidyPatience)
