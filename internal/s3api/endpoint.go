@@ -68,8 +68,11 @@ func Serve(ctx context.Context, config Config) error {
 	if config.Ready != nil {
 		config.Ready(listener.Addr().String())
 	}
+	app := appOf(server)
+	// Or a form of any size is spooled to disk before its signature is looked at.
+	app.Server().DisablePreParseMultipartForm = true
 	failed := make(chan error, 1)
-	go func() { failed <- appOf(server).Listener(listener, fiber.ListenConfig{DisableStartupMessage: true}) }()
+	go func() { failed <- app.Listener(listener, fiber.ListenConfig{DisableStartupMessage: true}) }()
 	select {
 	case err := <-failed:
 		return err
