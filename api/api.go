@@ -20,6 +20,7 @@ const (
 	MaxOps      = 10_000   // operations in a Write, or paths in a Stat
 	MaxWrite    = 4 << 20  // encoded bytes in a Write
 	MaxFrame    = 64 << 20 // encoded bytes in a gRPC message
+	MaxElements = 1 << 20  // nested messages, and items of lists and maps, in one from a client; more end its call
 	MaxInFlight = 4096     // Slots of the unanswered requests in a session; the server reads no more meanwhile
 	MaxLease    = 7 * 24 * time.Hour
 	ClientSize  = 16 // bytes in Write.client
@@ -28,6 +29,13 @@ const (
 // Slots returns how much of MaxInFlight a request of this encoded size takes,
 // so that a session holds 8 MiB of requests at most.
 func Slots(size int) int { return min(1+size/(2<<10), MaxInFlight) }
+
+// SlotsFor is Slots, but for a Stat, which is small beside its answer. That takes one
+// for each path, up to the number from which the limit on an answer's size can bind.
+func SlotsFor(req *Request, size int) int {
+	const mostForPaths = 256
+	return max(Slots(size), min(len(req.GetStat().GetPaths()), mostForPaths))
+}
 
 // MaxPace is the most that a server may ask for in Responses.pace_ms.
 const MaxPace = 30 * time.Millisecond

@@ -157,7 +157,7 @@ func (s *session) fill(frame []byte) (_ []byte, rest time.Duration, due bool) {
 	n := 0
 	for ; n < len(s.queue) && len(frame) < frameTarget; n++ {
 		c := s.queue[n]
-		slots := api.Slots(len(c.encoded))
+		slots := api.SlotsFor(&c.request, len(c.encoded))
 		if s.slots+slots > api.MaxInFlight {
 			break // the server would stop reading, pings too, and seem dead
 		}

@@ -55,9 +55,16 @@ func (g *Gate) ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{grpc.InTapHandle(g.tap), grpc.ChainUnaryInterceptor(g.unary), grpc.ChainStreamInterceptor(g.Stream)}
 }
 
-// tap turns a stranger away on its headers. An interceptor alone would let it send 64 MiB for each call first.
+// tap turns a stranger, or a token that has ended, away on its headers. An
+// interceptor alone would let it send 64 MiB for each call first.
 func (g *Gate) tap(ctx context.Context, info *tap.Info) (context.Context, error) {
-	if _, denial := g.identify(ctx, info.FullMethodName); denial != nil {
+	id, denial := g.identify(ctx, info.FullMethodName)
+	if denial == nil && id != keyHolder {
+		hurried, cancel := context.WithCancel(ctx)
+		cancel() // the whole connection waits for a tap, so what is not in memory is left to admit
+		_, denial = g.livePass(hurried, id)
+	}
+	if denial.GetCode() == api.Code_DENIED {
 		return ctx, status.Error(codes.PermissionDenied, denial.GetDetail())
 	}
 	return ctx, nil
@@ -114,10 +121,7 @@ func (g *Gate) admit(ctx context.Context, method string, req any) (*Pass, *api.E
 		ctx, cancel = context.WithTimeout(ctx, diagnosticPatience)
 		defer cancel()
 	}
-	p, err := g.pass(ctx, id)
-	if err == nil {
-		err = p.live(ctx)
-	}
+	p, err := g.livePass(ctx, id)
 	switch {
 	case err == nil:
 		return p, p.call(method, req)
@@ -125,6 +129,14 @@ func (g *Gate) admit(ctx context.Context, method string, req any) (*Pass, *api.E
 		return new(Pass), nil // the token is genuine, and nothing here can say more
 	}
 	return nil, err
+}
+
+func (g *Gate) livePass(ctx context.Context, id string) (*Pass, *api.Error) {
+	p, err := g.pass(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return p, p.live(ctx)
 }
 
 var errNoSuchToken = api.Errorf(api.Code_DENIED, "", "that is not a token of this tree")

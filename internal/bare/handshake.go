@@ -55,6 +55,7 @@ type Server struct {
 	credentials.TransportCredentials
 	Life   context.Context // ends every stream
 	Limit  int
+	Check  func(encoded []byte, m any) error // if set, it sees each message before that is decoded
 	Handle func(grpc.ServerStream) error
 }
 
@@ -87,7 +88,7 @@ func (b Server) serve(s *Stream) {
 	}
 	ctx, cancel := context.WithCancel(metadata.NewIncomingContext(s.ctx, metadata.Pairs("authorization", string(authorization))))
 	defer cancel()
-	s.ctx = ctx
+	s.ctx, s.check = ctx, b.Check
 	if _, err := io.WriteString(s.conn, preface); err != nil {
 		return
 	}

@@ -46,6 +46,7 @@ type Stream struct {
 	in    *bufio.Reader
 	out   []byte
 	limit int
+	check func([]byte, any) error // may be nil
 }
 
 func newStream(ctx context.Context, conn net.Conn, limit int) *Stream {
@@ -75,6 +76,11 @@ func (s *Stream) RecvMsg(m any) error {
 	case err != nil:
 		return err
 	case kind == message:
+		if s.check != nil {
+			if err := s.check(body, m); err != nil {
+				return status.Error(codes.ResourceExhausted, err.Error())
+			}
+		}
 		return proto.Unmarshal(body, m.(proto.Message))
 	case kind == ending:
 		var st spb.Status

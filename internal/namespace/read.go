@@ -73,8 +73,16 @@ type Difference struct {
 	Before, After *Entry
 }
 
+// Pulse reports whether d is no difference, but only a sign that Diff is still looking.
+func (d Difference) Pulse() bool { return d.Path == "" }
+
+// pulseEvery is how many entries Diff compares between pulses. Clones can make
+// two trees of a few blocks, all in memory, that take for ever to be found alike.
+const pulseEvery = 1 << 18
+
 // Diff yields how after differs from before, two entries at path, either of
 // which may be nil. It does not enter a directory that only one side has.
+// Now and then it yields a Pulse, so that its caller can stop it.
 func (r Reader) Diff(path string, before, after *Entry) iter.Seq2[Difference, error] {
 	type openPair struct {
 		differ *tree.Differ[*Entry]
@@ -82,12 +90,16 @@ func (r Reader) Diff(path string, before, after *Entry) iter.Seq2[Difference, er
 	}
 	return func(yield func(Difference, error) bool) {
 		var open []openPair
-		at := []byte(path)
+		at, compared := []byte(path), 0
 		visit := func(a, b *Entry) bool {
 			if a != nil && b != nil && a.IsDir() && b.IsDir() {
 				open = append(open, openPair{r.Reader.Diff(a.Children, b.Children), len(at)})
 			}
-			return alike(a, b) || yield(Difference{string(at), a, b}, nil)
+			if !alike(a, b) {
+				return yield(Difference{string(at), a, b}, nil)
+			}
+			compared++
+			return compared%pulseEvery != 0 || yield(Difference{}, nil)
 		}
 		for more := visit(before, after); more && len(open) > 0; {
 			top := open[len(open)-1]

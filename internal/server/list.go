@@ -151,11 +151,14 @@ func diff(r namespace.Reader, from, to *chain.Version, path string, stream api.T
 		if err != nil {
 			return err
 		}
-		if size >= pageBytes {
+		if size >= pageBytes || d.Pulse() { // even an empty page finds out that its caller has gone, or its token
 			if err := stream.Send(page); err != nil {
 				return err
 			}
 			page.Differences, size = nil, 0
+		}
+		if d.Pulse() {
+			continue
 		}
 		page.Differences = append(page.Differences, &api.Difference{Path: d.Path, Before: describe(d.Path, d.Before), After: describe(d.Path, d.After)})
 		size += entryBytes(d.Path, d.Before) + entryBytes(d.Path, d.After)

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/coppicefs/coppice/api"
@@ -68,6 +70,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	n.grpc = grpc.NewServer(append(n.entrance(cfg.Config),
 		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window), grpc.MaxRecvMsgSize(api.MaxFrame),
 		grpc.MaxConcurrentStreams(4096), grpc.WaitForHandlers(true),
+		grpc.ForceServerCodecV2(countingCodec{encoding.GetCodecV2(proto.Name)}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
 	)...)
@@ -117,7 +120,7 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 	life, end := context.WithCancel(context.Background())
 	n.endBare = end
 	return append(options, grpc.Creds(bare.Server{
-		TransportCredentials: cfg.Keys.ServerCredentials(host), Life: life, Limit: api.MaxFrame, Handle: handle,
+		TransportCredentials: cfg.Keys.ServerCredentials(host), Life: life, Limit: api.MaxFrame, Check: checkElements, Handle: handle,
 	}))
 }
 

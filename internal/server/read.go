@@ -19,6 +19,10 @@ const (
 	readPatience = 20 * time.Second
 	// quickPaths is the most paths that a Stat looks up while other readers wait behind it.
 	quickPaths = 16
+	// maxStats bounds the memory of a Stat's answer. One that overran a frame would end the session for all who share it.
+	maxStats = api.MaxFrame / 2
+	// attrOverhead is about what an attribute takes in a map, beside its bytes.
+	attrOverhead = 96
 )
 
 // view is what a read looks at.
@@ -103,6 +107,7 @@ func (c *call) stat(req *api.Stat) {
 		if v.mayWait && len(paths) > 1 {
 			v.Version = &chain.Version{Number: v.Number, Root: c.session.tree.log.Warm(v.Source, v.Version.Root, validPaths(paths))}
 		}
+		size := 0
 		for i, path := range paths {
 			found, refusal, err := find(v.Reader, v.Version, path)
 			if err != nil {
@@ -112,11 +117,14 @@ func (c *call) stat(req *api.Stat) {
 			if refusal == nil {
 				stats.Found[i].Entry = describe(path, found.Entry)
 			}
+			if len(paths) > quickPaths {
+				size += proto.Size(stats.Found[i]) + attrOverhead*len(stats.Found[i].GetEntry().GetAttrs())
+			}
+			if size > maxStats {
+				return api.Errorf(api.Code_INVALID, "", "the answer is too large: ask for fewer paths at a time")
+			}
 		}
 		c.session.pass.Screen(paths, stats)
-		if len(paths) > quickPaths && proto.Size(stats) > api.MaxFrame/2 { // it would end the session for all who share it
-			return api.Errorf(api.Code_INVALID, "", "the answer is too large: ask for fewer paths at a time")
-		}
 		c.response.Response = &api.Response_Stats{Stats: stats}
 		return nil
 	})

@@ -115,7 +115,7 @@ func (se *session) receive(stream api.Tree_SessionServer) error {
 		se.server.pacer.requests.Add(int64(len(frame.GetRequests())))
 		for _, req := range frame.GetRequests() {
 			size := proto.Size(req)
-			c := &call{session: se, slots: int64(api.Slots(size)), began: metrics.Sample()}
+			c := &call{session: se, slots: int64(api.SlotsFor(req, size)), began: metrics.Sample()}
 			c.response.Id = req.GetId()
 			if !se.slots.TryAcquire(c.slots) {
 				if err := se.slots.Acquire(se.ctx, c.slots); err != nil {
