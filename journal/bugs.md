@@ -88,3 +88,15 @@ The tests for 268372 and 224779 fail without their fixes. They stage the likely 
 | A script expected "unavailable" of a write that ran out of time. A stall of 20 ms in its last attempt makes that "unknown". | It asks that of a read, and of a write with no server. |
 | The race detector crashed in a bubble, and CI ran the package again. Go 1.26 fires a bubble's timers in one context of the detector, from any thread. Sixteen goroutines that only read due timers crashed it in 4 of 100 runs on 8 threads, and in none of 100 on one. | Packages with bubbles get one thread under `-race`. Nothing is run again. |
 | `FuzzKeys` failed once, and saved no input. Its output was not kept. But Go 1.26 can take the end of `-fuzztime` for a failure, "context deadline exceeded", and saves no input then: an empty target did so in 1 of 150 runs. | None. `go test` without `-fuzz` never runs that code. |
+
+## Found by attacking a cluster
+
+Each took one request. Memory is a server's peak resident size under `coppice dev --tls`, from about 50 MB, at f67b414 and then with the fixes.
+
+| what happened | the fix | test |
+|---|---|---|
+| The S3 endpoint's HTTP library spooled a `multipart/form-data` body of any size to disk, before any check. A stranger could fill the disk. | It leaves forms unparsed (80035da). | `s3api.TestAStrangersFormIsRefusedUnread` |
+| A frame of 62 MiB of empty operations took 3.2 GB to decode. | Large messages have their elements counted first: 0.18 GB (684abf5). | `access.TestAFrameOfEmptyElementsIsNotDecoded` |
+| A revoked token could do the same, since only its secret was checked before its message was read: 3.8 GB. | The check on the headers includes expiry and revocation, as far as memory knows them. | `access.TestAnEndedTokenIsRefusedBeforeItSends` |
+| Three stats of 10,000 paths, each a file with 1,300 attributes, took 4.4 GB before they were refused as too large. | An answer is measured as it grows, and a stat takes a session's slots by its paths: 0.17 GB. | `access.TestAStatIsBoundedByTheMemoryOfItsAnswer` |
+| A diff of two like directories, each cloned into itself 45 times, sent nothing and waited for nothing. So it kept a core for good, after its caller had gone and its token was revoked. | It sends an empty page now and then, which fails once either has happened. | `access.TestADiffThatFindsNothingEndsWithItsToken` |
