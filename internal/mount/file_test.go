@@ -171,6 +171,36 @@ func TestAWriteTakesTheSetIDBitsOff(t *testing.T) {
 	}
 }
 
+func TestAWriteThatFailsLateIsReportedAndNotLost(t *testing.T) {
+	r := newRig(t)
+	m, text := r.mount(Config{}), noise(2*leastLate)
+	file, err := os.OpenFile(m.at("f"), os.O_CREATE|os.O_WRONLY, 0o644)
+	r.ok(err)
+	defer file.Close()
+	_, err = file.WriteString(text[:leastLate])
+	r.ok(errors.Join(err, file.Sync()))
+
+	n := m.fs.nodes.beingWritten()[0]
+	swap := func(disk *os.File) *os.File {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		disk, n.spool.file = n.spool.file, disk
+		return disk
+	}
+	full, err := os.OpenFile("/dev/full", os.O_RDWR, 0)
+	r.ok(err)
+	defer full.Close()
+	roomy := swap(full)
+	_, err = file.WriteString(text[leastLate:])
+	r.ok(err)
+	_, err = file.WriteString("more")
+	r.fails(err, syscall.ENOSPC)
+	r.fails(file.Sync(), syscall.ENOSPC)
+	swap(roomy)
+	r.ok(file.Close())
+	r.holds("/f", text)
+}
+
 func TestWhatWasJustWrittenIsReadWithoutTheStore(t *testing.T) {
 	r := newRig(t)
 	m, text := r.mount(Config{}), noise(1<<20)

@@ -21,16 +21,20 @@ type spool struct {
 	frontier int64 // where the last of a run of sequential writes ended
 	memory   []byte
 	file     *os.File
+	late     *lateWrite // the last write, unless it is known to be in the file
 }
 
 func (s *spool) large() bool { return s != nil && s.size > api.MaxInline }
 
 // ReadAt implements io.ReaderAt.
 func (s *spool) ReadAt(p []byte, offset int64) (int, error) {
-	if s.file != nil {
-		return s.file.ReadAt(p, offset)
+	if s.file == nil {
+		return bytes.NewReader(s.memory).ReadAt(p, offset)
 	}
-	return bytes.NewReader(s.memory).ReadAt(p, offset)
+	if err := s.settle(); err != nil {
+		return 0, err
+	}
+	return s.file.ReadAt(p, offset)
 }
 
 func (s *spool) writeAt(p []byte, offset int64) error {
@@ -38,10 +42,15 @@ func (s *spool) writeAt(p []byte, offset int64) error {
 	if err := s.makeRoom(end); err != nil {
 		return err
 	}
-	if s.file == nil {
+	switch {
+	case s.file == nil:
 		copy(s.memory[offset:], p)
-	} else if _, err := s.file.WriteAt(p, offset); err != nil {
-		return errors.Join(err, s.file.Truncate(s.size))
+	case len(p) >= leastLate:
+		s.late = writeLate(s.file, p, offset)
+	default:
+		if _, err := s.file.WriteAt(p, offset); err != nil {
+			return errors.Join(err, s.file.Truncate(s.size))
+		}
 	}
 	s.size = max(s.size, end)
 	return nil
@@ -60,9 +69,12 @@ func (s *spool) truncate(size int64) error {
 	return nil
 }
 
+// makeRoom readies the spool for a change that reaches as far as size.
 func (s *spool) makeRoom(size int64) error {
 	switch {
-	case s.file != nil || size <= s.size:
+	case s.file != nil:
+		return s.settle()
+	case size <= s.size:
 		return nil
 	case size <= api.MaxInline:
 		s.memory = append(s.memory, make([]byte, size-s.size)...)

@@ -53,7 +53,7 @@ func (f *fileSystem) newUpload() *upload {
 
 // uploadAhead sends the chunks that a sequential write has just completed.
 func (f *fileSystem) uploadAhead(n *node, offset, end int64) {
-	if offset/chunkSize == end/chunkSize || f.nodes.stateOf(n).gone == errUnlinked {
+	if offset/chunkSize == end/chunkSize || f.nodes.stateOf(n).gone == errUnlinked || n.spool.settle() != nil {
 		return
 	}
 	for i := offset / chunkSize; i < end/chunkSize; i++ {
@@ -63,6 +63,9 @@ func (f *fileSystem) uploadAhead(n *node, offset, end int64) {
 
 // uploadAll returns once the whole spool is in the store.
 func (f *fileSystem) uploadAll(n *node) (*client.Ticket, []*client.Chunk, error) {
+	if err := n.spool.settle(); err != nil {
+		return nil, nil, err
+	}
 	chunks := make([]*client.Chunk, (n.spool.size+chunkSize-1)/chunkSize)
 	for i := range chunks {
 		f.send(n, int64(i))
@@ -78,7 +81,7 @@ func (f *fileSystem) uploadAll(n *node) (*client.Ticket, []*client.Chunk, error)
 	return ticket, chunks, err
 }
 
-// send starts on the i-th chunk, unless that has been done.
+// send starts on the i-th chunk, unless that has been done. The spool must be settled.
 func (f *fileSystem) send(n *node, i int64) {
 	if n.upload == nil {
 		n.upload = f.newUpload()
