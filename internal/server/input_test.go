@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
@@ -78,7 +79,7 @@ func invalidRequests(version uint64, bucket string) []*api.Request {
 
 func TestBadInputIsRefusedAndSparesItsNeighbours(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.Start(t, 3, foldNever)
+	cluster := servertest.Start(t, 3, foldNever, func(_ int, cfg *server.NodeConfig) { cfg.Tick = time.Second }) // it does not retry, so no election may come between
 	c, attrs := cluster.Client(), &api.Metadata{Attrs: map[string][]byte{"a": make([]byte, api.MaxAttrs-1)}}
 	version, err := c.Apply(t.Context(),
 		putOp(&api.Put{Path: "/file", Content: &api.Put_Data{Data: make([]byte, api.MaxInline)}}),

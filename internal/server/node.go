@@ -51,7 +51,8 @@ type NodeConfig struct {
 	Config        // but for Register
 	Dir    string // of the register's record
 	Disk   register.Disk
-	Follow bool // serve without being a member of the register
+	Tick   time.Duration // the unit of the register's timeouts; zero for its default
+	Follow bool          // serve without being a member of the register
 }
 
 // Node is a Server on a listener.
@@ -75,14 +76,14 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
 	)...)
 	if cfg.Follow {
-		remote := register.NewRemote(register.RemoteConfig{Peers: cfg.Peers, Dial: cfg.Dial})
+		remote := register.NewRemote(register.RemoteConfig{Peers: cfg.Peers, Dial: cfg.Dial, Tick: cfg.Tick})
 		cfg.Register, n.runRegister = remote, func(ctx context.Context) error {
 			<-ctx.Done()
 			return remote.Close()
 		}
 	} else {
 		member, err := register.Open(register.Config{
-			Dir: cfg.Dir, Disk: cfg.Disk, Address: cfg.Address, Peers: cfg.Peers, Dial: cfg.Dial, Logger: cfg.Logger,
+			Dir: cfg.Dir, Disk: cfg.Disk, Address: cfg.Address, Peers: cfg.Peers, Dial: cfg.Dial, Logger: cfg.Logger, Tick: cfg.Tick,
 		})
 		if err != nil {
 			return nil, err

@@ -19,6 +19,8 @@ import (
 
 const (
 	sampleWithin = 900 * time.Millisecond
+	// endWithin is for the first and the last sample. What those miss is never counted.
+	endWithin = 10 * time.Second
 	// bodyClass starts the keys of uploaded bodies. All else counts as metadata, small bodies included.
 	bodyClass = "data"
 )
@@ -77,12 +79,13 @@ func (g *gauges) watch(ctx context.Context, s load.Schedule) {
 		return
 	}
 	g.first = g.readMeters(ctx)
-	for due := s.From(); due.Before(s.End()) && load.Sleep(ctx, time.Until(due)); due = due.Add(time.Second) {
-		g.sample(ctx)
+	g.sample(ctx, endWithin)
+	for due := s.From().Add(time.Second); due.Before(s.End()) && load.Sleep(ctx, time.Until(due)); due = due.Add(time.Second) {
+		g.sample(ctx, sampleWithin)
 	}
 	load.Sleep(ctx, time.Until(s.End()))
 	g.last = g.readMeters(ctx)
-	g.sample(ctx)
+	g.sample(ctx, endWithin)
 }
 
 func (g *gauges) readMeters(ctx context.Context) (m meters) {
@@ -94,7 +97,7 @@ func (g *gauges) readMeters(ctx context.Context) (m meters) {
 		m.storeCPU = g.target.cluster.Store().CPU()
 	}
 	if g.target.store != nil {
-		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		ctx, cancel := context.WithTimeout(ctx, endWithin)
 		defer cancel()
 		if stats, err := g.target.store.Stats(ctx); err == nil {
 			m.store = &stats
@@ -104,8 +107,8 @@ func (g *gauges) readMeters(ctx context.Context) (m meters) {
 }
 
 // sample skips whatever does not answer in time. Its counts show up in a later one.
-func (g *gauges) sample(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, sampleWithin)
+func (g *gauges) sample(ctx context.Context, within time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	var asking sync.WaitGroup
 	for _, s := range g.servers {

@@ -18,6 +18,10 @@ import (
 	"github.com/coppicefs/coppice/internal/server"
 )
 
+// tick makes a leader outlast a stall of 2 s, or a busy machine would hold elections that no test asked for.
+// One that is killed is replaced without any timeout.
+const tick = 120 * time.Millisecond
+
 // Cluster is a running store and its servers. It stops when the test ends.
 type Cluster struct {
 	Addresses []string
@@ -67,7 +71,7 @@ func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *C
 	}
 	for i, l := range listeners {
 		s3 := fakestoretest.Open(t, c.Store.Config)
-		cfg := server.NodeConfig{Dir: t.TempDir(), Config: server.Config{
+		cfg := server.NodeConfig{Dir: t.TempDir(), Tick: tick, Config: server.Config{
 			Address: c.Addresses[i], Peers: c.Addresses, Dial: server.Dialer(), Store: s3, Signer: s3, CacheBytes: 256 << 20,
 			Owns: func(bucket, _ string) bool { return bucket == c.Store.Config.Bucket },
 		}}
