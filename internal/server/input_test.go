@@ -79,7 +79,7 @@ func invalidRequests(version uint64, bucket string) []*api.Request {
 
 func TestBadInputIsRefusedAndSparesItsNeighbours(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.Start(t, 3, foldNever, func(_ int, cfg *server.NodeConfig) { cfg.Tick = time.Second }) // it does not retry, so no election may come between
+	cluster := servertest.Start(t, 3, foldNever, func(_ int, cfg *server.NodeConfig) { cfg.Tick = time.Second }) // it repeats no failed write, so no election may come between
 	c, attrs := cluster.Client(), &api.Metadata{Attrs: map[string][]byte{"a": make([]byte, api.MaxAttrs-1)}}
 	version, err := c.Apply(t.Context(),
 		putOp(&api.Put{Path: "/file", Content: &api.Put_Data{Data: make([]byte, api.MaxInline)}}),
@@ -89,7 +89,14 @@ func TestBadInputIsRefusedAndSparesItsNeighbours(t *testing.T) {
 	s.write(committest.Write("put /good"))
 
 	check := func(want api.Code, req *api.Request) {
-		got := s.ask(writingOps(optest.Ops("put /good -replace")...), req, stating("/good"))
+		ask := func() []*api.Response {
+			return s.ask(writingOps(optest.Ops("put /good -replace")...), req, stating("/good"))
+		}
+		got := ask()
+		// A read gives up if the machine stalls for 2 s. If the request is to blame, it does so again.
+		if codeOf(got[0]) == api.Code_OK && (codeOf(got[2]) == api.Code_UNAVAILABLE || got[1].GetError().GetCode() == api.Code_UNAVAILABLE) {
+			got = ask()
+		}
 		if codeOf(got[0]) != api.Code_OK || codeOf(got[1]) != want || codeOf(got[2]) != api.Code_OK {
 			t.Errorf("{%.150v} and its neighbours got %.300v, want %v", req, got, want)
 		}
