@@ -227,11 +227,15 @@ func (r *Replica) rebase(ctx context.Context, from *chain.State) *chain.State {
 
 // awaitFold gives the newest fold's packs time to be fed here. A rebase without
 // them would ask the committer for one block after another, and so would every server's.
+// It goes on waiting for as long as they keep coming: a slow feed is no time to add to the traffic.
 func (r *Replica) awaitFold(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, feedPatience)
-	defer cancel()
 	for _, p := range r.Current().Fold.Packs {
-		r.log.Depot.Await(ctx, p.ID)
+		patient, cancel := context.WithTimeout(ctx, feedPatience)
+		r.log.Depot.Await(patient, p.ID)
+		late := patient.Err() != nil
+		if cancel(); late {
+			return
+		}
 	}
 }
 
