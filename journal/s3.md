@@ -29,11 +29,28 @@ on the `hostile` store, in MiB/s; each run beside its own baseline, with a load 
 | 2 MiB | cb8f300 | 286, 268, 284 | 425, 403, 436 | 524, 520, 569 | 501, 515, 385 |
 
 We guessed that small chunks, sent side by side, would pay for the commit. They did not: uploads stayed near
-65%. The likely reason is that a part waits for the slowest of its PUTs. They are kept for the reads, at four
-times the objects. Parts of 16 MiB reach 78% and of 64 MiB 91%; the SDK, with no commit for a chunk, 91%.
+65%. They are kept for the reads, at four times the objects.
 
-Recording a part while its chunks are on their way would hide the commit. But a client that resumes from
-ListParts after a crash could then make a file with a chunk missing. Rejected, so the goal is missed for small parts.
+Clocks showed why. A part waits about 116 ms for the slowest of its four PUTs and 42 for its commit, where a
+straight PUT of it takes 140. Its MD5 (11 ms) held up the chunks, and the SDK never hedged one before 190 ms.
+One or two runs each, at a load average of 20 to 70, against 435 to 451 MiB/s straight:
+
+| | MiB/s | PUTs a chunk |
+|---|---|---|
+| before (f65eb26) | 319 | |
+| the MD5 beside the upload (e71d264), no gap between quorum rounds (0d319f2) | 350 | |
+| and a twin for a PUT at 3 times the usual time for its size | 345, 351 | 1.02 |
+| at 1.5 times | 356, 375 | 1.12 |
+| **at 1.25 times** (f784e12) | 397, 376 | 1.22 |
+| at the usual time | 392 | 1.36 |
+| at 1.25 times, with chunks of 1 MiB | 373 | 1.24 |
+
+So the goal is bought with a fifth more PUTs, which the straight transfer does not send. It is only just met:
+88, 83 and 79% at db988ce ([compatibility.md](../docs/compatibility.md)).
+
+Two ways to hide the commit were not built. If a part were recorded while its chunks are on their way, a client that
+resumes from ListParts after a crash could make a file with a chunk missing. If it were acknowledged before
+it is recorded, a crash could lose it.
 
 ## The order of keys
 
