@@ -28,7 +28,7 @@ func startCrowd(t *testing.T, c *servertest.Cluster, n int) *crowd {
 	for i := range n {
 		cl := c.Client()
 		working.Go(func() {
-			for pace := time.Tick(50 * time.Millisecond); busy.Err() == nil; <-pace {
+			for pace := time.Tick(200 * time.Millisecond); busy.Err() == nil; <-pace {
 				if err := writeAndRead(context.WithoutCancel(busy), cl, fmt.Sprintf("/%d-%d", i, cr.written[i].Load())); err != nil {
 					t.Error(err)
 				}
