@@ -22,24 +22,76 @@ Four things were changed together (4c3ff17), so we know their sum and not their 
 The reads of the last two rows include `lab`'s. The first row was a second run on the same servers, which held its
 predecessor's 10 million entries too.
 
-**A miss: `lab` beside `cold` does not keep its 250 ms.** Its write and read p99 were 709 and 926 ms in the second
-row, and 457 and 643 ms in the third. A later run, whose load shared machines with a store that 24 other servers
-were using, was worse still: 778 and 856 ms for `cold`, 1,573 and 1,720 ms for `lab`. Writes never stop. Reads are
-slower than writes, which points at followers falling behind: they ask the committer for each cold block in a
-request of its own, a level at a time. We did not prove that. The next thing to try is to send those blocks with the commit.
+## `lab` beside `cold`
+
+In those runs `lab` had a p99 of 457 to 926 ms. Reads were slower than writes, which pointed at the followers: a read waits
+for the replay, and a replay asked the committer for each cold block in a request of its own, a level at a time.
+Each follower made 5,600 such requests a second (f65eb26).
+
+**The blocks now travel with the commit** (6ac1325). The committer notes the old blocks that a batch loads, up to 2 MiB,
+and the feed carries this *kit* in the commit's own message. A follower files each under its hash, among the edited
+blocks, so nothing in a kit is trusted, and the rebase finds them too. The requests fell to none.
+
+We did not build the other design, in which the server that takes a write warms its path. That would spread the store reads, of
+which the committer makes 6,400 a second and a follower 2,200. But the blocks would still have to reach every other server.
+
+All on one shared machine of 32 cores, with the commands of [docs/scale.md](../docs/scale.md#cold); write and read p99, in ms:
+
+| | seconds | `cold` | `lab` |
+|---|---|---|---|
+| kits, and a heap budget of 1.6 GiB (fda91fc) | 40 | fell behind | fell behind |
+| a budget of 3.5 GiB (fda91fc, with that change); not audited | 60 | 216, 123 | 127, 81 |
+| db988ce, while the host took up to three cores away | 40 | 381, 159 | **283**, 140 |
+| db988ce | 60 | 291, 138 | 186, 98 |
+| db988ce with `maxKit` set to 0; not audited | 60 | 344, 305 | 241, **291** |
+
+Without kits `lab`'s median read took 32 ms, and with them 7. Three earlier runs competed on equal terms with the machine's other work, where
+these had priority. The one without kits stalled for up to 3 s. Of the two with kits, one stalled once for a second, and one, on the small budget, fell behind.
+
+**The heap's budget mattered too.** It followed `--cache`, but fresh packs, edited blocks and dirty nodes do not. With about a gigabyte live
+in 1.6, Go's collector took up to a fifth of a server's time. The machine's other
+work differed between the first two rows, so they do not prove that this was all. A smaller cache now leaves the budget as it is.
+
+Analysts' listings took up to 10.4 s in the second row. A listing of an old version replayed a tail of under 20,000 changes whole,
+cold paths and all. With that limit at 2,000 (db988ce) the slowest took 1.2 s in one run and 4.1 s in another; we did not prove the cause.
 
 ## Listings
 
 A listing used to read ahead into the cache, which might turn the blocks away before they were used, and it gave up
 reading ahead whenever the store was busy. It now holds its own blocks (`depot.Scan`), under a limit of its own.
-The audit of `lab` by a new server fell to 5 to 10 s on 8 cores. With a cache far too small for it, it still takes 49 to 111 s.
+The audit of `lab` by a new server fell to 5 to 10 s on 8 cores. With a cache far too small for it, it took 49 to 111 s, and takes about 10 s now.
 
 **A wrong guess.** That the cache's admission policy would keep a scan from flushing it. In
 `TestAScanNeitherNeedsTheCacheNorFlushesIt` a scan pushed out 100 of 100 hot blocks. A scan's block now enters only
 while the cache is half empty, or when it is scanned twice in a short time.
 
-One directory of 20 million listed at only 124,000 entries a second, as the cursor read one inner node ahead. It
-now works up to 16 (6d24c20); that was not timed again.
+**One huge directory, cold.** At 20 million it listed at 124,000 entries a second, reading one twig ahead. These are for 5 million:
+
+| the cursor reads ahead | entries a second |
+|---|---|
+| in up to 16 twigs of one parent (6d24c20) | 280,000 to 350,000 |
+| by a scout that crosses parents, 40 twigs ahead (be294ad) | 340,000 to 620,000 |
+| 32 ahead, and the cursor does not hint at the same leaves again (db988ce) | 920,000 |
+
+The second lost its own blocks before it used them. The disk cache showed that: it started empty, and had 56,000 hits in one listing.
+
+**Warm.** `coppice ls -R` of a million entries took 1.2 to 1.3 s. Giving the server and the client two cores each (639667f) changed little.
+We then blamed protobuf's allocations, and wrote a decoder for pages (f10f1e2), which was slower. The time went into Go's collector,
+which runs without end on a client's tiny heap:
+
+| | the library's decoder | ours |
+|---|---|---|
+| `GOGC=100` | 1.07 s | 1.17 to 1.22 s |
+| `GOGC=1600` | 0.93 to 1.01 s | 0.77 s |
+
+So `ls` gives itself 64 MiB of room, and the decoder stays, since only both together are clear of a million a second.
+
+## The disk cache
+
+One file: a hash table and a ring (d822ca2). A block is found by its hash and checked against it, so there is nothing to sync or to recover,
+and no index in memory. A scan adds blocks only until the ring is three quarters through its first turn; a block that is read near the end
+of its life is written again. Caching aligned pages of packs would need no table, but a server does not know where a pack ends, and our store
+client refuses a range beyond that. A disk that hangs, rather than fails, holds up the reads that reach it.
 
 ## Large books
 

@@ -4,6 +4,10 @@
 are told whenever it changes. It is a hint, so it is not in the books. A client that learns of k new servers among
 n moves to one of them with a chance of k/n, a few seconds later.
 
+Writing `server.TestAServerJoinsAndLeavesUnderLoad` showed two faults in that (3252224). A client took only an unknown address for new, so a server that came
+back got no clients. And it tried servers that had left as readily as those that run. A greeting now says which members are absent; a client
+tries those last, and counts one that returns as new. A restart of under a second may go unnoticed, and that server then stays idle.
+
 **Who feeds whom.** The committer feeds packs to the other members only. Each of those feeds four servers, and so
 on down: 32 servers are at most three hops away. A server that lacks a pack asks the leader.
 
