@@ -16,7 +16,7 @@ A figure here is as it was measured that day, often on a busy machine. The curre
 | schedule | One run of the simulation, with the faults that its seed draws. |
 | planted bug | A deliberate bug, built in only for tests, which a checker must catch. |
 
-Seven hex digits name a commit of this repository, which `git checkout` takes.
+A hash such as 88b0b95 names a commit of this repository, unless it is said to be another project's.
 
 **The tree and its commits**
 

@@ -112,7 +112,7 @@ Reads were at 306 and 381 MiB/s before the kernel's read-ahead was widened (3d30
 A mount peaked at 236 MiB of memory writing 4 GiB (1cd9a0f; 450 before e71d264 took out a copy of each chunk).
 At 3d3032f it peaked at 315 MiB reading, and listed 2 million entries in 4.0 s and 61 MiB.
 
-JuiceFS is not beside these figures. At a6a0299bd it could not be built: two of the modules that it needs,
+JuiceFS is not beside these figures. At its own commit a6a0299bd it could not be built: two of the modules that it needs,
 juicedata/go-fuse and juicedata/extsort, were not to be had.
 
 ## Wrong guesses
