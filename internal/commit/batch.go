@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
@@ -22,6 +23,8 @@ type batch struct {
 	source  *loopSource
 	kit     *depot.Kit
 	answers []*pending
+	// remembered is how many of the commit's outcomes are in the ledger.
+	remembered int
 }
 
 func (t *term) newBatch(ctx context.Context, head *chain.State, c *chain.Commit) (*batch, error) {
@@ -44,7 +47,7 @@ func (b *batch) fill(requests []*pending) {
 	b.commit.Changes = slices.Grow(b.commit.Changes, len(requests))
 	b.commit.Outcomes = slices.Grow(b.commit.Outcomes, len(requests))
 	b.answers = make([]*pending, 0, len(requests))
-	jobs, others := sortOut(requests)
+	jobs, others, repeats := sortOut(requests)
 
 	scopes, growth := make([]namespace.Scope, len(jobs)), namespace.Totals{}
 	for i, j := range jobs {
@@ -62,7 +65,7 @@ func (b *batch) fill(requests []*pending) {
 	b.draft.Tree.Prepare(pathsOf(left), b.kit)
 	for i, j := range jobs {
 		if r := &results[i]; r.done {
-			_ = b.draft.Record(r.effect, j.GetWho()) // only the trash can fail, and these send nothing there
+			_ = b.draft.Record(r.effect, j.who) // only the trash can fail, and these send nothing there
 			b.settle(j.pending, r.err)
 		} else {
 			b.add(j.pending)
@@ -71,6 +74,30 @@ func (b *batch) fill(requests []*pending) {
 	for _, p := range others {
 		b.add(p)
 	}
+	for _, p := range repeats {
+		b.remember()
+		b.add(p)
+	}
+}
+
+// remember brings the ledger up to date. Within a batch only a repeat needs that,
+// so it is usually left until the commit is being sealed, and done beside that.
+func (b *batch) remember() {
+	for _, outcome := range b.commit.Outcomes[b.remembered:] {
+		b.term.ledger.Record(b.commit, outcome)
+	}
+	b.remembered = len(b.commit.Outcomes)
+}
+
+// seal ends the batch, and returns its commit's canonical form.
+func (b *batch) seal(sizeHint int) []byte {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(b.remember)
+	b.term.Writes.Add(uint64(len(b.commit.Outcomes)))
+	canonical := b.commit.Seal(sizeHint)
+	b.draft.End()
+	return canonical
 }
 
 // job is a request that can be done beside others.
@@ -79,24 +106,23 @@ type job struct {
 	*pending
 }
 
-// sortOut returns the jobs, in order of scope, and the requests that must come one by one after them.
-func sortOut(requests []*pending) (jobs []job, others []*pending) {
-	type id struct {
-		client   chain.ClientID
-		sequence uint64
-	}
-	jobs, seen := make([]job, 0, len(requests)), make(map[id]struct{}, len(requests))
+// sortOut returns the jobs, in order of scope; the requests that must come one
+// by one after them; and further attempts at any of those.
+func sortOut(requests []*pending) (jobs []job, others, repeats []*pending) {
+	jobs, seen := make([]job, 0, len(requests)), make(map[writeID]struct{}, len(requests))
 	for _, p := range requests {
 		before := len(seen)
-		seen[id{chain.ClientID(p.GetWrite().GetClient()), p.GetWrite().GetSequence()}] = struct{}{}
-		if repeat := len(seen) == before; p.oneStep && !repeat {
+		switch seen[p.id] = struct{}{}; {
+		case len(seen) == before:
+			repeats = append(repeats, p)
+		case p.oneStep:
 			jobs = append(jobs, job{p.scope, p})
-		} else {
+		default:
 			others = append(others, p)
 		}
 	}
 	slices.SortFunc(jobs, func(a, b job) int { return a.scope.Compare(b.scope) })
-	return jobs, others
+	return jobs, others, repeats
 }
 
 // result is what attempting a job came to.
@@ -141,12 +167,11 @@ func (b *batch) add(p *pending) {
 
 // settle records what applying a request returned.
 func (b *batch) settle(p *pending, err error) {
-	t, w := b.term, p.GetWrite()
 	if planted.On(planted.SkipRecheck) && p.outcome != nil && p.outcome.GetError() == nil && !errors.Is(err, block.ErrCold) {
 		err = nil // it passed on the tree of a swing that was lost
 	}
 	if errors.Is(err, block.ErrCold) {
-		t.park(b.ctx, p)
+		b.term.park(b.ctx, p)
 		return
 	}
 	refusal := api.AsError(err)
@@ -154,10 +179,8 @@ func (b *batch) settle(p *pending, err error) {
 		p.fail(refusal)
 		return
 	}
-	outcome := chain.Outcome{Client: chain.ClientID(w.GetClient()), Sequence: w.GetSequence(), Awaited: w.GetAwaited(), Refusal: refusal}
+	outcome := chain.Outcome{Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Refusal: refusal}
 	b.commit.Outcomes = append(b.commit.Outcomes, outcome)
-	t.ledger.Record(b.commit, outcome)
-	t.Writes.Add(1)
 	p.outcome, p.tried, p.held = &api.Outcome{Version: b.commit.Number, Error: refusal}, true, nil
 	b.answers = append(b.answers, p)
 	if refusal != nil && planted.On(planted.RefuseEarly) {

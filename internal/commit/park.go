@@ -57,7 +57,7 @@ func (t *term) rehearse(ctx context.Context, p *pending) *api.Error {
 		p.held = map[block.Hash]any{}
 	}
 	head, cold := t.head.Load(), t.cfg.Log.Depot.Editing(ctx)
-	if p.ops() > 1 {
+	if p.count > 1 {
 		t.cfg.Log.Warm(cold, head.Root, pathsOf([]*pending{p}))
 	}
 	src := &holdingSource{Source: cold, held: p.held}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/block"
+	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/namespace"
 )
 
@@ -23,7 +24,13 @@ const (
 // pending is a request on its way through the committer.
 type pending struct {
 	*Request
-	done    func(*api.Outcome)
+	done func(*api.Outcome)
+	// These repeat what Request says. On the loop, each step into it would be a cache miss.
+	id      writeID
+	awaited uint64
+	who     string
+	count   int // of operations, and at least 1
+
 	size    int
 	oneStep bool
 	scope   namespace.Scope // if oneStep
@@ -33,10 +40,20 @@ type pending struct {
 	held    map[block.Hash]any // blocks fetched for it, which the cache might not keep
 }
 
+// writeID is the same in every attempt at one write.
+type writeID struct {
+	client   chain.ClientID
+	sequence uint64
+}
+
 func newPending(req *Request, done func(*api.Outcome)) *pending {
 	const perOp = 128 // about what a path and an entry come to
-	p := &pending{Request: req, done: done, size: perOp, oneStep: oneStep(req)}
-	for _, op := range req.GetWrite().GetOps() {
+	w := req.GetWrite()
+	p := &pending{
+		Request: req, done: done, size: perOp, oneStep: oneStep(req), count: max(1, len(w.GetOps())),
+		id: writeID{chain.ClientID(w.GetClient()), w.GetSequence()}, awaited: w.GetAwaited(), who: req.GetWho(),
+	}
+	for _, op := range w.GetOps() {
 		if put := op.GetPut(); put != nil && put.GetMetadata() == nil && put.GetData() != nil {
 			p.size += perOp + len(put.GetPath()) + len(put.GetData()) // the usual case, and cheaper
 		} else {
@@ -44,15 +61,13 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 		}
 	}
 	if p.oneStep {
-		p.scope, p.growth = extent(req.GetWrite().GetOps())
+		p.scope, p.growth = extent(w.GetOps())
 	}
 	for _, graft := range req.GetGrafts() {
 		p.size += 2 * len(graft.GetEntry()) // it goes into the tree and the books
 	}
 	return p
 }
-
-func (p *pending) ops() int { return max(1, len(p.GetWrite().GetOps())) }
 
 func (p *pending) answer(outcome *api.Outcome) {
 	if done := p.done; done != nil {
@@ -86,7 +101,7 @@ type lane struct {
 }
 
 func (q *queue) laneOf(p *pending) *lane {
-	if p.ops() >= bulkOps {
+	if p.count >= bulkOps {
 		return &q.bulk
 	}
 	return &q.small
@@ -155,7 +170,7 @@ func (l *lane) take(batch []*pending, ops, bytes int) []*pending {
 	n := 0
 	for ; n < len(l.items) && (n == 0 || ops > 0 && bytes > 0); n++ {
 		p := l.items[n]
-		ops, bytes, l.bytes = ops-p.ops(), bytes-p.size, l.bytes-p.size
+		ops, bytes, l.bytes = ops-p.count, bytes-p.size, l.bytes-p.size
 	}
 	batch = append(batch, l.items[:n]...)
 	l.items = slices.Delete(l.items, 0, n)

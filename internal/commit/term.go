@@ -109,8 +109,7 @@ func (t *term) commit(ctx context.Context, pace *time.Timer, fold *chain.Fold) e
 	if len(b.answers) == 0 && fold == nil {
 		return nil
 	}
-	canonical := c.Seal(t.lastSize + t.lastSize/4)
-	b.draft.End()
+	canonical := b.seal(t.lastSize + t.lastSize/4)
 	f := &flight{id: c.ID, answers: b.answers, stored: make(chan struct{})}
 	t.tasks.Go(func() { t.store(ctx, f, canonical, b.kit.Blocks()) })
 	t.lastSize = c.Size
