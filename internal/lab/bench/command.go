@@ -30,7 +30,10 @@ const (
 	gcPercent = 400
 	// From reserveRate on, if the machine has the room, the load and the servers take their
 	// memory before they start: a long-running server has it, and would not be growing.
-	reserveRate, reserveMachine, loadHeap = 50_000, 60 << 30, 8 << 30
+	reserveRate, reserveMachine = 50_000, 60 << 30
+	// loadHeap is the load's memory for each operation a second, which lets it collect garbage
+	// about once a minute. Scanning every worker's stack holds them all up, and is charged to the cluster.
+	loadHeap = 96 << 10
 	// coldWarmUp lets what was just loaded become visible in the store, as an old tree is.
 	coldWarmUp = 20 * time.Second
 	// leastEntryBytes is a floor on what one of cold's entries takes in a cache: its name and its object's key alone are longer.
@@ -58,6 +61,7 @@ type flags struct {
 	Options
 	cluster              cluster.Config
 	kill, pause, restart bool
+	killOther            bool
 	bigRun, series, keep bool
 	store, auditServer   string
 }
@@ -91,6 +95,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.BoolVar(&f.kill, "kill-committer", false, "kill the committer halfway, and start it again up to 10 s later")
 	set.BoolVar(&f.pause, "pause-committer", false, "pause the committer halfway, for up to 10 s")
 	set.BoolVar(&f.restart, "restart-committer", false, "stop the committer halfway with SIGTERM, and start it again")
+	set.BoolVar(&f.killOther, "kill-other", false, "as --kill-committer, but a server that does not commit")
 	set.Uint64Var(&f.Entries, "entries", 0, "what the workload starts with: inputs (1 million), bigdir's (2) or cold's (10)")
 	set.Uint64Var(&f.Preload, "preload", 0, "further entries to load first, which nobody touches")
 	set.IntVar(&f.LargeRun, "large-run", 100_000, "files in the busiest project's runs")
@@ -107,7 +112,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.TimeVar(&f.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "when to begin the warm-up, in RFC 3339")
 	set.StringVar(&f.store, "fakestore", "", "address of a running cluster's fake store, for its counters")
 	set.StringVar(&f.auditServer, "audit-server", "", "a server of a running cluster that took no load, for the audit")
-	cmd.MarkFlagsMutuallyExclusive("kill-committer", "pause-committer", "restart-committer")
+	cmd.MarkFlagsMutuallyExclusive("kill-committer", "pause-committer", "restart-committer", "kill-other")
 }
 
 // complete works out the options that follow from others.
@@ -117,7 +122,7 @@ func (f *flags) complete(cmd *cobra.Command, name string) {
 		f.Seed = 1 + rand.Uint64N(1e9)
 	}
 	f.cluster.Seed = f.Seed
-	for fault, wanted := range map[Fault]bool{Kill: f.kill, Pause: f.pause, Restart: f.restart} {
+	for fault, wanted := range map[Fault]bool{Kill: f.kill, Pause: f.pause, Restart: f.restart, KillOther: f.killOther} {
 		if wanted {
 			f.Fault = fault
 		}
@@ -149,7 +154,7 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 		return err
 	}
 	if f.Rate >= reserveRate && heap.Machine() >= reserveMachine && f.cluster.Servers <= 3 {
-		heap.Reserve(loadHeap)
+		heap.Reserve(min(int64(f.Rate)*loadHeap, heap.Machine()/5))
 		shareCores()
 		f.cluster.ServerFlags = append([]string{"--reserve"}, f.cluster.ServerFlags...)
 	} else if os.Getenv("GOGC") == "" {

@@ -2,19 +2,21 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/internal/lab/load"
 )
 
-// Fault is what is done to the committer.
+// Fault is what is done to the committer, or to another server.
 type Fault string
 
-// A killed or paused committer is brought back after downtime, or a quarter of a short run.
+// A killed or paused server is brought back after downtime, or a quarter of a short run.
 const (
-	Kill    Fault = "kill"    // SIGKILL
-	Pause   Fault = "pause"   // SIGSTOP
-	Restart Fault = "restart" // SIGTERM, and a new start as soon as it has ended
+	Kill      Fault = "kill"       // SIGKILL
+	Pause     Fault = "pause"      // SIGSTOP
+	Restart   Fault = "restart"    // SIGTERM, and a new start as soon as it has ended
+	KillOther Fault = "kill-other" // SIGKILL, for a server that does not commit
 
 	downtime = 10 * time.Second
 )
@@ -40,6 +42,12 @@ func (r *run) inflict(ctx context.Context) error {
 		return nil
 	case Kill:
 		r.Say("killing the committer, %s", p.Name)
+		p.Kill()
+		load.Sleep(ctx, down)
+	case KillOther:
+		servers := r.target.cluster.Servers()
+		p = servers[(slices.Index(servers, p)+1)%len(servers)]
+		r.Say("killing %s, which does not commit", p.Name)
 		p.Kill()
 		load.Sleep(ctx, down)
 	case Restart:
