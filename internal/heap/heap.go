@@ -64,7 +64,7 @@ func collectEarly(limit uint64) {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	for range time.Tick(100 * time.Millisecond) {
 		metrics.Read(samples)
-		if used, live := samples[0].Value.Uint64(), samples[1].Value.Uint64(); used > (live+2*limit)/3 {
+		if used, live := samples[0].Value.Uint64(), samples[1].Value.Uint64(); used > (live+4*limit)/5 {
 			runtime.GC()
 		}
 	}
