@@ -118,7 +118,7 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 		// A smaller cache saves little under load: the fresh packs and the edited blocks are held regardless.
 		heap.Budget(2*max(cfg.CacheBytes, server.DefaultCache) + 1536<<20)
 	}
-	return serve(cmd.Context(), cfg, f.listen, f.httpAddr)
+	return f.serve(cmd.Context(), cfg)
 }
 
 func newLogger(cmd *cobra.Command) *slog.Logger {
@@ -128,16 +128,16 @@ func newLogger(cmd *cobra.Command) *slog.Logger {
 	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 }
 
-func serve(ctx context.Context, cfg server.NodeConfig, listen, httpAddr string) error {
-	l, err := net.Listen("tcp", listen)
+func (f *serveFlags) serve(ctx context.Context, cfg server.NodeConfig) error {
+	l, err := net.Listen("tcp", f.listen)
 	if err != nil {
 		return err
 	}
 	defer l.Close()
 	cfg.Address = cmp.Or(cfg.Address, l.Addr().String())
 	var web net.Listener
-	if httpAddr != "" {
-		if web, err = net.Listen("tcp", httpAddr); err != nil {
+	if f.httpAddr != "" {
+		if web, err = net.Listen("tcp", f.httpAddr); err != nil {
 			return err
 		}
 		defer web.Close()
@@ -146,9 +146,12 @@ func serve(ctx context.Context, cfg server.NodeConfig, listen, httpAddr string) 
 	if err != nil {
 		return err
 	}
-	if web != nil {
-		defer serveWeb(web, httpAddr, node, cfg.Config)()
+	if f.reserve {
+		go heap.CollectEarly(ctx, node.Lull)
 	}
-	cfg.Logger.Info("listening", "address", cfg.Address, "http", httpAddr, "tokens", cfg.Keys != nil, "tls", cfg.Keys.ClientTLS() != nil)
+	if web != nil {
+		defer serveWeb(web, f.httpAddr, node, cfg.Config)()
+	}
+	cfg.Logger.Info("listening", "address", cfg.Address, "http", f.httpAddr, "tokens", cfg.Keys != nil, "tls", cfg.Keys.ClientTLS() != nil)
 	return node.ServeUntil(ctx, l)
 }

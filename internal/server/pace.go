@@ -15,6 +15,8 @@ import (
 const (
 	easyRate = 2000 // requests a second for each core
 	busyRate = 6000
+	// mostCores is about all that one server can keep busy.
+	mostCores = 12
 	// paceEvery is how often the rate is taken.
 	paceEvery = 250 * time.Millisecond
 )
@@ -34,7 +36,7 @@ func (p *pacer) run(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			now := time.Now()
-			rate := float64(p.requests.Swap(0)) / now.Sub(last).Seconds() / float64(runtime.GOMAXPROCS(0))
+			rate := float64(p.requests.Swap(0)) / now.Sub(last).Seconds() / float64(min(runtime.GOMAXPROCS(0), mostCores))
 			p.gap.Store(int64(paceAt(rate)))
 			last = now
 		case <-ctx.Done():

@@ -155,6 +155,7 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 	}
 	if f.Rate >= reserveRate && heap.Machine() >= reserveMachine && f.cluster.Servers <= 3 {
 		heap.Reserve(min(int64(f.Rate)*loadHeap, heap.Machine()/5))
+		go heap.CollectEarly(cmd.Context(), nil)
 		shareCores()
 		f.cluster.ServerFlags = append([]string{"--reserve"}, f.cluster.ServerFlags...)
 	} else if os.Getenv("GOGC") == "" {
@@ -206,11 +207,11 @@ func show(cmd *cobra.Command, v fmt.Stringer) error {
 	return err
 }
 
-// shareCores gives the load half of a large machine, and each process that it starts three eighths.
-// Five runtimes that each took it all for their own would collect garbage on every core at once, and stall one another.
+// shareCores gives the load, and each process that it starts, five eighths of a large machine.
+// With fewer, each stalls while it collects its garbage; with all, it stalls the others.
 func shareCores() {
-	if cores := runtime.NumCPU(); cores >= 22 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(cores / 2)
-		_ = os.Setenv("GOMAXPROCS", fmt.Sprint(cores*3/8)) // the name is valid
+	if cores := runtime.NumCPU() * 5 / 8; cores >= 12 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(cores)
+		_ = os.Setenv("GOMAXPROCS", fmt.Sprint(cores)) // the name is valid
 	}
 }
