@@ -12,9 +12,9 @@ const module = "github.com/coppicefs/coppice/"
 
 // layers lists the product's packages from the bottom up. Each may import only those on earlier lines.
 var layers = [][]string{
-	{"api", "ahead", "wire", "planted", "outbox", "bare", "objstore", "register/registerpb"},
+	{"api", "ahead", "wire", "planted", "outbox", "bare", "heap", "objstore", "register/registerpb"},
 	{"retry"},
-	{"heap", "block", "register", "client", "metrics"},
+	{"block", "register", "client", "metrics"},
 	{"tree", "diskcache"},
 	{"namespace"},
 	{"books"},

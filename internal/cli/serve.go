@@ -146,9 +146,6 @@ func (f *serveFlags) serve(ctx context.Context, cfg server.NodeConfig) error {
 	if err != nil {
 		return err
 	}
-	if f.reserve {
-		go heap.CollectEarly(ctx, node.Lull)
-	}
 	if web != nil {
 		defer serveWeb(web, f.httpAddr, node, cfg.Config)()
 	}

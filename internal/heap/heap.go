@@ -8,8 +8,6 @@
 package heap
 
 import (
-	"context"
-	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -17,8 +15,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // Budget keeps the process under limit bytes, for as long as what is live leaves room to work in.
@@ -35,7 +31,6 @@ func Budget(limit int64) {
 
 // Reserve takes limit bytes now, and keeps them. A virtual machine may take seconds
 // to find each gigabyte that is touched for the first time, which is too late under load.
-// It goes with CollectEarly.
 func Reserve(limit int64) {
 	if setByUser() {
 		return
@@ -44,6 +39,7 @@ func Reserve(limit int64) {
 	touch(hugeRegion(limit - limit/16))
 	runtime.GC()
 	debug.SetMemoryLimit(limit)
+	go collectEarly(uint64(limit))
 }
 
 func setByUser() bool { return os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" }
@@ -61,23 +57,14 @@ func yield(limit int64) {
 	}
 }
 
-// CollectEarly starts each collection of a reserved heap while there is still room, until ctx ends.
-// Left to itself the runtime starts at the limit, and then makes every goroutine
-// that allocates stop and help, which requests feel as a pause of the whole process.
-//
-// It starts earlier still if lull, which may be nil, says that little is live and little else going on.
-func CollectEarly(ctx context.Context, lull func() bool) {
-	if setByUser() {
-		return
-	}
-	limit := float64(debug.SetMemoryLimit(-1))
+// collectEarly starts each collection while there is still plenty of room. Left
+// to itself the runtime starts at the limit, and then makes every goroutine that
+// allocates stop and help, which requests feel as a pause of the whole process.
+func collectEarly(limit uint64) {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	for retry.Sleep(ctx, 100*time.Millisecond) {
+	for range time.Tick(100 * time.Millisecond) {
 		metrics.Read(samples)
-		used, live := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64())
-		filled := (used - live) / (limit - live)
-		// Servers have their lulls together. Those on one machine had better not all collect at once.
-		if filled > 0.8 || filled > 0.45 && lull != nil && lull() && rand.N(3) == 0 {
+		if used, live := samples[0].Value.Uint64(), samples[1].Value.Uint64(); used > (live+2*limit)/3 {
 			runtime.GC()
 		}
 	}

@@ -232,16 +232,6 @@ func (s *Server) trackMembers(ctx context.Context) {
 	}
 }
 
-// Lull reports whether the server has just let go of a tail, and the next fold is still some way off.
-func (s *Server) Lull() bool {
-	t, err := s.ready()
-	if err != nil {
-		return false
-	}
-	state := t.replica.Current()
-	return state.Base == state.Fold.Number && state.TimeMs-state.Fold.TimeMs < 2000
-}
-
 // Drain prepares for a planned stop: another server takes over committing, and
 // clients are asked to go elsewhere. It returns when they have, or ctx ends.
 func (s *Server) Drain(ctx context.Context) {

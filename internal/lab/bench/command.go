@@ -155,7 +155,6 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 	}
 	if f.Rate >= reserveRate && heap.Machine() >= reserveMachine && f.cluster.Servers <= 3 {
 		heap.Reserve(min(int64(f.Rate)*loadHeap, heap.Machine()/5))
-		go heap.CollectEarly(cmd.Context(), nil)
 		shareCores()
 		f.cluster.ServerFlags = append([]string{"--reserve"}, f.cluster.ServerFlags...)
 	} else if os.Getenv("GOGC") == "" {
