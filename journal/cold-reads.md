@@ -98,4 +98,5 @@ client refuses a range beyond that. A disk that hangs, rather than fails, holds 
 After a restart on a billion entries, writes stalled for minutes. A fold sometimes writes the books out whole, and it
 read them one node at a time; after two minutes the term ended, and the next began again. They are now read a
 level at a time (6d24c20, 3247018; `chain.TestLargeColdBooksAreRewrittenInFewRequests`). With the first of those
-commits alone the stall still lasted about two minutes, and then passed. The second has not been timed at that size.
+commits alone the stall still lasted about two minutes, and then passed. With both, all three servers of a billion entries were killed and started again,
+and served within 3 s; 20 million more entries then went in, in 49 s (8768f77).

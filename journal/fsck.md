@@ -30,6 +30,6 @@ Later versions are checked as commits.
 
 The last includes 30 s of waiting for the store to show the pack. The server that checked peaked at 684 MiB.
 
-**Limits.** What clones and versions share is reported once, under the first path that reached it. Two million
-nodes are remembered; beyond that, shared subtrees may be read again, which has not been measured. Bytes of a
+**Limits.** What clones and versions share is reported once, under the first path that reached it. A million
+nodes are remembered, and [the large ones apart](a-billion.md); beyond that, small shared subtrees may be read again. Bytes of a
 pack that nothing refers to are not checked. A leak is judged from a listing, so it may be deleted already.

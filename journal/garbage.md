@@ -24,7 +24,7 @@ keys sort by epoch and number, so the listing stops at the horizon and is nearly
 **A trace reads packs, not blocks,** newest first, so each is read once, 16 at a time and past the cache.
 It remembers extents: exactly for nodes, where they are also the visited set, and at most 2,048 to a pack for
 bodies. Over 2 million waiting nodes it takes the oldest pack first, which drains them. It is limited to
-128 MiB/s, and every two minutes it saves a checkpoint that any server can go on from.
+128 MiB/s, and every minute it saves a checkpoint that any server can go on from.
 
 **Generations by size, not a binary counter.** What a collection leaves is traced again when half its size
 has been written since. A counter would trace an imported tree at every doubling, whatever its size. (That
@@ -110,8 +110,7 @@ Thirty guards were taken out one at a time, and each then failed a deterministic
 
 ## Limits
 
-- No tree over 10.4 million files has been traced. The bounds on memory are by construction.
-- Young collections wait while a full one runs.
+- Young collections wait while a full one runs: seven minutes for [a billion entries](a-billion.md).
 - A node that cannot be read stops every collection that reaches it, before anything is deleted. The
   bucket then grows until the damage is repaired, or the damaged directory is deleted and has expired.
 - Packs that are small but full are not merged.
