@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/commit"
 	"github.com/coppicefs/coppice/internal/outbox"
+	"github.com/coppicefs/coppice/internal/register"
 )
 
 // Writes that come faster than they can be sent one by one gather for forwardGap or more, which is little
@@ -21,9 +22,12 @@ const (
 
 // forwarder is one stream to the committer, and the writes that wait on it.
 type forwarder struct {
-	out *outbox.Outbox[*commit.Request]
+	out   *outbox.Outbox[*commit.Request]
+	watch func() (register.View, <-chan struct{})
 
 	mu      sync.Mutex
+	view    register.View
+	changed <-chan struct{} // closed once view is out of date
 	last    uint64
 	waiting map[uint64]func(*api.Outcome) // nil once the stream has broken
 }
@@ -39,13 +43,34 @@ func (p *Peers) Forward(req *commit.Request, done func(*api.Outcome)) {
 func (f *forwarder) send(req *commit.Request, done func(*api.Outcome)) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.waiting == nil {
+	if f.waiting == nil || !f.knowsLeader() {
 		return false
 	}
 	f.last++
 	req.Id, f.waiting[f.last] = f.last, done
 	f.out.Put(req)
 	return true
+}
+
+// knowsLeader turns false a moment before the stream is ended. A write that took the
+// stream in between would end as "unknown", though it could have been refused for certain.
+func (f *forwarder) knowsLeader() bool {
+	select {
+	case <-f.changed:
+		f.view, f.changed = f.watch()
+	default:
+	}
+	return f.view.Leader != ""
+}
+
+func newForwarder(watch func() (register.View, <-chan struct{})) *forwarder {
+	f := &forwarder{
+		out:     outbox.New(func(r *commit.Request) int { return proto.Size(r) }),
+		watch:   watch,
+		waiting: map[uint64]func(*api.Outcome){},
+	}
+	f.view, f.changed = watch()
+	return f
 }
 
 func (p *Peers) runForwarder(ctx context.Context, committer PeerClient) error {
@@ -58,10 +83,7 @@ func (p *Peers) runForwarder(ctx context.Context, committer PeerClient) error {
 	if _, err := stream.Recv(); err != nil {
 		return err
 	}
-	f := &forwarder{
-		out:     outbox.New(func(r *commit.Request) int { return proto.Size(r) }),
-		waiting: map[uint64]func(*api.Outcome){},
-	}
+	f := newForwarder(p.cfg.Register.Watch)
 	p.forward.Store(f)
 	defer f.abandon()
 	defer p.forward.Store(nil)
