@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -109,10 +110,27 @@ func TestCheck(t *testing.T) {
 			if second, _ := c.history.CheckLinearizable(); len(second) > 0 != c.porcupine {
 				t.Errorf("porcupine finds %v", second)
 			}
+			if c.porcupine {
+				wantNoOrderToExcuse(t, c.history.records)
+			}
 			if picture := string(c.history.Picture(violations)); strings.Contains(picture, "tomato") != (c.broken != "") {
 				t.Errorf("the picture does not mark just the culprit:\n%s", picture)
 			}
 		})
+	}
+}
+
+// wantNoOrderToExcuse shows porcupine wrong orders of a wrong history, with calls left out and repeated.
+func wantNoOrderToExcuse(t *testing.T, records []*Record) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	for range 2000 {
+		order := make([]*Record, rng.IntN(2*len(records)))
+		for i := range order {
+			order[i] = records[rng.IntN(len(records))]
+		}
+		if linearizable(following(order, operations(records))) == nil {
+			t.Fatalf("porcupine is misled by the order %v", order)
+		}
 	}
 }
 
