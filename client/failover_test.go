@@ -16,7 +16,7 @@ import (
 func TestWritesAreAppliedOnceWhileCommittersDie(t *testing.T) {
 	t.Parallel()
 	const workers, kills = 30, 3
-	cluster := servertest.Start(t, 3)
+	cluster := servertest.Start(t, 3, servertest.RealTick)
 	moved, stop := make(chan struct{}), make(chan struct{})
 	var group sync.WaitGroup
 	for worker := range workers {
@@ -59,7 +59,7 @@ func TestWritesAreAppliedOnceWhileCommittersDie(t *testing.T) {
 
 func TestListingOutlivesItsServer(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.Start(t, 3)
+	cluster := servertest.Start(t, 3, servertest.RealTick)
 	writer, ctx := cluster.Client(), t.Context()
 	// More than the connection's window, so that it cannot all have been sent.
 	const files, batch = 4000, 500
@@ -92,7 +92,7 @@ func TestListingOutlivesItsServer(t *testing.T) {
 
 func TestWithoutQuorumAWriteIsKnownNotToHaveHappened(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.Start(t, 3)
+	cluster := servertest.Start(t, 3, servertest.RealTick)
 	survivor := (cluster.Committer() + 1) % 3
 	c := cluster.Client(survivor)
 	put(t, c, "/f")

@@ -78,6 +78,7 @@ The tests for 268372 and 224779 fail without their fixes. They stage the likely 
 | `member remove` left two members, or one, without a word. | The register refuses that without `--force` (a9c70ec). | `register.TestOnlyForceLeavesFewerThanThree`, `cli/testdata/members.txt` |
 | With the ledger's pack deleted, every takeover failed with "the store does not take commits". Only a stranger can delete it: the collector takes no books from the horizon on. | It still waits, since a 404 proves nothing and the pack holds books too. But the log names the object, and writes resume once that is put back (667cbdc). | `commit.TestAMissingLedgerIsNamedAndAwaited` |
 | `bench` gave negative figures for a store that had been restarted. | It gives none (597d45e). | `bench.TestARestartedStoreGivesNoFigures` |
+| A server that had given up its leader still forwarded writes to it for a moment, so they ended as "unknown". It showed on two overloaded cores, with the register's real timeouts. | It refuses them as soon as it knows no leader. | `peer.TestNothingIsForwardedOnceTheLeaderIsGivenUp` |
 
 ## Tests that failed by chance, or could have
 
@@ -86,7 +87,8 @@ The tests for 268372 and 224779 fail without their fixes. They stage the likely 
 | The S3 endpoint found a free port, closed it, and had its library bind it again. CI lost that race once. | It serves on the listener that it opened (26e5277). |
 | Tests restarted servers on ports that the kernel had chosen, and could give to anyone meanwhile. A local cluster probed a port by listening on it, even another's. | `internal/lab/ports` (dc74a4d). |
 | A script expected "unavailable" of a write that ran out of time. A stall of 20 ms in its last attempt makes that "unknown". | It asks that of a read, and of a write with no server. |
-| On four cores shared by 14 packages under `-race`, a stall of 360 ms deposed the leader of a test's cluster, and a test that does not retry failed three times of three. | `servertest` waits 2 s, and that test 18. It asks once more if a read has timed out. |
+| On four cores shared by 14 packages under `-race`, a stall of 360 ms deposed the leader of a test's cluster, and a test that does not retry failed three times of three. | `servertest` waits 2 s, and that test runs alone in its process. Tests of failover keep the real timeouts. |
+| `bench --kill-committer` looked for the committer only until its run ended, and a stall outlasted that. | It looks for a minute, and reports no fault that struck too late to be measured. |
 | Under the same load `bench` missed its first or last sample of the servers, and reported no swings. | It waits 10 s for those two. |
 | The race detector crashed in a bubble, and CI ran the package again. Go 1.26 fires a bubble's timers in one context of the detector, from any thread. Sixteen goroutines that only read due timers crashed it in 4 of 100 runs on 8 threads, and in none of 100 on one. | Packages with bubbles get one thread under `-race`. Nothing is run again. |
 | `FuzzKeys` failed once, and saved no input. Its output was not kept. But Go 1.26 can take the end of `-fuzztime` for a failure, "context deadline exceeded", and saves no input then: an empty target did so in 1 of 150 runs. | None. `go test` without `-fuzz` never runs that code. |

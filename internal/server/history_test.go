@@ -21,7 +21,7 @@ func TestRestoresAndTheirRetries(t *testing.T) {
 	for name, folding := range map[string]servertest.Option{"unfolded": foldNever, "folded": foldOften} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := servertest.Start(t, 3, folding)
+			cluster := servertest.Start(t, 3, servertest.RealTick, folding)
 			c, body := cluster.Client(), strings.Repeat("ACGT", 100)
 			version := do(t, c, "mkdir -p /run/qc; put /run/qc/f %s; name before", body)
 			removed := do(t, c, "put /run/g; rm -r /run -force")
@@ -96,7 +96,7 @@ func TestWatchSeesWhatConcernsItsPath(t *testing.T) {
 
 func TestWatchAcrossFailoversAndFromFarBack(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.Start(t, 3, foldOften)
+	cluster := servertest.Start(t, 3, servertest.RealTick, foldOften)
 	c := cluster.Client()
 	next, stop := iter.Pull2(c.Watch(t.Context(), "/", 1))
 	defer stop()

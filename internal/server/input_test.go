@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
@@ -77,9 +76,9 @@ func invalidRequests(version uint64, bucket string) []*api.Request {
 	return requests
 }
 
+// It asks everything once, so it runs alone: the other tests could stall this process until a read gives up.
 func TestBadInputIsRefusedAndSparesItsNeighbours(t *testing.T) {
-	t.Parallel()
-	cluster := servertest.Start(t, 3, foldNever, func(_ int, cfg *server.NodeConfig) { cfg.Tick = time.Second }) // it repeats no failed write, so no election may come between
+	cluster := servertest.Start(t, 3, foldNever)
 	c, attrs := cluster.Client(), &api.Metadata{Attrs: map[string][]byte{"a": make([]byte, api.MaxAttrs-1)}}
 	version, err := c.Apply(t.Context(),
 		putOp(&api.Put{Path: "/file", Content: &api.Put_Data{Data: make([]byte, api.MaxInline)}}),
@@ -89,14 +88,7 @@ func TestBadInputIsRefusedAndSparesItsNeighbours(t *testing.T) {
 	s.write(committest.Write("put /good"))
 
 	check := func(want api.Code, req *api.Request) {
-		ask := func() []*api.Response {
-			return s.ask(writingOps(optest.Ops("put /good -replace")...), req, stating("/good"))
-		}
-		got := ask()
-		// A read gives up if the machine stalls for 2 s. If the request is to blame, it does so again.
-		if codeOf(got[0]) == api.Code_OK && (codeOf(got[2]) == api.Code_UNAVAILABLE || got[1].GetError().GetCode() == api.Code_UNAVAILABLE) {
-			got = ask()
-		}
+		got := s.ask(writingOps(optest.Ops("put /good -replace")...), req, stating("/good"))
 		if codeOf(got[0]) != api.Code_OK || codeOf(got[1]) != want || codeOf(got[2]) != api.Code_OK {
 			t.Errorf("{%.150v} and its neighbours got %.300v, want %v", req, got, want)
 		}

@@ -11,7 +11,7 @@ import (
 
 // Every member is replaced in turn, the leader too, until none of the first is left.
 func TestReplaceEveryMember(t *testing.T) {
-	ctx, c := t.Context(), servertest.Start(t, 3, servertest.WithKeys(t))
+	ctx, c := t.Context(), servertest.Start(t, 3, servertest.RealTick, servertest.WithKeys(t))
 	admin := c.Client()
 	if _, err := admin.AddMember(ctx, "127.0.0.1:1"); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("adding a server that is not there: %v", err)

@@ -103,7 +103,7 @@ func (s *session) write(w *api.Write) *api.Outcome {
 
 func TestEveryServerKilledAndEveryCacheLost(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.StartOn(t, fakestore.Hostile(), 3, foldEvery(100*time.Millisecond))
+	cluster := servertest.StartOn(t, fakestore.Hostile(), 3, servertest.RealTick, foldEvery(100*time.Millisecond))
 	c := cluster.Client()
 	var want []string
 	for i := range 20 {
@@ -131,7 +131,7 @@ func TestWithoutAQuorum(t *testing.T) {
 	for _, survivor := range []string{"the committer", "a follower"} {
 		t.Run(survivor, func(t *testing.T) {
 			t.Parallel()
-			cluster := servertest.Start(t, 3, foldOften)
+			cluster := servertest.Start(t, 3, servertest.RealTick, foldOften)
 			old, newest := do(t, cluster.Client(), "put /old"), do(t, cluster.Client(), "put /new")
 			left := cluster.Committer()
 			if survivor == "a follower" {

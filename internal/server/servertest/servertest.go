@@ -42,6 +42,9 @@ type node struct {
 // Option changes the configuration of the i-th server.
 type Option func(i int, cfg *server.NodeConfig)
 
+// RealTick gives the register the timeouts that it has in production. It is for tests of failures, which must bear any election.
+func RealTick(_ int, cfg *server.NodeConfig) { cfg.Tick = 0 }
+
 // WithKeys turns tokens and TLS on. Client then acts as the admin.
 func WithKeys(t testing.TB) Option {
 	t.Helper()
