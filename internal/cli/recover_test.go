@@ -18,7 +18,7 @@ import (
 
 func TestRecoverAndThenFsck(t *testing.T) {
 	t.Parallel()
-	c := servertest.Start(t, 3, func(_ int, cfg *server.NodeConfig) { cfg.Commit.FoldEvery = 50 * time.Millisecond })
+	c := servertest.Start(t, 3, servertest.RealTick, func(_ int, cfg *server.NodeConfig) { cfg.Commit.FoldEvery = 50 * time.Millisecond })
 	servers, store := strings.Join(c.Addresses, ","), c.Store.Config
 	run := func(code int, want string, args ...string) {
 		t.Helper()
@@ -50,6 +50,7 @@ func TestRecoverAndThenFsck(t *testing.T) {
 	}
 	run(0, "ACGT", "cat", "/reads")
 	run(5, "turned off", "gc")
+	run(0, "damaged  0", "fsck")
 	progress := filepath.Join(t.TempDir(), "progress")
 	for _, try := range []struct {
 		holds, want string

@@ -84,16 +84,17 @@ func (f *forest) shape(t numbers) (height, leaves int) {
 	}
 	n, err := f.Root(t)
 	must(f.t, err)
-	overfull := len(n.Keys) > f.Format.Fanout && !(f.Format.Piles && len(n.Children) > 0) // tidying may leave one so
-	if len(n.Values)+len(n.Children) == 0 || overfull {
-		f.t.Fatalf("a node has %d keys, and the fanout is %d", len(n.Keys), f.Format.Fanout)
-	}
 	for i, child := range n.Children {
 		h, l := f.shape(child)
 		if i > 0 && h != height {
 			f.t.Fatalf("siblings have heights %d and %d", height, h)
 		}
 		height, leaves = h, leaves+l
+	}
+	aboveTwigs := f.Format.Piles && height == 2             // tidying may split its children, and leave it overfull
+	dirtyTwig := f.Format.Piles && height == 1 && t.Dirty() // it shows only its leaves
+	if len(n.Keys) == 0 && !dirtyTwig || len(n.Keys) > f.Format.Fanout && !aboveTwigs {
+		f.t.Fatalf("a node of height %d has %d keys, and the fanout is %d", height, len(n.Keys), f.Format.Fanout)
 	}
 	return height + 1, max(leaves, 1)
 }
