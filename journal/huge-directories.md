@@ -49,4 +49,8 @@ One run each, side by side on a busy machine; the first had the benchmark copied
 - Random *overwrites* and *deletes* in a huge directory still cost a leaf each.
 - About 400 lines, and format 2.
 
+**How it is tested.** By coverage, 100 schedules of the simulation never made a pile nor divided a directory by range: its directories are too small.
+With nodes of 4 entries they do both, so it also runs so (`sim.TestSmallNodes`), and `coppice torture` takes `--fanout 4`.
+`chain.TestTheCommitterAndAReplayAgreeWithAPlainServer` adds names whose prints collide, blocks that are missing, and tidying that fails.
+
 **A wrong guess.** That a listing could simply sort all of a twig's leaves. `TestAHugeDirectory` bounds what a listing holds, and failed.

@@ -8,12 +8,12 @@ import (
 	"github.com/coppicefs/coppice/internal/tree"
 )
 
-const (
-	// branchJobs is how few jobs make a branch not worth dividing further.
-	branchJobs = 48
-	// branchDepth is how deep dividing goes: paths that have not parted by then may never do.
-	branchDepth = 64
-)
+// branchDepth is how deep dividing goes: paths that have not parted by then may never do.
+const branchDepth = 64
+
+// branchJobs is how few jobs make a branch not worth dividing further: less than a leaf's worth.
+// So a test with small nodes divides small batches too.
+func (e *Editor) branchJobs() int { return e.nodes.Format.Fanout * 3 / 4 }
 
 // branch is a run of jobs that all lie beneath one directory, and within one part of it.
 // No other branch touches that part.
@@ -46,14 +46,14 @@ type division struct {
 func (e *Editor) divide(scopes []Scope, growth Totals) *division {
 	d := &division{Editor: e, scopes: scopes}
 	beneathRoot := sort.Search(len(scopes), func(i int) bool { return scopes[i] == "" })
-	if beneathRoot <= branchJobs {
+	if beneathRoot <= e.branchJobs() {
 		return d
 	}
 	root := e.own(&e.root)
 	for d.large = []branch{{0, beneathRoot, []*Entry{root}, &root.Children, 1}}; len(d.large) > 0; {
 		b := d.large[len(d.large)-1]
 		d.large = d.large[:len(d.large)-1]
-		divisible := b.end-b.first > branchJobs && len(b.dirs) <= branchDepth && admit([]*Entry{b.dir()}, growth, "") == nil
+		divisible := b.end-b.first > e.branchJobs() && len(b.dirs) <= branchDepth && admit([]*Entry{b.dir()}, growth, "") == nil
 		if !divisible || !d.byRange(b) && !d.byName(b) {
 			d.small = append(d.small, b)
 		}

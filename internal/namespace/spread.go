@@ -27,7 +27,7 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 
 	d := e.divide(scopes, growth)
 	done, outcomes := make([]bool, len(scopes)), make([]outcome, len(d.small))
-	inParallel(len(d.small), len(scopes), func(next func() (int, bool)) {
+	inParallel(len(d.small), len(scopes)/(2*e.branchJobs())+1, func(next func() (int, bool)) {
 		sub := &Editor{nodes: e.nodes, root: e.root, version: e.version, timeMs: e.timeMs, top: new(Entry)}
 		for i, ok := next(); ok; i, ok = next() {
 			outcomes[i] = sub.work(&d.small[i], func(job int) bool {
@@ -102,15 +102,15 @@ func (e *Editor) Prepare(paths []string, src block.Source) (cold []string) {
 	return cold
 }
 
-// inParallel runs work on as many goroutines as this many jobs are worth. Between them they take each of n tasks once.
-func inParallel(n, jobs int, work func(next func() (int, bool))) {
+// inParallel runs work on at most so many goroutines. Between them they take each of n tasks once.
+func inParallel(n, workers int, work func(next func() (int, bool))) {
 	var taken atomic.Int64
 	next := func() (int, bool) {
 		i := int(taken.Add(1)) - 1
 		return i, i < n
 	}
 	var wg sync.WaitGroup
-	for range min(maxWorkers, n, jobs/(2*branchJobs)+1) - 1 {
+	for range min(maxWorkers, n, workers) - 1 {
 		wg.Go(func() { work(next) })
 	}
 	work(next)

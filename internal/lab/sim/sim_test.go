@@ -22,12 +22,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/internal/lab/sim"
+	"github.com/coppicefs/coppice/internal/namespace"
 )
 
 var (
 	schedules   = flag.Uint64("schedules", 0, "how many seeds to run (default: a few hundred, and 1 for TestSeed)")
 	firstSeed   = flag.Uint64("seed", 1, "the first seed")
 	maxFailures = flag.Int("failures", 10, "stop after this many failed schedules")
+	fanout      = flag.Int("fanout", namespace.Format.Fanout, "the entries in a full node of a directory")
 	keep        = flag.String("keep", "", "the directory for the logs of failures (default: a new one)")
 )
 
@@ -40,6 +42,7 @@ const (
 
 // TestSeed runs schedules one after another in this process, as far as the first that fails.
 func TestSeed(t *testing.T) {
+	namespace.Format.Fanout = *fanout
 	for i := range cmp.Or(*schedules, 1) {
 		tally := sim.Run(t, *firstSeed+i)
 		if t.Failed() {
@@ -53,7 +56,7 @@ func TestSeed(t *testing.T) {
 // TestSchedules shares seeds among copies of this program, each on one core.
 // That is cheaper than threads, and a panic or a hang then costs one schedule.
 func TestSchedules(t *testing.T) {
-	c := &campaign{limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, output) }}
+	c := &campaign{limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, *fanout, output) }}
 	c.run(t, cmp.Or(*schedules, defaultSchedules))
 	t.Log(c.summary())
 	if whole := c.reached["failover, fold and collection"]; c.passed >= 100 && whole < c.passed/2 {
@@ -61,9 +64,18 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
+// No directory of a schedule is large enough to be piled, or divided by range, unless nodes are tiny.
+func TestSmallNodes(t *testing.T) {
+	const fanout = 4
+	c := &campaign{fanout: fanout, limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, fanout, output) }}
+	c.run(t, cmp.Or(*schedules, defaultSchedules*2/5))
+	t.Log(c.summary())
+}
+
 // campaign is the results of many schedules.
 type campaign struct {
 	env     []string
+	fanout  int                              // unless 0
 	limit   int                              // of failures
 	failure func(seed uint64, output []byte) // called for one at a time
 
@@ -95,7 +107,7 @@ func (c *campaign) hopeless() bool {
 // work runs the seeds from first up to end, starting a new process after each failure.
 func (c *campaign) work(first, end uint64) error {
 	for first < end && !c.hopeless() {
-		cmd := exec.Command(os.Args[0], "-test.run=^TestSeed$", "-test.timeout=5m", fmt.Sprint("-seed=", first), fmt.Sprint("-schedules=", end-first))
+		cmd := exec.Command(os.Args[0], "-test.run=^TestSeed$", "-test.timeout=5m", fmt.Sprint("-seed=", first), fmt.Sprint("-schedules=", end-first), fmt.Sprint("-fanout=", cmp.Or(c.fanout, *fanout)))
 		cmd.Env = slices.Concat(os.Environ(), c.env, []string{"GOMAXPROCS=1", "GOGC=400", "GODEBUG=gcshrinkstackoff=1"})
 		output, err := cmd.CombinedOutput()
 		if cmd.ProcessState == nil {
@@ -143,7 +155,7 @@ func (c *campaign) fail(seed uint64, output []byte) {
 	c.failure(seed, output)
 }
 
-func report(t *testing.T, seed uint64, output []byte) {
+func report(t *testing.T, seed uint64, fanout int, output []byte) {
 	if *keep == "" {
 		*keep, _ = os.MkdirTemp("", "coppice-sim-") // if this fails, so does the write
 	}
@@ -151,8 +163,8 @@ func report(t *testing.T, seed uint64, output []byte) {
 	if err := os.WriteFile(path, output, 0o644); err != nil {
 		path = "\n" + string(output)
 	}
-	t.Errorf("seed %d: %s\nlog and history: %s\nreplay: go test ./internal/lab/sim -run TestSeed -cpu 1 -count 200 -failfast -seed %d",
-		seed, headline.Find(output), path, seed)
+	t.Errorf("seed %d: %s\nlog and history: %s\nreplay: go test ./internal/lab/sim -run TestSeed -cpu 1 -count 200 -failfast -seed %d -fanout %d",
+		seed, headline.Find(output), path, seed, fanout)
 }
 
 func (c *campaign) summary() string {

@@ -19,6 +19,7 @@ type config struct {
 	Duration time.Duration
 	Patience time.Duration
 	Servers  int
+	Fanout   int
 	Tracks   int
 	Rate     int
 	Faults   []string
@@ -48,6 +49,9 @@ func (c config) validate() error {
 	if !slices.Contains([]int{0, 3, 5}, c.Servers) || c.Duration <= 0 || min(c.Tracks, c.Rate) < 0 || c.Tracks+c.Rate == 0 {
 		return api.Errorf(api.Code_INVALID, "", "a run needs 3 or 5 servers, some time and some load")
 	}
+	if c.Fanout < 0 || c.Fanout == 1 {
+		return api.Errorf(api.Code_INVALID, "", "a node needs room for 2 entries")
+	}
 	if _, err := fakestore.Named(c.Store); err != nil {
 		return api.Errorf(api.Code_INVALID, "", "%v", err)
 	}
@@ -58,6 +62,9 @@ func (c config) validate() error {
 func (c config) command() string {
 	text := fmt.Sprintf("coppice torture --seed %d --duration %v --servers %d --tracks %d --rate %d", c.Seed, c.Duration, c.setup().Servers, c.Tracks, c.Rate)
 	text += fmt.Sprintf(" --store %s --mounts=%v --patience %v", c.Store, c.Mounts, c.Patience)
+	if c.Fanout > 0 {
+		text += fmt.Sprint(" --fanout ", c.Fanout)
+	}
 	if len(c.Faults) > 0 {
 		text += " --faults " + strings.Join(c.Faults, ",")
 	}

@@ -105,7 +105,7 @@ func (r *run) start() (err error) {
 		Customize: func(p *cluster.Process) {
 			if p.Member {
 				p.Argv = slices.Concat(p.Argv[:1], []string{"torture"}, p.Argv[1:], r.setup.flags(servers),
-					[]string{"--harm", harmFile(p), "--number", fmt.Sprint(servers)})
+					[]string{"--harm", harmFile(p), "--number", fmt.Sprint(servers), "--fanout", fmt.Sprint(r.config.Fanout)})
 				servers++
 			}
 		},

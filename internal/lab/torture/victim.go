@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/internal/cli"
+	"github.com/coppicefs/coppice/internal/namespace"
 	"github.com/coppicefs/coppice/internal/server"
 )
 
@@ -42,17 +44,20 @@ func victimCommand() *cobra.Command {
 	cmd.Hidden = true
 	cmd.Flags().StringVar(&v.path, "harm", "", "the `FILE` that says what is wrong with this server")
 	cmd.Flags().Uint8Var(&v.number, "number", 0, "by which the proxies know this server")
+	cmd.Flags().IntVar(&v.fanout, "fanout", 0, "of the directories that it writes, unless 0")
 	return cmd
 }
 
 type victim struct {
 	path   string
 	number byte
+	fanout int
 	limit  syscall.Rlimit // of a file's size, as it was at the start
 	clock  atomic.Int64
 }
 
 func (v *victim) adjust(cfg *server.NodeConfig) {
+	namespace.Format.Fanout = cmp.Or(v.fanout, namespace.Format.Fanout)
 	cfg.Dial, cfg.Commit.Now, cfg.Collect.Now = server.Dialer(grpc.WithContextDialer(v.dial)), v.now, v.now
 	cobra.CheckErr(syscall.Getrlimit(syscall.RLIMIT_FSIZE, &v.limit))
 	v.suffer()
