@@ -91,13 +91,33 @@ func random(ts *testscript.TestScript, _ bool, args []string) {
 }
 
 // refuser is a server that answers "mkdir /CODE" or "stat /CODE" with that code, and any other not at all.
-type refuser struct{ api.UnimplementedTreeServer }
+// It is lost in the middle of every import and collection.
+type refuser struct {
+	api.UnimplementedTreeServer
+	api.UnimplementedAdminServer
+	api.UnimplementedImporterServer
+}
+
+func (refuser) Status(context.Context, *api.StatusRequest) (*api.ServerStatus, error) {
+	return &api.ServerStatus{Ready: true}, nil
+}
+
+func (refuser) Import(_ *api.ImportRequest, stream api.Importer_ImportServer) error {
+	_ = stream.Send(&api.ImportProgress{Files: 7})
+	return api.Errorf(api.Code_UNAVAILABLE, "", "gone")
+}
+
+func (refuser) Collect(*api.CollectRequest, api.Admin_CollectServer) error {
+	return api.Errorf(api.Code_UNAVAILABLE, "", "gone")
+}
 
 func startRefuser(ts *testscript.TestScript, _ bool, _ []string) {
 	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
 	ts.Check(err)
 	server := grpc.NewServer()
 	api.RegisterTreeServer(server, refuser{})
+	api.RegisterAdminServer(server, refuser{})
+	api.RegisterImporterServer(server, refuser{})
 	go func() { _ = server.Serve(listener) }()
 	ts.Defer(server.Stop)
 	ts.Setenv("COPPICE_SERVER", listener.Addr().String())

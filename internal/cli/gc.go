@@ -57,7 +57,7 @@ func (in *invocation) collect(admin api.AdminClient, dryRun bool) error {
 	if err == nil {
 		in.printCollection(last)
 	}
-	return err
+	return midway(err)
 }
 
 func (p *printer) printCollection(c *api.Collection) {

@@ -64,9 +64,9 @@ func (in *invocation) runImport(importer api.ImporterClient, req *api.ImportRequ
 	})
 	switch {
 	case err != nil && last != nil:
-		return fmt.Errorf("after %d files, which a second run will not repeat: %w", last.GetFiles(), err)
+		return fmt.Errorf("after %d files, which a second run will not repeat: %w", last.GetFiles(), midway(err))
 	case err != nil:
-		return err
+		return midway(err)
 	case last.GetFiles()+last.GetSkipped() == 0:
 		in.warn("no object to import has a key that starts with %q", req.GetPrefix())
 	}

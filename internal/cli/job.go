@@ -76,3 +76,11 @@ func follow[T any](in *invocation, stream grpc.ServerStreamingClient[T], show fu
 		}
 	}
 }
+
+// midway is the error of a command that makes many writes, once it has begun. That cannot be "it did not happen".
+func midway(err error) error {
+	if api.CodeOf(err).Transient() {
+		return api.Errorf(api.Code_UNKNOWN, "", "cut short, perhaps with part of it done: %s", api.AsError(err).GetDetail())
+	}
+	return err
+}

@@ -63,7 +63,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.node.History, "history", server.DefaultHistory, "how long every version stays readable")
 	flags.DurationVar(&f.node.Trash, "trash", server.DefaultTrash, "how long the trash keeps what is deleted")
 	flags.DurationVar(&f.node.Collect.Every, "gc-every", 0, "the time between collections; negative for none (default: half of --history, at most 1h)")
-	flags.IntVar(&f.gcMiB, "gc-rate", gc.DefaultRate>>20, "`MiB` a second that a collection may move, and a check read; each 100 take about a core")
+	flags.IntVar(&f.gcMiB, "gc-rate", gc.DefaultRate>>20, "`MiB` a second that a check may read, and a collection move unless the writers need more; each 100 take about a core")
 	flags.Int64Var(&f.cacheMiB, "cache", server.DefaultCache>>20, "`MiB` of blocks and packs to keep in memory")
 	flags.Var(&f.diskCache, "disk-cache", "keep this much of what is read from the store in --data too, such as 20GiB")
 	flags.BoolVar(&f.reserve, "reserve", false, "for the highest rates: take twice --cache plus 5.5 GiB now (default: grow to twice --cache plus 1.5 GiB, or to 3.5 GiB if that is more)")

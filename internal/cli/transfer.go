@@ -43,7 +43,7 @@ to publish them all at once, put them somewhere else and then 'mv' the directory
 			case local == "-":
 				return putter.Stream(in.ctx, cmd.InOrStdin(), path)
 			case *recursive:
-				return putter.Tree(in.ctx, local, path)
+				return midway(putter.Tree(in.ctx, local, path))
 			}
 			return putter.File(in.ctx, local, path)
 		})
