@@ -57,7 +57,7 @@ func (c *collection) run(ctx context.Context) error {
 		}
 	}
 	if !c.DryRun {
-		if err := c.takeTicket(ctx); err != nil {
+		if err := c.begin(ctx); err != nil {
 			return err
 		}
 		defer c.ticket.keepAlive(ctx, c.renewEvery, abandon)()
@@ -76,6 +76,9 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 	}
 	k, err := c.advanceHorizon(ctx, limit)
 	if err != nil {
+		return err
+	}
+	if err := c.keepUp(k.horizon); err != nil {
 		return err
 	}
 	sched, err := c.schedule(k)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/commit"
 	"github.com/coppicefs/coppice/internal/objstore"
 )
 
@@ -210,5 +211,36 @@ func TestQuietTreeGivesUpWhatAReleasedNameHeld(t *testing.T) {
 		if time.Sleep(5 * time.Minute); w.stored(chunk) {
 			t.Error("the file is still stored")
 		}
+	})
+}
+
+func TestTheRateRisesWithTheWritersAndFallsAfterThem(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.gc.cfg.Rate = 1000
+		rateAfter := func(files int, dir string) float64 {
+			w.fill(files, dir)
+			w.age()
+			w.collect(Request{})
+			return float64(w.gc.bytes.Limit())
+		}
+		rateAfter(1, "/first")
+		if busy, quiet := rateAfter(5000, "/busy"), rateAfter(1, "/quiet"); busy < 10_000 || quiet != 1000 {
+			w.t.Errorf("the rate was %.0f after many writes, and %.0f after one", busy, quiet)
+		}
+	})
+}
+
+func TestACollectionAskedForOutlastsOneThatHasJustBegun(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fill(10, "/a")
+		w.age()
+		rival, commitNow := w.newCollector(nil), w.gc.cfg.Commit
+		w.gc.cfg.Commit = func(ctx context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
+			w.gc.cfg.Commit = commitNow
+			_, err := rival.Collect(ctx, Request{})
+			w.must(err)
+			return commitNow(ctx, a, ops...)
+		}
+		w.collect(Request{})
 	})
 }

@@ -60,7 +60,7 @@ const DefaultRate = 128 << 20
 // Options tune a Collector. No answer depends on them, and zero means the default.
 type Options struct {
 	Every time.Duration // between routine collections; negative for none
-	Rate  int           // bytes a second, read and written
+	Rate  int           // bytes a second, read and written; more if the writers call for it
 	Now   func() time.Time
 	Reach func(context.Context, Point) // called at each Point, if set
 }
@@ -114,6 +114,7 @@ type Collector struct {
 	turn    chan struct{} // held for the length of a collection; it guards what follows
 	nonce   uint64        // of its last ticket
 	clock   chain.Clock
+	horizon *chain.Fold // that of its last collection
 	cursors map[string]string
 	deleted recentKeys
 }

@@ -3,8 +3,11 @@ package gc
 import (
 	"hash/fnv"
 
+	"golang.org/x/time/rate"
+
 	"github.com/coppicefs/coppice/internal/block"
 	"github.com/coppicefs/coppice/internal/books"
+	"github.com/coppicefs/coppice/internal/chain"
 	"github.com/coppicefs/coppice/internal/namespace"
 	"github.com/coppicefs/coppice/internal/wire"
 )
@@ -175,4 +178,22 @@ func writtenBetween(b books.Books, first, last uint64) (bytes uint64, err error)
 		}
 	}
 	return bytes, nil
+}
+
+// keepUp raises the rate with that at which folds have been written since the last collection.
+// At a fixed rate, each collection under heavy load would take longer than the one before.
+func (c *collection) keepUp(horizon *chain.Fold) error {
+	// A byte that survives is traced and copied more than once.
+	const workPerByte = 5
+	last := c.horizon
+	if c.DryRun || last != nil && horizon.TimeMs <= last.TimeMs {
+		return nil
+	}
+	if c.horizon = horizon; last == nil {
+		return nil
+	}
+	written, err := writtenBetween(c.books, last.Number+1, horizon.Number)
+	needed := workPerByte * float64(written) * 1000 / float64(horizon.TimeMs-last.TimeMs)
+	c.bytes.SetLimit(rate.Limit(max(float64(c.cfg.Rate), needed)))
+	return err
 }

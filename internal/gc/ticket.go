@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -52,6 +53,15 @@ func (c *collection) anotherIsAtWork() (bool, error) {
 	lease, _, err := c.lastTicket()
 	id, _ := block.ParseTicket(lease.Key)
 	return lease.Value.GetExpiresMs() > c.nowMs() && id.Nonce != c.nonce, err
+}
+
+// begin takes a ticket. A collection that a person asked for tries again if a routine one has just begun.
+func (c *collection) begin(ctx context.Context) error {
+	err := c.takeTicket(ctx)
+	if errors.Is(err, api.Code_CONFLICT) && !c.Routine && c.look(ctx) == nil {
+		return c.takeTicket(ctx)
+	}
+	return err
 }
 
 // takeTicket begins the collection, and in the same commit ends any other.
