@@ -11,10 +11,11 @@ import (
 
 // Version is the tree as of one commit. It is immutable.
 type Version struct {
-	Number uint64
-	TimeMs int64
-	Root   *namespace.Entry
-	Base   uint64 // the fold that it was built on; what changed since is in memory
+	Number  uint64
+	TimeMs  int64
+	Root    *namespace.Entry
+	Base    uint64 // the fold that it was built on; what changed since is in memory
+	Changes int    // how many those are
 	// Partial says that it is right only for the directory that it was opened for.
 	Partial bool
 }
@@ -136,6 +137,7 @@ func (d *Draft) Mark() (undo func()) {
 // End finishes the commit begun, which must be sealed by now.
 func (d *Draft) End() {
 	d.state.Head, d.state.tail = d.commit.ID, &link{d.commit, d.state.tail}
+	d.state.Changes += len(d.commit.Changes)
 }
 
 // Freeze returns the state as it stands. Later edits will not change it.

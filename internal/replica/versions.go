@@ -16,9 +16,11 @@ const (
 	// Each of those holds the nodes that the next one replaced, and Go's collector
 	// must mark them all. So they may span only this many changes.
 	maxPublishedChanges = 10_000
-	maxOpened           = 4 // those asked for by number
-	maxBuilders         = 2 // versions being rebuilt at once
-	openedLifeMs        = 10_000
+	// Of those asked for by number, minOpened are held whatever their size, and more if they are small.
+	minOpened, maxOpened = 4, 64
+	maxOpenedChanges     = 500_000
+	maxBuilders          = 4 // versions being rebuilt at once
+	openedLifeMs         = 10_000
 )
 
 // shelf is the older versions that are in memory.
@@ -64,7 +66,14 @@ func (s *shelf) keep(v *chain.Version) {
 	defer s.mu.Unlock()
 	s.opened = slices.DeleteFunc(s.opened, func(o opened) bool { return o.Number == v.Number })
 	s.opened = append(s.opened, opened{v, s.nowMs})
-	s.opened = slices.Delete(s.opened, 0, max(0, len(s.opened)-maxOpened))
+	changes := 0
+	for _, o := range s.opened {
+		changes += o.Changes
+	}
+	for len(s.opened) > maxOpened || len(s.opened) > minOpened && changes > maxOpenedChanges {
+		changes -= s.opened[0].Changes
+		s.opened = slices.Delete(s.opened, 0, 1)
+	}
 }
 
 // nearest returns the newest version at or before number, built on the newest fold; or nil.
