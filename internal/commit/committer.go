@@ -86,7 +86,7 @@ type Config struct {
 
 // Counters are totals since a Committer was made.
 type Counters struct {
-	Terms, Swings, Commits, Folds, Writes, Rebased, Parked, Shed atomic.Uint64
+	Terms, Swings, Commits, Folds, Writes, Rechecked, Parked, Shed atomic.Uint64
 }
 
 // Committer commits the requests that it is sent, whenever its server leads.

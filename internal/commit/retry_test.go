@@ -199,8 +199,8 @@ func TestTwoCommittersRaceAndNothingIsLostOrRepeated(t *testing.T) {
 			want = append(want, fmt.Sprintf("/w%02d.%d", i, steps))
 		}
 		for _, n := range nodes {
-			t.Logf("%d terms, %d writes, %d rebased", n.Committer.Terms.Load(), n.Committer.Writes.Load(), n.Committer.Rebased.Load())
-			if wantPaths(t, n, want...); n.Committer.Rebased.Load() == 0 {
+			t.Logf("%d terms, %d writes, %d checked again", n.Committer.Terms.Load(), n.Committer.Writes.Load(), n.Committer.Rechecked.Load())
+			if wantPaths(t, n, want...); n.Committer.Rechecked.Load() == 0 {
 				t.Error("a committer never lost a race")
 			}
 		}

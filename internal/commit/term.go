@@ -50,7 +50,7 @@ func (t *term) run(ctx context.Context, end context.CancelCauseFunc) {
 	t.tasks.Wait()
 
 	// The next term learns from its ledger which of these did land, and checks the others afresh.
-	t.Rebased.Add(uint64(len(unpublished)))
+	t.Rechecked.Add(uint64(len(unpublished)))
 	t.queue.giveBack(unpublished...)
 }
 

@@ -10,7 +10,7 @@ import (
 var totals = map[string]string{
 	"reads":               "Stats and reads that this server has taken.",
 	"writes":              "Writes that this server has committed.",
-	"writes_rebased":      "Writes checked again after a lost swing.",
+	"writes_rechecked":    "Writes checked again after a lost swing.",
 	"writes_parked":       "Writes that waited for a block from the store.",
 	"writes_shed":         "Writes refused as overloaded.",
 	"terms":               "Times that this server has become the committer.",

@@ -15,7 +15,7 @@ import (
 // progressEvery spaces the reports of a collection within one step.
 const progressEvery = 250 * time.Millisecond
 
-func (s *Server) newCollector(t *tree) *gc.Collector {
+func (s *Server) newCollector(t *core) *gc.Collector {
 	return gc.New(gc.Config{
 		Options: s.cfg.Collect, History: s.cfg.History, Trash: s.cfg.Trash, Log: t.log, Logger: s.cfg.Logger,
 		Latest: t.replica.Latest, OnDuty: s.collects,

@@ -21,7 +21,7 @@ func needsGraft(op *api.Op) bool {
 }
 
 // prepareGrafts adds the grafts that req needs. It fails only in ways that a retry may cure.
-func (t *tree) prepareGrafts(ctx context.Context, req *commit.Request) *api.Error {
+func (t *core) prepareGrafts(ctx context.Context, req *commit.Request) *api.Error {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	size := 0
@@ -51,7 +51,7 @@ func (t *tree) prepareGrafts(ctx context.Context, req *commit.Request) *api.Erro
 	return nil
 }
 
-func (t *tree) graftSource(ctx context.Context, op *api.Op) (*namespace.Entry, *chain.Version, error) {
+func (t *core) graftSource(ctx context.Context, op *api.Op) (*namespace.Entry, *chain.Version, error) {
 	if c := op.GetCopy(); c != nil {
 		v, err := t.replica.ResolveFor(ctx, c.GetAt(), c.GetFrom())
 		if err != nil {
@@ -72,7 +72,7 @@ func (t *tree) graftSource(ctx context.Context, op *api.Op) (*namespace.Entry, *
 	return item.Entry, &s.Version, err
 }
 
-func (t *tree) foldGraft(ctx context.Context, who string, entry *namespace.Entry, graft *commit.Graft) error {
+func (t *core) foldGraft(ctx context.Context, who string, entry *namespace.Entry, graft *commit.Graft) error {
 	if entry.Folded() {
 		graft.Entry = entry.Append(nil)
 		return nil

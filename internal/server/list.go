@@ -29,11 +29,11 @@ func entryBytes(name string, e *namespace.Entry) int {
 }
 
 // patientReader limits the wait for each block, in a call that has no limit as a whole.
-func (t *tree) patientReader(ctx context.Context) namespace.Reader {
+func (t *core) patientReader(ctx context.Context) namespace.Reader {
 	return namespace.NewReader(t.log.Depot.Scan(ctx, readPatience))
 }
 
-func (t *tree) resolve(ctx context.Context, at *api.At, dir string) (*chain.Version, error) {
+func (t *core) resolve(ctx context.Context, at *api.At, dir string) (*chain.Version, error) {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	v, err := t.replica.ResolveFor(ctx, at, dir)

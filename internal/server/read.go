@@ -36,7 +36,7 @@ type view struct {
 // A lookup fills in a call's response from one version.
 type lookup func(view) error
 
-func (t *tree) reader(ctx context.Context) namespace.Reader {
+func (t *core) reader(ctx context.Context) namespace.Reader {
 	return namespace.NewReader(t.log.Depot.Source(ctx))
 }
 
@@ -83,7 +83,7 @@ func (c *call) serveSlowly(at *api.At, v *chain.Version, look lookup) {
 }
 
 // explain is Replica.Explain, except that the newest version cannot expire: there is always another.
-func (t *tree) explain(ctx context.Context, at *api.At, v *chain.Version, err error) error {
+func (t *core) explain(ctx context.Context, at *api.At, v *chain.Version, err error) error {
 	if err == nil {
 		return nil
 	}

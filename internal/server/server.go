@@ -77,7 +77,7 @@ type Server struct {
 
 	cfg      Config
 	meter    *objstore.Metered
-	tree     atomic.Pointer[tree] // nil until the register has a root
+	tree     atomic.Pointer[core] // nil until the register has a root
 	members  atomic.Pointer[[]string]
 	roster   *peer.Roster
 	draining context.Context // ends when a planned stop begins
@@ -89,8 +89,8 @@ type Server struct {
 	latency  struct{ write, read metrics.Latency }
 }
 
-// tree is the parts of a server that must know which tree it serves.
-type tree struct {
+// core is the parts of a server that must know which tree it serves.
+type core struct {
 	log       chain.Log
 	replica   *replica.Replica
 	committer *commit.Committer
@@ -129,7 +129,7 @@ func (s *Server) Attach(g grpc.ServiceRegistrar) {
 var errStarting = api.Errorf(api.Code_UNAVAILABLE, "", "this server has not loaded the tree yet")
 
 // ready returns the tree once there is a version to answer from.
-func (s *Server) ready() (*tree, error) {
+func (s *Server) ready() (*core, error) {
 	t := s.tree.Load()
 	if t == nil || t.replica.Current() == nil {
 		return nil, errStarting
@@ -177,8 +177,8 @@ func (s *Server) awaitRoot(ctx context.Context) (chain.Root, error) {
 	}
 }
 
-func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk objstore.Store) *tree {
-	cfg, t := s.cfg, new(tree)
+func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk objstore.Store) *core {
+	cfg, t := s.cfg, new(core)
 	t.peers = peer.New(peer.Config{
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, Roster: s.roster,
 		Serving: func() bool { return s.draining.Err() == nil && t.replica.Current() != nil },

@@ -19,7 +19,7 @@ import (
 // session is one stream from one connection, on behalf of any number of clients.
 type session struct {
 	server *Server
-	tree   *tree
+	tree   *core
 	ctx    context.Context
 	pass   *access.Pass
 	out    *outbox.Outbox[*call]

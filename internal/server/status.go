@@ -89,7 +89,7 @@ func (s *Server) Counters() map[string]uint64 {
 	c, d, g := t.committer, t.log.Depot, t.collector
 	for name, counter := range map[string]interface{ Load() uint64 }{
 		"terms": &c.Terms, "swings": &c.Swings, "commits": &c.Commits, "folds": &c.Folds, "writes": &c.Writes,
-		"writes_rebased": &c.Rebased, "writes_parked": &c.Parked, "writes_shed": &c.Shed,
+		"writes_rechecked": &c.Rechecked, "writes_parked": &c.Parked, "writes_shed": &c.Shed,
 		"block_reads": &d.BlockReads, "peer_reads": &d.PeerReads,
 		"collections": &g.Collections, "collections_full": &g.Full, "collections_failed": &g.Failed,
 		"gc_traced_blocks": &g.TracedBlocks, "gc_traced_bytes": &g.TracedBytes, "gc_copied_bytes": &g.CopiedBytes,

@@ -50,7 +50,7 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 }
 
 // commitsAfter waits for the commit after a version, and returns it and some that follow.
-func (t *tree) commitsAfter(ctx context.Context, version uint64) ([]*chain.Commit, error) {
+func (t *core) commitsAfter(ctx context.Context, version uint64) ([]*chain.Commit, error) {
 	state, err := t.replica.AtLeast(ctx, version+1)
 	if err != nil {
 		return nil, err

@@ -56,7 +56,7 @@ func (s *Server) checkWrite(w *api.Write, size int) *api.Error {
 }
 
 // submit hands a request to the committer, wherever that is.
-func (t *tree) submit(req *commit.Request, done func(*api.Outcome)) {
+func (t *core) submit(req *commit.Request, done func(*api.Outcome)) {
 	if t.committer.Accepting() {
 		t.committer.Submit(req, done)
 	} else {
@@ -66,12 +66,12 @@ func (t *tree) submit(req *commit.Request, done func(*api.Outcome)) {
 
 // commit makes a write of the server's own, and returns its version. Like any
 // client it repeats the write until it has an answer, or ctx ends.
-func (t *tree) commit(ctx context.Context, who string, amendment *commit.Amendment, ops ...*api.Op) (uint64, error) {
+func (t *core) commit(ctx context.Context, who string, amendment *commit.Amendment, ops ...*api.Op) (uint64, error) {
 	return t.insist(ctx, &commit.Request{Who: who, Amendment: amendment}, ops...)
 }
 
 // insist is commit, with all that req adds to the write.
-func (t *tree) insist(ctx context.Context, req *commit.Request, ops ...*api.Op) (uint64, error) {
+func (t *core) insist(ctx context.Context, req *commit.Request, ops ...*api.Op) (uint64, error) {
 	w := &api.Write{
 		Client:   wire.AppendFixed(wire.AppendFixed(nil, chain.Nonce()), chain.Nonce()),
 		Sequence: 1, Awaited: 1, Since: t.replica.Current().Number, Ops: ops,

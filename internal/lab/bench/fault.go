@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/lab/load"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // Fault is what is done to the committer, or to another server.
@@ -24,7 +24,7 @@ const (
 )
 
 func (r *run) inflict(ctx context.Context) error {
-	if r.Fault == "" || !load.Sleep(ctx, time.Until(r.schedule.From().Add(r.Duration/2))) {
+	if r.Fault == "" || !retry.Sleep(ctx, time.Until(r.schedule.From().Add(r.Duration/2))) {
 		return nil
 	}
 	search, cancel := context.WithTimeout(ctx, searchWithin)
@@ -42,20 +42,20 @@ func (r *run) inflict(ctx context.Context) error {
 	case Pause:
 		r.Say("pausing the committer, %s, for %v", p.Name, down)
 		p.Pause()
-		load.Sleep(ctx, down)
+		retry.Sleep(ctx, down)
 		p.Resume()
 		r.Say("%s is resumed", p.Name)
 		return nil
 	case Kill:
 		r.Say("killing the committer, %s", p.Name)
 		p.Kill()
-		load.Sleep(ctx, down)
+		retry.Sleep(ctx, down)
 	case KillOther:
 		servers := r.target.cluster.Servers()
 		p = servers[(slices.Index(servers, p)+1)%len(servers)]
 		r.Say("killing %s, which does not commit", p.Name)
 		p.Kill()
-		load.Sleep(ctx, down)
+		retry.Sleep(ctx, down)
 	case Restart:
 		r.Say("stopping the committer, %s", p.Name)
 		p.Stop()

@@ -15,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/load"
 	"github.com/coppicefs/coppice/internal/lab/workload"
 	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (
@@ -75,15 +76,15 @@ func (g *gauges) close() {
 }
 
 func (g *gauges) watch(ctx context.Context, s load.Schedule) {
-	if !load.Sleep(ctx, time.Until(s.From())) {
+	if !retry.Sleep(ctx, time.Until(s.From())) {
 		return
 	}
 	g.first = g.readMeters(ctx)
 	g.sample(ctx, endWithin)
-	for due := s.From().Add(time.Second); due.Before(s.End()) && load.Sleep(ctx, time.Until(due)); due = due.Add(time.Second) {
+	for due := s.From().Add(time.Second); due.Before(s.End()) && retry.Sleep(ctx, time.Until(due)); due = due.Add(time.Second) {
 		g.sample(ctx, sampleWithin)
 	}
-	load.Sleep(ctx, time.Until(s.End()))
+	retry.Sleep(ctx, time.Until(s.End()))
 	g.last = g.readMeters(ctx)
 	g.sample(ctx, endWithin)
 }

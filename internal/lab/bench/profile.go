@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/coppicefs/coppice/internal/lab/load"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const maxProfile = 10 * time.Second
@@ -23,7 +23,7 @@ const maxProfile = 10 * time.Second
 func (r *run) profile(ctx context.Context) error {
 	span := max(min(maxProfile, r.Duration/3).Truncate(time.Second), time.Second)
 	from := r.schedule.From().Add(r.Duration/2 - span - time.Second/2)
-	if r.ProfileDir == "" || !load.Sleep(ctx, time.Until(from)) {
+	if r.ProfileDir == "" || !retry.Sleep(ctx, time.Until(from)) {
 		return nil
 	}
 	if err := os.MkdirAll(r.ProfileDir, 0o755); err != nil {
@@ -62,7 +62,7 @@ func ownCPU(ctx context.Context, span time.Duration) func(io.Writer) error {
 			return err
 		}
 		defer pprof.StopCPUProfile()
-		load.Sleep(ctx, span)
+		retry.Sleep(ctx, span)
 		return nil
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (
@@ -83,7 +85,7 @@ func Run(ctx context.Context, s Schedule, workers []Worker, each func(Second)) R
 		first := phase
 		running.Go(func() { drive(ctx, w, m, m.shard(i), first, max(period, 1)) })
 	}
-	for n := time.Second; n <= m.end && Sleep(ctx, time.Until(s.Start.Add(n))); n += time.Second {
+	for n := time.Second; n <= m.end && retry.Sleep(ctx, time.Until(s.Start.Add(n))); n += time.Second {
 		each(m.second(n))
 	}
 	running.Wait()
@@ -102,7 +104,7 @@ func drive(ctx context.Context, w Worker, m *meter, s *shard, due, period time.D
 		}
 		if wait := due - now; wait < time.Second {
 			time.Sleep(wait) // far cheaper than a wait that ctx can end
-		} else if !Sleep(ctx, wait) {
+		} else if !retry.Sleep(ctx, wait) {
 			return
 		}
 		kind, outcome := w.Step(ctx, w.Writes())
@@ -113,24 +115,12 @@ func drive(ctx context.Context, w Worker, m *meter, s *shard, due, period time.D
 	}
 }
 
-// Sleep waits for d, and reports false if ctx ended first.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // EverySecond calls f once a second until end, and at once whenever it is behind.
 func EverySecond(ctx context.Context, start, end time.Time, f func(context.Context)) {
 	ctx, cancel := context.WithDeadline(ctx, end.Add(patience))
 	defer cancel()
 	for due := start; due.Before(end) && time.Now().Before(end); due = due.Add(time.Second) {
-		if !Sleep(ctx, time.Until(due)) {
+		if !retry.Sleep(ctx, time.Until(due)) {
 			return
 		}
 		f(ctx)

@@ -23,7 +23,7 @@ type Tally map[string]uint64
 
 // serverCounters are those of a server's counters that a Tally adds up.
 var serverCounters = []string{
-	"terms", "commits", "folds", "writes_rebased", "writes_parked", "block_reads", "peer_reads",
+	"terms", "commits", "folds", "writes_rechecked", "writes_parked", "block_reads", "peer_reads",
 	"collections", "collections_failed", "gc_copied_bytes", "gc_deleted_objects",
 }
 

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/lab/load"
+	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (
@@ -29,7 +29,7 @@ func (s session) load(ctx context.Context, ops []*api.Op) (event, error) {
 // persist repeats a request for as long as it certainly has no effect.
 func persist(ctx context.Context, request func() answer) answer {
 	a := request()
-	for n := 1; n < attempts && a.failed() && a.event() == never && load.Sleep(ctx, time.Second); n++ {
+	for n := 1; n < attempts && a.failed() && a.event() == never && retry.Sleep(ctx, time.Second); n++ {
 		a = request()
 	}
 	return a
