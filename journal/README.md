@@ -34,6 +34,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [parallel-apply.md](parallel-apply.md): one apply loop, or several
 - [huge-directories.md](huge-directories.md): random names, without rewriting every leaf
 - [bare-sessions.md](bare-sessions.md): sessions without HTTP/2
+- [pacing.md](pacing.md): fewer frames when a server is busy
 - [memory.md](memory.md): page faults, and Go's collector
 - [store-client.md](store-client.md): the cost of a request to the store, and the fake store
 - [client-failover.md](client-failover.md): when the SDK retries, and when it leaves a server

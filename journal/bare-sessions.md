@@ -13,7 +13,7 @@ took 65 µs an operation: 13 cores at 200,000/s. In its profile, system calls we
 
 The servers' figure also has the changes to folding and memory that lie between those commits.
 
-Holding requests back to fill frames was not built: at 20 ms between requests on a connection, it would cost more latency than reads are allowed.
+Holding requests back to fill frames seemed to cost more latency than reads are allowed. That proved wrong: see [pacing.md](pacing.md).
 
 **Why this shape.** A second protocol would have meant a second port, a second TLS set-up and a second place to check tokens. gRPC lets its
 transport credentials take a connection over after the handshake, so a bare session comes in by the same port and certificate, and is handed to the

@@ -119,3 +119,9 @@ Thirty guards were taken out one at a time, and each then failed a deterministic
 
 Two runs of `coppice bench lab --duration 2m` side by side at e9dce62, one with `--server-flag=--gc-every=-1s`: the write p99 was 100.4 ms in both.
 With collection (5 of them) a write cost 895 bytes of metadata, and without, 811. This was not measured at the peak.
+
+## Keeping up
+
+At 250,000 operations/s for 10 minutes (10c911a) the bucket did not level off: its peaks rose from 5.7 GB in the second minute to 10.7 GB in the last, and only
+14 collections ended. The collector moved a fixed 128 MiB/s, so a longer collection left more for the next, which was longer still. Its rate is now at least five times
+that at which folds were written since the last one (e36d59e). Below about 140,000 operations/s that changes nothing; at the peak it can take another core.

@@ -25,5 +25,21 @@ its commits, and an open-loop load never lets it catch up.
 
 After these, 180,000 held for 70 s (p99 132 and 55 ms), and 200,000 for 80 s (235 and 161).
 
+**The tail again, at 260,000.** With each long step timed and laid on one timeline, nearly every bad second began with a Go collection: the load's, or the
+committer's. During the committer's, even a read of the register took 50 to 90 ms. A mark takes 1 to 2 s of CPU, a quarter of the process's cores are set aside for it,
+and every goroutine that allocates is made to help. `bench lab --workers 40000` on an idle machine; the host's other tenants move these figures by as much as the settings do.
+
+| | commit | rate | write p99, ms, each run | |
+|---|---|---|---|---|
+| 12 cores a server; collect at two thirds of the room | 6ee997d | 260,000 | 250, 211, 237, and 311 with 8ca5c2c's changes | |
+| collect at four fifths, so less often | 6b550d6 | 260,000 | 356, 213, 205, 219 | no better, and its bad seconds were worse |
+| **20 cores a process**, two thirds | 10c911a | 260,000 | 175 | kept |
+| | | 280,000 | 249, 213 | |
+| all 32 cores | | 260,000 | 242 | |
+| 20 cores, and collect just after a rebase, when least is live | 019f6ed | 280,000 | 334, 264 | dropped |
+
+The last looked best on paper. But it ran after every fold, and so half as often again, and all three servers had their lull at the same moment.
+The load's own collection scans 40,000 stacks and holds up every worker, which is charged to the cluster; it now has room for a minute, not 20 s (8ca5c2c).
+
 **Not tried.** Leaves that stay encoded, with no pointers for the collector to follow. By the time it came up, marking in the background and decoding nodes were
 together about 2% of the committer's CPU in `lab` at 200,000 operations/s, and [a huge directory](huge-directories.md) needed something else.

@@ -34,11 +34,20 @@ It once divided paths in a way of its own; it is now `Spread` with jobs that onl
 | each key's first 8 bytes in the node | c65b454 | 5.4–6.4 | kept |
 | and a small leaf in one allocation | 56c7460 | 5.3–6.0 | dropped: within the noise |
 
+**Replay had not been parallel at all.** A follower's profile showed 8 s of `Prepare` in every 10, and next to no `Spread`. The committer sorts a guarded
+mkdir by its guard's directory, but the commit records only the mkdir. To a follower it looked out of order, and it did the rest of the batch one by one;
+3% of `lab`'s writes are such. The answers were right, so no test noticed. A change that is out of order now gets a wider scope (f3097ae). The follower's loop went
+from 5.0 s of CPU in 10, at 200,000 operations/s, to 2.2 s at 240,000. Together with [pacing](pacing.md) that took the rate that holds for 40 s from 200,000 to 240,000.
+
+**The rest of the loop.** Updating the ledger now runs beside sealing the commit, and a request's identity is copied to where the loop will look (bf1efed).
+At 260,000 operations/s, three runs each, the loop's CPU fell from 5.3–5.7 s in 10 to 4.2–4.5. The p99 did not follow: it was [Go's collector](memory.md) that set it.
+
 **Wrong guesses.**
 
 - That sorting a batch would be free. Comparing paths name by name took 2.8 s of every 10; they are now compared as plain bytes (b817a54).
+- That a parallel path which is tested for its answers is also taken.
 - That the loop was the whole story. Each time it got faster, the limit moved: to page faults, to the rebase, to gRPC, to the Go collector.
 
-**What limits it now.** At 200,000 operations/s about 25 of 32 vCPUs are busy. On the committer, system calls for clients' sockets are 23% of the
-CPU, applying and replaying 17%, and allocation 10%; the load generator takes 41 µs an operation, two fifths of it in system calls. So there is little slack, and
+**What limits it now.** At 250,000 operations/s about 26 of 32 vCPUs are busy: 9 with the load, and 5 or 6 with each server. On the committer, system calls are 16% of the
+CPU, applying 16%, the scheduler 10%, allocation 10% and protobuf 11%; its loop is busy 44% of the time. Nothing stands out, there is little slack, and
 whatever takes a few cores for a moment shows in the tail; [memory.md](memory.md) tells of the worst of those. For `bigdir`, see [huge-directories.md](huge-directories.md).
