@@ -104,3 +104,11 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | A revoked token could do the same, since only its secret was checked before its message was read: 3.8 GB. | The check on the headers includes expiry and revocation, as far as memory knows them. | `access.TestAnEndedTokenIsRefusedBeforeItSends` |
 | Three stats of 10,000 paths, each a file with 1,300 attributes, took 4.4 GB before they were refused as too large. | An answer is measured as it grows, and a stat takes a session's slots by its paths: 0.17 GB. | `access.TestAStatIsBoundedByTheMemoryOfItsAnswer` |
 | A diff of two like directories, each cloned into itself 45 times, sent nothing and waited for nothing. So it kept a core for good, after its caller had gone and its token was revoked. | It sends an empty page now and then, which fails once either has happened. | `access.TestADiffThatFindsNothingEndsWithItsToken` |
+
+## Found by the second independent check
+
+| what happened | the fix | test |
+|---|---|---|
+| An `import` whose server died exited with "it did not happen", and 8,100 of its files were in the tree. `gc` and `put -r` could say the same. | Once begun, they end as "outcome unknown" (bee03f4). | `cli/testdata/exit_codes.txt` |
+| `coppice gc` failed with a conflict if a routine collection began in the same instant. | It looks again, and takes over (e36d59e). | `gc.TestACollectionAskedForOutlastsOneThatHasJustBegun` |
+| Reading 18 named versions at once from a cold server took up to 46 s. A server held four, and so rebuilt each again and again. | It holds up to 64, if they are small (78a1a5b). | `replica.TestTheShelfHoldsManySmallVersionsOrAFewLargeOnes` |

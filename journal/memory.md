@@ -38,7 +38,7 @@ and every goroutine that allocates is made to help. `bench lab --workers 40000` 
 | all 32 cores | | 260,000 | 242 | |
 | 20 cores, and collect just after a rebase, when least is live | 019f6ed | 280,000 | 334, 264 | dropped |
 
-The last looked best on paper. But it ran after every fold, and so half as often again, and all three servers had their lull at the same moment.
+The last looked best on paper. But it ran after every fold, which is every 3.4 s instead of every 5.2, and all three servers had their lull at the same moment.
 The load's own collection scans 40,000 stacks and holds up every worker, which is charged to the cluster; it now has room for a minute, not 20 s (8ca5c2c).
 
 **Not tried.** Leaves that stay encoded, with no pointers for the collector to follow. By the time it came up, marking in the background and decoding nodes were
