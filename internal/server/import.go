@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"golang.org/x/time/rate"
 
@@ -28,9 +29,16 @@ func (s importer) Import(req *api.ImportRequest, stream api.Importer_ImportServe
 	if cfg.Bucket == nil {
 		return api.Errorf(api.Code_INVALID, "", "this server's store has no other buckets")
 	}
+	list := objstore.Retry(cfg.Bucket(req.GetBucket())).List
+	for _, err := range list(ctx, req.GetPrefix(), "") {
+		if errors.Is(err, objstore.ErrRefused) {
+			return api.Errorf(api.Code_INVALID, "", "bucket %q is not there, or the servers may not list it: %v", req.GetBucket(), err)
+		}
+		break
+	}
 	last, now := new(api.ImportProgress), rate.NewLimiter(rate.Every(progressEvery), 1)
 	err = ingest.Run(ctx, ingest.Config{
-		Log: t.log, Latest: t.replica.Latest, List: objstore.Retry(cfg.Bucket(req.GetBucket())).List,
+		Log: t.log, Latest: t.replica.Latest, List: list,
 		Owned: func(key string) bool { return cfg.Owns != nil && cfg.Owns(req.GetBucket(), key) },
 		Commit: func(ctx context.Context, r *commit.Request, ops ...*api.Op) (uint64, error) {
 			r.Who = access.From(ctx).Name()
