@@ -40,7 +40,8 @@ func (p *paces) observe(size int64, took time.Duration) {
 	mean.Store(usual + (int64(took)-usual)/16)
 }
 
-// hedge makes one attempt, and a second beside it if the first is slow.
+// hedge makes one attempt, and a second beside it if the first is slow. A second
+// that fails is replaced, or it would be the slow one that has the last word.
 func (ts *transfers) hedge(ctx context.Context, t transfer) ([]byte, *Error) {
 	ctx, cancel := context.WithTimeout(ctx, t.stall())
 	defer cancel()
@@ -58,13 +59,24 @@ func (ts *transfers) hedge(ctx context.Context, t transfer) ([]byte, *Error) {
 		pace = &ts.puts
 	}
 	go attempt()
-	twin := time.AfterFunc(pace.delay(t.size), attempt)
-	r := <-results
-	if hedged := !twin.Stop(); hedged && r.failure != nil {
-		r = <-results
+	twin, pause := time.NewTimer(pace.delay(t.size)), backoff{ceiling: minStoreBackoff}
+	defer twin.Stop()
+	for running := 1; ; {
+		select {
+		case <-twin.C:
+			running++
+			go attempt()
+		case r := <-results:
+			if r.failure == nil {
+				pace.observe(t.size, time.Since(started))
+				return r.data, nil
+			}
+			if running--; running == 0 {
+				return nil, r.failure
+			}
+			if r.failure.Code.Transient() {
+				twin.Reset(pause.next(maxStoreBackoff))
+			}
+		}
 	}
-	if r.failure == nil {
-		pace.observe(t.size, time.Since(started))
-	}
-	return r.data, r.failure
 }

@@ -272,3 +272,21 @@ func TestNarrowFetchesNothingBeyondItsRange(t *testing.T) {
 		}
 	})
 }
+
+func TestATwinThatFailsIsReplacedWhileTheFirstTryHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var puts atomic.Int32
+		c := newStage(t, "a").dial(store(func(w http.ResponseWriter, r *http.Request) {
+			switch n := puts.Add(1); {
+			case n == 1:
+				<-r.Context().Done()
+			case n < 5:
+				w.WriteHeader(http.StatusInternalServerError)
+			}
+		}).use)
+		ticket, err := c.ResumeTicket("1-0000000000000001", time.Hour)
+		ok(t, err)
+		_, err = ticket.UploadChunk(within(t, 2*time.Second), random(1000))
+		ok(t, err)
+	})
+}

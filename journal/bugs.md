@@ -112,3 +112,9 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | An `import` whose server died exited with "it did not happen", and 8,100 of its files were in the tree. `gc` and `put -r` could say the same. | Once begun, they end as "outcome unknown" (bee03f4). | `cli/testdata/exit_codes.txt` |
 | `coppice gc` failed with a conflict if a routine collection began in the same instant. | It looks again, and takes over (e36d59e). | `gc.TestACollectionAskedForOutlastsOneThatHasJustBegun` |
 | Reading 18 named versions at once from a cold server took up to 46 s. A server held four, and so rebuilt each again and again. | It holds up to 64, if they are small (78a1a5b). | `replica.TestTheShelfHoldsManySmallVersionsOrAFewLargeOnes` |
+
+## Found by the last runs of the simulation
+
+| what happened | the fix | test |
+|---|---|---|
+| Schedule 299049, one of 100,000: a read of a large file outlasted the faults by 10 s. Its GET was one of the store's slow ones, in a brownout, and its twin failed in an outage. The SDK then waited for the slow one alone, for up to 30 s. | A twin that fails is replaced. | `client.TestATwinThatFailsIsReplacedWhileTheFirstTryHangs` |
