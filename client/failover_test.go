@@ -2,11 +2,16 @@ package client_test
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
 	"fmt"
+	"io"
+	"net"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -128,4 +133,26 @@ func TestBodiesOnTheHostileStore(t *testing.T) {
 	if _, err := f.ReadAt(got, f.Size()-1000); !bytes.Equal(got, want) {
 		t.Errorf("wrong bytes at the end of the reference: %v", err)
 	}
+}
+
+func TestAServerThatHangsUpDuringTheHandshakeIsOnlyUnavailable(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	ok(t, err)
+	defer l.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		defer cancel()
+		for range 3 { // a client that took it for final would not come back
+			conn, err := l.Accept()
+			if err != nil {
+				return
+			}
+			_ = conn.(*net.TCPConn).CloseWrite()
+			_, _ = io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+	}()
+	_, err = client.Dial(ctx, client.Config{Servers: []string{l.Addr().String()}, TLS: &tls.Config{ServerName: api.ServerName}})
+	wantCode(t, err, api.Code_UNAVAILABLE)
 }

@@ -80,7 +80,7 @@ func (l *link) dial(address string, wait time.Duration) (*session, *Error) {
 
 func (s *session) greet() (err error) {
 	if s.stream, err = s.link.config.openSession(s.ctx, s.address, s.conn); err != nil {
-		return err
+		return broken(err)
 	}
 	frame, err := s.stream.Recv()
 	switch {
