@@ -111,10 +111,12 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 |---|---|---|
 | An `import` whose server died exited with "it did not happen", and 8,100 of its files were in the tree. `gc` and `put -r` could say the same. | Once begun, they end as "outcome unknown" (bee03f4). | `cli/testdata/exit_codes.txt` |
 | `coppice gc` failed with a conflict if a routine collection began in the same instant. | It looks again, and takes over (e36d59e). | `gc.TestACollectionAskedForOutlastsOneThatHasJustBegun` |
+| Under TLS, a server that died during the handshake made every waiting call fail as "internal error". | It is unavailable like any other, and the SDK goes on to the next. | `client.TestAServerThatHangsUpDuringTheHandshakeIsOnlyUnavailable` |
 | Reading 18 named versions at once from a cold server took up to 46 s. A server held four, and so rebuilt each again and again. | It holds up to 64, if they are small (78a1a5b). | `replica.TestTheShelfHoldsManySmallVersionsOrAFewLargeOnes` |
 
-## Found by the last runs of the simulation
+## Found by the last runs of the simulation and of torture
 
 | what happened | the fix | test |
 |---|---|---|
 | Schedule 299049, one of 100,000: a read of a large file outlasted the faults by 10 s. Its GET was one of the store's slow ones, in a brownout, and its twin failed in an outage. The SDK then waited for the slow one alone, for up to 30 s. | A twin that fails is replaced. | `client.TestATwinThatFailsIsReplacedWhileTheFirstTryHangs` |
+| Torture, seed 9203: the checker's search gave up on a round with ten writes of unknown outcome, which counts as a failure. One was a `chmod` of a directory, whose stamp a later create had overwritten, so its only hint was too late. The system had done nothing wrong: with the fix, the saved history is explained whole. | A third guess ignores the hints of updates. As before, a guess can only find an order that the model accepts. | `history.TestAHintThatIsTooLateDoesNotExhaustTheSearch` |

@@ -134,6 +134,25 @@ func wantNoOrderToExcuse(t *testing.T, records []*Record) {
 	}
 }
 
+// The stamp that an update leaves on a directory may be gone before anyone sees it.
+func TestAHintThatIsTooLateDoesNotExhaustTheSearch(t *testing.T) {
+	var records []*Record
+	listing := &Record{Verb: List, Path: "/a", Version: 200}
+	for i, name := range []string{"/a/f", "/a/g", "/a/h", "/a/i"} {
+		records, listing.Entries = append(records, unknown(put(name))), append(listing.Entries, file(name, uint64(10+i)))
+	}
+	for version := range uint64(100) {
+		records = append(records, stat(3+version, "/b/f", 0))
+	}
+	chmod := &api.Op{Op: &api.Op_Update{Update: &api.Update{Path: "/b", Metadata: &api.Metadata{Mode: new(uint32(0o700))}}}}
+	b := Entry{Name: "b", Kind: api.Kind_DIRECTORY, Mode: 0o700, Files: 1, Changed: 206, Attached: 2}
+	records = append(records, listing, unknown(chmod).by(1), write(204, ok, mkdir("/a")).by(1), write(206, ok, put("/b/f")).by(1),
+		&Record{Verb: Stat, Path: "/b", Version: 206, Entries: []Entry{b}})
+	if violations := story(records...).Check(Terms{}); len(violations) > 0 {
+		t.Error(violations)
+	}
+}
+
 func TestDoubtsThatStayOpenForLongDoNotExhaustTheSearch(t *testing.T) {
 	var records []*Record
 	listing := &Record{Verb: List, Path: "/a", Version: 200}

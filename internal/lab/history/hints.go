@@ -3,17 +3,29 @@ package history
 import (
 	"path"
 	"slices"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// A guess says how far the hints are trusted. Each allows more than the one before.
+type guess int
+
+const (
+	allWereSeen guess = iota
+	someWereNotSeen
+	// An update leaves only Changed, which whatever happens beneath a directory overwrites.
+	updatesLeftNoStamp
 )
 
 // narrow returns a copy of the steps in which a doubt can land only in a version that
 // is stamped on an entry which it may have made. One that would have made an entry, when
-// none such was seen, may land only if unseen is set. It returns nil if nothing is ruled out.
+// none such was seen, may land only if the guess allows. It returns nil if nothing is ruled out.
 // A hint may mislead, so only success with these steps proves anything.
-func narrow(steps []*step, records []*Record, unseen bool) []*step {
+func narrow(steps []*step, records []*Record, g guess) []*step {
 	hints := map[*Record]map[uint64]bool{}
 	for _, r := range records {
-		if r.unknown() {
-			if versions := hintsOf(r, records); len(versions) > 0 || versions != nil && !unseen {
+		if r.unknown() && (g < updatesLeftNoStamp || !slices.ContainsFunc(r.Ops, isUpdate)) {
+			if versions := hintsOf(r, records); len(versions) > 0 || versions != nil && g == allWereSeen {
 				hints[r] = versions
 			}
 		}
@@ -31,6 +43,8 @@ func narrow(steps []*step, records []*Record, unseen bool) []*step {
 	}
 	return narrowed
 }
+
+func isUpdate(op *api.Op) bool { return op.GetUpdate() != nil }
 
 // hintsOf returns the stamps of the entries that were seen with a name or a tag that u gives, or nil if it gives none.
 func hintsOf(u *Record, records []*Record) map[uint64]bool {

@@ -43,8 +43,8 @@ func replayed(records []*Record, rules *rules) ([]*Record, []Violation) {
 	r.steps, r.trash = makePlan(records, rules)
 	// Any order that explains the history will do, and a few doubts that stay open for
 	// a hundred versions have too many. So look first where the history hints at one.
-	for _, unseen := range []bool{false, true} {
-		hinted := &replay{steps: narrow(r.steps, records, unseen), trash: r.trash, visited: map[visit]bool{}}
+	for _, g := range []guess{allWereSeen, someWereNotSeen, updatesLeftNoStamp} {
+		hinted := &replay{steps: narrow(r.steps, records, g), trash: r.trash, visited: map[visit]bool{}}
 		if hinted.steps != nil && hinted.search(position{}, emptyState()) {
 			return hinted.found(), nil
 		}
