@@ -53,4 +53,9 @@ One run each, side by side on a busy machine; the first had the benchmark copied
 With nodes of 4 entries they do both, so it also runs so (`sim.TestSmallNodes`), and `coppice torture` takes `--fanout 4`.
 `chain.TestTheCommitterAndAReplayAgreeWithAPlainServer` adds names whose prints collide, blocks that are missing, and tidying that fails.
 
+**Listing it cold took minutes.** The audit after a long `bigdir` did not end: its server read one leaf at a time, 40 a second. A cursor read 32 twigs ahead,
+which with these entries was more than a scan holds, so the leaves were let go just before their turn. Now the lead is bounded in bytes, a block that is still wanted
+is not charged twice, and leaves that were let go are asked for again together. `coppice ls -R` of those 8.5 million entries, on a cold cluster and a shared machine:
+1.4 million in the first 15 s, and then 40 leaves a second; with the fix, all in 10 s.
+
 **A wrong guess.** That a listing could simply sort all of a twig's leaves. `TestAHugeDirectory` bounds what a listing holds, and failed.

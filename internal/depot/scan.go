@@ -75,7 +75,7 @@ func (s *scan) Prefetch(refs []*block.Ref, decode block.Decoder) {
 	for _, ref := range refs {
 		key, size := keyOf(ref), expansion*int(ref.Length)+cacheOverhead
 		if f, have := s.ahead.get(key); have {
-			s.ahead.put(key, f, size) // it is still wanted
+			s.ahead.put(key, f, cacheOverhead) // still wanted; were it charged again, it would push out others that are
 			continue
 		}
 		if _, warm := s.depot.cache.GetEntryQuietly(key); warm {

@@ -2,32 +2,36 @@ package tree
 
 import "slices"
 
-// maxLead is how many twigs a scout is ahead of its cursor: enough to
-// outlast a slow request, and no more than a Source should be asked to hold.
-const maxLead = 32
+// A scout is at most this many twigs ahead of its cursor, and this many stored bytes of leaves:
+// enough to outlast a slow request, and no more than a Source should be asked to hold.
+const (
+	maxLead      = 32
+	maxLeadBytes = 7 << 20
+)
 
 // scout goes ahead of a Cursor, one level above the leaves, and prefetches them.
 // A failure stops it short. The cursor will meet that again, and report it.
 type scout[V any] struct {
 	path  []step[V]
-	lead  int // starts at none, as the cursor's reader may want only a few keys
-	ahead int
+	lead  int   // starts at none, as the cursor's reader may want only a few keys
+	ahead []int // the bytes of each twig's leaves
+	bytes int   // and their sum
 }
 
 // readAhead is called as the cursor enters n, an inner node.
 func (c *Cursor[V]) readAhead(n *node[V], first int) {
 	s := &c.scout
+	// Even if the scout has: should the Source have let them go, they would come one by one.
+	c.reader.Prefetch(n.children[first:])
 	switch {
 	case n.height > 1:
-		c.reader.Prefetch(n.children[first:])
 		return
-	case s.ahead > 0:
-		s.ahead--
+	case len(s.ahead) > 0:
+		s.bytes, s.ahead = s.bytes-s.ahead[0], s.ahead[1:]
 	default:
-		c.reader.Prefetch(n.children[first:])
 		s.path = slices.Clone(c.path)
 	}
-	for ; s.ahead < s.lead && s.advance(c.reader); s.ahead++ {
+	for len(s.ahead) < s.lead && s.bytes < maxLeadBytes && s.advance(c.reader) {
 	}
 	if s.lead > 0 {
 		c.reader.remind(c.path)
@@ -50,11 +54,22 @@ func (s *scout[V]) advance(r Reader[V]) bool {
 		}
 		top.next++
 		if r.Prefetch(n.children); n.height <= 1 {
+			size := storedSize(n.children)
+			s.bytes, s.ahead = s.bytes+size, append(s.ahead, size)
 			return true
 		}
 		s.path = append(s.path, step[V]{node: n})
 	}
 	return false
+}
+
+func storedSize[V any](trees []Tree[V]) (bytes int) {
+	for _, t := range trees {
+		if t.ref != nil {
+			bytes += int(t.ref.Length)
+		}
+	}
+	return bytes
 }
 
 // remind prefetches what is still to come along a path. It is a long way from one
