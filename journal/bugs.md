@@ -88,7 +88,6 @@ The tests for 268372 and 224779 fail without their fixes. They stage the likely 
 | Tests restarted servers on ports that the kernel had chosen, and could give to anyone meanwhile. A local cluster probed a port by listening on it, even another's. | `internal/lab/ports` (dc74a4d). |
 | A script expected "unavailable" of a write that ran out of time. A stall of 20 ms in its last attempt makes that "unknown". | It asks that of a read, and of a write with no server. |
 | On four cores shared by 14 packages under `-race`, a stall of 360 ms deposed the leader of a test's cluster, and a test that does not retry failed three times of three. | `servertest` waits 2 s, and that test runs alone in its process. Tests of failover keep the real timeouts. |
-| `bench --kill-committer` looked for the committer only until its run ended, and a stall outlasted that. | It looks for a minute, and reports no fault that struck too late to be measured. |
 | Under the same load `bench` missed its first or last sample of the servers, and reported no swings. | It waits 10 s for those two. |
 | The race detector crashed in a bubble, and CI ran the package again. Go 1.26 fires a bubble's timers in one context of the detector, from any thread. Sixteen goroutines that only read due timers crashed it in 4 of 100 runs on 8 threads, and in none of 100 on one. | Packages with bubbles get one thread under `-race`. Nothing is run again. |
 | `FuzzKeys` failed once, and saved no input. Its output was not kept. But Go 1.26 can take the end of `-fuzztime` for a failure, "context deadline exceeded", and saves no input then: an empty target did so in 1 of 150 runs. | None. `go test` without `-fuzz` never runs that code. |

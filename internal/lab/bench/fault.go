@@ -19,23 +19,17 @@ const (
 	KillOther Fault = "kill-other" // SIGKILL, for a server that does not commit
 
 	downtime = 10 * time.Second
-	// searchWithin may outlast a short run: a busy machine can stall, or hold elections, for longer than half of one.
-	searchWithin = time.Minute
 )
 
 func (r *run) inflict(ctx context.Context) error {
 	if r.Fault == "" || !retry.Sleep(ctx, time.Until(r.schedule.From().Add(r.Duration/2))) {
 		return nil
 	}
-	search, cancel := context.WithTimeout(ctx, searchWithin)
+	search, cancel := context.WithDeadline(ctx, r.schedule.End())
 	defer cancel()
 	p, err := r.target.cluster.Committer(search)
 	if err != nil {
 		return err
-	}
-	if r.report.Fault = r.Fault; time.Now().After(r.schedule.End()) {
-		r.Say("no committer was found in the measured time, so the figures are of a run without the fault")
-		r.report.Fault = ""
 	}
 	down := min(downtime, r.Duration/4)
 	switch r.Fault {

@@ -27,7 +27,7 @@ type Report struct {
 	PreloadS    float64  `json:"preload_s"`
 	WarmUpS     float64  `json:"warmup_s"`
 	DurationS   float64  `json:"duration_s"`
-	Fault       Fault    `json:"fault,omitempty"` // if it struck in the measured time
+	Fault       Fault    `json:"fault,omitempty"`
 
 	// Holds means both p99s within the limit, enough writes that changed the tree, a finished audit and nothing wrong.
 	Holds      bool    `json:"holds"`
@@ -113,7 +113,7 @@ func (r *run) second(s load.Second, g *gauges) Second {
 
 func (r *Report) describe(o Options, connections int) {
 	r.Workload, r.Seed, r.Rate, r.Workers, r.Connections = o.Workload, o.Seed, o.Rate, o.Workers, connections
-	r.WarmUpS, r.DurationS = o.WarmUp.Seconds(), o.Duration.Seconds()
+	r.WarmUpS, r.DurationS, r.Fault = o.WarmUp.Seconds(), o.Duration.Seconds(), o.Fault
 }
 
 func (r *Report) measure(duration time.Duration, l load.Result, g *gauges) {
