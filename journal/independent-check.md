@@ -111,3 +111,21 @@ Harmless: `/static/..%2ftemplates%2fframe.html` serves a template's source, and 
 All four have since been closed ([access.md](access.md), [console.md](console.md)).
 
 The same harness was run again after the last fix, at e9dce62: 779,016 operations, 16 faults, no violation.
+
+## A second check, with a new harness
+
+After the work on speed and size, another reviewer listed the promises afresh and wrote a new harness, which a third reviewed and extended. Its clients use the SDK,
+two mounts and S3. Part of its load goes to a directory of 430,000 names, to paced sessions and to the disk cache. Servers are killed, paused, cut off both ways and one way,
+and brought back with old and empty disks, with and without TLS. It caught each planted bug that was tried on it.
+
+In 17 runs on the way to the final code, with 20 million operations and 266 faults, **no data was lost and no read was wrong.** It did find an exit code that
+told a lie, and a failover that failed under TLS; both are in [bugs.md](bugs.md). Two runs ended early because `fsck` does not wait out an election.
+Not tried: five members, changes of membership, clocks that jump, power loss and `recover`.
+
+| a test that its author changed | verdict of another reviewer |
+|---|---|
+| porcupine is shown the replay's order first (780d598); a third guess for writes of unknown outcome (5a118b0) | Sound. Both only narrow a search that the model still has to accept. |
+| slower ticks in `servertest` (79c4940) | **Weaker**: it slowed the tests of failover too. With the real ticks back, they found a bug (98fb598). |
+| `TestBadInput` asked twice (e371e20) | **Weaker**, and undone. |
+| `bench` looked for the committer for a minute (a527bbe) | **Weaker**, since the kill could come after the load. Undone (f0644f3). |
+| the race detector runs packages with bubbles on one thread (3b21424) | Acceptable. With locks taken out, it found the races in all five packages tried. |
