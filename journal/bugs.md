@@ -85,6 +85,7 @@ The tests for 268372 and 224779 fail without their fixes. They stage the likely 
 | what happened | the fix |
 |---|---|
 | The S3 endpoint found a free port, closed it, and had its library bind it again. CI lost that race once. | It serves on the listener that it opened (26e5277). |
+| The S3 endpoint stopped with an error if a client had opened a connection and never used it, as Go's does now and then. | To run out of patience at a shutdown is no error (`s3api.TestAConnectionThatIsNeverUsedDoesNotFailTheShutdown`). |
 | Tests restarted servers on ports that the kernel had chosen, and could give to anyone meanwhile. A local cluster probed a port by listening on it, even another's. | `internal/lab/ports` (dc74a4d). |
 | A script expected "unavailable" of a write that ran out of time. A stall of 20 ms in its last attempt makes that "unknown". | It asks that of a read, and of a write with no server. |
 | On four cores shared by 14 packages under `-race`, a stall of 360 ms deposed the leader of a test's cluster, and a test that does not retry failed three times of three. | `servertest` waits 2 s, and that test runs alone in its process. Tests of failover keep the real timeouts. |

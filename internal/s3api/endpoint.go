@@ -19,6 +19,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"net"
 	"reflect"
 
@@ -77,7 +78,11 @@ func Serve(ctx context.Context, config Config) error {
 	case err := <-failed:
 		return err
 	case <-ctx.Done():
-		return server.ShutDown()
+		// The wait also runs out on a connection that a client has opened and never used.
+		if err := server.ShutDown(); !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		return nil
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -53,6 +55,16 @@ func start(t testing.TB, keys Keyring, memory int64) (url string) {
 	}
 	t.Cleanup(func() { must(0, <-done) })
 	return "http://" + url
+}
+
+func TestAConnectionThatIsNeverUsedDoesNotFailTheShutdown(t *testing.T) {
+	t.Parallel()
+	tree := servertest.Start(t, 1).Client()
+	var unused net.Conn
+	t.Cleanup(func() { _ = unused.Close() }) // after the endpoint's
+	url := start(t, OneKey{"id", "secret", tree}, 16<<20)
+	unused = must(net.Dial("tcp", strings.TrimPrefix(url, "http://")))
+	must(dial(url, "id", "secret").ListBuckets(t.Context(), nil)) // by now it has been accepted
 }
 
 func dial(url, id, secret string) *s3.Client {
