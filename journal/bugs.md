@@ -119,4 +119,5 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | what happened | the fix | test |
 |---|---|---|
 | Schedule 299049, one of 100,000: a read of a large file outlasted the faults by 10 s. Its GET was one of the store's slow ones, in a brownout, and its twin failed in an outage. The SDK then waited for the slow one alone, for up to 30 s. | A twin that fails is replaced. | `client.TestATwinThatFailsIsReplacedWhileTheFirstTryHangs` |
+| Schedule 915819 with `-fanout 4`: a server stayed behind for over 10 s after the faults. While it was cut off it had tried again and again to reach one old root, whose blocks were collected, with twice the patience each time. It sat the last attempt out, though it had heard of a newer root. | A repeated attempt at the same root ends when the root moves. That seed failed 21 times in about 2,000 before, and never after. | `replica.TestAFollowerThatWasCutOffDoesNotWaitOutAnOldRoot` |
 | Torture, seed 9203: the checker's search gave up on a round with ten writes of unknown outcome, which counts as a failure. One was a `chmod` of a directory, whose stamp a later create had overwritten, so its only hint was too late. The system had done nothing wrong: with the fix, the saved history is explained whole. | A third guess ignores the hints of updates. As before, a guess can only find an order that the model accepts. | `history.TestAHintThatIsTooLateDoesNotExhaustTheSearch` |

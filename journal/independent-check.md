@@ -120,6 +120,7 @@ and brought back with old and empty disks, with and without TLS. It caught each 
 
 In 17 runs on the way to the final code, with 20 million operations and 266 faults, **no data was lost and no read was wrong.** It did find an exit code that
 told a lie, and a failover that failed under TLS; both are in [bugs.md](bugs.md). Two runs ended early because `fsck` does not wait out an election.
+In one more, a paused server died without a word in its log. The shell that had started the run had ended, and doing that again killed a paused server again.
 Not tried: five members, changes of membership, clocks that jump, power loss and `recover`.
 
 | a test that its author changed | verdict of another reviewer |

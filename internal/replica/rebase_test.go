@@ -12,6 +12,7 @@ import (
 	. "github.com/coppicefs/coppice/internal/commit/committest"
 	"github.com/coppicefs/coppice/internal/depot"
 	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/replica"
 )
 
@@ -44,6 +45,49 @@ func TestARebaseEndsWhenTheHorizonPassesItsFold(t *testing.T) {
 		a.SendRequest(&commit.Request{Write: WriteOf(), Amendment: &commit.Amendment{Change: commit.RowsOf(horizon)}}).Outcome()
 		if Pass(5 * time.Second); follower.Current().Base < second {
 			t.Errorf("the horizon is at %d, and the follower still builds on %d", second, follower.Current().Base)
+		}
+	})
+}
+
+// cutOff shows one view of the register until it is healed.
+type cutOff struct {
+	register.Register
+	view   register.View
+	healed chan struct{}
+}
+
+func (c cutOff) Watch() (register.View, <-chan struct{}) {
+	select {
+	case <-c.healed:
+		return c.Register.Watch()
+	default:
+		return c.view, c.healed
+	}
+}
+
+func TestAFollowerThatWasCutOffDoesNotWaitOutAnOldRoot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objstore.NewMemory()
+		c := New(t, store)
+		a := c.Lead("a", commit.Options{})
+		a.Do("put /first")
+		Fold()
+		reg := cutOff{Register: c.Register.As("follower"), healed: make(chan struct{})}
+		reg.view, _ = reg.Register.Watch()
+		log := chain.Log{Depot: depot.New(t.Context(), depot.Config{Layout: c.Register.Root().Tree, Store: store, CacheBytes: 1 << 20})}
+		old := log.Depot.Layout.Pack(c.Register.Root().Head.Pack())
+		second := a.Do("put /second")
+		Fold()
+		if err := store.Delete(t.Context(), old); err != nil { // as a collection would
+			t.Fatal(err)
+		}
+
+		follower := replica.New(log, reg, slog.New(slog.DiscardHandler))
+		go follower.Run(t.Context())
+		Pass(70 * time.Second) // by now each attempt is given a minute
+		close(reg.healed)
+		if Pass(time.Second); follower.Current() == nil || follower.Current().Number < second {
+			t.Error("the follower still waits for a commit that is gone")
 		}
 	})
 }

@@ -41,6 +41,7 @@ type Replica struct {
 	wake     chan struct{}
 	barrier  barrier
 	shelf    shelf
+	missed   chain.ID // the last target that Run failed to reach
 
 	mu      sync.Mutex
 	target  chain.ID       // the newest head known to be confirmed
@@ -182,12 +183,33 @@ func (r *Replica) follow(ctx context.Context, patience time.Duration) (led bool,
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
+		if target == r.missed {
+			// The root seems to stand still, as it does to a server that is cut off. If it moves, that is the better chance.
+			go func() {
+				defer cancel()
+				r.awaitRootAfter(ctx, target)
+			}()
+		}
 		if s, err = r.log.Reach(ctx, now, target); err != nil {
+			r.missed = target
 			return led, err
 		}
 	}
 	r.publish(s)
 	return led, nil
+}
+
+func (r *Replica) awaitRootAfter(ctx context.Context, head chain.ID) {
+	for ctx.Err() == nil {
+		view, changed := r.register.Watch()
+		if root, err := chain.DecodeRoot(view.Value); err == nil && root.Head.Number > head.Number {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // takeOffer returns the target and the last state offered for it, and drops the offers that are settled.
