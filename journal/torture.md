@@ -98,3 +98,7 @@ under 83 faults, of which 1,643,854 were acknowledged writes. The load and check
 At e9dce62, on 28 virtual machines of 8 cores: seeds 1 to 16 with `--duration 160s --rate 4000`, and 17 to 28 with `--duration 180s --rate 20000`,
 half of them on 5 nodes. That is 79 minutes, 2,127 faults, 54 million operations and 33.5 million acknowledged writes, with 12,505 races through
 mounts and 19,858 through S3, and no violation. The same seeds had failed twice at 796ff5e; see [bugs.md](bugs.md).
+
+At c95e087 those 28 seeds passed again (2,126 faults, 34 million acknowledged writes). So did 16 new ones, 9401 to 9416, with `--duration 240s`: six at `--rate 20000`
+and ten at `--rate 4000`, five of those with `--fanout 4`. That is 64 minutes, 1,763 faults and 26.7 million acknowledged writes. The simulation passed seeds 200,001 to
+300,000, and 900,001 to 920,000 with `-fanout 4`. It was the fifth such round, with fixes between: three of the first four had one failure each, all in [bugs.md](bugs.md).
