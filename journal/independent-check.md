@@ -130,3 +130,5 @@ Not tried: five members, changes of membership, clocks that jump, power loss and
 | `TestBadInput` asked twice (e371e20) | **Weaker**, and undone. |
 | `bench` looked for the committer for a minute (a527bbe) | **Weaker**, since the kill could come after the load. Undone (f0644f3). |
 | the race detector runs packages with bubbles on one thread (3b21424) | Acceptable. With locks taken out, it found the races in all five packages tried. |
+
+After the last fix (c95e087) the harness was run once more, with partitions and TLS: 1,068,715 operations, 15 faults, no violation. Four runs just before that fix had none either.
