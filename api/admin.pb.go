@@ -58,16 +58,16 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type ServerStatus struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Address    string                 `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
-	Committer  string                 `protobuf:"bytes,2,opt,name=committer" json:"committer,omitempty"`    // the address that writes are sent to; empty while there is none
-	Committing bool                   `protobuf:"varint,3,opt,name=committing" json:"committing,omitempty"` // this server is the committer
-	Ready      bool                   `protobuf:"varint,4,opt,name=ready" json:"ready,omitempty"`           // it has loaded the tree and can answer
-	Version    uint64                 `protobuf:"varint,5,opt,name=version" json:"version,omitempty"`       // the newest that it serves
-	Epoch      uint64                 `protobuf:"varint,6,opt,name=epoch" json:"epoch,omitempty"`
-	Folded     uint64                 `protobuf:"varint,7,opt,name=folded" json:"folded,omitempty"`   // the version of the newest fold
-	Horizon    uint64                 `protobuf:"varint,8,opt,name=horizon" json:"horizon,omitempty"` // older versions are kept only if named or pinned
-	Servers    []string               `protobuf:"bytes,9,rep,name=servers" json:"servers,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Address      string                 `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
+	Committer    string                 `protobuf:"bytes,2,opt,name=committer" json:"committer,omitempty"`    // the address that writes are sent to; empty while there is none
+	Committing   bool                   `protobuf:"varint,3,opt,name=committing" json:"committing,omitempty"` // this server is the committer
+	Ready        bool                   `protobuf:"varint,4,opt,name=ready" json:"ready,omitempty"`           // it has loaded the tree and can answer
+	Version      uint64                 `protobuf:"varint,5,opt,name=version" json:"version,omitempty"`       // the newest that it serves
+	Epoch        uint64                 `protobuf:"varint,6,opt,name=epoch" json:"epoch,omitempty"`
+	Checkpointed uint64                 `protobuf:"varint,7,opt,name=checkpointed" json:"checkpointed,omitempty"` // the version of the newest checkpoint
+	Horizon      uint64                 `protobuf:"varint,8,opt,name=horizon" json:"horizon,omitempty"`           // older versions are kept only if named or pinned
+	Servers      []string               `protobuf:"bytes,9,rep,name=servers" json:"servers,omitempty"`
 	// Totals since the process started, and gauges: "swings", "commits", "writes",
 	// "reads", "collections" (that freed data), "block_reads", "cpu_us", "rss_bytes" and more.
 	Counters      map[string]uint64 `protobuf:"bytes,10,rep,name=counters" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -152,9 +152,9 @@ func (x *ServerStatus) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *ServerStatus) GetFolded() uint64 {
+func (x *ServerStatus) GetCheckpointed() uint64 {
 	if x != nil {
-		return x.Folded
+		return x.Checkpointed
 	}
 	return 0
 }
@@ -691,7 +691,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\xd1\x04\n" +
+	"\rStatusRequest\"\xdd\x04\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -700,8 +700,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"committing\x12\x14\n" +
 	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06folded\x18\a \x01(\x04R\x06folded\x12\x18\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\"\n" +
+	"\fcheckpointed\x18\a \x01(\x04R\fcheckpointed\x12\x18\n" +
 	"\ahorizon\x18\b \x01(\x04R\ahorizon\x12\x18\n" +
 	"\aservers\x18\t \x03(\tR\aservers\x12?\n" +
 	"\bcounters\x18\n" +

@@ -25,7 +25,7 @@ type CheckRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  bool                   `protobuf:"varint,1,opt,name=data" json:"data,omitempty"` // read and hash the chunks of large files, rather than only look for them
 	// How long the store may hide an object before it counts as missing; 0 for the default.
-	PatienceMs    uint32      `protobuf:"varint,2,opt,name=patience_ms,json=patienceMs" json:"patience_ms,omitempty"`
+	TimeoutMs     uint32      `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs" json:"timeout_ms,omitempty"`
 	Passed        []*Landmark `protobuf:"bytes,3,rep,name=passed" json:"passed,omitempty"` // by a check that was cut short; what lies beneath them is not read again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -68,9 +68,9 @@ func (x *CheckRequest) GetData() bool {
 	return false
 }
 
-func (x *CheckRequest) GetPatienceMs() uint32 {
+func (x *CheckRequest) GetTimeoutMs() uint32 {
 	if x != nil {
-		return x.PatienceMs
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -420,7 +420,7 @@ func (x *CheckTotals) GetLeakedBytes() uint64 {
 // What several paths or versions share is reported once, under the first that was checked.
 type Damage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holder        string                 `protobuf:"bytes,1,opt,name=holder" json:"holder,omitempty"` // what keeps it: the live tree, a name, a pin, the trash, history or the books
+	Holder        string                 `protobuf:"bytes,1,opt,name=holder" json:"holder,omitempty"` // what keeps it: the live tree, a name, a pin, the trash, history or the catalog
 	Path          string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
 	Detail        string                 `protobuf:"bytes,3,opt,name=detail" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -478,7 +478,7 @@ func (x *Damage) GetDetail() string {
 	return ""
 }
 
-// Leak is a listed object that the books do not know. The collector's sweep deletes those.
+// Leak is a listed object that the catalog does not know. The collector's sweep deletes those.
 type Leak struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key" json:"key,omitempty"`
@@ -535,11 +535,11 @@ var File_api_fsck_proto protoreflect.FileDescriptor
 
 const file_api_fsck_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/fsck.proto\x12\acoppice\"n\n" +
+	"\x0eapi/fsck.proto\x12\acoppice\"l\n" +
 	"\fCheckRequest\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\bR\x04data\x12\x1f\n" +
-	"\vpatience_ms\x18\x02 \x01(\rR\n" +
-	"patienceMs\x12)\n" +
+	"\x04data\x18\x01 \x01(\bR\x04data\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12)\n" +
 	"\x06passed\x18\x03 \x03(\v2\x11.coppice.LandmarkR\x06passed\"\xc8\x01\n" +
 	"\vCheckReport\x12.\n" +
 	"\x06totals\x18\x01 \x01(\v2\x14.coppice.CheckTotalsH\x00R\x06totals\x12)\n" +

@@ -233,8 +233,8 @@ func (*Request_Read) isRequest_Request() {}
 type Responses struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses" json:"responses,omitempty"`
-	Version   uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"`  // the newest that this server has: a fresh value for Write.since
-	Greeting  *Greeting              `protobuf:"bytes,3,opt,name=greeting" json:"greeting,omitempty"` // in the first frame, and whenever it changes
+	Version   uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"` // the newest that this server has: a fresh value for Write.since
+	Hello     *Hello                 `protobuf:"bytes,3,opt,name=hello" json:"hello,omitempty"`      // in the first frame, and whenever it changes
 	// A busy server asks for this long between frames, so that each holds more.
 	// It does not apply to a client that has only one request under way.
 	PaceMs        uint32 `protobuf:"varint,4,opt,name=pace_ms,json=paceMs" json:"pace_ms,omitempty"`
@@ -286,9 +286,9 @@ func (x *Responses) GetVersion() uint64 {
 	return 0
 }
 
-func (x *Responses) GetGreeting() *Greeting {
+func (x *Responses) GetHello() *Hello {
 	if x != nil {
-		return x.Greeting
+		return x.Hello
 	}
 	return nil
 }
@@ -300,7 +300,7 @@ func (x *Responses) GetPaceMs() uint32 {
 	return 0
 }
 
-type Greeting struct {
+type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Servers       []string               `protobuf:"bytes,1,rep,name=servers" json:"servers,omitempty"`    // addresses of all the servers known
 	Draining      bool                   `protobuf:"varint,2,opt,name=draining" json:"draining,omitempty"` // this server is about to stop: send new requests elsewhere
@@ -310,20 +310,20 @@ type Greeting struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Greeting) Reset() {
-	*x = Greeting{}
+func (x *Hello) Reset() {
+	*x = Hello{}
 	mi := &file_api_tree_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Greeting) String() string {
+func (x *Hello) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Greeting) ProtoMessage() {}
+func (*Hello) ProtoMessage() {}
 
-func (x *Greeting) ProtoReflect() protoreflect.Message {
+func (x *Hello) ProtoReflect() protoreflect.Message {
 	mi := &file_api_tree_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -335,33 +335,33 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
-func (*Greeting) Descriptor() ([]byte, []int) {
+// Deprecated: Use Hello.ProtoReflect.Descriptor instead.
+func (*Hello) Descriptor() ([]byte, []int) {
 	return file_api_tree_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Greeting) GetServers() []string {
+func (x *Hello) GetServers() []string {
 	if x != nil {
 		return x.Servers
 	}
 	return nil
 }
 
-func (x *Greeting) GetDraining() bool {
+func (x *Hello) GetDraining() bool {
 	if x != nil {
 		return x.Draining
 	}
 	return false
 }
 
-func (x *Greeting) GetAbsent() []string {
+func (x *Hello) GetAbsent() []string {
 	if x != nil {
 		return x.Absent
 	}
 	return nil
 }
 
-func (x *Greeting) GetSpared() []string {
+func (x *Hello) GetSpared() []string {
 	if x != nil {
 		return x.Spared
 	}
@@ -1673,7 +1673,7 @@ func (x *TrashItem) GetEntry() *Entry {
 
 type SignUploadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ticket        *Lease                 `protobuf:"bytes,1,opt,name=ticket" json:"ticket,omitempty"`
+	WriteLease    *Lease                 `protobuf:"bytes,1,opt,name=write_lease,json=writeLease" json:"write_lease,omitempty"`
 	Chunks        []*Chunk               `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"` // up to MaxParts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1709,9 +1709,9 @@ func (*SignUploadRequest) Descriptor() ([]byte, []int) {
 	return file_api_tree_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *SignUploadRequest) GetTicket() *Lease {
+func (x *SignUploadRequest) GetWriteLease() *Lease {
 	if x != nil {
-		return x.Ticket
+		return x.WriteLease
 	}
 	return nil
 }
@@ -1779,13 +1779,13 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05write\x18\x02 \x01(\v2\x0e.coppice.WriteH\x00R\x05write\x12#\n" +
 	"\x04stat\x18\x03 \x01(\v2\r.coppice.StatH\x00R\x04stat\x12#\n" +
 	"\x04read\x18\x04 \x01(\v2\r.coppice.ReadH\x00R\x04readB\t\n" +
-	"\arequest\"\x9e\x01\n" +
+	"\arequest\"\x95\x01\n" +
 	"\tResponses\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.coppice.ResponseR\tresponses\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
-	"\bgreeting\x18\x03 \x01(\v2\x11.coppice.GreetingR\bgreeting\x12\x17\n" +
-	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\"p\n" +
-	"\bGreeting\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
+	"\x05hello\x18\x03 \x01(\v2\x0e.coppice.HelloR\x05hello\x12\x17\n" +
+	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\"m\n" +
+	"\x05Hello\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\tR\aservers\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x16\n" +
 	"\x06absent\x18\x03 \x03(\tR\x06absent\x12\x16\n" +
@@ -1891,9 +1891,10 @@ const file_api_tree_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x10\n" +
 	"\x03who\x18\x05 \x01(\tR\x03who\x12$\n" +
-	"\x05entry\x18\x06 \x01(\v2\x0e.coppice.EntryR\x05entry\"c\n" +
-	"\x11SignUploadRequest\x12&\n" +
-	"\x06ticket\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x06ticket\x12&\n" +
+	"\x05entry\x18\x06 \x01(\v2\x0e.coppice.EntryR\x05entry\"l\n" +
+	"\x11SignUploadRequest\x12/\n" +
+	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
+	"writeLease\x12&\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"@\n" +
 	"\x12SignUploadResponse\x12*\n" +
 	"\x04puts\x18\x01 \x03(\v2\x16.coppice.SignedRequestR\x04puts2\xa0\x03\n" +
@@ -1926,7 +1927,7 @@ var file_api_tree_proto_goTypes = []any{
 	(*Requests)(nil),            // 1: coppice.Requests
 	(*Request)(nil),             // 2: coppice.Request
 	(*Responses)(nil),           // 3: coppice.Responses
-	(*Greeting)(nil),            // 4: coppice.Greeting
+	(*Hello)(nil),               // 4: coppice.Hello
 	(*Response)(nil),            // 5: coppice.Response
 	(*Stat)(nil),                // 6: coppice.Stat
 	(*Stats)(nil),               // 7: coppice.Stats
@@ -1965,7 +1966,7 @@ var file_api_tree_proto_depIdxs = []int32{
 	6,  // 2: coppice.Request.stat:type_name -> coppice.Stat
 	9,  // 3: coppice.Request.read:type_name -> coppice.Read
 	5,  // 4: coppice.Responses.responses:type_name -> coppice.Response
-	4,  // 5: coppice.Responses.greeting:type_name -> coppice.Greeting
+	4,  // 5: coppice.Responses.hello:type_name -> coppice.Hello
 	29, // 6: coppice.Response.error:type_name -> coppice.Error
 	30, // 7: coppice.Response.outcome:type_name -> coppice.Outcome
 	7,  // 8: coppice.Response.stats:type_name -> coppice.Stats
@@ -1991,7 +1992,7 @@ var file_api_tree_proto_depIdxs = []int32{
 	0,  // 28: coppice.Event.type:type_name -> coppice.Event.Type
 	33, // 29: coppice.Event.kind:type_name -> coppice.Kind
 	32, // 30: coppice.TrashItem.entry:type_name -> coppice.Entry
-	34, // 31: coppice.SignUploadRequest.ticket:type_name -> coppice.Lease
+	34, // 31: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
 	35, // 32: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
 	12, // 33: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
 	1,  // 34: coppice.Tree.Session:input_type -> coppice.Requests

@@ -37,7 +37,7 @@ const (
 // Error in its status details.
 type TreeClient interface {
 	// Session carries the frequent, small requests of any number of clients.
-	// Answers come in any order. The server's first frame is a greeting.
+	// Answers come in any order. The server's first frame is a hello.
 	Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Requests, Responses], error)
 	// List streams a directory in name order, all from one version.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error)
@@ -184,7 +184,7 @@ func (c *treeClient) SignUpload(ctx context.Context, in *SignUploadRequest, opts
 // Error in its status details.
 type TreeServer interface {
 	// Session carries the frequent, small requests of any number of clients.
-	// Answers come in any order. The server's first frame is a greeting.
+	// Answers come in any order. The server's first frame is a hello.
 	Session(grpc.BidiStreamingServer[Requests, Responses]) error
 	// List streams a directory in name order, all from one version.
 	List(*ListRequest, grpc.ServerStreamingServer[Page]) error

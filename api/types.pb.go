@@ -36,7 +36,7 @@ const (
 	Code_UNKNOWN       Code = 8 // this attempt may have taken effect, or may yet
 	Code_DENIED        Code = 9
 	Code_CORRUPT       Code = 10
-	Code_EXPIRED       Code = 11 // the version, pin or ticket is no longer kept
+	Code_EXPIRED       Code = 11 // the version, pin or write lease is no longer kept
 	Code_OVER_QUOTA    Code = 12
 	Code_OVERLOADED    Code = 13 // as UNAVAILABLE, and a request to slow down
 	Code_NOT_DIRECTORY Code = 14
@@ -520,7 +520,7 @@ func (x *Reference) GetEtag() string {
 	return ""
 }
 
-// Lease identifies a ticket or a pin: the version that granted it and a nonce chosen by its holder.
+// Lease identifies a write lease or a pin: the version that granted it and a nonce chosen by its holder.
 type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`

@@ -712,10 +712,10 @@ func (*Put_Reference) isPut_Content() {}
 
 func (*Put_Target) isPut_Content() {}
 
-// Upload is a file body already stored under a ticket, which the Put uses up.
+// Upload is a file body already stored under a write lease, which the Put uses up.
 type Upload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ticket        *Lease                 `protobuf:"bytes,1,opt,name=ticket" json:"ticket,omitempty"`
+	WriteLease    *Lease                 `protobuf:"bytes,1,opt,name=write_lease,json=writeLease" json:"write_lease,omitempty"`
 	Chunks        []*Chunk               `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -751,9 +751,9 @@ func (*Upload) Descriptor() ([]byte, []int) {
 	return file_api_write_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Upload) GetTicket() *Lease {
+func (x *Upload) GetWriteLease() *Lease {
 	if x != nil {
-		return x.Ticket
+		return x.WriteLease
 	}
 	return nil
 }
@@ -1226,7 +1226,7 @@ func (x *ReleaseVersion) GetName() string {
 	return ""
 }
 
-// TakeLease grants the lease {Outcome.version, nonce}: a ticket to upload under, or a pin on a version.
+// TakeLease grants the lease {Outcome.version, nonce}: a write lease to upload under, or a pin on a version.
 type TakeLease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce" json:"nonce,omitempty"`
@@ -1545,9 +1545,10 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06upload\x18\x06 \x01(\v2\x0f.coppice.UploadH\x00R\x06upload\x122\n" +
 	"\treference\x18\a \x01(\v2\x12.coppice.ReferenceH\x00R\treference\x12\x18\n" +
 	"\x06target\x18\b \x01(\tH\x00R\x06targetB\t\n" +
-	"\acontent\"X\n" +
-	"\x06Upload\x12&\n" +
-	"\x06ticket\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x06ticket\x12&\n" +
+	"\acontent\"a\n" +
+	"\x06Upload\x12/\n" +
+	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
+	"writeLease\x12&\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"Z\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
@@ -1663,7 +1664,7 @@ var file_api_write_proto_depIdxs = []int32{
 	3,  // 18: coppice.Put.metadata:type_name -> coppice.Metadata
 	6,  // 19: coppice.Put.upload:type_name -> coppice.Upload
 	21, // 20: coppice.Put.reference:type_name -> coppice.Reference
-	22, // 21: coppice.Upload.ticket:type_name -> coppice.Lease
+	22, // 21: coppice.Upload.write_lease:type_name -> coppice.Lease
 	23, // 22: coppice.Upload.chunks:type_name -> coppice.Chunk
 	24, // 23: coppice.Copy.at:type_name -> coppice.At
 	25, // 24: coppice.Remove.only:type_name -> coppice.Kind

@@ -55,7 +55,7 @@ type Client struct {
 }
 
 // Dial connects to one of the servers, and keeps trying until the context
-// ends. The context does not bound the life of the Client: Close it.
+// ends. The context does not bound the lifetime of the Client: Close it.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Servers) == 0 {
 		return nil, api.Errorf(ErrInvalid, "", "no server is given: set %s", EnvServer)

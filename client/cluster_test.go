@@ -151,11 +151,11 @@ func TestLargeFile(t *testing.T) {
 	}
 }
 
-func TestTicketPassesBetweenClientsAndIsUsedOnce(t *testing.T) {
+func TestWriteLeasePassesBetweenClientsAndIsUsedOnce(t *testing.T) {
 	c, ctx := start(t), t.Context()
-	ticket, err := c.NewTicket(ctx, time.Hour)
+	writeLease, err := c.NewWriteLease(ctx, time.Hour)
 	ok(t, err)
-	resumed, err := c.Fork().ResumeTicket(ticket.ID(), time.Hour)
+	resumed, err := c.Fork().ResumeWriteLease(writeLease.ID(), time.Hour)
 	ok(t, err)
 	ok(t, resumed.Renew(ctx))
 
@@ -168,11 +168,11 @@ func TestTicketPassesBetweenClientsAndIsUsedOnce(t *testing.T) {
 		ok(t, err)
 		chunks, want = append(chunks, chunk), append(want, data...)
 	}
-	must(t)(c.PutChunks(ctx, "/f", ticket, chunks, client.PutOptions{}))
+	must(t)(c.PutChunks(ctx, "/f", writeLease, chunks, client.PutOptions{}))
 	if got, _, err := c.ReadFile(ctx, "/f"); !bytes.Equal(got, want) {
 		t.Fatalf("read %q, %v", got, err)
 	}
-	_, err = c.PutChunks(ctx, "/g", ticket, chunks, client.PutOptions{})
+	_, err = c.PutChunks(ctx, "/g", writeLease, chunks, client.PutOptions{})
 	wantCode(t, err, client.ErrExpired)
 }
 

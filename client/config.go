@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/bare"
+	"github.com/coppicefs/coppice/internal/base/framing"
 )
 
 // The environment variables that FromEnv reads.
@@ -66,7 +66,7 @@ func FromEnv() Config {
 	}
 }
 
-// Connect returns a bare connection to one server, with the token and options
+// Connect returns a plain gRPC connection to one server, with the token and options
 // of the Config. It is for calls that concern that very server.
 func (c Config) Connect(address string) (*grpc.ClientConn, error) {
 	transport, err := c.transport()
@@ -89,14 +89,14 @@ func (c Config) Connect(address string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address, append(options, c.DialOptions...)...)
 }
 
-// openSession opens a bare stream if it can, which costs both sides far less,
+// openSession opens a framed stream if it can, which costs both sides far less,
 // and leaves conn idle until it is needed. DialOptions apply to gRPC alone.
 func (c Config) openSession(ctx context.Context, address string, conn *grpc.ClientConn) (api.Tree_SessionClient, error) {
 	if transport, err := c.transport(); err == nil && len(c.DialOptions) == 0 {
-		switch stream, err := bare.Open(ctx, address, transport, c.Token, api.MaxFrame); {
+		switch stream, err := framing.Open(ctx, address, transport, c.Token, api.MaxFrame); {
 		case err == nil:
 			return &grpc.GenericClientStream[api.Requests, api.Responses]{ClientStream: stream}, nil
-		case !errors.Is(err, bare.ErrPlainOnly):
+		case !errors.Is(err, framing.ErrPlainOnly):
 			return nil, err
 		}
 	}

@@ -23,7 +23,7 @@ const (
 	ErrUnknown      = api.Code_UNKNOWN     // it may have happened, or may yet
 	ErrDenied       = api.Code_DENIED
 	ErrCorrupt      = api.Code_CORRUPT
-	ErrExpired      = api.Code_EXPIRED // the version, pin or ticket is no longer kept
+	ErrExpired      = api.Code_EXPIRED // the version, pin or write lease is no longer kept
 	ErrOverQuota    = api.Code_OVER_QUOTA
 	ErrOverloaded   = api.Code_OVERLOADED // as ErrUnavailable, and a request to slow down
 	ErrNotDirectory = api.Code_NOT_DIRECTORY

@@ -15,8 +15,8 @@ const (
 	// retirement is how long a replaced session may take over its last answers.
 	retirement = time.Second
 
-	maxPatience    = 16 * time.Second
-	patienceMemory = 5 * time.Second
+	maxTimeout    = 16 * time.Second
+	timeoutMemory = 5 * time.Second
 )
 
 // health is what a session knows of its server's liveness. It costs one
@@ -67,12 +67,12 @@ func (s *session) check() {
 	case !s.pinged:
 		s.pinged, s.pingDue = true, true
 		signal(s.wake)
-		s.checkIn(s.link.patience.get())
+		s.checkIn(s.link.timeout.get())
 	case s.silent || time.Since(s.due) > starved:
 		s.checkIn(pingAfter)
 	default:
 		s.silent = true
-		s.link.patience.double()
+		s.link.timeout.double()
 		signal(s.doubted)
 		s.checkIn(pingAfter)
 	}
@@ -118,26 +118,26 @@ func (s *session) attend() (done func()) {
 	}
 }
 
-// patience is how long a ping may take. It doubles while one server after
+// timeout is how long a ping may take. It doubles while one server after
 // another seems silent, since the cause is then a slow link or a busy machine.
-type patience struct {
+type timeout struct {
 	mu    sync.Mutex
 	wait  time.Duration
 	until time.Time
 }
 
-func (p *patience) get() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if time.Now().Before(p.until) {
-		return p.wait
+func (t *timeout) get() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Now().Before(t.until) {
+		return t.wait
 	}
 	return pongWithin
 }
 
-func (p *patience) double() {
-	wait := min(2*p.get(), maxPatience)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.wait, p.until = wait, time.Now().Add(wait+patienceMemory)
+func (t *timeout) double() {
+	wait := min(2*t.get(), maxTimeout)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.wait, t.until = wait, time.Now().Add(wait+timeoutMemory)
 }

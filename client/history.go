@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // Diff yields what differs at or beneath a path between two versions.
@@ -89,7 +89,7 @@ func (c *Client) Trash(ctx context.Context) iter.Seq2[*TrashItem, error] {
 	})
 }
 
-// once is resume for the books, which have no versions to resume at: a stream
+// once is resume for the catalog, which has no versions to resume at: a stream
 // that breaks after its first message is an error.
 func once[T any](ctx context.Context, l *link, open opener[T]) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {

@@ -7,33 +7,33 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 const (
-	// leaseTerm is how long a pin or ticket outlives a holder that dies or is cut off.
-	leaseTerm = 2 * time.Minute
+	// leaseDuration is how long a pin or write lease outlives a holder that dies or is cut off.
+	leaseDuration = 2 * time.Minute
 	// pinAfter is how long a read may last before it pins its version.
 	pinAfter = 3 * time.Second
 	// dropWait bounds the wait for a drop that only saves the lease from expiring.
 	dropWait = time.Second
 )
 
-// lease is a pin or a ticket.
+// lease is a pin or a write lease.
 type lease struct {
-	client *Client
-	id     *api.Lease
-	term   time.Duration
+	client   *Client
+	id       *api.Lease
+	duration time.Duration
 }
 
-func (c *Client) takeLease(ctx context.Context, take *api.TakeLease, term time.Duration) (lease, error) {
-	take.Nonce, take.Seconds = rand.Uint64(), seconds(term)
+func (c *Client) takeLease(ctx context.Context, take *api.TakeLease, duration time.Duration) (lease, error) {
+	take.Nonce, take.Seconds = rand.Uint64(), seconds(duration)
 	version, err := c.Apply(ctx, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})
 	if api.CodeOf(err) == ErrUnknown {
 		// A lease that nobody knows of just expires: to the caller, nothing happened.
 		err = gaveUp(ctx, api.Errorf(ErrUnavailable, "", "a request for a lease went unanswered"))
 	}
-	return lease{client: c, id: &api.Lease{Version: version, Nonce: take.Nonce}, term: term}, err
+	return lease{client: c, id: &api.Lease{Version: version, Nonce: take.Nonce}, duration: duration}, err
 }
 
 func seconds(d time.Duration) uint32 {
@@ -41,7 +41,7 @@ func seconds(d time.Duration) uint32 {
 }
 
 func (l lease) renew(ctx context.Context) error {
-	_, err := l.client.Apply(ctx, &api.Op{Op: &api.Op_RenewLease{RenewLease: &api.RenewLease{Lease: l.id, Seconds: seconds(l.term)}}})
+	_, err := l.client.Apply(ctx, &api.Op{Op: &api.Op_RenewLease{RenewLease: &api.RenewLease{Lease: l.id, Seconds: seconds(l.duration)}}})
 	return err
 }
 
@@ -62,7 +62,7 @@ func (l lease) abandon(ctx context.Context) {
 func (l lease) keep() (stop func()) {
 	ctx, cancel := context.WithCancel(l.client.link.ctx)
 	go func() {
-		for retry.Sleep(ctx, max(l.term, time.Second)/4) {
+		for retry.Sleep(ctx, max(l.duration, time.Second)/4) {
 			if err := l.renew(ctx); err != nil && !api.CodeOf(err).Transient() {
 				return
 			}
@@ -81,7 +81,7 @@ type Pin struct {
 
 // Pin holds a version (0 for the tree as it is now), and renews the hold in the background.
 func (c *Client) Pin(ctx context.Context, version uint64) (*Pin, error) {
-	l, err := c.takeLease(ctx, &api.TakeLease{Pin: true, Version: version}, leaseTerm)
+	l, err := c.takeLease(ctx, &api.TakeLease{Pin: true, Version: version}, leaseDuration)
 	if err != nil {
 		return nil, err
 	}
@@ -91,9 +91,9 @@ func (c *Client) Pin(ctx context.Context, version uint64) (*Pin, error) {
 	return &Pin{View: c.At(version), version: version, lease: l, stop: l.keep()}, nil
 }
 
-// PinFor holds a version for a term, up to api.MaxLease, whatever becomes of this process.
-func (c *Client) PinFor(ctx context.Context, version uint64, term time.Duration) error {
-	_, err := c.takeLease(ctx, &api.TakeLease{Pin: true, Version: version}, term)
+// PinFor holds a version for the given duration, up to api.MaxLease, whatever becomes of this process.
+func (c *Client) PinFor(ctx context.Context, version uint64, duration time.Duration) error {
+	_, err := c.takeLease(ctx, &api.TakeLease{Pin: true, Version: version}, duration)
 	return err
 }
 

@@ -9,17 +9,17 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 const (
-	// A paused server accepts a connection and never greets. The wait for it
+	// A paused server accepts a connection and never sends its hello. The wait for it
 	// doubles with each round of all servers, in case they are only slow.
-	firstGreetingWait = time.Second
-	lastGreetingWait  = 16 * time.Second
-	maxServers        = 1024
-	// settleFor delays a move to a new server: a short-lived client need not make it, and the others not all at once.
-	settleFor = 3 * time.Second
+	firstHelloWait = time.Second
+	lastHelloWait  = 16 * time.Second
+	maxServers     = 1024
+	// moveDelay delays a move to a new server: a short-lived client need not make it, and the others not all at once.
+	moveDelay = 3 * time.Second
 	// sparedWithin is shorter: a server that has just become the committer may be falling behind.
 	sparedWithin = time.Second
 )
@@ -27,7 +27,7 @@ const (
 // link keeps one session with one server, for a Client and its forks.
 //
 // It makes before it breaks: a doubted session is left only once another
-// server has greeted. When a whole machine is busy no other is faster, so the
+// server has said hello. When a whole machine is busy no other is faster, so the
 // doubted one speaks first and its clients stay where they are.
 type link struct {
 	config Config
@@ -38,14 +38,14 @@ type link struct {
 	current   atomic.Pointer[session]
 	newest    watermark // of any server, for Write.since
 	ids       atomic.Uint64
-	patience  patience
-	scout     scout
+	timeout   timeout
+	prober    prober
 	transfers transfers
 	spare     spareCalls
 
 	mu          sync.Mutex
 	servers     []string      // in the order in which they are tried
-	running     []string      // by the last greeting or, before one, as configured
+	running     []string      // by the last hello or, before one, as configured
 	destination string        // the last newcomer chosen
 	failure     *Error        // of the last dial, if it failed
 	changed     chan struct{} // closed and replaced after each dial
@@ -73,7 +73,7 @@ func (l *link) close() {
 	<-l.done
 }
 
-// session returns a session that has been greeted, and waits if there is none.
+// session returns a session that has had its hello, and waits if there is none.
 func (l *link) session(ctx context.Context) (*session, *Error) {
 	if s := l.current.Load(); s.usable() {
 		return s, nil
@@ -117,7 +117,7 @@ func (l *link) run() {
 			old.retire()
 			old = s
 		}
-		// A server that greets and then hangs up must not make us spin.
+		// A server that says hello and then hangs up must not make us spin.
 		retry.Sleep(l.ctx, firstBackoff-time.Since(started))
 		if old != nil {
 			old.awaitDoubt()
@@ -128,7 +128,7 @@ func (l *link) run() {
 // connect tries the servers in turn, from the one after old's. It returns nil
 // if the link closes, or if old turns out to be well.
 func (l *link) connect(old *session) *session {
-	wait, address := firstGreetingWait, ""
+	wait, address := firstHelloWait, ""
 	if old != nil {
 		address = old.address
 	}
@@ -146,7 +146,7 @@ func (l *link) connect(old *session) *session {
 				return s
 			}
 		}
-		wait = min(2*wait, lastGreetingWait)
+		wait = min(2*wait, lastHelloWait)
 		retry.Sleep(l.ctx, pause.next(maxDialBackoff))
 	}
 }
@@ -175,21 +175,21 @@ func (l *link) after(address string) string {
 	return l.servers[(slices.Index(l.servers, address)+1)%len(l.servers)]
 }
 
-// learn takes in the servers of a greeting, shuffled so that the clients of a server that
+// learn takes in the servers of a hello, shuffled so that the clients of a server that
 // fails do not all go to the same other. Those that are not running are tried last.
 //
 // It also moves to a server that is new, or back, with the chance that evens out the load,
 // and away from one that is to be spared.
-func (l *link) learn(s *session, g *api.Greeting) {
+func (l *link) learn(s *session, hello *api.Hello) {
 	if l.config.NoDiscovery {
 		return
 	}
-	named := slices.Clone(g.Servers)
+	named := slices.Clone(hello.Servers)
 	shuffle(named)
 	running := slices.DeleteFunc(slices.Clone(named), func(address string) bool {
-		return slices.Contains(g.Absent, address) || slices.Contains(g.Spared, address)
+		return slices.Contains(hello.Absent, address) || slices.Contains(hello.Spared, address)
 	})
-	if slices.Contains(g.Spared, s.address) {
+	if slices.Contains(hello.Spared, s.address) {
 		time.AfterFunc(rand.N(sparedWithin), s.shun)
 	}
 	l.mu.Lock()
@@ -205,7 +205,7 @@ func (l *link) learn(s *session, g *api.Greeting) {
 		move := len(running) > 0 && running[0] != s.address && !slices.Contains(before, running[0])
 		if move {
 			l.destination = running[0]
-			time.AfterFunc(settleFor+rand.N(settleFor), s.shun)
+			time.AfterFunc(moveDelay+rand.N(moveDelay), s.shun)
 		}
 		l.sortServers(s.address)
 	}

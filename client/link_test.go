@@ -15,8 +15,8 @@ func TestClientsMoveToNewServersInProportion(t *testing.T) {
 		next := map[string]int{}
 		for range clients {
 			l, s := &link{servers: []string{"a", "b"}, running: []string{"a", "b"}}, &session{address: "a"}
-			l.learn(s, &api.Greeting{Servers: []string{"a", "b", "c", "d"}})
-			time.Sleep(2 * settleFor)
+			l.learn(s, &api.Hello{Servers: []string{"a", "b", "c", "d"}})
+			time.Sleep(2 * moveDelay)
 			if synctest.Wait(); s.shunned {
 				next[l.after(s.address)]++
 			}
@@ -31,7 +31,7 @@ func TestClientsMoveToNewServersInProportion(t *testing.T) {
 func TestServersThatLeftAreTriedLast(t *testing.T) {
 	all := []string{"gone", "a", "down", "b"}
 	l := &link{servers: slices.Clone(all), running: all}
-	l.learn(&session{address: "a"}, &api.Greeting{Servers: []string{"a", "b", "down"}, Absent: []string{"down"}})
+	l.learn(&session{address: "a"}, &api.Hello{Servers: []string{"a", "b", "down"}, Absent: []string{"down"}})
 	if want := []string{"a", "b", "gone", "down"}; !slices.Equal(l.servers, want) {
 		t.Errorf("the order is %v, want %v", l.servers, want)
 	}

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/ahead"
+	"github.com/coppicefs/coppice/internal/base/readahead"
 )
 
 // List yields the entries of a directory in name order, all from one version.
@@ -36,7 +36,7 @@ func (v View) Walk(ctx context.Context, path string) iter.Seq2[Info, error] {
 func (v View) Pages(ctx context.Context, path string, o ListOptions) iter.Seq2[*Page, error] {
 	return func(yield func(*Page, error) bool) {
 		first := true
-		for page, err := range ahead.By(ctx, pagesAhead, func(ctx context.Context) iter.Seq2[*Page, error] { return v.pages(ctx, path, o) }) {
+		for page, err := range readahead.By(ctx, pagesAhead, func(ctx context.Context) iter.Seq2[*Page, error] { return v.pages(ctx, path, o) }) {
 			if first && err == nil {
 				first = false
 				v.client.seen.raise(page.Version)

@@ -14,9 +14,9 @@ func (c *Client) PutReference(ctx context.Context, path string, object *Referenc
 	return c.Begin().PutReference(path, object, o).Commit(ctx)
 }
 
-// PutChunks makes a file of chunks that were uploaded under the ticket, and uses the ticket up.
-func (c *Client) PutChunks(ctx context.Context, path string, ticket *Ticket, chunks []*Chunk, o PutOptions) (uint64, error) {
-	return c.Begin().PutChunks(path, ticket, chunks, o).Commit(ctx)
+// PutChunks makes a file of chunks that were uploaded under the write lease, and uses the lease up.
+func (c *Client) PutChunks(ctx context.Context, path string, writeLease *WriteLease, chunks []*Chunk, o PutOptions) (uint64, error) {
+	return c.Begin().PutChunks(path, writeLease, chunks, o).Commit(ctx)
 }
 
 // Symlink makes a symlink at path.

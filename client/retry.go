@@ -72,7 +72,7 @@ type failures struct {
 	first   time.Time
 	session *session  // of the latest
 	since   time.Time // when that session first failed
-	scout   *scout    // set if this request is its link's
+	prober  *prober   // set if this request is its link's
 }
 
 // wait records a failure, pauses, and reports whether to try again.
@@ -82,24 +82,24 @@ func (f *failures) wait(ctx context.Context, s *session, code api.Code) bool {
 		s.shun()
 	}
 	var pause time.Duration
-	var scoutBack <-chan struct{}
-	if again && code != ErrOverloaded && f.scout == nil {
-		if scoutBack = s.link.scout.volunteer(); scoutBack == nil {
-			f.scout = &s.link.scout
+	var proberDone <-chan struct{}
+	if again && code != ErrOverloaded && f.prober == nil {
+		if proberDone = s.link.prober.volunteer(); proberDone == nil {
+			f.prober = &s.link.prober
 		}
 	}
 	switch {
 	case code == ErrOverloaded:
 		f.ceiling = max(f.ceiling, minOverloadBackoff)
 		pause = f.next(maxOverloadBackoff)
-	case scoutBack == nil && time.Since(f.first) < failoverSpan:
+	case proberDone == nil && time.Since(f.first) < failoverSpan:
 		pause = f.next(maxFailoverBackoff)
 	default:
 		pause = jitter(maxOutageBackoff)
 	}
 	select {
 	case <-time.After(pause):
-	case <-scoutBack:
+	case <-proberDone:
 	case <-ctx.Done():
 	}
 	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < deadlineMargin {
@@ -121,36 +121,36 @@ func (f *failures) record(s *session, code api.Code) time.Duration {
 }
 
 func (f *failures) end() {
-	if f.scout != nil {
-		f.scout.back()
+	if f.prober != nil {
+		f.prober.back()
 	}
 }
 
-// scout lets one request of a link retry often, and has the others retry
+// prober lets one request of a link retry often, and has the others retry
 // seldom, or as soon as that one is done. A failover stops every write at
 // once: if all retried often, they would take the CPU that it needs.
-type scout struct {
+type prober struct {
 	mu   sync.Mutex
-	done chan struct{} // nil while there is no scout
+	done chan struct{} // nil while there is no prober
 }
 
-// volunteer returns nil if the caller is now the scout, and must call back.
-// Otherwise the channel closes when the scout is done.
-func (s *scout) volunteer() <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	done := s.done
+// volunteer returns nil if the caller is now the prober, and must call back.
+// Otherwise the channel closes when the prober is done.
+func (p *prober) volunteer() <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	done := p.done
 	if done == nil {
-		s.done = make(chan struct{})
+		p.done = make(chan struct{})
 	}
 	return done
 }
 
-func (s *scout) back() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	close(s.done)
-	s.done = nil
+func (p *prober) back() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	close(p.done)
+	p.done = nil
 }
 
 // Call runs any gRPC call on the client's connection, again and again while it

@@ -131,7 +131,7 @@ func (a *actor) respond(in *api.Requests, first bool) *api.Responses {
 	}
 	a.frames++
 	if out.Version = a.version; first || a.draining {
-		out.Greeting = &api.Greeting{Servers: a.names, Draining: a.draining}
+		out.Hello = &api.Hello{Servers: a.names, Draining: a.draining}
 	}
 	if a.frozen || len(in.Requests) > 0 && len(out.Responses) == 0 {
 		return nil

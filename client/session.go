@@ -52,7 +52,7 @@ type flight struct {
 	slots int
 }
 
-// dial opens a session, and waits for its greeting.
+// dial opens a session, and waits for its hello.
 func (l *link) dial(address string, wait time.Duration) (*session, *Error) {
 	conn, err := l.config.Connect(address)
 	if err != nil {
@@ -64,9 +64,9 @@ func (l *link) dial(address string, wait time.Duration) (*session, *Error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(l.ctx)
 	timer := time.AfterFunc(wait, s.cancel)
-	err = s.greet()
+	err = s.sayHello()
 	if !timer.Stop() {
-		err = api.Errorf(ErrUnavailable, "", "no greeting within %v", wait)
+		err = api.Errorf(ErrUnavailable, "", "no hello within %v", wait)
 	}
 	if err != nil {
 		failure := api.AsError(err)
@@ -78,7 +78,7 @@ func (l *link) dial(address string, wait time.Duration) (*session, *Error) {
 	return s, nil
 }
 
-func (s *session) greet() (err error) {
+func (s *session) sayHello() (err error) {
 	if s.stream, err = s.link.config.openSession(s.ctx, s.address, s.conn); err != nil {
 		return broken(err)
 	}
@@ -86,7 +86,7 @@ func (s *session) greet() (err error) {
 	switch {
 	case err != nil:
 		return broken(err)
-	case frame.GetGreeting().GetDraining():
+	case frame.GetHello().GetDraining():
 		return api.Errorf(ErrUnavailable, "", "it is about to stop")
 	}
 	s.deliver(frame)
@@ -189,10 +189,10 @@ func (s *session) receive() {
 
 func (s *session) deliver(frame *api.Responses) {
 	s.link.newest.raise(frame.Version)
-	if frame.Greeting != nil {
-		s.link.learn(s, frame.Greeting)
+	if frame.Hello != nil {
+		s.link.learn(s, frame.Hello)
 	}
-	if frame.GetGreeting().GetDraining() {
+	if frame.GetHello().GetDraining() {
 		s.shun()
 	}
 	s.mu.Lock()

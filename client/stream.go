@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // opener starts a streaming call. It is called again after each break, and

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 const (
@@ -48,7 +48,7 @@ type transfer struct {
 	method string
 	size   int64
 	signed *api.SignedRequest // nil until sign is called
-	// sign asks a server afresh, and so finds out if the version or ticket has expired.
+	// sign asks a server afresh, and so finds out if the version or write lease has expired.
 	sign func(context.Context) (*api.SignedRequest, error)
 
 	body   []byte // of a PUT

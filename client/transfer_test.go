@@ -21,7 +21,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // store answers HTTP requests without a socket.
@@ -159,7 +159,7 @@ func TestReferenceIsReadInRangesWithItsETagChecked(t *testing.T) {
 	}
 }
 
-func TestUploadRetriesAndKeepsItsTicket(t *testing.T) {
+func TestUploadRetriesAndKeepsItsWriteLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, over := newStage(t, "a"), time.Now().Add(45*time.Second)
 		s.inTurn(applied(11))
@@ -188,7 +188,7 @@ func TestOnlyAChunkThatIsLateForItsSizeGetsATwin(t *testing.T) {
 			puts.Add(1)
 			retry.Sleep(r.Context(), time.Duration(takes.Load()))
 		}).use)
-		ticket, err := c.ResumeTicket("1-0000000000000001", time.Hour)
+		writeLease, err := c.ResumeWriteLease("1-0000000000000001", time.Hour)
 		ok(t, err)
 		for i, step := range []struct {
 			size  int
@@ -202,7 +202,7 @@ func TestOnlyAChunkThatIsLateForItsSizeGetsATwin(t *testing.T) {
 		} {
 			puts.Store(0)
 			takes.Store(int64(step.takes))
-			_, err := ticket.UploadChunk(t.Context(), random(step.size))
+			_, err := writeLease.UploadChunk(t.Context(), random(step.size))
 			ok(t, err)
 			if got := puts.Load(); got != step.puts {
 				t.Errorf("chunk %d took %d PUTs, want %d", i, got, step.puts)
@@ -284,9 +284,9 @@ func TestATwinThatFailsIsReplacedWhileTheFirstTryHangs(t *testing.T) {
 				w.WriteHeader(http.StatusInternalServerError)
 			}
 		}).use)
-		ticket, err := c.ResumeTicket("1-0000000000000001", time.Hour)
+		writeLease, err := c.ResumeWriteLease("1-0000000000000001", time.Hour)
 		ok(t, err)
-		_, err = ticket.UploadChunk(within(t, 2*time.Second), random(1000))
+		_, err = writeLease.UploadChunk(within(t, 2*time.Second), random(1000))
 		ok(t, err)
 	})
 }

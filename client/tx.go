@@ -39,9 +39,9 @@ func (t *Tx) Put(path string, data []byte, o PutOptions) *Tx {
 	return t.put(&api.Put{Path: path, Content: &api.Put_Data{Data: data}}, o)
 }
 
-// PutChunks makes a file of chunks that were uploaded under the ticket, and uses the ticket up.
-func (t *Tx) PutChunks(path string, ticket *Ticket, chunks []*Chunk, o PutOptions) *Tx {
-	return t.put(&api.Put{Path: path, Content: &api.Put_Upload{Upload: &api.Upload{Ticket: ticket.lease.id, Chunks: chunks}}}, o)
+// PutChunks makes a file of chunks that were uploaded under the write lease, and uses the lease up.
+func (t *Tx) PutChunks(path string, writeLease *WriteLease, chunks []*Chunk, o PutOptions) *Tx {
+	return t.put(&api.Put{Path: path, Content: &api.Put_Upload{Upload: &api.Upload{WriteLease: writeLease.lease.id, Chunks: chunks}}}, o)
 }
 
 // PutReference makes a file that refers to an existing object.

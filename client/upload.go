@@ -57,26 +57,26 @@ func (c *Client) upload(ctx context.Context, path string, r io.Reader, o PutOpti
 	if err := api.CheckPath(path); err != nil {
 		return 0, err
 	}
-	ticket, err := c.NewTicket(ctx, leaseTerm)
+	writeLease, err := c.NewWriteLease(ctx, leaseDuration)
 	if err != nil {
 		return 0, err
 	}
-	stop := ticket.Keep()
-	chunks, err := ticket.Upload(ctx, r)
+	stop := writeLease.Keep()
+	chunks, err := writeLease.Upload(ctx, r)
 	if err == nil {
-		version, err = c.PutChunks(ctx, path, ticket, chunks, o)
+		version, err = c.PutChunks(ctx, path, writeLease, chunks, o)
 	}
 	stop()
 	if err != nil {
-		// Safe after ErrUnknown too: the Put either used the ticket up, or now cannot.
-		ticket.lease.abandon(ctx)
+		// Safe after ErrUnknown too: the Put either used the write lease up, or now cannot.
+		writeLease.lease.abandon(ctx)
 	}
 	return version, err
 }
 
-// Ticket is the right to upload the chunks of one file. What was uploaded
-// under a ticket that expires or is dropped is collected.
-type Ticket struct {
+// WriteLease is the right to upload the chunks of one file. What was uploaded
+// under a write lease that expires or is dropped is collected.
+type WriteLease struct {
 	// ChunkSize, if set, is the size that Upload gives to all but the last chunk.
 	ChunkSize int
 	// Hash, if set, is given all that Upload reads, while that is on its way to the store.
@@ -84,43 +84,45 @@ type Ticket struct {
 	lease lease
 }
 
-// NewTicket takes a ticket that lasts for term, up to api.MaxLease, unless it is renewed.
-func (c *Client) NewTicket(ctx context.Context, term time.Duration) (*Ticket, error) {
-	l, err := c.takeLease(ctx, &api.TakeLease{}, term)
+// NewWriteLease takes a write lease that lasts for duration, up to api.MaxLease, unless it is renewed.
+func (c *Client) NewWriteLease(ctx context.Context, duration time.Duration) (*WriteLease, error) {
+	l, err := c.takeLease(ctx, &api.TakeLease{}, duration)
 	if err != nil {
 		return nil, err
 	}
-	return &Ticket{lease: l}, nil
+	return &WriteLease{lease: l}, nil
 }
 
-// ResumeTicket takes up a ticket by its ID, in any process. Renewals will be
-// for term. It costs no request, so the ticket may have expired.
-func (c *Client) ResumeTicket(id string, term time.Duration) (*Ticket, error) {
-	t := &Ticket{lease: lease{client: c, id: &api.Lease{}, term: term}}
-	if _, err := fmt.Sscanf(id, "%d-%x", &t.lease.id.Version, &t.lease.id.Nonce); err != nil || t.ID() != id {
-		return nil, api.Errorf(ErrInvalid, "", "%q is not a ticket", id)
+// ResumeWriteLease takes up a write lease by its ID, in any process. Renewals will be
+// for duration. It costs no request, so the write lease may have expired.
+func (c *Client) ResumeWriteLease(id string, duration time.Duration) (*WriteLease, error) {
+	wl := &WriteLease{lease: lease{client: c, id: &api.Lease{}, duration: duration}}
+	if _, err := fmt.Sscanf(id, "%d-%x", &wl.lease.id.Version, &wl.lease.id.Nonce); err != nil || wl.ID() != id {
+		return nil, api.Errorf(ErrInvalid, "", "%q is not a write lease", id)
 	}
-	return t, nil
+	return wl, nil
 }
 
-// ID names the ticket, for ResumeTicket.
-func (t *Ticket) ID() string { return fmt.Sprintf("%d-%016x", t.lease.id.Version, t.lease.id.Nonce) }
+// ID names the write lease, for ResumeWriteLease.
+func (wl *WriteLease) ID() string {
+	return fmt.Sprintf("%d-%016x", wl.lease.id.Version, wl.lease.id.Nonce)
+}
 
-// Renew makes the ticket last for its term from now.
-func (t *Ticket) Renew(ctx context.Context) error { return t.lease.renew(ctx) }
+// Renew makes the write lease last for its duration from now.
+func (wl *WriteLease) Renew(ctx context.Context) error { return wl.lease.renew(ctx) }
 
-// Keep renews the ticket in the background until stop is called.
-func (t *Ticket) Keep() (stop func()) { return t.lease.keep() }
+// Keep renews the write lease in the background until stop is called.
+func (wl *WriteLease) Keep() (stop func()) { return wl.lease.keep() }
 
-// Drop gives the ticket up.
-func (t *Ticket) Drop(ctx context.Context) error { return t.lease.drop(ctx) }
+// Drop gives the write lease up.
+func (wl *WriteLease) Drop(ctx context.Context) error { return wl.lease.drop(ctx) }
 
 // Upload stores all that r holds, several chunks at a time, and returns them in order.
-func (t *Ticket) Upload(ctx context.Context, r io.Reader) ([]*Chunk, error) {
+func (wl *WriteLease) Upload(ctx context.Context, r io.Reader) ([]*Chunk, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	chunks, err := t.feed(ctx, group, r)
+	chunks, err := wl.feed(ctx, group, r)
 	if err != nil && ctx.Err() == nil {
 		cancel()
 		_ = group.Wait() // they fail because of err
@@ -136,16 +138,16 @@ func (t *Ticket) Upload(ctx context.Context, r io.Reader) ([]*Chunk, error) {
 }
 
 // feed cuts r into chunks, and starts the upload of each as there is room.
-func (t *Ticket) feed(ctx context.Context, group *errgroup.Group, r io.Reader) ([]*Chunk, error) {
+func (wl *WriteLease) feed(ctx context.Context, group *errgroup.Group, r io.Reader) ([]*Chunk, error) {
 	var chunks []*Chunk
 	room, hashed := semaphore.NewWeighted(uploadBytes), func() {}
 	for {
-		size := cmp.Or(t.ChunkSize, chunkSize(len(chunks)))
+		size := cmp.Or(wl.ChunkSize, chunkSize(len(chunks)))
 		weight := int64(min(max(size, uploadBytes/uploadChunks), uploadBytes))
 		if err := room.Acquire(ctx, weight); err != nil {
 			return nil, err
 		}
-		data, err := readChunk(r, size, len(chunks) == 0 && t.ChunkSize == 0)
+		data, err := readChunk(r, size, len(chunks) == 0 && wl.ChunkSize == 0)
 		if err != nil || len(data) == 0 {
 			return chunks, err
 		}
@@ -154,12 +156,12 @@ func (t *Ticket) feed(ctx context.Context, group *errgroup.Group, r io.Reader) (
 		}
 		chunk := &Chunk{}
 		chunks = append(chunks, chunk)
-		wait := t.hashAfter(hashed, data)
+		wait := wl.hashAfter(hashed, data)
 		hashed = wait
 		group.Go(func() error {
 			defer room.Release(weight)
 			defer wait()
-			return t.store(ctx, chunk, data)
+			return wl.store(ctx, chunk, data)
 		})
 		if len(data) < size {
 			return chunks, nil
@@ -168,10 +170,10 @@ func (t *Ticket) feed(ctx context.Context, group *errgroup.Group, r io.Reader) (
 }
 
 // hashAfter gives data to t.Hash in the background, once the chunk before it is done.
-func (t *Ticket) hashAfter(before func(), data []byte) (wait func()) {
+func (wl *WriteLease) hashAfter(before func(), data []byte) (wait func()) {
 	var done sync.WaitGroup
-	if t.Hash != nil {
-		done.Go(func() { before(); t.Hash.Write(data) })
+	if wl.Hash != nil {
+		done.Go(func() { before(); wl.Hash.Write(data) })
 	}
 	return done.Wait
 }
@@ -195,30 +197,30 @@ func readChunk(r io.Reader, size int, first bool) ([]byte, error) {
 
 // UploadChunk stores data as one chunk. Readers hold a whole chunk in memory.
 // Data must never be changed again: a hedged PUT may outlast the call.
-func (t *Ticket) UploadChunk(ctx context.Context, data []byte) (*Chunk, error) {
+func (wl *WriteLease) UploadChunk(ctx context.Context, data []byte) (*Chunk, error) {
 	chunk := &Chunk{}
-	if err := t.store(ctx, chunk, data); err != nil {
+	if err := wl.store(ctx, chunk, data); err != nil {
 		return nil, err
 	}
 	return chunk, nil
 }
 
 // store fills in the chunk that describes data, and puts data in the store.
-func (t *Ticket) store(ctx context.Context, chunk *Chunk, data []byte) error {
+func (wl *WriteLease) store(ctx context.Context, chunk *Chunk, data []byte) error {
 	sum := sha256.Sum256(data)
 	chunk.Sha256, chunk.Size = sum[:], uint64(len(data))
-	_, err := t.lease.client.link.transfers.run(ctx, transfer{
+	_, err := wl.lease.client.link.transfers.run(ctx, transfer{
 		method: http.MethodPut,
 		size:   int64(len(data)),
 		body:   data,
-		sign:   func(ctx context.Context) (*api.SignedRequest, error) { return t.sign(ctx, chunk) },
+		sign:   func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk) },
 	})
 	return err
 }
 
-func (t *Ticket) sign(ctx context.Context, chunk *Chunk) (put *api.SignedRequest, err error) {
-	request := &api.SignUploadRequest{Ticket: t.lease.id, Chunks: []*Chunk{chunk}}
-	err = t.lease.client.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+func (wl *WriteLease) sign(ctx context.Context, chunk *Chunk) (put *api.SignedRequest, err error) {
+	request := &api.SignUploadRequest{WriteLease: wl.lease.id, Chunks: []*Chunk{chunk}}
+	err = wl.lease.client.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		response, err := api.NewTreeClient(conn).SignUpload(ctx, request)
 		if err != nil {
 			return err

@@ -81,7 +81,7 @@ func TestWriteMovesToAnotherServer(t *testing.T) {
 					}
 					return applied(11)
 				}
-				c := s.dial(func(c *client.Config) { c.Servers = []string{"a"} }) // b is learnt from the greeting
+				c := s.dial(func(c *client.Config) { c.Servers = []string{"a"} }) // b is learnt from the hello
 				_, err := mkdir(within(t, 1500*time.Millisecond), c)
 				ok(t, err)
 				if writes := s.received(); len(writes) < 2 || identities(writes) != 1 {
@@ -132,7 +132,7 @@ func TestNobodyMovesWhenAllServersAreBusy(t *testing.T) {
 	})
 }
 
-func TestNothingIsSentBeforeTheGreeting(t *testing.T) {
+func TestNothingIsSentBeforeTheHello(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStage(t, "a", "b")
 		s.inTurn(applied(11))

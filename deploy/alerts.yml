@@ -38,7 +38,7 @@ groups:
           summary: "{{ $labels.instance }} has stopped following the commits."
           description: Check its way to the committer and to the store.
       - alert: CoppiceCommitterFlapping
-        expr: sum(increase(coppice_terms_total[15m])) > 10
+        expr: sum(increase(coppice_epochs_total[15m])) > 10
         labels: {severity: warn}
         annotations:
           summary: The committer has changed more than ten times in 15 minutes.

@@ -10,38 +10,58 @@ import (
 
 const module = "github.com/coppicefs/coppice/"
 
-// layers lists the product's packages from the bottom up. Each may import only those on earlier lines.
-var layers = [][]string{
-	{"api", "ahead", "wire", "planted", "outbox", "bare", "heap", "objstore", "register/registerpb"},
-	{"retry"},
-	{"block", "register", "client", "metrics"},
-	{"tree", "diskcache"},
-	{"namespace"},
-	{"books"},
-	{"depot"},
-	{"chain"},
-	{"replica", "access"},
-	{"commit"},
-	{"gc", "fsck", "ingest", "recovery", "peer"},
-	{"server"},
-	waysIn,
-	{"cli"},
-}
+// layers lists the product's folders from the bottom up. A package may import
+// from its own folder and from earlier ones.
+var layers = []string{"api", "base", "client", "core", "register", "storage", "engine", "maintenance", "server", "frontend", "cli"}
 
-// waysIn have no more than any other client has.
-var waysIn = []string{"mount", "s3api", "console", "mirror", "health"}
+// belowSDK are the only other folders that the front ends may use, so that they can do no more than any client can.
+var belowSDK = []string{"api", "base", "client"}
 
-// core has no network, clock or disk.
-var core = []string{"wire", "block", "tree", "namespace", "books"}
+// effects are the standard packages that reach the network, the disk or the clock.
+var effects = []string{"net", "os", "time"}
 
-func layerOf(pkg string) int {
-	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, pkg) })
+// ordered lists, from the bottom up, the packages of each folder that may use one another.
+// Each may import only those before it, and a package that is not listed imports none of its neighbours.
+var ordered = map[string][][]string{
+	"core":     {{"codec"}, {"block"}, {"btree"}, {"namespace"}, {"catalog"}},
+	"register": {{"registerpb"}, {""}},
+	"storage":  {{"objstore"}, {"diskcache"}, {"blockstore"}},
+	"engine":   {{"commitlog"}, {"replica", "access"}, {"commit"}},
+	"server":   {{"metrics", "peer"}, {""}},
+	"frontend": {{"health"}, {"mount", "s3api", "console", "mirror"}},
 }
 
 // scaffolding may import anything, and only scaffolding may import it.
 func scaffolding(pkg string) bool {
-	return strings.HasPrefix(pkg, "lab/") || strings.HasPrefix(pkg, "cmd/") || strings.HasPrefix(pkg, "examples/") ||
-		strings.HasSuffix(pkg, "test") || pkg == "internal"
+	folder, _, _ := strings.Cut(pkg, "/")
+	return slices.Contains([]string{"lab", "cmd", "examples", "internal"}, folder) || strings.HasSuffix(pkg, "test")
+}
+
+// rank returns a package's place in its folder's order, or -1 if it has none.
+func rank(folder, name string) int {
+	return slices.IndexFunc(ordered[folder], func(names []string) bool { return slices.Contains(names, name) })
+}
+
+// objection says why pkg may not import used, or returns "" if it may.
+func objection(pkg, used string) string {
+	folder, name, _ := strings.Cut(pkg, "/")
+	usedFolder, usedName, _ := strings.Cut(used, "/")
+	switch {
+	case scaffolding(used):
+		return "is only for tests and experiments"
+	case usedFolder == folder:
+		below := rank(folder, usedName)
+		if below < 0 || below >= rank(folder, name) {
+			return "is not below it in their folder"
+		}
+	case slices.Index(layers, usedFolder) > slices.Index(layers, folder):
+		return "is in a higher layer"
+	case folder == "frontend" && !slices.Contains(belowSDK, usedFolder):
+		return "goes round the SDK"
+	case folder == "core" && usedFolder == "client":
+		return "does I/O"
+	}
+	return ""
 }
 
 func TestImportsPointDown(t *testing.T) {
@@ -56,18 +76,19 @@ func TestImportsPointDown(t *testing.T) {
 		if scaffolding(pkg) {
 			continue
 		}
-		if layerOf(pkg) < 0 {
+		folder, _, _ := strings.Cut(pkg, "/")
+		if !slices.Contains(layers, folder) {
 			t.Errorf("%s is in no layer", pkg)
 		}
 		for _, path := range fields[1:] {
-			used, ours := short(path), strings.HasPrefix(path, module)
-			switch {
-			case !ours && slices.Contains(core, pkg) && slices.Contains([]string{"net", "os", "time"}, path):
+			if folder == "core" && slices.Contains(effects, path) {
 				t.Errorf("%s is part of the core, and imports %s", pkg, path)
-			case ours && (scaffolding(used) || layerOf(used) >= layerOf(pkg)) && !(slices.Contains(waysIn, pkg) && used == "health"):
-				t.Errorf("%s imports %s, which is not below it", pkg, used)
-			case ours && slices.Contains(waysIn, pkg) && layerOf(used) > layerOf("client") && used != "health":
-				t.Errorf("%s imports %s, and so goes round the SDK", pkg, used)
+			}
+			if !strings.HasPrefix(path, module) {
+				continue
+			}
+			if why := objection(pkg, short(path)); why != "" {
+				t.Errorf("%s imports %s, which %s", pkg, short(path), why)
 			}
 		}
 	}

@@ -3,7 +3,8 @@
 One file for each decision: the problem, the options with their numbers and commits, and what went wrong on the way.
 A figure here is as it was measured that day, often on a busy machine. The current ones are in [docs/performance.md](../docs/performance.md).
 
-[docs/architecture.md](../docs/architecture.md) defines the words of the design, such as *fold*, *swing* and *books*. The entries also use these:
+[docs/architecture.md](../docs/architecture.md) explains the design. Older entries use words and paths that have since changed:
+see [Old and new names](#old-and-new-names). The entries also use these words:
 
 | word | meaning |
 |---|---|
@@ -22,7 +23,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 - [prior-art.md](prior-art.md): what was taken from ZFS, WAFL, Dolt, lakeFS, Icechunk and Hyder
 - [baseline.md](baseline.md): the first version that did the whole job, and its figures
-- [when-to-fold.md](when-to-fold.md): in every commit, or every few seconds
+- [when-to-fold.md](when-to-fold.md): a checkpoint in every commit, or every few seconds
 - [costs.md](costs.md): what each operation costs, in blocks and bytes
 - [register.md](register.md): Raft that never resumes from a disk
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
@@ -57,3 +58,48 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [torture.md](torture.md), [simulation.md](simulation.md), [separate-machines.md](separate-machines.md): faults, and how the answers are checked
 - [independent-check.md](independent-check.md): the promises, checked by someone who wrote none of the code
 - [bugs.md](bugs.md): every bug that these found, with its test
+
+## Old and new names
+
+Entries keep the text that they were written with. The same changes apply inside the names of tests, flags and metrics:
+`--fold-every` is now `--checkpoint-every`.
+
+| an entry says | now |
+|---|---|
+| fold | checkpoint |
+| checkpoint (of a collection) | saved progress |
+| chain | commit log |
+| books | catalog |
+| ledger | reply cache |
+| depot | block store |
+| ticket | write lease |
+| rebase | reload |
+| kit | base blocks: the existing blocks that a commit modifies |
+| graft | external subtree |
+| pile, twig, print | insert buffer, leaf parent, fingerprint |
+| tidy | compact; of the collector's extents, merge |
+| scout | prefetcher |
+| shelf | version cache; in a workload, input set |
+| barrier, round (of reads) | read index |
+| term (of a committer) | epoch; the code that runs one is the sequencer |
+| term (of a lease) | duration |
+| life | incarnation (of a process); lifetime (a duration) |
+| charter, convene, convener | configuration, reconfigure, coordinator |
+| greeting, roster | hello, server list |
+| patience | timeout |
+| bare session | framed session |
+| `chain.Log.Reach`, `Options.Reach`, `history.Terms` | `commitlog.Log.StateAt`, `Options.AtPoint`, `history.Conditions` |
+
+| package in `internal/` | now in `internal/` |
+|---|---|
+| `mount` `s3api` `console` `mirror` `health` | the same names, in `frontend/` |
+| `peer` `metrics` | the same names, in `server/` |
+| `gc` `fsck` `ingest` `recovery` | the same names, in `maintenance/` |
+| `commit` `replica` `access` | the same names, in `engine/` |
+| `chain` | `engine/commitlog` |
+| `objstore` `diskcache` | the same names, in `storage/` |
+| `depot` | `storage/blockstore` |
+| `namespace` `block` | the same names, in `core/` |
+| `tree`, `books`, `wire` | `core/btree`, `core/catalog`, `core/codec` |
+| `retry` `planted` | the same names, in `base/` |
+| `bare`, `outbox`, `ahead`, `heap` | `base/framing`, `base/sendqueue`, `base/readahead`, `base/memlimit` |

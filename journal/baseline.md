@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` (88b0b95) is the first version that did the whole job. It folds the tree in every commit.
+Commit 88b0b95, the baseline, is the first version that did the whole job. It folds the tree in every commit.
 These are its figures on the `hostile` store, on an otherwise idle 32-vCPU virtual machine, from
 `coppice bench WORKLOAD --rate N --duration D`, with 4,000 workers unless the row says otherwise. Latencies are in ms.
 

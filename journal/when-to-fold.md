@@ -12,7 +12,7 @@ The plain form is the case in which that fold is its own. `bench lab`, 20,000 op
 | fold in every commit | 136 ms | 266 ms | 3,480 B | 309 |
 | fold every 4 s (`--fold-every 4s`) | 53 ms | 113 ms | 832 B | 134 |
 
-The tag `baseline` folds in every commit; a2587ad removed that. [baseline.md](baseline.md) compares them on an idle machine.
+The baseline, commit 88b0b95, folds in every commit; a2587ad removed that. [baseline.md](baseline.md) compares them on an idle machine.
 The plain form was not tuned: it wrote its fold as three objects beside the commit, and decoded its own nodes again for the next.
 
 **What it costs.**

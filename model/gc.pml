@@ -1,36 +1,36 @@
 // Garbage collection against everything that can race with it.
 //
 // There is one block, which the live tree held in an old version and has since
-// let go of, and one upload. Each d_step on the books is a commit. Nothing is
+// let go of, and one upload. Each d_step on the catalog is a commit. Nothing is
 // timed: any process may stop anywhere, for ever (a crash) or for a while (a
 // pause), and a lease may be expired at any moment. Two collectors run at once;
-// a sweeper judges any key, by books of any age; a PUT may land again after its delete.
+// a sweeper judges any key, by a catalog of any age; a PUT may land again after its delete.
 //
 // check: pass -DSOUND
 // check: fail -DSNAPSHOT_FIRST    the roots are read before the horizon is committed
-// check: fail -DIGNORE_GRAFTS     the trace starts from the horizon and the holds alone
+// check: fail -DIGNORE_EXTERNALS  the trace starts from the horizon and the holds alone
 // check: fail -DIGNORE_HOLDS
-// check: fail -DGRAFT_UNCHECKED   the committer lets a restore reach behind the horizon
+// check: fail -DLINK_UNCHECKED    the committer lets a restore reach behind the horizon
 // check: fail -DHOLD_UNCHECKED    or a name
-// check: fail -DNO_FENCE          a collector's commits do not expect its ticket
-// check: fail -DNO_REVOKE         beginning a collection leaves the last ticket live
+// check: fail -DNO_FENCE          a collector's commits do not expect its write lease
+// check: fail -DNO_REVOKE         beginning a collection leaves the last write lease live
 // check: fail -DDELETE_FIRST      the source is deleted before the forwarding is committed
-// check: fail -DSWEEP_LIVE        the sweep takes no notice of tickets
-// check: fail -DSWEEP_UNBORN      it judges keys whose ticket is newer than its books
-// check: fail -DUSE_EXPIRED       a file can be made from a ticket that has expired
+// check: fail -DSWEEP_LIVE        the sweep takes no notice of write leases
+// check: fail -DSWEEP_UNBORN      it judges keys whose write lease is newer than its catalog
+// check: fail -DUSE_EXPIRED       a file can be made from a write lease that has expired
 
-// Objects. Each but the first is written under the ticket of the same number.
+// Objects. Each but the first is written under the write lease of the same number.
 #define SOURCE 0
 #define CHUNK 3
 #define OBJECTS 4
 #define BIT(i) (1 << (i))
 
-// The books.
+// The catalog.
 bool passed;            // the horizon is past the old version
-bool held, grafted;     // a name holds the old version; a restore has brought the block back
+bool held, linked;      // a name holds the old version; a restore has linked the block back in
 byte home = SOURCE;     // where the block is forwarded to
 byte rows = BIT(SOURCE);// Packs and Uploads
-byte leases, granted;   // tickets that are live; that have ever been
+byte leases, granted;   // write leases that are live; that have ever been
 
 byte stored = BIT(SOURCE), written = BIT(SOURCE);
 
@@ -47,12 +47,12 @@ inline put(i) { d_step { stored = stored | BIT(i); written = written | BIT(i) } 
 inline delete(i) { stored = stored & ~BIT(i) }
 
 inline roots() {
-#if defined(IGNORE_GRAFTS)
+#if defined(IGNORE_EXTERNALS)
 	reached = held
 #elif defined(IGNORE_HOLDS)
-	reached = grafted
+	reached = linked
 #else
-	reached = held || grafted
+	reached = held || linked
 #endif
 }
 
@@ -96,12 +96,12 @@ end:	do
 	:: d_step { KEPT -> held = true }
 #endif
 	:: held = false
-#ifdef GRAFT_UNCHECKED
-	:: grafted = true
+#ifdef LINK_UNCHECKED
+	:: linked = true
 #else
-	:: d_step { KEPT -> grafted = true }
+	:: d_step { KEPT -> linked = true }
 #endif
-	:: grafted = false // deleted again, and a later horizon has passed that too
+	:: linked = false // deleted again, and a later horizon has passed that too
 	od
 }
 
@@ -143,13 +143,13 @@ end:	do
 	od
 }
 
-#define SAFE ((stored & rows) == rows && (!(KEPT || grafted) || rows & BIT(home)))
+#define SAFE ((stored & rows) == rows && (!(KEPT || linked) || rows & BIT(home)))
 
 // Only the row of the block's home is left among its copies, or something has leaked for good.
-#define TIDY ((rows & ~BIT(CHUNK) & ~BIT(home)) == 0)
+#define NO_LEAK ((rows & ~BIT(CHUNK) & ~BIT(home)) == 0)
 
 proctype invariant() {
-end:	atomic { !(SAFE && TIDY) -> assert(false) }
+end:	atomic { !(SAFE && NO_LEAK) -> assert(false) }
 }
 
 init {

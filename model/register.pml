@@ -40,9 +40,9 @@
 #define WROTE(t) ((t) % 2 == 0)
 #define GROUP(t) ((t) == EMPTY -> 0 : ((t) - 1) / 2)
 #define WRITES(t) (base[GROUP(t)] | (WROTE(t) -> 1 << GROUP(t) : 0))
-#define EXISTED(t) ((t) == EMPTY || (phase[GROUP(t)] == CHARTERED && (!WROTE(t) || acks[GROUP(t)] > 0)))
+#define EXISTED(t) ((t) == EMPTY || (phase[GROUP(t)] == CONFIGURED && (!WROTE(t) || acks[GROUP(t)] > 0)))
 
-// How far a life has come with the ballot that it promised.
+// How far an incarnation has come with the ballot that it promised.
 #define IDLE 0
 #define PROMISED 1
 #define CONFIRMED 2
@@ -59,10 +59,10 @@ typedef Node {
 Node node[N];
 #define me node[i]
 
-// In each ballot's convener.
+// In each ballot's coordinator.
 #define COLLECTING 0
 #define CONFIRMING 1
-#define CHARTERED 2
+#define CONFIGURED 2
 byte phase[BALLOTS + 1];
 byte heard[BALLOTS + 1], withLog[BALLOTS + 1], newest[BALLOTS + 1];
 bool sawRestarted[BALLOTS + 1];
@@ -145,7 +145,7 @@ inline restart() {
 
 #define ASKS (phase[b] == COLLECTING && !(me.counted & 1 << b))
 
-// What passes between node i and the convener of ballot b.
+// What passes between node i and the coordinator of ballot b.
 proctype Exchange(byte i, b) {
 end:	do
 	:: d_step { ASKS && b > me.promised -> promise() }
@@ -163,14 +163,14 @@ end:	do
 	}
 #ifndef SKIP_CONFIRM
 	:: d_step { // The second question; no promise counts after the first of these
-		phase[b] != CHARTERED && me.promised == b && me.stage == PROMISED ->
+		phase[b] != CONFIGURED && me.promised == b && me.stage == PROMISED ->
 		phase[b] = CONFIRMING;
 		report();
 		sort()
 	}
 #endif
 	:: d_step { // Install
-		phase[b] == CHARTERED && me.promised == b && me.stage == CONFIRMED ->
+		phase[b] == CONFIGURED && me.promised == b && me.stage == CONFIRMED ->
 #ifdef WITNESS
 		healed = healed || (me.spoiled && committed);
 #endif
@@ -185,11 +185,11 @@ end:	do
 	od
 }
 
-proctype Convener(byte b) {
+proctype Coordinator(byte b) {
 end:	d_step {
 		SUFFICES(b) ->
 		base[b] = WRITES(newest[b]);
-		phase[b] = CHARTERED;
+		phase[b] = CONFIGURED;
 		heard[b] = 0; withLog[b] = 0; sawRestarted[b] = false; newest[b] = 0
 	}
 }
@@ -226,11 +226,11 @@ end:	do
 init {
 	byte i, b;
 	atomic {
-		phase[0] = CHARTERED;
+		phase[0] = CONFIGURED;
 		for (i : 0 .. N - 1) {
 			run Member(i);
 			for (b : 1 .. BALLOTS) { run Exchange(i, b) }
 		}
-		for (b : 1 .. BALLOTS) { run Convener(b) }
+		for (b : 1 .. BALLOTS) { run Coordinator(b) }
 	}
 }

@@ -5,7 +5,7 @@ package main
 import (
 	"os"
 
-	"github.com/coppicefs/coppice/internal/s3api"
+	"github.com/coppicefs/coppice/internal/frontend/s3api"
 )
 
 func main() { os.Exit(s3api.Main()) }

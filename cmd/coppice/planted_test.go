@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/coppicefs/coppice/internal/planted"
+	"github.com/coppicefs/coppice/internal/base/planted"
 )
 
 // Each bug meets the faults that bring it out, and the ordinary load and checks.
@@ -33,7 +33,7 @@ func TestTortureCatchesEachPlantedBug(t *testing.T) {
 	} {
 		t.Run(string(c.bug), func(t *testing.T) {
 			t.Parallel()
-			const torture = ` "$0" torture --json --seed 1 --rate 0 --tracks 8 --mounts=false --duration 3m --patience 40s `
+			const torture = ` "$0" torture --json --seed 1 --rate 0 --tracks 8 --mounts=false --duration 3m --timeout 40s `
 			out, err := shell(t, "COPPICE_PLANTED="+string(c.bug)+torture+c.flags).Output()
 			v := parseVerdict(t, out)
 			if t.Log(v.Violation); err == nil || !regexp.MustCompile(c.shows).MatchString(v.Violation) {

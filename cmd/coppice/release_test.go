@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/coppicefs/coppice/internal/planted"
+	"github.com/coppicefs/coppice/internal/base/planted"
 )
 
 func TestAReleaseBuildHasNoPlantedBugs(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/access"
 	"github.com/coppicefs/coppice/internal/cli"
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -124,7 +124,7 @@ func startRefuser(ts *testscript.TestScript, _ bool, _ []string) {
 }
 
 func (refuser) Session(stream api.Tree_SessionServer) error {
-	for out := (&api.Responses{Greeting: &api.Greeting{}}); ; {
+	for out := (&api.Responses{Hello: &api.Hello{}}); ; {
 		if err := stream.Send(out); err != nil {
 			return err
 		}

@@ -15,15 +15,15 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/fsck"
+	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 )
 
 func fsckCommand() *cobra.Command {
 	var (
-		req      api.CheckRequest
-		patience time.Duration
-		leaks    bool
-		resume   string
+		req     api.CheckRequest
+		timeout time.Duration
+		leaks   bool
+		resume  string
 	)
 	cmd := jobCommand(&cobra.Command{
 		Use:   "fsck",
@@ -41,10 +41,10 @@ same command goes on from there, on any server, and reports all damage again.`,
 		Example: "  coppice fsck\n  coppice fsck --data --leaks --resume fsck.progress",
 		Args:    cobra.NoArgs,
 	}, func(in *invocation, conn *grpc.ClientConn) error {
-		if patience < time.Millisecond || patience > 24*time.Hour {
-			return usagef("--patience is from 1ms to 24h")
+		if timeout < time.Millisecond || timeout > 24*time.Hour {
+			return usagef("--visibility-timeout is from 1ms to 24h")
 		}
-		req.PatienceMs = uint32(patience.Milliseconds())
+		req.TimeoutMs = uint32(timeout.Milliseconds())
 		if resume == "" {
 			return in.fsck(api.NewFsckClient(conn), &req, leaks, io.Discard)
 		}
@@ -53,7 +53,7 @@ same command goes on from there, on any server, and reports all damage again.`,
 	cmd.Flags().BoolVar(&req.Data, "data", false, "read and hash large files too, rather than only look for their chunks")
 	cmd.Flags().BoolVar(&leaks, "leaks", false, "list the leaks, rather than only count them")
 	cmd.Flags().StringVar(&resume, "resume", "", "keep progress in this `FILE`, which is removed at the end")
-	cmd.Flags().DurationVar(&patience, "patience", fsck.DefaultPatience, "how long the store may hide a fresh object")
+	cmd.Flags().DurationVar(&timeout, "visibility-timeout", fsck.DefaultTimeout, "how long the store may hide a fresh object")
 	return cmd
 }
 

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // jobCommand is for work that one server does while the command follows it:

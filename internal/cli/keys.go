@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/coppicefs/coppice/internal/access"
+	"github.com/coppicefs/coppice/internal/engine/access"
 )
 
 const openFlag = "insecure-open-to-the-network"

@@ -7,7 +7,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/health"
+	"github.com/coppicefs/coppice/internal/frontend/health"
 )
 
 func memberCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package cli
 import (
 	"context"
 
-	"github.com/coppicefs/coppice/internal/mount"
+	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
 func runMount(in *invocation, flags mountFlags) error {

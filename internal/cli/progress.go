@@ -10,7 +10,7 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"github.com/coppicefs/coppice/internal/mirror"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
 )
 
 const (

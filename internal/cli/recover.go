@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/objstore"
-	"github.com/coppicefs/coppice/internal/recovery"
+	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // recoverFlags are the flags of the recover command.

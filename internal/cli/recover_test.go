@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -18,7 +18,7 @@ import (
 
 func TestRecoverAndThenFsck(t *testing.T) {
 	t.Parallel()
-	c := servertest.Start(t, 3, servertest.RealTick, func(_ int, cfg *server.NodeConfig) { cfg.Commit.FoldEvery = 50 * time.Millisecond })
+	c := servertest.Start(t, 3, servertest.RealTick, func(_ int, cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery = 50 * time.Millisecond })
 	servers, store := strings.Join(c.Addresses, ","), c.Store.Config
 	run := func(code int, want string, args ...string) {
 		t.Helper()

@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/coppicefs/coppice/internal/diskcache"
-	"github.com/coppicefs/coppice/internal/gc"
-	"github.com/coppicefs/coppice/internal/heap"
+	"github.com/coppicefs/coppice/internal/base/memlimit"
+	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/storage/diskcache"
 )
 
 // serveFlags are the flags of the serve command. Most go straight into the node's configuration.
@@ -68,7 +68,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.Var(&f.diskCache, "disk-cache", "keep this much of what is read from the store in --data too, such as 20GiB")
 	flags.BoolVar(&f.reserve, "reserve", false, "for the highest rates: take twice --cache plus 5.5 GiB now (default: grow to twice --cache plus 1.5 GiB, or to 3.5 GiB if that is more)")
 	flags.DurationVar(&f.node.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
-	flags.DurationVar(&f.node.Commit.FoldEvery, "fold-every", 0, "the time between folds (default 4s)")
+	flags.DurationVar(&f.node.Commit.CheckpointEvery, "checkpoint-every", 0, "the time between checkpoints (default 4s)")
 	flags.IntVar(&f.node.Commit.MaxBatch, "max-batch", 0, "the most operations in a commit (default 16384)")
 	flags.BoolVar(&f.node.Commit.Rival, "rival", false, "commit even when not the leader; slow, and for fault tests")
 	_ = flags.MarkHidden("rival")
@@ -113,10 +113,10 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 
 	adjust(&cfg)
 	if f.reserve {
-		heap.Reserve(2*cfg.CacheBytes + 5632<<20)
+		memlimit.Reserve(2*cfg.CacheBytes + 5632<<20)
 	} else {
 		// A smaller cache saves little under load: the fresh packs and the edited blocks are held regardless.
-		heap.Budget(2*max(cfg.CacheBytes, server.DefaultCache) + 1536<<20)
+		memlimit.Budget(2*max(cfg.CacheBytes, server.DefaultCache) + 1536<<20)
 	}
 	return f.serve(cmd.Context(), cfg)
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/health"
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/frontend/health"
 )
 
 const (
@@ -72,7 +72,7 @@ func (p *printer) printServers(c health.Cluster) {
 		requests, failed := r.StoreTraffic()
 		p.print(object{
 			"address": r.Address, "state": r.State(), "register": r.Role(), "ready": s.Ready, "committing": s.Committing, "committer": s.Committer,
-			"version": s.Version, "lag": r.Lag, "epoch": s.Epoch, "folded": s.Folded, "horizon": s.Horizon, "counters": s.Counters, "store": s.Store,
+			"version": s.Version, "lag": r.Lag, "epoch": s.Epoch, "checkpointed": s.Checkpointed, "horizon": s.Horizon, "counters": s.Counters, "store": s.Store,
 		}, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%d of %d", r.Address, r.State(), r.Role(), s.Version, r.Lag,
 			milliseconds(s.Store.GetPutUs()), milliseconds(s.Store.GetGetUs()), failed, requests)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/mirror"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
 )
 
 // catPiece is how many bytes of a file one line of 'cat --json' holds.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/access"
-	"github.com/coppicefs/coppice/internal/console"
-	"github.com/coppicefs/coppice/internal/metrics"
+	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/frontend/console"
 	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/server/metrics"
 )
 
 // serveWeb serves --http. On loopback that is plain HTTP even with keys: nobody can

@@ -81,7 +81,7 @@ func (d *fileDisk) Load() ([]byte, error) {
 			d.sequence, newest = sequence, record
 		}
 	}
-	// The last life may have died before its sync. The other slot, which is
+	// The last incarnation may have died before its sync. The other slot, which is
 	// the next to be overwritten, would then be the only durable one.
 	return newest, d.file.Sync()
 }

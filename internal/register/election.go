@@ -49,7 +49,7 @@ func (g *group) lost(seat uint64) {
 	if seat != g.raft.BasicStatus().Lead || seat == g.seat {
 		return
 	}
-	survivors := without(g.charter.GetMembers(), g.address(seat))
+	survivors := without(g.configuration.GetMembers(), g.address(seat))
 	g.standIn = 1 + staggerTicks*slices.Index(survivors, g.address(g.seat))
 	_ = g.raft.ForgetLeader()
 }
@@ -61,7 +61,7 @@ func (g *group) yields() bool { return g.resigned && g.leaderless < 2*electionTi
 // followers returns the members that a leader has heard from lately.
 func (g *group) followers() []string {
 	var heard []string
-	for i, address := range g.charter.GetMembers() {
+	for i, address := range g.configuration.GetMembers() {
 		if g.silence[i] < electionTicks {
 			heard = append(heard, address)
 		}
@@ -71,7 +71,7 @@ func (g *group) followers() []string {
 
 // handOver asks Raft to make another member the leader.
 func (g *group) handOver(address string) {
-	g.raft.TransferLeader(uint64(slices.Index(g.charter.GetMembers(), address) + 1))
+	g.raft.TransferLeader(uint64(slices.Index(g.configuration.GetMembers(), address) + 1))
 }
 
 // leader returns the leader's address, or "". Like the methods below, it

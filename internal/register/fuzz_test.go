@@ -19,11 +19,11 @@ func (d fixedDisk) Load() ([]byte, error) { return d, nil }
 func (fixedDisk) Save([]byte) error       { return nil }
 func (fixedDisk) Close() error            { return nil }
 
-// openAlone opens node "a", in life 1, where it can reach nobody.
+// openAlone opens node "a", in incarnation 1, where it can reach nobody.
 func openAlone(t *testing.T, record []byte) *Node {
 	n, err := Open(Config{Disk: fixedDisk(record), Address: "a", Dial: func(string) (Conn, error) { return nil, errClosed }})
 	must(err)
-	n.life = 1
+	n.incarnation = 1
 	t.Cleanup(func() { must(n.Close()) })
 	return n
 }
@@ -32,8 +32,8 @@ func someRecord() []byte {
 	return encode(&pb.Record{Identity: "i", Promised: 1, Tip: &pb.Tip{Members: three, State: &pb.State{}}})
 }
 
-func someCharter() *pb.Charter {
-	return &pb.Charter{Id: 9, Ballot: 1, Members: three, Lives: []uint64{1, 2, 3}, State: &pb.State{}, First: "a"}
+func someConfiguration() *pb.Configuration {
+	return &pb.Configuration{Id: 9, Ballot: 1, Members: three, Incarnations: []uint64{1, 2, 3}, State: &pb.State{}, First: "a"}
 }
 
 func FuzzRecord(f *testing.F) {
@@ -49,7 +49,7 @@ func FuzzRecord(f *testing.F) {
 // FuzzRequests gives a node each kind of request that another may send.
 func FuzzRequests(f *testing.F) {
 	f.Add(someRecord())
-	f.Add(encode(someCharter()))
+	f.Add(encode(someConfiguration()))
 	f.Add(encode(&pb.Ballot{Identity: "i", Number: 2}))
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
@@ -77,7 +77,7 @@ func call[M any, P interface {
 	}
 }
 
-// FuzzAnswers gives a convener a report, and a Remote a view.
+// FuzzAnswers gives a coordinator a report, and a Remote a view.
 func FuzzAnswers(f *testing.F) {
 	f.Add(encode(&pb.Report{Trusted: true, Record: &pb.Record{Tip: &pb.Tip{Members: three, State: &pb.State{}}}}))
 	f.Add(encode(&pb.View{Identity: "i", State: &pb.State{}, Ballot: 1, Members: three, Leader: "a"}))
@@ -85,7 +85,7 @@ func FuzzAnswers(f *testing.F) {
 		if report := new(pb.Report); proto.Unmarshal(data, report) == nil {
 			r := roll{"a": report, "b": report}
 			if r.status(); r.suffices() && r.stranded() {
-				r.charter(&pb.Ballot{Number: r.nextBallot()}, r.newest())
+				r.configuration(&pb.Ballot{Number: r.nextBallot()}, r.newest())
 			}
 		}
 		if view := new(pb.View); proto.Unmarshal(data, view) == nil {
@@ -105,9 +105,9 @@ func FuzzRaftMessage(f *testing.F) {
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		n, m := openAlone(t, someRecord()), new(raftpb.Message)
-		must(n.join(someCharter()))
+		must(n.join(someConfiguration()))
 		if proto.Unmarshal(data, m) == nil {
-			n.receive(someCharter().GetId(), m)
+			n.receive(someConfiguration().GetId(), m)
 			n.update(func() {})
 		}
 	})

@@ -18,30 +18,30 @@ import (
 // in memory is at most twice as long, plus what is not yet committed.
 const keptEntries = 256
 
-// group is this life's part in one Raft instance. It does no I/O: messages and
+// group is this incarnation's part in one Raft instance. It does no I/O: messages and
 // ticks go in, effects come out.
 //
-// Since no life outlasts its memory, Raft's storage is memory too, and terms
+// Since no incarnation outlasts its memory, Raft's storage is memory too, and terms
 // and votes are never written. The disk matters for one thing: what is
 // committed must be on a quorum of disks when the next group is formed. So
 // only acknowledgements wait for it, which to Raft is a slow network, and a
 // slow disk holds up no heartbeat, election or read.
 type group struct {
-	charter *pb.Charter
-	seat    uint64 // this member's Raft id: its place in the charter, from 1
-	raft    *raft.RawNode
-	log     *raft.MemoryStorage
+	configuration *pb.Configuration
+	seat          uint64 // this member's Raft id: its place in the configuration, from 1
+	raft          *raft.RawNode
+	log           *raft.MemoryStorage
 
 	state       *pb.State // after the last applied entry
 	applied     uint64
-	appliedTerm uint64 // zero until something has committed: the charter's state may never
+	appliedTerm uint64 // zero until something has committed: the configuration's state may never
 
-	read readIndex // the latest answer to a read round
+	read readAnswer // the latest answer to a read index request
 	election
 }
 
-// readIndex says that a read round may be answered once index is applied.
-type readIndex struct{ round, index uint64 }
+// readAnswer says that a read index request may be answered once index is applied.
+type readAnswer struct{ number, index uint64 }
 
 // effects is the work that a group leaves to its node.
 type effects struct {
@@ -51,14 +51,14 @@ type effects struct {
 	outcomes map[uint64]error  // of the commands applied, by id
 }
 
-func newGroup(charter *pb.Charter, address string) *group {
+func newGroup(configuration *pb.Configuration, address string) *group {
 	g := &group{
-		charter:  charter,
-		seat:     uint64(slices.Index(charter.GetMembers(), address) + 1),
-		log:      raft.NewMemoryStorage(),
-		state:    charter.GetState(),
-		applied:  1,
-		election: election{silence: make([]int, len(charter.GetMembers()))},
+		configuration: configuration,
+		seat:          uint64(slices.Index(configuration.GetMembers(), address) + 1),
+		log:           raft.NewMemoryStorage(),
+		state:         configuration.GetState(),
+		applied:       1,
+		election:      election{silence: make([]int, len(configuration.GetMembers()))},
 	}
 	one := new(uint64(1))
 	must(g.log.ApplySnapshot(&raftpb.Snapshot{
@@ -89,7 +89,7 @@ func newGroup(charter *pb.Charter, address string) *group {
 // voters includes the absent, so that a quorum is always a majority of all members.
 func (g *group) voters() *raftpb.ConfState {
 	var seats []uint64
-	for i := range g.charter.GetMembers() {
+	for i := range g.configuration.GetMembers() {
 		seats = append(seats, uint64(i+1))
 	}
 	return &raftpb.ConfState{Voters: seats}
@@ -97,7 +97,7 @@ func (g *group) voters() *raftpb.ConfState {
 
 // address returns the address of the member in a seat, or "" if there is none.
 func (g *group) address(seat uint64) string {
-	if members := g.charter.GetMembers(); seat >= 1 && seat <= uint64(len(members)) {
+	if members := g.configuration.GetMembers(); seat >= 1 && seat <= uint64(len(members)) {
 		return members[seat-1]
 	}
 	return ""
@@ -203,7 +203,7 @@ func (g *group) tip() *pb.Tip {
 			}
 		}
 	}
-	return &pb.Tip{Ballot: g.charter.GetBallot(), Term: term, Index: last, Members: g.charter.GetMembers(), State: state}
+	return &pb.Tip{Ballot: g.configuration.GetBallot(), Term: term, Index: last, Members: g.configuration.GetMembers(), State: state}
 }
 
 // committed returns the newest state known to be committed, or nil.

@@ -42,7 +42,7 @@ func (n *Node) send(messages ...*raftpb.Message) {
 	for _, m := range messages {
 		if l := n.links[n.group.address(m.GetTo())]; l != nil {
 			select {
-			case l.queue <- &pb.Envelope{Group: n.group.charter.GetId(), Message: encode(m)}:
+			case l.queue <- &pb.Envelope{Group: n.group.configuration.GetId(), Message: encode(m)}:
 			default:
 			}
 		}
@@ -111,10 +111,10 @@ func (n *Node) listen(receive func() (*pb.Envelope, error)) {
 	})
 }
 
-func (n *Node) inGroup(id uint64) bool { return n.group != nil && n.group.charter.GetId() == id }
+func (n *Node) inGroup(id uint64) bool { return n.group != nil && n.group.configuration.GetId() == id }
 
 // receive hands a message to the group. Raft panics at one that makes no sense;
-// that costs this node its place in the group, not the process its life.
+// that costs this node its place in the group, but does not end the process.
 func (n *Node) receive(group uint64, m *raftpb.Message) {
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -87,8 +87,8 @@ func eventually(t testing.TB, attempt func() error) {
 	}
 }
 
-// settle swaps old for next, however many tries it takes.
-func settle(t testing.TB, r register.Register, old, next string) {
+// mustSwap swaps old for next, however many tries it takes.
+func mustSwap(t testing.TB, r register.Register, old, next string) {
 	t.Helper()
 	eventually(t, func() error {
 		_ = r.Swap(t.Context(), []byte(old), []byte(next))
@@ -100,17 +100,17 @@ func settle(t testing.TB, r register.Register, old, next string) {
 	})
 }
 
-func TestLifeOverRealSocketsAndDisks(t *testing.T) {
+func TestLifecycleOverRealSocketsAndDisks(t *testing.T) {
 	p, addresses := startProcesses(t, 3)
 	remote := register.NewRemote(register.RemoteConfig{Peers: addresses[:1], Dial: dialLoopback})
 	defer func() { check(t, remote.Close()) }()
-	settle(t, p[1], "0", "1")
-	settle(t, remote, "1", "2")
+	mustSwap(t, p[1], "0", "1")
+	mustSwap(t, remote, "1", "2")
 
 	p[0].kill()
-	settle(t, remote, "2", "3")
+	mustSwap(t, remote, "2", "3")
 	p[0] = startProcess(t, p[0].address, t.TempDir())
-	settle(t, p[0], "3", "4")
+	mustSwap(t, p[0], "3", "4")
 
 	for i := range p {
 		p[i].kill()
@@ -118,14 +118,14 @@ func TestLifeOverRealSocketsAndDisks(t *testing.T) {
 	for i := range p {
 		p[i] = startProcess(t, p[i].address, p[i].dir)
 	}
-	settle(t, remote, "4", "5")
+	mustSwap(t, remote, "4", "5")
 }
 
 func TestLoneNodeRestartsFromItsDisk(t *testing.T) {
 	p, _ := startProcesses(t, 1)
-	settle(t, p[0], "0", "1")
+	mustSwap(t, p[0], "0", "1")
 	p[0].kill()
-	settle(t, startProcess(t, p[0].address, p[0].dir), "1", "2")
+	mustSwap(t, startProcess(t, p[0].address, p[0].dir), "1", "2")
 }
 
 func BenchmarkRead(b *testing.B) {

@@ -80,7 +80,7 @@ func (n *Node) change(ctx context.Context, request *pb.ChangeRequest) error {
 		return err
 	}
 	// The change is certain now, and must not be cut short with its caller.
-	if err := n.convene(n.alive, r); err != nil {
+	if err := n.reconfigure(n.alive, r); err != nil {
 		n.logger.Info("register: the new members have no group yet", "error", err)
 	}
 	return nil

@@ -28,14 +28,14 @@ type Config struct {
 
 // Node is one member of a register, or a blank node waiting to become one.
 type Node struct {
-	address string
-	seeds   []string
-	life    uint64
-	clock   clock
-	logger  *slog.Logger
-	disk    Disk
-	peers   *peers
-	reads   rounds
+	address     string
+	seeds       []string
+	incarnation uint64
+	clock       clock
+	logger      *slog.Logger
+	disk        Disk
+	peers       *peers
+	reads       sharedReads
 
 	alive   context.Context
 	stop    context.CancelFunc
@@ -47,7 +47,7 @@ type Node struct {
 	mu       sync.Mutex
 	record   *pb.Record // ahead of the disk while saving.durable lags
 	saving   saving
-	group    *group // nil while this life serves in none
+	group    *group // nil while this incarnation serves in none
 	joinedAt uint64 // the revision of the record at which it joined that group
 	trusted  bool
 	forming  bool
@@ -55,7 +55,7 @@ type Node struct {
 
 	proposals map[uint64]chan error // commands in the log, by id
 	draining  bool                  // new commands are held back
-	round     round                 // the read round under way
+	readIndex readIndex             // the read index request under way
 
 	expected    string // who should lead the group that is being formed
 	expectedFor int    // ticks for which to go on believing that
@@ -77,22 +77,22 @@ func Open(cfg Config) (*Node, error) {
 		return nil, fmt.Errorf("%w: a node needs an address, a directory and a way to dial", ErrInvalid)
 	}
 	n := &Node{
-		address:   cfg.Address,
-		seeds:     union(cfg.Peers, []string{cfg.Address}),
-		life:      rand.Uint64() | 1, // zero stands for an absent member
-		clock:     newClock(cfg.Tick),
-		logger:    cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		disk:      cfg.Disk,
-		dirty:     make(chan struct{}, 1),
-		turn:      make(chan struct{}, 1),
-		links:     make(map[string]*link),
-		proposals: make(map[uint64]chan error),
+		address:     cfg.Address,
+		seeds:       union(cfg.Peers, []string{cfg.Address}),
+		incarnation: rand.Uint64() | 1, // zero stands for an absent member
+		clock:       newClock(cfg.Tick),
+		logger:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		disk:        cfg.Disk,
+		dirty:       make(chan struct{}, 1),
+		turn:        make(chan struct{}, 1),
+		links:       make(map[string]*link),
+		proposals:   make(map[uint64]chan error),
 	}
 	if err := n.load(cfg.Dir); err != nil {
 		return nil, err
 	}
 	n.peers = newPeers(cfg.Dial, n.clock)
-	n.reads.read = n.readRound
+	n.reads.read = n.readOnce
 	n.alive, n.stop = context.WithCancel(context.Background())
 	n.closing = sync.OnceValue(n.shutDown)
 	return n, nil
@@ -108,7 +108,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.update(func() {
 		n.spawn(n.keepTime)
 		n.spawn(n.keepSaving)
-		n.spawn(n.keepConvening)
+		n.spawn(n.keepReconfiguring)
 	})
 	select {
 	case <-ctx.Done():
@@ -131,7 +131,7 @@ func (n *Node) shutDown() error {
 	return n.disk.Close()
 }
 
-// spawn runs a task for the rest of the node's life. The caller holds n.mu.
+// spawn runs a task until the node closes. The caller holds n.mu.
 func (n *Node) spawn(task func(context.Context)) {
 	if n.alive.Err() == nil {
 		n.tasks.Go(func() { task(n.alive) })
@@ -151,7 +151,7 @@ func (n *Node) keepTime(ctx context.Context) {
 		n.update(func() {
 			n.expectedFor = max(0, n.expectedFor-1)
 			n.resignedFor = max(0, n.resignedFor-1)
-			n.round.age++
+			n.readIndex.age++
 			if n.group != nil {
 				n.group.resigned = n.resignedFor > 0
 				n.group.tick()
@@ -165,12 +165,12 @@ func (n *Node) update(change func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	change()
-	n.settle()
+	n.applyEffects()
 }
 
-// settle carries out the group's effects, none of which blocks.
-func (n *Node) settle() {
-	for n.pushRound(); n.group != nil; n.pushRound() {
+// applyEffects carries out the group's effects, none of which blocks.
+func (n *Node) applyEffects() {
+	for n.pushReadIndex(); n.group != nil; n.pushReadIndex() {
 		n.releaseAcks()
 		if !n.group.raft.HasReady() {
 			break
@@ -191,7 +191,7 @@ func (n *Node) settle() {
 		}
 	}
 	n.refreshView()
-	n.finishRound()
+	n.finishReadIndex()
 	n.progress.fire()
 }
 
@@ -216,7 +216,7 @@ func (n *Node) refreshView() {
 	}
 }
 
-// leave ends this life's service in its group, for good.
+// leave ends this incarnation's service in its group, for good.
 func (n *Node) leave() { n.group, n.saving.held = nil, nil }
 
 var errClosed = errors.New("the node is closed")

@@ -38,7 +38,7 @@ type peers struct {
 type conn struct {
 	Conn
 	timeouts int
-	patience time.Duration // for a call that waits on no disk
+	timeout  time.Duration // for a call that waits on no disk
 }
 
 func newPeers(dial Dial, c clock) *peers {
@@ -60,7 +60,7 @@ func (p *peers) connect(address string) (*conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		p.conns[address] = &conn{Conn: c, patience: p.clock.ticks(electionTicks)}
+		p.conns[address] = &conn{Conn: c, timeout: p.clock.ticks(electionTicks)}
 	}
 	return p.conns[address], nil
 }
@@ -74,9 +74,9 @@ func (p *peers) briefly(ctx context.Context, address string, call func(context.C
 		return err
 	}
 	p.mu.Lock()
-	patience := c.patience
+	timeout := c.timeout
 	p.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	start := time.Now()
 	err = call(ctx, p.client(address))
@@ -84,9 +84,9 @@ func (p *peers) briefly(ctx context.Context, address string, call func(context.C
 	defer p.mu.Unlock()
 	switch took := time.Since(start); {
 	case err == nil:
-		c.patience = min(max(4*took, p.clock.ticks(electionTicks)), p.clock.ticks(promiseTicks))
-	case took >= patience:
-		c.patience = min(2*patience, p.clock.ticks(promiseTicks))
+		c.timeout = min(max(4*took, p.clock.ticks(electionTicks)), p.clock.ticks(promiseTicks))
+	case took >= timeout:
+		c.timeout = min(2*timeout, p.clock.ticks(promiseTicks))
 	}
 	return err
 }

@@ -6,24 +6,24 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/coppicefs/coppice/internal/planted"
+	"github.com/coppicefs/coppice/internal/base/planted"
 	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
 
-// This file is a node's side of forming a group; convene.go is the convener's.
+// This file is a node's side of forming a group; reconfigure.go is the coordinator's.
 
 func (n *Node) describe() *pb.Report {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	report := &pb.Report{
-		Record:   n.record,
-		Life:     n.life,
-		Trusted:  n.trusted || (planted.On(planted.VoteFromOldDisk) && n.record.GetTip() != nil),
-		Serving:  n.group != nil,
-		Saved:    n.saving.durable >= n.joinedAt,
-		Leader:   n.group.leader(),
-		Forming:  n.forming,
-		Resigned: n.resignedFor > 0,
+		Record:      n.record,
+		Incarnation: n.incarnation,
+		Trusted:     n.trusted || (planted.On(planted.VoteFromOldDisk) && n.record.GetTip() != nil),
+		Serving:     n.group != nil,
+		Saved:       n.saving.durable >= n.joinedAt,
+		Leader:      n.group.leader(),
+		Forming:     n.forming,
+		Resigned:    n.resignedFor > 0,
 	}
 	if n.saving.err != nil {
 		report.DiskError = n.saving.err.Error()
@@ -71,7 +71,7 @@ func (n *Node) promise(ctx context.Context, ballot *pb.Ballot) error {
 			err = fmt.Errorf("ballot %d is already promised", n.record.GetPromised())
 			return
 		}
-		if n.group != nil && n.leader == ballot.GetConvener() {
+		if n.group != nil && n.leader == ballot.GetCoordinator() {
 			n.expected, n.expectedFor = n.leader, electionTicks
 		}
 		n.leave()
@@ -83,30 +83,30 @@ func (n *Node) promise(ctx context.Context, ballot *pb.Ballot) error {
 	return n.awaitSaved(ctx, revision)
 }
 
-// join starts to serve in a group. The charter's state is all there is to catch
+// join starts to serve in a group. The configuration's state is all there is to catch
 // up on, and the first acknowledgement waits until it is on disk.
-func (n *Node) join(charter *pb.Charter) error {
-	err := checkStart(charter.GetMembers(), charter.GetState())
+func (n *Node) join(configuration *pb.Configuration) error {
+	err := checkStart(configuration.GetMembers(), configuration.GetState())
 	if err != nil {
 		return err
 	}
-	seat := slices.Index(charter.GetMembers(), n.address)
-	if seat < 0 || seat >= len(charter.GetLives()) || charter.GetLives()[seat] != n.life {
-		return errors.New("the charter does not name this life")
+	seat := slices.Index(configuration.GetMembers(), n.address)
+	if seat < 0 || seat >= len(configuration.GetIncarnations()) || configuration.GetIncarnations()[seat] != n.incarnation {
+		return errors.New("the configuration does not name this incarnation")
 	}
 	n.update(func() {
 		// Joining twice would be Raft from an empty disk.
-		joined := n.record.GetTip().GetBallot() >= charter.GetBallot()
-		if joined || n.record.GetPromised() != charter.GetBallot() || n.alive.Err() != nil {
-			err = fmt.Errorf("ballot %d has been overtaken", charter.GetBallot())
+		joined := n.record.GetTip().GetBallot() >= configuration.GetBallot()
+		if joined || n.record.GetPromised() != configuration.GetBallot() || n.alive.Err() != nil {
+			err = fmt.Errorf("ballot %d has been overtaken", configuration.GetBallot())
 			return
 		}
-		n.logger.Info("register: joined a group", "ballot", charter.GetBallot(), "members", charter.GetMembers())
-		n.group, n.trusted = newGroup(charter, n.address), true
-		n.joinedAt = n.save(n.record.GetIdentity(), charter.GetBallot(), n.group.tip())
-		n.expected, n.expectedFor = charter.GetFirst(), electionTicks
-		n.relink(charter.GetMembers())
-		if charter.GetFirst() == n.address {
+		n.logger.Info("register: joined a group", "ballot", configuration.GetBallot(), "members", configuration.GetMembers())
+		n.group, n.trusted = newGroup(configuration, n.address), true
+		n.joinedAt = n.save(n.record.GetIdentity(), configuration.GetBallot(), n.group.tip())
+		n.expected, n.expectedFor = configuration.GetFirst(), electionTicks
+		n.relink(configuration.GetMembers())
+		if configuration.GetFirst() == n.address {
 			n.group.stand()
 		}
 	})

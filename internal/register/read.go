@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/coppicefs/coppice/internal/planted"
+	"github.com/coppicefs/coppice/internal/base/planted"
 	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
 
@@ -18,12 +18,12 @@ func (n *Node) Read(ctx context.Context) ([]byte, error) {
 	return valueOf(state), err
 }
 
-// rounds runs one read at a time, for all who arrived before it began.
-type rounds struct {
+// sharedReads runs one read at a time, for all who arrived before it began.
+type sharedReads struct {
 	read func() (*pb.State, error)
 
 	mu      sync.Mutex
-	next    *batch // those who wait for a round to begin
+	next    *batch // those who wait for the next read to begin
 	running bool
 }
 
@@ -33,7 +33,7 @@ type batch struct {
 	err   error
 }
 
-func (r *rounds) join(ctx context.Context) (*pb.State, error) {
+func (r *sharedReads) join(ctx context.Context) (*pb.State, error) {
 	r.mu.Lock()
 	if r.next == nil {
 		r.next = &batch{done: make(chan struct{})}
@@ -52,14 +52,14 @@ func (r *rounds) join(ctx context.Context) (*pb.State, error) {
 	}
 }
 
-func (r *rounds) run() {
+func (r *sharedReads) run() {
 	for b := r.take(); b != nil; b = r.take() {
 		b.state, b.err = r.read()
 		close(b.done)
 	}
 }
 
-func (r *rounds) take() *batch {
+func (r *sharedReads) take() *batch {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	b := r.next
@@ -67,25 +67,25 @@ func (r *rounds) take() *batch {
 	return b
 }
 
-// round is one use of Raft's ReadIndex: the leader notes its commit index,
+// readIndex is one use of Raft's ReadIndex: the leader notes its commit index,
 // hears from a quorum that it still leads, and tells the member that asked.
-type round struct {
+type readIndex struct {
 	number uint64
-	answer chan *pb.State // nil between rounds; gets nil if the round fails
+	answer chan *pb.State // nil between requests; gets nil if the request fails
 	group  *group         // where it was last asked
 	term   uint64         // and in which term
 	asked  int            // and at what age
 	age    int            // in ticks
 }
 
-func (n *Node) readRound() (*pb.State, error) {
+func (n *Node) readOnce() (*pb.State, error) {
 	answer := make(chan *pb.State, 1)
 	n.update(func() {
 		if planted.On(planted.ReadWhenDeposed) && n.lastLeader == n.address && n.known != nil {
 			answer <- n.known
 			return
 		}
-		n.round = round{number: n.round.number + 1, answer: answer}
+		n.readIndex = readIndex{number: n.readIndex.number + 1, answer: answer}
 	})
 	if state := <-answer; state != nil {
 		return state, nil
@@ -93,22 +93,22 @@ func (n *Node) readRound() (*pb.State, error) {
 	return nil, ErrUnavailable
 }
 
-// pushRound asks the round's question, and asks again if it may have been lost.
-func (n *Node) pushRound() {
-	r, g := &n.round, n.group
+// pushReadIndex sends the pending request, and sends it again if it may have been lost.
+func (n *Node) pushReadIndex() {
+	r, g := &n.readIndex, n.group
 	if r.answer != nil && g.open() && (r.group != g || r.term != g.term() || r.age >= r.asked+retryTicks) {
 		r.group, r.term, r.asked = g, g.term(), r.age
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.number))
 	}
 }
 
-// finishRound answers the round if it can, and fails it if there is no leader to hear it.
-func (n *Node) finishRound() {
-	r, g := &n.round, n.group
+// finishReadIndex answers the request if it can, and fails it if there is no leader to hear it.
+func (n *Node) finishReadIndex() {
+	r, g := &n.readIndex, n.group
 	switch {
 	case r.answer == nil:
 		return
-	case g.open() && g.read.round == r.number && g.read.index <= g.applied:
+	case g.open() && g.read.number == r.number && g.read.index <= g.applied:
 		r.answer <- g.state
 	case n.leader == "" || r.age > readTicks:
 		r.answer <- nil
@@ -118,12 +118,12 @@ func (n *Node) finishRound() {
 	r.answer = nil
 }
 
-// noteReads keeps the first answer to the newest round. Repeats name a later
+// noteReads keeps the first answer to the newest request. Repeats name a later
 // index, which a lagging member might chase for ever.
 func (g *group) noteReads(answers []raft.ReadState) {
 	for _, a := range answers {
-		if round := binary.BigEndian.Uint64(a.RequestCtx); round > g.read.round {
-			g.read = readIndex{round, a.Index}
+		if number := binary.BigEndian.Uint64(a.RequestCtx); number > g.read.number {
+			g.read = readAnswer{number, a.Index}
 		}
 	}
 }

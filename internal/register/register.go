@@ -3,20 +3,20 @@
 //
 // Raft does the replication, but Raft assumes that a disk never goes back in
 // time, and no node can tell that its own disk has. So nothing here resumes
-// Raft from a disk. Each run of a process is a life, with a random name. A
-// group is one Raft instance among a fixed set of lives, held in memory. A
-// node that has restarted, or a change of members, takes a new group:
+// Raft from a disk. Each run of a process is an incarnation, with a random name.
+// A group is one Raft instance among a fixed set of incarnations, held in memory.
+// A node that has restarted, or a change of members, takes a new group:
 //
-//  1. A convener picks a ballot, and the nodes promise it. A promise is on disk
+//  1. A coordinator picks a ballot, and the nodes promise it. A promise is on disk
 //     before it is given, and ends the node's service in every earlier group.
-//  2. The convener asks again, to know that all those promises held at one moment.
+//  2. The coordinator asks again, to know that all those promises held at one moment.
 //  3. If the answers suffice (see roll.covers), the newest log among them,
 //     uncommitted entries included, is the first state of the new group.
 //
 // The invariants:
 //
 //   - An entry is acknowledged only when the state that it leads to is on disk.
-//   - A life serves only in a group that names it, and only until its next promise.
+//   - An incarnation serves only in a group that names it, and only until its next promise.
 //   - A group starts from everything that any earlier group committed, provided
 //     that at most one member at a time has lost writes and not yet rejoined.
 //   - Clocks and timeouts decide when to act, never what is true.
@@ -47,11 +47,11 @@ var (
 
 // Register is the one mutable value of a tree.
 type Register interface {
-	// Read returns the value as of a quorum round that began after the call.
+	// Read returns the value as of a read index that was requested after the call.
 	Read(ctx context.Context) ([]byte, error)
 	// Swap replaces old with next, if the register holds old.
 	Swap(ctx context.Context, old, next []byte) error
-	// Watch returns what is known here now, without a quorum round, and a
+	// Watch returns what is known here now, without asking a quorum, and a
 	// channel that is closed when that changes.
 	Watch() (View, <-chan struct{})
 }

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/register/registertest"
-	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // Two of three nodes acknowledge a write. One of them returns with an older
@@ -154,7 +154,7 @@ func (s *scenario) atRejoinCall(step int32, strike func()) (struck <-chan struct
 }
 
 // A node promises, and then forgets that by restarting on an old disk, before
-// the convener has the other promises. Its promise must not count.
+// the coordinator has the other promises. Its promise must not count.
 func TestAForgottenPromiseFormsNoGroup(t *testing.T) {
 	play(t, 3, func(s *scenario) {
 		old := s.Disk("b").Image()

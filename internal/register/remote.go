@@ -25,7 +25,7 @@ type RemoteConfig struct {
 type Remote struct {
 	seeds []string
 	peers *peers
-	reads rounds
+	reads sharedReads
 	alive context.Context
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
@@ -51,7 +51,7 @@ func NewRemote(cfg RemoteConfig) *Remote {
 		views:    make(map[string]*pb.View),
 	}
 	r.alive, r.stop = context.WithCancel(context.Background())
-	r.reads.read = r.readRound
+	r.reads.read = r.readOnce
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.follow(nil)
@@ -119,7 +119,7 @@ func (r *Remote) findLeader(ctx context.Context) {
 	}
 }
 
-func (r *Remote) readRound() (*pb.State, error) {
+func (r *Remote) readOnce() (*pb.State, error) {
 	failure := ErrUnavailable
 	for _, address := range r.readOrder() {
 		view, err := r.peers.read(r.alive, address)
@@ -179,14 +179,14 @@ func (r *Remote) keepWatching(ctx context.Context, address string) {
 func (r *Remote) watch(ctx context.Context, address string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	patience := r.peers.clock.ticks(electionTicks + retryTicks)
-	silence := time.AfterFunc(patience, cancel)
+	timeout := r.peers.clock.ticks(electionTicks + retryTicks)
+	silence := time.AfterFunc(timeout, cancel)
 	defer silence.Stop()
 	stream, err := r.peers.client(address).Watch(ctx, &pb.Empty{})
 	for err == nil {
 		var view *pb.View
 		if view, err = stream.Recv(); err == nil {
-			silence.Reset(patience)
+			silence.Reset(timeout)
 			r.hear(address, view)
 		}
 	}

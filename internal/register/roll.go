@@ -34,7 +34,7 @@ func (r roll) suffices() bool {
 // covers reports whether the roll holds a quorum of the members, and shares
 // with every quorum a node that has forgotten nothing.
 //
-// A trusted life has forgotten nothing. Of the other members, one may have: the
+// A trusted incarnation has forgotten nothing. Of the other members, one may have: the
 // one with an empty disk if there is such, or else any of those that restarted.
 // So two of three suffice if neither restarted, and otherwise it takes all three.
 func (r roll) covers(members []string) bool {
@@ -116,21 +116,21 @@ func (r roll) stranded() bool {
 		!r.any((*pb.Report).GetForming)
 }
 
-// charter defines the group that follows from a roll of promises.
+// configuration defines the group that follows from a roll of promises.
 //
-// decided is the convener's own tip if it knows that to be frozen for good.
+// decided is the coordinator's own tip if it knows that to be frozen for good.
 // Successors that are merely in the newest log might not be in the log that the
-// next convener finds, so the old members get a group in which to commit them.
-func (r roll) charter(ballot *pb.Ballot, decided *pb.Tip) *pb.Charter {
+// next coordinator finds, so the old members get a group in which to commit them.
+func (r roll) configuration(ballot *pb.Ballot, decided *pb.Tip) *pb.Configuration {
 	tip := r.newest()
-	c := &pb.Charter{Ballot: ballot.GetNumber(), Members: tip.GetMembers(), State: tip.GetState()}
+	c := &pb.Configuration{Ballot: ballot.GetNumber(), Members: tip.GetMembers(), State: tip.GetState()}
 	if decided != nil && decided.GetBallot() == tip.GetBallot() {
 		c.Members = tip.GetState().GetSuccessors()
 		c.State = &pb.State{Value: tip.GetState().GetValue(), Swaps: tip.GetState().GetSwaps()}
 	}
 	for _, address := range c.GetMembers() {
-		c.Lives = append(c.Lives, r[address].GetLife())
-		if r[address] != nil && (c.First == "" || address == ballot.GetConvener()) {
+		c.Incarnations = append(c.Incarnations, r[address].GetIncarnation())
+		if r[address] != nil && (c.First == "" || address == ballot.GetCoordinator()) {
 			c.First = address
 		}
 	}

@@ -11,9 +11,9 @@ import (
 // would need every other member.
 func TestAnswerToADeposedLeaderDisplacesNoAcknowledgement(t *testing.T) {
 	n := openAlone(t, someRecord())
-	must(n.join(someCharter()))
+	must(n.join(someConfiguration()))
 	hear := func(kind raftpb.MessageType, from, term, index uint64) {
-		n.receive(someCharter().GetId(), &raftpb.Message{Type: &kind, From: &from, To: new(uint64(1)), Term: &term, Index: &index})
+		n.receive(someConfiguration().GetId(), &raftpb.Message{Type: &kind, From: &from, To: new(uint64(1)), Term: &term, Index: &index})
 	}
 	hear(raftpb.MsgPreVoteResp, 2, 2, 0)
 	hear(raftpb.MsgVoteResp, 2, 2, 0)

@@ -94,8 +94,8 @@ func (s service) Promise(ctx context.Context, ballot *pb.Ballot) (*pb.Report, er
 	return s.node.describe(), nil
 }
 
-func (s service) Install(_ context.Context, charter *pb.Charter) (*pb.Empty, error) {
-	return &pb.Empty{}, refusal(s.node.join(charter))
+func (s service) Install(_ context.Context, configuration *pb.Configuration) (*pb.Empty, error) {
+	return &pb.Empty{}, refusal(s.node.join(configuration))
 }
 
 func (s service) Deliver(stream pb.Register_DeliverServer) error {

@@ -38,7 +38,7 @@ func (n *Node) propose(ctx context.Context, command *pb.Command) error {
 			outcome <- ErrUnavailable
 		default:
 			n.proposals[command.GetId()] = outcome
-			n.settle()
+			n.applyEffects()
 		}
 		return true
 	})

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // defaultTick suits machines that are a few milliseconds apart at most.

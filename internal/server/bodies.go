@@ -5,11 +5,11 @@ import (
 	"context"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/access"
-	"github.com/coppicefs/coppice/internal/block"
-	"github.com/coppicefs/coppice/internal/commit"
-	"github.com/coppicefs/coppice/internal/namespace"
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 const (
@@ -42,12 +42,12 @@ func (s *Server) parts(ctx context.Context, r namespace.Reader, file *namespace.
 	if err != nil {
 		return nil, api.Errorf(api.Code_CORRUPT, "", "a file's list of chunks: %v", err)
 	}
-	layout := s.tree.Load().log.Depot.Layout
+	layout := s.tree.Load().log.BlockStore.Layout
 	var parts []*api.Part
 	var offset uint64
 	for _, chunk := range chunks {
 		if offset < end && offset+chunk.Size > start && len(parts) < api.MaxParts {
-			get, err := s.cfg.Signer.SignGet(ctx, layout.Chunk(file.Extra.Ticket, chunk.Hash), objstore.Range{Length: int64(chunk.Size)})
+			get, err := s.cfg.Signer.SignGet(ctx, layout.Chunk(file.Extra.WriteLease, chunk.Hash), objstore.Range{Length: int64(chunk.Size)})
 			if err != nil {
 				return nil, err
 			}
@@ -74,7 +74,7 @@ func (s *Server) referenceParts(ctx context.Context, ref *api.Reference, start, 
 	return parts, nil
 }
 
-// SignUpload implements api.TreeServer. It signs only under a ticket that has been
+// SignUpload implements api.TreeServer. It signs only under a write lease that has been
 // committed, so the collector can tell every chunk that it lists from an orphan.
 func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*api.SignUploadResponse, error) {
 	t, err := s.ready()
@@ -88,13 +88,13 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	if _, err := commit.Lease(t.log.Books(ctx, state), req.GetTicket(), access.From(ctx).Name()); err != nil {
+	if _, err := commit.Lease(t.log.Catalog(ctx, state), req.GetWriteLease(), access.From(ctx).Name()); err != nil {
 		return nil, err
 	}
 	response := new(api.SignUploadResponse)
 	for _, chunk := range req.GetChunks() {
 		hash := block.Hash(chunk.GetSha256())
-		key := t.log.Depot.Layout.Chunk(namespace.TicketOf(req.GetTicket()), hash)
+		key := t.log.BlockStore.Layout.Chunk(namespace.WriteLeaseOf(req.GetWriteLease()), hash)
 		put, err := s.cfg.Signer.SignPut(ctx, key, int64(chunk.GetSize()), hash)
 		if err != nil {
 			return nil, err

@@ -14,7 +14,7 @@ import (
 
 func TestServersCollectByThemselves(t *testing.T) {
 	cluster := servertest.Start(t, 3, servertest.RealTick, func(_ int, cfg *server.NodeConfig) {
-		cfg.History, cfg.Trash, cfg.Commit.FoldEvery = 200*time.Millisecond, 200*time.Millisecond, 50*time.Millisecond
+		cfg.History, cfg.Trash, cfg.Commit.CheckpointEvery = 200*time.Millisecond, 200*time.Millisecond, 50*time.Millisecond
 	})
 	c, ctx, large := cluster.Client(), t.Context(), bytes.Repeat([]byte("ACGT"), api.MaxInline)
 	wrote := func(version uint64, err error) uint64 {

@@ -5,8 +5,8 @@ import (
 	"context"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/fsck"
-	"github.com/coppicefs/coppice/internal/gc"
+	"github.com/coppicefs/coppice/internal/maintenance/fsck"
+	"github.com/coppicefs/coppice/internal/maintenance/gc"
 )
 
 // fsckService runs one check at a time, since each may take the better part of a gigabyte.
@@ -30,7 +30,7 @@ func (f fsckService) Check(req *api.CheckRequest, stream api.Fsck_CheckServer) e
 	}
 	ctx := stream.Context()
 	cfg := fsck.Config{
-		Layout: t.log.Depot.Layout, Store: t.log.Depot.Bulk, Replica: t.replica, Books: t.patientReader(ctx).Source,
+		Layout: t.log.BlockStore.Layout, Store: t.log.BlockStore.Bulk, Replica: t.replica, Catalog: t.streamingReader(ctx).Source,
 		Rate:   cmp.Or(f.server.cfg.Collect.Rate, gc.DefaultRate),
 		Commit: func(ctx context.Context, ops ...*api.Op) (uint64, error) { return t.commit(ctx, "(fsck)", nil, ops...) },
 	}

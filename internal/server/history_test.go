@@ -10,7 +10,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -18,15 +18,15 @@ import (
 // Its retry finds the source changed or gone, and must get the first outcome all the same.
 func TestRestoresAndTheirRetries(t *testing.T) {
 	t.Parallel()
-	for name, folding := range map[string]servertest.Option{"unfolded": foldNever, "folded": foldOften} {
+	for name, checkpointing := range map[string]servertest.Option{"uncheckpointed": checkpointNever, "checkpointed": checkpointOften} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := servertest.Start(t, 3, servertest.RealTick, folding)
+			cluster := servertest.Start(t, 3, servertest.RealTick, checkpointing)
 			c, body := cluster.Client(), strings.Repeat("ACGT", 100)
 			version := do(t, c, "mkdir -p /run/qc; put /run/qc/f %s; name before", body)
 			removed := do(t, c, "put /run/g; rm -r /run -force")
-			if name == "folded" {
-				cluster.Await(cluster.Committer(), func(s *api.ServerStatus) bool { return s.GetFolded() >= removed })
+			if name == "checkpointed" {
+				cluster.Await(cluster.Committer(), func(s *api.ServerStatus) bool { return s.GetCheckpointed() >= removed })
 			}
 			item, err := c.FindTrash(t.Context(), "/run")
 			must(t, err)
@@ -82,7 +82,7 @@ func wantEvents(t *testing.T, next func() (*client.Event, error, bool), want ...
 
 func TestWatchSeesWhatConcernsItsPath(t *testing.T) {
 	t.Parallel()
-	c := servertest.Start(t, 1, foldNever).Client()
+	c := servertest.Start(t, 1, checkpointNever).Client()
 	v := do(t, c, `mkdir -p /a/w/x; mkdir /a/wide; put /f; mv /f /a/w/f; touch /a mtime=1; touch /a/w/f mtime=1;
 		cp /a/w /copy; cp /copy /a/w/c; mv /a/w/f /g; rm /a/w/x; mv /a /b`)
 	next, stop := iter.Pull2(c.Watch(t.Context(), "/a/w", 1))
@@ -96,7 +96,7 @@ func TestWatchSeesWhatConcernsItsPath(t *testing.T) {
 
 func TestWatchAcrossFailoversAndFromFarBack(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.Start(t, 3, servertest.RealTick, foldOften)
+	cluster := servertest.Start(t, 3, servertest.RealTick, checkpointOften)
 	c := cluster.Client()
 	next, stop := iter.Pull2(c.Watch(t.Context(), "/", 1))
 	defer stop()

@@ -8,10 +8,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/access"
-	"github.com/coppicefs/coppice/internal/commit"
-	"github.com/coppicefs/coppice/internal/ingest"
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/maintenance/ingest"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // importer implements api.ImporterServer. The gate has checked the caller's rights.

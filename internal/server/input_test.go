@@ -10,12 +10,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/commit"
-	"github.com/coppicefs/coppice/internal/commit/committest"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
-	"github.com/coppicefs/coppice/internal/namespace/optest"
-	"github.com/coppicefs/coppice/internal/peer"
 	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/server/peer"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -78,7 +78,7 @@ func invalidRequests(version uint64, bucket string) []*api.Request {
 
 // It asks everything once, so it runs alone: the other tests could stall this process until a read gives up.
 func TestBadInputIsRefusedAndSparesItsNeighbours(t *testing.T) {
-	cluster := servertest.Start(t, 3, foldNever)
+	cluster := servertest.Start(t, 3, checkpointNever)
 	c, attrs := cluster.Client(), &api.Metadata{Attrs: map[string][]byte{"a": make([]byte, api.MaxAttrs-1)}}
 	version, err := c.Apply(t.Context(),
 		putOp(&api.Put{Path: "/file", Content: &api.Put_Data{Data: make([]byte, api.MaxInline)}}),
@@ -119,7 +119,7 @@ func TestBadInputIsRefusedAndSparesItsNeighbours(t *testing.T) {
 
 func TestAMalformedForwardedWriteIsRefused(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.Start(t, 1, foldNever)
+	cluster := servertest.Start(t, 1, checkpointNever)
 	do(t, cluster.Client(), "put /f")
 	ctx := t.Context()
 	for object, err := range fakestoretest.Open(t, cluster.Store.Config).List(ctx, "log/", "") {
@@ -145,7 +145,7 @@ func TestAMalformedForwardedWriteIsRefused(t *testing.T) {
 
 // FuzzSession sends any frame at all. Each request in it must be answered, on a session that stays open.
 func FuzzSession(f *testing.F) {
-	cluster := servertest.Start(f, 1, foldOften)
+	cluster := servertest.Start(f, 1, checkpointOften)
 	do(f, cluster.Client(), "mkdir /d; put /d/f %0100d; put /t; rm /t -trash; name v", 0)
 	s := dial(f, cluster.Addresses[0])
 	for _, req := range []*api.Request{

@@ -75,7 +75,7 @@ func awaitAbsence(t *testing.T, address, other string) {
 	for ; err == nil; time.Sleep(10 * time.Millisecond) {
 		var frame *api.Responses
 		frame, err = session.Recv()
-		if g := frame.GetGreeting(); g != nil && (!slices.Contains(g.GetServers(), other) || slices.Contains(g.GetAbsent(), other)) {
+		if g := frame.GetHello(); g != nil && (!slices.Contains(g.GetServers(), other) || slices.Contains(g.GetAbsent(), other)) {
 			return
 		}
 		if err == nil {

@@ -7,10 +7,10 @@ import (
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/ahead"
-	"github.com/coppicefs/coppice/internal/books"
-	"github.com/coppicefs/coppice/internal/chain"
-	"github.com/coppicefs/coppice/internal/namespace"
+	"github.com/coppicefs/coppice/internal/base/readahead"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 // pageBytes is about the size of one message of a long answer.
@@ -28,13 +28,13 @@ func entryBytes(name string, e *namespace.Entry) int {
 	return size
 }
 
-// patientReader limits the wait for each block, in a call that has no limit as a whole.
-func (t *core) patientReader(ctx context.Context) namespace.Reader {
-	return namespace.NewReader(t.log.Depot.Scan(ctx, readPatience))
+// streamingReader limits the wait for each block, in a call that has no limit as a whole.
+func (t *core) streamingReader(ctx context.Context) namespace.Reader {
+	return namespace.NewReader(t.log.BlockStore.Scan(ctx, readTimeout))
 }
 
-func (t *core) resolve(ctx context.Context, at *api.At, dir string) (*chain.Version, error) {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+func (t *core) resolve(ctx context.Context, at *api.At, dir string) (*commitlog.Version, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	v, err := t.replica.ResolveFor(ctx, at, dir)
 	if err != nil {
@@ -55,9 +55,9 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 		return err
 	}
 	// Sending a page, which encodes it, takes as long as filling one.
-	for page, err := range ahead.By(ctx, 2, func(ctx context.Context) iter.Seq2[*api.Page, error] {
+	for page, err := range readahead.By(ctx, 2, func(ctx context.Context) iter.Seq2[*api.Page, error] {
 		return func(yield func(*api.Page, error) bool) {
-			if err := list(t.patientReader(ctx), v, req, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
+			if err := list(t.streamingReader(ctx), v, req, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
 				yield(nil, err)
 			}
 		}
@@ -85,7 +85,7 @@ func checkCursor(req *api.ListRequest) error {
 	return nil
 }
 
-func list(r namespace.Reader, v *chain.Version, req *api.ListRequest, send func(*api.Page) bool) error {
+func list(r namespace.Reader, v *commitlog.Version, req *api.ListRequest, send func(*api.Page) bool) error {
 	dir, err := r.Lookup(v.Root, req.GetPath())
 	if err != nil {
 		return err
@@ -130,14 +130,14 @@ func (s *Server) Diff(req *api.DiffRequest, stream api.Tree_DiffServer) error {
 	if err != nil {
 		return err
 	}
-	err = diff(t.patientReader(ctx), from, to, path, stream)
+	err = diff(t.streamingReader(ctx), from, to, path, stream)
 	if fromErr := t.explain(ctx, req.GetFrom(), from, err); api.CodeOf(fromErr) == api.Code_EXPIRED {
 		return fromErr
 	}
 	return t.explain(ctx, req.GetTo(), to, err)
 }
 
-func diff(r namespace.Reader, from, to *chain.Version, path string, stream api.Tree_DiffServer) error {
+func diff(r namespace.Reader, from, to *commitlog.Version, path string, stream api.Tree_DiffServer) error {
 	before, absent, beforeErr := find(r, from, path)
 	after, _, afterErr := find(r, to, path)
 	if err := cmp.Or(beforeErr, afterErr); err != nil {
@@ -173,26 +173,26 @@ func describe(path string, e *namespace.Entry) *api.Entry {
 	return e.Describe(cmp.Or(path[strings.LastIndexByte(path, '/')+1:], "/"))
 }
 
-// latestBooks returns the books as of now.
-func (s *Server) latestBooks(ctx context.Context) (books.Books, error) {
+// latestCatalog returns the catalog as of now.
+func (s *Server) latestCatalog(ctx context.Context) (catalog.Catalog, error) {
 	t, err := s.ready()
 	if err != nil {
-		return books.Books{}, err
+		return catalog.Catalog{}, err
 	}
 	state, err := t.replica.Latest(ctx)
 	if err != nil {
-		return books.Books{}, err
+		return catalog.Catalog{}, err
 	}
-	return books.Open(t.patientReader(ctx).Source, state.Books), nil
+	return catalog.Open(t.streamingReader(ctx).Source, state.Catalog), nil
 }
 
 // ListVersions implements api.TreeServer.
 func (s *Server) ListVersions(_ *api.ListVersionsRequest, stream api.Tree_ListVersionsServer) error {
-	b, err := s.latestBooks(stream.Context())
+	b, err := s.latestCatalog(stream.Context())
 	if err != nil {
 		return err
 	}
-	for name, err := range books.Names.Scan(b, "") {
+	for name, err := range catalog.Names.Scan(b, "") {
 		if err == nil {
 			n := name.Value
 			err = stream.Send(&api.NamedVersion{Name: name.Key, Version: n.GetVersion(), TimeMs: n.GetTimeMs(), Who: n.GetWho()})
@@ -206,15 +206,15 @@ func (s *Server) ListVersions(_ *api.ListVersionsRequest, stream api.Tree_ListVe
 
 // ListTrash implements api.TreeServer.
 func (s *Server) ListTrash(_ *api.ListTrashRequest, stream api.Tree_ListTrashServer) error {
-	b, err := s.latestBooks(stream.Context())
+	b, err := s.latestCatalog(stream.Context())
 	if err != nil {
 		return err
 	}
-	for item, err := range books.Trash.Scan(b, "") {
+	for item, err := range catalog.Trash.Scan(b, "") {
 		if err == nil {
 			t := item.Value
 			err = stream.Send(&api.TrashItem{
-				Id: item.Key, Path: t.GetPath(), Version: books.Number(item.Key),
+				Id: item.Key, Path: t.GetPath(), Version: catalog.Number(item.Key),
 				TimeMs: t.GetTimeMs(), Who: t.GetWho(), Entry: describe(t.GetPath(), item.Entry),
 			})
 		}

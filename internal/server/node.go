@@ -17,16 +17,16 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/access"
-	"github.com/coppicefs/coppice/internal/bare"
+	"github.com/coppicefs/coppice/internal/base/framing"
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/register"
 )
 
 const (
 	// window is gRPC's flow-control window. Fixing it turns off the pings that would size it.
 	window = 8 << 20
-	// drainPatience is how long a stopping server waits for its clients to leave.
-	drainPatience = 2 * time.Second
+	// drainTimeout is how long a stopping server waits for its clients to leave.
+	drainTimeout = 2 * time.Second
 )
 
 // Dialer returns how servers connect to each other.
@@ -62,7 +62,7 @@ type Node struct {
 	tokens      tokens       // for the gate, which is older than the Server
 	gate        *access.Gate // nil without keys
 	runRegister func(context.Context) error
-	endBare     func()
+	endFramed   func()
 }
 
 // NewNode opens a node's disk.
@@ -106,7 +106,7 @@ func (n *Node) AdminOnly(h http.Handler) http.Handler {
 }
 
 // entrance returns the options that decide who gets in, and how. A session may
-// come as a bare stream, and then goes through the same gate as any other.
+// come as a framed stream, and then goes through the same gate as any other.
 func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 	session := api.Tree_ServiceDesc.Streams[slices.IndexFunc(api.Tree_ServiceDesc.Streams,
 		func(d grpc.StreamDesc) bool { return d.StreamName == "Session" })].Handler
@@ -118,10 +118,10 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 		}
 	}
 	host, _, _ := net.SplitHostPort(cfg.Address)
-	life, end := context.WithCancel(context.Background())
-	n.endBare = end
-	return append(options, grpc.Creds(bare.Server{
-		TransportCredentials: cfg.Keys.ServerCredentials(host), Life: life, Limit: api.MaxFrame, Check: checkElements, Handle: handle,
+	lifetime, end := context.WithCancel(context.Background())
+	n.endFramed = end
+	return append(options, grpc.Creds(framing.Server{
+		TransportCredentials: cfg.Keys.ServerCredentials(host), Lifetime: lifetime, Limit: api.MaxFrame, Check: checkElements, Handle: handle,
 	}))
 }
 
@@ -133,7 +133,7 @@ func (n *Node) Serve(ctx context.Context, l net.Listener) error {
 	g.Go(func() error { return n.Run(ctx) })
 	g.Go(func() error { return n.grpc.Serve(l) })
 	<-ctx.Done()
-	n.endBare()
+	n.endFramed()
 	n.grpc.Stop()
 	if err := g.Wait(); !errors.Is(err, context.Canceled) && !errors.Is(err, grpc.ErrServerStopped) {
 		return err
@@ -143,13 +143,13 @@ func (n *Node) Serve(ctx context.Context, l net.Listener) error {
 
 // ServeUntil is Serve, with a planned stop when ctx ends.
 func (n *Node) ServeUntil(ctx context.Context, l net.Listener) error {
-	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	lifetime, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	defer context.AfterFunc(ctx, func() {
 		defer end()
-		drain, cancel := context.WithTimeout(life, drainPatience)
+		drain, cancel := context.WithTimeout(lifetime, drainTimeout)
 		defer cancel()
 		n.Drain(drain)
 	})()
-	return n.Serve(life, l)
+	return n.Serve(lifetime, l)
 }

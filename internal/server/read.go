@@ -8,15 +8,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/block"
-	"github.com/coppicefs/coppice/internal/chain"
-	"github.com/coppicefs/coppice/internal/namespace"
-	"github.com/coppicefs/coppice/internal/wire"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 const (
-	// readPatience is how long a read waits for the store before the client is told to try again.
-	readPatience = 20 * time.Second
+	// readTimeout is how long a read waits for the store before the client is told to try again.
+	readTimeout = 20 * time.Second
 	// quickPaths is the most paths that a Stat looks up while other readers wait behind it.
 	quickPaths = 16
 	// maxStats bounds the memory of a Stat's answer. One that overran a frame would end the session for all who share it.
@@ -28,7 +28,7 @@ const (
 // view is what a read looks at.
 type view struct {
 	namespace.Reader
-	*chain.Version
+	*commitlog.Version
 	ctx     context.Context
 	mayWait bool // if not, whatever would have to fails with block.ErrCold
 }
@@ -37,7 +37,7 @@ type view struct {
 type lookup func(view) error
 
 func (t *core) reader(ctx context.Context) namespace.Reader {
-	return namespace.NewReader(t.log.Depot.Source(ctx))
+	return namespace.NewReader(t.log.BlockStore.Source(ctx))
 }
 
 // serve answers a read. Most are linearizable and find all that they need in
@@ -49,9 +49,9 @@ func (c *call) serve(at *api.At, quick bool, look lookup) {
 		go c.serveSlowly(at, nil, look)
 		return
 	}
-	t.replica.WithLatest(func(s *chain.State, err error) {
+	t.replica.WithLatest(func(s *commitlog.State, err error) {
 		if err == nil {
-			err = look(view{namespace.NewReader(t.log.Depot.Resident()), &s.Version, c.session.ctx, false})
+			err = look(view{namespace.NewReader(t.log.BlockStore.Resident()), &s.Version, c.session.ctx, false})
 		}
 		switch {
 		case err == nil:
@@ -64,9 +64,9 @@ func (c *call) serve(at *api.At, quick bool, look lookup) {
 	})
 }
 
-func (c *call) serveSlowly(at *api.At, v *chain.Version, look lookup) {
+func (c *call) serveSlowly(at *api.At, v *commitlog.Version, look lookup) {
 	t := c.session.tree
-	ctx, cancel := context.WithTimeout(c.session.ctx, readPatience)
+	ctx, cancel := context.WithTimeout(c.session.ctx, readTimeout)
 	defer cancel()
 	var err error
 	if v == nil {
@@ -83,7 +83,7 @@ func (c *call) serveSlowly(at *api.At, v *chain.Version, look lookup) {
 }
 
 // explain is Replica.Explain, except that the newest version cannot expire: there is always another.
-func (t *core) explain(ctx context.Context, at *api.At, v *chain.Version, err error) error {
+func (t *core) explain(ctx context.Context, at *api.At, v *commitlog.Version, err error) error {
 	if err == nil {
 		return nil
 	}
@@ -105,7 +105,7 @@ func (c *call) stat(req *api.Stat) {
 	c.serve(req.GetAt(), len(paths) <= quickPaths, func(v view) error {
 		stats := &api.Stats{Version: v.Number, Found: make([]*api.Found, len(paths)), NowS: time.Now().Unix()}
 		if v.mayWait && len(paths) > 1 {
-			v.Version = &chain.Version{Number: v.Number, Root: c.session.tree.log.Warm(v.Source, v.Version.Root, validPaths(paths))}
+			v.Version = &commitlog.Version{Number: v.Number, Root: c.session.tree.log.Warm(v.Source, v.Version.Root, validPaths(paths))}
 		}
 		size := 0
 		for i, path := range paths {
@@ -131,7 +131,7 @@ func (c *call) stat(req *api.Stat) {
 }
 
 // find looks up a path from a client. A refusal is an answer about the version; an error is not.
-func find(r namespace.Reader, v *chain.Version, path string) (found namespace.Found, refusal *api.Error, err error) {
+func find(r namespace.Reader, v *commitlog.Version, path string) (found namespace.Found, refusal *api.Error, err error) {
 	if err := api.CheckPath(path); err != nil {
 		return found, api.AsError(err), nil
 	}
@@ -190,5 +190,5 @@ func readSmall(r namespace.Reader, file *namespace.Entry, start, end uint64) ([]
 	if err != nil {
 		return nil, err
 	}
-	return wire.View(data[start:end]), nil
+	return codec.View(data[start:end]), nil
 }

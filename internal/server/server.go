@@ -16,18 +16,18 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/access"
-	"github.com/coppicefs/coppice/internal/block"
-	"github.com/coppicefs/coppice/internal/chain"
-	"github.com/coppicefs/coppice/internal/commit"
-	"github.com/coppicefs/coppice/internal/depot"
-	"github.com/coppicefs/coppice/internal/diskcache"
-	"github.com/coppicefs/coppice/internal/gc"
-	"github.com/coppicefs/coppice/internal/metrics"
-	"github.com/coppicefs/coppice/internal/objstore"
-	"github.com/coppicefs/coppice/internal/peer"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/replica"
+	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/register"
-	"github.com/coppicefs/coppice/internal/replica"
+	"github.com/coppicefs/coppice/internal/server/metrics"
+	"github.com/coppicefs/coppice/internal/server/peer"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
+	"github.com/coppicefs/coppice/internal/storage/diskcache"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // Register is the root register, as a member or from outside.
@@ -42,7 +42,7 @@ type Config struct {
 	Peers    []string // members of the register, until the register says otherwise
 	Register Register
 	Dial     register.Dial
-	Store    objstore.Store // bare: the server adds retries and hedging
+	Store    objstore.Store // unwrapped: the server adds retries and hedging
 	Signer   objstore.Signer
 	// Owns reports whether an object lies in Store, where the collector may delete it.
 	Owns func(bucket, key string) bool
@@ -53,7 +53,7 @@ type Config struct {
 
 	History, Trash time.Duration
 	CacheBytes     int64
-	FreshBytes     int64            // see depot.Config; zero for the default
+	FreshBytes     int64            // see blockstore.Config; zero for the default
 	DiskCache      *diskcache.Cache // may be nil
 	Commit         commit.Options
 	Collect        gc.Options
@@ -75,23 +75,23 @@ type Server struct {
 	api.UnimplementedTreeServer
 	api.UnimplementedAdminServer
 
-	cfg      Config
-	meter    *objstore.Metered
-	tree     atomic.Pointer[core] // nil until the register has a root
-	members  atomic.Pointer[[]string]
-	roster   *peer.Roster
-	draining context.Context // ends when a planned stop begins
-	drain    context.CancelFunc
-	reads    atomic.Uint64
-	sessions atomic.Int64
-	pacer    pacer
-	voters   atomic.Uint64
-	latency  struct{ write, read metrics.Latency }
+	cfg        Config
+	meter      *objstore.Metered
+	tree       atomic.Pointer[core] // nil until the register has a root
+	members    atomic.Pointer[[]string]
+	serverList *peer.ServerList
+	draining   context.Context // ends when a planned stop begins
+	drain      context.CancelFunc
+	reads      atomic.Uint64
+	sessions   atomic.Int64
+	pacer      pacer
+	voters     atomic.Uint64
+	latency    struct{ write, read metrics.Latency }
 }
 
 // core is the parts of a server that must know which tree it serves.
 type core struct {
-	log       chain.Log
+	log       commitlog.Log
 	replica   *replica.Replica
 	committer *commit.Committer
 	collector *gc.Collector
@@ -103,7 +103,7 @@ func New(cfg Config) *Server {
 	cfg.History, cfg.Trash = cmp.Or(cfg.History, DefaultHistory), cmp.Or(cfg.Trash, DefaultTrash)
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, DefaultCache)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{cfg: cfg, meter: objstore.Meter(cfg.Store), roster: peer.NewRoster(cfg.Peers)}
+	s := &Server{cfg: cfg, meter: objstore.Meter(cfg.Store), serverList: peer.NewServerList(cfg.Peers)}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.members.Store(&cfg.Peers)
 	return s
@@ -117,12 +117,12 @@ func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterAccessServer(g, tokens{server: s})
 	api.RegisterImporterServer(g, importer{server: s})
 	api.RegisterMembersServer(g, members{server: s})
-	peer.RegisterPeerServer(g, peer.Service{Roster: s.roster, Parts: func() (*depot.Depot, *commit.Committer, error) {
+	peer.RegisterPeerServer(g, peer.Service{ServerList: s.serverList, Parts: func() (*blockstore.Store, *commit.Committer, error) {
 		t := s.tree.Load()
 		if t == nil {
 			return nil, nil, errStarting
 		}
-		return t.log.Depot, t.committer, nil
+		return t.log.BlockStore, t.committer, nil
 	}})
 }
 
@@ -155,7 +155,7 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { t.replica.Run(ctx) })
 	wg.Go(func() { t.committer.Run(ctx) })
 	wg.Go(func() { t.collector.Run(ctx) })
-	wg.Go(func() { t.peers.Run(ctx, t.log.Depot.Receive) })
+	wg.Go(func() { t.peers.Run(ctx, t.log.BlockStore.Receive) })
 	wg.Go(func() { s.cfg.DiskCache.Run(ctx) })
 	wg.Go(func() { s.trackMembers(ctx) })
 	wg.Go(func() { s.pacer.run(ctx) })
@@ -163,16 +163,16 @@ func (s *Server) Run(ctx context.Context) error {
 	return nil
 }
 
-func (s *Server) awaitRoot(ctx context.Context) (chain.Root, error) {
+func (s *Server) awaitRoot(ctx context.Context) (commitlog.Root, error) {
 	for {
 		view, changed := s.cfg.Register.Watch()
 		if view.Value != nil {
-			return chain.DecodeRoot(view.Value)
+			return commitlog.DecodeRoot(view.Value)
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return chain.Root{}, nil
+			return commitlog.Root{}, nil
 		}
 	}
 }
@@ -180,15 +180,15 @@ func (s *Server) awaitRoot(ctx context.Context) (chain.Root, error) {
 func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk objstore.Store) *core {
 	cfg, t := s.cfg, new(core)
 	t.peers = peer.New(peer.Config{
-		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, Roster: s.roster,
+		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,
 		Serving: func() bool { return s.draining.Err() == nil && t.replica.Current() != nil },
 	})
-	t.log.Depot = depot.New(ctx, depot.Config{
+	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{
 		Layout: id, Store: urgent, Bulk: bulk, Peers: t.peers, Disk: cfg.DiskCache,
 		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2, FreshBytes: cmp.Or(cfg.FreshBytes, freshBytes),
 	})
 	t.replica = replica.New(t.log, cfg.Register, cfg.Logger)
-	t.replica.RoundGap = s.roster.Gap
+	t.replica.IndexRequestGap = s.serverList.Gap
 	t.committer = commit.New(commit.Config{
 		Options: cfg.Commit, Log: t.log, Register: cfg.Register, Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,
 	})
@@ -207,9 +207,9 @@ func (s *Server) resign(ctx context.Context) error {
 
 func (s *Server) memberList() []string { return *s.members.Load() }
 
-// serverList returns the members, running or not, and the other servers that are.
-func (s *Server) serverList() []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.memberList(), *s.roster.Servers()))))
+// allServers returns the members, running or not, and the other servers that are.
+func (s *Server) allServers() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.memberList(), *s.serverList.Servers()))))
 }
 
 func (s *Server) trackMembers(ctx context.Context) {
@@ -249,5 +249,5 @@ func (s *Server) Drain(ctx context.Context) {
 
 // Init makes a new, empty tree on a set of running, blank members.
 func Init(ctx context.Context, dial register.Dial, members []string) error {
-	return register.Init(ctx, dial, members, chain.NewRoot().Encode())
+	return register.Init(ctx, dial, members, commitlog.NewRoot().Encode())
 }

@@ -9,21 +9,21 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/commit/committest"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/namespace/optest"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// The two ways to fold in a test: all the time, and not before it ends.
+// The two ways to checkpoint in a test: all the time, and not before it ends.
 var (
-	foldOften = foldEvery(20 * time.Millisecond)
-	foldNever = foldEvery(time.Hour)
+	checkpointOften = checkpointEvery(20 * time.Millisecond)
+	checkpointNever = checkpointEvery(time.Hour)
 )
 
-func foldEvery(d time.Duration) servertest.Option {
-	return func(_ int, cfg *server.NodeConfig) { cfg.Commit.FoldEvery = d }
+func checkpointEvery(d time.Duration) servertest.Option {
+	return func(_ int, cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery = d }
 }
 
 func must(t testing.TB, err error) {
@@ -103,7 +103,7 @@ func (s *session) write(w *api.Write) *api.Outcome {
 
 func TestEveryServerKilledAndEveryCacheLost(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.StartOn(t, fakestore.Hostile(), 3, servertest.RealTick, foldEvery(100*time.Millisecond))
+	cluster := servertest.StartOn(t, fakestore.Hostile(), 3, servertest.RealTick, checkpointEvery(100*time.Millisecond))
 	c := cluster.Client()
 	var want []string
 	for i := range 20 {
@@ -131,7 +131,7 @@ func TestWithoutAQuorum(t *testing.T) {
 	for _, survivor := range []string{"the committer", "a follower"} {
 		t.Run(survivor, func(t *testing.T) {
 			t.Parallel()
-			cluster := servertest.Start(t, 3, servertest.RealTick, foldOften)
+			cluster := servertest.Start(t, 3, servertest.RealTick, checkpointOften)
 			old, newest := do(t, cluster.Client(), "put /old"), do(t, cluster.Client(), "put /new")
 			left := cluster.Committer()
 			if survivor == "a follower" {
@@ -164,7 +164,7 @@ func TestWithoutAQuorum(t *testing.T) {
 func TestAListingIsOneVersion(t *testing.T) {
 	t.Parallel()
 	const n = 2 * api.MaxOps
-	c := servertest.Start(t, 1, foldOften).Client()
+	c := servertest.Start(t, 1, checkpointOften).Client()
 	tx := c.Begin()
 	for i := range n {
 		if tx.Put(fmt.Sprintf("/%06d", i), nil, client.PutOptions{}); tx.Len() == api.MaxOps {

@@ -11,22 +11,22 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/access"
-	"github.com/coppicefs/coppice/internal/metrics"
-	"github.com/coppicefs/coppice/internal/outbox"
+	"github.com/coppicefs/coppice/internal/base/sendqueue"
+	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/server/metrics"
 )
 
 // session is one stream from one connection, on behalf of any number of clients.
 type session struct {
-	server *Server
-	tree   *core
-	ctx    context.Context
-	pass   *access.Pass
-	out    *outbox.Outbox[*call]
-	slots  *semaphore.Weighted
-	open   atomic.Int32 // requests received and not yet answered
-	greet  atomic.Bool  // the next frame carries a greeting
-	roster *[]string    // as of the last greeting
+	server     *Server
+	tree       *core
+	ctx        context.Context
+	pass       *access.Pass
+	out        *sendqueue.Queue[*call]
+	slots      *semaphore.Weighted
+	open       atomic.Int32 // requests received and not yet answered
+	sayHello   atomic.Bool  // the next frame carries a hello
+	serverList *[]string    // as of the last hello
 }
 
 // call is one request, and then its response.
@@ -62,11 +62,11 @@ func (s *Server) Session(stream api.Tree_SessionServer) error {
 	defer end(nil)
 	se := &session{
 		server: s, tree: t, ctx: ctx, pass: access.From(ctx), slots: semaphore.NewWeighted(api.MaxInFlight),
-		out: outbox.New(func(c *call) int { return proto.Size(&c.response) }),
+		out: sendqueue.New(func(c *call) int { return proto.Size(&c.response) }),
 	}
 	go func() { end(se.receive(stream)) }()
-	se.sendGreeting()
-	defer context.AfterFunc(s.draining, se.sendGreeting)()
+	se.sendHello()
+	defer context.AfterFunc(s.draining, se.sendHello)()
 
 	var frame api.Responses
 	err = se.out.Drain(ctx, func(calls []*call) error { return se.send(stream, &frame, calls) })
@@ -76,16 +76,16 @@ func (s *Server) Session(stream api.Tree_SessionServer) error {
 	return err
 }
 
-func (se *session) sendGreeting() {
-	se.greet.Store(true)
+func (se *session) sendHello() {
+	se.sayHello.Store(true)
 	se.out.Put()
 }
 
 func (se *session) send(stream api.Tree_SessionServer, frame *api.Responses, calls []*call) error {
-	frame.Responses, frame.Greeting, frame.Version = frame.Responses[:0], nil, se.tree.replica.Current().Number
-	if roster := se.server.roster.Servers(); se.greet.Swap(false) || roster != se.roster {
-		se.roster = roster
-		frame.Greeting = se.server.greeting()
+	frame.Responses, frame.Hello, frame.Version = frame.Responses[:0], nil, se.tree.replica.Current().Number
+	if serverList := se.server.serverList.Servers(); se.sayHello.Swap(false) || serverList != se.serverList {
+		se.serverList = serverList
+		frame.Hello = se.server.hello()
 	}
 	var slots int64
 	for _, c := range calls {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/books"
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // Status implements api.AdminServer.
@@ -22,17 +22,17 @@ func (s *Server) Status(context.Context, *api.StatusRequest) (*api.ServerStatus,
 func (s *Server) Describe() *api.ServerStatus {
 	view, _ := s.cfg.Register.Watch()
 	status := &api.ServerStatus{
-		Address: s.cfg.Address, Committer: view.Leader, Servers: s.serverList(), Draining: s.draining.Err() != nil,
+		Address: s.cfg.Address, Committer: view.Leader, Servers: s.allServers(), Draining: s.draining.Err() != nil,
 		Counters: s.Counters(), Store: describeStore(s.meter.Stats()),
 		WriteLatency: s.latency.write.Describe(), ReadLatency: s.latency.read.Describe(),
 	}
 	if t, err := s.ready(); err == nil {
 		state := t.replica.Current()
 		status.Ready, status.Committing = true, t.committer.Accepting()
-		status.Version, status.Epoch, status.Folded = state.Number, uint64(state.Head.Epoch.Number), state.Fold.Number
-		resident := books.Open(t.log.Depot.Resident(), state.Books) // the rest is not worth waiting for
+		status.Version, status.Epoch, status.Checkpointed = state.Number, uint64(state.Head.Epoch.Number), state.Checkpoint.Number
+		resident := catalog.Open(t.log.BlockStore.Resident(), state.Catalog) // the rest is not worth waiting for
 		status.Horizon, _ = resident.Horizon()
-		off, _ := books.Settings.Get(resident, books.CollectionOffKey)
+		off, _ := catalog.Settings.Get(resident, catalog.CollectionOffKey)
 		status.CollectionOff = off.Value != nil
 	}
 	return status
@@ -86,9 +86,9 @@ func (s *Server) Counters() map[string]uint64 {
 	if t == nil {
 		return counters
 	}
-	c, d, g := t.committer, t.log.Depot, t.collector
+	c, d, g := t.committer, t.log.BlockStore, t.collector
 	for name, counter := range map[string]interface{ Load() uint64 }{
-		"terms": &c.Terms, "swings": &c.Swings, "commits": &c.Commits, "folds": &c.Folds, "writes": &c.Writes,
+		"epochs": &c.Epochs, "swings": &c.Swings, "commits": &c.Commits, "checkpoints": &c.Checkpoints, "writes": &c.Writes,
 		"writes_rechecked": &c.Rechecked, "writes_parked": &c.Parked, "writes_shed": &c.Shed,
 		"block_reads": &d.BlockReads, "peer_reads": &d.PeerReads,
 		"collections": &g.Collections, "collections_full": &g.Full, "collections_failed": &g.Failed,

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/access"
-	"github.com/coppicefs/coppice/internal/books"
-	"github.com/coppicefs/coppice/internal/chain"
-	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 // tokens implements api.AccessServer, and shows the gate where the tokens are.
@@ -19,19 +19,19 @@ type tokens struct {
 	server *Server
 }
 
-func (s tokens) Current() *chain.State {
+func (s tokens) Current() *commitlog.State {
 	if t := s.server.tree.Load(); t != nil {
 		return t.replica.Current()
 	}
 	return nil
 }
 
-func (s tokens) Latest(ctx context.Context) (*chain.State, error) {
+func (s tokens) Latest(ctx context.Context) (*commitlog.State, error) {
 	return s.server.tree.Load().replica.Latest(ctx)
 }
 
-func (s tokens) Books(ctx context.Context, state *chain.State) books.Books {
-	return books.Open(s.server.tree.Load().patientReader(ctx).Source, state.Books)
+func (s tokens) Catalog(ctx context.Context, state *commitlog.State) catalog.Catalog {
+	return catalog.Open(s.server.tree.Load().streamingReader(ctx).Source, state.Catalog)
 }
 
 func (cfg *Config) now() time.Time {
@@ -43,16 +43,16 @@ func (cfg *Config) now() time.Time {
 
 var errNoKeys = api.Errorf(api.Code_INVALID, "", "this server runs without --keys: it is open to all, and has no tokens")
 
-func (s tokens) latestBooks(ctx context.Context) (books.Books, error) {
+func (s tokens) latestCatalog(ctx context.Context) (catalog.Catalog, error) {
 	if s.server.cfg.Keys == nil {
-		return books.Books{}, errNoKeys
+		return catalog.Catalog{}, errNoKeys
 	}
-	return s.server.latestBooks(ctx)
+	return s.server.latestCatalog(ctx)
 }
 
 // find returns the token of a name as it is now, or nil.
 func (s tokens) find(ctx context.Context, name string) (*api.Token, error) {
-	b, err := s.latestBooks(ctx)
+	b, err := s.latestCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (s tokens) find(ctx context.Context, name string) (*api.Token, error) {
 }
 
 // add commits changes unless the first one's row exists. Its callers look again, and so learn who won.
-func (s tokens) add(ctx context.Context, changes ...books.Change) error {
+func (s tokens) add(ctx context.Context, changes ...catalog.Change) error {
 	amendment := &commit.Amendment{Expect: []*commit.Row{{Key: []byte(changes[0].Key), Absent: true}}, Change: commit.RowsOf(changes...)}
 	_, err := s.server.tree.Load().commit(ctx, access.From(ctx).Name(), amendment)
 	if errors.Is(err, api.Code_CONFLICT) {
@@ -77,7 +77,7 @@ func (s tokens) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*
 	name := wanted.GetName()
 	token, err := s.find(ctx, name)
 	if token == nil && err == nil {
-		if err = s.add(ctx, books.Tokens.Set(name, wanted)); err == nil {
+		if err = s.add(ctx, catalog.Tokens.Set(name, wanted)); err == nil {
 			s.server.cfg.Logger.Info("created a token", "name", name, "by", wanted.GetCreator())
 			token, err = s.find(ctx, name)
 			err = afterCommit(err)
@@ -112,7 +112,7 @@ func (s tokens) RevokeToken(ctx context.Context, req *api.RevokeTokenRequest) (*
 		return token, nil
 	}
 	token.RevokedMs = s.server.cfg.now().UnixMilli()
-	if err := s.add(ctx, books.Revoked.Set(name, &books.Hold{}), books.Tokens.Set(name, token)); err != nil {
+	if err := s.add(ctx, catalog.Revoked.Set(name, &catalog.Hold{}), catalog.Tokens.Set(name, token)); err != nil {
 		return nil, err
 	}
 	s.server.cfg.Logger.Info("revoked a token", "name", name, "by", by)
@@ -120,7 +120,7 @@ func (s tokens) RevokeToken(ctx context.Context, req *api.RevokeTokenRequest) (*
 }
 
 func (s tokens) RevealToken(ctx context.Context, req *api.RevealTokenRequest) (*api.Credential, error) {
-	b, err := s.latestBooks(ctx)
+	b, err := s.latestCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +138,7 @@ func (s tokens) RevealToken(ctx context.Context, req *api.RevealTokenRequest) (*
 }
 
 func (s tokens) ListTokens(req *api.ListTokensRequest, stream api.Access_ListTokensServer) error {
-	b, err := s.latestBooks(stream.Context())
+	b, err := s.latestCatalog(stream.Context())
 	if err != nil {
 		return err
 	}
@@ -155,7 +155,7 @@ func (s tokens) ListTokens(req *api.ListTokensRequest, stream api.Access_ListTok
 	} else if after == access.FirstName {
 		after = ""
 	}
-	for row, err := range books.Tokens.Scan(b, after+"\x00") {
+	for row, err := range catalog.Tokens.Scan(b, after+"\x00") {
 		if err == nil && row.Key != access.FirstName {
 			err = stream.Send(row.Value)
 		}

@@ -5,8 +5,8 @@ import (
 	"context"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/chain"
-	"github.com/coppicefs/coppice/internal/namespace"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 const (
@@ -35,7 +35,7 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 	}
 	told := at
 	for err = stream.Send(&api.Events{Through: at}); err == nil; {
-		var commits []*chain.Commit
+		var commits []*commitlog.Commit
 		if commits, err = t.commitsAfter(ctx, at); err != nil {
 			break
 		}
@@ -50,14 +50,14 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 }
 
 // commitsAfter waits for the commit after a version, and returns it and some that follow.
-func (t *core) commitsAfter(ctx context.Context, version uint64) ([]*chain.Commit, error) {
+func (t *core) commitsAfter(ctx context.Context, version uint64) ([]*commitlog.Commit, error) {
 	state, err := t.replica.AtLeast(ctx, version+1)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	horizon, err := t.log.Books(ctx, state).Horizon()
+	horizon, err := t.log.Catalog(ctx, state).Horizon()
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (t *core) commitsAfter(ctx context.Context, version uint64) ([]*chain.Commi
 	return t.log.Between(ctx, state, version, min(state.Number, version+watchStride))
 }
 
-func eventsOf(c *chain.Commit, watched string) (events []*api.Event) {
+func eventsOf(c *commitlog.Commit, watched string) (events []*api.Event) {
 	for i := range c.Changes {
 		change := &c.Changes[i]
 		// Whatever but an update happens to an ancestor changes what the path leads to.

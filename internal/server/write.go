@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/chain"
-	"github.com/coppicefs/coppice/internal/commit"
-	"github.com/coppicefs/coppice/internal/retry"
-	"github.com/coppicefs/coppice/internal/wire"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 func (c *call) write(w *api.Write, size int) {
@@ -25,12 +25,12 @@ func (c *call) write(w *api.Write, size int) {
 	}
 	c.spared = spared
 	req := &commit.Request{Write: w, Who: se.pass.Name(), Rights: se.pass.ForCommitter(w)}
-	if !slices.ContainsFunc(w.GetOps(), needsGraft) {
+	if !slices.ContainsFunc(w.GetOps(), needsExternal) {
 		se.tree.submit(req, c.answer)
 		return
 	}
 	go func() {
-		if err := se.tree.prepareGrafts(se.ctx, req); err != nil {
+		if err := se.tree.prepareExternals(se.ctx, req); err != nil {
 			c.answer(&api.Outcome{Error: err})
 			return
 		}
@@ -73,12 +73,12 @@ func (t *core) commit(ctx context.Context, who string, amendment *commit.Amendme
 // insist is commit, with all that req adds to the write.
 func (t *core) insist(ctx context.Context, req *commit.Request, ops ...*api.Op) (uint64, error) {
 	w := &api.Write{
-		Client:   wire.AppendFixed(wire.AppendFixed(nil, chain.Nonce()), chain.Nonce()),
+		Client:   codec.AppendFixed(codec.AppendFixed(nil, commitlog.Nonce()), commitlog.Nonce()),
 		Sequence: 1, Awaited: 1, Since: t.replica.Current().Number, Ops: ops,
 	}
 	for {
 		answer := make(chan *api.Outcome, 1)
-		t.submit(&commit.Request{Write: w, Who: req.GetWho(), Amendment: req.GetAmendment(), Grafts: req.GetGrafts()}, func(o *api.Outcome) { answer <- o })
+		t.submit(&commit.Request{Write: w, Who: req.GetWho(), Amendment: req.GetAmendment(), Externals: req.GetExternals()}, func(o *api.Outcome) { answer <- o })
 		select {
 		case outcome := <-answer:
 			switch err := outcome.GetError(); {

@@ -18,7 +18,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/heap"
+	"github.com/coppicefs/coppice/internal/base/memlimit"
 	"github.com/coppicefs/coppice/internal/lab/cluster"
 	"github.com/coppicefs/coppice/internal/lab/workload"
 )
@@ -153,8 +153,8 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 	if err := f.validate(nil); err != nil {
 		return err
 	}
-	if f.Rate >= reserveRate && heap.Machine() >= reserveMachine && f.cluster.Servers <= 3 {
-		heap.Reserve(min(int64(f.Rate)*loadHeap, heap.Machine()/5))
+	if f.Rate >= reserveRate && memlimit.Machine() >= reserveMachine && f.cluster.Servers <= 3 {
+		memlimit.Reserve(min(int64(f.Rate)*loadHeap, memlimit.Machine()/5))
 		shareCores()
 		f.cluster.ServerFlags = append([]string{"--reserve"}, f.cluster.ServerFlags...)
 	} else if os.Getenv("GOGC") == "" {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // Fault is what is done to the committer, or to another server.

@@ -11,11 +11,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/load"
 	"github.com/coppicefs/coppice/internal/lab/workload"
-	"github.com/coppicefs/coppice/internal/objstore"
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 const maxProfile = 10 * time.Second

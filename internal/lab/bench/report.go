@@ -6,7 +6,7 @@ import (
 
 	"github.com/coppicefs/coppice/internal/lab/load"
 	"github.com/coppicefs/coppice/internal/lab/workload"
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // minChanged is the share of writes that have to change the tree.

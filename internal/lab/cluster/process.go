@@ -16,7 +16,7 @@ import (
 // stopWithin is how long a process has between SIGTERM and SIGKILL.
 const stopWithin = 10 * time.Second
 
-// Process is a server or the store, through all of its lives. Its fields may be changed only while it is down.
+// Process is a server or the store, through all of its incarnations. Its fields may be changed only while it is down.
 type Process struct {
 	Role     string // "server" or "store"
 	Name     string
@@ -30,13 +30,13 @@ type Process struct {
 	Argv     []string
 	Env      []string // beside the caller's own
 
-	mu     sync.Mutex
-	life   *life
-	paused bool
+	mu          sync.Mutex
+	incarnation *incarnation
+	paused      bool
 }
 
-// life is one run of a Process.
-type life struct {
+// incarnation is one run of a Process.
+type incarnation struct {
 	process *os.Process
 	exited  chan struct{}
 	state   *os.ProcessState // once it has exited
@@ -54,7 +54,7 @@ func environment() []string {
 func (p *Process) Start() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.life.alive() {
+	if p.incarnation.alive() {
 		return fmt.Errorf("%s is running already", p.Name)
 	}
 	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
@@ -64,74 +64,74 @@ func (p *Process) Start() error {
 	defer log.Close()
 	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.Env, cmd.SysProcAttr = log, log, append(environment(), p.Env...), childAttributes()
-	l, started := &life{exited: make(chan struct{})}, make(chan error)
-	go l.run(cmd, started)
+	inc, started := &incarnation{exited: make(chan struct{})}, make(chan error)
+	go inc.run(cmd, started)
 	if err := <-started; err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
-	p.life, p.paused = l, false
+	p.incarnation, p.paused = inc, false
 	return nil
 }
 
-func (l *life) run(cmd *exec.Cmd, started chan<- error) {
+func (inc *incarnation) run(cmd *exec.Cmd, started chan<- error) {
 	// The kernel kills a child when the thread that started it ends, so keep that thread.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	err := cmd.Start()
-	l.process = cmd.Process
+	inc.process = cmd.Process
 	if started <- err; err == nil {
 		_ = cmd.Wait() // the state says how it ended
-		l.state = cmd.ProcessState
-		close(l.exited)
+		inc.state = cmd.ProcessState
+		close(inc.exited)
 	}
 }
 
-func (l *life) alive() bool {
-	if l == nil {
+func (inc *incarnation) alive() bool {
+	if inc == nil {
 		return false
 	}
 	select {
-	case <-l.exited:
+	case <-inc.exited:
 		return false
 	default:
 		return true
 	}
 }
 
-func (p *Process) current() *life {
+func (p *Process) current() *incarnation {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.life
+	return p.incarnation
 }
 
-// signal does nothing to a process that is down, and returns the life that it went to.
-func (p *Process) signal(sig syscall.Signal) *life {
+// signal does nothing to a process that is down, and returns the incarnation that it went to.
+func (p *Process) signal(sig syscall.Signal) *incarnation {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.life.alive() {
+	if !p.incarnation.alive() {
 		return nil
 	}
-	_ = p.life.process.Signal(sig) // fails only if it has just ended
+	_ = p.incarnation.process.Signal(sig) // fails only if it has just ended
 	p.paused = sig == syscall.SIGSTOP
-	return p.life
+	return p.incarnation
 }
 
 // Kill ends the process with SIGKILL, and waits until it has gone.
 func (p *Process) Kill() {
-	if l := p.signal(syscall.SIGKILL); l != nil {
-		<-l.exited
+	if inc := p.signal(syscall.SIGKILL); inc != nil {
+		<-inc.exited
 	}
 }
 
 // Stop ends the process with SIGTERM, or kills it if that takes too long.
 func (p *Process) Stop() {
-	l := p.signal(syscall.SIGTERM)
-	if l == nil {
+	inc := p.signal(syscall.SIGTERM)
+	if inc == nil {
 		return
 	}
 	p.Resume()
 	select {
-	case <-l.exited:
+	case <-inc.exited:
 	case <-time.After(stopWithin):
 		p.Kill()
 	}
@@ -155,19 +155,19 @@ func (p *Process) Wipe() error {
 func (p *Process) Running() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.life.alive() && !p.paused
+	return p.incarnation.alive() && !p.paused
 }
 
-// PID is that of the latest life. It, and all below, need the process to have been started.
+// PID is that of the latest incarnation. It, and all below, need the process to have been started.
 func (p *Process) PID() int { return p.current().process.Pid }
 
-// Exited is closed when the latest life has ended.
+// Exited is closed when the latest incarnation has ended.
 func (p *Process) Exited() <-chan struct{} { return p.current().exited }
 
-// State says how the latest life ended, and is nil while it lasts.
+// State says how the latest incarnation ended, and is nil while it lasts.
 func (p *Process) State() *os.ProcessState {
-	if l := p.current(); !l.alive() {
-		return l.state
+	if inc := p.current(); !inc.alive() {
+		return inc.state
 	}
 	return nil
 }

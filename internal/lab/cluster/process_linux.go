@@ -14,7 +14,7 @@ func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// CPU is the processor time of the latest life so far, or 0 if that is not known.
+// CPU is the processor time of the latest incarnation so far, or 0 if that is not known.
 func (p *Process) CPU() time.Duration {
 	const tick = 10 * time.Millisecond // fixed in the kernel's interface
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.PID()))

@@ -10,5 +10,5 @@ import (
 // childAttributes leave a child in its parent's group: nothing else here would end it along with the parent.
 func childAttributes() *syscall.SysProcAttr { return nil }
 
-// CPU is the processor time of the latest life so far, or 0 if that is not known.
+// CPU is the processor time of the latest incarnation so far, or 0 if that is not known.
 func (p *Process) CPU() time.Duration { return 0 }

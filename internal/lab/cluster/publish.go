@@ -9,7 +9,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/access"
+	"github.com/coppicefs/coppice/internal/engine/access"
 )
 
 const (

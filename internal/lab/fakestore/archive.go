@@ -8,7 +8,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 const (

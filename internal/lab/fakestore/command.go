@@ -75,7 +75,7 @@ func (f *commandFlags) run(cmd *cobra.Command) (err error) {
 	if f.Credentials, err = parseCredentials(f.credentials); err != nil {
 		return err
 	}
-	// Listen first: a second store started by mistake must fail before it tidies the directory.
+	// Listen first: a second store started by mistake must fail before it cleans up the directory.
 	listener, err := net.Listen("tcp", f.listen)
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 var (
@@ -101,7 +101,7 @@ func (d *dice) roll(accessKey string, verb objstore.Verb, keys ...string) fate {
 		d.fail(&f, FaultCutOff, errCut)
 	case d.faults.Outage:
 		d.fail(&f, FaultOutage, errInternal)
-	case !d.admit(write, keys):
+	case !d.withinRate(write, keys):
 		d.counts[FaultThrottled]++
 		f.err = objstore.ErrThrottled
 	case d.rand.Float64() < d.faults.ErrorRate:
@@ -155,8 +155,8 @@ func (d *dice) drawError(f *fate, write bool) {
 	}
 }
 
-// admit charges each key to its prefix, which may save up one second's worth.
-func (d *dice) admit(write bool, keys []string) bool {
+// withinRate charges each key to its prefix, which may save up one second's worth.
+func (d *dice) withinRate(write bool, keys []string) bool {
 	limit := d.faults.ReadsPerSecond
 	if write {
 		limit = d.faults.WritesPerSecond

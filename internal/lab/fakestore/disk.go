@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 const (

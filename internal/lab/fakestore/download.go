@@ -5,7 +5,7 @@ import (
 	"io"
 	"sync"
 
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // downloadChunk is how many bytes are sent at a time.

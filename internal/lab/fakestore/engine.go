@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // A medium keeps the bodies of objects: in memory, or on disk.

@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // These tests watch the store from outside, on a simulated clock, and compare
@@ -208,8 +208,8 @@ func TestErrorsAndWritesThatLandAnyway(t *testing.T) {
 func TestThrottling(t *testing.T) {
 	h := Hostile()
 	simulate(t, Faults{WritesPerSecond: h.WritesPerSecond, ReadsPerSecond: h.ReadsPerSecond}, func(t *testing.T, s *InProcess) {
-		// admitted offers 10,000 requests a second, and counts those served in the last of four.
-		admitted := func(request func(key string) error) (served float64) {
+		// servedRate offers 10,000 requests a second, and counts those served in the last of four.
+		servedRate := func(request func(key string) error) (served float64) {
 			for range 4 {
 				served = 10_000 * share(10_000, func(key string) bool {
 					time.Sleep(100 * time.Microsecond)
@@ -218,9 +218,9 @@ func TestThrottling(t *testing.T) {
 			}
 			return served
 		}
-		near(t, "writes a second, one prefix", admitted(func(key string) error { return s.Put(t.Context(), key, nil) }), 3500, 2)
-		near(t, "writes a second, many prefixes", admitted(func(key string) error { return s.Put(t.Context(), key+"/x", nil) }), 10_000, 0)
-		near(t, "reads a second, one prefix", admitted(func(key string) error {
+		near(t, "writes a second, one prefix", servedRate(func(key string) error { return s.Put(t.Context(), key, nil) }), 3500, 2)
+		near(t, "writes a second, many prefixes", servedRate(func(key string) error { return s.Put(t.Context(), key+"/x", nil) }), 10_000, 0)
+		near(t, "reads a second, one prefix", servedRate(func(key string) error {
 			_, err := s.Head(t.Context(), key)
 			return err
 		}), 5500, 2)

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // InProcess is the fake store as an objstore.Store in memory. It keeps no

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"strings"
 
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // maxPage is the most rows in a page of a listing, and keys in a delete.

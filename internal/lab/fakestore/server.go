@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // Config describes a Server.

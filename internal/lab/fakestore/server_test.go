@@ -21,7 +21,7 @@ import (
 
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 var whole objstore.Range

@@ -103,7 +103,7 @@ func TestCheck(t *testing.T) {
 		{"a delete skips the trash", story(write(3, ok, put("/f")), write(4, ok, removeAll("/a", 2)), &Record{Verb: ListTrash}), TrashRule, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			violations := c.history.Check(Terms{History: 4 * time.Second, Trash: time.Hour})
+			violations := c.history.Check(Conditions{History: 4 * time.Second, Trash: time.Hour})
 			if got := append(violations, Violation{})[0]; got.Rule != c.broken {
 				t.Errorf("want a violation of %q:\n%s", c.broken, c.history.Text(violations))
 			}
@@ -148,7 +148,7 @@ func TestAHintThatIsTooLateDoesNotExhaustTheSearch(t *testing.T) {
 	b := Entry{Name: "b", Kind: api.Kind_DIRECTORY, Mode: 0o700, Files: 1, Changed: 206, Attached: 2}
 	records = append(records, listing, unknown(chmod).by(1), write(204, ok, mkdir("/a")).by(1), write(206, ok, put("/b/f")).by(1),
 		&Record{Verb: Stat, Path: "/b", Version: 206, Entries: []Entry{b}})
-	if violations := story(records...).Check(Terms{}); len(violations) > 0 {
+	if violations := story(records...).Check(Conditions{}); len(violations) > 0 {
 		t.Error(violations)
 	}
 }
@@ -165,7 +165,7 @@ func TestDoubtsThatStayOpenForLongDoNotExhaustTheSearch(t *testing.T) {
 	for version := range uint64(100) {
 		records = append(records, stat(3+version, "/b/f", 0))
 	}
-	if violations := story(append(records, listing)...).Check(Terms{}); len(violations) > 0 {
+	if violations := story(append(records, listing)...).Check(Conditions{}); len(violations) > 0 {
 		t.Error(violations)
 	}
 }

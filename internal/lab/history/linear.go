@@ -55,7 +55,7 @@ func operations(records []*Record) (operations []porcupine.Operation) {
 	return operations
 }
 
-// following takes away every choice that an order settles. An operation keeps one instant of its
+// following takes away every choice that an order decides. An operation keeps one instant of its
 // own time, and a doubt one of its two outcomes. So whatever explains these explains the
 // originals too, however wrong the order is.
 func following(order []*Record, operations []porcupine.Operation) (narrowed []porcupine.Operation) {

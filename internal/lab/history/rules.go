@@ -12,7 +12,7 @@ import (
 
 // rules judges the answers that need no model.
 type rules struct {
-	Terms
+	Conditions
 	records []*Record
 	holds   []hold
 }
@@ -27,8 +27,8 @@ type hold struct {
 
 func (h hold) covers(r *Record) bool { return h.from < r.Call && r.Return < h.until }
 
-func newRules(records []*Record, terms Terms) *rules {
-	rules := &rules{Terms: terms, records: records}
+func newRules(records []*Record, conditions Conditions) *rules {
+	rules := &rules{Conditions: conditions, records: records}
 	for _, r := range records {
 		for _, op := range r.Ops {
 			name, pin := op.GetNameVersion(), op.GetTakeLease()

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 const (
@@ -19,8 +19,8 @@ const (
 	Limit = 250 * time.Millisecond
 	// Never is the latency charged to an operation that got no answer.
 	Never = time.Minute
-	// patience is how long answers are awaited once the run has ended.
-	patience = 20 * time.Second
+	// timeout is how long answers are awaited once the run has ended.
+	timeout = 20 * time.Second
 )
 
 // Kind is what an operation does.
@@ -71,7 +71,7 @@ func (s Schedule) End() time.Time { return s.From().Add(s.Duration) }
 // Run drives the workers through the schedule, and calls each once a second.
 // Workers 2n and 2n+1 are due at the same instants, so that they can be made to race.
 func Run(ctx context.Context, s Schedule, workers []Worker, each func(Second)) Result {
-	ctx, cancel := context.WithDeadline(ctx, s.End().Add(patience))
+	ctx, cancel := context.WithDeadline(ctx, s.End().Add(timeout))
 	defer cancel()
 	m := newMeter(s)
 	period := time.Duration(float64(len(workers)) / s.Rate * float64(time.Second))
@@ -117,7 +117,7 @@ func drive(ctx context.Context, w Worker, m *meter, s *shard, due, period time.D
 
 // EverySecond calls f once a second until end, and at once whenever it is behind.
 func EverySecond(ctx context.Context, start, end time.Time, f func(context.Context)) {
-	ctx, cancel := context.WithDeadline(ctx, end.Add(patience))
+	ctx, cancel := context.WithDeadline(ctx, end.Add(timeout))
 	defer cancel()
 	for due := start; due.Before(end) && time.Now().Before(end); due = due.Add(time.Second) {
 		if !retry.Sleep(ctx, time.Until(due)) {

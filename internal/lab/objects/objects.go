@@ -60,7 +60,7 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 	})
 	var tracks sync.WaitGroup
 	for name, play := range map[string]func(*race, context.Context) error{
-		"ledger": (*race).ledger, "listing": (*race).listing, "purge": (*race).purge, "upload": (*race).upload,
+		"appends": (*race).appends, "listing": (*race).listing, "purge": (*race).purge, "upload": (*race).upload,
 	} {
 		tracks.Go(func() {
 			for n := 0; ctx.Err() == nil; n++ {

@@ -39,13 +39,13 @@ func (r *race) read(ctx context.Context, name string) (body []byte, etag *string
 	return body, etag, err
 }
 
-// ledger has writers append lines to one object, each with If-Match. A line
+// appends has writers append lines to one object, each with If-Match. A line
 // that was acknowledged is in every later read, and one that was refused in none.
-func (r *race) ledger(ctx context.Context) error {
-	if _, err := r.Client.Put(ctx, r.path("ledger"), nil, client.PutOptions{Parents: true}); err != nil {
+func (r *race) appends(ctx context.Context) error {
+	if _, err := r.Client.Put(ctx, r.path("log"), nil, client.PutOptions{Parents: true}); err != nil {
 		return orUndecided(err)
 	}
-	var l ledger
+	var l appendLog
 	var writers errgroup.Group
 	for writer := range 3 {
 		writers.Go(func() (err error) {
@@ -59,7 +59,7 @@ func (r *race) ledger(ctx context.Context) error {
 		return err
 	}
 	return insist(ctx, func() error {
-		body, _, err := r.Client.ReadFile(ctx, r.path("ledger"))
+		body, _, err := r.Client.ReadFile(ctx, r.path("log"))
 		if err != nil {
 			return err
 		}
@@ -67,14 +67,14 @@ func (r *race) ledger(ctx context.Context) error {
 	})
 }
 
-type ledger struct {
+type appendLog struct {
 	mu sync.Mutex
 	outcomes
 }
 
 type outcomes struct{ saved, refused []string }
 
-func (l *ledger) known() outcomes {
+func (l *appendLog) known() outcomes {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.outcomes
@@ -83,18 +83,18 @@ func (l *ledger) known() outcomes {
 func (o outcomes) check(body []byte) error {
 	has := func(line string) bool { return bytes.Contains(body, []byte(line)) }
 	if slices.ContainsFunc(o.refused, has) || slices.ContainsFunc(o.saved, func(line string) bool { return !has(line) }) {
-		return fmt.Errorf("%q were saved and %q refused, but the ledger is %q", o.saved, o.refused, body)
+		return fmt.Errorf("%q were saved and %q refused, but the log is %q", o.saved, o.refused, body)
 	}
 	return nil
 }
 
-func (r *race) appendLine(ctx context.Context, l *ledger, line string) error {
+func (r *race) appendLine(ctx context.Context, l *appendLog, line string) error {
 	known := l.known()
-	body, etag, err := r.read(ctx, "ledger")
+	body, etag, err := r.read(ctx, "log")
 	if err = errors.Join(err, known.check(body)); err != nil {
 		return err
 	}
-	in := &s3.PutObjectInput{Bucket: r.bucket, Key: r.key("ledger"), Body: bytes.NewReader(append(body, line...)), IfMatch: etag}
+	in := &s3.PutObjectInput{Bucket: r.bucket, Key: r.key("log"), Body: bytes.NewReader(append(body, line...)), IfMatch: etag}
 	_, err = r.s3.PutObject(ctx, in, r.anywhere)
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -19,7 +19,7 @@ const (
 	// The system hands out ports from 32768 by default, but from 16384 on some machines.
 	first, last = 10_000, 16_000
 	tries       = 100
-	patience    = 10 * time.Second
+	timeout     = 10 * time.Second
 )
 
 // Set is the ports that one cluster has reserved. Each number is held under UDP,
@@ -65,7 +65,7 @@ func (s *Set) Reserve(address string) error {
 // Listens reports whether anything listens at an address. To find that out by
 // listening would take the port, for a moment, from whoever is about to use it.
 func Listens(address string) bool {
-	conn, err := net.DialTimeout("tcp", address, patience)
+	conn, err := net.DialTimeout("tcp", address, timeout)
 	return err == nil && conn.Close() == nil
 }
 
@@ -82,7 +82,7 @@ func (s *Set) Release() {
 func Listen(address string) (net.Listener, error) {
 	for start := time.Now(); ; time.Sleep(time.Millisecond) {
 		l, err := net.Listen("tcp", address)
-		if !errors.Is(err, syscall.EADDRINUSE) || time.Since(start) > patience {
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Since(start) > timeout {
 			return l, err
 		}
 	}

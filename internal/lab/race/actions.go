@@ -150,15 +150,15 @@ func (c *racer) upload(ctx context.Context) {
 	if lease == nil {
 		return
 	}
-	op, upload := c.replace(), &api.Upload{Ticket: lease}
+	op, upload := c.replace(), &api.Upload{WriteLease: lease}
 	op.GetPut().Content = &api.Put_Upload{Upload: upload}
-	brief, cancel := context.WithTimeout(ctx, readPatience)
+	brief, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	ticket, err := c.SDK.ResumeTicket(fmt.Sprintf("%d-%016x", lease.GetVersion(), lease.GetNonce()), time.Hour)
+	writeLease, err := c.SDK.ResumeWriteLease(fmt.Sprintf("%d-%016x", lease.GetVersion(), lease.GetNonce()), time.Hour)
 	for data := range slices.Chunk(history.Body(op.GetPut().GetMetadata().GetMtimeNs(), 5000+c.IntN(3000)), 4096) {
 		if err == nil {
 			var chunk *api.Chunk
-			chunk, err = ticket.UploadChunk(brief, data)
+			chunk, err = writeLease.UploadChunk(brief, data)
 			upload.Chunks = append(upload.Chunks, chunk)
 		}
 	}
@@ -172,7 +172,7 @@ func (c *racer) upload(ctx context.Context) {
 // salvage restores or empties an item of the trash. The checker knows an item
 // by its path and version, so it must be the only such.
 func (c *racer) salvage(ctx context.Context) {
-	brief, cancel := context.WithTimeout(ctx, readPatience)
+	brief, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	r := c.Trash(brief)
 	if r.Code != api.Code_OK || len(r.Trash) == 0 {
@@ -209,7 +209,7 @@ func (c *racer) publish(ctx context.Context) {
 
 // look makes a read: linearizable, lagging, or of a version gone by.
 func (c *racer) look(ctx context.Context, read func(context.Context, history.At) *history.Record) *history.Record {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	var at history.At
 	switch draw := c.IntN(10); {

@@ -44,9 +44,9 @@ type Config struct {
 	// Length is the actions of a round, for each of its clients; by default 60.
 	Length int
 	// Hold is the longest that a reader keeps a version; by default 20 s.
-	Hold    time.Duration
-	Uploads bool // the clients can reach the store
-	Terms   history.Terms
+	Hold       time.Duration
+	Uploads    bool // the clients can reach the store
+	Conditions history.Conditions
 	// Report is told of each history that breaks a rule, perhaps of several at once.
 	Report func(*history.History, []history.Violation)
 }

@@ -12,12 +12,12 @@ import (
 )
 
 func TestAHealthyClusterBreaksNoRule(t *testing.T) {
-	cluster := servertest.Start(t, 3, func(_ int, cfg *server.NodeConfig) { cfg.Commit.FoldEvery = 200 * time.Millisecond })
+	cluster := servertest.Start(t, 3, func(_ int, cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery = 200 * time.Millisecond })
 	load := race.New(race.Config{
 		Connections: []*client.Client{cluster.Client(0), cluster.Client(1), cluster.Client(2)},
 		Seed:        1, Tracks: 8, Rate: 400, Hold: time.Second, Uploads: true,
-		Terms:  history.Terms{History: time.Hour, Trash: time.Hour},
-		Report: func(_ *history.History, violations []history.Violation) { t.Error(violations) },
+		Conditions: history.Conditions{History: time.Hour, Trash: time.Hour},
+		Report:     func(_ *history.History, violations []history.Violation) { t.Error(violations) },
 	})
 	stop := make(chan struct{})
 	go func() {

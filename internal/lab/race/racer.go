@@ -11,8 +11,8 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/history"
 )
 
-// readPatience is how long a racer waits for a read. For most writes it waits as long as it takes.
-const readPatience = 3 * time.Second
+// readTimeout is how long a racer waits for a read. For most writes it waits as long as it takes.
+const readTimeout = 3 * time.Second
 
 // racer is one client of a round.
 type racer struct {

@@ -128,7 +128,7 @@ func (r *round) close(ctx context.Context) {
 		r.report(r.history, []history.Violation{{Rule: history.ProgressRule, Detail: "the round could not finish"}})
 		return
 	}
-	violations := r.history.Check(r.cfg.Terms)
+	violations := r.history.Check(r.cfg.Conditions)
 	if r.gap == 0 {
 		more, checked := r.history.CheckLinearizable()
 		if violations = append(violations, more...); checked {

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/register"
-	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // clientHost is the address of all clients.
@@ -32,7 +32,7 @@ func (w *world) connect(ctx context.Context, servers ...string) (*client.Client,
 func (w *world) connectAll(ctx context.Context) (connections []*client.Client, err error) {
 	all := w.addresses()
 	for i, m := range w.machines {
-		for !m.running().ready(ctx) && ctx.Err() == nil { // or all would settle on the first that is
+		for !m.running().ready(ctx) && ctx.Err() == nil { // or all would stay with the first that is
 			retry.Sleep(ctx, 20*ms)
 		}
 		c, err := w.connect(ctx, slices.Concat(all[i:], all[:i])...)

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/register"
-	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // spoiling keeps to what the register promises to survive: one empty or old disk at a time.

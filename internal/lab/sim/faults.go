@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/retry"
 )
 
 func (w *world) pause(ctx context.Context, _ dice, _ *machine)    { <-ctx.Done() }

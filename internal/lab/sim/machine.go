@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/commit"
-	"github.com/coppicefs/coppice/internal/gc"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/register/registertest"
 	"github.com/coppicefs/coppice/internal/server"
@@ -97,8 +97,8 @@ func (p *process) config() server.Config {
 		History: w.history, Trash: w.trash, CacheBytes: w.cacheBytes, FreshBytes: w.cacheBytes / 2, Commit: w.commit,
 	}
 	cfg.Commit.Rival, cfg.Commit.Now, cfg.Collect.Now = p.index == w.rival, p.now, p.now
-	cfg.Commit.Reach = func(_ context.Context, point commit.Point) { w.traps.spring(p, string(point)) }
-	cfg.Collect.Reach = func(_ context.Context, point gc.Point) { w.traps.spring(p, string(point)) }
+	cfg.Commit.AtPoint = func(_ context.Context, point commit.Point) { w.traps.spring(p, string(point)) }
+	cfg.Collect.AtPoint = func(_ context.Context, point gc.Point) { w.traps.spring(p, string(point)) }
 	return cfg
 }
 

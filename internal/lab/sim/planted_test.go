@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/coppicefs/coppice/internal/planted"
+	"github.com/coppicefs/coppice/internal/base/planted"
 )
 
 // With -v it tells how rare a catch is, from the first -failures of them.

@@ -23,7 +23,7 @@ type Tally map[string]uint64
 
 // serverCounters are those of a server's counters that a Tally adds up.
 var serverCounters = []string{
-	"terms", "commits", "folds", "writes_rechecked", "writes_parked", "block_reads", "peer_reads",
+	"epochs", "commits", "checkpoints", "writes_rechecked", "writes_parked", "block_reads", "peer_reads",
 	"collections", "collections_failed", "gc_copied_bytes", "gc_deleted_objects",
 }
 
@@ -115,9 +115,9 @@ func (w *world) takeStock(load *race.Load) {
 	maps.Copy(w.tally, Tally{
 		"operations": load.Operations.Load(), "writes acknowledged": load.Acknowledged.Load(), "writes unknown": load.Unknown.Load(),
 		"rounds": load.Rounds.Load(), "rounds linearized": load.Linearizable.Load(),
-		"failovers": max(w.tally["terms"], 1) - 1,
+		"failovers": max(w.tally["epochs"], 1) - 1,
 	})
-	w.tally["failover, fold and collection"] = min(1, w.tally["failovers"], w.tally["folds"], w.tally["collections"])
+	w.tally["failover, checkpoint and collection"] = min(1, w.tally["failovers"], w.tally["checkpoints"], w.tally["collections"])
 }
 
 // conclude tells t all that there is to know of a failure.

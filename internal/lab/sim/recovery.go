@@ -11,10 +11,10 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/race"
 	"github.com/coppicefs/coppice/internal/register"
-	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // callRoll demands that every machine is back at work. The load alone would not
@@ -119,9 +119,9 @@ func (m *machine) check(ctx context.Context) (leaks []string, err error) {
 	return leaks, ended(err)
 }
 
-// tidyUp demands that collections find all that the faults left lying about.
+// collectGarbage demands that collections find all that the faults left lying about.
 // Newer garbage does not count: two committers never stop making it.
-func (w *world) tidyUp(ctx context.Context) error {
+func (w *world) collectGarbage(ctx context.Context) error {
 	left, err := w.witness().check(ctx)
 	for err == nil && len(left) > 0 {
 		if err = w.collectAll(ctx); err != nil {

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // A fault is a way to choose a machine, and something to do to it.

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/commit"
+	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/history"
 	"github.com/coppicefs/coppice/internal/lab/race"
@@ -31,7 +31,7 @@ type settings struct {
 	lull     time.Duration // for which the load goes on after them
 
 	lastCollection bool // a full one comes before the audit
-	tidy           bool // collections after the audit must leave no garbage
+	checkGarbage   bool // collections after the audit must leave no garbage
 }
 
 func drawSettings(seed uint64) *settings {
@@ -40,11 +40,11 @@ func drawSettings(seed uint64) *settings {
 		seed: seed, members: pick(d, 3, 3, 3, 5), followers: pick(d, 0, 0, 0, 1), rival: -1,
 		tick: pick(d, 20*ms, 40*ms, 40*ms, 60*ms),
 		commit: commit.Options{
-			Cadence:       pick(d, 15*ms, 40*ms, 80*ms),
-			FoldEvery:     pick(d, 30*ms, 150*ms, 400*ms, 400*ms, 1000*ms),
-			MaxBatch:      pick(d, 0, 0, 0, 2),
-			Memory:        pick(d, 0, 0, 0, 2000*ms),
-			StorePatience: pick(d, 0, 1500*ms),
+			Cadence:         pick(d, 15*ms, 40*ms, 80*ms),
+			CheckpointEvery: pick(d, 30*ms, 150*ms, 400*ms, 400*ms, 1000*ms),
+			MaxBatch:        pick(d, 0, 0, 0, 2),
+			Memory:          pick(d, 0, 0, 0, 2000*ms),
+			StoreTimeout:    pick(d, 0, 1500*ms),
 		},
 		history: pick(d, 100*ms, 500*ms, 1200*ms), trash: pick(d, 300*ms, 1000*ms),
 		cacheBytes:  pick[int64](d, 2<<10, 32<<10, 8<<20, 8<<20),
@@ -54,23 +54,23 @@ func drawSettings(seed uint64) *settings {
 	if d.chance(6) {
 		s.rival = d.IntN(s.members + s.followers)
 	}
-	if d.chance(25) { // long enough for a collector's ticket to expire, and for the hostile store's windows to close
+	if d.chance(25) { // long enough for a collector's write lease to expire, and for the hostile store's windows to close
 		s.duration = d.between(15*time.Second, 30*time.Second)
 	}
 	s.load = race.Config{
 		Seed: seed, Tracks: pick(d, 1, 2), Think: pick(d, 300*ms, 600*ms), Rate: pick(d, 0, 0, 0, 10),
 		Length: pick(d, 8, 20, 50), Hold: s.duration, Uploads: true,
-		Terms: history.Terms{History: s.history, Trash: s.trash},
+		Conditions: history.Conditions{History: s.history, Trash: s.trash},
 	}
 	if d.chance(25) { // enough for directories of several nodes, and packs worth compacting
 		s.load.Rate, s.load.Length = int(600*time.Second/s.duration), 100
 	}
 	s.lastCollection = d.chance(2)
 	s.blows = drawBlows(d, s.duration)
-	s.tidy = d.chance(8)
+	s.checkGarbage = d.chance(8)
 	for _, b := range s.blows {
 		if b.name == clockJump { // history may then end early, or stand still for as long as the jump
-			s.load.Terms, s.tidy = history.Terms{}, false
+			s.load.Conditions, s.checkGarbage = history.Conditions{}, false
 		}
 	}
 	return s
@@ -91,14 +91,14 @@ func drawStore(d dice) fakestore.Faults {
 	return f
 }
 
-// patience is how long the cluster has for each step that no fault hinders.
+// timeout is how long the cluster has for each step that no fault hinders.
 // A step may have to wait for several fresh objects in a row.
-func (s *settings) patience() time.Duration { return 10*time.Second + 5*s.storeFaults.Hidden }
+func (s *settings) timeout() time.Duration { return 10*time.Second + 5*s.storeFaults.Hidden }
 
 func (s *settings) String() string {
 	c, f := s.commit, s.storeFaults
-	return fmt.Sprintf("members %d, followers %d, rival %d, tick %v, cadence %v, fold %v, batch %d, memory %v, store patience %v, "+
+	return fmt.Sprintf("members %d, followers %d, rival %d, tick %v, cadence %v, checkpoint %v, batch %d, memory %v, store timeout %v, "+
 		"history %v, trash %v, cache %d, put %v, hidden %v, stale %v, list lag %v, errors %v",
-		s.members, s.followers, s.rival, s.tick, c.Cadence, c.FoldEvery, c.MaxBatch, c.Memory, c.StorePatience,
+		s.members, s.followers, s.rival, s.tick, c.Cadence, c.CheckpointEvery, c.MaxBatch, c.Memory, c.StoreTimeout,
 		s.history, s.trash, s.cacheBytes, f.PutTime.P50, f.Hidden, f.Stale, f.ListLag, f.ErrorRate)
 }

@@ -99,8 +99,8 @@ func (w *world) run(ctx context.Context) {
 	if ok && w.lastCollection {
 		ok = w.step(ctx, "last collection", w.collectAll)
 	}
-	if ok && w.audit(ctx, load) && w.tidy {
-		w.step(ctx, "tidying", w.tidyUp)
+	if ok && w.audit(ctx, load) && w.checkGarbage {
+		w.step(ctx, "collecting garbage", w.collectGarbage)
 	}
 }
 
@@ -125,15 +125,15 @@ func (w *world) storm(ctx context.Context, load *race.Load) bool {
 
 // step reports whether a part of the schedule succeeded in time.
 func (w *world) step(ctx context.Context, name string, do func(context.Context) error) bool {
-	ctx, cancel := context.WithTimeout(ctx, w.patience())
+	ctx, cancel := context.WithTimeout(ctx, w.timeout())
 	defer cancel()
 	w.logger.Info(name + " begins")
 	began := time.Now()
-	stuck := time.AfterFunc(w.patience()-time.Millisecond, w.photograph)
+	stuck := time.AfterFunc(w.timeout()-time.Millisecond, w.photograph)
 	err := do(ctx)
 	stuck.Stop()
 	if err != nil {
-		w.fail(fmt.Sprintf("%s: %s did not end in %v: %v", history.ProgressRule, name, w.patience(), err))
+		w.fail(fmt.Sprintf("%s: %s did not end in %v: %v", history.ProgressRule, name, w.timeout(), err))
 	}
 	w.count("ms of "+name, uint64(time.Since(began).Milliseconds()))
 	return err == nil

@@ -21,8 +21,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/lab/sim"
-	"github.com/coppicefs/coppice/internal/namespace"
 )
 
 var (
@@ -59,12 +59,12 @@ func TestSchedules(t *testing.T) {
 	c := &campaign{limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, *fanout, output) }}
 	c.run(t, cmp.Or(*schedules, defaultSchedules))
 	t.Log(c.summary())
-	if whole := c.reached["failover, fold and collection"]; c.passed >= 100 && whole < c.passed/2 {
-		t.Errorf("only %d of %d schedules saw a failover, a fold and a collection", whole, c.passed)
+	if whole := c.reached["failover, checkpoint and collection"]; c.passed >= 100 && whole < c.passed/2 {
+		t.Errorf("only %d of %d schedules saw a failover, a checkpoint and a collection", whole, c.passed)
 	}
 }
 
-// No directory of a schedule is large enough to be piled, or divided by range, unless nodes are tiny.
+// No directory of a schedule is large enough to get an insert buffer, or be divided by range, unless nodes are tiny.
 func TestSmallNodes(t *testing.T) {
 	const fanout = 4
 	c := &campaign{fanout: fanout, limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, fanout, output) }}

@@ -8,7 +8,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // writeOnce fails the schedule if a key is ever given a second content.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"github.com/coppicefs/coppice/internal/commit"
-	"github.com/coppicefs/coppice/internal/gc"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/maintenance/gc"
 )
 
 // traps stop whichever process is the next to reach a named point.

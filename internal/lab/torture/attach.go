@@ -24,8 +24,8 @@ const (
 
 // attachment is what a run is told of a cluster that it did not start.
 type attachment struct {
-	terms   history.Terms
-	auditor string
+	conditions history.Conditions
+	auditor    string
 }
 
 func attachCommand() *cobra.Command {
@@ -51,8 +51,8 @@ tree that you can throw away, and a new seed for each run on it.`,
 	}
 	c.define(cmd)
 	flags := cmd.Flags()
-	flags.DurationVar(&a.terms.History, "history", 0, "the servers' --history, to check that no version expires early; not if their clocks may jump")
-	flags.DurationVar(&a.terms.Trash, "trash", 0, "the same for their --trash")
+	flags.DurationVar(&a.conditions.History, "history", 0, "the servers' --history, to check that no version expires early; not if their clocks may jump")
+	flags.DurationVar(&a.conditions.Trash, "trash", 0, "the same for their --trash")
 	flags.StringVar(&a.auditor, "audit-server", "", "the `ADDRESS` of a server with nothing cached, which the audit waits for (default: the first server)")
 	return cmd
 }
@@ -61,20 +61,20 @@ tree that you can throw away, and a new seed for each run on it.`,
 func (a attachment) check(r *run) error {
 	r.client = client.FromEnv()
 	r.gauged = r.client.Servers
-	r.setup = setup{Servers: len(r.gauged), History: a.terms.History, Trash: a.terms.Trash}
+	r.setup = setup{Servers: len(r.gauged), History: a.conditions.History, Trash: a.conditions.Trash}
 	r.report.Setup = r.setup
 	r.repeat = fmt.Sprintf("coppice torture attach --seed %d --duration %v --tracks %d --rate %d --history %v --trash %v",
-		r.config.Seed, r.config.Duration, r.config.Tracks, r.config.Rate, a.terms.History, a.terms.Trash)
+		r.config.Seed, r.config.Duration, r.config.Tracks, r.config.Rate, a.conditions.History, a.conditions.Trash)
 	connections, err := r.connect()
 	if err != nil {
 		return err
 	}
-	r.offer(connections, a.terms, func(_ context.Context, tasks *sync.WaitGroup) { tasks.Go(r.logGaps) })
+	r.offer(connections, a.conditions, func(_ context.Context, tasks *sync.WaitGroup) { tasks.Go(r.logGaps) })
 	if r.ctx.Err() != nil {
 		return nil
 	}
 	r.log("audit")
-	ctx, cancel := context.WithTimeout(r.ctx, r.config.Patience)
+	ctx, cancel := context.WithTimeout(r.ctx, r.config.Timeout)
 	defer cancel()
 	return r.auditThrough(ctx, cmp.Or(a.auditor, r.client.Servers[0]), longestHidden)
 }

@@ -50,7 +50,7 @@ func (c *config) define(cmd *cobra.Command) {
 	c.Store = "hostile"
 	flags := cmd.Flags()
 	flags.DurationVar(&c.Duration, "duration", time.Minute, "how long the faults go on")
-	flags.DurationVar(&c.Patience, "patience", 2*time.Minute, "how long the load has to finish after that, and then the audit")
+	flags.DurationVar(&c.Timeout, "timeout", 2*time.Minute, "how long the load has to finish after that, and then the audit")
 	flags.Uint64Var(&c.Seed, "seed", 0, "of the settings, the faults and the load (default: any)")
 	flags.IntVar(&c.Tracks, "tracks", 16, "how many groups of clients race at once, each on a few paths")
 	flags.IntVar(&c.Rate, "rate", 1000, "operations a second of a wide load beside them")

@@ -18,8 +18,8 @@ import (
 
 const (
 	endpointProgram = "coppice-s3"
-	// endpointLife is the longest that an endpoint runs before it is killed, while there are faults.
-	endpointLife = 20 * time.Second
+	// endpointLifetime is the longest that an endpoint runs before it is killed, while there are faults.
+	endpointLifetime = 20 * time.Second
 )
 
 var endpointURL = regexp.MustCompile(`serving S3 at (\S+)\n?`)
@@ -56,8 +56,8 @@ func (r *run) raceEndpoints(ctx context.Context, c *client.Client) {
 // keepEndpoint runs one endpoint after another, each with nothing in memory.
 func (r *run) keepEndpoint(ctx context.Context, program string, number int, url *atomic.Value) {
 	dice := rand.New(rand.NewPCG(r.config.Seed, uint64(number)))
-	for life := 0; ctx.Err() == nil; life++ {
-		name := fmt.Sprintf("s3-%d-%d", number, life)
+	for incarnation := 0; ctx.Err() == nil; incarnation++ {
+		name := fmt.Sprintf("s3-%d-%d", number, incarnation)
 		p := &cluster.Process{
 			Name: name, Log: filepath.Join(r.config.Dir, name+".log"),
 			Argv: []string{program, "--listen", "127.0.0.1:0", "--timeout", "5s"},
@@ -68,7 +68,7 @@ func (r *run) keepEndpoint(ctx context.Context, program string, number int, url 
 			return
 		}
 		if r.awaitEndpoint(ctx, p, url) {
-			r.outlive(ctx, p, time.Duration(dice.Int64N(int64(endpointLife))))
+			r.outlive(ctx, p, time.Duration(dice.Int64N(int64(endpointLifetime))))
 		}
 		p.Kill()
 	}
@@ -92,8 +92,8 @@ func (r *run) awaitEndpoint(ctx context.Context, p *cluster.Process, url *atomic
 }
 
 // outlive returns when it is time to kill an endpoint.
-func (r *run) outlive(ctx context.Context, p *cluster.Process, life time.Duration) {
-	for due := time.After(life); ; due = nil {
+func (r *run) outlive(ctx context.Context, p *cluster.Process, lifetime time.Duration) {
+	for due := time.After(lifetime); ; due = nil {
 		select {
 		case <-due:
 			if r.faulty.Err() == nil && len(r.config.Faults) == 0 {

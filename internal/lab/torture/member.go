@@ -19,7 +19,7 @@ type member struct {
 
 	// Whoever stops or starts the process holds busy until it runs again.
 	busy   sync.Mutex
-	doomed *atomic.Bool // the end of this life is our doing
+	doomed *atomic.Bool // the end of this incarnation is our doing
 	images int          // copies of its disk
 
 	mu   sync.Mutex
@@ -28,7 +28,7 @@ type member struct {
 
 func harmFile(p *cluster.Process) string { return p.Data + ".harm" }
 
-// supervise makes it a violation for this life to end by itself.
+// supervise makes it a violation for this incarnation to end by itself.
 func (m *member) supervise() {
 	doomed, exited := new(atomic.Bool), m.Exited()
 	m.doomed = doomed

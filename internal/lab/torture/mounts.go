@@ -42,7 +42,7 @@ func (r *run) raceMounts(ctx context.Context, c *client.Client, trash time.Durat
 func (r *run) mount(ctx context.Context, m syscalls.Mount) (*cluster.Process, error) {
 	p := &cluster.Process{
 		Name: m.Dir, Log: m.Dir + ".log", Env: r.cluster.Env(),
-		Argv: []string{r.cluster.Store().Argv[0], "mount", "--timeout", r.config.Patience.String(), "--spool", m.Spool, m.Dir},
+		Argv: []string{r.cluster.Store().Argv[0], "mount", "--timeout", r.config.Timeout.String(), "--spool", m.Spool, m.Dir},
 	}
 	if err := os.Mkdir(m.Dir, 0o700); err != nil {
 		return nil, err

@@ -111,7 +111,7 @@ func (r *run) gauge() {
 	}
 }
 
-// poll describes the servers, and adds up their collections, whose counts start again with each life.
+// poll describes the servers, and adds up their collections, whose counts start again with each incarnation.
 func (r *run) poll(collections []uint64) (text string) {
 	for i, server := range r.gauged {
 		ctx, cancel := context.WithTimeout(r.ctx, 100*time.Millisecond)

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/register"
-	"github.com/coppicefs/coppice/internal/retry"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 type config struct {
 	Seed     uint64
 	Duration time.Duration
-	Patience time.Duration
+	Timeout  time.Duration
 	Servers  int
 	Fanout   int
 	Tracks   int
@@ -61,7 +61,7 @@ func (c config) validate() error {
 // command returns the command that repeats the run.
 func (c config) command() string {
 	text := fmt.Sprintf("coppice torture --seed %d --duration %v --servers %d --tracks %d --rate %d", c.Seed, c.Duration, c.setup().Servers, c.Tracks, c.Rate)
-	text += fmt.Sprintf(" --store %s --mounts=%v --patience %v", c.Store, c.Mounts, c.Patience)
+	text += fmt.Sprintf(" --store %s --mounts=%v --timeout %v", c.Store, c.Mounts, c.Timeout)
 	if c.Fanout > 0 {
 		text += fmt.Sprint(" --fanout ", c.Fanout)
 	}
@@ -73,12 +73,12 @@ func (c config) command() string {
 
 // setup is what a seed makes of the servers. No answer may depend on it.
 type setup struct {
-	Servers   int           `json:"servers"`
-	History   time.Duration `json:"history_ns"`
-	Trash     time.Duration `json:"trash_ns"`
-	FoldEvery time.Duration `json:"fold_every_ns"`
-	CacheMiB  []int         `json:"cache_mib"`
-	Rival     bool          `json:"rival"` // the last server commits all along, whoever leads
+	Servers         int           `json:"servers"`
+	History         time.Duration `json:"history_ns"`
+	Trash           time.Duration `json:"trash_ns"`
+	CheckpointEvery time.Duration `json:"checkpoint_every_ns"`
+	CacheMiB        []int         `json:"cache_mib"`
+	Rival           bool          `json:"rival"` // the last server commits all along, whoever leads
 	// Clocks may jump. If they may not, nothing must expire before its time.
 	Clocks bool `json:"clocks"`
 }
@@ -88,7 +88,7 @@ func (c config) setup() setup {
 	s := setup{
 		Servers: cmp.Or(c.Servers, 3+2*int(1-c.Seed%2)), Rival: c.Seed%7 == 0, Clocks: c.Seed%3 != 0,
 		History: time.Duration(3+dice.IntN(6)) * time.Second, Trash: time.Duration(2+dice.IntN(6)) * time.Second,
-		FoldEvery: []time.Duration{300, 600, 1000, 2000, 4000}[dice.IntN(5)] * time.Millisecond,
+		CheckpointEvery: []time.Duration{300, 600, 1000, 2000, 4000}[dice.IntN(5)] * time.Millisecond,
 	}
 	for range s.Servers {
 		// What is tiny depends on the load: about a second of it.
@@ -98,7 +98,7 @@ func (c config) setup() setup {
 }
 
 func (s setup) flags(server int) []string {
-	flags := []string{"--fold-every", s.FoldEvery.String(), "--cache", fmt.Sprint(s.CacheMiB[server])}
+	flags := []string{"--checkpoint-every", s.CheckpointEvery.String(), "--cache", fmt.Sprint(s.CacheMiB[server])}
 	if s.Rival && server == s.Servers-1 {
 		flags = append(flags, "--rival")
 	}

@@ -24,9 +24,9 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/history"
 	"github.com/coppicefs/coppice/internal/lab/race"
-	"github.com/coppicefs/coppice/internal/objstore"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 var (
@@ -136,7 +136,7 @@ func (r *run) stop() {
 // connect returns two connections for each server: one that moves on when
 // it fails, and one that stays, so that a server which is cut off is still asked.
 func (r *run) connect() (connections []*client.Client, err error) {
-	ctx, cancel := context.WithTimeout(r.ctx, r.config.Patience)
+	ctx, cancel := context.WithTimeout(r.ctx, r.config.Timeout)
 	defer cancel()
 	servers := r.client.Servers
 	for i := range 2 * len(servers) {
@@ -166,30 +166,30 @@ func (r *run) attack() error {
 	if err != nil {
 		return err
 	}
-	var terms history.Terms
+	var conditions history.Conditions
 	if !slices.ContainsFunc(r.kinds, func(k kind) bool { return k.name == clockJump }) {
-		terms = history.Terms{History: r.setup.History, Trash: r.setup.Trash}
+		conditions = history.Conditions{History: r.setup.History, Trash: r.setup.Trash}
 	}
-	r.offer(connections, terms, func(ctx context.Context, tasks *sync.WaitGroup) {
+	r.offer(connections, conditions, func(ctx context.Context, tasks *sync.WaitGroup) {
 		tasks.Go(r.inflictFaults)
 		tasks.Go(func() { r.raceEndpoints(ctx, connections[1]) })
 		if r.config.Mounts {
-			tasks.Go(func() { r.raceMounts(ctx, connections[0], terms.Trash) })
+			tasks.Go(func() { r.raceMounts(ctx, connections[0], conditions.Trash) })
 		}
 	})
 	return nil
 }
 
-// offer runs the load, and the tasks that beside starts, until all have finished or the patience has.
-func (r *run) offer(connections []*client.Client, terms history.Terms, beside func(context.Context, *sync.WaitGroup)) {
+// offer runs the load, and the tasks that beside starts, until all have finished or the timeout has passed.
+func (r *run) offer(connections []*client.Client, conditions history.Conditions, beside func(context.Context, *sync.WaitGroup)) {
 	r.load = race.New(race.Config{
 		Connections: connections, Seed: r.config.Seed, Tracks: r.config.Tracks, Rate: r.config.Rate,
-		Hold: min(4*r.setup.History, maxHold), Terms: terms, Uploads: true, Report: r.convict,
+		Hold: min(4*r.setup.History, maxHold), Conditions: conditions, Uploads: true, Report: r.convict,
 	})
 	var cancel context.CancelFunc
 	r.faulty, cancel = context.WithTimeout(r.ctx, r.config.Duration)
 	defer cancel()
-	ctx, cancel := context.WithTimeout(r.ctx, r.config.Duration+r.config.Patience)
+	ctx, cancel := context.WithTimeout(r.ctx, r.config.Duration+r.config.Timeout)
 	defer cancel()
 
 	var tasks sync.WaitGroup
@@ -214,7 +214,7 @@ func (r *run) audit() error {
 	usage, err := r.cluster.Control().Usage(r.ctx, "")
 	r.must(err)
 	r.report.Deletes, r.report.StoreMiB = int(stats.ByVerb[objstore.VerbDelete].Requests), int(usage.Bytes>>20)
-	ctx, cancel := context.WithTimeout(r.ctx, r.config.Patience)
+	ctx, cancel := context.WithTimeout(r.ctx, r.config.Timeout)
 	defer cancel()
 	killTogether(r.members)
 	r.must(r.cluster.Control().SetFaults(ctx, fakestore.Calm()))
@@ -242,9 +242,9 @@ func (r *run) auditThrough(ctx context.Context, server string, hidden time.Durat
 	return nil
 }
 
-// fsck looks at what no client is left to ask for, too: the trash, the history and the books.
+// fsck looks at what no client is left to ask for, too: the trash, the history and the catalog.
 func (r *run) fsck(ctx context.Context, conn grpc.ClientConnInterface, hidden time.Duration) error {
-	stream, err := api.NewFsckClient(conn).Check(ctx, &api.CheckRequest{Data: true, PatienceMs: uint32(hidden.Milliseconds())})
+	stream, err := api.NewFsckClient(conn).Check(ctx, &api.CheckRequest{Data: true, TimeoutMs: uint32(hidden.Milliseconds())})
 	for err == nil {
 		var report *api.CheckReport
 		if report, err = stream.Recv(); report.GetDamage() != nil {

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/internal/cli"
-	"github.com/coppicefs/coppice/internal/namespace"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/server"
 )
 

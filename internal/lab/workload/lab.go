@@ -24,7 +24,7 @@ type lab struct {
 	root       string
 	key        uint64
 	writeShare float64
-	inputs     *shelf
+	inputs     *inputSet
 	projects   [projects]*project
 	newest     []atomic.Pointer[task] // for each worker, the task that holds its newest file
 	bigRun     *run
@@ -36,7 +36,7 @@ type lab struct {
 func newLab(root string, key uint64, c Config, writeShare float64) *lab {
 	c.LargeRun = cmp.Or(c.LargeRun, 100_000)
 	l := &lab{config: c, root: root, key: key, writeShare: writeShare, newest: make([]atomic.Pointer[task], c.Workers)}
-	l.inputs = &shelf{root: root + "/inputs", key: derive(key, 1), files: cmp.Or(c.Entries, 1_000_000)}
+	l.inputs = &inputSet{root: root + "/inputs", key: derive(key, 1), files: cmp.Or(c.Entries, 1_000_000)}
 	for i := range l.projects {
 		key := derive(derive(key, 2), uint64(i))
 		l.projects[i] = &project{

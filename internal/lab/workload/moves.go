@@ -186,7 +186,7 @@ func (w *mover) Step(ctx context.Context, _ bool) (load.Kind, load.Outcome) {
 	default:
 		w.expect(a, api.Code_OK)
 	}
-	w.settle(t, a)
+	w.recordPlace(t, a)
 	return load.Rename, a.ofWrite()
 }
 
@@ -213,8 +213,8 @@ func (w *mover) plan() (trip, bool) {
 	return t, true
 }
 
-// settle records where the crate is now.
-func (w *mover) settle(t trip, a answer) {
+// recordPlace records where the crate is now.
+func (w *mover) recordPlace(t trip, a answer) {
 	c := w.crate
 	c.pair.Lock()
 	defer c.pair.Unlock()

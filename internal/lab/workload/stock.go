@@ -12,9 +12,9 @@ import (
 // ColdEntries is what the cold workload starts with, unless told otherwise.
 const ColdEntries = 10_000_000
 
-// stock is the job of adding files evenly all over one shelf, and looking others up.
+// stock is the job of adding files evenly all over one input set, and looking others up.
 type stock struct {
-	*shelf
+	*inputSet
 	writeShare float64
 }
 
@@ -29,7 +29,7 @@ func newCold(root string, key uint64, c Config) stock {
 }
 
 func newStock(root string, key uint64, c Config, entries uint64, writeShare float64) stock {
-	return stock{writeShare: writeShare, shelf: &shelf{
+	return stock{writeShare: writeShare, inputSet: &inputSet{
 		root: root, key: derive(key, 1), files: cmp.Or(c.Entries, entries),
 		added: make([]additions, c.Workers),
 	}}

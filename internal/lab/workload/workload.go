@@ -77,7 +77,7 @@ type Workload struct {
 	root    string
 	checker checker
 	job     job
-	ballast *shelf
+	ballast *inputSet
 }
 
 // New makes the named workload.
@@ -99,7 +99,7 @@ func New(name string, c Config) (*Workload, error) {
 		return nil, api.Errorf(api.Code_INVALID, "", "no workload is called %q: choose from %v", name, Names)
 	}
 	if c.Preload > 0 {
-		w.ballast = &shelf{root: w.root + "/archive", key: derive(key, 0), files: c.Preload}
+		w.ballast = &inputSet{root: w.root + "/archive", key: derive(key, 0), files: c.Preload}
 	}
 	return w, nil
 }

@@ -442,8 +442,8 @@ type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// Drawn at random when the process starts.
-	Life uint64 `protobuf:"fixed64,2,opt,name=life,proto3" json:"life,omitempty"`
-	// This life has been in a group, so it has forgotten nothing that matters.
+	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// This incarnation has been in a group, so it has forgotten nothing that matters.
 	Trusted bool `protobuf:"varint,3,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// It is in the group of its tip's ballot now.
 	Serving bool `protobuf:"varint,4,opt,name=serving,proto3" json:"serving,omitempty"`
@@ -498,9 +498,9 @@ func (x *Report) GetRecord() *Record {
 	return nil
 }
 
-func (x *Report) GetLife() uint64 {
+func (x *Report) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -560,7 +560,7 @@ type Ballot struct {
 	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Number   uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// The node that makes the attempt.
-	Convener      string `protobuf:"bytes,3,opt,name=convener,proto3" json:"convener,omitempty"`
+	Coordinator   string `protobuf:"bytes,3,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,42 +609,42 @@ func (x *Ballot) GetNumber() uint64 {
 	return 0
 }
 
-func (x *Ballot) GetConvener() string {
+func (x *Ballot) GetCoordinator() string {
 	if x != nil {
-		return x.Convener
+		return x.Coordinator
 	}
 	return ""
 }
 
-// Charter defines a group.
-type Charter struct {
+// Configuration defines a group.
+type Configuration struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Ballot  uint64                 `protobuf:"varint,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Members []string               `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	// For each member, the one life that may serve; zero if it was absent.
-	Lives []uint64 `protobuf:"fixed64,4,rep,packed,name=lives,proto3" json:"lives,omitempty"`
-	State *State   `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// For each member, the one incarnation that may serve; zero if it was absent.
+	Incarnations []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	State        *State   `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// The member that stands for election at once.
 	First         string `protobuf:"bytes,6,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Charter) Reset() {
-	*x = Charter{}
+func (x *Configuration) Reset() {
+	*x = Configuration{}
 	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Charter) String() string {
+func (x *Configuration) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Charter) ProtoMessage() {}
+func (*Configuration) ProtoMessage() {}
 
-func (x *Charter) ProtoReflect() protoreflect.Message {
+func (x *Configuration) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -656,47 +656,47 @@ func (x *Charter) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Charter.ProtoReflect.Descriptor instead.
-func (*Charter) Descriptor() ([]byte, []int) {
+// Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
+func (*Configuration) Descriptor() ([]byte, []int) {
 	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Charter) GetId() uint64 {
+func (x *Configuration) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Charter) GetBallot() uint64 {
+func (x *Configuration) GetBallot() uint64 {
 	if x != nil {
 		return x.Ballot
 	}
 	return 0
 }
 
-func (x *Charter) GetMembers() []string {
+func (x *Configuration) GetMembers() []string {
 	if x != nil {
 		return x.Members
 	}
 	return nil
 }
 
-func (x *Charter) GetLives() []uint64 {
+func (x *Configuration) GetIncarnations() []uint64 {
 	if x != nil {
-		return x.Lives
+		return x.Incarnations
 	}
 	return nil
 }
 
-func (x *Charter) GetState() *State {
+func (x *Configuration) GetState() *State {
 	if x != nil {
 		return x.State
 	}
 	return nil
 }
 
-func (x *Charter) GetFirst() string {
+func (x *Configuration) GetFirst() string {
 	if x != nil {
 		return x.First
 	}
@@ -939,10 +939,10 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\x06Record\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1a\n" +
 	"\bpromised\x18\x02 \x01(\x04R\bpromised\x12'\n" +
-	"\x03tip\x18\x03 \x01(\v2\x15.coppice.register.TipR\x03tip\"\x85\x02\n" +
+	"\x03tip\x18\x03 \x01(\v2\x15.coppice.register.TipR\x03tip\"\x93\x02\n" +
 	"\x06Report\x120\n" +
-	"\x06record\x18\x01 \x01(\v2\x18.coppice.register.RecordR\x06record\x12\x12\n" +
-	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x18\n" +
+	"\x06record\x18\x01 \x01(\v2\x18.coppice.register.RecordR\x06record\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\atrusted\x18\x03 \x01(\bR\atrusted\x12\x18\n" +
 	"\aserving\x18\x04 \x01(\bR\aserving\x12\x14\n" +
 	"\x05saved\x18\x05 \x01(\bR\x05saved\x12\x16\n" +
@@ -950,16 +950,16 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aforming\x18\a \x01(\bR\aforming\x12\x1a\n" +
 	"\bresigned\x18\b \x01(\bR\bresigned\x12\x1d\n" +
 	"\n" +
-	"disk_error\x18\t \x01(\tR\tdiskError\"X\n" +
+	"disk_error\x18\t \x01(\tR\tdiskError\"^\n" +
 	"\x06Ballot\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +
-	"\bconvener\x18\x03 \x01(\tR\bconvener\"\xa6\x01\n" +
-	"\aCharter\x12\x0e\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
+	"\vcoordinator\x18\x03 \x01(\tR\vcoordinator\"\xba\x01\n" +
+	"\rConfiguration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\tR\amembers\x12\x14\n" +
-	"\x05lives\x18\x04 \x03(\x06R\x05lives\x12-\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\x12\"\n" +
+	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12-\n" +
 	"\x05state\x18\x05 \x01(\v2\x17.coppice.register.StateR\x05state\x12\x14\n" +
 	"\x05first\x18\x06 \x01(\tR\x05first\":\n" +
 	"\bEnvelope\x12\x14\n" +
@@ -975,7 +975,7 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\rChangeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force2\xbf\x04\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force2\xc5\x04\n" +
 	"\bRegister\x127\n" +
 	"\x04Read\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View\x12>\n" +
 	"\aPropose\x12\x19.coppice.register.Command\x1a\x18.coppice.register.Result\x12:\n" +
@@ -983,8 +983,8 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\x06Change\x12\x1f.coppice.register.ChangeRequest\x1a\x18.coppice.register.Result\x12=\n" +
 	"\bDescribe\x12\x17.coppice.register.Empty\x1a\x18.coppice.register.Report\x12:\n" +
 	"\x05Found\x12\x18.coppice.register.Record\x1a\x17.coppice.register.Empty\x12=\n" +
-	"\aPromise\x12\x18.coppice.register.Ballot\x1a\x18.coppice.register.Report\x12=\n" +
-	"\aInstall\x12\x19.coppice.register.Charter\x1a\x17.coppice.register.Empty\x12@\n" +
+	"\aPromise\x12\x18.coppice.register.Ballot\x1a\x18.coppice.register.Report\x12C\n" +
+	"\aInstall\x12\x1f.coppice.register.Configuration\x1a\x17.coppice.register.Empty\x12@\n" +
 	"\aDeliver\x12\x1a.coppice.register.Envelope\x1a\x17.coppice.register.Empty(\x01B;Z9github.com/coppicefs/coppice/internal/register/registerpbb\x06proto3"
 
 var (
@@ -1011,7 +1011,7 @@ var file_internal_register_registerpb_register_proto_goTypes = []any{
 	(*Record)(nil),        // 6: coppice.register.Record
 	(*Report)(nil),        // 7: coppice.register.Report
 	(*Ballot)(nil),        // 8: coppice.register.Ballot
-	(*Charter)(nil),       // 9: coppice.register.Charter
+	(*Configuration)(nil), // 9: coppice.register.Configuration
 	(*Envelope)(nil),      // 10: coppice.register.Envelope
 	(*View)(nil),          // 11: coppice.register.View
 	(*ChangeRequest)(nil), // 12: coppice.register.ChangeRequest
@@ -1021,7 +1021,7 @@ var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	2,  // 1: coppice.register.Tip.state:type_name -> coppice.register.State
 	5,  // 2: coppice.register.Record.tip:type_name -> coppice.register.Tip
 	6,  // 3: coppice.register.Report.record:type_name -> coppice.register.Record
-	2,  // 4: coppice.register.Charter.state:type_name -> coppice.register.State
+	2,  // 4: coppice.register.Configuration.state:type_name -> coppice.register.State
 	2,  // 5: coppice.register.View.state:type_name -> coppice.register.State
 	1,  // 6: coppice.register.Register.Read:input_type -> coppice.register.Empty
 	3,  // 7: coppice.register.Register.Propose:input_type -> coppice.register.Command
@@ -1030,7 +1030,7 @@ var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	1,  // 10: coppice.register.Register.Describe:input_type -> coppice.register.Empty
 	6,  // 11: coppice.register.Register.Found:input_type -> coppice.register.Record
 	8,  // 12: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
-	9,  // 13: coppice.register.Register.Install:input_type -> coppice.register.Charter
+	9,  // 13: coppice.register.Register.Install:input_type -> coppice.register.Configuration
 	10, // 14: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
 	11, // 15: coppice.register.Register.Read:output_type -> coppice.register.View
 	4,  // 16: coppice.register.Register.Propose:output_type -> coppice.register.Result

@@ -51,7 +51,7 @@ type RegisterClient interface {
 	// Promise makes a node leave its group and shun every lower ballot.
 	Promise(ctx context.Context, in *Ballot, opts ...grpc.CallOption) (*Report, error)
 	// Install makes a node serve in the group of the ballot that it promised.
-	Install(ctx context.Context, in *Charter, opts ...grpc.CallOption) (*Empty, error)
+	Install(ctx context.Context, in *Configuration, opts ...grpc.CallOption) (*Empty, error)
 	// Deliver carries Raft messages, one way.
 	Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, Empty], error)
 }
@@ -143,7 +143,7 @@ func (c *registerClient) Promise(ctx context.Context, in *Ballot, opts ...grpc.C
 	return out, nil
 }
 
-func (c *registerClient) Install(ctx context.Context, in *Charter, opts ...grpc.CallOption) (*Empty, error) {
+func (c *registerClient) Install(ctx context.Context, in *Configuration, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Register_Install_FullMethodName, in, out, cOpts...)
@@ -187,7 +187,7 @@ type RegisterServer interface {
 	// Promise makes a node leave its group and shun every lower ballot.
 	Promise(context.Context, *Ballot) (*Report, error)
 	// Install makes a node serve in the group of the ballot that it promised.
-	Install(context.Context, *Charter) (*Empty, error)
+	Install(context.Context, *Configuration) (*Empty, error)
 	// Deliver carries Raft messages, one way.
 	Deliver(grpc.ClientStreamingServer[Envelope, Empty]) error
 	mustEmbedUnimplementedRegisterServer()
@@ -221,7 +221,7 @@ func (UnimplementedRegisterServer) Found(context.Context, *Record) (*Empty, erro
 func (UnimplementedRegisterServer) Promise(context.Context, *Ballot) (*Report, error) {
 	return nil, status.Error(codes.Unimplemented, "method Promise not implemented")
 }
-func (UnimplementedRegisterServer) Install(context.Context, *Charter) (*Empty, error) {
+func (UnimplementedRegisterServer) Install(context.Context, *Configuration) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Install not implemented")
 }
 func (UnimplementedRegisterServer) Deliver(grpc.ClientStreamingServer[Envelope, Empty]) error {
@@ -368,7 +368,7 @@ func _Register_Promise_Handler(srv interface{}, ctx context.Context, dec func(in
 }
 
 func _Register_Install_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Charter)
+	in := new(Configuration)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -380,7 +380,7 @@ func _Register_Install_Handler(srv interface{}, ctx context.Context, dec func(in
 		FullMethod: Register_Install_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RegisterServer).Install(ctx, req.(*Charter))
+		return srv.(RegisterServer).Install(ctx, req.(*Configuration))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/register"
-	"github.com/coppicefs/coppice/internal/retry"
 )
 
 // Disk is a register's disk in memory. It outlives the processes that use it.

@@ -146,7 +146,7 @@ func (c *conn) Invoke(ctx context.Context, method string, request, reply any, _ 
 }
 
 func (c *conn) serve(caller context.Context, method string, request packet) (any, error) {
-	h, intercept := c.network.reach(c.out.to)
+	h, intercept := c.network.hostAt(c.out.to)
 	if h == nil {
 		return nil, errBroken
 	}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/retry"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // Network carries gRPC calls between hosts in memory, for any service.
@@ -115,8 +115,8 @@ func (n *Network) travel(ctx context.Context, r route, due time.Time) bool {
 	return true
 }
 
-// reach returns the host now at an address, if it lives, and the interceptor.
-func (n *Network) reach(address string) (*Host, func(Call)) {
+// hostAt returns the host now at an address, if it is running, and the interceptor.
+func (n *Network) hostAt(address string) (*Host, func(Call)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if h := n.hosts[address]; h != nil && h.alive.Err() == nil {

@@ -38,7 +38,7 @@ func (c *conn) NewStream(ctx context.Context, _ *grpc.StreamDesc, method string,
 
 // serveStream returns the error with which the caller's last Recv ends.
 func (c *conn) serveStream(caller context.Context, method string, in, out chan packet) error {
-	h, _ := c.network.reach(c.out.to)
+	h, _ := c.network.hostAt(c.out.to)
 	if h == nil {
 		return errBroken
 	}

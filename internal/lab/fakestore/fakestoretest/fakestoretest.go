@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/objstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // A Store is a running fake store, with the default archive.

@@ -1,0 +1,114 @@
+package framing
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// ErrPlainOnly means that the other side speaks only ordinary gRPC, as a proxy would.
+var ErrPlainOnly = errors.New("the server does not take framed streams")
+
+// Open connects a stream, which ends with ctx. No message may be over limit bytes.
+func Open(ctx context.Context, address string, creds credentials.TransportCredentials, authorization string, limit int) (*Stream, error) {
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, broken(err)
+	}
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+	conn, _, err := creds.ClientHandshake(ctx, address, raw)
+	if err != nil {
+		return nil, broken(err)
+	}
+	hello := binary.BigEndian.AppendUint32(append([]byte(preface), credential), uint32(len(authorization)))
+	if _, err := conn.Write(append(hello, authorization...)); err != nil {
+		return nil, broken(err)
+	}
+	s := newStream(ctx, conn, limit)
+	if !s.expect(preface) {
+		_ = raw.Close()
+		return nil, ErrPlainOnly
+	}
+	return s, nil
+}
+
+// expect stops at the first byte that differs, as no more may come.
+func (s *Stream) expect(text string) bool {
+	for i := range len(text) {
+		if b, err := s.in.ReadByte(); err != nil || b != text[i] {
+			return false
+		}
+	}
+	return true
+}
+
+// Server is the transport credentials of a gRPC server that also takes framed streams.
+type Server struct {
+	credentials.TransportCredentials
+	Lifetime context.Context // ends every stream
+	Limit    int
+	Check    func(encoded []byte, m any) error // if set, it sees each message before that is decoded
+	Handle   func(grpc.ServerStream) error
+}
+
+// ServerHandshake serves a framed stream to its end, and leaves any other connection to gRPC.
+func (b Server) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	defer context.AfterFunc(b.Lifetime, func() { _ = raw.Close() })()
+	conn, info, err := b.TransportCredentials.ServerHandshake(raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	var first [1]byte
+	if _, err := io.ReadFull(conn, first[:]); err != nil {
+		return nil, nil, err
+	}
+	if first[0] != preface[0] {
+		return &peeked{conn, first[:]}, info, nil
+	}
+	defer raw.Close()
+	b.serve(newStream(b.Lifetime, conn, b.Limit))
+	return nil, nil, credentials.ErrConnDispatched
+}
+
+func (b Server) serve(s *Stream) {
+	if !s.expect(preface[1:]) {
+		return
+	}
+	kind, authorization, err := s.receive(maxCredential)
+	if err != nil || kind != credential || s.conn.SetDeadline(time.Time{}) != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(metadata.NewIncomingContext(s.ctx, metadata.Pairs("authorization", string(authorization))))
+	defer cancel()
+	s.ctx, s.check = ctx, b.Check
+	if _, err := io.WriteString(s.conn, preface); err != nil {
+		return
+	}
+	result := status.Convert(b.Handle(s)).Proto()
+	if s.conn.SetWriteDeadline(time.Now().Add(time.Second)) == nil {
+		_ = s.send(ending, result) // the client may be gone
+	}
+}
+
+// peeked is a connection with what was read from it put back.
+type peeked struct {
+	net.Conn
+	first []byte
+}
+
+func (p *peeked) Read(b []byte) (int, error) {
+	if len(p.first) == 0 {
+		return p.Conn.Read(b)
+	}
+	n := copy(b, p.first)
+	p.first = p.first[n:]
+	return n, nil
+}

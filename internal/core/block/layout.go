@@ -1,0 +1,72 @@
+package block
+
+import (
+	"fmt"
+	"path"
+	"strings"
+)
+
+// Layout is a tree's id, and names the tree's objects in the bucket:
+//
+//	log/TREE/EPOCH/NUMBER    one commit
+//	packs/TREE/SHARD/PACK    blocks
+//	data/TREE/LEASE/HASH     a chunk of a large file
+//
+// Stores throttle by prefix, so packs, which take most reads, are spread over many.
+type Layout string
+
+// LogPrefix starts the key of every commit.
+func (l Layout) LogPrefix() string { return "log/" + string(l) + "/" }
+
+// PackPrefix starts the key of every pack.
+func (l Layout) PackPrefix() string { return "packs/" + string(l) + "/" }
+
+// DataPrefix starts the key of every chunk.
+func (l Layout) DataPrefix() string { return "data/" + string(l) + "/" }
+
+// Pack is a pack's key.
+func (l Layout) Pack(id PackID) string {
+	if id.Kind == Commit {
+		return fmt.Sprintf("%s%08x-%016x/%016x", l.LogPrefix(), id.Part, id.Nonce, id.Number)
+	}
+	shard := byte(id.Number*31 + id.Nonce + uint64(id.Part))
+	return fmt.Sprintf("%s%02x/%s", l.PackPrefix(), shard, id)
+}
+
+// ParsePack is the inverse of Pack.
+func (l Layout) ParsePack(key string) (id PackID, ok bool) {
+	if rest, isCommit := strings.CutPrefix(key, l.LogPrefix()); isCommit {
+		id.Kind = Commit
+		_, err := fmt.Sscanf(rest, "%8x-%16x/%16x", &id.Part, &id.Nonce, &id.Number)
+		ok = err == nil
+	} else {
+		id, ok = ParsePackID(path.Base(key))
+	}
+	return id, ok && l.Pack(id) == key
+}
+
+// Upload starts the key of every chunk stored under a write lease.
+func (l Layout) Upload(t WriteLease) string { return l.DataPrefix() + t.String() + "/" }
+
+// Chunk is a chunk's key. The hash in it means that a key has only one possible content.
+func (l Layout) Chunk(t WriteLease, hash Hash) string { return l.Upload(t) + hash.String() }
+
+// WriteLease names a lease. Whoever writes to the bucket, other than the committer,
+// does so under one, and the catalog says whether it is still live.
+type WriteLease struct {
+	Number uint64 // the version that granted it
+	Nonce  uint64
+}
+
+func (t WriteLease) String() string { return fmt.Sprintf("%016x-%016x", t.Number, t.Nonce) }
+
+// ParseWriteLease is the inverse of String.
+func ParseWriteLease(s string) (t WriteLease, ok bool) {
+	_, err := fmt.Sscanf(s, "%16x-%16x", &t.Number, &t.Nonce)
+	return t, err == nil && t.String() == s
+}
+
+// Pack names the first pack of a kind that is written under t.
+func (t WriteLease) Pack(kind Kind) PackID {
+	return PackID{Number: t.Number, Nonce: t.Nonce, Kind: kind}
+}

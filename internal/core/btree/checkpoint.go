@@ -1,0 +1,160 @@
+package btree
+
+import (
+	"slices"
+
+	"github.com/coppicefs/coppice/internal/core/block"
+)
+
+// Checkpointer writes dirty nodes out as blocks, children before parents.
+// It changes no tree, so it can work on a frozen one while edits go on.
+type Checkpointer[V any] struct {
+	Reader[V]
+	Writer *block.Writer
+	// Append encodes a value. It may call Checkpoint, for a tree within the value.
+	Append func(b []byte, value V) ([]byte, error)
+	// Rewrite makes Checkpoint write every node afresh, dirty or not.
+	Rewrite bool
+	// Cold, unless nil, is where compaction reads. It needs many leaves that no edit has, so it is worth some waiting.
+	Cold block.Source
+
+	spare [][]byte
+}
+
+// Checkpoint writes out the dirty nodes of t, and returns an equal tree that depends on blocks alone.
+func (f *Checkpointer[V]) Checkpoint(t Tree[V]) (Tree[V], error) {
+	for t.node != nil && t.node.insertBuffer == nil && len(t.node.children) == 1 {
+		t = t.node.children[0]
+	}
+	if f.Format.due(t) {
+		if t.node.insertBuffer.compacted.Load() == nil {
+			t.node.insertBuffer.compacted.CompareAndSwap(nil, f.compact(t).node)
+		}
+		t = Tree[V]{node: t.node.insertBuffer.compacted.Load()}
+	}
+	return f.checkpoint(t)
+}
+
+func (f *Checkpointer[V]) checkpoint(t Tree[V]) (Tree[V], error) {
+	if t.Empty() || !t.Dirty() && !f.Rewrite {
+		return t, nil
+	}
+	n, err := f.load(t)
+	if err != nil {
+		return t, err
+	}
+	ref := n.checkpointed.Load()
+	if ref == nil || !f.Writer.Wrote(ref) {
+		if ref, err = f.write(n); err != nil {
+			return t, err
+		}
+		n.checkpointed.Store(ref)
+	}
+	return At[V](ref), nil
+}
+
+func (f *Checkpointer[V]) write(n *node[V]) (*block.Ref, error) {
+	n = f.shape(n)
+	if f.Rewrite {
+		f.fetchLevels(n.children, min(int(n.height), rewriteLevels))
+	}
+	b := n.appendHead(f.buffer())
+	var err error
+	for _, value := range n.values {
+		if b, err = f.Append(b, value); err != nil {
+			return nil, err
+		}
+	}
+	for _, child := range n.children {
+		if child, err = f.checkpoint(child); err != nil {
+			return nil, err
+		}
+		b = child.ref.Append(b)
+	}
+	b = n.appendFingerprints(b)
+	f.spare = append(f.spare, b)
+	return f.Writer.Add(b), nil
+}
+
+// shape returns the node to write for n: edits leave to the checkpoint whatever needs more than their own path.
+func (f *Checkpointer[V]) shape(n *node[V]) *node[V] {
+	if n.height == 2 {
+		n = f.compactChildren(n)
+	}
+	if n.insertBuffer == nil {
+		n = f.mergeSmall(n)
+	}
+	if n.insertBuffer != nil || n.height == 1 && f.Format.buffers(len(n.children)) {
+		n = n.finalize()
+	}
+	return n
+}
+
+// rewriteLevels is how far a rewrite reads ahead. It is cold after a restart, and writes wait for it in the end.
+const rewriteLevels = 3
+
+// fetchLevels prefetches the top levels of these trees, each level at once.
+func (r Reader[V]) fetchLevels(level []Tree[V], levels int) {
+	for r.Prefetch(level); levels > 1; levels-- {
+		var below []Tree[V]
+		for _, t := range level {
+			if n, err := r.load(t); err == nil { // the rewrite will meet any failure
+				below = append(below, n.children...)
+			}
+		}
+		level = below
+		r.Prefetch(level)
+	}
+}
+
+func (f *Checkpointer[V]) buffer() []byte {
+	if last := len(f.spare) - 1; last >= 0 {
+		b := f.spare[last][:0]
+		f.spare = f.spare[:last]
+		return b
+	}
+	return nil
+}
+
+// mergeSmall returns n, with each dirty child that is under a quarter full
+// joined to a neighbour where the two fit in one node.
+func (f *Checkpointer[V]) mergeSmall(n *node[V]) *node[V] {
+	small := func(t Tree[V]) bool { return t.node != nil && len(t.node.keys)*4 <= f.Format.Fanout }
+	for i := 1; i < len(n.children); i++ {
+		if !small(n.children[i-1]) && !small(n.children[i]) {
+			continue
+		}
+		if joined := f.join(n.children[i-1], n.keys[i], n.children[i]); joined != nil {
+			n = &node[V]{
+				keys:     slices.Concat(n.keys[:i], n.keys[i+1:]),
+				children: slices.Concat(n.children[:i-1], []Tree[V]{{node: joined}}, n.children[i+1:]),
+				height:   n.height,
+			}
+			i--
+		}
+	}
+	return n
+}
+
+// join returns two neighbours, which meet at key, as one node, or nil if they do not fit.
+// One that cannot be read stays as it is: a damaged block must not fail every checkpoint from then on.
+func (f *Checkpointer[V]) join(a Tree[V], key Key, b Tree[V]) *node[V] {
+	left, err := f.load(a)
+	if err != nil {
+		return nil
+	}
+	right, err := f.load(b)
+	if err != nil || left.insertBuffer != nil || right.insertBuffer != nil || len(left.keys)+len(right.keys) > f.Format.Fanout {
+		return nil
+	}
+	n := &node[V]{
+		keys:     slices.Concat(left.keys, right.keys),
+		values:   slices.Concat(left.values, right.values),
+		children: slices.Concat(left.children, right.children),
+		height:   left.height,
+	}
+	if n.height > 0 {
+		n.keys[len(left.keys)] = key
+	}
+	return n
+}

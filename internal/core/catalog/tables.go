@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+)
+
+// The tables, and what each is keyed by.
+var (
+	Names       = Table[*Name]{"n"}            // the name
+	Leases      = Table[*Lease]{"l"}           // block.WriteLease.String
+	Holds       = Table[*Hold]{"h"}            // HoldKey: an index, by version, of the names and pins
+	Trash       = Table[*Trashed]{"t"}         // ChangeKey of the change that displaced the row's entry
+	Externals   = Table[*ExternalSubtree]{"g"} // ChangeKey of the change that linked in the row's entry from outside the tree
+	Uploads     = Table[*Upload]{"u"}          // block.WriteLease.String of the write lease that a file used up
+	Packs       = Table[*Pack]{"p"}            // block.PackID.String
+	Forwards    = Table[*Forward]{"w"}         // block.PackID.String of a pack that was compacted
+	Checkpoints = Table[*Checkpoint]{"f"}      // Descending, of the version checkpointed
+	Epochs      = Table[*Epoch]{"e"}           // Descending, of the epoch's first version
+	Tokens      = Table[*api.Token]{"k"}       // the token's name
+	Revoked     = Table[*Hold]{"r"}            // the token's name: an index, which spares each write the decoding of its token
+	Settings    = Table[*Setting]{"s"}         // the constants below
+
+	Imports          = Table[*Import]{"i"}        // the path imported to, a NUL, and the end of the span
+	Schedules        = Table[*Schedule]{"c"}      // the empty string
+	UnfinishedTraces = Table[*TraceProgress]{"q"} // the empty string
+)
+
+// HorizonKey is the setting for the oldest version that is kept without being held. It is always a checkpoint's.
+const HorizonKey = "horizon"
+
+// CollectionOffKey is the setting that, while it is there, stops all collection.
+const CollectionOffKey = "collection-off"
+
+// CollectorKey is the setting for the nonce of the last write lease that a collection took.
+const CollectorKey = "collector"
+
+// Ascending is a key that sorts as its number does.
+func Ascending(number uint64) string { return fmt.Sprintf("%016x", number) }
+
+// Descending is a key that sorts newest first, so that First finds the newest row at or before a number.
+func Descending(number uint64) string { return Ascending(^number) }
+
+// Number returns the number that a key starts with. For a Descending key, invert it.
+func Number(key string) uint64 {
+	n, _ := strconv.ParseUint(key[:min(16, len(key))], 16, 64)
+	return n
+}
+
+// ChangeKey names a change by its version and its position there.
+func ChangeKey(version uint64, index int) string { return fmt.Sprintf("%016x-%08x", version, index) }
+
+// HoldKey is the key in Holds for a name's or a pin's row.
+func HoldKey(version uint64, holder string) string { return Ascending(version) + holder }
+
+// Horizon returns the oldest version that is kept without being held.
+func (b Catalog) Horizon() (uint64, error) {
+	row, err := Settings.Get(b, HorizonKey)
+	return max(1, row.Value.GetValue()), err
+}
+
+// Held reports whether a name or a pin holds this version.
+func (b Catalog) Held(version uint64) (bool, error) {
+	row, err := Holds.First(b, Ascending(version))
+	return strings.HasPrefix(row.Key, Ascending(version)), err
+}
+
+// CheckKept refuses a version that may no longer be opened, held or copied from.
+func (b Catalog) CheckKept(version uint64) error {
+	horizon, err := b.Horizon()
+	if err != nil || version >= horizon {
+		return err
+	}
+	if held, err := b.Held(version); err != nil || held {
+		return err
+	}
+	return api.Errorf(api.Code_EXPIRED, "", "version %d is gone; history starts at %d", version, horizon)
+}
+
+// CheckBase refuses the blocks of a version that was built on the checkpoint base, unless
+// the collector traces that checkpoint. A kept version may also have been built on an older
+// checkpoint than its own, and then shares blocks with that one which nothing keeps.
+func (b Catalog) CheckBase(version, base uint64) error {
+	horizon, err := b.Horizon()
+	if err != nil || base >= horizon {
+		return err
+	}
+	if err := b.CheckKept(version); err != nil {
+		return err
+	}
+	checkpoint, err := Checkpoints.First(b, Descending(version))
+	if err != nil || checkpoint.Key == Descending(base) {
+		return err
+	}
+	return api.Errorf(api.Code_UNAVAILABLE, "", "version %d must be opened again, from a newer checkpoint", version)
+}
+
+// Locate returns the pack that holds a block now, and the block's offset there.
+func (b Catalog) Locate(ref *block.Ref) (block.PackID, uint32, error) {
+	row, err := Forwards.Get(b, ref.Pack.String())
+	if err != nil || row.Value == nil {
+		return ref.Pack, ref.Offset, err
+	}
+	f := row.Value
+	target, ok := block.ParsePackID(f.GetTarget())
+	if !ok || len(f.GetLength()) != len(f.GetFrom()) || len(f.GetTo()) != len(f.GetFrom()) {
+		return target, 0, ref.Corrupt("its forwarding is malformed")
+	}
+	i, exact := slices.BinarySearch(f.GetFrom(), ref.Offset)
+	if !exact {
+		i--
+	}
+	if i < 0 || ref.Offset+ref.Length > f.GetFrom()[i]+f.GetLength()[i] {
+		return target, 0, Collected(ref)
+	}
+	return target, f.GetTo()[i] + ref.Offset - f.GetFrom()[i], nil
+}
+
+// Gone reports whether a pack has been collected, as opposed to not being visible yet.
+func (b Catalog) Gone(pack block.PackID) (bool, error) {
+	horizon, err := b.Horizon()
+	if err != nil || pack.Number > horizon {
+		return false, err
+	}
+	row, err := Packs.Get(b, pack.String())
+	if err != nil || row.Value != nil {
+		return false, err
+	}
+	// Written under a write lease, by a commit that this catalog may not have yet.
+	lease, err := Leases.Get(b, block.WriteLease{Number: pack.Number, Nonce: pack.Nonce}.String())
+	return lease.Value == nil, err
+}
+
+// Collected is the error for a block that the collector has taken.
+func Collected(ref *block.Ref) error {
+	return api.Errorf(api.Code_EXPIRED, "", "%s has been collected", ref)
+}
+
+// EndLease returns the changes that remove a lease, and the hold that it has if it is a pin.
+func EndLease(lease Item[*Lease]) []Change {
+	changes := []Change{Leases.Delete(lease.Key)}
+	if version := lease.Value.GetPinned(); version != 0 {
+		changes = append(changes, Holds.Delete(HoldKey(version, Leases.Key(lease.Key))))
+	}
+	return changes
+}

@@ -1,0 +1,17 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestNoTwoTablesShareTheirKeys(t *testing.T) {
+	prefixes := []string{
+		Names.prefix, Leases.prefix, Holds.prefix, Trash.prefix, Externals.prefix, Uploads.prefix, Packs.prefix, Forwards.prefix,
+		Checkpoints.prefix, Epochs.prefix, Tokens.prefix, Revoked.prefix, Settings.prefix, Imports.prefix, Schedules.prefix, UnfinishedTraces.prefix,
+	}
+	slices.Sort(prefixes)
+	if len(slices.Compact(slices.Clone(prefixes))) != len(prefixes) {
+		t.Errorf("the prefixes are %q", prefixes)
+	}
+}

@@ -1,0 +1,91 @@
+package namespace
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+)
+
+// maxReference is far beyond the largest object of any store.
+const maxReference = 1 << 50
+
+// Check refuses a tree operation that no tree could accept.
+func Check(op *api.Op) error {
+	switch op := op.GetOp().(type) {
+	case *api.Op_Put:
+		return cmp.Or(api.CheckPath(op.Put.GetPath()), checkMetadata(op.Put.GetMetadata()), checkContent(op.Put))
+	case *api.Op_Mkdir:
+		return cmp.Or(api.CheckPath(op.Mkdir.GetPath()), checkMetadata(op.Mkdir.GetMetadata()))
+	case *api.Op_Move:
+		return cmp.Or(checkBelowRoot(op.Move.GetFrom()), checkBelowRoot(op.Move.GetTo()))
+	case *api.Op_Copy:
+		return cmp.Or(api.CheckPath(op.Copy.GetFrom()), api.CheckPath(op.Copy.GetTo()))
+	case *api.Op_Remove:
+		r := op.Remove
+		return cmp.Or(checkBelowRoot(r.GetPath()),
+			require(!r.GetRecursive() || r.GetSeen() != 0 || r.GetForce(), r.GetPath(), "a recursive delete needs the version seen, or force"))
+	case *api.Op_Update:
+		return cmp.Or(api.CheckPath(op.Update.GetPath()), checkMetadata(op.Update.GetMetadata()))
+	case *api.Op_Guard:
+		return cmp.Or(api.CheckPath(op.Guard.GetPath()), require(op.Guard.GetSeen() != 0, op.Guard.GetPath(), "a guard needs the version seen"))
+	}
+	return require(false, "", "the operation is empty, or from a newer client")
+}
+
+func require(ok bool, path, otherwise string) error {
+	if ok {
+		return nil
+	}
+	return &api.Error{Code: api.Code_INVALID, Path: path, Detail: otherwise}
+}
+
+func checkBelowRoot(path string) error {
+	return cmp.Or(api.CheckPath(path), require(path != "/", path, "the root cannot be moved, replaced or deleted"))
+}
+
+func checkMetadata(m *api.Metadata) error {
+	return cmp.Or(require(m.GetMode() <= 0o7777, "", "the mode has bits beyond 07777"), checkAttrs(m.GetAttrs()))
+}
+
+func checkAttrs(attrs map[string][]byte) error {
+	size := 0
+	for name, value := range attrs {
+		if name == "" {
+			return require(false, "", "an attribute needs a name")
+		}
+		size += len(name) + len(value)
+	}
+	return require(size <= api.MaxAttrs, "", "an entry's attributes cannot be over 4 KiB")
+}
+
+func checkContent(op *api.Put) error {
+	path := op.GetPath()
+	switch content := op.GetContent().(type) {
+	case *api.Put_Data:
+		return require(len(content.Data) <= api.MaxInline, path, "a body over 64 KiB must be uploaded")
+	case *api.Put_Upload:
+		return cmp.Or(require(len(content.Upload.GetChunks()) <= api.MaxChunks, path, "too many chunks"),
+			CheckChunks(content.Upload.GetChunks()))
+	case *api.Put_Reference:
+		r := content.Reference
+		return require(r.GetBucket() != "" && r.GetKey() != "" && r.GetSize() <= maxReference &&
+			len(r.GetBucket())+len(r.GetKey())+len(r.GetEtag()) <= api.MaxTarget,
+			path, "a reference needs a bucket and a key, of up to 4 KiB, and a possible size")
+	case *api.Put_Target:
+		return require(content.Target != "" && len(content.Target) <= api.MaxTarget && !strings.Contains(content.Target, "\x00"),
+			path, "a symlink's target is 1 to 4096 bytes, without NUL")
+	}
+	return nil
+}
+
+// CheckChunks refuses chunks that could not be in the store.
+func CheckChunks(chunks []*api.Chunk) error {
+	for _, c := range chunks {
+		if len(c.GetSha256()) != len(block.Hash{}) || c.GetSize() == 0 || c.GetSize() > api.MaxChunk {
+			return require(false, "", "a chunk needs a SHA-256, and a size from 1 byte to 5 GiB")
+		}
+	}
+	return nil
+}

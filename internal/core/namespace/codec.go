@@ -1,0 +1,157 @@
+package namespace
+
+import (
+	"strings"
+	"unsafe"
+
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/btree"
+	"github.com/coppicefs/coppice/internal/core/codec"
+)
+
+// Format is how directories are stored: nodes come to about 4 KiB.
+var Format = NewFormat(64)
+
+// NewFormat returns the directory format with another fanout. Answers never depend on it.
+func NewFormat(fanout int) *btree.Format[*Entry] {
+	f := btree.NewFormat(fanout, decodeLeaf)
+	f.Buffers = true
+	return f
+}
+
+// An entry starts with one byte: its Form in the low bits, and what follows in the others.
+const (
+	formMask = 0b111
+	hasRef   = 1 << 3 // a directory's root node, or a file's body
+	hasMoves = 1 << 4
+	hasExtra = 1 << 5
+	flagsEnd = 1 << 6
+)
+
+// Append encodes e, whose Children must be checkpointed.
+func (e *Entry) Append(b []byte) []byte {
+	ref, at := e.Body, len(b)
+	if e.IsDir() {
+		ref = e.Children.Ref()
+	}
+	b = codec.AppendUint(append(b, byte(e.Form)), uint64(e.Mode))
+	b = codec.AppendFixed(b, uint64(e.Mtime))
+	b = codec.AppendUint(codec.AppendUint(b, e.Attached), e.Changed-e.Attached)
+	b = codec.AppendUint(b, e.Size)
+	if e.IsDir() {
+		b = codec.AppendUint(codec.AppendUint(b, e.Files), e.Dirs)
+	}
+	if e.Moved != 0 || e.Arrived != 0 {
+		b[at] |= hasMoves
+		b = codec.AppendUint(codec.AppendUint(b, uint64(e.Moved)), uint64(e.Arrived))
+	}
+	if x := e.Extra; x != nil {
+		b[at] |= hasExtra
+		b = codec.AppendUint(codec.AppendUint(codec.AppendString(b, x.Attrs), x.WriteLease.Number), x.WriteLease.Nonce)
+		b = codec.AppendUint(codec.AppendUint(b, x.QuotaBytes), x.QuotaEntries)
+	}
+	switch {
+	case ref != nil:
+		b[at] |= hasRef
+		b = ref.Append(b)
+	case !e.IsDir():
+		b = codec.AppendString(b, e.Data)
+	}
+	return b
+}
+
+// Decode reads what Append wrote.
+func (e *Entry) Decode(in *codec.Reader) { e.decode(in, func() *block.Ref { return new(block.Ref) }) }
+
+func (e *Entry) decode(in *codec.Reader, newRef func() *block.Ref) {
+	head := in.Byte()
+	e.Form, e.Mode, e.Mtime = Form(head&formMask), uint16(in.Uint()), int64(in.Fixed())
+	e.Attached = in.Uint()
+	e.Changed, e.Size = e.Attached+in.Uint(), in.Uint()
+	if e.IsDir() {
+		e.Files, e.Dirs = in.Uint(), in.Uint()
+	}
+	if head&hasMoves != 0 {
+		e.Moved, e.Arrived = in.Uint32(), in.Uint32()
+	}
+	if head&hasExtra != 0 {
+		e.Extra = &Extra{in.Text(), block.WriteLease{Number: in.Uint(), Nonce: in.Uint()}, in.Uint(), in.Uint()}
+	}
+	switch {
+	case head&hasRef != 0:
+		ref := newRef()
+		ref.Decode(in)
+		if e.IsDir() {
+			e.Children = btree.At[*Entry](ref)
+		} else {
+			e.Body = ref
+		}
+	case !e.IsDir():
+		e.Data = in.Text()
+	}
+	if head >= flagsEnd || e.Form >= forms || e.Form == Chunked && e.Extra == nil {
+		in.Fail()
+	}
+}
+
+// decodeLeaf gives a leaf's entries one allocation, and their refs another.
+func decodeLeaf(in *codec.Reader, values []*Entry) (weight int) {
+	entries := make([]Entry, len(values))
+	var refs []block.Ref
+	for i := range entries {
+		entries[i].decode(in, func() *block.Ref {
+			if refs == nil {
+				refs = make([]block.Ref, len(entries))
+			}
+			return &refs[i]
+		})
+		values[i] = &entries[i]
+	}
+	return len(entries)*int(unsafe.Sizeof(Entry{})) + len(refs)*int(unsafe.Sizeof(block.Ref{}))
+}
+
+// Append encodes c, but for Who, which a commit stores once for a run of changes.
+func (c *Change) Append(b []byte) []byte {
+	head := byte(c.Type) << 1
+	if c.Trash {
+		head |= 1
+	}
+	b = codec.AppendString(append(b, head), c.Path)
+	switch c.Type {
+	case Put, Update:
+		b = c.Entry.Append(codec.AppendUint(b, uint64(c.Parents)))
+	case Move, Copy:
+		b = codec.AppendString(b, c.From)
+	}
+	return b
+}
+
+// Decode reads what Append wrote.
+func (c *Change) Decode(in *codec.Reader) {
+	head := in.Byte()
+	c.Type, c.Trash, c.Path = ChangeType(head>>1), head&1 != 0, in.Text()
+	switch c.Type {
+	case Put, Update:
+		c.Parents, c.Entry = int(in.Uint32()), new(Entry)
+		c.Entry.Decode(in)
+	case Move, Copy:
+		c.From = in.Text()
+	}
+	if !c.replayable() {
+		in.Fail()
+	}
+}
+
+// replayable is as much of Check as Replay relies on. Every follower runs it on every change, so it reads no more than it must.
+func (c *Change) replayable() bool {
+	absolute := func(path string) bool { return strings.HasPrefix(path, "/") }
+	switch c.Type {
+	case Put, Update:
+		return absolute(c.Path) && c.Parents < len(c.Path)
+	case Copy:
+		return absolute(c.Path) && absolute(c.From)
+	case Move:
+		return absolute(c.Path) && absolute(c.From) && c.From != "/"
+	}
+	return c.Type == Remove && absolute(c.Path) && c.Path != "/"
+}

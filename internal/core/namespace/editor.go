@@ -1,0 +1,276 @@
+package namespace
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/btree"
+)
+
+// ChangeType says what a Change does.
+type ChangeType = api.Event_Type
+
+// The types of change.
+const (
+	Put    = api.Event_PUT    // link Entry at Path, in place of whatever is there
+	Update = api.Event_UPDATE // give the entry at Path the mode, mtime and Extra of Entry
+	Remove = api.Event_REMOVE
+	Move   = api.Event_MOVE
+	Copy   = api.Event_COPY
+)
+
+// Change is an operation with its preconditions resolved. Applying one needs
+// nothing but the tree that it was worked out on, and has only one result.
+type Change struct {
+	Type    ChangeType
+	Trash   bool // what it displaces goes to the trash
+	Parents int  // of a Put: how many of the directories that lead to Path it makes
+	Path    string
+	From    string
+	Entry   *Entry
+	Who     string
+}
+
+// Editor derives one version of the tree from another.
+//
+// Every operation first reaches the places that it affects, which may fail or
+// find a block missing, but changes no meaning. Only then does it link and
+// unlink, which cannot fail. So a refused operation leaves nothing to undo.
+type Editor struct {
+	nodes   btree.Editor[*Entry]
+	root    *Entry
+	version uint64
+	timeMs  int64
+	dirs    [2][]*Entry // reused by the two places that an operation may have
+
+	// An Editor that Spread hands out starts from top, a stand-in for the directory that skip bytes of every path lead to.
+	top  *Entry
+	skip int
+}
+
+// NewEditor starts from root. Call Begin before the first edit.
+func NewEditor(r Reader, root *Entry) *Editor {
+	return &Editor{nodes: btree.NewEditor(r.Reader), root: root}
+}
+
+// Begin says which version, made at what time, the edits to come belong to.
+func (e *Editor) Begin(version uint64, timeMs int64) { e.version, e.timeMs = version, timeMs }
+
+// Freeze returns the tree as it stands. Later edits will not change it.
+func (e *Editor) Freeze() *Entry {
+	e.nodes.Freeze()
+	return e.root
+}
+
+// Reset goes back to a tree that Freeze returned.
+func (e *Editor) Reset(root *Entry) { e.root = root }
+
+func (e *Editor) reader() Reader { return Reader{e.nodes.Reader} }
+
+// place is where a path leads. The root's has no dirs.
+type place struct {
+	dirs    []*Entry // the root and on down, all ours to change
+	name    string   // in the last of dirs
+	entry   *Entry   // nil if there is none
+	missing string   // if a directory on the way is absent, name is that one, and this the rest of the path
+}
+
+// own makes the entry in slot one that e may change.
+func (e *Editor) own(slot **Entry) *Entry {
+	if (*slot).owner != e.nodes.Owner() {
+		*slot = new(**slot)
+		(*slot).owner = e.nodes.Owner()
+	}
+	return *slot
+}
+
+// approach follows path as far as it exists. Side says which of an operation's two places this is.
+func (e *Editor) approach(path string, side int) (place, error) {
+	if path == "/" {
+		return place{entry: e.root}, nil
+	}
+	p := place{dirs: e.dirs[side][:0], missing: path[1:]}
+	if e.top != nil {
+		p.dirs, p.missing = append(p.dirs, e.top), path[e.skip:]
+	} else {
+		p.dirs = append(p.dirs, e.own(&e.root))
+	}
+	err := e.descend(&p)
+	if e.dirs[side] = p.dirs; err == nil && p.entry != nil && p.missing != "" {
+		err = notDirectory(path, p.missing)
+	}
+	return p, err
+}
+
+// descend follows p.missing from the last of p.dirs, until it ends or meets something that is not a directory.
+func (e *Editor) descend(p *place) error {
+	for dir := p.dirs[len(p.dirs)-1]; ; p.dirs = append(p.dirs, dir) {
+		p.name, p.missing, _ = strings.Cut(p.missing, "/")
+		slot, err := e.nodes.Slot(&dir.Children, p.name)
+		if slot == nil {
+			return err
+		}
+		if p.missing == "" || !(*slot).IsDir() {
+			p.entry = *slot
+			return nil
+		}
+		dir = e.own(slot)
+	}
+}
+
+// walkToParent is approach, for a path whose parent must exist.
+func (e *Editor) walkToParent(path string, side int) (place, error) {
+	p, err := e.approach(path, side)
+	if err == nil && p.missing != "" {
+		err = refuse(api.Code_NOT_FOUND, path[:len(path)-len(p.missing)-1])
+	}
+	return p, err
+}
+
+// walkToEntry is approach, for a path that must exist.
+func (e *Editor) walkToEntry(path string, side int) (place, error) {
+	p, err := e.approach(path, side)
+	if err == nil && p.entry == nil {
+		err = refuse(api.Code_NOT_FOUND, path)
+	}
+	return p, err
+}
+
+// link puts another entry, or nothing, at p. As in POSIX, that modifies its directory.
+func (e *Editor) link(p place, entry *Entry) {
+	if e.set(p, entry); len(p.dirs) > 0 {
+		e.modify(p.dirs[len(p.dirs)-1])
+	}
+}
+
+func (e *Editor) modify(dir *Entry) { dir.Mtime = e.timeMs * 1e6 }
+
+// set changes what is at p, and brings the stamps and totals above it up to date.
+func (e *Editor) set(p place, entry *Entry) {
+	if len(p.dirs) == 0 {
+		e.root = entry
+		return
+	}
+	parent := p.dirs[len(p.dirs)-1]
+	var err error
+	if entry == nil {
+		err = e.nodes.Delete(&parent.Children, p.name)
+	} else {
+		err = e.nodes.Put(&parent.Children, p.name, entry)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("namespace: a place that was reached needed a block: %v", err))
+	}
+	e.account(p.dirs, entry.Totals().minus(p.entry.Totals()))
+}
+
+// account notes a change beneath dirs.
+func (e *Editor) account(dirs []*Entry, delta Totals) {
+	for _, dir := range dirs {
+		dir.Size, dir.Files, dir.Dirs = dir.Size+delta.Bytes, dir.Files+delta.Files, dir.Dirs+delta.Dirs
+		dir.Changed = e.version
+	}
+}
+
+// attached returns a copy of entry, stamped as newly put in place.
+func (e *Editor) attached(entry *Entry) *Entry {
+	c := *entry
+	c.Attached, c.Changed, c.Moved, c.owner = e.version, e.version, 0, 0
+	return &c
+}
+
+// withParents returns entry inside a new directory for each name of the relative path rest.
+func (e *Editor) withParents(rest string, entry *Entry) *Entry {
+	for rest != "" {
+		slash := strings.LastIndexByte(rest, '/')
+		dir := e.newEntry(Directory)
+		e.link(place{dirs: []*Entry{dir}, name: rest[slash+1:]}, entry)
+		entry, rest = dir, rest[:max(slash, 0)]
+	}
+	return entry
+}
+
+func (e *Editor) newEntry(form Form) *Entry {
+	entry := &Entry{Form: form, Mode: 0o644, Mtime: e.timeMs * 1e6, Attached: e.version, Changed: e.version}
+	if form == Directory {
+		entry.Mode = 0o755
+	}
+	return entry
+}
+
+// shared returns how many directories lead to both places.
+func shared(a, b place) (n int) {
+	for n < min(len(a.dirs), len(b.dirs)) && a.dirs[n] == b.dirs[n] {
+		n++
+	}
+	return n
+}
+
+func (e *Editor) move(from, to place) {
+	now := uint32(e.timeMs / 1000)
+	moved := e.attached(from.entry)
+	moved.Moved = now
+	for _, dir := range to.dirs[shared(from, to):] {
+		dir.Arrived = now
+	}
+	// Link first: unlinking may drop a leaf, and send to.name to one that is not in memory.
+	e.link(to, moved)
+	e.link(from, nil)
+}
+
+func (e *Editor) update(p place, like *Entry) {
+	c := *p.entry
+	c.Mode, c.Mtime, c.Extra, c.Changed, c.owner = like.Mode, like.Mtime, like.Extra, e.version, 0
+	e.set(p, &c)
+}
+
+// source returns a clone of the entry at path.
+func (e *Editor) source(path string) (*Entry, error) {
+	found, err := e.reader().Lookup(e.root, path)
+	if err != nil {
+		return nil, err
+	}
+	// From here on two directories share these nodes, so neither may change them in place.
+	e.Freeze()
+	return e.attached(found.Entry), nil
+}
+
+// Replay applies a change that Do returned, and returns what it displaced.
+// If it fails, nothing has changed.
+func (e *Editor) Replay(c *Change) (displaced *Entry, err error) {
+	entry, from := c.Entry, place{}
+	switch c.Type {
+	case Copy:
+		entry, err = e.source(c.From)
+	case Move:
+		from, err = e.walkToEntry(c.From, 1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	to, err := e.approach(c.Path, 0)
+	switch {
+	case err != nil:
+		return nil, err
+	case to.missing != "" && c.Parents == 0, to.entry == nil && (c.Type == Update || c.Type == Remove):
+		return nil, refuse(api.Code_NOT_FOUND, c.Path)
+	case c.Type == Move:
+		e.move(from, to)
+	case c.Type == Update:
+		e.update(to, entry)
+		return nil, nil
+	default:
+		e.link(to, e.withParents(to.missing, entry))
+	}
+	return to.entry, nil
+}
+
+// Paths returns the parents that c makes, from the top down, and then its own path.
+func (c *Change) Paths() []string {
+	paths := make([]string, c.Parents+1)
+	for i, path := c.Parents, c.Path; i >= 0; i-- {
+		paths[i], path = path, path[:max(0, strings.LastIndexByte(path, '/'))]
+	}
+	return paths
+}

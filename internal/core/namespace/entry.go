@@ -1,0 +1,232 @@
+// Package namespace is the file tree: paths, operations, their preconditions,
+// and the totals that make du a lookup. It has no network, clock or disk.
+//
+// Each directory is a B+tree of entries, and a version of the whole tree is
+// just its root Entry. A move relinks one entry, so it costs the same at any
+// size, and it would close a cycle exactly when its destination's path runs
+// through its source.
+//
+// Invariants, for every directory:
+//   - Its totals are the sums of what lies beneath it.
+//   - Changed is no older than the last version that changed anything beneath it.
+//
+// Together with Attached, the second lets a guard prove in one descent that a
+// caller has seen all that it is about to destroy.
+package namespace
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/btree"
+	"github.com/coppicefs/coppice/internal/core/codec"
+)
+
+// Form says what an entry is, and so what its Data means.
+type Form uint8
+
+// The forms of entry.
+const (
+	Directory Form = iota
+	Small          // a file; Data is its bytes
+	Chunked        // a file; Data lists its chunks, which are stored under Extra.WriteLease
+	Foreign        // a file; Data names the object that it refers to
+	Symlink        // Data is the target
+	forms
+)
+
+// Entry is a file, directory or symlink, without its name. One that is
+// reachable from a version is immutable.
+type Entry struct {
+	Form     Form
+	Mode     uint16
+	Moved    uint32 // when a move put it here, in Unix seconds
+	Arrived  uint32 // when a move last brought something beneath it from outside
+	Mtime    int64
+	Changed  uint64
+	Attached uint64
+	Size     uint64 // a file's length; the total beneath a directory
+	Files    uint64 // beneath a directory
+	Dirs     uint64
+	Children btree.Tree[*Entry]
+	Data     string
+	Body     *block.Ref // where Data went, once a checkpoint has moved it out of the leaf
+	Extra    *Extra
+
+	owner btree.Owner
+}
+
+// Extra is what few entries have.
+type Extra struct {
+	Attrs        string // names and values, in order of name
+	WriteLease   block.WriteLease
+	QuotaBytes   uint64
+	QuotaEntries uint64
+}
+
+// NewRoot returns the empty tree, as of version 1.
+func NewRoot() *Entry { return &Entry{Mode: 0o755, Changed: 1, Attached: 1} }
+
+// IsDir reports whether e is a directory.
+func (e *Entry) IsDir() bool { return e.Form == Directory }
+
+// Kind is e's form as clients know it.
+func (e *Entry) Kind() api.Kind {
+	switch e.Form {
+	case Directory:
+		return api.Kind_DIRECTORY
+	case Symlink:
+		return api.Kind_SYMLINK
+	}
+	return api.Kind_FILE
+}
+
+func (e *Entry) extra() Extra {
+	if e.Extra == nil {
+		return Extra{}
+	}
+	return *e.Extra
+}
+
+func (e *Entry) setExtra(x Extra) {
+	e.Extra = nil
+	if x != (Extra{}) {
+		e.Extra = new(x)
+	}
+}
+
+// Totals is what an entry adds to each of its ancestors. Differences wrap around.
+type Totals struct{ Bytes, Files, Dirs uint64 }
+
+// Totals counts e and all beneath it. A nil entry counts nothing.
+func (e *Entry) Totals() Totals {
+	switch {
+	case e == nil:
+		return Totals{}
+	case e.IsDir():
+		return Totals{e.Size, e.Files, e.Dirs + 1}
+	}
+	return Totals{Bytes: e.Size, Files: 1}
+}
+
+func (t Totals) minus(u Totals) Totals {
+	return Totals{t.Bytes - u.Bytes, t.Files - u.Files, t.Dirs - u.Dirs}
+}
+
+// Describe returns e as clients see it.
+func (e *Entry) Describe(name string) *api.Entry {
+	out := &api.Entry{
+		Name: name, Kind: e.Kind(), Size: e.Size, Files: e.Files, Directories: e.Dirs,
+		Mode: uint32(e.Mode), MtimeNs: e.Mtime, Changed: e.Changed, Attached: e.Attached,
+		MovedS: int64(e.Moved), ArrivedS: int64(e.Arrived),
+	}
+	switch e.Form {
+	case Symlink:
+		out.Target = e.Data
+	case Foreign:
+		out.Reference = e.Reference()
+	}
+	if x := e.Extra; x != nil {
+		out.Attrs = decodeAttrs(x.Attrs)
+		if x.QuotaBytes != 0 || x.QuotaEntries != 0 {
+			out.Quota = &api.Quota{Bytes: x.QuotaBytes, Entries: x.QuotaEntries}
+		}
+	}
+	return out
+}
+
+// Reference returns the object that a Foreign entry refers to.
+func (e *Entry) Reference() *api.Reference {
+	in := codec.NewReader(e.Data)
+	return &api.Reference{Bucket: in.Text(), Key: in.Text(), Etag: in.Text(), Size: e.Size}
+}
+
+// SetReference makes e a file that refers to r.
+func (e *Entry) SetReference(r *api.Reference) {
+	b := make([]byte, 0, len(r.GetBucket())+len(r.GetKey())+len(r.GetEtag())+4)
+	b = codec.AppendString(codec.AppendString(codec.AppendString(b, r.GetBucket()), r.GetKey()), r.GetEtag())
+	e.Form, e.Size, e.Data = Foreign, r.GetSize(), codec.Freeze(b)
+}
+
+// Chunk is one object of a Chunked file.
+type Chunk struct {
+	Hash block.Hash
+	Size uint64
+}
+
+func (e *Entry) setUpload(u *api.Upload) {
+	b := codec.AppendUint(nil, uint64(len(u.GetChunks())))
+	for _, c := range u.GetChunks() {
+		b = codec.AppendUint(append(b, c.GetSha256()...), c.GetSize())
+		e.Size += c.GetSize()
+	}
+	e.Form, e.Data = Chunked, codec.Freeze(b)
+	e.Extra = &Extra{WriteLease: WriteLeaseOf(u.GetWriteLease())}
+}
+
+// WriteLeaseOf converts a lease to the name that it has in the bucket and the catalog.
+func WriteLeaseOf(l *api.Lease) block.WriteLease {
+	return block.WriteLease{Number: l.GetVersion(), Nonce: l.GetNonce()}
+}
+
+// DecodeChunks reads the data of a Chunked file.
+func DecodeChunks(data string) ([]Chunk, error) {
+	in := codec.NewReader(data)
+	chunks := make([]Chunk, in.Count(len(block.Hash{})))
+	for i := range chunks {
+		copy(chunks[i].Hash[:], in.Take(uint64(len(block.Hash{}))))
+		chunks[i].Size = in.Uint()
+	}
+	return chunks, in.Close()
+}
+
+func decodeAttrs(s string) map[string][]byte {
+	if s == "" {
+		return nil
+	}
+	in, attrs := codec.NewReader(s), map[string][]byte{}
+	for range in.Count(2) {
+		attrs[in.Text()] = []byte(in.Text())
+	}
+	return attrs
+}
+
+// setMetadata changes what m mentions, on an entry that is not yet shared.
+func (e *Entry) setMetadata(m *api.Metadata) error {
+	if m == nil {
+		return nil
+	}
+	if m.Mode != nil {
+		e.Mode = uint16(m.GetMode())
+	}
+	if m.MtimeNs != nil {
+		e.Mtime = m.GetMtimeNs()
+	}
+	if len(m.GetAttrs()) == 0 {
+		return nil
+	}
+	x := e.extra()
+	attrs := maps.Clone(m.GetAttrs())
+	for name, value := range decodeAttrs(x.Attrs) {
+		if _, changed := attrs[name]; !changed {
+			attrs[name] = value
+		}
+	}
+	maps.DeleteFunc(attrs, func(_ string, value []byte) bool { return len(value) == 0 })
+	x.Attrs = encodeAttrs(attrs)
+	e.setExtra(x)
+	return checkAttrs(attrs)
+}
+
+func encodeAttrs(attrs map[string][]byte) string {
+	if len(attrs) == 0 {
+		return ""
+	}
+	b := codec.AppendUint(nil, uint64(len(attrs)))
+	for _, name := range slices.Sorted(maps.Keys(attrs)) {
+		b = codec.AppendString(codec.AppendString(b, name), string(attrs[name]))
+	}
+	return string(b)
+}

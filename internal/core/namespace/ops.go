@@ -1,0 +1,258 @@
+package namespace
+
+import (
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/planted"
+	"github.com/coppicefs/coppice/internal/core/codec"
+)
+
+const (
+	// maxTotal keeps totals from wrapping.
+	maxTotal = 3 << 61
+	// maxCopied is how far copies may take them. A directory copied into itself
+	// doubles, and one who does that must leave room for everyone else's files.
+	maxCopied = 1 << 62
+)
+
+// Effect is what an operation did. One that had nothing to do has no Type.
+type Effect struct {
+	Change
+	Displaced *Entry
+}
+
+// Do checks a tree operation that has passed Check against the tree as it
+// stands and, if its preconditions hold, applies it. If not, nothing changes.
+func (e *Editor) Do(op *api.Op) (Effect, error) {
+	switch op := op.GetOp().(type) {
+	case *api.Op_Put:
+		return e.put(op.Put)
+	case *api.Op_Mkdir:
+		return e.mkdir(op.Mkdir)
+	case *api.Op_Move:
+		return e.rename(op.Move)
+	case *api.Op_Copy:
+		return e.clone(op.Copy)
+	case *api.Op_Remove:
+		return e.remove(op.Remove)
+	case *api.Op_Update:
+		return e.setMetadata(op.Update)
+	case *api.Op_Guard:
+		return Effect{}, e.guard(op.Guard.GetPath(), op.Guard.GetSeen(), op.Guard.GetUnchanged())
+	}
+	return Effect{}, api.Errorf(api.Code_INVALID, "", "not an operation on the tree")
+}
+
+func (e *Editor) put(op *api.Put) (Effect, error) {
+	to, err := e.walkToParent(op.GetPath(), 0)
+	switch {
+	case err != nil:
+		return Effect{}, err
+	case to.entry != nil && !op.GetReplace():
+		return Effect{}, refuse(api.Code_EXISTS, op.GetPath())
+	case to.entry != nil && to.entry.IsDir():
+		return Effect{}, refuse(api.Code_IS_DIRECTORY, op.GetPath())
+	}
+	file := e.newEntry(Small)
+	switch content := op.GetContent().(type) {
+	case *api.Put_Data:
+		file.Data, file.Size = codec.Freeze(content.Data), uint64(len(content.Data))
+	case *api.Put_Upload:
+		file.setUpload(content.Upload)
+	case *api.Put_Reference:
+		file.SetReference(content.Reference)
+	case *api.Put_Target:
+		file.Form, file.Mode, file.Data, file.Size = Symlink, 0o777, content.Target, uint64(len(content.Target))
+	}
+	if err := file.setMetadata(op.GetMetadata()); err != nil {
+		return Effect{}, err
+	}
+	return e.insert(to, file, Change{Type: Put, Path: op.GetPath(), Entry: file, Trash: op.GetTrash()})
+}
+
+// insert links entry at to, if the quotas above allow it.
+func (e *Editor) insert(to place, entry *Entry, c Change) (Effect, error) {
+	if err := checkQuota(to.dirs, entry.Totals().minus(to.entry.Totals()), c.Path); err != nil {
+		return Effect{}, err
+	}
+	e.link(to, entry)
+	return Effect{c, to.entry}, nil
+}
+
+// checkQuota checks that dirs have room for more. One over its quota may still shrink.
+func checkQuota(dirs []*Entry, more Totals, path string) error {
+	over := func(have, more, quota uint64) bool {
+		return int64(more) > 0 && (have+more > maxTotal || quota != 0 && have+more > quota)
+	}
+	for _, dir := range dirs {
+		x := dir.extra()
+		if over(dir.Size, more.Bytes, x.QuotaBytes) {
+			return api.Errorf(api.Code_OVER_QUOTA, path, "a directory above it would hold too many bytes")
+		}
+		if over(dir.Files+dir.Dirs, more.Files+more.Dirs, x.QuotaEntries) {
+			return api.Errorf(api.Code_OVER_QUOTA, path, "a directory above it would hold too many entries")
+		}
+	}
+	return nil
+}
+
+func (e *Editor) mkdir(op *api.Mkdir) (Effect, error) {
+	find := e.walkToParent
+	if op.GetParents() {
+		find = e.approach
+	}
+	to, err := find(op.GetPath(), 0)
+	switch {
+	case err != nil:
+		return Effect{}, err
+	case to.entry != nil && to.entry.IsDir() && op.GetParents():
+		return Effect{}, nil
+	case to.entry != nil:
+		return Effect{}, refuse(api.Code_EXISTS, op.GetPath())
+	}
+	c := Change{Type: Put, Path: op.GetPath(), Entry: e.newEntry(Directory)}
+	if err := c.Entry.setMetadata(op.GetMetadata()); err != nil {
+		return Effect{}, err
+	}
+	if to.missing != "" {
+		c.Parents = strings.Count(to.missing, "/") + 1
+	}
+	return e.insert(to, e.withParents(to.missing, c.Entry), c)
+}
+
+func (e *Editor) rename(op *api.Move) (Effect, error) {
+	from, err := e.walkToEntry(op.GetFrom(), 1)
+	switch {
+	case err != nil:
+		return Effect{}, err
+	case op.GetFrom() == op.GetTo() && op.GetReplace():
+		return Effect{}, nil
+	case op.GetFrom() != op.GetTo() && from.entry.IsDir() && api.Within(op.GetTo(), op.GetFrom()) &&
+		!planted.On(planted.SkipCycleCheck):
+		return Effect{}, api.Errorf(api.Code_CYCLE, op.GetTo(), "it lies inside %s", op.GetFrom())
+	}
+	to, err := e.walkToParent(op.GetTo(), 0)
+	if err == nil && to.entry != nil {
+		err = replaceable(op, from.entry, to.entry)
+	}
+	if err == nil {
+		err = checkQuota(to.dirs[shared(from, to):], from.entry.Totals().minus(to.entry.Totals()), op.GetTo())
+	}
+	if err != nil {
+		return Effect{}, err
+	}
+	e.move(from, to)
+	return Effect{Change{Type: Move, Path: op.GetTo(), From: op.GetFrom(), Trash: op.GetTrash()}, to.entry}, nil
+}
+
+func replaceable(op *api.Move, moved, old *Entry) error {
+	switch {
+	case !op.GetReplace():
+		return refuse(api.Code_EXISTS, op.GetTo())
+	case old.IsDir() && !moved.IsDir():
+		return refuse(api.Code_IS_DIRECTORY, op.GetTo())
+	case moved.IsDir() && !old.IsDir():
+		return refuse(api.Code_NOT_DIRECTORY, op.GetTo())
+	case !old.Children.Empty():
+		return refuse(api.Code_NOT_EMPTY, op.GetTo())
+	}
+	return nil
+}
+
+func (e *Editor) clone(op *api.Copy) (Effect, error) {
+	entry, err := e.source(op.GetFrom())
+	if err != nil {
+		return Effect{}, err
+	}
+	return e.copyTo(op, entry, Change{Type: Copy, From: op.GetFrom()})
+}
+
+// External is a Copy whose source is a checkpointed entry from outside the tree: an
+// older version, the trash, or an import.
+func (e *Editor) External(op *api.Copy, entry *Entry) (Effect, error) {
+	entry = e.attached(entry)
+	return e.copyTo(op, entry, Change{Type: Put, Entry: entry})
+}
+
+func (e *Editor) copyTo(op *api.Copy, entry *Entry, c Change) (Effect, error) {
+	c.Path, c.Trash = op.GetTo(), true
+	to, err := e.walkToParent(c.Path, 0)
+	switch {
+	case err != nil || to.entry == nil:
+	case !op.GetReplace():
+		err = refuse(api.Code_EXISTS, c.Path)
+	case len(to.dirs) == 0 && !entry.IsDir():
+		err = refuse(api.Code_IS_DIRECTORY, c.Path)
+	case op.GetSeen() != 0:
+		err = e.guard(c.Path, op.GetSeen(), true)
+	case !op.GetForce() && !to.entry.Children.Empty():
+		err = api.Errorf(api.Code_NOT_EMPTY, c.Path, "replacing it needs the version seen, or force")
+	}
+	if err == nil {
+		limits := Entry{Size: e.root.Size, Files: e.root.Files, Dirs: e.root.Dirs, Extra: &Extra{QuotaBytes: maxCopied, QuotaEntries: maxCopied}}
+		err = checkQuota([]*Entry{&limits}, entry.Totals().minus(to.entry.Totals()), c.Path)
+	}
+	if err != nil {
+		return Effect{}, err
+	}
+	return e.insert(to, entry, c)
+}
+
+func (e *Editor) remove(op *api.Remove) (Effect, error) {
+	at, err := e.walkToEntry(op.GetPath(), 0)
+	switch {
+	case err != nil:
+	case op.GetOnly() == api.Kind_DIRECTORY && !at.entry.IsDir():
+		err = refuse(api.Code_NOT_DIRECTORY, op.GetPath())
+	case op.GetOnly() == api.Kind_FILE && at.entry.IsDir():
+		err = refuse(api.Code_IS_DIRECTORY, op.GetPath())
+	case !op.GetRecursive() && !at.entry.Children.Empty():
+		err = refuse(api.Code_NOT_EMPTY, op.GetPath())
+	case op.GetSeen() != 0 && !planted.On(planted.DropDeleteGuard):
+		err = e.guard(op.GetPath(), op.GetSeen(), true)
+	}
+	if err != nil {
+		return Effect{}, err
+	}
+	e.link(at, nil)
+	return Effect{Change{Type: Remove, Path: op.GetPath(), Trash: op.GetRecursive() || op.GetTrash()}, at.entry}, nil
+}
+
+func (e *Editor) setMetadata(op *api.Update) (Effect, error) {
+	at, err := e.walkToEntry(op.GetPath(), 0)
+	if err != nil {
+		return Effect{}, err
+	}
+	like := &Entry{Mode: at.entry.Mode, Mtime: at.entry.Mtime, Extra: at.entry.Extra}
+	if err := like.setMetadata(op.GetMetadata()); err != nil {
+		return Effect{}, err
+	}
+	if quota := op.GetQuota(); quota != nil {
+		if !at.entry.IsDir() {
+			return Effect{}, refuse(api.Code_NOT_DIRECTORY, op.GetPath())
+		}
+		x := like.extra()
+		x.QuotaBytes, x.QuotaEntries = quota.GetBytes(), quota.GetEntries()
+		like.setExtra(x)
+	}
+	e.update(at, like)
+	return Effect{Change: Change{Type: Update, Path: op.GetPath(), Entry: like}}, nil
+}
+
+// guard checks that path leads where it did at version seen. Every step counts:
+// swapping an ancestor puts another directory, with old stamps, under the same name.
+func (e *Editor) guard(path string, seen uint64, unchanged bool) error {
+	found, err := e.reader().Lookup(e.root, path)
+	switch {
+	case err != nil:
+		return err
+	case seen >= e.version:
+		return api.Errorf(api.Code_INVALID, path, "there is no version %d yet", seen)
+	case found.PathAttached > seen:
+		return api.Errorf(api.Code_CONFLICT, path, "it, or a directory above it, was put there in version %d, after %d", found.PathAttached, seen)
+	case unchanged && found.Changed > seen:
+		return api.Errorf(api.Code_CONFLICT, path, "it changed in version %d, after %d", found.Changed, seen)
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package namespace_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+)
+
+type spreadJob struct {
+	op    *api.Op
+	scope namespace.Scope
+}
+
+// drawJob picks from few names, so that jobs collide, and from ones that sort awkwardly around "/".
+func drawJob(rng *rand.Rand) spreadJob {
+	below := func(dir string) string {
+		for range 1 + rng.IntN(3) {
+			dir += "/" + []string{"a", "a-b", "b"}[rng.IntN(3)]
+		}
+		return dir
+	}
+	dir := []string{"", below(""), below(""), below(below(""))}[rng.IntN(4)]
+	path, other := below(dir), below(dir)
+	if rng.IntN(3) == 0 {
+		wide := func() string { return fmt.Sprintf("/a/%d%s", rng.IntN(40), []string{"", "-b", "/b"}[rng.IntN(3)]) }
+		path, other = wide(), wide()
+	}
+	text := []string{
+		"mkdir %s -p", "mkdir %s -p", "put %s data", "put %s/f data", "put %s/g more -replace", "rm %s", "rm %s/f",
+		"mv %s " + other, "mv %s/f " + other + "/f -replace", "touch %s mtime=7", "guard %s seen=3 -unchanged", "quota %s entries=" + fmt.Sprint(200*rng.IntN(8)),
+	}[rng.IntN(12)]
+	op := optest.Parse(fmt.Sprintf(text, path))
+	change := namespace.Change{From: op.GetMove().GetFrom(), Path: op.GetMove().GetTo() + op.GetPut().GetPath() +
+		op.GetMkdir().GetPath() + op.GetRemove().GetPath() + op.GetUpdate().GetPath() + op.GetGuard().GetPath()}
+	return spreadJob{op, change.Scope()}
+}
+
+func TestSpreadingIsDoingInOrder(t *testing.T) {
+	var spread atomic.Int64
+	for seed := range uint64(30) {
+		rng, blocks := rand.New(rand.NewPCG(seed, 0)), new(block.Memory)
+		reader, root := namespace.NewReader(blocks), namespace.NewRoot()
+		reader.Format = namespace.NewFormat([]int{2, 3, 64}[seed%3]) // the small ones make directories high enough to divide by range
+		for version := uint64(2); version < 8; version++ {
+			jobs, growth := make([]spreadJob, 600), namespace.Totals{}
+			for i := range jobs {
+				jobs[i] = drawJob(rng)
+				growth = growth.Plus(namespace.Growth(jobs[i].op))
+			}
+			slices.SortFunc(jobs, func(a, b spreadJob) int { return a.scope.Compare(b.scope) })
+			serial, parallel := namespace.NewEditor(reader, root), namespace.NewEditor(reader, root)
+			serial.Begin(version, int64(version)*1000)
+			parallel.Begin(version, int64(version)*1000)
+
+			scopes, want, got := make([]namespace.Scope, len(jobs)), make([]api.Code, len(jobs)), make([]api.Code, len(jobs))
+			for i, job := range jobs {
+				_, err := serial.Do(job.op)
+				scopes[i], want[i] = job.scope, api.CodeOf(err)
+			}
+			do := func(e *namespace.Editor, i int) bool {
+				_, err := e.Do(jobs[i].op)
+				got[i] = api.CodeOf(err)
+				return err != block.ErrCold
+			}
+			left := parallel.Spread(scopes, growth, patchy{blocks}, do)
+			for _, i := range left {
+				do(parallel, i)
+			}
+			spread.Add(int64(len(jobs) - len(left)))
+			if !slices.Equal(got, want) {
+				t.Fatalf("seed %d, version %d: the answers differ", seed, version)
+			}
+			root = parallel.Freeze()
+			if !slices.EqualFunc(describeAll(t, reader, root), describeAll(t, reader, serial.Freeze()), func(a, b *api.Entry) bool { return proto.Equal(a, b) }) {
+				t.Fatalf("seed %d, version %d: the trees differ", seed, version)
+			}
+			if version%2 == 0 {
+				writer := block.NewWriter(block.PackID{Number: version}, blocks.Store)
+				checkpointed, _ := namespace.NewCheckpointer(reader, writer, writer).Checkpoint(root)
+				writer.Flush()
+				root = &checkpointed
+			}
+		}
+	}
+	if spread.Load() < 5000 {
+		t.Errorf("only %d jobs were spread, so little was tested", spread.Load())
+	}
+}
+
+func describeAll(t *testing.T, r namespace.Reader, root *namespace.Entry) []*api.Entry {
+	all := []*api.Entry{root.Describe("/")}
+	for e, err := range r.List(root, namespace.Listing{Recursive: true}) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		all = append(all, e.Describe(e.Name))
+	}
+	return all
+}

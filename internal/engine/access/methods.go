@@ -1,0 +1,48 @@
+package access
+
+import (
+	"cmp"
+	"path"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// betweenServers reports whether a method is for servers alone. No token opens it.
+func betweenServers(method string) bool {
+	return strings.HasPrefix(method, "/coppice.peer.") || strings.HasPrefix(method, "/coppice.register.")
+}
+
+// diagnostic reports whether a method has to answer even while the catalog cannot be read. It tells nothing of the tree.
+func diagnostic(method string) bool {
+	return method == api.Admin_Status_FullMethodName || method == api.Members_ListMembers_FullMethodName
+}
+
+// call says whether the token may call a method with a request. For a stream it
+// is asked first with nil, before the handler runs, and then with each message.
+func (r rights) call(method string, request any) *api.Error {
+	switch method {
+	case api.Admin_Status_FullMethodName, api.Members_ListMembers_FullMethodName, api.Access_Whoami_FullMethodName:
+		return nil
+	case api.Tree_Session_FullMethodName: // see Pass.Request
+		return nil
+	case api.Tree_List_FullMethodName, api.Tree_Diff_FullMethodName, api.Tree_Watch_FullMethodName:
+		if request, ok := request.(interface{ GetPath() string }); ok {
+			return r.need(read, cmp.Or(request.GetPath(), "/"))
+		}
+		return r.needSomewhere(read)
+	case api.Tree_ListTrash_FullMethodName: // see censor
+		return r.needSomewhere(read)
+	case api.Tree_ListVersions_FullMethodName:
+		return r.need(read, "/")
+	case api.Tree_SignUpload_FullMethodName: // and the write lease must be the token's own
+		return r.needSomewhere(write)
+	case api.Importer_Import_FullMethodName:
+		if request, ok := request.(*api.ImportRequest); ok {
+			// A prefix that ends within a name takes that name's neighbours too.
+			dir, _ := path.Split(request.GetPrefix())
+			return cmp.Or(r.need(admin, "/"), r.needReference(&api.Reference{Bucket: request.GetBucket(), Key: dir}))
+		}
+	}
+	return r.need(admin, "/")
+}

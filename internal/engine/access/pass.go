@@ -1,0 +1,135 @@
+package access
+
+import (
+	"context"
+	"crypto/subtle"
+	"slices"
+	"sync/atomic"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// Pass is a caller whose token has been verified. All who present that token
+// share it. A nil Pass, which is what a server without keys has, may do anything.
+type Pass struct {
+	rights
+	gate    *Gate // nil for the holder of the servers' key, who cannot be revoked
+	mask    [api.ClientSize]byte
+	checked atomic.Uint64 // a version that had not revoked it
+}
+
+type passKey struct{}
+
+// From returns the Pass of a call that has come through a Gate.
+func From(ctx context.Context) *Pass {
+	p, _ := ctx.Value(passKey{}).(*Pass)
+	return p
+}
+
+// Token returns the caller's token, which must not be changed.
+func (p *Pass) Token() *api.Token {
+	if p == nil {
+		return nil
+	}
+	return p.token
+}
+
+// Name is what the caller's changes are recorded under.
+func (p *Pass) Name() string { return p.Token().GetName() }
+
+// live returns nil unless the token has expired, or is revoked in the newest
+// version here. It reads the catalog once for each version, not for each request.
+func (p *Pass) live(ctx context.Context) *api.Error {
+	if p.gate == nil {
+		return nil
+	}
+	if err := checkExpiry(p.token, p.gate.now); err != nil {
+		return err
+	}
+	state := p.gate.tree.Current()
+	if state.Number == p.checked.Load() {
+		return nil
+	}
+	if err := CheckRevoked(p.gate.tree.Catalog(ctx, state), p.Name()); err != nil {
+		return unreadable(err)
+	}
+	p.checked.Store(state.Number)
+	return nil
+}
+
+// Request says whether one request of a session may begin. A write must then pass Write too.
+func (p *Pass) Request(ctx context.Context, req *api.Request) *api.Error {
+	if p == nil {
+		return nil
+	}
+	if err := p.live(ctx); err != nil {
+		return err
+	}
+	switch r := req.GetRequest().(type) {
+	case *api.Request_Write:
+		return nil
+	case *api.Request_Read:
+		return p.need(read, r.Read.GetPath())
+	case *api.Request_Stat:
+		for _, path := range r.Stat.GetPaths() {
+			if !p.has(read, path) && !p.leadsTo(path) {
+				return p.need(read, path)
+			}
+		}
+		return nil
+	}
+	return p.need(admin, "/")
+}
+
+// Screen reduces what a Stat found on the way to the token's paths to what
+// is needed to walk through: not the totals, times or attributes of others' data.
+func (p *Pass) Screen(paths []string, stats *api.Stats) {
+	for i, found := range stats.GetFound() {
+		if e := found.GetEntry(); p != nil && e != nil && !p.has(read, paths[i]) {
+			found.Entry = &api.Entry{Name: e.GetName(), Kind: e.GetKind(), Mode: e.GetMode(), Attached: e.GetAttached(), Changed: e.GetAttached()}
+		}
+	}
+}
+
+// Write authorizes a write that has passed commit.Check, and makes it the token's own.
+//
+// Its client id is masked with a secret of the token, so that no other token
+// can name that client: to read its outcomes, or to use up its sequences.
+//
+// S3 and the mount ask to replace with every file that they write. So without
+// the right to delete, that is not refused here but turned into "only if
+// absent". The paths of such operations are returned, for Explain.
+func (p *Pass) Write(w *api.Write) (spared []string, err *api.Error) {
+	if p == nil {
+		return nil, nil
+	}
+	for _, op := range w.GetOps() {
+		if err := p.op(op); err != nil {
+			return nil, err
+		}
+		if replace, path := p.replacing(op); replace != nil {
+			*replace, spared = false, append(spared, path)
+		}
+	}
+	subtle.XORBytes(w.Client, w.Client, p.mask[:])
+	return spared, nil
+}
+
+// Explain gives the true reason for the refusal of a write that spared these paths.
+func (p *Pass) Explain(spared []string, outcome *api.Outcome) *api.Outcome {
+	e := outcome.GetError()
+	if e.GetCode() != api.Code_EXISTS || !slices.Contains(spared, e.GetPath()) {
+		return outcome
+	}
+	denial := api.Errorf(api.Code_DENIED, e.GetPath(), "it exists, and token %s has no right to delete it", p.Name())
+	denial.Op = e.GetOp()
+	return &api.Outcome{Version: outcome.GetVersion(), Error: denial}
+}
+
+// ForCommitter returns the token if the committer will need it for CheckTrash, and otherwise nil.
+func (p *Pass) ForCommitter(w *api.Write) *api.Token {
+	if p != nil && slices.ContainsFunc(w.GetOps(), func(op *api.Op) bool { return op.GetRestoreTrash() != nil || op.GetEmptyTrash() != nil }) {
+		return p.token
+	}
+	return nil
+}

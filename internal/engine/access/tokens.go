@@ -1,0 +1,97 @@
+package access
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+)
+
+// FirstName is the name of the token that comes with the keys.
+const FirstName = "admin"
+
+// almighty returns a token that may do anything.
+func almighty(id, name string) *api.Token {
+	return &api.Token{Id: id, Name: name, Grants: []*api.Grant{{Path: "/", Admin: true}}, References: []string{referenceScheme}}
+}
+
+// Find returns the token of a name, or nil. The first token is older than the
+// tree, so the catalog has no row for it until it is revoked.
+func (k *Keys) Find(b catalog.Catalog, name string) (*api.Token, error) {
+	row, err := catalog.Tokens.Get(b, name)
+	if err == nil && row.Value == nil && name == FirstName {
+		return k.First().GetToken(), nil
+	}
+	return row.Value, err
+}
+
+// NewToken returns the token that a request describes, if it is well formed.
+func NewToken(req *api.CreateTokenRequest, creator string, now time.Time) (*api.Token, error) {
+	const maxLifetime = 100 * 365 * 24 * time.Hour
+	t := &api.Token{
+		Id: req.GetId(), Name: api.TokenName(req.GetId()), Grants: req.GetGrants(), References: req.GetReferences(),
+		Creator: creator, CreatedMs: now.UnixMilli(),
+	}
+	switch lifetime := req.GetLifetimeMs(); {
+	case t.Name == "":
+		return nil, invalid("a token's name is 1 to %d letters, digits, dots, dashes and underscores", api.MaxTokenName)
+	case len(t.Grants) == 0 || len(t.Grants) > api.MaxGrants || len(t.References) > api.MaxGrants:
+		return nil, invalid("a token has 1 to %d grants, and at most as many references", api.MaxGrants)
+	case lifetime < 0 || lifetime > maxLifetime.Milliseconds():
+		return nil, invalid("a token lasts up to 100 years, or for ever")
+	case lifetime > 0:
+		t.ExpiresMs = t.CreatedMs + lifetime
+	}
+	var err error
+	for _, g := range t.Grants {
+		err = cmp.Or(err, checkGrant(g))
+	}
+	for _, prefix := range t.References {
+		err = cmp.Or(err, checkReference(prefix))
+	}
+	return t, err
+}
+
+func checkGrant(g *api.Grant) error {
+	if rightsOf(g) == 0 || len(g.GetPath()) > api.MaxTarget {
+		return invalid("a grant needs a right, and a path of up to %d bytes", api.MaxTarget)
+	}
+	return api.CheckPath(g.GetPath())
+}
+
+func checkReference(prefix string) error {
+	if !strings.HasPrefix(prefix, referenceScheme) || len(prefix) > api.MaxTarget || api.CheckPath(referencePath(prefix)) != nil {
+		return invalid("%.255q is not s3://BUCKET/PREFIX, s3://BUCKET or s3://", prefix)
+	}
+	return nil
+}
+
+func invalid(format string, args ...any) error {
+	return api.Errorf(api.Code_INVALID, "", format, args...)
+}
+
+// CheckRevoked refuses a token that this catalog has revoked.
+func CheckRevoked(b catalog.Catalog, name string) error {
+	revoked, err := catalog.Revoked.Has(b, name)
+	if revoked {
+		return api.Errorf(api.Code_DENIED, "", "token %s has been revoked", name)
+	}
+	return err
+}
+
+// CheckLive refuses a token that has expired or is revoked.
+func CheckLive(b catalog.Catalog, t *api.Token, now func() time.Time) error {
+	if err := checkExpiry(t, now); err != nil {
+		return err
+	}
+	return CheckRevoked(b, t.GetName())
+}
+
+func checkExpiry(t *api.Token, now func() time.Time) *api.Error {
+	if end := t.GetExpiresMs(); end != 0 && now().UnixMilli() >= end {
+		return api.Errorf(api.Code_DENIED, "", "token %s expired at %s", t.GetName(), time.UnixMilli(end).UTC().Format(time.RFC3339))
+	}
+	return nil
+}

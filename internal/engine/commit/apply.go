@@ -1,0 +1,240 @@
+package commit
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// transaction is one request being applied to a draft.
+type transaction struct {
+	*Request
+	draft  *commitlog.Draft
+	commit *commitlog.Commit
+}
+
+// apply checks a request against the draft, and applies all of it or none.
+func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (err error) {
+	if err := checkSender(draft, req); err != nil {
+		return err
+	}
+	if !oneStep(req) {
+		undo := draft.Mark()
+		defer func() {
+			if err != nil {
+				undo()
+			}
+		}()
+	}
+	tx := transaction{req, draft, c}
+	if err := tx.amend(req.GetAmendment()); err != nil {
+		return err
+	}
+	for i, op := range req.GetWrite().GetOps() {
+		if err := tx.do(i, op); errors.Is(err, block.ErrCold) {
+			return err
+		} else if err != nil {
+			return blame(op, err)
+		}
+	}
+	return nil
+}
+
+func checkSender(draft *commitlog.Draft, req *Request) error {
+	if req.GetWho() == "" {
+		return nil
+	}
+	return access.CheckRevoked(draft.Catalog(), req.GetWho())
+}
+
+// oneStep reports whether a request is guards and then one change to the tree
+// alone. Most are, and those fail before they change anything, so need no undo.
+func oneStep(req *Request) bool {
+	ops := req.GetWrite().GetOps()
+	for len(ops) > 1 && ops[0].GetGuard() != nil {
+		ops = ops[1:]
+	}
+	if len(ops) != 1 || req.GetAmendment() != nil {
+		return false
+	}
+	switch o := ops[0].GetOp().(type) {
+	case *api.Op_Put:
+		return !o.Put.GetTrash() && o.Put.GetUpload() == nil
+	case *api.Op_Move:
+		return !o.Move.GetTrash()
+	case *api.Op_Remove:
+		return !o.Remove.GetTrash() && !o.Remove.GetRecursive()
+	case *api.Op_Mkdir, *api.Op_Update, *api.Op_Guard:
+		return true
+	}
+	return false
+}
+
+// extent returns where the operations of a oneStep request act, and the most that they add.
+func extent(ops []*api.Op) (scope namespace.Scope, growth namespace.Totals) {
+	last := ops[len(ops)-1]
+	_, path := Describe(last)
+	scope = namespace.ScopeOf(path)
+	if move := last.GetMove(); move != nil {
+		scope = scope.With(move.GetTo())
+	}
+	for _, op := range ops[:len(ops)-1] {
+		scope = scope.With(op.GetGuard().GetPath())
+	}
+	return scope, namespace.Growth(last)
+}
+
+func (tx transaction) do(index int, op *api.Op) error {
+	switch o := op.GetOp().(type) {
+	case *api.Op_NameVersion:
+		return tx.name(o.NameVersion)
+	case *api.Op_ReleaseVersion:
+		return tx.release(o.ReleaseVersion.GetName())
+	case *api.Op_TakeLease:
+		return tx.takeLease(o.TakeLease)
+	case *api.Op_RenewLease:
+		return tx.renewLease(o.RenewLease)
+	case *api.Op_DropLease:
+		return tx.dropLease(o.DropLease.GetLease())
+	case *api.Op_EmptyTrash:
+		_, err := tx.takeTrash(op, o.EmptyTrash.GetId())
+		return err
+	case *api.Op_RestoreTrash:
+		item, err := tx.takeTrash(op, o.RestoreTrash.GetId())
+		if err != nil {
+			return err
+		}
+		return tx.linkIn(index, &api.Copy{To: cmp.Or(o.RestoreTrash.GetTo(), item.GetPath())})
+	case *api.Op_Copy:
+		if o.Copy.GetAt().GetWhich() != nil {
+			return tx.linkIn(index, o.Copy)
+		}
+	case *api.Op_Put:
+		if upload := o.Put.GetUpload(); upload != nil {
+			if err := tx.keepUpload(upload); err != nil {
+				return err
+			}
+		}
+	}
+	effect, err := tx.draft.Tree.Do(op)
+	if err != nil {
+		return err
+	}
+	return tx.draft.Record(effect, tx.GetWho())
+}
+
+// linkIn adds an external subtree, whose blocks the live tree may have let go of. It is safe if
+// the collector could not have, and a row tells the collector from now on.
+func (tx transaction) linkIn(index int, op *api.Copy) error {
+	var g *ExternalSubtree
+	for _, candidate := range tx.GetExternals() {
+		if int(candidate.GetOp()) == index {
+			g = candidate
+		}
+	}
+	if refusal := g.GetRefusal(); refusal != nil {
+		return refusal
+	}
+	in, entry := codec.NewReader(codec.Freeze(g.GetEntry())), new(namespace.Entry)
+	if entry.Decode(in); in.Close() != nil {
+		return api.Errorf(api.Code_INTERNAL, "", "the server did not prepare the source")
+	}
+	if err := tx.secure(g, op); err != nil {
+		return err
+	}
+	effect, err := tx.draft.Tree.External(op, entry)
+	if err != nil {
+		return err
+	}
+	rows := []catalog.Change{catalog.Externals.SetWithEntry(catalog.ChangeKey(tx.commit.Number, len(tx.commit.Changes)), &catalog.ExternalSubtree{}, entry)}
+	for _, pack := range g.GetPacks() {
+		rows = append(rows, catalog.Packs.Set(pack.GetId(), &catalog.Pack{Added: tx.commit.Number, Size: pack.GetSize()}))
+	}
+	return cmp.Or(tx.draft.Set(rows...), tx.draft.Record(effect, tx.GetWho()))
+}
+
+// secure checks that the collector has left an external subtree's blocks alone. Only a version that
+// the client named is refused as expired. The external subtree's write lease, and the version in which
+// an item of the trash was found, were the server's choice, and a retry chooses afresh.
+func (tx transaction) secure(g *ExternalSubtree, op *api.Copy) (err error) {
+	if err := tx.checkName(op.GetAt().GetName(), g.GetVersion()); err != nil {
+		return err
+	}
+	if g.GetVersion() != 0 {
+		err = tx.draft.Catalog().CheckBase(g.GetVersion(), g.GetBase())
+	}
+	if err != nil && op.GetAt().GetWhich() != nil {
+		return err
+	}
+	if err == nil && g.GetWriteLease() != nil {
+		err = tx.useWriteLease(g.GetWriteLease())
+	}
+	if errors.Is(err, api.Code_EXPIRED) {
+		return api.Errorf(api.Code_UNAVAILABLE, "", "the collector overtook the preparation of the source")
+	}
+	return err
+}
+
+// checkName has a copy prepared again if the name of its source has since been released, or given to another version.
+func (tx transaction) checkName(name string, version uint64) error {
+	if name == "" {
+		return nil
+	}
+	row, err := catalog.Names.Get(tx.draft.Catalog(), name)
+	if err == nil && row.Value.GetVersion() != version {
+		err = api.Errorf(api.Code_UNAVAILABLE, name, "the name changed while the copy was being prepared")
+	}
+	return err
+}
+
+func (tx transaction) takeTrash(op *api.Op, id string) (*catalog.Trashed, error) {
+	item, err := catalog.Trash.Get(tx.draft.Catalog(), id)
+	if err != nil {
+		return nil, err
+	}
+	if rights := tx.GetRights(); rights != nil {
+		if err := access.CheckTrash(rights, op, item.Value.GetPath()); err != nil {
+			return nil, err
+		}
+	}
+	if item.Value == nil {
+		return nil, api.Errorf(api.Code_NOT_FOUND, id, "it is not in the trash")
+	}
+	return item.Value, tx.draft.Set(catalog.Trash.Delete(id))
+}
+
+func (tx transaction) amend(a *Amendment) error {
+	b := tx.draft.Catalog()
+	for _, want := range a.GetExpect() {
+		row, found, err := b.Reader.Get(b.Tree, string(want.GetKey()))
+		if err != nil {
+			return err
+		}
+		if found == want.GetAbsent() || row.Value != string(want.GetValue()) {
+			return api.Errorf(api.Code_CONFLICT, "", "row %q of the catalog is not as expected", want.GetKey())
+		}
+	}
+	for _, row := range a.GetChange() {
+		change := catalog.Change{Key: string(row.GetKey()), Row: catalog.Row{Value: string(row.GetValue())}, Delete: row.GetAbsent()}
+		if err := tx.draft.Set(change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RowsOf converts changes, which must hold no entries, for an Amendment.
+func RowsOf(changes ...catalog.Change) []*Row {
+	rows := make([]*Row, len(changes))
+	for i, c := range changes {
+		rows[i] = &Row{Key: []byte(c.Key), Value: []byte(c.Row.Value), Absent: c.Delete}
+	}
+	return rows
+}

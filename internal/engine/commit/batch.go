@@ -1,0 +1,204 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/planted"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
+)
+
+// batch is one commit being filled.
+type batch struct {
+	sequencer  *sequencer
+	ctx        context.Context
+	commit     *commitlog.Commit
+	draft      *commitlog.Draft
+	source     *loopSource
+	baseBlocks *blockstore.BaseBlocks
+	answers    []*pending
+	// remembered is how many of the commit's outcomes are in the reply cache.
+	remembered int
+}
+
+func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *commitlog.Commit) (*batch, error) {
+	d := seq.cfg.Log.BlockStore
+	bounded, cancel := context.WithTimeout(ctx, 3*seq.cfg.StoreTimeout)
+	defer cancel()
+	b := &batch{sequencer: seq, ctx: ctx, commit: c, baseBlocks: d.NewBaseBlocks(), source: &loopSource{Source: d.Urgent(bounded)}}
+	b.draft = commitlog.NewDraft(b.source, head)
+	err := b.draft.Begin(c)
+	if err == nil && c.Number == c.EpochStart {
+		err = b.draft.Set(commitlog.EpochRow(c))
+	}
+	b.source.Source = b.baseBlocks // from here on, a request that would wait is set aside
+	return b, err
+}
+
+// fill applies the requests. They are concurrent, so any order will do; it
+// picks the one that lets most be done side by side, here and in every replay.
+func (b *batch) fill(requests []*pending) {
+	b.commit.Changes = slices.Grow(b.commit.Changes, len(requests))
+	b.commit.Outcomes = slices.Grow(b.commit.Outcomes, len(requests))
+	b.answers = make([]*pending, 0, len(requests))
+	jobs, others, repeats := sortOut(requests)
+
+	scopes, growth := make([]namespace.Scope, len(jobs)), namespace.Totals{}
+	for i, j := range jobs {
+		scopes[i], growth = j.scope, growth.Plus(j.growth)
+	}
+	results := make([]result, len(jobs))
+	var left []*pending
+	for _, i := range b.draft.Tree.Spread(scopes, growth, b.baseBlocks, func(e *namespace.Editor, i int) bool {
+		results[i] = b.attempt(e, jobs[i].pending)
+		return results[i].done
+	}) {
+		left = append(left, jobs[i].pending)
+	}
+
+	b.draft.Tree.Prepare(pathsOf(left), b.baseBlocks)
+	for i, j := range jobs {
+		if r := &results[i]; r.done {
+			_ = b.draft.Record(r.effect, j.who) // only the trash can fail, and these send nothing there
+			b.recordOutcome(j.pending, r.err)
+		} else {
+			b.add(j.pending)
+		}
+	}
+	for _, p := range others {
+		b.add(p)
+	}
+	for _, p := range repeats {
+		b.remember()
+		b.add(p)
+	}
+}
+
+// remember brings the reply cache up to date. Within a batch only a repeat needs that,
+// so it is usually left until the commit is being sealed, and done beside that.
+func (b *batch) remember() {
+	for _, outcome := range b.commit.Outcomes[b.remembered:] {
+		b.sequencer.replyCache.Record(b.commit, outcome)
+	}
+	b.remembered = len(b.commit.Outcomes)
+}
+
+// seal ends the batch, and returns its commit's canonical form.
+func (b *batch) seal(sizeHint int) []byte {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(b.remember)
+	b.sequencer.Writes.Add(uint64(len(b.commit.Outcomes)))
+	canonical := b.commit.Seal(sizeHint)
+	b.draft.End()
+	return canonical
+}
+
+// job is a request that can be done beside others.
+type job struct {
+	scope namespace.Scope
+	*pending
+}
+
+// sortOut returns the jobs, in order of scope; the requests that must come one
+// by one after them; and further attempts at any of those.
+func sortOut(requests []*pending) (jobs []job, others, repeats []*pending) {
+	jobs, seen := make([]job, 0, len(requests)), make(map[writeID]struct{}, len(requests))
+	for _, p := range requests {
+		before := len(seen)
+		switch seen[p.id] = struct{}{}; {
+		case len(seen) == before:
+			repeats = append(repeats, p)
+		case p.oneStep:
+			jobs = append(jobs, job{p.scope, p})
+		default:
+			others = append(others, p)
+		}
+	}
+	slices.SortFunc(jobs, func(a, b job) int { return a.scope.Compare(b.scope) })
+	return jobs, others, repeats
+}
+
+// result is what attempting a job came to.
+type result struct {
+	done   bool
+	effect namespace.Effect
+	err    error
+}
+
+// attempt runs beside others, so it only reads the reply cache and the catalog. It leaves all but the plain case to add.
+func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
+	if b.sequencer.replyCache.Recall(p.GetWrite()) != nil || checkSender(b.draft, p.Request) != nil {
+		return r
+	}
+	for _, op := range p.GetWrite().GetOps() {
+		if r.effect, r.err = e.Do(op); errors.Is(r.err, block.ErrCold) {
+			return result{}
+		} else if r.err != nil {
+			return result{done: true, err: blame(op, r.err)}
+		}
+	}
+	r.done = true
+	return r
+}
+
+func (b *batch) add(p *pending) {
+	seq, w := b.sequencer, p.GetWrite()
+	if known := seq.replyCache.Recall(w); known != nil && !planted.On(planted.ApplyRetryTwice) {
+		if known.GetVersion() != 0 {
+			// The commit that it names may not be published yet, but it will be before this one.
+			p.outcome, p.tried, b.answers = known, true, append(b.answers, p)
+		} else if p.tried {
+			p.fail(known.GetError())
+		} else {
+			p.answer(known)
+		}
+		return
+	}
+	b.source.held = p.held
+	b.recordOutcome(p, apply(b.draft, b.commit, p.Request))
+}
+
+// recordOutcome records what applying a request returned.
+func (b *batch) recordOutcome(p *pending, err error) {
+	if planted.On(planted.SkipRecheck) && p.outcome != nil && p.outcome.GetError() == nil && !errors.Is(err, block.ErrCold) {
+		err = nil // it passed on the tree of a swing that was lost
+	}
+	if errors.Is(err, block.ErrCold) {
+		b.sequencer.park(b.ctx, p)
+		return
+	}
+	refusal := api.AsError(err)
+	if refusal.GetCode().Transient() {
+		p.fail(refusal)
+		return
+	}
+	outcome := commitlog.Outcome{Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Refusal: refusal}
+	b.commit.Outcomes = append(b.commit.Outcomes, outcome)
+	p.outcome, p.tried, p.held = &api.Outcome{Version: b.commit.Number, Error: refusal}, true, nil
+	b.answers = append(b.answers, p)
+	if refusal != nil && planted.On(planted.RefuseEarly) {
+		p.answer(p.outcome)
+	}
+}
+
+func pathsOf(requests []*pending) []string {
+	paths := make([]string, 0, len(requests)*5/4)
+	for _, p := range requests {
+		for _, op := range p.GetWrite().GetOps() {
+			if _, path := Describe(op); path != "" {
+				paths = append(paths, path)
+			}
+			if to := op.GetMove().GetTo(); to != "" {
+				paths = append(paths, to)
+			}
+		}
+	}
+	return paths
+}

@@ -1,0 +1,118 @@
+package commit
+
+import (
+	"cmp"
+	"strconv"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+// Check refuses a write that no tree could accept. It needs no state, so it runs before the queue.
+func Check(w *api.Write) *api.Error {
+	switch {
+	case len(w.GetClient()) != api.ClientSize || w.GetSequence() == 0 || w.GetAwaited() > w.GetSequence():
+		return api.Errorf(api.Code_INVALID, "", "a write needs a client of 16 bytes, and a sequence from 1 that is still awaited")
+	case len(w.GetOps()) > api.MaxOps:
+		return api.Errorf(api.Code_INVALID, "", "a write cannot have over %d operations", api.MaxOps)
+	}
+	parents := 0
+	for _, op := range w.GetOps() {
+		if err := checkOp(op); err != nil {
+			return blame(op, err)
+		}
+		if parents += parentBytes(op); parents > maxParentBytes {
+			return blame(op, api.Errorf(api.Code_INVALID, "", "one write cannot make so many parents"))
+		}
+	}
+	return nil
+}
+
+// maxParentBytes keeps the events of one commit within api.MaxFrame.
+const maxParentBytes = 24 << 20
+
+// parentBytes returns the most that the parents made by op come to, each with
+// its full path, as a watcher is told of them. It grows as the square of the depth.
+func parentBytes(op *api.Op) (n int) {
+	const perEvent = 32
+	if mkdir := op.GetMkdir(); mkdir.GetParents() {
+		for i, c := range []byte(mkdir.GetPath()) {
+			if c == '/' {
+				n += perEvent + i
+			}
+		}
+	}
+	return n
+}
+
+func checkOp(op *api.Op) error {
+	switch o := op.GetOp().(type) {
+	case *api.Op_NameVersion:
+		return checkVersionName(o.NameVersion.GetName())
+	case *api.Op_ReleaseVersion:
+		return api.CheckName(o.ReleaseVersion.GetName())
+	case *api.Op_TakeLease:
+		return checkSeconds(o.TakeLease.GetSeconds())
+	case *api.Op_RenewLease:
+		return checkSeconds(o.RenewLease.GetSeconds())
+	case *api.Op_DropLease:
+		return nil
+	case *api.Op_RestoreTrash:
+		return cmp.Or(api.CheckName(o.RestoreTrash.GetId()), api.CheckPath(cmp.Or(o.RestoreTrash.GetTo(), "/")))
+	case *api.Op_EmptyTrash:
+		return api.CheckName(o.EmptyTrash.GetId())
+	}
+	return namespace.Check(op)
+}
+
+func checkVersionName(name string) error {
+	if _, err := strconv.ParseUint(name, 10, 64); err == nil {
+		return api.Errorf(api.Code_INVALID, name, "a version's name cannot be a number")
+	}
+	return api.CheckName(name)
+}
+
+func checkSeconds(seconds uint32) error {
+	if seconds == 0 || float64(seconds) > api.MaxLease.Seconds() {
+		return api.Errorf(api.Code_INVALID, "", "a lease lasts from 1 second to %v", api.MaxLease)
+	}
+	return nil
+}
+
+// Describe returns an operation's name for people, and the path that it is about, if any.
+func Describe(op *api.Op) (name, path string) {
+	switch o := op.GetOp().(type) {
+	case *api.Op_Put:
+		return "put", o.Put.GetPath()
+	case *api.Op_Mkdir:
+		return "mkdir", o.Mkdir.GetPath()
+	case *api.Op_Move:
+		return "move", o.Move.GetFrom()
+	case *api.Op_Copy:
+		return "copy", o.Copy.GetTo()
+	case *api.Op_Remove:
+		return "remove", o.Remove.GetPath()
+	case *api.Op_Update:
+		return "update", o.Update.GetPath()
+	case *api.Op_Guard:
+		return "guard", o.Guard.GetPath()
+	case *api.Op_NameVersion:
+		return "name version", ""
+	case *api.Op_ReleaseVersion:
+		return "release version", ""
+	case *api.Op_TakeLease, *api.Op_RenewLease, *api.Op_DropLease:
+		return "lease", ""
+	case *api.Op_RestoreTrash, *api.Op_EmptyTrash:
+		return "trash", ""
+	}
+	return "write", ""
+}
+
+// blame returns err as the failure of op.
+func blame(op *api.Op, err error) *api.Error {
+	const maxShown = 1024 // refusals are remembered, so they must be small
+	e := api.AsError(err)
+	name, path := Describe(op)
+	path = cmp.Or(e.GetPath(), path)
+	return &api.Error{Code: e.GetCode(), Op: name, Path: path[:min(len(path), maxShown)], Detail: e.GetDetail()[:min(len(e.GetDetail()), maxShown)]}
+}

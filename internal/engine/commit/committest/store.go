@@ -1,0 +1,29 @@
+package committest
+
+import (
+	"context"
+	"testing"
+
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// Flip damages one bit of a block in the store.
+func (c *Cluster) Flip(ref *block.Ref) {
+	c.t.Helper()
+	FlipBit(c.t, c.Store, c.Register.Root().Tree.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
+}
+
+// FlipBit damages the byte at an offset of an object.
+func FlipBit(t testing.TB, store objstore.Store, key string, offset int) {
+	t.Helper()
+	data, err := store.Get(context.Background(), key, objstore.Range{})
+	if err == nil {
+		data = append([]byte(nil), data...)
+		data[offset] ^= 1
+		err = store.Put(context.Background(), key, data)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,123 @@
+package commit
+
+import (
+	"cmp"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+// hold keeps a version, 0 meaning this commit's, for the row with this key. A
+// version can be held only while it is kept, so a trace never misses a hold.
+func (tx transaction) hold(version uint64, holder string) (uint64, error) {
+	if version >= tx.commit.Number {
+		return 0, api.Errorf(api.Code_INVALID, "", "there is no version %d yet", version)
+	}
+	version = cmp.Or(version, tx.commit.Number)
+	if err := tx.draft.Catalog().CheckKept(version); err != nil {
+		return 0, err
+	}
+	return version, tx.draft.Set(catalog.Holds.Set(catalog.HoldKey(version, holder), &catalog.Hold{}))
+}
+
+func (tx transaction) name(op *api.NameVersion) error {
+	name := op.GetName()
+	old, err := catalog.Names.Get(tx.draft.Catalog(), name)
+	if err != nil {
+		return err
+	}
+	if old.Value != nil {
+		return api.Errorf(api.Code_EXISTS, name, "it names version %d", old.Value.GetVersion())
+	}
+	version, err := tx.hold(op.GetVersion(), catalog.Names.Key(name))
+	if err != nil {
+		return err
+	}
+	return tx.draft.Set(catalog.Names.Set(name, &catalog.Name{Version: version, TimeMs: tx.commit.TimeMs, Who: tx.GetWho()}))
+}
+
+func (tx transaction) release(name string) error {
+	old, err := catalog.Names.Get(tx.draft.Catalog(), name)
+	if err != nil {
+		return err
+	}
+	if old.Value == nil {
+		return api.Errorf(api.Code_NOT_FOUND, name, "no version has this name")
+	}
+	return tx.draft.Set(catalog.Names.Delete(name), catalog.Holds.Delete(catalog.HoldKey(old.Value.GetVersion(), catalog.Names.Key(name))))
+}
+
+func (tx transaction) expiry(seconds uint32) int64 { return tx.commit.TimeMs + 1000*int64(seconds) }
+
+func (tx transaction) takeLease(op *api.TakeLease) error {
+	key := block.WriteLease{Number: tx.commit.Number, Nonce: op.GetNonce()}.String()
+	old, err := catalog.Leases.Get(tx.draft.Catalog(), key)
+	if err != nil {
+		return err
+	}
+	if old.Value != nil {
+		return api.Errorf(api.Code_EXISTS, "", "the nonce is taken")
+	}
+	lease := &catalog.Lease{ExpiresMs: tx.expiry(op.GetSeconds()), Who: tx.GetWho()}
+	if op.GetPin() {
+		if lease.Pinned, err = tx.hold(op.GetVersion(), catalog.Leases.Key(key)); err != nil {
+			return err
+		}
+	}
+	return tx.draft.Set(catalog.Leases.Set(key, lease))
+}
+
+// Lease returns the row of a lease that is live and belongs to who.
+func Lease(b catalog.Catalog, id *api.Lease, who string) (catalog.Item[*catalog.Lease], error) {
+	lease, err := catalog.Leases.Get(b, namespace.WriteLeaseOf(id).String())
+	switch {
+	case err != nil:
+	case lease.Value == nil:
+		err = api.Errorf(api.Code_EXPIRED, "", "the write lease or pin has expired, or was used up")
+	case lease.Value.GetWho() != who:
+		err = api.Errorf(api.Code_DENIED, "", "the write lease or pin is another's")
+	}
+	return lease, err
+}
+
+func (tx transaction) renewLease(op *api.RenewLease) error {
+	lease, err := Lease(tx.draft.Catalog(), op.GetLease(), tx.GetWho())
+	if err != nil {
+		return err
+	}
+	lease.Value.ExpiresMs = tx.expiry(op.GetSeconds())
+	return tx.draft.Set(catalog.Leases.Set(lease.Key, lease.Value))
+}
+
+func (tx transaction) dropLease(id *api.Lease) error {
+	lease, err := Lease(tx.draft.Catalog(), id, tx.GetWho())
+	if err != nil {
+		return err
+	}
+	return tx.draft.Set(catalog.EndLease(lease)...)
+}
+
+// useWriteLease ends a write lease whose objects the commit takes over. While it was live, nobody could delete them.
+func (tx transaction) useWriteLease(id *api.Lease) error {
+	lease, err := Lease(tx.draft.Catalog(), id, tx.GetWho())
+	if err != nil {
+		return err
+	}
+	if lease.Value.GetPinned() != 0 {
+		return api.Errorf(api.Code_INVALID, "", "that is a pin, not a write lease")
+	}
+	return tx.draft.Set(catalog.EndLease(lease)...)
+}
+
+func (tx transaction) keepUpload(upload *api.Upload) error {
+	if err := tx.useWriteLease(upload.GetWriteLease()); err != nil {
+		return err
+	}
+	row := &catalog.Upload{Added: tx.commit.Number}
+	for _, chunk := range upload.GetChunks() {
+		row.Size += chunk.GetSize()
+	}
+	return tx.draft.Set(catalog.Uploads.Set(namespace.WriteLeaseOf(upload.GetWriteLease()).String(), row))
+}

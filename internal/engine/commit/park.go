@@ -1,0 +1,91 @@
+package commit
+
+import (
+	"context"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+const (
+	maxParked   = 16384
+	parkTimeout = 20 * time.Second
+)
+
+// loopSource is the batch loop's way to blocks.
+type loopSource struct {
+	block.Source
+	held map[block.Hash]any
+}
+
+func (s *loopSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	value, err := s.Source.Load(ref, decode) // first, so that the block gets into the commit's base blocks
+	if held, ok := s.held[ref.Hash]; ok && err != nil {
+		return held, nil
+	}
+	return value, err
+}
+
+// park takes a request off the loop, so that one cold path stalls nobody else.
+// A rehearsal of it fetches just the blocks that it needs, and then it queues again.
+func (seq *sequencer) park(ctx context.Context, p *pending) {
+	select {
+	case seq.parking <- struct{}{}:
+	default:
+		seq.Shed.Add(1)
+		p.fail(api.Errorf(api.Code_OVERLOADED, "", "too many writes are waiting for the store"))
+		return
+	}
+	seq.Parked.Add(1)
+	seq.tasks.Go(func() {
+		defer func() { <-seq.parking }()
+		if err := seq.rehearse(ctx, p); err != nil && ctx.Err() == nil {
+			p.fail(err)
+		} else {
+			seq.queue.giveBack(p)
+		}
+	})
+}
+
+// rehearse applies p to a draft that is thrown away. It fails only if a block cannot be had.
+func (seq *sequencer) rehearse(ctx context.Context, p *pending) *api.Error {
+	ctx, cancel := context.WithTimeout(ctx, parkTimeout)
+	defer cancel()
+	if p.held == nil {
+		p.held = map[block.Hash]any{}
+	}
+	head, cold := seq.head.Load(), seq.cfg.Log.BlockStore.Editing(ctx)
+	if p.count > 1 {
+		seq.cfg.Log.Warm(cold, head.Root, pathsOf([]*pending{p}))
+	}
+	src := &holdingSource{Source: cold, held: p.held}
+	c := &commitlog.Commit{ID: commitlog.ID{Number: head.Number + 1}, TimeMs: head.TimeMs, Checkpoint: head.Checkpoint}
+	if draft := commitlog.NewDraft(src, head); draft.Begin(c) == nil {
+		_ = apply(draft, c, p.Request) // the loop will decide; src has what matters
+	}
+	switch err := api.AsError(src.err); {
+	case err == nil || err.GetCode() == api.Code_CORRUPT:
+		return err
+	default:
+		return api.Errorf(api.Code_UNAVAILABLE, "", "%s", err.GetDetail())
+	}
+}
+
+// holdingSource keeps what it loads.
+type holdingSource struct {
+	block.Source
+	held map[block.Hash]any
+	err  error
+}
+
+func (s *holdingSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	value, err := s.Source.Load(ref, decode)
+	if err != nil {
+		s.err = err
+		return nil, err
+	}
+	s.held[ref.Hash] = value
+	return value, nil
+}

@@ -1,0 +1,202 @@
+package commit
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+const (
+	// bulkOps is the size from which a transaction waits behind ordinary requests.
+	bulkOps = 32
+	// maxBatchBytes keeps a commit small enough to be stored quickly.
+	maxBatchBytes = 3 << 20
+)
+
+// pending is a request on its way through the committer.
+type pending struct {
+	*Request
+	done func(*api.Outcome)
+	// These repeat what Request says. On the loop, each step into it would be a cache miss.
+	id      writeID
+	awaited uint64
+	who     string
+	count   int // of operations, and at least 1
+
+	size    int
+	oneStep bool
+	scope   namespace.Scope // if oneStep
+	growth  namespace.Totals
+	outcome *api.Outcome       // to be given once its commit is published
+	tried   bool               // some draft has had it
+	held    map[block.Hash]any // blocks fetched for it, which the cache might not keep
+}
+
+// writeID is the same in every attempt at one write.
+type writeID struct {
+	client   commitlog.ClientID
+	sequence uint64
+}
+
+func newPending(req *Request, done func(*api.Outcome)) *pending {
+	const perOp = 128 // about what a path and an entry come to
+	w := req.GetWrite()
+	p := &pending{
+		Request: req, done: done, size: perOp, oneStep: oneStep(req), count: max(1, len(w.GetOps())),
+		id: writeID{commitlog.ClientID(w.GetClient()), w.GetSequence()}, awaited: w.GetAwaited(), who: req.GetWho(),
+	}
+	for _, op := range w.GetOps() {
+		if put := op.GetPut(); put != nil && put.GetMetadata() == nil && put.GetData() != nil {
+			p.size += perOp + len(put.GetPath()) + len(put.GetData()) // the usual case, and cheaper
+		} else {
+			p.size += perOp + proto.Size(op) + parentBytes(op)
+		}
+	}
+	if p.oneStep {
+		p.scope, p.growth = extent(w.GetOps())
+	}
+	for _, external := range req.GetExternals() {
+		p.size += 2 * len(external.GetEntry()) // it goes into the tree and the catalog
+	}
+	return p
+}
+
+func (p *pending) answer(outcome *api.Outcome) {
+	if done := p.done; done != nil {
+		p.done = nil
+		done(outcome)
+	}
+}
+
+// fail answers without a commit.
+func (p *pending) fail(err *api.Error) {
+	if p.tried {
+		err = api.Errorf(api.Code_UNKNOWN, "", "%s", err.GetDetail())
+	}
+	p.answer(&api.Outcome{Error: err})
+}
+
+// queue is the requests that wait for a commit. It outlives epochs.
+type queue struct {
+	limit int
+	ready chan struct{}
+	open  atomic.Bool
+
+	mu          sync.Mutex
+	small, bulk lane
+}
+
+// lane is a queue with a limit of its own, so that bulk loads cannot crowd others out.
+type lane struct {
+	items []*pending
+	bytes int
+}
+
+func (q *queue) laneOf(p *pending) *lane {
+	if p.count >= bulkOps {
+		return &q.bulk
+	}
+	return &q.small
+}
+
+func (q *queue) push(p *pending) api.Code {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	l := q.laneOf(p)
+	switch {
+	case !q.open.Load():
+		return api.Code_UNAVAILABLE
+	case l.bytes > q.limit:
+		return api.Code_OVERLOADED
+	}
+	l.items, l.bytes = append(l.items, p), l.bytes+p.size
+	if len(l.items) == 1 {
+		q.signal()
+	}
+	return api.Code_OK
+}
+
+func (q *queue) signal() {
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
+}
+
+// giveBack puts requests that were taken at the front again.
+func (q *queue) giveBack(taken ...*pending) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, l := range []*lane{&q.small, &q.bulk} {
+		var front []*pending
+		for _, p := range taken {
+			if q.laneOf(p) == l {
+				front, l.bytes = append(front, p), l.bytes+p.size
+			}
+		}
+		l.items = slices.Insert(l.items, 0, front...)
+	}
+	if len(q.small.items)+len(q.bulk.items) > 0 {
+		q.signal()
+	}
+}
+
+// take returns the next batch, of about maxOps operations at most. Bulk loads
+// always get a turn, but only a quarter of the batch while others are waiting.
+func (q *queue) take(maxOps int) []*pending {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	batch := q.small.take(nil, maxOps, maxBatchBytes)
+	if len(batch) > 0 {
+		batch = q.bulk.take(batch, maxOps/8, maxBatchBytes/4)
+	} else {
+		batch = q.bulk.take(batch, maxOps, maxBatchBytes)
+	}
+	if len(q.small.items)+len(q.bulk.items) > 0 {
+		q.signal()
+	}
+	return batch
+}
+
+func (l *lane) take(batch []*pending, ops, bytes int) []*pending {
+	n := 0
+	for ; n < len(l.items) && (n == 0 || ops > 0 && bytes > 0); n++ {
+		p := l.items[n]
+		ops, bytes, l.bytes = ops-p.count, bytes-p.size, l.bytes-p.size
+	}
+	batch = append(batch, l.items[:n]...)
+	l.items = slices.Delete(l.items, 0, n)
+	return batch
+}
+
+// await reports whether a request is waiting, once one is or something else has happened.
+func (q *queue) await(ctx context.Context, interrupt <-chan struct{}) bool {
+	select {
+	case <-q.ready:
+		q.signal()
+		return true
+	case <-interrupt:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// close turns away what is waiting, and whatever comes until the queue is opened again.
+func (q *queue) close() {
+	q.mu.Lock()
+	q.open.Store(false)
+	waiting := slices.Concat(q.small.items, q.bulk.items)
+	q.small, q.bulk = lane{}, lane{}
+	q.mu.Unlock()
+	for _, p := range waiting {
+		p.fail(api.Errorf(api.Code_UNAVAILABLE, "", "the committer has changed"))
+	}
+}

@@ -1,0 +1,127 @@
+package commit
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// sequencer runs one epoch of one committer. All but head and flights belong to the batch loop.
+type sequencer struct {
+	*Committer
+	root        commitlog.Root // as the takeover left it
+	epoch       commitlog.Epoch
+	head        atomic.Pointer[commitlog.State] // the newest, published or not
+	replyCache  *commitlog.ReplyCache
+	checkpoints checkpoints
+
+	flights  chan *flight
+	parking  chan struct{} // a slot for each request whose blocks are being fetched
+	lastSize int
+	tasks    sync.WaitGroup
+	end      context.CancelCauseFunc
+}
+
+func newSequencer(c *Committer, root commitlog.Root, head *commitlog.State, replyCache *commitlog.ReplyCache) *sequencer {
+	seq := &sequencer{
+		Committer: c, root: root, epoch: root.Epoch, replyCache: replyCache,
+		flights: make(chan *flight, maxFlights), parking: make(chan struct{}, maxParked),
+		checkpoints: checkpoints{stored: make(chan *commitlog.Checkpoint, 1), reloaded: make(chan *commitlog.State, 1)},
+	}
+	seq.head.Store(head)
+	seq.clock.See(head.TimeMs)
+	seq.checkpoints.inherit(head.Since(head.Checkpoint.Number), seq.clock.Ms(c.cfg.Now()), c.cfg.CheckpointEvery)
+	return seq
+}
+
+// run returns once the epoch has ended and every request that it took is answered or back in the queue.
+func (seq *sequencer) run(ctx context.Context, end context.CancelCauseFunc) {
+	seq.end = end
+	seq.cfg.Replica.Offer(seq.head.Load())
+	defer seq.cfg.Replica.Offer(nil)
+
+	var unpublished []*pending
+	seq.tasks.Go(func() { unpublished = seq.publish(ctx) })
+	end(seq.loop(ctx))
+	close(seq.flights)
+	seq.tasks.Wait()
+
+	// The next epoch learns from its reply cache which of these did land, and checks the others afresh.
+	seq.Rechecked.Add(uint64(len(unpublished)))
+	seq.queue.giveBack(unpublished...)
+}
+
+func (seq *sequencer) loop(ctx context.Context) error {
+	pace := time.NewTimer(0)
+	defer pace.Stop()
+	for {
+		due := seq.tendCheckpoints(ctx)
+		requests := seq.queue.ready
+		// A reloaded state goes first: each commit that it misses is one more to replay on this loop.
+		if seq.checkpoints.behind() || len(seq.checkpoints.reloaded) > 0 {
+			requests = nil
+		}
+		var err error
+		select {
+		case <-requests:
+			err = seq.commit(ctx, pace, nil)
+		case checkpoint := <-seq.checkpoints.stored:
+			seq.checkpoints.busy = false
+			err = seq.commit(ctx, pace, checkpoint)
+		case s := <-seq.checkpoints.reloaded:
+			seq.adopt(ctx, s)
+		case <-due:
+		case <-ctx.Done():
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// commit waits for its turn, makes one commit of whatever is queued by then,
+// and sends it on its way. It announces checkpoint, unless that is nil.
+func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *commitlog.Checkpoint) error {
+	select {
+	case <-pace.C:
+	case <-ctx.Done():
+		return nil
+	}
+	pace.Reset(seq.cfg.Cadence)
+	head := seq.head.Load()
+	c := &commitlog.Commit{
+		ID:     commitlog.ID{Number: head.Number + 1, Epoch: seq.epoch},
+		Parent: head.Head, EpochStart: seq.root.Head.Number + 1,
+		TimeMs: seq.clock.Ms(seq.cfg.Now()), Checkpoint: head.Checkpoint,
+	}
+	if checkpoint != nil {
+		c.Checkpoint = checkpoint
+	}
+	b, err := seq.newBatch(ctx, head, c)
+	if err != nil {
+		return err
+	}
+	b.fill(seq.queue.take(seq.cfg.MaxBatch))
+	if len(b.answers) == 0 && checkpoint == nil {
+		return nil
+	}
+	canonical := b.seal(seq.lastSize + seq.lastSize/4)
+	f := &flight{id: c.ID, answers: b.answers, stored: make(chan struct{})}
+	seq.tasks.Go(func() { seq.store(ctx, f, canonical, b.baseBlocks.Blocks()) })
+	seq.lastSize = c.Size
+	seq.Commits.Add(1)
+	seq.checkpoints.count(c)
+	seq.setHead(b.draft.Freeze())
+	seq.flights <- f // waits while too many are unpublished; the publisher drains it even when the epoch ends
+	return nil
+}
+
+func (seq *sequencer) setHead(s *commitlog.State) {
+	seq.clock.See(s.TimeMs)
+	seq.head.Store(s)
+	seq.cfg.Replica.Offer(s)
+}

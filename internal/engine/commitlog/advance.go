@@ -1,0 +1,130 @@
+package commitlog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+// Advance returns s after the commits that follow it.
+func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, error) {
+	return l.advance(l.BlockStore.Urgent(ctx), s, commits)
+}
+
+func (l Log) advance(src block.Source, s *State, commits []*Commit) (*State, error) {
+	d := NewDraft(src, s)
+	var once sync.Once
+	d.quick, d.fetch = l.BlockStore.Passing(), func(cold []string) {
+		// Where some blocks are missing, more will be: get them for all the commits at once.
+		once.Do(func() { cold = append(cold, origins(commits)...) })
+		warm(d.Tree, d.quick, src, cold)
+	}
+	for ; len(commits) > 0; commits = commits[1:] {
+		if err := d.Replay(commits[0]); err != nil {
+			return nil, err
+		}
+	}
+	return d.Freeze(), nil
+}
+
+// Replay applies the next commit. If it fails, the draft is spoilt.
+func (d *Draft) Replay(c *Commit) error {
+	head := d.state.Head
+	if c.Number != d.state.Number+1 || head.Hash != (block.Hash{}) && c.Parent != head {
+		return api.Errorf(api.Code_CORRUPT, "", "commit %d does not follow from version %d", c.Number, d.state.Number)
+	}
+	if err := d.Begin(c); err != nil {
+		return err
+	}
+	left := d.spread(c.Changes)
+	var paths []string
+	for _, i := range left {
+		if paths = append(paths, c.Changes[i].Path); c.Changes[i].From != "" {
+			paths = append(paths, c.Changes[i].From)
+		}
+	}
+	if cold := d.Tree.Prepare(paths, d.quick); len(cold) > 0 && d.fetch != nil {
+		d.fetch(cold)
+	}
+	for _, i := range left {
+		displaced, err := d.Tree.Replay(&c.Changes[i])
+		if err == nil {
+			err = d.trash(i, displaced)
+		}
+		if namespace.Absent(err) {
+			err = api.Errorf(api.Code_CORRUPT, "", "change %d does not fit the tree: %v", i, err)
+		}
+		if err != nil {
+			return fmt.Errorf("replaying commit %d: %w", c.Number, err)
+		}
+	}
+	d.End()
+	return d.apply(c.Rows...)
+}
+
+// spread replays on several cores what it can, and returns the other changes. The
+// committer puts most in order of scope. One that is out of order gets a wider scope, which is always safe.
+func (d *Draft) spread(changes []namespace.Change) (left []int) {
+	scopes := make([]namespace.Scope, 0, len(changes))
+	for i := range changes {
+		c := &changes[i]
+		if c.Type == namespace.Copy || c.Trash {
+			break
+		}
+		scope := c.Scope()
+		if i > 0 && scopes[i-1].Compare(scope) > 0 {
+			scope = scope.With(string(scopes[i-1])) // the committer's was wider too, for a guard that left no change
+		}
+		scopes = append(scopes, scope)
+	}
+	left = d.Tree.Spread(scopes, namespace.Totals{}, d.quick, func(e *namespace.Editor, i int) bool {
+		_, err := e.Replay(&changes[i])
+		return err == nil
+	})
+	for i := len(scopes); i < len(changes); i++ {
+		left = append(left, i)
+	}
+	return left
+}
+
+// origins returns the paths that commits change, each as it was before any of them moved things about.
+func origins(commits []*Commit) (paths []string) {
+	type arrival struct {
+		index int
+		from  string
+	}
+	arrivals := map[string][]arrival{} // by destination, in order
+	origin := func(path string, before int) string {
+		for {
+			last, at := arrival{index: -1}, 0
+			for end := len(path); end > 0; end = strings.LastIndexByte(path[:end], '/') {
+				here := arrivals[path[:end]]
+				n, _ := slices.BinarySearchFunc(here, before, func(a arrival, index int) int { return a.index - index })
+				if n > 0 && here[n-1].index > last.index {
+					last, at = here[n-1], end
+				}
+			}
+			if last.index < 0 {
+				return path
+			}
+			path, before = last.from+path[at:], last.index
+		}
+	}
+	for _, c := range commits {
+		for i := range c.Changes {
+			change, index := &c.Changes[i], len(paths)
+			paths = append(paths, origin(change.Path, index))
+			if change.From != "" {
+				paths = append(paths, origin(change.From, index))
+				arrivals[change.Path] = append(arrivals[change.Path], arrival{index, strings.TrimSuffix(change.From, "/")})
+			}
+		}
+	}
+	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
+}

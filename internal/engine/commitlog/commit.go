@@ -1,0 +1,133 @@
+package commitlog
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+// Commit is one batch. It is immutable once sealed.
+type Commit struct {
+	ID
+	Parent     ID
+	EpochStart uint64 // the epoch's first commit: from there on, keys follow from numbers
+	TimeMs     int64  // by the committer's clock, and never before the parent's
+	Checkpoint *Checkpoint
+	Changes    []namespace.Change
+	Rows       []catalog.Change
+	Outcomes   []Outcome
+	Size       int // of the canonical form
+}
+
+// Idle reports whether c does nothing but announce a checkpoint.
+func (c *Commit) Idle() bool { return len(c.Changes)+len(c.Rows)+len(c.Outcomes) == 0 }
+
+// Seal sets c.Hash, and returns the canonical form. SizeHint saves growing it.
+func (c *Commit) Seal(sizeHint int) []byte {
+	b := codec.AppendUint(append(make([]byte, 0, sizeHint), format), c.Number)
+	b = c.Parent.append(c.Epoch.append(b))
+	b = codec.AppendFixed(codec.AppendUint(b, c.EpochStart), uint64(c.TimeMs))
+	b = c.Checkpoint.append(b)
+
+	b = codec.AppendUint(b, uint64(len(c.Changes)))
+	who := ""
+	for i := range c.Changes {
+		if change := &c.Changes[i]; change.Who == who {
+			b = change.Append(append(b, 0))
+		} else {
+			who = change.Who
+			b = change.Append(codec.AppendString(append(b, 1), who))
+		}
+	}
+	b = codec.AppendUint(b, uint64(len(c.Rows)))
+	for i := range c.Rows {
+		b = c.Rows[i].Append(b)
+	}
+	b = codec.AppendUint(b, uint64(len(c.Outcomes)))
+	for i := range c.Outcomes {
+		b = c.Outcomes[i].append(b)
+	}
+	c.Hash, c.Size = block.Sum(b), len(b)
+	return b
+}
+
+func decodeCommit(data string) (*Commit, error) {
+	in := codec.NewReader(data)
+	if in.Byte() != format {
+		return nil, errors.New("its format is unknown to this binary")
+	}
+	c := &Commit{
+		ID: ID{Number: in.Uint(), Epoch: decodeEpoch(in)}, Parent: decodeID(in),
+		EpochStart: in.Uint(), TimeMs: int64(in.Fixed()), Checkpoint: decodeCheckpoint(in), Size: len(data),
+	}
+	c.Changes = make([]namespace.Change, in.Count(4))
+	who := ""
+	for i := range c.Changes {
+		if in.Byte() != 0 {
+			who = in.Text()
+		}
+		c.Changes[i].Who = who
+		c.Changes[i].Decode(in)
+	}
+	c.Rows = make([]catalog.Change, in.Count(2))
+	for i := range c.Rows {
+		c.Rows[i].Decode(in)
+	}
+	c.Outcomes = make([]Outcome, in.Count(api.ClientSize))
+	for i := range c.Outcomes {
+		c.Outcomes[i].decode(in)
+	}
+	if c.Parent.Number+1 != c.Number || c.EpochStart > c.Number || c.Checkpoint.Number > c.Number {
+		in.Fail()
+	}
+	return c, in.Close()
+}
+
+// PackCommit returns the object for a sealed commit. It carries its own hash, so
+// that a commit from deep in history can be checked without all those after it.
+func PackCommit(hash block.Hash, canonical []byte) []byte {
+	pack, _ := block.Compress(append([]byte(block.PackHeader), hash[:]...), canonical, nil)
+	return pack
+}
+
+// OpenCommit checks and decodes the object of the commit id, whose hash may be unknown.
+func OpenCommit(id ID, pack []byte) (*Commit, error) {
+	c, err := openCommit(pack)
+	if err == nil && !id.matches(c.ID) {
+		err = errors.New("it is another commit")
+	}
+	if err != nil {
+		return nil, api.Errorf(api.Code_CORRUPT, "", "commit %d of epoch %d: %v", id.Number, id.Epoch.Number, err)
+	}
+	return c, nil
+}
+
+func openCommit(pack []byte) (*Commit, error) {
+	var hash block.Hash
+	rest, ok := bytes.CutPrefix(pack, []byte(block.PackHeader))
+	if !ok || len(rest) < len(hash) {
+		return nil, errors.New("it is not a pack that this binary can read")
+	}
+	data, err := block.Expand(rest[copy(hash[:], rest):], hash)
+	if err != nil {
+		return nil, err
+	}
+	c, err := decodeCommit(data)
+	if err == nil {
+		c.Hash = hash
+	}
+	return c, err
+}
+
+// matches reports whether other is id, as far as id is known.
+func (id ID) matches(other ID) bool {
+	if id.Hash == (block.Hash{}) {
+		other.Hash = id.Hash
+	}
+	return id == other
+}

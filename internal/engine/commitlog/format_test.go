@@ -1,0 +1,188 @@
+package commitlog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/btree"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+func newLog(ctx context.Context) Log {
+	store := objstore.NewMemory()
+	return Log{blockstore.New(ctx, blockstore.Config{Layout: "tree", Store: store, Bulk: store, CacheBytes: 1 << 20, RecentBytes: 1 << 20})}
+}
+
+func sampleCheckpoint() *Checkpoint {
+	ref := &block.Ref{Hash: block.Sum(nil), Pack: block.PackID{Number: 1, Nonce: 2, Part: 3, Kind: block.Catalog}, Offset: 4, Length: 5}
+	return &Checkpoint{
+		Number: 1, TimeMs: 6, Root: namespace.NewRoot(), Catalog: ref, ReplyCache: ref,
+		Packs: []Pack{{ref.Pack, 7}}, CatalogSince: 1, CatalogWhole: 8, CatalogMore: 9,
+	}
+}
+
+// sampleCommit is version 2, and has something in every field.
+func sampleCommit(t testing.TB) *Commit {
+	c := &Commit{ID: ID{Number: 2, Epoch: Epoch{3, 4}}, Parent: ID{Number: 1}, EpochStart: 2, TimeMs: 5000, Checkpoint: sampleCheckpoint()}
+	d := NewDraft(new(block.Memory), genesis().state())
+	err := errors.Join(d.Begin(c), d.Set(EpochRow(c), catalog.Names.Delete("old"), catalog.Externals.SetWithEntry("g", &catalog.ExternalSubtree{}, namespace.NewRoot())))
+	for i, op := range optest.Ops("mkdir -p /a/b; put /a/f data; cp /a /c; mv /a/f /f; touch /f mtime=1; rm -r /a -force") {
+		effect, doErr := d.Tree.Do(op)
+		err = errors.Join(err, doErr, d.Record(effect, []string{"", "ann", "bob"}[i/2]))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Outcomes = []Outcome{{ClientID{1}, 7, 6, nil}, {ClientID{2}, 1, 1, &api.Error{Code: api.Code_EXISTS, Op: "put", Path: "/f", Detail: "why"}}}
+	return c
+}
+
+// If this fails, buckets written before can no longer be read: the format needs a new number.
+func TestTheFormatIsPinned(t *testing.T) {
+	c := sampleCommit(t)
+	c.Seal(0)
+	root := Root{Tree: "0123456789abcdef", Epoch: Epoch{5, 6}, Head: c.ID}.Encode()
+	for _, pin := range []struct{ what, got, want string }{
+		{"commit", c.Hash.String(), "51f3703bf5650ddca2e0681f0f435afb3c6f7bff0fea96d8316c69c25a63322d"},
+		{"root", block.Sum(root).String(), "b50ce29e7ee3e6f96b959ca927c42b096fc602cfad9a5ce9960e197c7d435717"},
+		{"key", block.Layout("tree").Pack(c.Pack()), "log/tree/00000003-0000000000000004/0000000000000002"},
+	} {
+		if pin.got != pin.want {
+			t.Errorf("the %s is %s, want %s", pin.what, pin.got, pin.want)
+		}
+	}
+}
+
+func TestACommitIsCheckedWithOrWithoutItsHash(t *testing.T) {
+	c := sampleCommit(t)
+	canonical := c.Seal(0)
+	pack := PackCommit(c.Hash, canonical)
+	for _, id := range []ID{c.ID, IDOf(c.Pack())} {
+		if got, err := OpenCommit(id, pack); err != nil || !bytes.Equal(got.Seal(0), canonical) {
+			t.Errorf("opening %v: %v", id, err)
+		}
+		for i := range pack {
+			flipped := bytes.Clone(pack)
+			flipped[i] ^= 4
+			if got, err := OpenCommit(id, flipped); !errors.Is(err, api.Code_CORRUPT) && !bytes.Equal(got.Seal(0), canonical) {
+				t.Errorf("a flip in byte %d went unnoticed", i)
+			}
+		}
+	}
+	for _, other := range []ID{{Number: 3, Epoch: c.Epoch}, {Number: 2}, {2, c.Epoch, block.Hash{1}}} {
+		if _, err := OpenCommit(other, pack); !errors.Is(err, api.Code_CORRUPT) {
+			t.Errorf("it passes for %v", other)
+		}
+	}
+}
+
+// FuzzCommit replays, on the empty tree, whatever has the right hash and decodes.
+func FuzzCommit(f *testing.F) {
+	f.Add(sampleCommit(f).Seal(0))
+	log := newLog(f.Context())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = OpenCommit(ID{}, data)
+		c, err := openCommit(PackCommit(block.Sum(data), data))
+		if err != nil {
+			return
+		}
+		canonical := c.Seal(0)
+		if again, err := decodeCommit(string(canonical)); err != nil || !bytes.Equal(again.Seal(0), canonical) {
+			t.Errorf("it does not survive encoding: %v", err)
+		}
+		ended, cancel := context.WithCancel(t.Context()) // so as not to wait for blocks that it makes up
+		cancel()
+		_, _ = log.Advance(ended, genesis().state(), []*Commit{c})
+	})
+}
+
+func FuzzCheckpoint(f *testing.F) {
+	f.Add(sampleCheckpoint().append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if checkpoint, err := DecodeCheckpoint(&catalog.Checkpoint{Record: data}); err == nil {
+			if again, err := DecodeCheckpoint(&catalog.Checkpoint{Record: checkpoint.append(nil)}); err != nil || !reflect.DeepEqual(again, checkpoint) {
+				t.Errorf("%+v came back as %+v: %v", checkpoint, again, err)
+			}
+		}
+	})
+}
+
+func FuzzRoot(f *testing.F) {
+	largest := Root{NewRoot().Tree, Epoch{^uint32(0), 1}, ID{^uint64(0), Epoch{^uint32(0), 1}, block.Sum(nil)}}.Encode()
+	if len(largest) > register.MaxValue {
+		f.Errorf("a root can take %d bytes", len(largest))
+	}
+	f.Add(largest)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if root, err := DecodeRoot(data); err == nil {
+			if again, err := DecodeRoot(root.Encode()); err != nil || again != root {
+				t.Errorf("%+v came back as %+v: %v", root, again, err)
+			}
+		}
+	})
+}
+
+func FuzzReplyCache(f *testing.F) {
+	c := sampleCommit(f)
+	replyCache, _ := genesis().ReadReplyCache(nil)
+	for _, o := range c.Outcomes {
+		replyCache.Record(c, o)
+	}
+	f.Add(replyCache.Snapshot(0))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		replyCache, err := decodeReplyCache(string(data))
+		if err != nil {
+			return
+		}
+		o := c.Outcomes[0]
+		w := &api.Write{Client: o.Client[:], Sequence: o.Sequence, Awaited: o.Awaited}
+		replyCache.Recall(w)
+		replyCache.Record(c, o)
+		if _, err := decodeReplyCache(string(replyCache.Snapshot(0))); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// FuzzCatalog reads bytes that have the right hash as the catalog.
+func FuzzCatalog(f *testing.F) {
+	moved := block.PackID{Number: 2, Kind: block.Nodes}
+	rows := []catalog.Change{
+		sampleCheckpoint().rows()[0],
+		catalog.Settings.Set(catalog.HorizonKey, &catalog.Setting{Value: 3}),
+		catalog.Trash.SetWithEntry("1", &catalog.Trashed{Path: "/a"}, namespace.NewRoot()),
+		catalog.Forwards.Set(moved.String(), &catalog.Forward{Target: moved.String(), From: []uint32{1}, Length: []uint32{9}, To: []uint32{3}}),
+	}
+	leaf := []byte{0, byte(len(rows))}
+	for _, row := range rows {
+		leaf = codec.AppendString(leaf, row.Key)
+	}
+	for _, row := range rows {
+		leaf, _ = row.Row.Append(leaf, func(b []byte, e *namespace.Entry) ([]byte, error) { return e.Append(b), nil })
+	}
+	f.Add(leaf)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var blocks block.Memory
+		w := block.NewWriter(block.PackID{}, blocks.Store)
+		b := catalog.Open(&blocks, btree.At[catalog.Row](w.Add(data)))
+		w.Flush()
+		_, _, locateErr := b.Locate(&block.Ref{Pack: moved, Offset: 2, Length: 3})
+		_, goneErr := b.Gone(moved)
+		_, checkpointErr := CheckpointAt(b, 5)
+		_, trashErr := catalog.Trash.First(b, "")
+		if err := errors.Join(locateErr, goneErr, checkpointErr, trashErr, b.CheckBase(3, 1)); bytes.Equal(data, leaf) && err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -1,0 +1,106 @@
+package commitlog
+
+import (
+	"context"
+	"sort"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+)
+
+// scanTimeout is for callers whose context sets the limit.
+const scanTimeout = time.Hour
+
+// Catalog opens the catalog of s.
+func (l Log) Catalog(ctx context.Context, s *State) catalog.Catalog {
+	return catalog.Open(l.BlockStore.Scan(ctx, scanTimeout), s.Catalog)
+}
+
+// EpochRow is the row that an epoch's first commit sets, by which its commits are found later.
+func EpochRow(first *Commit) catalog.Change {
+	return catalog.Epochs.Set(catalog.Descending(first.Number), &catalog.Epoch{Number: uint64(first.Epoch.Number), Nonce: first.Epoch.Nonce})
+}
+
+// IDAt returns the place of the commit that made a version.
+func IDAt(b catalog.Catalog, version uint64) (ID, error) {
+	row, err := catalog.Epochs.First(b, catalog.Descending(version))
+	if err == nil && row.Value == nil {
+		err = expired(version)
+	}
+	return ID{Number: version, Epoch: Epoch{uint32(row.Value.GetNumber()), row.Value.GetNonce()}}, err
+}
+
+func expired(version uint64) error {
+	return api.Errorf(api.Code_EXPIRED, "", "version %d is gone", version)
+}
+
+// Between returns the commits after one version of the history of s, up to another.
+func (l Log) Between(ctx context.Context, s *State, after, last uint64) ([]*Commit, error) {
+	if after >= s.Base || after == last {
+		return s.Since(after)[:last-after], nil
+	}
+	id, err := IDAt(l.Catalog(ctx, s), last)
+	if err != nil {
+		return nil, err
+	}
+	c, err := l.Commit(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return l.Ancestry(ctx, after, c)
+}
+
+// Open rebuilds a version that s keeps. Near, if not nil, is a version at or before it that may save work.
+// The caller will read only at and beneath dir, so the result may be Partial.
+func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, dir string) (*Version, error) {
+	checkpoint, err := CheckpointAt(l.Catalog(ctx, s), number)
+	if err != nil {
+		return nil, err
+	}
+	if checkpoint == nil {
+		return nil, expired(number)
+	}
+	start := &State{Version: checkpoint.state().Version, Checkpoint: s.Checkpoint} // no catalog: a version has none
+	if near != nil && near.Number >= checkpoint.Number && l.Catalog(ctx, s).CheckBase(number, near.Base) == nil {
+		start.Version = *near
+	}
+	commits, err := l.Between(ctx, s, start.Number, number)
+	if err != nil {
+		return nil, err
+	}
+	commits, partial := narrow(commits, dir)
+	opened, err := l.advance(l.BlockStore.Scan(ctx, scanTimeout), start, commits)
+	if err != nil {
+		return nil, err
+	}
+	opened.Partial = partial
+	return new(opened.Version), nil
+}
+
+// NumberAt returns the newest version of the history of s that was made at or before a time.
+func (l Log) NumberAt(ctx context.Context, s *State, timeMs int64) (uint64, error) {
+	if timeMs >= s.TimeMs {
+		return s.Number, nil
+	}
+	horizon, err := l.Catalog(ctx, s).Horizon()
+	if err != nil {
+		return 0, err
+	}
+	timeOf := func(version uint64) int64 {
+		if checkpoint, checkpointErr := CheckpointAt(l.Catalog(ctx, s), version); checkpointErr == nil && checkpoint != nil && checkpoint.Number == version {
+			return checkpoint.TimeMs // the horizon's own commit is not kept
+		}
+		commits, readErr := l.Between(ctx, s, version-1, version)
+		if readErr != nil {
+			err = readErr
+			return 0
+		}
+		return commits[0].TimeMs
+	}
+	later := sort.Search(int(s.Number-horizon), func(i int) bool { return err != nil || timeOf(horizon+uint64(i)) > timeMs })
+	if err == nil && later == 0 {
+		err = api.Errorf(api.Code_EXPIRED, "", "history starts later, at version %d", horizon)
+	}
+	return horizon + uint64(later) - 1, err
+}

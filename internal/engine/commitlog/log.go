@@ -1,0 +1,157 @@
+package commitlog
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
+)
+
+// parallelReads bounds the commits, or the cold paths, that one caller fetches at a time.
+const parallelReads = 512
+
+// Log reads and writes the commit log through a block store.
+type Log struct{ BlockStore *blockstore.Store }
+
+// Commit returns one commit that is known to be stored. Its hash may be unknown.
+func (l Log) Commit(ctx context.Context, id ID) (c *Commit, err error) {
+	err = l.BlockStore.Pack(ctx, id.Pack(), func(pack []byte) (err error) {
+		c, err = OpenCommit(id, pack)
+		return err
+	})
+	return c, err
+}
+
+// Ancestry returns the commits from the one after a version up to last, checked link by link.
+// Within an epoch the keys are known beforehand, so they are fetched side by side.
+func (l Log) Ancestry(ctx context.Context, after uint64, last *Commit) ([]*Commit, error) {
+	if last.Number <= after {
+		return nil, nil
+	}
+	commits := make([]*Commit, last.Number-after)
+	commits[len(commits)-1] = last
+	for i := len(commits) - 1; i > 0; i-- {
+		c := commits[i]
+		if commits[i-1] == nil {
+			first := max(after+1, min(c.EpochStart, c.Parent.Number))
+			if err := l.fill(ctx, commits[first-after-1:i], first, c.Parent.Epoch); err != nil {
+				return nil, err
+			}
+		}
+		if commits[i-1].ID != c.Parent {
+			return nil, api.Errorf(api.Code_CORRUPT, "", "commit %d is not the parent of %d", c.Number-1, c.Number)
+		}
+	}
+	return commits, nil
+}
+
+func (l Log) fill(ctx context.Context, commits []*Commit, first uint64, epoch Epoch) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(parallelReads)
+	for i := range commits {
+		g.Go(func() (err error) {
+			commits[i], err = l.Commit(ctx, ID{Number: first + uint64(i), Epoch: epoch})
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+// Start returns the state of a checkpoint, which has no tail.
+func (l Log) Start(ctx context.Context, cp *Checkpoint) (*State, error) {
+	d := NewDraft(l.BlockStore.Urgent(ctx), cp.state())
+	err := d.apply(cp.rows()...)
+	return d.Freeze(), err
+}
+
+func (cp *Checkpoint) state() *State {
+	return &State{
+		Version: Version{Number: cp.Number, TimeMs: cp.TimeMs, Root: cp.Root, Base: cp.Number},
+		Head:    ID{Number: cp.Number}, Catalog: catalog.TreeAt(cp.Catalog), CatalogSince: cp.CatalogSince, Checkpoint: cp,
+	}
+}
+
+// StateAt returns the state at a confirmed head. It carries s forward if that is
+// near enough, and otherwise, or if s is nil, starts from the newest checkpoint.
+func (l Log) StateAt(ctx context.Context, s *State, head ID) (*State, error) {
+	if head.Number == 1 {
+		return l.Start(ctx, genesis())
+	}
+	last, err := l.Commit(ctx, head)
+	if err != nil {
+		return nil, err
+	}
+	afresh := s == nil || s.Number < last.Checkpoint.Number
+	if afresh {
+		if s, err = l.Start(ctx, last.Checkpoint); err != nil {
+			return nil, err
+		}
+	}
+	commits, err := l.Ancestry(ctx, s.Number, last)
+	src := l.BlockStore.Urgent(ctx)
+	if err == nil && afresh {
+		// A whole tail needs much of its checkpoint, so neighbours are best read together.
+		src, err = l.BlockStore.Scan(ctx, scanTimeout), l.guide(ctx, s, commits)
+	}
+	if err == nil {
+		s, err = l.advance(src, s, commits)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.Head = head
+	return s, nil
+}
+
+// guide replays the catalog alone: the tree's blocks may have moved, and only the newest catalog knows where.
+func (l Log) guide(ctx context.Context, s *State, commits []*Commit) error {
+	d := NewDraft(l.BlockStore.Urgent(ctx), s)
+	for _, c := range commits {
+		if err := errors.Join(d.Begin(c), d.apply(c.Rows...)); err != nil {
+			return err
+		}
+	}
+	s = d.Freeze()
+	l.BlockStore.Guide(s.Number, s.Catalog, s.CatalogSince)
+	return nil
+}
+
+// Reload builds the state that latest returns again, on its newest checkpoint. That
+// frees the tail and the dirty nodes, and is how a server adopts a checkpoint's blocks.
+// It runs beside whatever moves latest on, and returns when it has nearly caught
+// up; CatchUpAtOnce does the rest. If that fails, Reload can go on from s, which is otherwise nil.
+func (l Log) Reload(ctx context.Context, s *State, latest func() *State) (_ *State, err error) {
+	if s == nil {
+		s, err = l.Start(ctx, latest().Checkpoint)
+	} else {
+		s, err = l.CatchUp(ctx, s, latest())
+	}
+	const maxRounds = 8 // if it gains no ground, the loop that it chases must wait for it
+	for round := 0; round < maxRounds && err == nil; round++ {
+		now := latest()
+		if now.Number-s.Number <= 1 {
+			break
+		}
+		s, err = l.CatchUp(ctx, s, now)
+	}
+	return s, err
+}
+
+// CatchUp returns s brought up to the version of now, a later state of the same commit log.
+func (l Log) CatchUp(ctx context.Context, s, now *State) (*State, error) {
+	if s.Number < now.Base {
+		return now, nil // it is on a newer checkpoint still
+	}
+	return l.Advance(ctx, s, now.Since(s.Number))
+}
+
+// CatchUpAtOnce is CatchUp for a caller that others wait for. It fails rather than fetch a block.
+func (l Log) CatchUpAtOnce(s, now *State) (*State, error) {
+	over, cancel := context.WithCancel(context.Background())
+	cancel()
+	return l.CatchUp(over, s, now)
+}

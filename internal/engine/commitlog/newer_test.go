@@ -1,0 +1,30 @@
+package commitlog
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/coppicefs/coppice/internal/core/block"
+)
+
+// Each of these is intact, and differs from what this binary writes in its format number alone.
+func TestANewerFormatIsRefused(t *testing.T) {
+	root := Root{Tree: "tree", Head: ID{Number: 1}}.Encode()
+	root[0]++
+	_, rootErr := DecodeRoot(root)
+
+	c := sampleCommit(t)
+	canonical := c.Seal(0)
+	pack := bytes.Replace(PackCommit(c.Hash, canonical), []byte(block.PackHeader), []byte("coppice pack 999\n"), 1)
+	_, packErr := OpenCommit(c.ID, pack)
+
+	canonical[0]++
+	_, commitErr := OpenCommit(IDOf(c.Pack()), PackCommit(block.Sum(canonical), canonical))
+
+	for what, err := range map[string]error{"root": rootErr, "pack": packErr, "commit": commitErr} {
+		if err == nil || !strings.Contains(err.Error(), "this binary") {
+			t.Errorf("a newer %s: %v", what, err)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+// Package commitlog is the history of a tree: commits, each naming its parent by
+// hash, under one root.
+//
+// A commit holds the resolved changes of one batch, and names the newest checkpoint:
+// the tree and the catalog as of some earlier commit, written out as blocks.
+// So version N is a checkpoint at or before N, plus the commits since. The package
+// turns the one into the other in both directions; it decides nothing.
+package commitlog
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/codec"
+)
+
+// format is the number of the encodings in this package. A binary refuses any other.
+const format = 2
+
+// Epoch is one committer's tenure. The nonce keeps its keys apart from those of
+// an epoch that had the same number under a register since lost.
+type Epoch struct {
+	Number uint32
+	Nonce  uint64
+}
+
+// Next returns a fresh epoch that follows e.
+func (e Epoch) Next() Epoch { return Epoch{e.Number + 1, Nonce()} }
+
+// Nonce returns a random number for naming things that must not collide.
+func Nonce() uint64 {
+	var b [8]byte
+	rand.Read(b[:])
+	return binary.LittleEndian.Uint64(b[:])
+}
+
+// ID is a commit's place and hash. Version 1, the empty tree, has neither.
+type ID struct {
+	Number uint64
+	Epoch  Epoch
+	Hash   block.Hash
+}
+
+// Pack names the object that holds the commit.
+func (id ID) Pack() block.PackID {
+	return block.PackID{Number: id.Number, Nonce: id.Epoch.Nonce, Part: id.Epoch.Number, Kind: block.Commit}
+}
+
+// IDOf is the inverse of Pack. The hash is left unknown.
+func IDOf(p block.PackID) ID { return ID{Number: p.Number, Epoch: Epoch{p.Part, p.Nonce}} }
+
+func (e Epoch) append(b []byte) []byte {
+	return codec.AppendFixed(codec.AppendUint(b, uint64(e.Number)), e.Nonce)
+}
+
+func decodeEpoch(in *codec.Reader) Epoch { return Epoch{in.Uint32(), in.Fixed()} }
+
+func (id ID) append(b []byte) []byte {
+	return append(id.Epoch.append(codec.AppendUint(b, id.Number)), id.Hash[:]...)
+}
+
+func decodeID(in *codec.Reader) ID {
+	id := ID{Number: in.Uint(), Epoch: decodeEpoch(in)}
+	copy(id.Hash[:], in.Take(uint64(len(id.Hash))))
+	return id
+}
+
+// Root is the one mutable value, kept in the register.
+type Root struct {
+	Tree  block.Layout
+	Epoch Epoch // of the committer that last swung it
+	Head  ID
+}
+
+// NewRoot returns the root of a new, empty tree, which needs no object in the store.
+func NewRoot() Root {
+	return Root{Tree: block.Layout(hex.EncodeToString(codec.AppendFixed(nil, Nonce()))), Head: ID{Number: 1}}
+}
+
+// Encode returns the register's value for r.
+func (r Root) Encode() []byte {
+	return r.Head.append(r.Epoch.append(codec.AppendString([]byte{format}, string(r.Tree))))
+}
+
+// DecodeRoot is the inverse of Encode.
+func DecodeRoot(value []byte) (Root, error) {
+	in := codec.NewReader(string(value))
+	if got := in.Byte(); got != format {
+		return Root{}, api.Errorf(api.Code_CORRUPT, "", "the root has format %d, and this binary reads only %d", got, format)
+	}
+	r := Root{block.Layout(in.Text()), decodeEpoch(in), decodeID(in)}
+	if err := in.Close(); err != nil {
+		return Root{}, api.Errorf(api.Code_CORRUPT, "", "the root: %v", err)
+	}
+	return r, nil
+}

@@ -1,0 +1,150 @@
+package commitlog
+
+import (
+	"slices"
+
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/btree"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+// Version is the tree as of one commit. It is immutable.
+type Version struct {
+	Number  uint64
+	TimeMs  int64
+	Root    *namespace.Entry
+	Base    uint64 // the checkpoint that it was built on; what changed since is in memory
+	Changes int    // how many those are
+	// Partial says that it is right only for the directory that it was opened for.
+	Partial bool
+}
+
+// State is a version together with its catalog, and the commits that made it. It is immutable.
+type State struct {
+	Version
+	Head         ID
+	Catalog      catalog.Tree
+	CatalogSince uint64      // that of the checkpoint Base
+	Checkpoint   *Checkpoint // the newest, which may be newer than Base: see Log.Reload
+	tail         *link
+}
+
+// link is a list of the commits since Base, newest first.
+type link struct {
+	commit *Commit
+	older  *link
+}
+
+// Since returns the commits after a version, which must not be older than s.Base.
+func (s *State) Since(version uint64) []*Commit {
+	var commits []*Commit
+	for l := s.tail; l != nil && l.commit.Number > version; l = l.older {
+		commits = append(commits, l.commit)
+	}
+	slices.Reverse(commits)
+	return commits
+}
+
+// Draft is a State being carried forward. The committer and the followers both
+// go through it, so that they cannot disagree on what a commit means.
+type Draft struct {
+	Tree   *namespace.Editor
+	rows   btree.Editor[catalog.Row]
+	state  State
+	commit *Commit
+
+	// For Replay: a source that never waits, and what to do about paths on which it lacks a block.
+	quick block.Source
+	fetch func(cold []string)
+}
+
+// NewDraft starts from s, and reads through src.
+func NewDraft(src block.Source, s *State) *Draft {
+	return &Draft{
+		Tree:  namespace.NewEditor(namespace.NewReader(src), s.Root),
+		rows:  btree.NewEditor(catalog.Open(src, s.Catalog).Reader),
+		state: *s,
+		quick: src,
+	}
+}
+
+// Catalog returns the catalog as it stands. It is good until the next edit.
+func (d *Draft) Catalog() catalog.Catalog {
+	return catalog.Catalog{Reader: d.rows.Reader, Tree: d.state.Catalog}
+}
+
+// Begin starts on c, which so far needs only its number, time and checkpoint.
+func (d *Draft) Begin(c *Commit) error {
+	d.commit, d.state.Number, d.state.TimeMs = c, c.Number, c.TimeMs
+	d.Tree.Begin(c.Number, c.TimeMs)
+	if c.Checkpoint.Number <= d.state.Checkpoint.Number {
+		return nil
+	}
+	d.state.Checkpoint = c.Checkpoint
+	return d.apply(c.Checkpoint.rows()...)
+}
+
+func (d *Draft) apply(rows ...catalog.Change) (err error) {
+	for _, row := range rows {
+		if row.Delete {
+			err = d.rows.Delete(&d.state.Catalog, row.Key)
+		} else {
+			err = d.rows.Put(&d.state.Catalog, row.Key, row.Row)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// Set changes the catalog, as part of the commit begun.
+func (d *Draft) Set(rows ...catalog.Change) error {
+	d.commit.Rows = append(d.commit.Rows, rows...)
+	return d.apply(rows...)
+}
+
+// Record adds to the commit begun what an operation on d.Tree did.
+func (d *Draft) Record(effect namespace.Effect, who string) error {
+	if effect.Type == 0 {
+		return nil
+	}
+	effect.Who = who
+	d.commit.Changes = append(d.commit.Changes, effect.Change)
+	return d.trash(len(d.commit.Changes)-1, effect.Displaced)
+}
+
+// trash is derived from the change rather than logged, as the entry may not be written out yet.
+func (d *Draft) trash(index int, displaced *namespace.Entry) error {
+	c := &d.commit.Changes[index]
+	if !c.Trash || displaced == nil {
+		return nil
+	}
+	item := &catalog.Trashed{Path: c.Path, TimeMs: d.commit.TimeMs, Who: c.Who}
+	return d.apply(catalog.Trash.SetWithEntry(catalog.ChangeKey(d.commit.Number, index), item, displaced))
+}
+
+// Mark returns a function that undoes whatever is done after this call.
+// It makes the edits that follow copy their paths again, so it is not free.
+func (d *Draft) Mark() (undo func()) {
+	s, c := d.Freeze(), d.commit
+	changes, rows := len(c.Changes), len(c.Rows)
+	return func() {
+		d.Tree.Reset(s.Root)
+		d.state.Catalog, c.Changes, c.Rows = s.Catalog, c.Changes[:changes], c.Rows[:rows]
+	}
+}
+
+// End finishes the commit begun, which must be sealed by now.
+func (d *Draft) End() {
+	d.state.Head, d.state.tail = d.commit.ID, &link{d.commit, d.state.tail}
+	d.state.Changes += len(d.commit.Changes)
+}
+
+// Freeze returns the state as it stands. Later edits will not change it.
+func (d *Draft) Freeze() *State {
+	d.rows.Freeze()
+	d.state.Root = d.Tree.Freeze()
+	return new(d.state)
+}

@@ -1,0 +1,82 @@
+package commitlog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+// Warm returns the equal of root that has the nodes on these paths in memory,
+// for one who would otherwise wait for them one by one. It reorders paths.
+func (l Log) Warm(src block.Source, root *namespace.Entry, paths []string) *namespace.Entry {
+	e := namespace.NewEditor(namespace.NewReader(src), root)
+	warm(e, l.BlockStore.Resident(), src, paths)
+	return e.Freeze()
+}
+
+// warm brings the nodes on these paths into e, a level at a time: from quick, which never waits,
+// or else from src. They go straight there, so it does not matter whether the cache could hold them.
+func warm(e *namespace.Editor, quick, src block.Source, paths []string) {
+	level := &levelSource{Source: quick, wanted: map[block.Hash]*block.Ref{}}
+	for {
+		if paths = e.Prepare(paths, level); len(paths) == 0 || !level.fetch(src) {
+			return // whoever needs a block that failed will come to it, and report it
+		}
+	}
+}
+
+// levelSource notes the blocks that it lacks, and has them the next time round.
+type levelSource struct {
+	block.Source
+	fetched map[block.Hash]any
+
+	mu     sync.Mutex
+	wanted map[block.Hash]*block.Ref
+	decode block.Decoder // the same for all: they are directories
+}
+
+func (s *levelSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if value, ok := s.fetched[ref.Hash]; ok {
+		return value, nil
+	}
+	value, err := s.Source.Load(ref, decode)
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.wanted[ref.Hash], s.decode = ref, decode
+	}
+	return value, err
+}
+
+// fetch reports whether it got all that was wanted.
+func (s *levelSource) fetch(src block.Source) bool {
+	s.fetched = make(map[block.Hash]any, len(s.wanted))
+	var loads errgroup.Group
+	loads.SetLimit(parallelReads)
+	refs := slices.SortedFunc(maps.Values(s.wanted), func(a, b *block.Ref) int {
+		return cmp.Or(cmp.Compare(a.Pack.Number, b.Pack.Number), cmp.Compare(a.Pack.Part, b.Pack.Part), cmp.Compare(a.Offset, b.Offset))
+	})
+	for i, ref := range refs {
+		if i%parallelReads == 0 { // neighbours can come in one request
+			src.Prefetch(refs[i:min(len(refs), i+4*parallelReads)], s.decode)
+		}
+		loads.Go(func() error {
+			value, err := src.Load(ref, s.decode)
+			if err == nil {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				s.fetched[ref.Hash] = value
+			}
+			return err
+		})
+	}
+	err := loads.Wait()
+	clear(s.wanted)
+	return err == nil
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+const (
+	// indexRequestGap spaces read index requests once each serves a crowd, on average: back to back,
+	// they would cost a core and gain little. A few readers, who may be walking a
+	// path or holding a lock, would wait several times as long for the gap as for a request.
+	indexRequestGap = time.Millisecond
+	crowd           = 8
+	// indexRequestTimeout is how long readers wait for the read index, and for this server
+	// to catch up with it, before they are told to try another server.
+	indexRequestTimeout = 2 * time.Second
+	// readersPerCore is how many readers of one request run one after another on one goroutine.
+	readersPerCore = 32
+)
+
+// A Reader is given a state that holds every write acknowledged before it
+// asked. It shares a goroutine with others, so it must not wait for anything.
+type Reader func(*commitlog.State, error)
+
+// readIndex holds the readers waiting for the next read index request, which reads the root from
+// a quorum. A reader that arrives during a request cannot use it: that request may have read the root already.
+type readIndex struct {
+	wake    chan struct{}
+	mu      sync.Mutex
+	waiting []Reader
+}
+
+// WithLatest calls read once a read index request that begins after now has ended.
+func (r *Replica) WithLatest(read Reader) {
+	r.readIndex.mu.Lock()
+	r.readIndex.waiting = append(r.readIndex.waiting, read)
+	r.readIndex.mu.Unlock()
+	signal(r.readIndex.wake)
+}
+
+// Latest is WithLatest for those who can wait.
+func (r *Replica) Latest(ctx context.Context) (*commitlog.State, error) {
+	type result struct {
+		state *commitlog.State
+		err   error
+	}
+	done := make(chan result, 1)
+	r.WithLatest(func(s *commitlog.State, err error) { done <- result{s, err} })
+	select {
+	case got := <-done:
+		return got.state, got.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (r *Replica) runReadIndex(ctx context.Context) {
+	var usual float64 // readers per request, of late
+	for {
+		select {
+		case <-r.readIndex.wake:
+		case <-ctx.Done():
+			return
+		}
+		r.readIndex.mu.Lock()
+		readers := r.readIndex.waiting
+		r.readIndex.waiting = make([]Reader, 0, len(readers))
+		r.readIndex.mu.Unlock()
+		if len(readers) == 0 {
+			continue
+		}
+		start := time.Now()
+		r.requestReadIndex(ctx, readers)
+		if usual += (float64(len(readers)) - usual) / 32; usual >= crowd {
+			time.Sleep(r.IndexRequestGap() - time.Since(start))
+		}
+	}
+}
+
+func (r *Replica) requestReadIndex(ctx context.Context, readers []Reader) {
+	ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
+	head, err := r.readHead(ctx)
+	go func() {
+		defer cancel()
+		var s *commitlog.State
+		if err == nil {
+			r.Learn(head)
+			s, err = r.AtLeast(ctx, head.Number)
+		}
+		for share := range slices.Chunk(readers, readersPerCore) {
+			go func() {
+				for _, read := range share {
+					read(s, err)
+				}
+			}()
+		}
+	}()
+}
+
+func (r *Replica) readHead(ctx context.Context) (commitlog.ID, error) {
+	value, err := r.register.Read(ctx)
+	if err != nil {
+		return commitlog.ID{}, api.Errorf(api.Code_UNAVAILABLE, "", "%v", err)
+	}
+	root, err := commitlog.DecodeRoot(value)
+	return root.Head, err
+}

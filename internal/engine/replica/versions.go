@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// A version between two checkpoints keeps its changes since the first in memory, so only a few are held.
+const (
+	maxPublished = 64 // the newest: a client often comes back for the version that it was just told
+	// Each of those holds the nodes that the next one replaced, and Go's collector
+	// must mark them all. So they may span only this many changes.
+	maxPublishedChanges = 10_000
+	// Of those asked for by number, minOpened are held whatever their size, and more if they are small.
+	minOpened, maxOpened = 4, 64
+	maxOpenedChanges     = 500_000
+	maxBuilders          = 4 // versions being rebuilt at once
+	openedLifetimeMs     = 10_000
+)
+
+// versionCache holds the older versions that are in memory.
+type versionCache struct {
+	builders chan struct{}
+
+	mu     sync.Mutex
+	newest []published // the oldest first
+	opened []opened    // the last used last
+	nowMs  int64       // by the commit log's clock
+}
+
+type opened struct {
+	*commitlog.Version
+	usedMs int64
+}
+
+type published struct {
+	*commitlog.Version
+	changes int // of all versions published up to this one
+}
+
+func (s *versionCache) publish(state *commitlog.State) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := published{Version: new(state.Version)}
+	if len(s.newest) > 0 {
+		last := s.newest[len(s.newest)-1]
+		now.changes = last.changes
+		for _, c := range state.Since(max(last.Number, state.Base)) {
+			now.changes += len(c.Changes)
+		}
+	}
+	s.newest, s.nowMs = append(s.newest, now), now.TimeMs
+	for len(s.newest) > maxPublished || now.changes-s.newest[0].changes > maxPublishedChanges {
+		s.newest = slices.Delete(s.newest, 0, 1)
+	}
+	s.opened = slices.DeleteFunc(s.opened, func(o opened) bool { return o.usedMs < s.nowMs-openedLifetimeMs })
+}
+
+func (s *versionCache) keep(v *commitlog.Version) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.opened = slices.DeleteFunc(s.opened, func(o opened) bool { return o.Number == v.Number })
+	s.opened = append(s.opened, opened{v, s.nowMs})
+	changes := 0
+	for _, o := range s.opened {
+		changes += o.Changes
+	}
+	for len(s.opened) > maxOpened || len(s.opened) > minOpened && changes > maxOpenedChanges {
+		changes -= s.opened[0].Changes
+		s.opened = slices.Delete(s.opened, 0, 1)
+	}
+}
+
+// nearest returns the newest version at or before number, built on the newest checkpoint; or nil.
+func (s *versionCache) nearest(number uint64) (best *commitlog.Version) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	consider := func(v *commitlog.Version) {
+		if v.Number <= number && (best == nil || v.Number > best.Number || v.Number == best.Number && v.Base > best.Base) {
+			best = v
+		}
+	}
+	for _, p := range s.newest {
+		consider(p.Version)
+	}
+	for _, o := range s.opened {
+		consider(o.Version)
+	}
+	return best
+}
+
+// Resolve returns the version that at selects.
+func (r *Replica) Resolve(ctx context.Context, at *api.At) (*commitlog.Version, error) {
+	return r.ResolveFor(ctx, at, "/")
+}
+
+// ResolveFor is Resolve for one who will read only at and beneath dir, and only
+// once. That can spare the replay of whatever happened elsewhere.
+func (r *Replica) ResolveFor(ctx context.Context, at *api.At, dir string) (*commitlog.Version, error) {
+	s, err := r.stateFor(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	number := s.Number
+	switch which := at.GetWhich().(type) {
+	case *api.At_Number:
+		number = which.Number
+	case *api.At_TimeMs:
+		number, err = r.log.NumberAt(ctx, s, which.TimeMs)
+	case *api.At_Name:
+		var name catalog.Item[*catalog.Name]
+		if name, err = catalog.Names.Get(r.log.Catalog(ctx, s), which.Name); err == nil && name.Value == nil {
+			err = api.Errorf(api.Code_NOT_FOUND, "", "no version is named %.255q", which.Name)
+		}
+		number = name.Value.GetVersion()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.open(ctx, s, number, dir)
+}
+
+// stateFor returns a state new enough to resolve at. A version that is here already needs no quorum.
+func (r *Replica) stateFor(ctx context.Context, at *api.At) (*commitlog.State, error) {
+	need := max(at.GetNumber(), at.GetAtLeast())
+	switch at.GetWhich().(type) {
+	case *api.At_Number, *api.At_AtLeast:
+		if s := r.Current(); s != nil && s.Number >= need {
+			return s, nil
+		}
+	}
+	s, err := r.Latest(ctx)
+	if err == nil && s.Number < need {
+		return nil, api.Errorf(api.Code_INVALID, "", "there is no version %d yet; the newest is %d", need, s.Number)
+	}
+	return s, err
+}
+
+func (r *Replica) open(ctx context.Context, s *commitlog.State, number uint64, dir string) (*commitlog.Version, error) {
+	switch number {
+	case 0:
+		return nil, api.Errorf(api.Code_INVALID, "", "versions start at 1")
+	case s.Number:
+		return &s.Version, nil
+	}
+	b := r.log.Catalog(ctx, s)
+	if err := b.CheckKept(number); err != nil {
+		return nil, err
+	}
+	usable := func(v *commitlog.Version) bool {
+		return v != nil && v.Number == number && b.CheckBase(number, v.Base) == nil
+	}
+	v := r.versionCache.nearest(number)
+	if !usable(v) {
+		select {
+		case r.versionCache.builders <- struct{}{}:
+			defer func() { <-r.versionCache.builders }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if v = r.versionCache.nearest(number); !usable(v) {
+			var err error
+			if v, err = r.build(ctx, s, number, v, dir); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if !v.Partial {
+		r.versionCache.keep(v)
+	}
+	return v, nil
+}
+
+// build gives up as soon as the version expires, or it would wait for commits that are gone.
+func (r *Replica) build(ctx context.Context, s *commitlog.State, number uint64, near *commitlog.Version, dir string) (*commitlog.Version, error) {
+	kept, cancel := r.WhileKept(ctx, number)
+	defer cancel()
+	v, err := r.log.Open(kept, s, number, near, dir)
+	return v, r.Explain(ctx, number, err)
+}
+
+// WhileKept returns a context that ends when a version stops being kept.
+func (r *Replica) WhileKept(ctx context.Context, number uint64) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for s, err := r.AtLeast(ctx, number); err == nil; s, err = r.AtLeast(ctx, s.Number+1) {
+			if api.CodeOf(r.log.Catalog(ctx, s).CheckKept(number)) == api.Code_EXPIRED {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// Explain returns the error to report for a read of a version that failed with err.
+// Only the catalog can say that a version has expired. A block that is gone from one
+// that it keeps means that the version was built on an outworn checkpoint, and can be opened again.
+func (r *Replica) Explain(ctx context.Context, number uint64, err error) error {
+	if code := api.CodeOf(err); code != api.Code_EXPIRED && code != api.Code_UNAVAILABLE {
+		return err
+	}
+	if kept := r.log.Catalog(ctx, r.Current()).CheckKept(number); api.CodeOf(kept) == api.Code_EXPIRED {
+		return kept
+	}
+	return api.Errorf(api.Code_UNAVAILABLE, "", "reading version %d: %s", number, api.AsError(err).GetDetail())
+}

@@ -1,0 +1,94 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// traceTimeout bounds one search of the history.
+const traceTimeout = time.Minute
+
+// fate is what some events did to an entry.
+type fate struct {
+	place
+	itself bool // it was moved out of its directory, and not just with it
+	gone   error
+}
+
+func (ft fate) after(events []*client.Event) fate {
+	for _, e := range events {
+		switch {
+		case ft.gone != nil || e.Type == api.Event_UPDATE:
+		case e.Type == api.Event_MOVE && api.Within(ft.path, e.From):
+			ft.itself = ft.itself || ft.path == e.From
+			ft.place = place{e.Path + ft.path[len(e.From):], e.Version}
+		case e.Path == ft.path && e.Type != api.Event_REMOVE:
+			ft.gone = errOverwritten
+		case api.Within(ft.path, e.Path):
+			ft.gone = errRemoved
+		}
+	}
+	return ft
+}
+
+// trace searches the history for the version that took an entry from its place.
+func (f *fileSystem) trace(from place) (fate, error) {
+	ctx, cancel := context.WithTimeout(f.ctx, traceTimeout)
+	defer cancel()
+	start := fate{place: from}
+	// What this mount made may have left in the very version that made it. No later event would tell.
+	_, err := f.Client.At(from.seen).Stat(ctx, from.path)
+	var version uint64
+	if err == nil {
+		version, _, err = f.firstEvents(ctx, from, func(events []*client.Event) bool { return start.after(events) != start })
+	}
+	var events []*client.Event
+	if err == nil {
+		events, err = f.eventsAround(ctx, from.path, version)
+	}
+	if client.Absent(err) || errors.Is(err, client.ErrExpired) {
+		return fate{gone: errLost}, nil
+	}
+	return start.after(events), err
+}
+
+// eventsAround returns as much of a version that touched path as the token may
+// see. It may have moved the entry again, out of sight of a watch on path.
+func (f *fileSystem) eventsAround(ctx context.Context, path string, version uint64) (events []*client.Event, err error) {
+	for end := range len(path) + 1 {
+		if end < len(path) && path[end] != '/' {
+			continue
+		}
+		_, events, err = f.firstEvents(ctx, place{path[:max(end, 1)], version - 1}, func([]*client.Event) bool { return true })
+		if !errors.Is(err, client.ErrDenied) {
+			break
+		}
+	}
+	return events, err
+}
+
+// firstEvents returns the first version after p's whose events at p's path are wanted.
+func (f *fileSystem) firstEvents(ctx context.Context, p place, wanted func([]*client.Event) bool) (uint64, []*client.Event, error) {
+	for page, err := range f.Client.WatchPages(ctx, p.path, p.seen) {
+		if err != nil {
+			return 0, nil, err
+		}
+		for events := page.Events; len(events) > 0; {
+			n := 1
+			for n < len(events) && events[n].Version == events[0].Version {
+				n++
+			}
+			if wanted(events[:n]) {
+				return events[0].Version, events[:n], nil
+			}
+			events = events[n:]
+		}
+	}
+	return 0, nil, errLost
+}

@@ -1,0 +1,124 @@
+package s3api
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/hex"
+	"errors"
+	"hash"
+	"io"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+const (
+	unknownLength = -1
+	// clientTimeout is how long a client may keep a body, and its share of the memory, waiting.
+	clientTimeout = time.Minute
+)
+
+// body reads an object or a part. It ends in io.EOF only if it is whole and
+// every hash that came with it is right, so nothing is committed before that.
+type body struct {
+	r      io.Reader
+	length int64  // as announced
+	size   int64  // so far
+	head   []byte // what inline has read
+	md5    hash.Hash
+	// sum is the checksum by this algorithm, once the body has ended.
+	algorithm types.ChecksumAlgorithm
+	sum       func() string
+	err       error
+}
+
+func newBody(r io.Reader, length int64) *body {
+	return &body{r: r, length: length, md5: md5.New(), sum: func() string { return "" }}
+}
+
+// receive returns the body of the request. The gateway checks its signature,
+// its Content-MD5 and a checksum in a trailer, but not a checksum in a header.
+func (c *call) receive(r io.Reader, length int64, claim checksum) (*body, error) {
+	if length < 0 {
+		return nil, s3err.GetAPIError(s3err.ErrMissingContentLength)
+	}
+	if c.http.IsPost() {
+		length = unknownLength // a form tells its own length, not the file's
+	}
+	b := newBody(timeoutReader{r, c.http.Conn()}, length)
+	if trailer, ok := r.(middlewares.ChecksumReader); ok && trailer.Algorithm() != "" {
+		b.algorithm, b.sum = types.ChecksumAlgorithm(strings.ToUpper(trailer.Algorithm())), trailer.Checksum
+	}
+	return b, b.expect(claim)
+}
+
+// expect takes a checksum of the body, which must have the claim's sum if that is given.
+func (b *body) expect(claim checksum) error {
+	if claim.algorithm == "" {
+		return nil
+	}
+	checked, err := utils.NewHashReader(b.r, claim.sum, claim.hashType())
+	b.r, b.algorithm, b.sum = checked, claim.algorithm, checked.Sum
+	return err
+}
+
+// Read repeats its error, as the gateway's readers report a bad hash only once.
+func (b *body) Read(p []byte) (n int, err error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	n, b.err = b.r.Read(p)
+	b.size += int64(n)
+	// The gateway's readers can take a broken connection for the end.
+	if b.length != unknownLength && (b.size > b.length || errors.Is(b.err, io.EOF) && b.size < b.length) {
+		b.err = errIncomplete
+	}
+	return n, b.err
+}
+
+// inline returns the whole of a body that can travel with its commit. Any other is left for store.
+func (b *body) inline() (data []byte, ok bool, err error) {
+	b.head, err = io.ReadAll(io.LimitReader(b, api.MaxInline+1))
+	if err != nil || len(b.head) > api.MaxInline {
+		return nil, false, err
+	}
+	b.md5.Write(b.head)
+	return b.head, true, nil
+}
+
+// store uploads the body. Its MD5, which is slow, is taken while the chunks are on their way.
+func (b *body) store(ctx context.Context, writeLease *client.WriteLease) ([]*client.Chunk, error) {
+	writeLease.Hash = b.md5
+	return writeLease.Upload(ctx, io.MultiReader(bytes.NewReader(b.head), b))
+}
+
+// describe records what is known of a body that has ended.
+func (b *body) describe(l label) {
+	l[fieldETag] = hex.EncodeToString(b.md5.Sum(nil))
+	l.setChecksum(checksum{b.algorithm, b.sum()})
+}
+
+// timeoutReader reads from a client, and gives up on one that stalls.
+type timeoutReader struct {
+	r    io.Reader
+	conn net.Conn
+}
+
+func (t timeoutReader) Read(p []byte) (int, error) {
+	_ = t.conn.SetReadDeadline(time.Now().Add(clientTimeout)) // a closed connection fails the read
+	n, err := t.r.Read(p)
+	_ = t.conn.SetReadDeadline(time.Time{})
+	if _, refused := errors.AsType[s3err.S3Error](err); err != nil && !errors.Is(err, io.EOF) && !refused {
+		err = errIncomplete
+	}
+	return n, err
+}

@@ -1,0 +1,111 @@
+package s3api
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	protocol "github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+// completeUpload makes the file of the parts' chunks, uses the write lease up and
+// removes the upload's directory, all in one transaction. No byte moves.
+func (c *call) completeUpload(ctx context.Context, in *s3.CompleteMultipartUploadInput) (out s3response.CompleteMultipartUploadResult, err error) {
+	etag, err := protocol.ComputeMultipartETagFromPartETags(in.MultipartUpload.Parts)
+	if err != nil {
+		return out, err
+	}
+	l, err := c.complete(ctx, in, strings.Trim(etag, `"`))
+	if errors.Is(err, client.ErrExpired) {
+		err = errNoSuchUpload
+	}
+	if errors.Is(err, errNoSuchUpload) {
+		// The client may be trying again because it missed the answer.
+		_, o, missing := c.find(ctx, address{bucket: *in.Bucket, key: *in.Key})
+		if missing == nil && o.label[fieldUpload] == *in.UploadId && o.etag == etag {
+			l, err = o.label, nil
+		}
+	}
+	out = s3response.CompleteMultipartUploadResult{Bucket: in.Bucket, Key: in.Key, ETag: &etag}
+	if k := l.checksum(); k.sum != "" {
+		k.putIn(&out)
+		out.ChecksumType = new(k.kind())
+	}
+	return out, err
+}
+
+func (c *call) complete(ctx context.Context, in *s3.CompleteMultipartUploadInput, etag string) (l label, err error) {
+	u, err := c.findUpload(ctx, in.Bucket, in.Key, in.UploadId)
+	if err != nil {
+		return nil, err
+	}
+	err = c.endUpload(ctx, u.dir, u.target, func(stored []part, s sight, tx *client.Tx) error {
+		parts, err := choose(u.id, stored, in.MultipartUpload.Parts)
+		if err != nil {
+			return err
+		}
+		if l, err = u.describe(parts, etag, checksumIn(in)); err != nil {
+			return err
+		}
+		whole, size := content{writeLease: u.writeLease}, int64(0)
+		for _, p := range parts {
+			whole.chunks, size = append(whole.chunks, p.chunks...), size+p.size
+		}
+		if in.MpuObjectSize != nil && *in.MpuObjectSize != size {
+			return s3err.GetIncorrectMpObjectSizeErr(size, *in.MpuObjectSize)
+		}
+		return whole.put(s, tx, conditions{in.IfMatch, in.IfNoneMatch}, l.seal(size))
+	})
+	return l, err
+}
+
+// describe returns the label of the object that the parts make, if it has the checksum claimed.
+func (u upload) describe(parts []part, etag string, claim checksum) (label, error) {
+	sum, err := joinChecksums(u.label.checksum().algorithm, types.ChecksumType(u.label[fieldJoin]), parts)
+	switch {
+	case err != nil:
+		return nil, err
+	case sum.algorithm == "" && claim.algorithm != "":
+		return nil, invalid("The upload was not begun with a checksum algorithm.")
+	case !sum.matches(claim):
+		return nil, s3err.GetChecksumBadDigestErr(claim.algorithm)
+	}
+	l := maps.Clone(u.label)
+	delete(l, fieldKey)
+	delete(l, fieldJoin)
+	l.setChecksum(sum)
+	l[fieldETag], l[fieldUpload], l[fieldParts] = etag, u.id, strconv.Itoa(len(parts))
+	if !slices.ContainsFunc(parts[:len(parts)-1], func(p part) bool { return p.size != parts[0].size }) {
+		l[fieldPartSize] = strconv.FormatInt(parts[0].size, 10)
+	}
+	return l, nil
+}
+
+// choose returns the stored parts that a request lists.
+func choose(id string, stored []part, wanted []types.CompletedPart) ([]part, error) {
+	parts := make([]part, len(wanted))
+	for i, w := range wanted {
+		number, etag := aws.ToInt32(w.PartNumber), aws.ToString(w.ETag)
+		if i > 0 && number <= parts[i-1].number {
+			return nil, s3err.GetAPIError(s3err.ErrInvalidPartOrder)
+		}
+		j, ok := slices.BinarySearchFunc(stored, number, func(p part, number int32) int { return int(p.number) - int(number) })
+		if !ok || !protocol.AreEtagsSame(etag, stored[j].label[fieldETag]) || !stored[j].label.checksum().matches(checksumIn(&w)) {
+			return nil, s3err.GetInvalidPartErr(id, number, etag)
+		}
+		if parts[i] = stored[j]; i < len(wanted)-1 && parts[i].size < minPartSize {
+			return nil, s3err.GetEntityTooSmallErr(parts[i].size, minPartSize)
+		}
+	}
+	return parts, nil
+}

@@ -1,0 +1,123 @@
+// Package s3api serves a tree over the S3 protocol. Top-level directories are
+// buckets, and a key is a path below one. It is a backend for versitygw, which
+// parses requests and checks signatures, and it reaches the tree only through
+// the client package, with the rights of whoever signed the request.
+//
+// An endpoint keeps nothing between requests, so any of them may serve the next
+// page of a listing or the next part of an upload:
+//
+//   - What S3 knows of an object beyond its bytes is an attribute of the entry (label).
+//   - A continuation names the version that its listing began at (cursor).
+//   - A multipart upload is a write lease, and a hidden directory of its parts (upload).
+//
+// A request that changes an object looks at it, decides, and commits a
+// transaction that is refused if what it relied on has changed (call.change).
+package s3api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"net"
+	"reflect"
+
+	"github.com/gofiber/fiber/v3"
+	gateway "github.com/versity/versitygw/s3api"
+	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
+)
+
+// Defaults of a Config.
+const (
+	DefaultRegion = "us-east-1"
+	DefaultMemory = 1 << 30
+)
+
+const (
+	maxConnections = 16 << 10
+	maxRequests    = 4 << 10 // at once; more are told to slow down
+)
+
+// Config describes an endpoint.
+type Config struct {
+	Listen string // host:port; port 0 is any free one
+	Keys   Keyring
+	Region string // that requests are signed for
+	// Memory bounds the bytes of all bodies under way. A transfer waits for its share.
+	Memory int64
+	// CertFile and KeyFile turn on TLS.
+	CertFile, KeyFile string
+	// Ready, if set, is called with the address once it takes connections.
+	Ready func(address string)
+}
+
+// Serve runs an endpoint until the context ends, and then lets requests finish for a few seconds.
+func Serve(ctx context.Context, config Config) error {
+	lifetime, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	server, err := newGateway(lifetime, config)
+	if err != nil {
+		return err
+	}
+	listener, err := listen(config)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if config.Ready != nil {
+		config.Ready(listener.Addr().String())
+	}
+	app := appOf(server)
+	// Or a form of any size is spooled to disk before its signature is looked at.
+	app.Server().DisablePreParseMultipartForm = true
+	failed := make(chan error, 1)
+	go func() { failed <- app.Listener(listener, fiber.ListenConfig{DisableStartupMessage: true}) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+		// The wait also runs out on a connection that a client has opened and never used.
+		if err := server.ShutDown(); !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		return nil
+	}
+}
+
+func listen(config Config) (net.Listener, error) {
+	if config.CertFile == "" && config.KeyFile == "" {
+		return net.Listen("tcp", config.Listen)
+	}
+	certificate, err := tls.LoadX509KeyPair(config.CertFile, config.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	return tls.Listen("tcp", config.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}})
+}
+
+// appOf reaches the gateway's HTTP server, which it does not export. The gateway itself takes no
+// listener and does not tell which port it got, and a port that we found free for it could be
+// taken before it binds.
+func appOf(server *gateway.S3ApiServer) *fiber.App {
+	field := reflect.ValueOf(server).Elem().FieldByName("app")
+	return reflect.NewAt(field.Type().Elem(), field.UnsafePointer()).Interface().(*fiber.App)
+}
+
+func newGateway(lifetime context.Context, config Config) (*gateway.S3ApiServer, error) {
+	options := []gateway.Option{
+		gateway.WithQuiet(),
+		gateway.WithKeepAlive(),
+		gateway.WithConcurrencyLimiter(maxConnections, maxRequests),
+		gateway.WithMpMaxParts(maxParts),
+		gateway.WithMiddleware("/", screen),
+	}
+	// Any top-level directory can be used. Only a new bucket needs a name that S3 would give.
+	utils.SetBucketNameValidationStrict(false)
+	// The gateway insists on an account that passes every check, so it gets one that nobody knows.
+	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
+	b := &backend{lifetime: lifetime, keys: config.Keys, memory: newBudget(cmp.Or(config.Memory, DefaultMemory))}
+	iam := accounts{lifetime: lifetime, keys: config.Keys}
+	return gateway.New(b, root, cmp.Or(config.Region, DefaultRegion), iam, nil, nil, nil, nil, options...)
+}

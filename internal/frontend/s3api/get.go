@@ -1,0 +1,187 @@
+package s3api
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	protocol "github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// excerpt is the bytes of an object that a request asks for.
+type excerpt struct {
+	sight
+	object         object
+	offset, length int64
+}
+
+func (c *call) headObject(ctx context.Context, in *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
+	head, _, err := c.describe(ctx, in)
+	return head, err
+}
+
+func (c *call) getObject(ctx context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
+	h, e, err := c.describe(ctx, &s3.HeadObjectInput{
+		Bucket: in.Bucket, Key: in.Key, VersionId: in.VersionId, Range: in.Range, PartNumber: in.PartNumber, ChecksumMode: in.ChecksumMode,
+		IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfModifiedSince: in.IfModifiedSince, IfUnmodifiedSince: in.IfUnmodifiedSince,
+	})
+	if err != nil {
+		return nil, err
+	}
+	body, err := c.send(ctx, e)
+	if err != nil {
+		return nil, err
+	}
+	out := &s3.GetObjectOutput{
+		Body: body, ContentLength: h.ContentLength, ContentRange: h.ContentRange, AcceptRanges: h.AcceptRanges, PartsCount: h.PartsCount,
+		ETag: h.ETag, LastModified: h.LastModified, VersionId: h.VersionId, Metadata: h.Metadata, TagCount: h.TagCount,
+		ContentType: h.ContentType, ContentEncoding: h.ContentEncoding, ContentDisposition: h.ContentDisposition,
+		ContentLanguage: h.ContentLanguage, CacheControl: h.CacheControl, ExpiresString: h.ExpiresString, ChecksumType: h.ChecksumType,
+	}
+	checksumIn(h).putIn(out)
+	return out, nil
+}
+
+// describe is all of a GET but the body.
+func (c *call) describe(ctx context.Context, in *s3.HeadObjectInput) (*s3.HeadObjectOutput, excerpt, error) {
+	s, o, err := c.find(ctx, address{*in.Bucket, *in.Key, aws.ToString(in.VersionId)})
+	if err != nil {
+		return nil, excerpt{}, err
+	}
+	if err := o.meets(in.IfMatch, in.IfNoneMatch, in.IfModifiedSince, in.IfUnmodifiedSince); err != nil {
+		c.http.Response.Header.Set("ETag", o.etag) // a 304 has one too
+		return nil, excerpt{}, err
+	}
+	head, e, ranged := o.head(), excerpt{sight: s, object: o}, false
+	if in.PartNumber == nil {
+		e.offset, e.length, ranged, err = protocol.ParseObjectRange(o.size(), aws.ToString(in.Range))
+	} else if e.offset, e.length, err = o.part(*in.PartNumber); o.label.number(fieldParts) > 0 {
+		head.PartsCount, ranged = new(int32(o.label.number(fieldParts))), e.length > 0
+	}
+	if err != nil {
+		return nil, excerpt{}, err
+	}
+	head.ContentLength, head.VersionId = &e.length, protocol.GetPtrFromString(aws.ToString(in.VersionId))
+	if ranged {
+		head.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", e.offset, e.offset+e.length-1, o.size()))
+	} else if k := o.label.checksum(); k.sum != "" && in.ChecksumMode == types.ChecksumModeEnabled {
+		k.putIn(head)
+		head.ChecksumType = k.kind()
+	}
+	return head, e, nil
+}
+
+// meets checks the conditions of a read.
+func (o object) meets(match, noneMatch *string, modifiedSince, unmodifiedSince *time.Time) error {
+	if unmodifiedSince != nil {
+		unmodifiedSince = new(unmodifiedSince.Add(time.Nanosecond)) // the gateway would refuse the object's own date
+	}
+	return protocol.EvaluatePreconditions(o.etag, o.modified(), protocol.PreConditions{
+		IfMatch: match, IfNoneMatch: noneMatch, IfModSince: modifiedSince, IfUnmodeSince: unmodifiedSince,
+	})
+}
+
+// part returns where one part of a multipart upload lies. Any other object is one part.
+func (o object) part(number int32) (offset, length int64, err error) {
+	parts, size := max(o.label.number(fieldParts), 1), o.label.number(fieldPartSize)
+	offset = int64(number-1) * size
+	switch {
+	case int64(number) > parts:
+		return 0, 0, s3err.GetInvalidPartNumberRangeErr(int32(parts), number)
+	case parts > 1 && size <= 0 || offset < 0 || offset > o.size():
+		return 0, 0, notImplemented("Reading by number from parts of different sizes")
+	case int64(number) == parts:
+		return offset, o.size() - offset, nil
+	}
+	return offset, min(size, o.size()-offset), nil
+}
+
+func (c *call) getAttributes(ctx context.Context, in *s3.GetObjectAttributesInput) (out s3response.GetObjectAttributesResponse, err error) {
+	_, o, err := c.find(ctx, address{*in.Bucket, *in.Key, aws.ToString(in.VersionId)})
+	if err != nil {
+		return out, err
+	}
+	out.ETag, out.ObjectSize, out.LastModified = protocol.TrimEtag(&o.etag), new(o.size()), new(o.modified())
+	out.StorageClass = types.StorageClassStandard
+	if k := o.label.checksum(); k.sum != "" {
+		out.Checksum = &types.Checksum{ChecksumType: k.kind()}
+		k.putIn(out.Checksum)
+	}
+	return out, nil
+}
+
+// open reads an excerpt, at the version at which it was seen.
+func (c *call) open(ctx context.Context, e excerpt) (io.ReadCloser, error) {
+	if e.length == 0 || e.object.Kind == api.Kind_SYMLINK {
+		return io.NopCloser(io.NewSectionReader(strings.NewReader(e.object.Target), e.offset, e.length)), nil
+	}
+	file, err := c.client.At(e.seen).Open(ctx, e.path)
+	if err != nil {
+		return nil, err
+	}
+	file.Narrow(e.offset, e.length)
+	return file, nil
+}
+
+// send returns the body of a response. It waits for the first byte, because
+// once the status is sent a failure can only be shown by cutting the connection.
+func (c *call) send(ctx context.Context, e excerpt) (io.ReadCloser, error) {
+	if e.length == 0 {
+		return c.open(ctx, e)
+	}
+	release, err := c.memory.reserve(ctx, min(e.object.size(), max(e.length, usualChunk)))
+	if err != nil {
+		return nil, err
+	}
+	source, err := c.open(ctx, e)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	d := &download{Reader: bufio.NewReaderSize(source, 1), source: source, conn: c.http.Conn(), memory: release, client: c.release}
+	c.release = func() {}
+	if _, err := d.Peek(1); err != nil {
+		_ = d.Close() // err says more
+		return nil, err
+	}
+	return d, nil
+}
+
+// download is the body of a response. The gateway closes it.
+type download struct {
+	*bufio.Reader
+	source io.Closer
+	conn   net.Conn
+	// What it gives back then.
+	memory, client func()
+}
+
+// Read also gives the client a while to take the bytes.
+func (d *download) Read(p []byte) (int, error) {
+	n, err := d.Reader.Read(p)
+	_ = d.conn.SetWriteDeadline(time.Now().Add(clientTimeout)) // a closed connection fails the write
+	return n, err
+}
+
+// WriteTo spares the gateway's copy through a small buffer.
+func (d *download) WriteTo(w io.Writer) (int64, error) {
+	return io.CopyBuffer(struct{ io.Writer }{w}, struct{ io.Reader }{d}, make([]byte, 64<<10))
+}
+
+func (d *download) Close() error {
+	defer d.client()
+	defer d.memory()
+	_ = d.conn.SetWriteDeadline(time.Time{})
+	return d.source.Close()
+}

@@ -1,0 +1,202 @@
+package s3api
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	protocol "github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+const (
+	maxParts    = 10_000
+	minPartSize = 5 << 20
+	maxPartSize = 5 << 30
+
+	// A part is cut into chunksPerPart chunks, so that the most parts fit one
+	// file, within these sizes. Small chunks are stored and fetched side by
+	// side. Large ones cost memory, as a reader holds a whole chunk.
+	chunksPerPart = api.MaxChunks / maxParts
+	leastChunk    = 2 << 20
+	largestChunk  = 128 << 20
+
+	chunksAttr = "s3.chunks"
+	chunkBytes = sha256.Size + 4
+)
+
+// part is one that has been stored. It is recorded in the attributes of an
+// empty file, so that one listing of the upload's directory tells all.
+type part struct {
+	number   int32
+	label    label
+	chunks   []*client.Chunk
+	size     int64
+	modified time.Time
+}
+
+func partPath(dir string, number int32) string { return fmt.Sprintf("%s/%05d", dir, number) }
+
+func encodeChunks(chunks []*client.Chunk) (data []byte) {
+	for _, chunk := range chunks {
+		data = binary.BigEndian.AppendUint32(append(data, chunk.Sha256...), uint32(chunk.Size))
+	}
+	return data
+}
+
+func partOf(info client.Info) (part, error) {
+	number, err := strconv.ParseInt(info.Name, 10, 32)
+	data := info.Attrs[chunksAttr]
+	if err != nil || len(data)%chunkBytes != 0 || info.Attrs[labelAttr] == nil {
+		return part{}, api.Errorf(client.ErrCorrupt, info.Name, "it is in an upload's directory, but is not a part")
+	}
+	p := part{number: int32(number), label: labelOf(info.Entry), modified: info.ModTime().UTC()}
+	for ; len(data) > 0; data = data[chunkBytes:] {
+		size := binary.BigEndian.Uint32(data[sha256.Size:])
+		p.chunks, p.size = append(p.chunks, &client.Chunk{Sha256: data[:sha256.Size], Size: uint64(size)}), p.size+int64(size)
+	}
+	return p, nil
+}
+
+// parts returns those of an upload at one version, in order.
+func (c *call) parts(ctx context.Context, version uint64, dir string) (parts []part, err error) {
+	for info, err := range c.client.At(version).List(ctx, dir, client.ListOptions{Limit: maxParts}) {
+		if client.Absent(err) {
+			return nil, errNoSuchUpload
+		}
+		if errors.Is(err, client.ErrExpired) {
+			return nil, translate(err) // it is the version that has expired, and not the write lease
+		}
+		if err != nil {
+			return nil, err
+		}
+		p, err := partOf(info)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, p)
+	}
+	return parts, nil
+}
+
+func (c *call) uploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
+	u, err := c.findUpload(ctx, in.Bucket, in.Key, in.UploadId)
+	if err != nil {
+		return nil, err
+	}
+	b, err := c.receive(in.Body, *in.ContentLength, checksumIn(in))
+	if err != nil {
+		return nil, err
+	}
+	l, err := c.storePart(ctx, u, *in.PartNumber, b)
+	if err != nil {
+		return nil, err
+	}
+	out := &s3.UploadPartOutput{ETag: new(l.md5())}
+	l.checksum().putIn(out)
+	return out, nil
+}
+
+// copyPart moves the bytes through the endpoint, since chunks are never shared between write leases.
+func (c *call) copyPart(ctx context.Context, in *s3.UploadPartCopyInput) (out s3response.CopyPartResult, err error) {
+	u, err := c.findUpload(ctx, in.Bucket, in.Key, in.UploadId)
+	if err != nil {
+		return out, err
+	}
+	from, err := c.source(ctx, *in.CopySource, protocol.PreConditions{
+		IfMatch: in.CopySourceIfMatch, IfNoneMatch: in.CopySourceIfNoneMatch,
+		IfModSince: in.CopySourceIfModifiedSince, IfUnmodeSince: in.CopySourceIfUnmodifiedSince,
+	})
+	if err != nil {
+		return out, err
+	}
+	if from.offset, from.length, err = protocol.ParseCopySourceRange(from.length, aws.ToString(in.CopySourceRange)); err != nil {
+		return out, err
+	}
+	source, err := c.open(ctx, from)
+	if err != nil {
+		return out, err
+	}
+	defer source.Close()
+	l, err := c.storePart(ctx, u, *in.PartNumber, newBody(source, from.length))
+	l.checksum().putIn(&out)
+	out.ETag, out.LastModified = new(l.md5()), time.Now().UTC()
+	return out, err
+}
+
+// storePart records a part only once all its chunks are stored: a recorded one can be made part of a file.
+func (c *call) storePart(ctx context.Context, u upload, number int32, b *body) (label, error) {
+	if b.length > maxPartSize {
+		return nil, s3err.GetEntityTooLargeErr(b.length, maxPartSize)
+	}
+	if wanted := u.label.checksum(); wanted.algorithm != b.algorithm {
+		if err := b.expect(wanted); err != nil {
+			return nil, err
+		}
+	}
+	release, err := c.memory.reserve(ctx, b.length)
+	if err != nil {
+		return nil, err
+	}
+	u.writeLease.ChunkSize = int(min(max((b.length+chunksPerPart-1)/chunksPerPart, leastChunk), largestChunk))
+	chunks, err := b.store(ctx, u.writeLease)
+	release()
+	l := label{}
+	if err == nil {
+		b.describe(l)
+		err = c.recordPart(ctx, partPath(u.dir, number), l, chunks)
+	}
+	if client.Absent(err) || errors.Is(err, client.ErrExpired) {
+		err = errNoSuchUpload
+	}
+	return l, err
+}
+
+// recordPart is the reverse of partOf.
+func (c *call) recordPart(ctx context.Context, path string, l label, chunks []*client.Chunk) error {
+	record := client.Metadata{Attrs: map[string][]byte{labelAttr: l.encode(), chunksAttr: encodeChunks(chunks)}}
+	_, err := c.client.Put(ctx, path, nil, client.PutOptions{Metadata: record})
+	if errors.Is(err, client.ErrExists) {
+		record.ModTime = time.Now()
+		_, err = c.client.Update(ctx, path, record) // to replace it would take the right to delete
+	}
+	return err
+}
+
+func (c *call) listParts(ctx context.Context, in *s3.ListPartsInput) (out s3response.ListPartsResult, err error) {
+	u, err := c.findUpload(ctx, in.Bucket, in.Key, in.UploadId)
+	if err != nil {
+		return out, err
+	}
+	owner := s3response.Owner{ID: c.accessKey, DisplayName: c.accessKey}
+	out = s3response.ListPartsResult{
+		Bucket: *in.Bucket, Key: *in.Key, UploadID: u.id, MaxParts: int(aws.ToInt32(in.MaxParts)),
+		Owner: owner, Initiator: s3response.Initiator(owner), StorageClass: types.StorageClassStandard,
+		ChecksumAlgorithm: u.label.checksum().algorithm, ChecksumType: types.ChecksumType(u.label[fieldJoin]),
+	}
+	out.PartNumberMarker, _ = strconv.Atoi(aws.ToString(in.PartNumberMarker)) // 0 if there is none
+	parts, err := c.parts(ctx, u.seen, u.dir)
+	for _, p := range parts {
+		if int(p.number) <= out.PartNumberMarker {
+			continue
+		}
+		if out.IsTruncated = len(out.Parts) == out.MaxParts; out.IsTruncated {
+			break
+		}
+		out.NextPartNumberMarker = int(p.number)
+		out.Parts = append(out.Parts, s3response.Part{PartNumber: int(p.number), ETag: p.label.md5(), Size: p.size, LastModified: p.modified})
+		p.label.checksum().putIn(&out.Parts[len(out.Parts)-1])
+	}
+	return out, err
+}

@@ -1,0 +1,166 @@
+package s3api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+const (
+	// uploadPrefix starts the name of an upload's directory. S3 never shows one.
+	uploadPrefix = ".s3-upload-"
+	// maxUploadDuration is how long an upload may take. Then its chunks are collected.
+	maxUploadDuration = api.MaxLease
+)
+
+// upload is a multipart upload: a write lease, under which all its parts are
+// stored, and a directory that has the object's label and one entry for each
+// part. The directory is in the bucket or, for a caller who may not write
+// there, in the highest directory above the key where it may.
+type upload struct {
+	id         string // the depth of that directory, and the write lease
+	target     place
+	dir        string
+	writeLease *client.WriteLease
+	label      label
+	started    time.Time
+	seen       uint64
+}
+
+func (c *call) nameUpload(target place, id string) (upload, error) {
+	text, writeLeaseID, _ := strings.Cut(id, ".")
+	depth, badDepth := strconv.Atoi(text)
+	writeLease, badLease := c.client.ResumeWriteLease(writeLeaseID, maxUploadDuration)
+	steps := target.steps()
+	if badDepth != nil || badLease != nil || depth < 0 || depth >= len(steps)-1 {
+		return upload{}, errNoSuchUpload
+	}
+	return upload{id: id, target: target, dir: steps[depth] + "/" + uploadPrefix + id, writeLease: writeLease}, nil
+}
+
+// findUpload returns one that is under way.
+func (c *call) findUpload(ctx context.Context, bucket, key, id *string) (upload, error) {
+	target, err := address{bucket: *bucket, key: *key}.live()
+	if err != nil {
+		return upload{}, err
+	}
+	u, err := c.nameUpload(target, *id)
+	if err != nil {
+		return upload{}, cmp.Or(c.headBucket(ctx, *bucket), err)
+	}
+	s, err := c.look(ctx, place{path: u.dir})
+	if err != nil {
+		return upload{}, err
+	}
+	u.label, u.started, u.seen = labelOf(s.last().Entry), s.last().ModTime(), s.seen
+	if u.label[fieldKey] != *key {
+		return upload{}, errNoSuchUpload
+	}
+	return u, nil
+}
+
+func (c *call) createUpload(ctx context.Context, in *s3response.CreateMultipartUploadInput) (out s3response.InitiateMultipartUploadResult, err error) {
+	target, err := address{bucket: *in.Bucket, key: *in.Key}.live()
+	if err != nil {
+		return out, err
+	}
+	if target.folder {
+		return out, s3err.GetAPIError(s3err.ErrDirectoryObjectContainsData)
+	}
+	l, err := headers{
+		in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Tagging, in.Metadata,
+	}.label()
+	if err != nil {
+		return out, err
+	}
+	l[fieldKey], l[fieldJoin] = *in.Key, string(in.ChecksumType)
+	l.setChecksum(checksum{algorithm: in.ChecksumAlgorithm})
+	if err := cmp.Or(l.check(), c.rehearse(ctx, target, conditions{})); err != nil {
+		return out, err
+	}
+	id, err := c.startUpload(ctx, target, l)
+	return s3response.InitiateMultipartUploadResult{Bucket: *in.Bucket, Key: *in.Key, UploadId: id}, err
+}
+
+func (c *call) startUpload(ctx context.Context, target place, l label) (id string, err error) {
+	writeLease, err := c.client.NewWriteLease(ctx, maxUploadDuration)
+	if err != nil {
+		return "", err
+	}
+	steps := target.steps()
+	for depth, home := range steps[:len(steps)-1] {
+		id = fmt.Sprintf("%d.%s", depth, writeLease.ID())
+		_, err = c.client.Mkdir(ctx, home+"/"+uploadPrefix+id, client.MkdirOptions{Parents: depth > 0, Metadata: client.Metadata{Attrs: l.attrs()}})
+		if err == nil {
+			c.sweep(ctx, home)
+			return id, nil
+		}
+		if !errors.Is(err, client.ErrDenied) {
+			break
+		}
+	}
+	_ = writeLease.Drop(ctx) // or it expires
+	return "", err
+}
+
+func (c *call) abortUpload(ctx context.Context, in *s3.AbortMultipartUploadInput) error {
+	u, err := c.findUpload(ctx, in.Bucket, in.Key, in.UploadId)
+	if err != nil {
+		return err
+	}
+	if in.IfMatchInitiatedTime != nil && in.IfMatchInitiatedTime.Unix() != u.started.Unix() {
+		return s3err.GetAPIError(s3err.ErrPreconditionFailed)
+	}
+	if err := c.endUpload(ctx, u.dir, place{path: u.dir}, func([]part, sight, *client.Tx) error { return nil }); err != nil {
+		return err
+	}
+	_ = u.writeLease.Drop(ctx) // or it expires
+	return nil
+}
+
+// endUpload is a change that also removes an upload's directory, provided that
+// no part is put meanwhile. A caller who may not delete takes its label off
+// instead, and leaves the rest to the sweep of one who may.
+func (c *call) endUpload(ctx context.Context, dir string, p place, plan func([]part, sight, *client.Tx) error) (err error) {
+	for _, end := range []func(*client.Tx, string, []part){removeUpload, unlabelUpload} {
+		_, err = c.change(ctx, p, func(s sight, tx *client.Tx) error {
+			parts, err := c.parts(ctx, s.seen, dir)
+			if err != nil {
+				return err
+			}
+			end(tx.IfUnchanged(dir, s.seen), dir, parts)
+			return plan(parts, s, tx)
+		})
+		if !errors.Is(err, client.ErrDenied) {
+			break
+		}
+	}
+	return err
+}
+
+// removeUpload spares the trash, unless the parts are more than a transaction can name.
+func removeUpload(tx *client.Tx, dir string, parts []part) {
+	if len(parts) > api.MaxOps-maxKey {
+		tx.RemoveAll(dir, client.Guarded{Force: true})
+		return
+	}
+	for _, p := range parts {
+		tx.Remove(partPath(dir, p.number), client.RemoveOptions{})
+	}
+	tx.Remove(dir, client.RemoveOptions{})
+}
+
+func unlabelUpload(tx *client.Tx, dir string, _ []part) {
+	tx.Update(dir, client.Metadata{Attrs: map[string][]byte{labelAttr: nil}})
+}

@@ -1,0 +1,110 @@
+package s3api
+
+import (
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+)
+
+var largeKey = new("a/large")
+
+func (r *rig) begin() *string {
+	in := &s3.CreateMultipartUploadInput{Bucket: bucket, Key: largeKey, Metadata: map[string]string{"lab": "4"}}
+	return must(r.CreateMultipartUpload(r.ctx(), in)).UploadId
+}
+
+func (r *rig) part(id *string, number int32, body string) (types.CompletedPart, error) {
+	out, err := r.UploadPart(r.ctx(), &s3.UploadPartInput{Bucket: bucket, Key: largeKey, UploadId: id, PartNumber: &number, Body: strings.NewReader(body)})
+	if err != nil {
+		return types.CompletedPart{}, err
+	}
+	return types.CompletedPart{PartNumber: &number, ETag: out.ETag}, nil
+}
+
+func (r *rig) complete(id *string, parts ...types.CompletedPart) (*s3.CompleteMultipartUploadOutput, error) {
+	return r.CompleteMultipartUpload(r.ctx(), &s3.CompleteMultipartUploadInput{
+		Bucket: bucket, Key: largeKey, UploadId: id, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
+}
+
+func TestAnyEndpointServesAnyStepOfAnUpload(t *testing.T) {
+	a := newRig(t)
+	b, first := a.another(), noise(usualChunk+1)
+	must(a.put("source", "the last part"))
+	id := a.begin()
+	stale := must(b.part(id, 1, noise(minPartSize)))
+	one, unused := must(a.part(id, 1, first)), must(b.part(id, 2, "small"))
+	a.expect("the ETag of several chunks", *one.ETag, fmt.Sprintf(`"%x"`, md5.Sum([]byte(first))))
+	copied := must(b.UploadPartCopy(b.ctx(), &s3.UploadPartCopyInput{
+		Bucket: bucket, Key: largeKey, UploadId: id, PartNumber: new(int32(7)), CopySource: new("runs/source"), CopySourceRange: new("bytes=4-7"),
+	}))
+	last := types.CompletedPart{PartNumber: new(int32(7)), ETag: copied.CopyPartResult.ETag}
+
+	parts := must(a.ListParts(a.ctx(), &s3.ListPartsInput{Bucket: bucket, Key: largeKey, UploadId: id})).Parts
+	a.expect("parts", fmt.Sprint(len(parts), *parts[0].Size), fmt.Sprint(3, len(first)))
+	a.expect("uploads", *must(b.ListMultipartUploads(b.ctx(), &s3.ListMultipartUploadsInput{Bucket: bucket})).Uploads[0].UploadId, *id)
+	a.expect("keys", fmt.Sprint(*must(b.ListObjectsV2(b.ctx(), &s3.ListObjectsV2Input{Bucket: bucket})).KeyCount), "1")
+	a.expect("a replaced part", code(a.complete(id, stale, last)), "InvalidPart")
+	a.expect("out of order", code(a.complete(id, one, one)), "InvalidPartOrder")
+	a.expect("a small part", code(a.complete(id, one, unused, last)), "EntityTooSmall")
+
+	etag := *must(b.complete(id, one, last)).ETag
+	a.expect("again", *must(a.complete(id, one, last)).ETag, etag)
+	a.expect("again, with other parts", code(a.complete(id, one)), "NoSuchUpload")
+	a.expect("bytes", a.get(*largeKey), first+"last")
+	a.expect("by number", a.fetch(&s3.GetObjectInput{Bucket: bucket, Key: largeKey, PartNumber: new(int32(2))}), "last")
+	head := must(a.head(*largeKey))
+	a.expect("head", *head.ETag+head.Metadata["lab"], etag+"4")
+	a.expect("the tree", a.paths(), "a a/large source")
+	a.expect("the trash", a.trash(), "")
+}
+
+func TestAnAbortedUploadLeavesNothing(t *testing.T) {
+	r := newRig(t)
+	id := r.begin()
+	one := must(r.part(id, 1, "one"))
+	must(r.AbortMultipartUpload(r.ctx(), &s3.AbortMultipartUploadInput{Bucket: bucket, Key: largeKey, UploadId: id}))
+	r.expect("a part", code(r.part(id, 2, "two")), "NoSuchUpload")
+	r.expect("its end", code(r.complete(id, one)), "NoSuchUpload")
+	r.expect("no id at all", code(r.part(new("../x"), 1, "")), "NoSuchUpload")
+	r.expect("the tree", r.paths()+r.trash(), "")
+}
+
+func TestAnUploadWhoseWriteLeaseIsGoneMakesNoFile(t *testing.T) {
+	r := newRig(t)
+	id := r.begin()
+	one := must(r.part(id, 1, "one"))
+	_, writeLease, _ := strings.Cut(*id, ".")
+	must(0, must(r.tree.ResumeWriteLease(writeLease, maxUploadDuration)).Drop(r.ctx()))
+	r.expect("its end", code(r.complete(id, one)), "NoSuchUpload")
+	r.expect("the key", r.get(*largeKey), "NoSuchKey")
+}
+
+func TestAnUploadOfOneEmptyPart(t *testing.T) {
+	r := newRig(t)
+	id := r.begin()
+	must(r.complete(id, must(r.part(id, 1, ""))))
+	r.expect("bytes", r.get(*largeKey), "")
+}
+
+func TestAnUploadsChecksumIsOfItsParts(t *testing.T) {
+	r := newRig(t)
+	id := must(r.CreateMultipartUpload(r.ctx(), &s3.CreateMultipartUploadInput{
+		Bucket: bucket, Key: largeKey, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32, ChecksumType: types.ChecksumTypeFullObject,
+	})).UploadId
+	first := noise(minPartSize)
+	parts := &types.CompletedMultipartUpload{Parts: []types.CompletedPart{must(r.part(id, 1, first)), must(r.part(id, 2, "last"))}}
+	in := &s3.CompleteMultipartUploadInput{Bucket: bucket, Key: largeKey, UploadId: id, MultipartUpload: parts, ChecksumCRC32: new("AAAAAA==")}
+	r.expect("a wrong one", code(r.CompleteMultipartUpload(r.ctx(), in)), "BadDigest")
+	in.ChecksumCRC32 = new(base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(first+"last")))))
+	r.expect("the right one", code(r.CompleteMultipartUpload(r.ctx(), in)), "")
+	head := must(r.HeadObject(r.ctx(), &s3.HeadObjectInput{Bucket: bucket, Key: largeKey, ChecksumMode: types.ChecksumModeEnabled}))
+	r.expect("kept", *head.ChecksumCRC32, *in.ChecksumCRC32)
+}

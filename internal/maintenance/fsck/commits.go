@@ -1,0 +1,95 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// commitsAtOnce bounds the commits in memory, at a few megabytes each.
+const commitsAtOnce = 64
+
+// link is what is remembered of a commit, to compare with its neighbours. It is zero if the commit could not be read.
+type link struct{ id, parent commitlog.ID }
+
+func (c *check) commitsOfHistory(ctx context.Context, horizon uint64) error {
+	return c.commitLog(horizon, c.state.Number, c.state.Head, func(version uint64) *walk { return c.history(ctx, version, version-1) })
+}
+
+func (w *walk) commitsBetween(after, last uint64) error {
+	return w.commitLog(after, last, commitlog.ID{}, func(uint64) *walk { return w })
+}
+
+// commitLog checks the commits after one version up to another, whose ID may be unknown. It goes from the
+// newest to the oldest, as hashes vouch for their parents, and stops where the collector has been.
+func (c *check) commitLog(after, last uint64, want commitlog.ID, walkOf func(version uint64) *walk) error {
+	for last > after {
+		links, t := make([]link, min(commitsAtOnce, last-after)), c.tasks()
+		collected := make([]bool, len(links))
+		for i := range links {
+			t.start(func() (err error) {
+				links[i], err = walkOf(last - uint64(i)).commit(last - uint64(i))
+				_, collected[i] = errors.AsType[released](err)
+				return unlessReleased(err)
+			})
+		}
+		if err := t.wait(); err != nil {
+			return err
+		}
+		for i, l := range links {
+			if collected[i] {
+				return nil
+			}
+			if want.Number != 0 && l.id.Number != 0 && l.id != want {
+				if err := walkOf(last).judge("", damaged("the store holds another commit than the one that made version %d", last)); err != nil {
+					return unlessReleased(err)
+				}
+			}
+			want, last = l.parent, last-1
+		}
+	}
+	return nil
+}
+
+// commit checks the commit that made a version, and all that it brought into the tree.
+func (w *walk) commit(version uint64) (link, error) {
+	id, err := commitlog.IDAt(w.catalog(), version)
+	if errors.Is(err, api.Code_EXPIRED) {
+		err = damaged("the catalog does not say where commit %d is", version)
+	}
+	var c *commitlog.Commit
+	if key := w.Layout.Pack(id.Pack()); err == nil {
+		err = w.insist(w.ctx, key, w.start, func(ctx context.Context) error {
+			pack, err := w.get(ctx, key, objstore.Range{})
+			if err == nil {
+				c, err = commitlog.OpenCommit(id, pack)
+			}
+			return w.unlessLetGo(err)
+		})
+	}
+	if err != nil {
+		return link{}, w.judge("", err)
+	}
+	w.commits.Add(1)
+	t := w.tasks()
+	for _, change := range c.Changes {
+		if e := change.Entry; change.Type == namespace.Put && (!e.Children.Empty() || e.Body != nil || e.Form == namespace.Chunked) {
+			t.start(func() error { return w.entry(trailOf(change.Path), e, version) })
+		}
+	}
+	return link{c.ID, c.Parent}, t.wait()
+}
+
+// unlessLetGo saves waiting for the store to show what the collector has taken.
+func (w *walk) unlessLetGo(err error) error {
+	if errors.Is(err, objstore.ErrMissing) {
+		if held, holdsErr := w.holds(w.catalog()); holdsErr == nil && !held {
+			return released{w}
+		}
+	}
+	return err
+}

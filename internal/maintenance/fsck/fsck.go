@@ -1,0 +1,182 @@
+// Package fsck checks that the store has all that the catalog keeps, and that it adds up.
+//
+// It shares no reading or tracing with the servers and the collector, whose
+// caches would hide damage and whose mistakes it is there to find. It changes
+// nothing but a pin of its own, and runs beside writers and collections:
+//
+//   - A missing object is damage only once the store has had time to show it,
+//     and the newest catalog still places the block there.
+//   - The pin keeps the live tree. Whatever else is held may be let go of at any
+//     moment, so a finding counts only if its holder is still in the catalog afterwards.
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/replica"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+const (
+	// DefaultTimeout is how long the store may hide an object before it counts as missing.
+	DefaultTimeout = 30 * time.Second
+	// parallel is how many goroutines a check adds to its own.
+	parallel      = 256
+	progressEvery = 250 * time.Millisecond
+	pinLifetime   = time.Minute
+)
+
+// Config is what a check needs of its server.
+type Config struct {
+	Layout  block.Layout
+	Store   objstore.Store
+	Replica *replica.Replica
+	Rate    int // bytes a second that it may read
+	// Catalog yields the blocks of the newest catalog, which say what to check. It may be a cache.
+	Catalog block.Source
+	// Commit makes one write, and returns its version.
+	Commit func(context.Context, ...*api.Op) (uint64, error)
+}
+
+// check is one run.
+type check struct {
+	Config
+	data    bool
+	timeout time.Duration
+	start   time.Time        // all that is checked had been stored by then
+	state   *commitlog.State // likewise, committed; its catalog may not stay readable
+	slots   chan struct{}
+	pace    *rate.Limiter
+	pages   pages
+	missed  *otter.Cache[block.PackID, time.Time] // when each compacted pack was first missed
+	memory  *memory
+
+	nodes, bodies, chunks, commits, read, damaged, leaked, leakedBytes atomic.Uint64
+
+	turn   chan struct{} // to report. It is held while a slow client reads, which is too long for a mutex.
+	step   string
+	report func(*api.CheckReport)
+}
+
+// Check reports what it finds, one call at a time, and last the totals. Damage is
+// not an error: an error means that the check could not be finished.
+func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) error {
+	c := &check{
+		Config: cfg, data: req.GetData(), report: report, slots: make(chan struct{}, parallel), memory: newMemory(req),
+		pace:    rate.NewLimiter(rate.Limit(cfg.Rate), block.PackSize),
+		pages:   pages{held: map[page]*reading{}},
+		missed:  otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
+		turn:    make(chan struct{}, 1),
+		timeout: cmp.Or(time.Duration(req.GetTimeoutMs())*time.Millisecond, DefaultTimeout),
+	}
+	if err := c.awaitCheckpoint(ctx); err != nil {
+		return err
+	}
+	release, err := c.pin(ctx)
+	for ; errors.Is(err, api.Code_EXPIRED) && pause(ctx); release, err = c.pin(ctx) {
+		c.state, c.start = c.Replica.Current(), time.Now() // history is so short that the horizon got there first
+	}
+	if err == nil { // a tree too damaged to take a write is checked without
+		defer release()
+	}
+	defer every(ctx, progressEvery, func(context.Context) { c.progress("") })()
+	for _, step := range []struct {
+		name string
+		run  func(context.Context) error
+	}{
+		{"catalog", c.checkCatalog}, {"live tree", c.checkLive}, {"names and pins", c.checkHolds},
+		{"trash", c.checkTrash}, {"history", c.checkHistory}, {"leaks", c.findLeaks},
+	} {
+		c.progress(step.name)
+		if err := step.run(ctx); err != nil {
+			return err
+		}
+	}
+	c.progress("done")
+	return nil
+}
+
+// awaitCheckpoint takes a state whose base has every change acknowledged so far, so that the live tree is
+// all in blocks. If checkpointing is stuck it makes do with an older one: the commits since are checked too.
+func (c *check) awaitCheckpoint(ctx context.Context) (err error) {
+	if c.state, err = c.Replica.Latest(ctx); err != nil {
+		return err
+	}
+	limited, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	for changed := c.state.Root.Changed; c.state.Base < changed && pause(limited); {
+		c.state = c.Replica.Current()
+	}
+	c.start = time.Now()
+	return ctx.Err()
+}
+
+// pin holds the live tree until release is called.
+func (c *check) pin(ctx context.Context) (release func(), err error) {
+	commit := func(ctx context.Context, op *api.Op) (uint64, error) {
+		ctx, cancel := context.WithTimeout(ctx, pinLifetime/6)
+		defer cancel()
+		return c.Commit(ctx, op)
+	}
+	take := &api.TakeLease{Nonce: commitlog.Nonce(), Seconds: uint32(pinLifetime.Seconds()), Pin: true, Version: c.state.Base}
+	version, err := commit(ctx, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})
+	if err != nil {
+		return nil, err
+	}
+	lease := &api.Lease{Version: version, Nonce: take.GetNonce()}
+	stop := every(ctx, pinLifetime/4, func(ctx context.Context) {
+		// If the pin is lost and that matters, checkLive says so.
+		_, _ = commit(ctx, &api.Op{Op: &api.Op_RenewLease{RenewLease: &api.RenewLease{Lease: lease, Seconds: take.GetSeconds()}}})
+	})
+	return func() {
+		stop()
+		_, _ = commit(ctx, &api.Op{Op: &api.Op_DropLease{DropLease: &api.DropLease{Lease: lease}}}) // or it expires
+	}, nil
+}
+
+// catalog returns the newest catalog that this server has. A long check outlives any one state of it.
+func (c *check) catalog() catalog.Catalog {
+	return catalog.Open(c.Catalog, c.Replica.Current().Catalog)
+}
+
+// latestCatalog returns a catalog that knows of every delete made before the call.
+func (c *check) latestCatalog(ctx context.Context) (catalog.Catalog, error) {
+	for start := time.Now(); ; {
+		_, err := c.Replica.Latest(ctx)
+		if err == nil || time.Since(start) > c.timeout || !pause(ctx) { // an election must not undo hours of work
+			return c.catalog(), err
+		}
+	}
+}
+
+// progress reports the totals, and moves on to a step unless that is empty.
+func (c *check) progress(step string) {
+	c.turn <- struct{}{}
+	defer func() { <-c.turn }()
+	if c.step == "done" {
+		return
+	}
+	c.step = cmp.Or(step, c.step)
+	c.report(&api.CheckReport{Report: &api.CheckReport_Totals{Totals: &api.CheckTotals{
+		Step: c.step, Version: c.state.Base, Nodes: c.nodes.Load(), Bodies: c.bodies.Load(), Chunks: c.chunks.Load(),
+		Commits: c.commits.Load(), ReadBytes: c.read.Load(), Damaged: c.damaged.Load(),
+		LeakedObjects: c.leaked.Load(), LeakedBytes: c.leakedBytes.Load(),
+	}}})
+}
+
+func (c *check) send(r *api.CheckReport) {
+	c.turn <- struct{}{}
+	defer func() { <-c.turn }()
+	c.report(r)
+}

@@ -1,0 +1,85 @@
+package fsck
+
+import (
+	"context"
+	"path"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// findLeaks lists the bucket for objects that the catalog neither keeps nor awaits.
+// Listings lag, so some of them may have been deleted already.
+func (c *check) findLeaks(ctx context.Context) error {
+	for _, prefix := range []string{c.Layout.LogPrefix(), c.Layout.PackPrefix(), c.Layout.DataPrefix()} {
+		for object, err := range c.Store.List(ctx, prefix, "") {
+			if err != nil {
+				return err
+			}
+			wanted, err := c.wanted(c.Replica.Current(), object.Key)
+			if err != nil {
+				return err
+			}
+			if !wanted {
+				c.leaked.Add(1)
+				c.leakedBytes.Add(uint64(object.Size))
+				c.send(&api.CheckReport{Report: &api.CheckReport_Leak{Leak: &api.Leak{Key: object.Key, Size: uint64(object.Size)}}})
+			}
+		}
+	}
+	return nil
+}
+
+// wanted reports whether s keeps an object, or is too old to say.
+func (c *check) wanted(s *commitlog.State, key string) (bool, error) {
+	b := catalog.Open(c.Catalog, s.Catalog)
+	if strings.HasPrefix(key, c.Layout.DataPrefix()) {
+		writeLease, ok := block.ParseWriteLease(path.Base(path.Dir(key)))
+		if !ok || writeLease.Number > s.Number {
+			return ok, nil
+		}
+		return hasEither(b, catalog.Uploads.Key(writeLease.String()), catalog.Leases.Key(writeLease.String()))
+	}
+	switch id, ok := c.Layout.ParsePack(key); {
+	case !ok || id.Number > s.Number:
+		return ok, nil
+	case id.Kind == block.Commit:
+		return replayed(b, id)
+	case id.Number > s.Checkpoint.Number:
+		return true, nil // a checkpoint on its way
+	default:
+		return hasEither(b, catalog.Packs.Key(id.String()), catalog.Leases.Key(block.WriteLease{Number: id.Number, Nonce: id.Nonce}.String()))
+	}
+}
+
+func hasEither(b catalog.Catalog, key, other string) (bool, error) {
+	if found, err := hasRow(key)(b); found || err != nil {
+		return found, err
+	}
+	return hasRow(other)(b)
+}
+
+// replayed reports whether opening some kept version takes this commit.
+func replayed(b catalog.Catalog, commit block.PackID) (bool, error) {
+	horizon, err := b.Horizon()
+	if err != nil {
+		return false, err
+	}
+	if commit.Number <= horizon {
+		hold, err := catalog.Holds.First(b, catalog.Ascending(commit.Number))
+		if err != nil || hold.Value == nil {
+			return false, err
+		}
+		if checkpoint, err := commitlog.CheckpointAt(b, catalog.Number(hold.Key)); err != nil || checkpoint == nil || checkpoint.Number >= commit.Number {
+			return false, err
+		}
+	}
+	id, err := commitlog.IDAt(b, commit.Number)
+	if api.CodeOf(err) == api.Code_EXPIRED {
+		return false, nil
+	}
+	return id.Pack() == commit, err
+}

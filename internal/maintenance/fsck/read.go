@@ -1,0 +1,133 @@
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+func damaged(format string, args ...any) error {
+	return api.Errorf(api.Code_CORRUPT, "", format, args...)
+}
+
+// insist repeats a read of an object that was stored before a time, until it
+// succeeds or the store has had its chance. If not, the error is CORRUPT.
+func (c *check) insist(ctx context.Context, key string, stored time.Time, read func(context.Context) error) error {
+	for damage := retry.Damage(0); ; {
+		asked := time.Now()
+		limited, cancel := context.WithTimeout(ctx, max(c.timeout, DefaultTimeout))
+		err := read(limited)
+		cancel()
+		switch {
+		case errors.Is(err, objstore.ErrRange):
+			return damaged("%s is too short", key)
+		case damage.Doubt(err):
+		case !errors.Is(err, objstore.ErrMissing):
+			return err
+		case asked.Sub(stored) > c.timeout:
+			return damaged("%s is missing", key)
+		case !pause(ctx):
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *check) get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	data, err := c.Store.Get(ctx, key, r)
+	c.read.Add(uint64(len(data)))
+	retry.Sleep(ctx, c.pace.ReserveN(time.Now(), min(len(data), block.PackSize)).Delay())
+	return data, err
+}
+
+// place is where the catalog says that a block is.
+type place struct {
+	pack      block.PackID
+	offset    uint32
+	size      uint64 // of the pack
+	compacted bool
+}
+
+func locate(b catalog.Catalog, ref *block.Ref) (place, error) {
+	pack, offset, err := b.Locate(ref)
+	if errors.Is(err, api.Code_EXPIRED) {
+		err = ref.Corrupt("compaction has left it behind")
+	}
+	if err != nil {
+		return place{}, err
+	}
+	row, err := catalog.Packs.Get(b, pack.String())
+	if err == nil && row.Value == nil {
+		err = ref.Corrupt("the catalog does not keep its pack")
+	}
+	return place{pack, offset, row.Value.GetSize(), row.Value.GetOldest() != 0}, err
+}
+
+// block reads a block from the store, and follows it if it is moved meanwhile.
+func (c *check) block(ctx context.Context, ref *block.Ref) (data string, err error) {
+	at, err := locate(c.catalog(), ref)
+	if err != nil {
+		return "", err
+	}
+	if data, err := ref.Open(c.paged(ctx, at, ref.Length), ref.Offset); err == nil {
+		return data, nil
+	}
+	for was := (place{}); at != was && err == nil; {
+		was = at
+		err = c.insist(ctx, c.Layout.Pack(at.pack), c.storedBy(at), func(ctx context.Context) error {
+			stored, err := c.get(ctx, c.Layout.Pack(at.pack), objstore.Range{Offset: int64(at.offset), Length: int64(ref.Length)})
+			if err == nil {
+				data, err = ref.Open(stored, ref.Offset)
+			} else if errors.Is(err, objstore.ErrMissing) {
+				err = c.relocate(ctx, ref, &at)
+			}
+			return err
+		})
+	}
+	return data, err
+}
+
+// relocate asks the newest catalog about a block that is not at its place. It returns nil if it has moved.
+func (c *check) relocate(ctx context.Context, ref *block.Ref, at *place) error {
+	b, err := c.latestCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	now, err := locate(b, ref)
+	if err != nil || now == *at {
+		return cmp.Or(err, objstore.ErrMissing)
+	}
+	*at = now
+	return nil
+}
+
+// storedBy returns a time when a pack had been stored. Compaction may have written it during the check.
+func (c *check) storedBy(at place) time.Time {
+	if !at.compacted {
+		return c.start
+	}
+	known, _ := c.missed.SetIfAbsent(at.pack, time.Now())
+	return known
+}
+
+// source is a block.Source on the store alone.
+type source struct {
+	*check
+	ctx context.Context
+}
+
+func (s source) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	data, err := s.block(s.ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	return ref.Parse(data, decode)
+}
+
+func (source) Prefetch([]*block.Ref, block.Decoder) {}

@@ -1,0 +1,197 @@
+package gc
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/btree"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// collection is one run of the collector. A dry run takes the same steps, on a catalog of its own.
+type collection struct {
+	*Collector
+	Request
+	report     *api.Collection
+	state      *commitlog.State // the snapshot
+	catalog    catalog.Catalog  // its catalog
+	writeLease *writeLease      // nil in a dry run
+	doomed     []object         // condemned, and not yet deleted
+
+	savedProgress bool        // the catalog has a progress record
+	wouldDelete   *recentKeys // in a dry run
+}
+
+var errOff = api.Errorf(api.Code_CONFLICT, "", "collection is turned off")
+
+func (c *collection) run(ctx context.Context) error {
+	ctx, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	if err := c.look(ctx); err != nil {
+		return err
+	}
+	switch off, err := catalog.Settings.Get(c.catalog, catalog.CollectionOffKey); {
+	case err != nil:
+		return err
+	case off.Value != nil && c.Routine:
+		return nil
+	case off.Value != nil && !c.DryRun:
+		return errOff
+	}
+	limit := c.horizonLimit()
+	if c.Routine {
+		if busy, err := c.anotherIsAtWork(); busy || err != nil {
+			return err
+		}
+		if due, err := c.due(limit); err != nil {
+			return err
+		} else if !due {
+			return c.sweep(ctx) // which commits nothing, so that an idle tree stays idle
+		}
+	}
+	if !c.DryRun {
+		if err := c.begin(ctx); err != nil {
+			return err
+		}
+		defer c.writeLease.keepAlive(ctx, c.renewEvery, abandon)()
+	}
+	if err := c.collect(ctx, limit); err != nil {
+		return fmt.Errorf("%s: %w", c.report.GetStep(), cmp.Or(context.Cause(ctx), err))
+	}
+	c.step("done")
+	return nil
+}
+
+func (c *collection) collect(ctx context.Context, limit uint64) error {
+	c.step("expiring")
+	if err := c.expire(ctx); err != nil {
+		return err
+	}
+	k, err := c.advanceHorizon(ctx, limit)
+	if err != nil {
+		return err
+	}
+	if err := c.keepUp(k.horizon); err != nil {
+		return err
+	}
+	sched, err := c.schedule(k)
+	if err != nil {
+		return err
+	}
+	c.report.Horizon, c.report.From = k.horizon.Number, sched.from
+
+	c.step("tracing")
+	c.cfg.AtPoint(ctx, BeforeTrace)
+	p, err := c.plan(ctx, k, sched)
+	if err == nil {
+		err = c.dropProgress(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	// The dead go first: copies wait for the store to show them, and that is where a collection is most often cut short.
+	c.step("deleting")
+	if err := c.condemn(ctx, p); err != nil {
+		return err
+	}
+	c.step("sweeping")
+	if err := c.sweep(ctx); err != nil {
+		return err
+	}
+	c.step("compacting")
+	if err := c.compact(ctx, p.sparse); err != nil || c.DryRun {
+		return err
+	}
+	c.cfg.AtPoint(ctx, BeforeFinish)
+	return c.writeLease.finish(ctx, catalog.Schedules.Set("", sched.after(p.remaining, c.writeLease.version())))
+}
+
+// step tells whoever is watching how far the collection has come.
+func (c *collection) step(name string) {
+	c.report.Step = name
+	if c.Progress != nil {
+		c.Progress(proto.CloneOf(c.report))
+	}
+}
+
+// look takes a new snapshot. It waits out a failover, which is no reason to lose a trace.
+func (c *collection) look(ctx context.Context) error {
+	if c.DryRun && c.state != nil {
+		return nil
+	}
+	s, err := c.cfg.Latest(ctx)
+	for start := time.Now(); api.CodeOf(err).Transient() && time.Since(start) < catalogTimeout && retry.Sleep(ctx, showPause); {
+		s, err = c.cfg.Latest(ctx)
+	}
+	if err == nil {
+		c.state, c.catalog = s, catalog.Open(c.cfg.Log.BlockStore.Scan(ctx, catalogTimeout), s.Catalog)
+		c.clock.See(s.TimeMs)
+	}
+	return err
+}
+
+// nowMs is the committer's time once there is a write lease: it set the times that are compared with it.
+func (c *collection) nowMs() int64 {
+	if c.writeLease != nil {
+		return c.state.TimeMs
+	}
+	return c.clock.Ms(c.cfg.Now())
+}
+
+// An edit is rows that must change in one commit, if others are as expected.
+type edit struct {
+	expect, change []catalog.Change
+}
+
+func changing(rows ...catalog.Change) edit { return edit{change: rows} }
+
+// maxAmendment is the size, in bytes and in rows, up to which edits share a commit. Clients' writes wait in the same one.
+const (
+	maxAmendment     = 64 << 10
+	maxAmendmentRows = 512
+)
+
+// amend commits edits, in order.
+func (c *collection) amend(ctx context.Context, edits ...edit) error {
+	for len(edits) > 0 {
+		var all edit
+		for size := 0; len(edits) > 0 && size < maxAmendment && len(all.change) < maxAmendmentRows; edits = edits[1:] {
+			all.expect, all.change = append(all.expect, edits[0].expect...), append(all.change, edits[0].change...)
+			for _, row := range edits[0].change {
+				size += len(row.Key) + len(row.Row.Value)
+			}
+		}
+		var err error
+		if c.DryRun {
+			err = c.pretend(all.change)
+		} else {
+			err = c.writeLease.commit(ctx, all)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collection) pretend(changes []catalog.Change) (err error) {
+	rows := btree.NewEditor(c.catalog.Reader)
+	for _, change := range changes {
+		if change.Delete {
+			err = rows.Delete(&c.catalog.Tree, change.Key)
+		} else {
+			err = rows.Put(&c.catalog.Tree, change.Key, change.Row)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}

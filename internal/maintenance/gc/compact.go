@@ -1,0 +1,176 @@
+package gc
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+const (
+	// A merge ends at a pack's size, or at so many pieces or sources: its rows go in one commit.
+	maxMergePieces  = 8 * maxExtents
+	maxMergeSources = 128
+	// parallelMerges is how many new packs are in memory at a time, each reading parallelSources.
+	parallelMerges  = 4
+	parallelSources = 8
+	// mergesPerRound is how many new packs wait together for the store to show them.
+	mergesPerRound = 256
+)
+
+// merge is a new pack, made of what lives in some sparse ones. No block is
+// rewritten, so no ref changes: the catalog says where each piece went.
+type merge struct {
+	id      block.PackID
+	sources []*candidate
+	size    uint64
+	pieces  int
+}
+
+// merges groups neighbours in age, since they tend to die together.
+func merges(sparse []*candidate) (all []*merge) {
+	filling := map[block.Kind]*merge{}
+	for _, o := range sparse {
+		m := filling[o.id.Kind]
+		if m == nil || m.size+o.live > block.PackSize || m.pieces > maxMergePieces || len(m.sources) == maxMergeSources {
+			m = &merge{id: block.PackID{Kind: o.id.Kind}, size: uint64(len(block.PackHeader))}
+			filling[o.id.Kind], all = m, append(all, m)
+		}
+		m.sources, m.size = append(m.sources, o), m.size+o.live
+		for _, t := range o.tenants {
+			m.pieces += len(t.pieces)
+		}
+	}
+	return all
+}
+
+// edit switches readers from the sources to the new pack. A pack that was
+// forwarded before has its row replaced, so that forwarding never chains.
+func (m *merge) edit() (e edit) {
+	row, at := &catalog.Pack{Size: m.size, Oldest: m.sources[0].oldest()}, uint32(len(block.PackHeader))
+	for _, o := range m.sources {
+		row.Added = max(row.GetAdded(), o.row.GetAdded())
+		e.change = append(e.change, o.removal()...)
+		for _, t := range o.tenants {
+			f := &catalog.Forward{Target: m.id.String()}
+			for _, p := range t.pieces {
+				f.From, f.Length, f.To = append(f.From, p.start), append(f.Length, p.length()), append(f.To, at)
+				at += p.length()
+			}
+			if len(t.pieces) > 0 {
+				e.change = append(e.change, catalog.Forwards.Set(t.id.String(), f))
+			}
+		}
+	}
+	e.change = append(e.change, catalog.Packs.Set(m.id.String(), row))
+	return e
+}
+
+func (c *collection) compact(ctx context.Context, sparse []*candidate) error {
+	for round := range slices.Chunk(merges(sparse), mergesPerRound) {
+		if !c.DryRun {
+			c.cfg.AtPoint(ctx, BeforeCopy)
+			if err := c.copyAll(ctx, round); err != nil {
+				return err
+			}
+			c.cfg.AtPoint(ctx, BeforeForward)
+		}
+		for _, m := range round {
+			if err := c.amend(ctx, m.edit()); err != nil {
+				return err
+			}
+			c.report.CompactedPacks += uint64(len(m.sources))
+			c.report.CopiedBytes += m.size
+			c.doom(m.sources)
+		}
+		if err := c.deleteDoomed(ctx, AfterForward); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyAll returns once the store shows every new pack: no peer has them in memory, so readers would have to wait.
+func (c *collection) copyAll(ctx context.Context, round []*merge) error {
+	store := c.cfg.Log.BlockStore.Bulk
+	g, copying := errgroup.WithContext(ctx)
+	g.SetLimit(parallelMerges)
+	for _, m := range round {
+		m.id = c.writeLease.nextPack(m.id.Kind)
+		g.Go(func() error { return c.copy(copying, m) })
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	for _, m := range round {
+		err := c.untilShown(ctx, m.id, func(key string) error {
+			_, err := store.Head(ctx, key)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collection) copy(ctx context.Context, m *merge) error {
+	pack := make([]byte, m.size)
+	rest := pack[copy(pack, block.PackHeader):]
+	g, reading := errgroup.WithContext(ctx)
+	g.SetLimit(parallelSources)
+	for _, o := range m.sources {
+		into := rest[:0:o.live]
+		rest = rest[o.live:]
+		g.Go(func() error { return c.copyLive(reading, o, into) })
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	if err := c.pace(ctx, len(pack)); err != nil {
+		return err
+	}
+	blockStore := c.cfg.Log.BlockStore
+	return blockStore.Bulk.Put(ctx, blockStore.Layout.Pack(m.id), pack)
+}
+
+// copyLive appends the live pieces of o to into, which has just the room for them.
+func (c *collection) copyLive(ctx context.Context, o *candidate, into []byte) error {
+	data, err := c.readSound(ctx, o)
+	if err != nil {
+		return err
+	}
+	for _, t := range o.tenants {
+		for _, p := range t.pieces {
+			if uint64(p.at)+uint64(p.length()) > uint64(len(data)) {
+				return api.Errorf(api.Code_CORRUPT, "", "pack %s is too short for its blocks", o.id)
+			}
+			into = append(into, data[p.at:][:p.length()]...)
+		}
+	}
+	return nil
+}
+
+// readSound reads an object until two reads agree. Damage on the way would
+// outlive the source, and a trace cannot afford to keep each body's hash.
+func (c *collection) readSound(ctx context.Context, o *candidate) ([]byte, error) {
+	if data := c.recent(o.id); data != nil {
+		return data, nil
+	}
+	var last []byte
+	for range 2 * retry.MaxDamaged {
+		data, err := c.get(ctx, o.id, objstore.Range{})
+		if err != nil || uint64(len(data)) == o.row.GetSize() && bytes.Equal(data, last) {
+			return data, err
+		}
+		last = data
+	}
+	return nil, api.Errorf(api.Code_CORRUPT, "", "no two reads of pack %s agree with each other and its size", o.id)
+}

@@ -1,0 +1,177 @@
+package gc
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+)
+
+// A store throttles by prefix and counts each key of a batch, and dead commits share their prefix with new ones.
+const (
+	deletesPerSecond = 1500
+	deleteBatch      = 250
+)
+
+// condemnBatch bounds what a collector that dies leaves for the sweep to find.
+const condemnBatch = 8192
+
+// object is something to delete.
+type object struct {
+	key  string
+	size uint64
+}
+
+// removal returns the changes that condemn o.
+func (o *candidate) removal() []catalog.Change {
+	changes := []catalog.Change{catalog.Packs.Delete(o.id.String())}
+	for _, t := range o.tenants {
+		if o.compacted() && len(t.pieces) == 0 {
+			changes = append(changes, catalog.Forwards.Delete(t.id.String()))
+		}
+	}
+	return changes
+}
+
+// doom queues packs for deletion. Their rows must be gone already.
+func (c *collection) doom(packs []*candidate) {
+	for _, o := range packs {
+		c.doomed = append(c.doomed, object{c.cfg.Log.BlockStore.Layout.Pack(o.id), o.row.GetSize()})
+	}
+}
+
+// condemn removes the rows of what is dead, and then its objects.
+func (c *collection) condemn(ctx context.Context, p *plan) error {
+	c.cfg.AtPoint(ctx, BeforeCondemn)
+	if err := c.amend(ctx, p.spent...); err != nil {
+		return err
+	}
+	for packs := range slices.Chunk(p.dead, condemnBatch) {
+		if err := c.condemnPacks(ctx, packs); err != nil {
+			return err
+		}
+	}
+	for dead := range slices.Chunk(p.uploads, condemnBatch) {
+		if err := c.condemnUploads(ctx, dead); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collection) condemnPacks(ctx context.Context, dead []*candidate) error {
+	var edits []edit
+	for _, o := range dead {
+		edits = append(edits, changing(o.removal()...))
+	}
+	if err := c.amend(ctx, edits...); err != nil {
+		return err
+	}
+	c.report.DeadPacks += uint64(len(dead))
+	c.doom(dead)
+	return c.deleteDoomed(ctx, BeforeDelete)
+}
+
+func (c *collection) condemnUploads(ctx context.Context, dead []upload) error {
+	var edits []edit
+	for _, u := range dead {
+		edits = append(edits, changing(catalog.Uploads.Delete(u.writeLease.String())))
+	}
+	chunks, err := c.chunksOf(ctx, dead)
+	if err == nil {
+		err = c.amend(ctx, edits...)
+	}
+	if err != nil {
+		return err
+	}
+	c.report.DeadUploads += uint64(len(dead))
+	c.doomed = append(c.doomed, chunks...)
+	return c.deleteDoomed(ctx, BeforeDelete)
+}
+
+// deleteDoomed deletes what has just been condemned.
+func (c *collection) deleteDoomed(ctx context.Context, at Point) error {
+	doomed := c.doomed
+	c.doomed = nil
+	if !c.DryRun {
+		if !retry.Sleep(ctx, c.cfg.slack()) {
+			return ctx.Err()
+		}
+		c.cfg.AtPoint(ctx, at)
+	}
+	return c.delete(ctx, doomed)
+}
+
+func (c *collection) delete(ctx context.Context, objects []object) error {
+	for batch := range slices.Chunk(objects, deleteBatch) {
+		if err := c.deleteBatch(ctx, batch); err != nil {
+			return err
+		}
+		for _, o := range batch {
+			if !c.gone().has(o.key) {
+				c.report.DeletedObjects++
+				c.report.DeletedBytes += o.size
+			}
+			c.gone().add(o.key, c.cfg.Now())
+		}
+		c.step(c.report.GetStep())
+	}
+	return nil
+}
+
+func (c *collection) deleteBatch(ctx context.Context, batch []object) error {
+	if c.DryRun {
+		return nil
+	}
+	keys := make([]string, len(batch))
+	for i, o := range batch {
+		keys[i] = o.key
+	}
+	if err := c.deletes.WaitN(ctx, len(keys)); err != nil {
+		return err
+	}
+	return c.cfg.Log.BlockStore.Bulk.Delete(ctx, keys...)
+}
+
+// gone returns the keys that have been deleted lately, or in a dry run would have been.
+func (c *collection) gone() *recentKeys {
+	if !c.DryRun {
+		return &c.deleted
+	}
+	if c.wouldDelete == nil {
+		c.wouldDelete = c.deleted.clone()
+	}
+	return c.wouldDelete
+}
+
+// recentKeys remembers deleted keys for about as long as listings go on showing
+// them, so that they are neither deleted nor counted twice. Forgetting is harmless.
+type recentKeys struct {
+	young, old map[string]bool
+	since      time.Time
+}
+
+const (
+	recentFor     = time.Minute
+	maxRecentKeys = 1 << 17
+)
+
+func (r *recentKeys) age(now time.Time) {
+	if r.young == nil || now.Sub(r.since) > recentFor || len(r.young) >= maxRecentKeys {
+		r.young, r.old, r.since = map[string]bool{}, r.young, now
+	}
+}
+
+func (r *recentKeys) add(key string, now time.Time) {
+	r.age(now)
+	r.young[key] = true
+}
+
+func (r *recentKeys) has(key string) bool { return r.young[key] || r.old[key] }
+
+func (r *recentKeys) clone() *recentKeys {
+	return &recentKeys{maps.Clone(r.young), r.old, r.since}
+}

@@ -1,0 +1,210 @@
+// Package gc reclaims what no kept version can reach, while the writers carry on.
+//
+// Invariants:
+//   - Only a commit ends an object's life, and nothing brings it back. So a
+//     delete that the catalog allows is right however late it arrives, and no
+//     step leans on a clock or a grace period.
+//   - Once the horizon is committed, the committer refuses every way of reaching
+//     behind it, except through a row that is already in the catalog. So one
+//     snapshot of the catalog gives all the roots, for a trace of any length.
+//   - Every commit of a collection expects its write lease, and beginning a collection
+//     revokes the one before. Only collections move or condemn packs, so a live
+//     write lease also proves that the sources of a copy are still in place.
+//   - A trace that cannot read a block condemns nothing.
+//
+// A collection goes in this order, and may be abandoned anywhere:
+//
+//	lease ─▶ expire ─▶ horizon ─▶ trace ─▶ plan ─▶ condemn, delete ─▶ sweep ─▶ copy, commit, delete
+//
+// To condemn an object is to remove its row. If the collector dies before the
+// delete, the object is an orphan like any other, and a later sweep finds it.
+package gc
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// Point names a moment at which a test can stop the collector.
+type Point string
+
+// The points of a collection, in order.
+const (
+	BeforeExpiry  Point = "before-expiry" // it has its write lease, and has seen which leases are overdue
+	BeforeHorizon Point = "before-horizon"
+	BeforeTrace   Point = "before-trace"   // it has its snapshot of the catalog
+	AfterProgress Point = "after-progress" // only in a long trace
+	BeforeCondemn Point = "before-condemn"
+	BeforeDelete  Point = "before-delete"
+	BeforeSweep   Point = "before-sweep"
+	BeforeCopy    Point = "before-copy"
+	BeforeForward Point = "before-forward" // copies are stored and readable, and no row names them
+	AfterForward  Point = "after-forward"  // and their sources are not deleted yet
+	BeforeFinish  Point = "before-finish"
+)
+
+// DefaultRate is the bytes a second that a collection may move. Tracing that many takes about a core.
+const DefaultRate = 128 << 20
+
+// Options tune a Collector. No answer depends on them, and zero means the default.
+type Options struct {
+	Every   time.Duration // between routine collections; negative for none
+	Rate    int           // bytes a second, read and written; more if the writers call for it
+	Now     func() time.Time
+	AtPoint func(context.Context, Point) // called at each Point, if set
+}
+
+// Config describes a Collector.
+type Config struct {
+	Options
+	History, Trash time.Duration
+	Log            commitlog.Log
+	// Latest returns a state that holds every commit acknowledged before the call.
+	Latest func(context.Context) (*commitlog.State, error)
+	// Commit makes one write, and returns its version.
+	Commit func(context.Context, *commit.Amendment, ...*api.Op) (uint64, error)
+	// OnDuty says whether routine collections fall to this server now. If two think so, only time is lost.
+	OnDuty func(context.Context) bool
+	Logger *slog.Logger
+}
+
+func (c Config) withDefaults() Config {
+	c.Every = cmp.Or(c.Every, min(max(min(c.History, c.Trash)/2, 500*time.Millisecond), time.Hour))
+	c.Rate = cmp.Or(c.Rate, DefaultRate)
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+	if c.AtPoint == nil {
+		c.AtPoint = func(context.Context, Point) {}
+	}
+	return c
+}
+
+// slack is the time that other servers are given to hear of a checkpoint or a move
+// before what it replaces goes. One that needs longer must catch up the slow way.
+func (c Config) slack() time.Duration { return min(c.History/4, time.Second) }
+
+// Counters are totals since a Collector was made.
+type Counters struct {
+	Collections                            atomic.Uint64 // those that freed data
+	Full, Failed                           atomic.Uint64
+	TracedBlocks, TracedBytes, CopiedBytes atomic.Uint64
+	DeletedObjects, DeletedBytes           atomic.Uint64
+}
+
+// Collector is one server's means to collect.
+type Collector struct {
+	Counters
+	cfg            Config
+	bytes, deletes *rate.Limiter
+	renewEvery     time.Duration
+	saveEvery      time.Duration
+
+	turn    chan struct{} // held for the length of a collection; it guards what follows
+	nonce   uint64        // of its last write lease
+	clock   commitlog.Clock
+	horizon *commitlog.Checkpoint // that of its last collection
+	cursors map[string]string
+	deleted recentKeys
+}
+
+// New returns a Collector that does nothing until it is Run, or asked to Collect.
+func New(cfg Config) *Collector {
+	cfg = cfg.withDefaults()
+	return &Collector{
+		cfg:        cfg,
+		bytes:      rate.NewLimiter(rate.Limit(cfg.Rate), 2*block.PackSize),
+		deletes:    rate.NewLimiter(deletesPerSecond, deleteBatch),
+		renewEvery: cfg.writeLeaseLifetime() / 3,
+		saveEvery:  time.Minute,
+		turn:       make(chan struct{}, 1),
+		cursors:    map[string]string{},
+	}
+}
+
+// Run makes routine collections until ctx ends.
+func (g *Collector) Run(ctx context.Context) {
+	if g.cfg.Every < 0 {
+		return
+	}
+	tick := time.NewTicker(g.cfg.Every)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return
+		}
+		if !g.cfg.OnDuty(ctx) {
+			continue
+		}
+		if _, err := g.Collect(ctx, Request{Routine: true}); err != nil && ctx.Err() == nil {
+			g.cfg.Logger.Warn("a collection was abandoned", "error", err)
+		}
+	}
+}
+
+// Request says what kind of collection to make. The zero Request is a full one.
+type Request struct {
+	Routine  bool // trace only the generations that are due, and commit nothing if none is
+	DryRun   bool // change nothing, and report what would be done
+	Progress func(*api.Collection)
+}
+
+// Collect makes one collection, once any other on this server has ended.
+func (g *Collector) Collect(ctx context.Context, req Request) (*api.Collection, error) {
+	select {
+	case g.turn <- struct{}{}:
+		defer func() { <-g.turn }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	c := &collection{Collector: g, Request: req, report: &api.Collection{DryRun: req.DryRun}}
+	err := c.run(ctx)
+	if !req.DryRun {
+		g.count(c.report, err)
+	}
+	return c.report, err
+}
+
+func (g *Collector) count(r *api.Collection, err error) {
+	g.TracedBlocks.Add(r.GetTracedBlocks())
+	g.TracedBytes.Add(r.GetTracedBytes())
+	g.CopiedBytes.Add(r.GetCopiedBytes())
+	g.DeletedObjects.Add(r.GetDeletedObjects())
+	g.DeletedBytes.Add(r.GetDeletedBytes())
+	switch {
+	case err != nil:
+		g.Failed.Add(1)
+	case r.GetHorizon() != 0:
+		if r.GetDeletedBytes() > r.GetCopiedBytes() {
+			g.Collections.Add(1)
+		}
+		if r.GetFrom() == 0 {
+			g.Full.Add(1)
+		}
+		g.cfg.Logger.Info("collected", "from", r.GetFrom(), "horizon", r.GetHorizon(), "traced_blocks", r.GetTracedBlocks(),
+			"live_bytes", r.GetLiveBytes(), "copied_bytes", r.GetCopiedBytes(), "deleted_bytes", r.GetDeletedBytes())
+	}
+}
+
+// Switch turns collection on or off, for every server. A collection under way commits nothing more.
+func (g *Collector) Switch(ctx context.Context, on bool) error {
+	change := catalog.Settings.Set(catalog.CollectionOffKey, &catalog.Setting{Value: 1})
+	if on {
+		change = catalog.Settings.Delete(catalog.CollectionOffKey)
+	}
+	_, err := g.cfg.Commit(ctx, &commit.Amendment{Change: commit.RowsOf(change)})
+	return err
+}

@@ -1,0 +1,125 @@
+package gc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sort"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// maxExpiries bounds the leases, and the items of trash, that one collection ends.
+const maxExpiries = 1 << 20
+
+// overdue returns the edits that end the leases, and the trash, whose time is up.
+func (c *collection) overdue() (leases, trash []edit, err error) {
+	now := c.nowMs()
+	for lease, err := range catalog.Leases.Scan(c.catalog, "") {
+		if err != nil {
+			return nil, nil, err
+		}
+		if lease.Value.GetExpiresMs() <= now && len(leases) < maxExpiries {
+			unrenewed := []catalog.Change{catalog.Leases.Set(lease.Key, lease.Value)}
+			leases = append(leases, edit{unrenewed, catalog.EndLease(lease)})
+		}
+	}
+	for item, err := range catalog.Trash.Scan(c.catalog, "") {
+		if err != nil || item.Value.GetTimeMs()+c.cfg.Trash.Milliseconds() > now || len(trash) == maxExpiries {
+			return leases, trash, err
+		}
+		trash = append(trash, changing(catalog.Trash.Delete(item.Key)))
+	}
+	return leases, trash, nil
+}
+
+func (c *collection) expire(ctx context.Context) error {
+	leases, trash, err := c.overdue()
+	if err != nil {
+		return err
+	}
+	c.cfg.AtPoint(ctx, BeforeExpiry)
+	switch err := c.amend(ctx, leases...); {
+	case err == nil:
+		c.report.ExpiredLeases = uint64(len(leases))
+	case !errors.Is(err, api.Code_CONFLICT): // one was renewed or used just in time; the others can wait
+		return err
+	}
+	c.report.ExpiredTrash = uint64(len(trash))
+	return c.amend(ctx, trash...)
+}
+
+// horizonLimit returns the newest version that the horizon may move to. A state
+// that was built on an older checkpoint than the horizon has refs that nothing keeps, so
+// the limit is this server's base, or the checkpoint before while others may be behind.
+func (c *collection) horizonLimit() uint64 {
+	s, announcedMs := c.state, c.state.TimeMs
+	for _, commit := range s.Since(s.Base) {
+		if commit.Checkpoint.Number >= s.Base {
+			announcedMs = commit.TimeMs
+			break
+		}
+	}
+	if c.nowMs()-announcedMs < c.cfg.slack().Milliseconds() {
+		return s.Base - 1
+	}
+	return s.Base
+}
+
+// nextHorizon returns the horizon's checkpoint, and the newest one up to limit that history
+// has no more need to reach behind.
+func (c *collection) nextHorizon(limit uint64) (now, next *commitlog.Checkpoint, err error) {
+	horizon, err := c.catalog.Horizon()
+	if err != nil {
+		return nil, nil, err
+	}
+	if now, err = c.checkpointAt(horizon); err != nil {
+		return nil, nil, err
+	}
+	cutoff := c.nowMs() - c.cfg.History.Milliseconds()
+	steps := sort.Search(int(max(limit, horizon)-horizon), func(i int) bool {
+		checkpoint, checkpointErr := c.checkpointAt(horizon + uint64(i) + 1)
+		err = cmp.Or(err, checkpointErr)
+		return err != nil || checkpoint.TimeMs > cutoff
+	})
+	if err == nil {
+		next, err = c.checkpointAt(horizon + uint64(steps))
+	}
+	return now, next, err
+}
+
+func (c *collection) checkpointAt(version uint64) (*commitlog.Checkpoint, error) {
+	checkpoint, err := commitlog.CheckpointAt(c.catalog, version)
+	if err == nil && checkpoint == nil {
+		err = api.Errorf(api.Code_CORRUPT, "", "the catalog has no checkpoint for version %d, which is kept", version)
+	}
+	return checkpoint, err
+}
+
+// advanceHorizon commits the horizon, and only then takes the snapshot that says what is kept.
+func (c *collection) advanceHorizon(ctx context.Context, limit uint64) (*kept, error) {
+	now, next, err := c.nextHorizon(limit)
+	if err != nil {
+		return nil, err
+	}
+	c.cfg.AtPoint(ctx, BeforeHorizon)
+	if next.Number > now.Number {
+		if err := c.amend(ctx, changing(catalog.Settings.Set(catalog.HorizonKey, &catalog.Setting{Value: next.Number}))); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.look(ctx); err != nil {
+		return nil, err
+	}
+	// With no horizon to commit, nothing above has shown that this collection is still the
+	// last. If another has moved the horizon on, this catalog no longer keeps our checkpoint's blocks.
+	if horizon, err := c.catalog.Horizon(); err != nil || horizon > next.Number {
+		return nil, cmp.Or(err, error(errRevoked))
+	}
+	if c.state.Base < next.Number {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "this server has not adopted the horizon's checkpoint yet")
+	}
+	return c.keptFrom(next)
+}

@@ -1,0 +1,120 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+const (
+	// showTimeout is how long a collection waits for the store to show a pack before it is abandoned.
+	showTimeout    = 2 * time.Minute
+	catalogTimeout = 20 * time.Second
+	showPause      = 250 * time.Millisecond
+)
+
+// untilShown repeats a request for as long as the store says that a pack is missing.
+func (c *collection) untilShown(ctx context.Context, id block.PackID, request func(key string) error) error {
+	key := c.cfg.Log.BlockStore.Layout.Pack(id)
+	for range showTimeout / showPause {
+		if err := request(key); !errors.Is(err, objstore.ErrMissing) {
+			return err
+		}
+		if !retry.Sleep(ctx, showPause) {
+			return ctx.Err()
+		}
+	}
+	return api.Errorf(api.Code_UNAVAILABLE, "", "the store does not show %s", key)
+}
+
+// pace waits until the rate allows so many bytes.
+func (c *collection) pace(ctx context.Context, bytes int) error {
+	for ; bytes > 0; bytes -= c.bytes.Burst() {
+		if err := c.bytes.WaitN(ctx, min(bytes, c.bytes.Burst())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// get reads from the store, past the block store's cache. Nothing has checked the bytes.
+func (c *collection) get(ctx context.Context, id block.PackID, r objstore.Range) (data []byte, err error) {
+	err = c.untilShown(ctx, id, func(key string) error {
+		data, err = c.cfg.Log.BlockStore.Bulk.Get(ctx, key, r)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return data, c.pace(ctx, len(data))
+}
+
+// recent returns a pack that this server still has in memory, or nil.
+func (c *collection) recent(id block.PackID) []byte {
+	return c.cfg.Log.BlockStore.Offer(blockstore.Want{Pack: id})
+}
+
+// packSource yields the blocks of one pack, from bytes of the object that holds it.
+type packSource struct {
+	data    []byte
+	start   uint32           // of data, in the object
+	forward *catalog.Forward // nil if the object is the pack itself
+}
+
+// fetchPack reads what is left of a pack, wherever that is.
+func (c *collection) fetchPack(ctx context.Context, id block.PackID) (block.Source, error) {
+	if data := c.recent(id); data != nil {
+		return &packSource{data: data}, c.pace(ctx, len(data)) // the rate bounds decoding too
+	}
+	row, err := catalog.Forwards.Get(c.catalog, id.String())
+	if err != nil {
+		return nil, err
+	}
+	src, span := &packSource{forward: row.Value}, objstore.Range{}
+	if f := row.Value; f != nil {
+		if id, err = target(row); err != nil {
+			return nil, err
+		}
+		last := len(f.GetTo()) - 1
+		src.start = f.GetTo()[0]
+		span = objstore.Range{Offset: int64(src.start), Length: int64(f.GetTo()[last] + f.GetLength()[last] - src.start)}
+	}
+	src.data, err = c.get(ctx, id, span)
+	return src, err
+}
+
+// target checks a row of forwarding, and returns the object that it leads to.
+func target(row catalog.Item[*catalog.Forward]) (block.PackID, error) {
+	f := row.Value
+	id, ok := block.ParsePackID(f.GetTarget())
+	if n := len(f.GetFrom()); !ok || n == 0 || len(f.GetTo()) != n || len(f.GetLength()) != n {
+		return id, api.Errorf(api.Code_CORRUPT, "", "the forwarding of pack %s is malformed", row.Key)
+	}
+	return id, nil
+}
+
+func (s *packSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	moved := *ref
+	if f := s.forward; f != nil {
+		i, exact := slices.BinarySearch(f.GetFrom(), ref.Offset)
+		if !exact {
+			i = max(0, i-1)
+		}
+		moved.Offset += f.GetTo()[i] - f.GetFrom()[i] // if it was not forwarded, its hash will say so
+	}
+	data, err := moved.Open(s.data, s.start)
+	if err != nil {
+		return nil, err
+	}
+	return ref.Parse(data, decode)
+}
+
+func (*packSource) Prefetch([]*block.Ref, block.Decoder) {}

@@ -1,0 +1,199 @@
+package gc
+
+import (
+	"hash/fnv"
+
+	"golang.org/x/time/rate"
+
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+const (
+	// idleCommits is how many commits may follow a collection before they are worth
+	// one of their own. Without it, each collection's commits would call for the next.
+	idleCommits = 16
+	// quietBytesPerMs spaces the full traces of a quiet tree: one of 100 GiB has to wait 10 days.
+	quietBytesPerMs = 128
+	// maxCensus bounds the items of trash that a census counts. It only steers the schedule.
+	maxCensus = 1 << 16
+)
+
+// schedule says how far back one collection traces.
+//
+// What survives a collection becomes one generation, which is traced again once
+// half its size has been written since. So generations grow geometrically, and the
+// work for each byte written is logarithmic in the size of the tree. Deletes make
+// garbage without writing, and for those see fullIsDue.
+type schedule struct {
+	from    uint64 // packs with a lower number are neither traced nor judged
+	nursery uint64 // no collection has judged the packs from here on
+	next    *catalog.Schedule
+}
+
+// census measures what is kept, roughly: versions share most of what they hold, so the largest stands for all.
+type census struct {
+	entries, bytes uint64
+	fingerprint    uint64 // changes when the roots do
+}
+
+func (k *kept) census(b catalog.Catalog) (census, error) {
+	sum := k.horizon.Root.Totals()
+	counted := 0
+	for item, err := range catalog.Trash.Scan(b, "") {
+		if err != nil {
+			return census{}, err
+		}
+		if counted++; counted > maxCensus || catalog.Number(item.Key) > k.horizon.Number {
+			break
+		}
+		t := item.Entry.Totals()
+		sum = namespace.Totals{Bytes: sum.Bytes + t.Bytes, Files: sum.Files + t.Files, Dirs: sum.Dirs + t.Dirs}
+	}
+	c := census{entries: sum.Files + sum.Dirs, bytes: sum.Bytes}
+	roots := codec.AppendUint(codec.AppendUint(nil, k.horizon.Root.Changed), c.entries)
+	for _, held := range k.tails {
+		t := held.checkpoint.Root.Totals()
+		c.entries, c.bytes, roots = max(c.entries, t.Files+t.Dirs), max(c.bytes, t.Bytes), codec.AppendUint(roots, held.last)
+	}
+	hash := fnv.New64a()
+	hash.Write(roots)
+	c.fingerprint = hash.Sum64()
+	return c, nil
+}
+
+func (c *collection) lastSchedule() (*catalog.Schedule, error) {
+	row, err := catalog.Schedules.Get(c.catalog, "")
+	if row.Value == nil {
+		return new(catalog.Schedule), err
+	}
+	return row.Value, err
+}
+
+// changedSince reports whether the tree at the horizon is another than the last collection saw.
+func (k *kept) changedSince(last *catalog.Schedule) bool {
+	return k.horizon.Root.Changed > max(1, last.GetHorizon())
+}
+
+// fullIsDue reports whether to trace everything: at once if the census has fallen by
+// a quarter, and for lesser losses when the tree is quiet, so that all garbage goes in the end.
+func (c *collection) fullIsDue(k *kept, last *catalog.Schedule, now census) bool {
+	fallen := func(n, peak uint64) bool { return n < peak-peak/4 }
+	if fallen(now.entries, last.GetPeakEntries()) || fallen(now.bytes, last.GetPeakBytes()) {
+		return true
+	}
+	if k.changedSince(last) || last.GetFullMs() == 0 || now.fingerprint == last.GetFullFingerprint() {
+		return false
+	}
+	var size uint64
+	for _, g := range last.GetGenerations() {
+		size += g.GetSize()
+	}
+	return c.nowMs()-last.GetFullMs() >= int64(size/quietBytesPerMs)
+}
+
+// due reports whether a routine collection has anything to gain.
+func (c *collection) due(limit uint64) (bool, error) {
+	if leases, trash, err := c.overdue(); err != nil || len(leases)+len(trash) > 0 {
+		return true, err
+	}
+	if unfinished, err := catalog.UnfinishedTraces.Get(c.catalog, ""); err != nil || unfinished.Value != nil {
+		return true, err
+	}
+	last, err := c.lastSchedule()
+	if err != nil {
+		return false, err
+	}
+	_, next, err := c.nextHorizon(limit)
+	if err != nil {
+		return false, err
+	}
+	k, err := c.keptFrom(next)
+	if err != nil || k.changedSince(last) || next.Number > last.GetEnded()+idleCommits {
+		return true, err
+	}
+	now, err := k.census(c.catalog)
+	return c.fullIsDue(k, last, now), err
+}
+
+func (c *collection) schedule(k *kept) (*schedule, error) {
+	s, err := c.lastSchedule()
+	if err != nil {
+		return nil, err
+	}
+	now, err := k.census(c.catalog)
+	if err != nil {
+		return nil, err
+	}
+	sched := &schedule{from: s.GetHorizon() + 1, nursery: s.GetHorizon() + 1, next: s}
+	if !c.Routine || c.fullIsDue(k, s, now) {
+		s.Generations = nil
+	} else if err := sched.includeOlder(c.catalog, k); err != nil {
+		return nil, err
+	}
+	if len(s.GetGenerations()) == 0 {
+		sched.from, s.PeakEntries, s.PeakBytes, s.FullMs, s.FullFingerprint = 0, 0, 0, c.nowMs(), now.fingerprint
+	}
+	s.Horizon, s.CatalogSince = k.horizon.Number, k.horizon.CatalogSince
+	s.PeakEntries, s.PeakBytes = max(s.GetPeakEntries(), now.entries), max(s.GetPeakBytes(), now.bytes)
+	return sched, nil
+}
+
+// includeOlder takes in the oldest generation that is due, or that an unfinished trace began from, and all after it.
+func (s *schedule) includeOlder(b catalog.Catalog, k *kept) error {
+	written, err := writtenBetween(b, s.nursery, k.horizon.Number)
+	if err != nil {
+		return err
+	}
+	unfinished, err := catalog.UnfinishedTraces.Get(b, "")
+	for i, g := range s.next.GetGenerations() {
+		resumes := unfinished.Value != nil && unfinished.Value.GetFrom() == g.GetFrom()
+		if g.WrittenSince += written; resumes || 2*g.GetWrittenSince() >= g.GetSize() {
+			s.from, s.next.Generations = g.GetFrom(), s.next.GetGenerations()[:i]
+			break
+		}
+	}
+	return err
+}
+
+// after returns the row for the next collection, given the bytes that this one left.
+func (s *schedule) after(remaining, version uint64) *catalog.Schedule {
+	s.next.Generations = append(s.next.Generations, &catalog.Generation{From: s.from, Size: remaining})
+	s.next.Ended = version
+	return s.next
+}
+
+// writtenBetween returns the bytes of the tree that checkpoints and external subtrees wrote in a span of versions.
+func writtenBetween(b catalog.Catalog, first, last uint64) (bytes uint64, err error) {
+	for pack, err := range catalog.Packs.Scan(b, catalog.Ascending(first)) {
+		id, _ := block.ParsePackID(pack.Key)
+		if err != nil || id.Number > last {
+			return bytes, err
+		}
+		if id.Kind != block.Catalog && pack.Value.GetOldest() == 0 {
+			bytes += pack.Value.GetSize()
+		}
+	}
+	return bytes, nil
+}
+
+// keepUp raises the rate with that at which checkpoints have been written since the last collection.
+// At a fixed rate, each collection under heavy load would take longer than the one before.
+func (c *collection) keepUp(horizon *commitlog.Checkpoint) error {
+	// A byte that survives is traced and copied more than once.
+	const workPerByte = 5
+	last := c.horizon
+	if c.DryRun || last != nil && horizon.TimeMs <= last.TimeMs {
+		return nil
+	}
+	if c.horizon = horizon; last == nil {
+		return nil
+	}
+	written, err := writtenBetween(c.catalog, last.Number+1, horizon.Number)
+	needed := workPerByte * float64(written) * 1000 / float64(horizon.TimeMs-last.TimeMs)
+	c.bytes.SetLimit(rate.Limit(max(float64(c.cfg.Rate), needed)))
+	return err
+}

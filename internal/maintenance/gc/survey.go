@@ -1,0 +1,112 @@
+package gc
+
+import (
+	"context"
+	"slices"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/btree"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+// references are what some entries keep, other than nodes.
+type references struct {
+	bodies  map[block.PackID]extents
+	uploads []block.WriteLease
+}
+
+func (r *references) note(e *namespace.Entry, descend func(*block.Ref)) {
+	if ref := e.Children.Ref(); ref != nil {
+		descend(ref)
+	}
+	if e.Form == namespace.Chunked {
+		r.uploads = append(r.uploads, e.Extra.WriteLease)
+	}
+	if body := e.Body; body != nil {
+		if r.bodies == nil {
+			r.bodies = map[block.PackID]extents{}
+		}
+		r.bodies[body.Pack] = r.bodies[body.Pack].add(extentOf(body))
+	}
+}
+
+// survey is what some nodes of one pack lead to. It shares nothing with
+// its tracer, so many can be made at once, and a progress record ignores them.
+type survey struct {
+	pack    block.PackID
+	earlier extents // traced before it began
+	fetch   func(context.Context, block.PackID) (block.Source, error)
+
+	begun  chan struct{} // closed when begin returns; it guards what follows
+	err    error
+	source block.Source
+
+	references
+	visited   map[uint32]extent
+	elsewhere []block.Ref // nodes in other packs
+	bytes     uint64
+}
+
+func newSurvey(pack block.PackID, earlier extents, fetch func(context.Context, block.PackID) (block.Source, error)) *survey {
+	return &survey{pack: pack, earlier: slices.Clone(earlier), fetch: fetch, begun: make(chan struct{}), visited: map[uint32]extent{}}
+}
+
+// begin reads the pack, and visits the nodes that are wanted so far.
+func (s *survey) begin(ctx context.Context, wanted []block.Ref) {
+	defer close(s.begun)
+	if s.source, s.err = s.fetch(ctx, s.pack); s.err == nil {
+		s.err = s.visit(ctx, wanted)
+	}
+}
+
+// finish visits those that newer packs have added since.
+func (s *survey) finish(ctx context.Context, wanted []block.Ref) error {
+	if <-s.begun; s.err != nil {
+		return s.err
+	}
+	return s.visit(ctx, wanted)
+}
+
+func (s *survey) visit(ctx context.Context, stack []block.Ref) error {
+	descend := func(ref *block.Ref) {
+		if ref.Pack == s.pack {
+			stack = append(stack, *ref)
+		} else {
+			s.elsewhere = append(s.elsewhere, *ref)
+		}
+	}
+	for len(stack) > 0 {
+		ref := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if _, seen := s.visited[ref.Offset]; seen || s.earlier.covers(ref.Offset) {
+			continue
+		}
+		node, err := s.open(ctx, &ref)
+		if err != nil {
+			return err
+		}
+		s.visited[ref.Offset] = extentOf(&ref)
+		s.bytes += uint64(ref.Length)
+		for _, child := range node.Children {
+			descend(child.Ref())
+		}
+		for _, e := range node.Values {
+			s.note(e, descend)
+		}
+	}
+	return nil
+}
+
+// open decodes a node, and fetches the pack again if it came damaged.
+func (s *survey) open(ctx context.Context, ref *block.Ref) (btree.Node[*namespace.Entry], error) {
+	for damage := retry.Damage(0); ; {
+		node, err := namespace.NewReader(s.source).Root(btree.At[*namespace.Entry](ref))
+		if !damage.Doubt(err) {
+			return node, err
+		}
+		if s.source, err = s.fetch(ctx, s.pack); err != nil {
+			return node, err
+		}
+	}
+}

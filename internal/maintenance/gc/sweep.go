@@ -1,0 +1,152 @@
+package gc
+
+import (
+	"context"
+	"path"
+
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// routineSweep is how many packs, and how many chunks, a routine collection lists. The next goes on from there.
+const routineSweep = 2000
+
+// verdict is what the catalog says of a listed object.
+type verdict int
+
+const (
+	keep verdict = iota
+	drop
+	keepRest // nothing later in the listing is worth a look
+)
+
+// sweep deletes listed objects that the catalog has passed by: commits behind the horizon,
+// whatever was stored and never committed, and whatever was condemned and is still there.
+//
+// A listing only ever suggests keys. Each is judged by a catalog that is new enough to know
+// of its writer, going by the number in the key, so a stale snapshot can only keep too much.
+func (c *collection) sweep(ctx context.Context) error {
+	if err := c.look(ctx); err != nil {
+		return err
+	}
+	c.cfg.AtPoint(ctx, BeforeSweep)
+	horizon, _, err := c.nextHorizon(0)
+	if err != nil {
+		return err
+	}
+	k, err := c.keptFrom(horizon)
+	if err != nil {
+		return err
+	}
+	budget := -1
+	if c.Routine {
+		budget = routineSweep
+	}
+	c.gone().age(c.cfg.Now())
+	layout := c.cfg.Log.BlockStore.Layout
+	if err := c.sweepUnder(ctx, layout.LogPrefix(), -1, func(key string) (verdict, error) { return c.judgeCommit(k, key) }); err != nil {
+		return err
+	}
+	if err := c.sweepUnder(ctx, layout.PackPrefix(), budget, c.judgePack); err != nil {
+		return err
+	}
+	return c.sweepUnder(ctx, layout.DataPrefix(), budget, c.judgeChunk)
+}
+
+// sweepUnder judges up to budget keys from where the last sweep stopped, or all keys if budget is negative.
+func (c *collection) sweepUnder(ctx context.Context, prefix string, budget int, judge func(string) (verdict, error)) error {
+	var after string
+	if budget > 0 {
+		after = c.cursors[prefix]
+		c.setCursor(prefix, "")
+	}
+	var dead []object
+	for o, err := range c.cfg.Log.BlockStore.Bulk.List(ctx, prefix, after) {
+		var v verdict
+		if err == nil {
+			v, err = judge(o.Key)
+		}
+		if err != nil {
+			return err
+		}
+		if v == drop && !(c.Routine && c.gone().has(o.Key)) {
+			dead = append(dead, object{o.Key, uint64(o.Size)})
+		}
+		if len(dead) == deleteBatch {
+			if err := c.delete(ctx, dead); err != nil {
+				return err
+			}
+			dead = nil
+		}
+		if budget--; budget == 0 {
+			c.setCursor(prefix, o.Key)
+		}
+		if budget == 0 || v == keepRest {
+			break
+		}
+	}
+	return c.delete(ctx, dead)
+}
+
+// setCursor notes where the next collection takes up a scan that is too long for one.
+func (c *collection) setCursor(scan, key string) {
+	switch {
+	case c.DryRun:
+	case key == "":
+		delete(c.cursors, scan)
+	default:
+		c.cursors[scan] = key
+	}
+}
+
+// judgeCommit relies on the order of the log's keys, by epoch and then by number,
+// to list little but garbage. A lost epoch's commits go when the horizon nears them.
+func (c *collection) judgeCommit(k *kept, key string) (verdict, error) {
+	pack, ok := c.cfg.Log.BlockStore.Layout.ParsePack(key)
+	if !ok || pack.Number > c.state.Number {
+		return keep, nil
+	}
+	if !k.replays(pack.Number) {
+		return drop, nil
+	}
+	switch id, err := commitlog.IDAt(c.catalog, pack.Number); {
+	case err != nil:
+		return keep, err
+	case id.Pack() != pack:
+		return drop, nil
+	case pack.Number > k.horizon.Number:
+		return keepRest, nil
+	}
+	return keep, nil
+}
+
+// judgePack keeps a pack that a commit may yet name: a checkpoint later than the newest, or one under a live write lease.
+func (c *collection) judgePack(key string) (verdict, error) {
+	id, ok := c.cfg.Log.BlockStore.Layout.ParsePack(key)
+	if !ok || id.Number > c.state.Checkpoint.Number {
+		return keep, nil
+	}
+	if row, err := catalog.Packs.Get(c.catalog, id.String()); err != nil || row.Value != nil {
+		return keep, err
+	}
+	return c.judgeWriteLease(block.WriteLease{Number: id.Number, Nonce: id.Nonce})
+}
+
+func (c *collection) judgeChunk(key string) (verdict, error) {
+	writeLease, ok := block.ParseWriteLease(path.Base(path.Dir(key)))
+	if !ok || writeLease.Number > c.state.Number {
+		return keep, nil
+	}
+	if row, err := catalog.Uploads.Get(c.catalog, writeLease.String()); err != nil || row.Value != nil {
+		return keep, err
+	}
+	return c.judgeWriteLease(writeLease)
+}
+
+func (c *collection) judgeWriteLease(t block.WriteLease) (verdict, error) {
+	if lease, err := catalog.Leases.Get(c.catalog, t.String()); err != nil || lease.Value != nil {
+		return keep, err
+	}
+	return drop, nil
+}

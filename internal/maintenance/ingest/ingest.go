@@ -1,0 +1,167 @@
+// Package ingest adopts the objects of an existing bucket as files, without copying them.
+//
+// The keys are divided into spans, which are listed side by side. A span is
+// committed a piece at a time: directories that lie wholly within a piece are
+// written straight out as blocks and cost the committer one entry each, and
+// only what is left at its edges goes in file by file.
+//
+// The spans still to do are rows of the catalog, and a piece changes its row in
+// the same transaction. So every key is taken exactly once, whatever is
+// interrupted, and any server can go on where another stopped.
+package ingest
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+const (
+	// maxSpans is how many spans an import divides its keys into. Each holds one piece in memory.
+	maxSpans = 32
+	maxTries = 3
+)
+
+// Config is what an import needs of its server.
+type Config struct {
+	Log    commitlog.Log
+	Latest func(context.Context) (*commitlog.State, error)
+	// Commit makes one transaction, exactly once, and returns its version.
+	Commit func(ctx context.Context, req *commit.Request, ops ...*api.Op) (uint64, error)
+	// List lists the bucket that is imported.
+	List func(ctx context.Context, prefix, after string) iter.Seq2[objstore.Object, error]
+	// Owned reports whether an object is one of the tree's own.
+	Owned func(key string) bool
+	// Report is called after each piece, one call at a time.
+	Report func(*api.ImportProgress)
+}
+
+// job is one call of Run.
+type job struct {
+	Config
+	req   *api.ImportRequest
+	base  string // the part of every key that is not in its path
+	seen  uint64
+	spans *errgroup.Group
+	slots chan struct{} // one for each span under way
+
+	mu    sync.Mutex
+	total api.ImportProgress
+}
+
+// Run carries out a request, or what is left of it.
+func Run(ctx context.Context, cfg Config, req *api.ImportRequest) error {
+	prefix := req.GetPrefix()
+	j := &job{Config: cfg, req: req, base: prefix[:strings.LastIndexByte(prefix, '/')+1]}
+	for try := 1; ; try++ {
+		spans, err := j.open(ctx)
+		if err == nil {
+			err = j.workAll(ctx, spans)
+		}
+		// A piece that an interrupted call had sent may land after its row was read here.
+		if !errors.Is(err, api.Code_CONFLICT) || try == maxTries {
+			return err
+		}
+	}
+}
+
+func (j *job) workAll(ctx context.Context, spans []span) error {
+	j.slots = make(chan struct{}, maxSpans)
+	j.spans, ctx = errgroup.WithContext(ctx)
+	for _, s := range spans {
+		j.slots <- struct{}{}
+		j.start(ctx, s, firstPiece)
+	}
+	return j.spans.Wait()
+}
+
+// start works through a span, and then gives up the slot that the caller took for it.
+func (j *job) start(ctx context.Context, s span, size int) {
+	j.spans.Go(func() error {
+		defer func() { <-j.slots }()
+		return j.work(ctx, s, size)
+	})
+}
+
+func (j *job) source() string { return j.req.GetBucket() + "/" + j.req.GetPrefix() }
+
+func (j *job) rowKey(last string) string { return j.req.GetPath() + "\x00" + last }
+
+func (j *job) row(s span) catalog.Change {
+	return catalog.Imports.Set(j.rowKey(s.last), &catalog.Import{Source: j.source(), After: s.after, Seen: j.seen})
+}
+
+// open returns the spans that an earlier call left, or else begins.
+func (j *job) open(ctx context.Context) (left []span, err error) {
+	s, err := j.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := namespace.NewReader(j.Log.BlockStore.Source(ctx)).Lookup(s.Root, j.req.GetPath())
+	if err != nil && !namespace.Absent(err) {
+		return nil, err
+	}
+	var stale []catalog.Change
+	for row, err := range catalog.Imports.Scan(j.Log.Catalog(ctx, s), j.rowKey("")) {
+		if err != nil {
+			return nil, err
+		}
+		last, ours := strings.CutPrefix(row.Key, j.rowKey(""))
+		if !ours {
+			break
+		}
+		if row.Value.GetSource() == j.source() && dir.Entry != nil && dir.PathAttached <= row.Value.GetSeen() {
+			left, j.seen = append(left, span{row.Value.GetAfter(), last}), row.Value.GetSeen()
+		} else {
+			stale = append(stale, catalog.Imports.Delete(row.Key))
+		}
+	}
+	switch {
+	case len(left) > 0:
+		return left, nil
+	case j.seen != 0 && dir.Entry != nil && dir.PathAttached <= j.seen:
+		return nil, nil // another call has finished it
+	case j.seen != 0:
+		return nil, api.Errorf(api.Code_CONFLICT, j.req.GetPath(), "it was replaced during the import")
+	case dir.Entry != nil && (!dir.IsDir() || !dir.Children.Empty()):
+		return nil, api.Errorf(api.Code_EXISTS, j.req.GetPath(), "an import needs a new or empty directory")
+	}
+	return j.begin(ctx, stale)
+}
+
+// begin makes the directory, and a row for all the keys in place of any stale ones.
+func (j *job) begin(ctx context.Context, stale []catalog.Change) (_ []span, err error) {
+	if _, _, err := j.firstAfter(ctx, ""); err != nil {
+		return nil, err // a bucket that cannot be listed should leave nothing behind
+	}
+	if j.seen, err = j.Commit(ctx, new(commit.Request), mkdirAll(j.req.GetPath())); err != nil {
+		return nil, err
+	}
+	all := span{last: end}
+	_, err = j.Commit(ctx, &commit.Request{Amendment: &commit.Amendment{Change: commit.RowsOf(append(stale, j.row(all))...)}})
+	return []span{all}, err
+}
+
+func mkdirAll(path string) *api.Op {
+	return &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path, Parents: true}}}
+}
+
+func (j *job) report(p *piece, version uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	t := &j.total
+	t.Files, t.Bytes, t.Version = t.Files+p.files, t.Bytes+p.bytes, max(t.Version, version)
+	t.Skipped, t.Skips = t.Skipped+uint64(len(p.skips)), p.skips
+	j.Report(t)
+}

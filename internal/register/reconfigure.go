@@ -1,0 +1,169 @@
+package register
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	pb "github.com/coppicefs/coppice/internal/register/registerpb"
+)
+
+// keepReconfiguring forms a new group whenever one is needed and can be had. While
+// there is a leader that is its job. Without one it falls to whoever notices,
+// low addresses first; ballots make it harmless if several do.
+func (n *Node) keepReconfiguring(ctx context.Context) {
+	stranded := 0 // how many roll calls in a row found the register so
+	for ; ctx.Err() == nil; n.clock.sleep(ctx, retryTicks) {
+		n.mu.Lock()
+		idle := n.group.content() || n.record.GetTip() == nil
+		n.mu.Unlock()
+		if idle {
+			stranded = 0
+		} else {
+			stranded = n.review(ctx, stranded)
+		}
+	}
+}
+
+func (n *Node) takeTurn(ctx context.Context) error {
+	select {
+	case n.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+}
+
+// review calls the roll and acts on it. It returns the new count of stranded roll calls.
+func (n *Node) review(ctx context.Context, stranded int) int {
+	r := n.callRoll(ctx)
+	r = r.able(involved(r.newest()))
+	if r[n.address] == nil || !r.suffices() {
+		return 0
+	}
+	serving := r.serving()
+	switch {
+	case serving[n.address].GetLeader() == n.address:
+		if n.decided() == nil && len(serving) == len(r.able(r.newest().GetMembers())) {
+			return 0
+		}
+	case !r.stranded():
+		return 0
+	case stranded < 2*slices.Index(r.addresses(), n.address):
+		return stranded + 1
+	}
+	select {
+	case n.turn <- struct{}{}:
+		if err := n.reconfigure(ctx, r); err != nil {
+			n.logger.Info("register: no group formed", "error", err)
+		}
+		<-n.turn
+	default: // whoever has the turn is about to make this roll out of date
+	}
+	return 0
+}
+
+func (n *Node) callRoll(ctx context.Context) roll {
+	n.mu.Lock()
+	record := n.record
+	n.mu.Unlock()
+	addresses := involved(record.GetTip())
+	if !n.isLeading() { // a leader knows the members, and should not wait for seeds that are long gone
+		addresses = union(addresses, n.seeds)
+	}
+	return n.peers.callRoll(ctx, record.GetIdentity(), addresses)
+}
+
+func (n *Node) isLeading() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.group.leading()
+}
+
+// decided returns this node's tip if its successors are known to be committed.
+func (n *Node) decided() *pb.Tip {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if frozen(n.group.committed()) {
+		return n.record.GetTip()
+	}
+	return nil
+}
+
+// reconfigure tries to form a group of the nodes on the roll. The caller holds the turn.
+func (n *Node) reconfigure(ctx context.Context, r roll) error {
+	n.update(func() { n.forming = true })
+	defer n.update(func() { n.forming = false })
+	ballot := &pb.Ballot{Identity: r[n.address].GetRecord().GetIdentity(), Number: r.nextBallot(), Coordinator: n.address}
+	decided := n.decided()
+
+	// Newcomers promise first: until the others do, the old group keeps serving,
+	// and a newcomer with a slow or failing disk costs it nothing.
+	promised, rest := make(roll), r.addresses()
+	if n.isLeading() && decided == nil {
+		rest = r.serving().addresses()
+		promised = n.collect(ctx, ballot, without(r.addresses(), rest...), nil)
+		if len(promised) == 0 {
+			return errors.New("no newcomer promised")
+		}
+		defer n.drain(ctx)()
+	}
+	promised = n.collect(ctx, ballot, rest, promised)
+
+	confirmed := n.confirm(ctx, ballot, promised)
+	if !confirmed.suffices() {
+		return fmt.Errorf("only %v hold to ballot %d", confirmed.addresses(), ballot.GetNumber())
+	}
+	configuration := confirmed.configuration(ballot, decided)
+	configuration.Id = rand.Uint64()
+	n.install(ctx, configuration, confirmed)
+	return nil
+}
+
+// collect asks for promises, and returns them together with the earlier ones.
+func (n *Node) collect(ctx context.Context, ballot *pb.Ballot, addresses []string, earlier roll) roll {
+	ctx, cancel := n.clock.within(ctx, promiseTicks)
+	defer cancel()
+	withEarlier := func(r roll) roll {
+		maps.Copy(r, earlier)
+		return r
+	}
+	return withEarlier(n.peers.gather(ctx, addresses,
+		func(ctx context.Context, address string) (*pb.Report, error) {
+			return n.peers.client(address).Promise(ctx, ballot)
+		},
+		func(r roll) bool { return withEarlier(maps.Clone(r)).suffices() }))
+}
+
+// confirm returns the nodes that still hold to their promise.
+//
+// Promises come in one by one. A node could give its own, restart on an old disk
+// and serve a lower ballot, all before the last promise is given; the two groups
+// would then know nothing of each other. Those who answer a second time, in the
+// same incarnation, were all bound at the moment between the two questions.
+func (n *Node) confirm(ctx context.Context, ballot *pb.Ballot, promised roll) roll {
+	return n.peers.describe(ctx, promised.addresses()).where(func(address string, report *pb.Report) bool {
+		return report.GetIncarnation() == promised[address].GetIncarnation() && report.GetRecord().GetPromised() == ballot.GetNumber()
+	})
+}
+
+// install starts the group, its first candidate last so that the voters are
+// ready. A node that misses this is a newcomer to the next group.
+func (n *Node) install(ctx context.Context, configuration *pb.Configuration, r roll) {
+	start := func(address string) {
+		_ = n.peers.briefly(ctx, address, func(ctx context.Context, c pb.RegisterClient) error {
+			_, err := c.Install(ctx, configuration)
+			return err
+		})
+	}
+	var voters sync.WaitGroup
+	for _, address := range without(r.able(configuration.GetMembers()).addresses(), configuration.GetFirst()) {
+		voters.Go(func() { start(address) })
+	}
+	voters.Wait()
+	start(configuration.GetFirst())
+}

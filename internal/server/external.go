@@ -1,0 +1,93 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// externalLease is how long an external subtree's write lease lasts, in seconds. It is used within moments, or never.
+const externalLease = 300
+
+// needsExternal reports whether op takes an entry from outside the live tree. A commit
+// must be replayable on the live tree alone, so the entry has to be checkpointed first.
+func needsExternal(op *api.Op) bool {
+	return op.GetRestoreTrash() != nil || op.GetCopy().GetAt().GetWhich() != nil
+}
+
+// prepareExternals adds the external subtrees that req needs. It fails only in ways that a retry may cure.
+func (t *core) prepareExternals(ctx context.Context, req *commit.Request) *api.Error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	size := 0
+	for i, op := range req.GetWrite().GetOps() {
+		if !needsExternal(op) {
+			continue
+		}
+		external := &commit.ExternalSubtree{Op: uint32(i)}
+		entry, from, err := t.externalSource(ctx, op)
+		if err == nil {
+			external.Version, external.Base = from.Number, from.Base
+			err = t.replica.Explain(ctx, from.Number, t.checkpointExternal(ctx, req.GetWho(), entry, external))
+		}
+		if op.GetRestoreTrash() != nil && errors.Is(err, api.Code_EXPIRED) { // the version that it was looked up in, not the item
+			err = api.Errorf(api.Code_UNAVAILABLE, "", "the collector overtook the preparation of the source")
+		}
+		if size += len(external.GetEntry()); err == nil && size > api.MaxWrite {
+			err = api.Errorf(api.Code_INVALID, "", "what a write restores cannot come to over %d bytes", api.MaxWrite)
+		}
+		if external.Refusal = api.AsError(err); external.GetRefusal().GetCode().Transient() {
+			return api.Errorf(api.Code_UNAVAILABLE, "", "%s", external.GetRefusal().GetDetail())
+		}
+		if req.Externals = append(req.Externals, external); err != nil {
+			break // the transaction will get no further
+		}
+	}
+	return nil
+}
+
+func (t *core) externalSource(ctx context.Context, op *api.Op) (*namespace.Entry, *commitlog.Version, error) {
+	if c := op.GetCopy(); c != nil {
+		v, err := t.replica.ResolveFor(ctx, c.GetAt(), c.GetFrom())
+		if err != nil {
+			return nil, nil, err
+		}
+		found, err := t.reader(ctx).Lookup(v.Root, c.GetFrom())
+		return found.Entry, v, t.replica.Explain(ctx, v.Number, err)
+	}
+	s, err := t.replica.Latest(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	id := op.GetRestoreTrash().GetId()
+	item, err := catalog.Trash.Get(t.log.Catalog(ctx, s), id)
+	if err == nil && item.Entry == nil {
+		err = api.Errorf(api.Code_NOT_FOUND, id, "it is not in the trash")
+	}
+	return item.Entry, &s.Version, err
+}
+
+func (t *core) checkpointExternal(ctx context.Context, who string, entry *namespace.Entry, external *commit.ExternalSubtree) error {
+	if entry.Checkpointed() {
+		external.Entry = entry.Append(nil)
+		return nil
+	}
+	take := &api.TakeLease{Nonce: commitlog.Nonce(), Seconds: externalLease}
+	version, err := t.commit(ctx, who, nil, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})
+	if err != nil {
+		return err
+	}
+	external.WriteLease = &api.Lease{Version: version, Nonce: take.GetNonce()}
+	packer := t.log.NewPacker(ctx, namespace.WriteLeaseOf(external.GetWriteLease()))
+	external.Entry, err = packer.Append(nil, entry)
+	packer.Flush()
+	for _, pack := range packer.Packs {
+		external.Packs = append(external.Packs, &commit.ExternalPack{Id: pack.ID.String(), Size: pack.Size})
+	}
+	return errors.Join(err, packer.Wait())
+}

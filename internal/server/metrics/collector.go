@@ -1,0 +1,106 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// totals explains those of a server's counters that only rise. Each is coppice_NAME_total.
+var totals = map[string]string{
+	"reads":               "Stats and reads that this server has taken.",
+	"writes":              "Writes that this server has committed.",
+	"writes_rechecked":    "Writes checked again after a lost swing.",
+	"writes_parked":       "Writes that waited for a block from the store.",
+	"writes_shed":         "Writes refused as overloaded.",
+	"epochs":              "Times that this server has become the committer.",
+	"commits":             "Commits that this server has made.",
+	"swings":              "Swings of the root by this server.",
+	"checkpoints":         "Checkpoints that this server has made.",
+	"block_reads":         "Reads of blocks that were not in memory.",
+	"disk_cache_hits":     "Blocks that the disk cache supplied.",
+	"disk_cache_failures": "Writes to the disk cache that failed: its disk is full or broken.",
+	"peer_reads":          "Reads from other servers, of what the store did not show yet.",
+	"collections":         "Collections that freed data.",
+	"collections_full":    "Full collections.",
+	"collections_failed":  "Collections that were given up.",
+	"gc_traced_blocks":    "Blocks that collections have traced.",
+	"gc_traced_bytes":     "Bytes that collections have traced.",
+	"gc_copied_bytes":     "Bytes that collections have copied out of sparse packs.",
+	"gc_deleted_objects":  "Objects that collections have deleted.",
+	"gc_deleted_bytes":    "Bytes that collections have deleted.",
+}
+
+// collector is unchecked, in Prometheus's words: it describes no metric in advance.
+type collector struct{ server Server }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	s, out := c.server.Describe(), sink(metrics)
+	for name, help := range totals {
+		out.total(name, help, s.GetCounters()[name], nil)
+	}
+	out.flag("ready", "1 if this server has loaded the tree.", s.GetReady())
+	out.flag("committing", "1 if this server is the committer.", s.GetCommitting())
+	out.flag("has_committer", "1 if this server knows where to send writes.", s.GetCommitter() != "")
+	out.flag("collection_off", "1 if collection is paused.", s.GetCollectionOff())
+	out.gauge("version", "The newest version that this server has.", float64(s.GetVersion()))
+	out.gauge("checkpointed_version", "The version of the newest checkpoint.", float64(s.GetCheckpointed()))
+	out.gauge("horizon_version", "Older versions are kept only if named or pinned.", float64(s.GetHorizon()))
+	out.gauge("epoch", "Rises with each new committer.", float64(s.GetEpoch()))
+	out.gauge("sessions", "Connections of clients.", float64(s.GetCounters()["sessions"]))
+	out.gauge("register_members", "Members of the register.", float64(s.GetCounters()["members"]))
+	out.gauge("register_voters", "Members that answer this server, and vote.", float64(s.GetCounters()["voters"]))
+	out.latency("write", s.GetWriteLatency())
+	out.latency("read", s.GetReadLatency())
+	out.store(s.GetStore())
+}
+
+type sink chan<- prometheus.Metric
+
+func describe(name, help string, labels prometheus.Labels) *prometheus.Desc {
+	return prometheus.NewDesc("coppice_"+name, help, nil, labels)
+}
+
+func (out sink) total(name, help string, value uint64, labels prometheus.Labels) {
+	out <- prometheus.MustNewConstMetric(describe(name+"_total", help, labels), prometheus.CounterValue, float64(value))
+}
+
+func (out sink) gauge(name, help string, value float64) {
+	out <- prometheus.MustNewConstMetric(describe(name, help, nil), prometheus.GaugeValue, value)
+}
+
+func (out sink) flag(name, help string, on bool) {
+	var value float64
+	if on {
+		value = 1
+	}
+	out.gauge(name, help, value)
+}
+
+// latency scales the sample up, so that its count estimates the requests.
+func (out sink) latency(kind string, l *api.Latency) {
+	var count uint64
+	buckets := make(map[float64]uint64)
+	for i, n := range l.GetCounts() {
+		if count += n * sampleEvery; i < len(api.LatencyBounds) {
+			buckets[api.LatencyBounds[i].Seconds()] = count
+		}
+	}
+	desc := describe("request_duration_seconds", "From a request's arrival to its answer, estimated from a sample.", prometheus.Labels{"kind": kind})
+	out <- prometheus.MustNewConstHistogram(desc, count, float64(l.GetSumUs()*sampleEvery)/1e6, buckets)
+}
+
+func (out sink) store(s *api.StoreStatus) {
+	for _, verb := range []string{"put", "get", "head", "delete", "list"} {
+		t, labels := s.GetByVerb()[verb], prometheus.Labels{"verb": verb}
+		out.total("store_requests", "Requests to the store, hedges and retries included.", t.GetRequests(), labels)
+		out.total("store_bytes", "Bytes sent to the store, or received.", t.GetBytes(), labels)
+		out.total("store_missing", "Requests for an object that the store did not show.", t.GetMissing(), labels)
+		out.total("store_errors", "Requests to the store that failed.", t.GetErrors(), labels)
+	}
+	out.gauge("store_put_seconds", "A moving average of the time that a PUT takes.", float64(s.GetPutUs())/1e6)
+	out.gauge("store_get_seconds", "A moving average of the time that a GET takes.", float64(s.GetGetUs())/1e6)
+	out.gauge("store_failing_seconds", "For how long every request to the store has failed.", float64(s.GetFailingMs())/1e3)
+}

@@ -1,0 +1,213 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/planted"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+const (
+	// flightTime is how long one search for a block lasts. Whoever still waits then starts another.
+	flightTime = 10 * time.Second
+	maxPause   = 400 * time.Millisecond
+)
+
+// flight is one search for a block, shared by all who wait for it.
+type flight struct {
+	done  chan struct{}
+	block *cached
+	err   error
+}
+
+type flightKey struct {
+	cacheKey
+	urgent bool
+}
+
+// join returns the flight for key, and whether the caller must fly it.
+func (d *Store) join(key flightKey) (f *flight, mine bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f = d.flights[key]; f != nil {
+		return f, false
+	}
+	f = &flight{done: make(chan struct{})}
+	d.flights[key] = f
+	return f, true
+}
+
+// land ends a flight. With neither c nor err, those who wait try again.
+func (d *Store) land(key flightKey, c *cached, err error) {
+	d.mu.Lock()
+	f := d.flights[key]
+	delete(d.flights, key)
+	d.mu.Unlock()
+	f.block, f.err = c, err
+	close(f.done)
+}
+
+func (d *Store) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
+	ctx, cancel := context.WithTimeout(d.lifetime, flightTime)
+	defer cancel()
+	data, err := d.fetch(ctx, ref, key.urgent)
+	switch {
+	case err == nil:
+		c, err := d.decodeAndCache(ref, data, decode, true)
+		d.land(key, c, err)
+	case ctx.Err() != nil:
+		d.land(key, nil, nil)
+	default:
+		d.land(key, nil, err)
+	}
+}
+
+// fetch returns a block that is not in memory.
+func (d *Store) fetch(ctx context.Context, ref *block.Ref, urgent bool) (string, error) {
+	data, ok := d.Disk.Get(ref.Hash)
+	if ok {
+		return data, nil
+	}
+	err := d.search(ctx, Want{ref.Pack, ref}, urgent,
+		func(offered []byte) bool {
+			data = codec.Freeze(offered)
+			return block.Sum(offered) == ref.Hash
+		},
+		func() (err error) {
+			data, err = d.readBlock(ctx, ref)
+			return err
+		})
+	if err == nil {
+		d.Disk.Put(ref.Hash, data)
+	}
+	return data, err
+}
+
+// search takes turns between memory, here and at the peers, and the store, until one has a good copy.
+func (d *Store) search(ctx context.Context, want Want, urgent bool, accept func([]byte) bool, read func() error) error {
+	var damage retry.Damage
+	for try := 0; ; try++ {
+		if offered := d.Offer(want); len(offered) > 0 && accept(offered) {
+			return nil
+		}
+		if d.Peers != nil && (urgent || try > 0) {
+			if offered := d.Peers.Ask(ctx, want, try > 0); len(offered) > 0 && accept(offered) {
+				d.PeerReads.Add(1)
+				return nil
+			}
+		}
+		switch err := read(); {
+		case errors.Is(err, objstore.ErrMissing):
+			if planted.On(planted.MissingIsEmpty) && want.Ref != nil {
+				return &api.Error{Code: api.Code_NOT_FOUND}
+			}
+		case !damage.Doubt(err):
+			return err
+		}
+		if !retry.Sleep(ctx, min(time.Duration(try)*25*time.Millisecond, maxPause)) {
+			return api.Errorf(api.Code_UNAVAILABLE, "", "the store does not show %s yet", d.Layout.Pack(want.Pack))
+		}
+	}
+}
+
+// locate asks the newest catalog each time, so a reader that met a 404 learns of a move.
+func (d *Store) locate(ctx context.Context, ref *block.Ref) (p placed, err error) {
+	if p = (placed{ref, ref.Pack, ref.Offset}); ref.Pack.Kind != block.Catalog {
+		p.pack, p.offset, err = d.catalog(ctx).Locate(ref)
+	}
+	return p, err
+}
+
+func (d *Store) readBlock(ctx context.Context, ref *block.Ref) (string, error) {
+	p, err := d.locate(ctx, ref)
+	if err != nil {
+		return "", err
+	}
+	if data, ok := d.windows.open(p); ok {
+		return data, nil
+	}
+	d.BlockReads.Add(1)
+	start := windowStart(p)
+	stored, err := d.get(ctx, p.pack, objstore.Range{Offset: int64(start), Length: int64(p.end() - start)})
+	switch {
+	case err == nil:
+		if start < p.offset {
+			d.windows.add(p.pack, window{start, stored})
+		}
+		return ref.Open(stored[min(len(stored), int(p.offset-start)):], ref.Offset)
+	case errors.Is(err, objstore.ErrRange):
+		return "", ref.Corrupt("the pack is too short")
+	case errors.Is(err, objstore.ErrMissing) && p.pack.Kind != block.Catalog && d.collected(ctx, ref):
+		return "", catalog.Collected(ref)
+	case errors.Is(err, objstore.ErrMissing) && p.pack.Kind == block.Catalog && d.outworn(ctx, p.pack):
+		return "", api.Errorf(api.Code_UNAVAILABLE, "", "%s belongs to a catalog that has been replaced", ref)
+	}
+	return "", err
+}
+
+// outworn reports whether a catalog pack has been collected, so that its reader must
+// start again from a newer catalog. It asks only a catalog that cannot need that pack itself.
+func (d *Store) outworn(ctx context.Context, pack block.PackID) bool {
+	g := d.newest()
+	if pack.Number >= g.since {
+		return false
+	}
+	gone, err := catalog.Open(d.Urgent(ctx), g.catalog).Gone(pack)
+	return gone && err == nil
+}
+
+// collected consults one state of the catalog: the block may have moved since it was located.
+func (d *Store) collected(ctx context.Context, ref *block.Ref) bool {
+	b := d.catalog(ctx)
+	pack, _, err := b.Locate(ref)
+	if err != nil {
+		return false
+	}
+	gone, err := b.Gone(pack)
+	return gone && err == nil
+}
+
+func (d *Store) get(ctx context.Context, pack block.PackID, r objstore.Range) ([]byte, error) {
+	select {
+	case d.reads <- struct{}{}:
+		defer func() { <-d.reads }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	data, err := d.Store.Get(ctx, d.Layout.Pack(pack), r)
+	if err != nil && !errors.Is(err, objstore.ErrMissing) && !errors.Is(err, objstore.ErrRange) {
+		err = api.Errorf(api.Code_UNAVAILABLE, "", "reading %s: %v", d.Layout.Pack(pack), err)
+	}
+	return data, err
+}
+
+// Pack finds a whole pack that is known to have been stored, and hands it to
+// open, which must fail with CORRUPT if the copy is not good.
+func (d *Store) Pack(ctx context.Context, id block.PackID, open func([]byte) error) error {
+	return d.search(ctx, Want{Pack: id}, true,
+		func(offered []byte) bool { return open(offered) == nil },
+		func() error {
+			pack, err := d.get(ctx, id, objstore.Range{})
+			if err != nil {
+				return err
+			}
+			return open(pack)
+		})
+}
+
+// Put keeps a fresh pack, which sends it to the followers, and stores it.
+func (d *Store) Put(ctx context.Context, id block.PackID, pack []byte) error {
+	d.Keep(id, pack)
+	store := d.Bulk
+	if id.Kind == block.Commit {
+		store = d.Store
+	}
+	return store.Put(ctx, d.Layout.Pack(id), pack)
+}
