@@ -16,6 +16,8 @@ const (
 	MaxInline   = 64 << 10 // bytes in a body that travels with its Put
 	MaxChunk    = 5 << 30  // bytes in a chunk
 	MaxChunks   = 80_000   // chunks in a file
+	MaxEdits    = 40_000   // edits in all the patches of a Write
+	MaxFile     = 1 << 50  // bytes in a file
 	MaxParts    = 256      // chunks signed at a time
 	MaxOps      = 10_000   // operations in a Write, or paths in a Stat
 	MaxWrite    = 4 << 20  // encoded bytes in a Write
@@ -25,6 +27,9 @@ const (
 	MaxLease    = 7 * 24 * time.Hour
 	ClientSize  = 16 // bytes in Write.client
 )
+
+// PieceSize is how many bytes of a chunk one hash of its index covers. The last piece may be shorter.
+const PieceSize = 64 << 10
 
 // Slots returns how much of MaxInFlight a request of this encoded size takes,
 // so that a session holds 8 MiB of requests at most.

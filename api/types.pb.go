@@ -573,11 +573,13 @@ func (x *Lease) GetNonce() uint64 {
 	return 0
 }
 
-// Chunk is one object of a large file.
+// Chunk is an object that holds bytes of large files. The data may be followed by an index, which is the
+// SHA-256 of each PieceSize bytes of it in turn. With an index, a reader can check a piece without fetching the rest.
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256" json:"sha256,omitempty"`
-	Size          uint64                 `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
+	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256" json:"sha256,omitempty"`                              // of the whole object
+	Size          uint64                 `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`                                 // of the data, without the index
+	IndexSha256   []byte                 `protobuf:"bytes,3,opt,name=index_sha256,json=indexSha256" json:"index_sha256,omitempty"` // empty if there is no index
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +626,13 @@ func (x *Chunk) GetSize() uint64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *Chunk) GetIndexSha256() []byte {
+	if x != nil {
+		return x.IndexSha256
+	}
+	return nil
 }
 
 // At selects the version that a read sees. Unset, the read is linearizable.
@@ -782,10 +791,11 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04etag\x18\x04 \x01(\tR\x04etag\"7\n" +
 	"\x05Lease\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"3\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"V\n" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"u\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
+	"\findex_sha256\x18\x03 \x01(\fR\vindexSha256\"u\n" +
 	"\x02At\x12\x18\n" +
 	"\x06number\x18\x01 \x01(\x04H\x00R\x06number\x12\x14\n" +
 	"\x04name\x18\x02 \x01(\tH\x00R\x04name\x12\x19\n" +

@@ -111,7 +111,8 @@ type Outcome struct {
 	Error   *Error                 `protobuf:"bytes,2,opt,name=error" json:"error,omitempty"`
 	// This attempt was not applied, as Write.since is too old. If it was the
 	// only attempt, the client may send the operations again as a new write.
-	Stale         bool `protobuf:"varint,3,opt,name=stale" json:"stale,omitempty"`
+	Stale         bool     `protobuf:"varint,3,opt,name=stale" json:"stale,omitempty"`
+	Patched       *Patched `protobuf:"bytes,8,opt,name=patched" json:"patched,omitempty"` // if the write succeeded and held a Patch: what the last one did
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +168,13 @@ func (x *Outcome) GetStale() bool {
 	return false
 }
 
+func (x *Outcome) GetPatched() *Patched {
+	if x != nil {
+		return x.Patched
+	}
+	return nil
+}
+
 type Op struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Op:
@@ -185,6 +193,7 @@ type Op struct {
 	//	*Op_DropLease
 	//	*Op_RestoreTrash
 	//	*Op_EmptyTrash
+	//	*Op_Patch
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -353,6 +362,15 @@ func (x *Op) GetEmptyTrash() *EmptyTrash {
 	return nil
 }
 
+func (x *Op) GetPatch() *Patch {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Patch); ok {
+			return x.Patch
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -413,6 +431,10 @@ type Op_EmptyTrash struct {
 	EmptyTrash *EmptyTrash `protobuf:"bytes,14,opt,name=empty_trash,json=emptyTrash,oneof"`
 }
 
+type Op_Patch struct {
+	Patch *Patch `protobuf:"bytes,24,opt,name=patch,oneof"`
+}
+
 func (*Op_Mkdir) isOp_Op() {}
 
 func (*Op_Put) isOp_Op() {}
@@ -440,6 +462,8 @@ func (*Op_DropLease) isOp_Op() {}
 func (*Op_RestoreTrash) isOp_Op() {}
 
 func (*Op_EmptyTrash) isOp_Op() {}
+
+func (*Op_Patch) isOp_Op() {}
 
 // Metadata is what a caller may say about a new or existing entry. Unset fields
 // take defaults on a new entry (0644 or 0755, the commit's time) and stay as
@@ -765,6 +789,457 @@ func (x *Upload) GetChunks() []*Chunk {
 	return nil
 }
 
+// Patch changes parts of a file, and leaves its other bytes as they are when the write commits.
+//
+// To make a file that must not exist yet, or to replace one, put a Put before the Patch in the same write.
+// To be sure that the path still leads to the same file, put a Guard before it.
+// Unless metadata sets the mtime, a patch with edits sets it to the commit's time.
+type Patch struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Path     string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	Edits    []*Edit                `protobuf:"bytes,2,rep,name=edits" json:"edits,omitempty"` // applied in order; up to MaxEdits in one write
+	Metadata *Metadata              `protobuf:"bytes,3,opt,name=metadata" json:"metadata,omitempty"`
+	Create   bool                   `protobuf:"varint,4,opt,name=create" json:"create,omitempty"` // start from an empty file if there is none
+	// The version at which the writer last saw the file, or Patched.base of its last patch. If the file
+	// has changed since, and this patch overwrites or cuts off any bytes, the former file goes to the trash.
+	// Filling a hole and appending overwrite nothing. With 0, the writer has seen nothing.
+	Base          uint64 `protobuf:"varint,5,opt,name=base" json:"base,omitempty"`
+	Trash         bool   `protobuf:"varint,6,opt,name=trash" json:"trash,omitempty"` // the former file goes to the trash if it loses any bytes, whoever wrote them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Patch) Reset() {
+	*x = Patch{}
+	mi := &file_api_write_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Patch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Patch) ProtoMessage() {}
+
+func (x *Patch) ProtoReflect() protoreflect.Message {
+	mi := &file_api_write_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Patch.ProtoReflect.Descriptor instead.
+func (*Patch) Descriptor() ([]byte, []int) {
+	return file_api_write_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Patch) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Patch) GetEdits() []*Edit {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+func (x *Patch) GetMetadata() *Metadata {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *Patch) GetCreate() bool {
+	if x != nil {
+		return x.Create
+	}
+	return false
+}
+
+func (x *Patch) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *Patch) GetTrash() bool {
+	if x != nil {
+		return x.Trash
+	}
+	return false
+}
+
+// Edit is one step of a Patch. It either writes content, or sets the size.
+type Edit struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offset uint64                 `protobuf:"varint,1,opt,name=offset" json:"offset,omitempty"` // where the content goes; a gap after the end of the file becomes a hole
+	Append bool                   `protobuf:"varint,2,opt,name=append" json:"append,omitempty"` // the content goes at the end of the file instead, wherever that is by then
+	// Types that are valid to be assigned to Content:
+	//
+	//	*Edit_Data
+	//	*Edit_Chunk
+	//	*Edit_Hole
+	//	*Edit_File
+	//	*Edit_Size
+	Content       isEdit_Content `protobuf_oneof:"content"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Edit) Reset() {
+	*x = Edit{}
+	mi := &file_api_write_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Edit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Edit) ProtoMessage() {}
+
+func (x *Edit) ProtoReflect() protoreflect.Message {
+	mi := &file_api_write_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Edit.ProtoReflect.Descriptor instead.
+func (*Edit) Descriptor() ([]byte, []int) {
+	return file_api_write_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Edit) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Edit) GetAppend() bool {
+	if x != nil {
+		return x.Append
+	}
+	return false
+}
+
+func (x *Edit) GetContent() isEdit_Content {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *Edit) GetData() []byte {
+	if x != nil {
+		if x, ok := x.Content.(*Edit_Data); ok {
+			return x.Data
+		}
+	}
+	return nil
+}
+
+func (x *Edit) GetChunk() *ChunkRange {
+	if x != nil {
+		if x, ok := x.Content.(*Edit_Chunk); ok {
+			return x.Chunk
+		}
+	}
+	return nil
+}
+
+func (x *Edit) GetHole() uint64 {
+	if x != nil {
+		if x, ok := x.Content.(*Edit_Hole); ok {
+			return x.Hole
+		}
+	}
+	return 0
+}
+
+func (x *Edit) GetFile() *FileRange {
+	if x != nil {
+		if x, ok := x.Content.(*Edit_File); ok {
+			return x.File
+		}
+	}
+	return nil
+}
+
+func (x *Edit) GetSize() uint64 {
+	if x != nil {
+		if x, ok := x.Content.(*Edit_Size); ok {
+			return x.Size
+		}
+	}
+	return 0
+}
+
+type isEdit_Content interface {
+	isEdit_Content()
+}
+
+type Edit_Data struct {
+	Data []byte `protobuf:"bytes,3,opt,name=data,oneof"` // up to MaxInline bytes
+}
+
+type Edit_Chunk struct {
+	Chunk *ChunkRange `protobuf:"bytes,4,opt,name=chunk,oneof"`
+}
+
+type Edit_Hole struct {
+	Hole uint64 `protobuf:"varint,5,opt,name=hole,oneof"` // this many zeros
+}
+
+type Edit_File struct {
+	File *FileRange `protobuf:"bytes,6,opt,name=file,oneof"`
+}
+
+type Edit_Size struct {
+	Size uint64 `protobuf:"varint,7,opt,name=size,oneof"` // no content: cut the file to this size, or extend it with a hole
+}
+
+func (*Edit_Data) isEdit_Content() {}
+
+func (*Edit_Chunk) isEdit_Content() {}
+
+func (*Edit_Hole) isEdit_Content() {}
+
+func (*Edit_File) isEdit_Content() {}
+
+func (*Edit_Size) isEdit_Content() {}
+
+// ChunkRange is some or all of a chunk that was stored under a write lease. The lease must be the
+// sender's and still live. A Patch does not use it up, so one lease serves many saves. Drop it after the last.
+type ChunkRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WriteLease    *Lease                 `protobuf:"bytes,1,opt,name=write_lease,json=writeLease" json:"write_lease,omitempty"`
+	Chunk         *Chunk                 `protobuf:"bytes,2,opt,name=chunk" json:"chunk,omitempty"`
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset" json:"offset,omitempty"` // in the chunk
+	Length        uint64                 `protobuf:"varint,4,opt,name=length" json:"length,omitempty"` // 0 means up to the end
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkRange) Reset() {
+	*x = ChunkRange{}
+	mi := &file_api_write_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkRange) ProtoMessage() {}
+
+func (x *ChunkRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_write_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkRange.ProtoReflect.Descriptor instead.
+func (*ChunkRange) Descriptor() ([]byte, []int) {
+	return file_api_write_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ChunkRange) GetWriteLease() *Lease {
+	if x != nil {
+		return x.WriteLease
+	}
+	return nil
+}
+
+func (x *ChunkRange) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *ChunkRange) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ChunkRange) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+// FileRange is part of a file that the sender may read. Its chunks are shared, not copied.
+// The ranges of one write may consist of up to MaxEdits extents and MaxWrite bytes of lists
+// and inline data. More is refused as INVALID, and must be copied in several writes.
+type FileRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	At            *At                    `protobuf:"bytes,2,opt,name=at" json:"at,omitempty"` // unset for the newest version when the server receives the write
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset" json:"offset,omitempty"`
+	Length        uint64                 `protobuf:"varint,4,opt,name=length" json:"length,omitempty"` // not 0, and the range must lie within the file
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileRange) Reset() {
+	*x = FileRange{}
+	mi := &file_api_write_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileRange) ProtoMessage() {}
+
+func (x *FileRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_write_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileRange.ProtoReflect.Descriptor instead.
+func (*FileRange) Descriptor() ([]byte, []int) {
+	return file_api_write_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FileRange) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FileRange) GetAt() *At {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *FileRange) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *FileRange) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+// Patched is the result of a Patch.
+type Patched struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Size  uint64                 `protobuf:"varint,1,opt,name=size" json:"size,omitempty"` // of the file just after the patch; so appends of n bytes in all landed at size - n
+	// The base for this writer's next patch. It is the outcome's version, unless the file
+	// still holds changes that the writer has not seen and that are not in the trash.
+	Base          uint64 `protobuf:"varint,2,opt,name=base" json:"base,omitempty"`
+	Trashed       bool   `protobuf:"varint,3,opt,name=trashed" json:"trashed,omitempty"` // the former file went to the trash
+	Unseen        bool   `protobuf:"varint,4,opt,name=unseen" json:"unseen,omitempty"`   // the file had changed since Patch.base, so what the writer has cached of it is stale
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Patched) Reset() {
+	*x = Patched{}
+	mi := &file_api_write_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Patched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Patched) ProtoMessage() {}
+
+func (x *Patched) ProtoReflect() protoreflect.Message {
+	mi := &file_api_write_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Patched.ProtoReflect.Descriptor instead.
+func (*Patched) Descriptor() ([]byte, []int) {
+	return file_api_write_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Patched) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Patched) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *Patched) GetTrashed() bool {
+	if x != nil {
+		return x.Trashed
+	}
+	return false
+}
+
+func (x *Patched) GetUnseen() bool {
+	if x != nil {
+		return x.Unseen
+	}
+	return false
+}
+
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from" json:"from,omitempty"`
@@ -777,7 +1252,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_write_proto_msgTypes[7]
+	mi := &file_api_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +1264,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[7]
+	mi := &file_api_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +1277,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{7}
+	return file_api_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Move) GetFrom() string {
@@ -851,7 +1326,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_api_write_proto_msgTypes[8]
+	mi := &file_api_write_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1338,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[8]
+	mi := &file_api_write_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1351,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{8}
+	return file_api_write_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Copy) GetFrom() string {
@@ -937,7 +1412,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_api_write_proto_msgTypes[9]
+	mi := &file_api_write_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1424,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[9]
+	mi := &file_api_write_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1437,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{9}
+	return file_api_write_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Remove) GetPath() string {
@@ -1018,7 +1493,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_api_write_proto_msgTypes[10]
+	mi := &file_api_write_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1505,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[10]
+	mi := &file_api_write_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1518,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{10}
+	return file_api_write_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Update) GetPath() string {
@@ -1080,7 +1555,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_api_write_proto_msgTypes[11]
+	mi := &file_api_write_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1567,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[11]
+	mi := &file_api_write_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1580,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{11}
+	return file_api_write_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Guard) GetPath() string {
@@ -1140,7 +1615,7 @@ type NameVersion struct {
 
 func (x *NameVersion) Reset() {
 	*x = NameVersion{}
-	mi := &file_api_write_proto_msgTypes[12]
+	mi := &file_api_write_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1627,7 @@ func (x *NameVersion) String() string {
 func (*NameVersion) ProtoMessage() {}
 
 func (x *NameVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[12]
+	mi := &file_api_write_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1640,7 @@ func (x *NameVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameVersion.ProtoReflect.Descriptor instead.
 func (*NameVersion) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{12}
+	return file_api_write_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NameVersion) GetName() string {
@@ -1191,7 +1666,7 @@ type ReleaseVersion struct {
 
 func (x *ReleaseVersion) Reset() {
 	*x = ReleaseVersion{}
-	mi := &file_api_write_proto_msgTypes[13]
+	mi := &file_api_write_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1678,7 @@ func (x *ReleaseVersion) String() string {
 func (*ReleaseVersion) ProtoMessage() {}
 
 func (x *ReleaseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[13]
+	mi := &file_api_write_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1691,7 @@ func (x *ReleaseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseVersion.ProtoReflect.Descriptor instead.
 func (*ReleaseVersion) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{13}
+	return file_api_write_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseVersion) GetName() string {
@@ -1239,7 +1714,7 @@ type TakeLease struct {
 
 func (x *TakeLease) Reset() {
 	*x = TakeLease{}
-	mi := &file_api_write_proto_msgTypes[14]
+	mi := &file_api_write_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1726,7 @@ func (x *TakeLease) String() string {
 func (*TakeLease) ProtoMessage() {}
 
 func (x *TakeLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[14]
+	mi := &file_api_write_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1739,7 @@ func (x *TakeLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeLease.ProtoReflect.Descriptor instead.
 func (*TakeLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{14}
+	return file_api_write_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TakeLease) GetNonce() uint64 {
@@ -1305,7 +1780,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_api_write_proto_msgTypes[15]
+	mi := &file_api_write_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1792,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[15]
+	mi := &file_api_write_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1805,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{15}
+	return file_api_write_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RenewLease) GetLease() *Lease {
@@ -1356,7 +1831,7 @@ type DropLease struct {
 
 func (x *DropLease) Reset() {
 	*x = DropLease{}
-	mi := &file_api_write_proto_msgTypes[16]
+	mi := &file_api_write_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1843,7 @@ func (x *DropLease) String() string {
 func (*DropLease) ProtoMessage() {}
 
 func (x *DropLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[16]
+	mi := &file_api_write_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1856,7 @@ func (x *DropLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLease.ProtoReflect.Descriptor instead.
 func (*DropLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{16}
+	return file_api_write_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DropLease) GetLease() *Lease {
@@ -1401,7 +1876,7 @@ type RestoreTrash struct {
 
 func (x *RestoreTrash) Reset() {
 	*x = RestoreTrash{}
-	mi := &file_api_write_proto_msgTypes[17]
+	mi := &file_api_write_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1888,7 @@ func (x *RestoreTrash) String() string {
 func (*RestoreTrash) ProtoMessage() {}
 
 func (x *RestoreTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[17]
+	mi := &file_api_write_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1901,7 @@ func (x *RestoreTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrash.ProtoReflect.Descriptor instead.
 func (*RestoreTrash) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{17}
+	return file_api_write_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RestoreTrash) GetId() string {
@@ -1453,7 +1928,7 @@ type EmptyTrash struct {
 
 func (x *EmptyTrash) Reset() {
 	*x = EmptyTrash{}
-	mi := &file_api_write_proto_msgTypes[18]
+	mi := &file_api_write_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1940,7 @@ func (x *EmptyTrash) String() string {
 func (*EmptyTrash) ProtoMessage() {}
 
 func (x *EmptyTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[18]
+	mi := &file_api_write_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1953,7 @@ func (x *EmptyTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrash.ProtoReflect.Descriptor instead.
 func (*EmptyTrash) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{18}
+	return file_api_write_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EmptyTrash) GetId() string {
@@ -1498,11 +1973,12 @@ const file_api_write_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aawaited\x18\x03 \x01(\x04R\aawaited\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x1d\n" +
-	"\x03ops\x18\x05 \x03(\v2\v.coppice.OpR\x03ops\"_\n" +
+	"\x03ops\x18\x05 \x03(\v2\v.coppice.OpR\x03ops\"\x8b\x01\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xb3\x05\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\x12*\n" +
+	"\apatched\x18\b \x01(\v2\x10.coppice.PatchedR\apatched\"\xdb\x05\n" +
 	"\x02Op\x12&\n" +
 	"\x05mkdir\x18\x01 \x01(\v2\x0e.coppice.MkdirH\x00R\x05mkdir\x12 \n" +
 	"\x03put\x18\x02 \x01(\v2\f.coppice.PutH\x00R\x03put\x12#\n" +
@@ -1522,7 +1998,8 @@ const file_api_write_proto_rawDesc = "" +
 	"drop_lease\x18\f \x01(\v2\x12.coppice.DropLeaseH\x00R\tdropLease\x12<\n" +
 	"\rrestore_trash\x18\r \x01(\v2\x15.coppice.RestoreTrashH\x00R\frestoreTrash\x126\n" +
 	"\vempty_trash\x18\x0e \x01(\v2\x13.coppice.EmptyTrashH\x00R\n" +
-	"emptyTrashB\x04\n" +
+	"emptyTrash\x12&\n" +
+	"\x05patch\x18\x18 \x01(\v2\x0e.coppice.PatchH\x00R\x05patchB\x04\n" +
 	"\x02op\"\xb5\x01\n" +
 	"\bMetadata\x12\x19\n" +
 	"\x04mode\x18\x01 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04mode\x12 \n" +
@@ -1549,7 +2026,40 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06Upload\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"Z\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xb1\x01\n" +
+	"\x05Patch\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
+	"\x05edits\x18\x02 \x03(\v2\r.coppice.EditR\x05edits\x12-\n" +
+	"\bmetadata\x18\x03 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12\x16\n" +
+	"\x06create\x18\x04 \x01(\bR\x06create\x12\x12\n" +
+	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x14\n" +
+	"\x05trash\x18\x06 \x01(\bR\x05trash\"\xda\x01\n" +
+	"\x04Edit\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06append\x18\x02 \x01(\bR\x06append\x12\x14\n" +
+	"\x04data\x18\x03 \x01(\fH\x00R\x04data\x12+\n" +
+	"\x05chunk\x18\x04 \x01(\v2\x13.coppice.ChunkRangeH\x00R\x05chunk\x12\x14\n" +
+	"\x04hole\x18\x05 \x01(\x04H\x00R\x04hole\x12(\n" +
+	"\x04file\x18\x06 \x01(\v2\x12.coppice.FileRangeH\x00R\x04file\x12\x14\n" +
+	"\x04size\x18\a \x01(\x04H\x00R\x04sizeB\t\n" +
+	"\acontent\"\x93\x01\n" +
+	"\n" +
+	"ChunkRange\x12/\n" +
+	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
+	"writeLease\x12$\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x0e.coppice.ChunkR\x05chunk\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\"l\n" +
+	"\tFileRange\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1b\n" +
+	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\"c\n" +
+	"\aPatched\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
+	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x18\n" +
+	"\atrashed\x18\x03 \x01(\bR\atrashed\x12\x16\n" +
+	"\x06unseen\x18\x04 \x01(\bR\x06unseen\"Z\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
@@ -1612,7 +2122,7 @@ func file_api_write_proto_rawDescGZIP() []byte {
 	return file_api_write_proto_rawDescData
 }
 
-var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_write_proto_goTypes = []any{
 	(*Write)(nil),          // 0: coppice.Write
 	(*Outcome)(nil),        // 1: coppice.Outcome
@@ -1621,62 +2131,76 @@ var file_api_write_proto_goTypes = []any{
 	(*Mkdir)(nil),          // 4: coppice.Mkdir
 	(*Put)(nil),            // 5: coppice.Put
 	(*Upload)(nil),         // 6: coppice.Upload
-	(*Move)(nil),           // 7: coppice.Move
-	(*Copy)(nil),           // 8: coppice.Copy
-	(*Remove)(nil),         // 9: coppice.Remove
-	(*Update)(nil),         // 10: coppice.Update
-	(*Guard)(nil),          // 11: coppice.Guard
-	(*NameVersion)(nil),    // 12: coppice.NameVersion
-	(*ReleaseVersion)(nil), // 13: coppice.ReleaseVersion
-	(*TakeLease)(nil),      // 14: coppice.TakeLease
-	(*RenewLease)(nil),     // 15: coppice.RenewLease
-	(*DropLease)(nil),      // 16: coppice.DropLease
-	(*RestoreTrash)(nil),   // 17: coppice.RestoreTrash
-	(*EmptyTrash)(nil),     // 18: coppice.EmptyTrash
-	nil,                    // 19: coppice.Metadata.AttrsEntry
-	(*Error)(nil),          // 20: coppice.Error
-	(*Reference)(nil),      // 21: coppice.Reference
-	(*Lease)(nil),          // 22: coppice.Lease
-	(*Chunk)(nil),          // 23: coppice.Chunk
-	(*At)(nil),             // 24: coppice.At
-	(Kind)(0),              // 25: coppice.Kind
-	(*Quota)(nil),          // 26: coppice.Quota
+	(*Patch)(nil),          // 7: coppice.Patch
+	(*Edit)(nil),           // 8: coppice.Edit
+	(*ChunkRange)(nil),     // 9: coppice.ChunkRange
+	(*FileRange)(nil),      // 10: coppice.FileRange
+	(*Patched)(nil),        // 11: coppice.Patched
+	(*Move)(nil),           // 12: coppice.Move
+	(*Copy)(nil),           // 13: coppice.Copy
+	(*Remove)(nil),         // 14: coppice.Remove
+	(*Update)(nil),         // 15: coppice.Update
+	(*Guard)(nil),          // 16: coppice.Guard
+	(*NameVersion)(nil),    // 17: coppice.NameVersion
+	(*ReleaseVersion)(nil), // 18: coppice.ReleaseVersion
+	(*TakeLease)(nil),      // 19: coppice.TakeLease
+	(*RenewLease)(nil),     // 20: coppice.RenewLease
+	(*DropLease)(nil),      // 21: coppice.DropLease
+	(*RestoreTrash)(nil),   // 22: coppice.RestoreTrash
+	(*EmptyTrash)(nil),     // 23: coppice.EmptyTrash
+	nil,                    // 24: coppice.Metadata.AttrsEntry
+	(*Error)(nil),          // 25: coppice.Error
+	(*Reference)(nil),      // 26: coppice.Reference
+	(*Lease)(nil),          // 27: coppice.Lease
+	(*Chunk)(nil),          // 28: coppice.Chunk
+	(*At)(nil),             // 29: coppice.At
+	(Kind)(0),              // 30: coppice.Kind
+	(*Quota)(nil),          // 31: coppice.Quota
 }
 var file_api_write_proto_depIdxs = []int32{
 	2,  // 0: coppice.Write.ops:type_name -> coppice.Op
-	20, // 1: coppice.Outcome.error:type_name -> coppice.Error
-	4,  // 2: coppice.Op.mkdir:type_name -> coppice.Mkdir
-	5,  // 3: coppice.Op.put:type_name -> coppice.Put
-	7,  // 4: coppice.Op.move:type_name -> coppice.Move
-	8,  // 5: coppice.Op.copy:type_name -> coppice.Copy
-	9,  // 6: coppice.Op.remove:type_name -> coppice.Remove
-	10, // 7: coppice.Op.update:type_name -> coppice.Update
-	11, // 8: coppice.Op.guard:type_name -> coppice.Guard
-	12, // 9: coppice.Op.name_version:type_name -> coppice.NameVersion
-	13, // 10: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
-	14, // 11: coppice.Op.take_lease:type_name -> coppice.TakeLease
-	15, // 12: coppice.Op.renew_lease:type_name -> coppice.RenewLease
-	16, // 13: coppice.Op.drop_lease:type_name -> coppice.DropLease
-	17, // 14: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
-	18, // 15: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
-	19, // 16: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	3,  // 17: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	3,  // 18: coppice.Put.metadata:type_name -> coppice.Metadata
-	6,  // 19: coppice.Put.upload:type_name -> coppice.Upload
-	21, // 20: coppice.Put.reference:type_name -> coppice.Reference
-	22, // 21: coppice.Upload.write_lease:type_name -> coppice.Lease
-	23, // 22: coppice.Upload.chunks:type_name -> coppice.Chunk
-	24, // 23: coppice.Copy.at:type_name -> coppice.At
-	25, // 24: coppice.Remove.only:type_name -> coppice.Kind
-	3,  // 25: coppice.Update.metadata:type_name -> coppice.Metadata
-	26, // 26: coppice.Update.quota:type_name -> coppice.Quota
-	22, // 27: coppice.RenewLease.lease:type_name -> coppice.Lease
-	22, // 28: coppice.DropLease.lease:type_name -> coppice.Lease
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	25, // 1: coppice.Outcome.error:type_name -> coppice.Error
+	11, // 2: coppice.Outcome.patched:type_name -> coppice.Patched
+	4,  // 3: coppice.Op.mkdir:type_name -> coppice.Mkdir
+	5,  // 4: coppice.Op.put:type_name -> coppice.Put
+	12, // 5: coppice.Op.move:type_name -> coppice.Move
+	13, // 6: coppice.Op.copy:type_name -> coppice.Copy
+	14, // 7: coppice.Op.remove:type_name -> coppice.Remove
+	15, // 8: coppice.Op.update:type_name -> coppice.Update
+	16, // 9: coppice.Op.guard:type_name -> coppice.Guard
+	17, // 10: coppice.Op.name_version:type_name -> coppice.NameVersion
+	18, // 11: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
+	19, // 12: coppice.Op.take_lease:type_name -> coppice.TakeLease
+	20, // 13: coppice.Op.renew_lease:type_name -> coppice.RenewLease
+	21, // 14: coppice.Op.drop_lease:type_name -> coppice.DropLease
+	22, // 15: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
+	23, // 16: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
+	7,  // 17: coppice.Op.patch:type_name -> coppice.Patch
+	24, // 18: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	3,  // 19: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	3,  // 20: coppice.Put.metadata:type_name -> coppice.Metadata
+	6,  // 21: coppice.Put.upload:type_name -> coppice.Upload
+	26, // 22: coppice.Put.reference:type_name -> coppice.Reference
+	27, // 23: coppice.Upload.write_lease:type_name -> coppice.Lease
+	28, // 24: coppice.Upload.chunks:type_name -> coppice.Chunk
+	8,  // 25: coppice.Patch.edits:type_name -> coppice.Edit
+	3,  // 26: coppice.Patch.metadata:type_name -> coppice.Metadata
+	9,  // 27: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	10, // 28: coppice.Edit.file:type_name -> coppice.FileRange
+	27, // 29: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	28, // 30: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	29, // 31: coppice.FileRange.at:type_name -> coppice.At
+	29, // 32: coppice.Copy.at:type_name -> coppice.At
+	30, // 33: coppice.Remove.only:type_name -> coppice.Kind
+	3,  // 34: coppice.Update.metadata:type_name -> coppice.Metadata
+	31, // 35: coppice.Update.quota:type_name -> coppice.Quota
+	27, // 36: coppice.RenewLease.lease:type_name -> coppice.Lease
+	27, // 37: coppice.DropLease.lease:type_name -> coppice.Lease
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -1700,6 +2224,7 @@ func file_api_write_proto_init() {
 		(*Op_DropLease)(nil),
 		(*Op_RestoreTrash)(nil),
 		(*Op_EmptyTrash)(nil),
+		(*Op_Patch)(nil),
 	}
 	file_api_write_proto_msgTypes[5].OneofWrappers = []any{
 		(*Put_Data)(nil),
@@ -1707,13 +2232,20 @@ func file_api_write_proto_init() {
 		(*Put_Reference)(nil),
 		(*Put_Target)(nil),
 	}
+	file_api_write_proto_msgTypes[8].OneofWrappers = []any{
+		(*Edit_Data)(nil),
+		(*Edit_Chunk)(nil),
+		(*Edit_Hole)(nil),
+		(*Edit_File)(nil),
+		(*Edit_Size)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_write_proto_rawDesc), len(file_api_write_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

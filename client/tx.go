@@ -126,3 +126,14 @@ func (t *Tx) RestoreTrash(id, to string) *Tx {
 func (t *Tx) EmptyTrash(id string) *Tx {
 	return t.Add(&api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: id}}})
 }
+
+// Patch changes parts of a file. See api.Patch.
+func (t *Tx) Patch(patch *api.Patch) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_Patch{Patch: patch}})
+}
+
+// CommitPatch is Commit, and also tells what the transaction's last Patch did.
+func (t *Tx) CommitPatch(ctx context.Context) (uint64, *api.Patched, error) {
+	outcome, err := t.client.apply(ctx, t.ops)
+	return outcome.GetVersion(), outcome.GetPatched(), err
+}

@@ -11,6 +11,12 @@ import (
 // Apply commits operations of the wire contract as one transaction, and
 // returns the version that applied or refused it. [Tx] builds them more easily.
 func (c *Client) Apply(ctx context.Context, ops ...*api.Op) (uint64, error) {
+	outcome, err := c.apply(ctx, ops)
+	return outcome.GetVersion(), err
+}
+
+// apply returns the outcome of a transaction, or nil if none is known.
+func (c *Client) apply(ctx context.Context, ops []*api.Op) (*api.Outcome, error) {
 	w := write{client: c, call: c.link.spare.get()}
 	w.message = &api.Write{Client: c.id[:], Ops: ops}
 	w.call.request.Request = &api.Request_Write{Write: w.message}
@@ -21,12 +27,12 @@ func (c *Client) Apply(ctx context.Context, ops ...*api.Op) (uint64, error) {
 	switch {
 	case w.final != nil:
 		c.seen.raise(w.final.Version)
-		return w.final.Version, asError(w.final.Error)
+		return w.final, asError(w.final.Error)
 	case w.inDoubt:
 		// Not wrapped: a later attempt's "unavailable" must not match.
-		return 0, gaveUp(ctx, api.Errorf(ErrUnknown, "", "the write was sent and may have been applied; last: %v", w.last))
+		return nil, gaveUp(ctx, api.Errorf(ErrUnknown, "", "the write was sent and may have been applied; last: %v", w.last))
 	}
-	return 0, err
+	return nil, err
 }
 
 // write is the state of one transaction over all of its attempts.
