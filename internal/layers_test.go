@@ -93,3 +93,24 @@ func TestImportsPointDown(t *testing.T) {
 		}
 	}
 }
+
+// Under the race detector, a package that uses simulated time gets one thread (see .ci/run).
+// Servers on real sockets would starve there, so their tests go in a package of their own.
+func TestSimulatedTimeAndRealSocketsAreApart(t *testing.T) {
+	const format = `{{.ImportPath}} {{join .TestImports " "}} {{join .XTestImports " "}}`
+	listing, err := exec.CommandContext(t.Context(), "go", "list", "-f", format, module+"...").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(listing)) {
+		fields := strings.Fields(line)
+		if !slices.Contains(fields, "testing/synctest") {
+			continue
+		}
+		for _, sockets := range []string{"server/servertest", "lab/fakestore/fakestoretest", "lab/ports"} {
+			if slices.Contains(fields[1:], module+"internal/"+sockets) {
+				t.Errorf("the tests of %s use both testing/synctest and %s", fields[0], sockets)
+			}
+		}
+	}
+}

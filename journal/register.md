@@ -33,7 +33,7 @@ What follows from it:
 
 Three processes on one 32-core machine that was busy with other work (load 20 to 35), at 20e9bd0. The
 longest wait between acknowledged swaps, sent 10 ms apart from outside, over 20 trials
-(`go test ./internal/register -run xxx -bench Gap -benchtime 20x`):
+(`go test ./internal/register/loopbacktest -run xxx -bench Gap -benchtime 20x`):
 
 | | median | worst |
 |---|---|---|

@@ -57,7 +57,7 @@ The conformance suite passed on Debian's radosgw (Ceph 16.2.15): one monitor and
 loopback, with pools of size 1, a user from `radosgw-admin user create`, and an empty bucket. Then:
 
     AWS_ACCESS_KEY_ID=… AWS_SECRET_ACCESS_KEY=… COPPICE_TEST_S3=s3://conformance/suite \
-    COPPICE_TEST_S3_ENDPOINT=127.0.0.1:17480 go test -run RealServer ./internal/objstore
+    COPPICE_TEST_S3_ENDPOINT=127.0.0.1:17480 go test -run RealServer ./internal/storage/objstore/sockettest
 
 It refused all ten forgeries of a signed request, but takes headers that were not signed ([access.md](access.md)).
 One it refuses with 501, which the suite at first took

@@ -129,3 +129,10 @@ func wantError(t *testing.T, err, kind error) {
 		t.Fatalf("got error %v, want %v", err, kind)
 	}
 }
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

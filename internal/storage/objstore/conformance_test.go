@@ -1,17 +1,10 @@
 package objstore_test
 
 import (
-	"crypto/rand"
-	"os"
-	"path"
-	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore/storetest"
 )
@@ -30,67 +23,4 @@ func TestWrappersConform(t *testing.T) {
 		defer hedged.Close()
 		storetest.Run(t, hedged)
 	})
-}
-
-func runS3(t *testing.T, cfg objstore.S3Config) {
-	t.Parallel()
-	store := fakestoretest.Open(t, cfg)
-	var signing sync.WaitGroup
-	signing.Go(func() { storetest.RunSigner(t, store, store) })
-	storetest.Run(t, store)
-	signing.Wait()
-}
-
-func TestCalmServerConforms(t *testing.T) {
-	runS3(t, fakestoretest.Start(t, fakestore.Calm()).Config)
-}
-
-// Sockets run on the real clock, where the suite would wait out the windows for
-// a minute. So they are a tenth as long here, unless COPPICE_TEST_SLOW is set.
-func TestHostileServerConforms(t *testing.T) {
-	faults := fakestore.Hostile()
-	if os.Getenv("COPPICE_TEST_SLOW") == "" {
-		for _, window := range []*time.Duration{&faults.Hidden, &faults.Flicker, &faults.Stale, &faults.ListLag, &faults.LandWithin} {
-			*window /= 10
-		}
-	}
-	runS3(t, fakestoretest.Start(t, faults).Config)
-}
-
-func TestSeveralServersConform(t *testing.T) {
-	first, second := fakestoretest.Start(t, fakestore.Calm()), fakestoretest.Start(t, fakestore.Calm())
-	cfg := first.Config
-	cfg.Endpoints, cfg.Prefix = []string{first.Address, second.Address}, "a/prefix"
-	runS3(t, cfg)
-	for _, server := range []fakestoretest.Store{first, second} {
-		if usage, err := server.Usage(t.Context(), "a/prefix/"); err != nil || usage.Objects == 0 {
-			t.Errorf("%s holds %+v, %v: the keys are not shared", server.Address, usage, err)
-		}
-	}
-}
-
-func TestRealServerConforms(t *testing.T) { runS3(t, realServer(t)) }
-
-func TestUnsignedHeadersAreRefused(t *testing.T) {
-	t.Run("fake", func(t *testing.T) {
-		storetest.RunUnsignedHeaders(t, fakestoretest.Open(t, fakestoretest.Start(t, fakestore.Calm()).Config))
-	})
-	t.Run("real", func(t *testing.T) { storetest.RunUnsignedHeaders(t, fakestoretest.Open(t, realServer(t))) })
-}
-
-// COPPICE_TEST_S3 is s3://BUCKET/PREFIX. The endpoint, if it is not AWS, is in
-// COPPICE_TEST_S3_ENDPOINT, and the credentials are wherever the SDK finds them.
-func realServer(t *testing.T) objstore.S3Config {
-	address := os.Getenv("COPPICE_TEST_S3")
-	if address == "" {
-		t.Skip("COPPICE_TEST_S3 is not set")
-	}
-	cfg, err := objstore.ParseURL(address)
-	if err != nil {
-		t.Fatal(err)
-	}
-	cfg.Prefix = path.Join(cfg.Prefix, rand.Text())
-	cfg.Endpoints = strings.Fields(os.Getenv("COPPICE_TEST_S3_ENDPOINT"))
-	t.Logf("leaving a few objects under %s", cfg.Prefix)
-	return cfg
 }

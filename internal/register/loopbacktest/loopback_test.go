@@ -1,4 +1,6 @@
-package register_test
+// Package loopbacktest tests the register on real sockets and disks. The register's
+// other tests use simulated time, which gets only one thread under the race detector.
+package loopbacktest
 
 import (
 	"context"

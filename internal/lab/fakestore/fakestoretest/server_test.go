@@ -1,4 +1,4 @@
-package fakestore_test
+package fakestoretest_test
 
 import (
 	"bytes"
