@@ -76,7 +76,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{19, 0}
+	return file_api_tree_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Requests is one frame. An empty one is a ping, answered with a frame.
@@ -495,6 +495,7 @@ type Stat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Paths         []string               `protobuf:"bytes,1,rep,name=paths" json:"paths,omitempty"`
 	At            *At                    `protobuf:"bytes,2,opt,name=at" json:"at,omitempty"`
+	Allowances    bool                   `protobuf:"varint,6,opt,name=allowances" json:"allowances,omitempty"` // tell each path's Allowance too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +542,13 @@ func (x *Stat) GetAt() *At {
 		return x.At
 	}
 	return nil
+}
+
+func (x *Stat) GetAllowances() bool {
+	if x != nil {
+		return x.Allowances
+	}
+	return false
 }
 
 type Stats struct {
@@ -609,6 +617,7 @@ type Found struct {
 	Error         *Error                 `protobuf:"bytes,2,opt,name=error" json:"error,omitempty"`
 	PathMovedS    int64                  `protobuf:"varint,3,opt,name=path_moved_s,json=pathMovedS" json:"path_moved_s,omitempty"`     // the latest moved_s of the entry and its ancestors
 	PathAttached  uint64                 `protobuf:"varint,4,opt,name=path_attached,json=pathAttached" json:"path_attached,omitempty"` // the latest attached of the entry and its ancestors: what a Guard tests
+	Allowance     *Allowance             `protobuf:"bytes,10,opt,name=allowance" json:"allowance,omitempty"`                           // if it was asked for; also for a path that leads nowhere
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +680,83 @@ func (x *Found) GetPathAttached() uint64 {
 	return 0
 }
 
+func (x *Found) GetAllowance() *Allowance {
+	if x != nil {
+		return x.Allowance
+	}
+	return nil
+}
+
+// Allowance is what the caller could write at a path, so that it can refuse at once what a commit would refuse later.
+type Allowance struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Write  bool                   `protobuf:"varint,1,opt,name=write" json:"write,omitempty"`
+	Delete bool                   `protobuf:"varint,2,opt,name=delete" json:"delete,omitempty"`
+	// How much more fits under the tightest quota above the path. Both are 0 without the right to write.
+	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes" json:"bytes,omitempty"`
+	Entries       uint64 `protobuf:"varint,4,opt,name=entries" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Allowance) Reset() {
+	*x = Allowance{}
+	mi := &file_api_tree_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allowance) ProtoMessage() {}
+
+func (x *Allowance) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tree_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
+func (*Allowance) Descriptor() ([]byte, []int) {
+	return file_api_tree_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Allowance) GetWrite() bool {
+	if x != nil {
+		return x.Write
+	}
+	return false
+}
+
+func (x *Allowance) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
+func (x *Allowance) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Allowance) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
 type Read struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
@@ -683,7 +769,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_api_tree_proto_msgTypes[8]
+	mi := &file_api_tree_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +781,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[8]
+	mi := &file_api_tree_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +794,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{8}
+	return file_api_tree_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Read) GetPath() string {
@@ -754,7 +840,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_api_tree_proto_msgTypes[9]
+	mi := &file_api_tree_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +852,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[9]
+	mi := &file_api_tree_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +865,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{9}
+	return file_api_tree_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Content) GetVersion() uint64 {
@@ -830,7 +916,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_api_tree_proto_msgTypes[10]
+	mi := &file_api_tree_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +928,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[10]
+	mi := &file_api_tree_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +941,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{10}
+	return file_api_tree_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Part) GetOffset() uint64 {
@@ -896,7 +982,7 @@ type SignedRequest struct {
 
 func (x *SignedRequest) Reset() {
 	*x = SignedRequest{}
-	mi := &file_api_tree_proto_msgTypes[11]
+	mi := &file_api_tree_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +994,7 @@ func (x *SignedRequest) String() string {
 func (*SignedRequest) ProtoMessage() {}
 
 func (x *SignedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[11]
+	mi := &file_api_tree_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1007,7 @@ func (x *SignedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRequest.ProtoReflect.Descriptor instead.
 func (*SignedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{11}
+	return file_api_tree_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignedRequest) GetUrl() string {
@@ -952,7 +1038,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_tree_proto_msgTypes[12]
+	mi := &file_api_tree_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1050,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[12]
+	mi := &file_api_tree_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1063,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{12}
+	return file_api_tree_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1026,7 +1112,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_api_tree_proto_msgTypes[13]
+	mi := &file_api_tree_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1124,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[13]
+	mi := &file_api_tree_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1137,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{13}
+	return file_api_tree_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Page) GetVersion() uint64 {
@@ -1079,7 +1165,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_tree_proto_msgTypes[14]
+	mi := &file_api_tree_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1177,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[14]
+	mi := &file_api_tree_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1190,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{14}
+	return file_api_tree_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiffRequest) GetFrom() *At {
@@ -1139,7 +1225,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_api_tree_proto_msgTypes[15]
+	mi := &file_api_tree_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1237,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[15]
+	mi := &file_api_tree_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1250,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{15}
+	return file_api_tree_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Differences) GetFrom() uint64 {
@@ -1200,7 +1286,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_api_tree_proto_msgTypes[16]
+	mi := &file_api_tree_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1298,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[16]
+	mi := &file_api_tree_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1311,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{16}
+	return file_api_tree_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Difference) GetPath() string {
@@ -1259,7 +1345,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tree_proto_msgTypes[17]
+	mi := &file_api_tree_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1357,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[17]
+	mi := &file_api_tree_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1370,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{17}
+	return file_api_tree_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -1312,7 +1398,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_api_tree_proto_msgTypes[18]
+	mi := &file_api_tree_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1410,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[18]
+	mi := &file_api_tree_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1423,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{18}
+	return file_api_tree_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -1370,7 +1456,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tree_proto_msgTypes[19]
+	mi := &file_api_tree_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1468,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[19]
+	mi := &file_api_tree_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1481,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{19}
+	return file_api_tree_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -1455,7 +1541,7 @@ type ListVersionsRequest struct {
 
 func (x *ListVersionsRequest) Reset() {
 	*x = ListVersionsRequest{}
-	mi := &file_api_tree_proto_msgTypes[20]
+	mi := &file_api_tree_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1553,7 @@ func (x *ListVersionsRequest) String() string {
 func (*ListVersionsRequest) ProtoMessage() {}
 
 func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[20]
+	mi := &file_api_tree_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1566,7 @@ func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{20}
+	return file_api_tree_proto_rawDescGZIP(), []int{21}
 }
 
 type NamedVersion struct {
@@ -1495,7 +1581,7 @@ type NamedVersion struct {
 
 func (x *NamedVersion) Reset() {
 	*x = NamedVersion{}
-	mi := &file_api_tree_proto_msgTypes[21]
+	mi := &file_api_tree_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1593,7 @@ func (x *NamedVersion) String() string {
 func (*NamedVersion) ProtoMessage() {}
 
 func (x *NamedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[21]
+	mi := &file_api_tree_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1606,7 @@ func (x *NamedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVersion.ProtoReflect.Descriptor instead.
 func (*NamedVersion) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{21}
+	return file_api_tree_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NamedVersion) GetName() string {
@@ -1559,7 +1645,7 @@ type ListTrashRequest struct {
 
 func (x *ListTrashRequest) Reset() {
 	*x = ListTrashRequest{}
-	mi := &file_api_tree_proto_msgTypes[22]
+	mi := &file_api_tree_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1657,7 @@ func (x *ListTrashRequest) String() string {
 func (*ListTrashRequest) ProtoMessage() {}
 
 func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[22]
+	mi := &file_api_tree_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1670,7 @@ func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashRequest.ProtoReflect.Descriptor instead.
 func (*ListTrashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{22}
+	return file_api_tree_proto_rawDescGZIP(), []int{23}
 }
 
 type TrashItem struct {
@@ -1601,7 +1687,7 @@ type TrashItem struct {
 
 func (x *TrashItem) Reset() {
 	*x = TrashItem{}
-	mi := &file_api_tree_proto_msgTypes[23]
+	mi := &file_api_tree_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1699,7 @@ func (x *TrashItem) String() string {
 func (*TrashItem) ProtoMessage() {}
 
 func (x *TrashItem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[23]
+	mi := &file_api_tree_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1712,7 @@ func (x *TrashItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashItem.ProtoReflect.Descriptor instead.
 func (*TrashItem) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{23}
+	return file_api_tree_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TrashItem) GetId() string {
@@ -1681,7 +1767,7 @@ type SignUploadRequest struct {
 
 func (x *SignUploadRequest) Reset() {
 	*x = SignUploadRequest{}
-	mi := &file_api_tree_proto_msgTypes[24]
+	mi := &file_api_tree_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1779,7 @@ func (x *SignUploadRequest) String() string {
 func (*SignUploadRequest) ProtoMessage() {}
 
 func (x *SignUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[24]
+	mi := &file_api_tree_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1792,7 @@ func (x *SignUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignUploadRequest.ProtoReflect.Descriptor instead.
 func (*SignUploadRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{24}
+	return file_api_tree_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SignUploadRequest) GetWriteLease() *Lease {
@@ -1732,7 +1818,7 @@ type SignUploadResponse struct {
 
 func (x *SignUploadResponse) Reset() {
 	*x = SignUploadResponse{}
-	mi := &file_api_tree_proto_msgTypes[25]
+	mi := &file_api_tree_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1830,7 @@ func (x *SignUploadResponse) String() string {
 func (*SignUploadResponse) ProtoMessage() {}
 
 func (x *SignUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[25]
+	mi := &file_api_tree_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1843,7 @@ func (x *SignUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignUploadResponse.ProtoReflect.Descriptor instead.
 func (*SignUploadResponse) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{25}
+	return file_api_tree_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SignUploadResponse) GetPuts() []*SignedRequest {
@@ -1797,20 +1883,30 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05stats\x18\x04 \x01(\v2\x0e.coppice.StatsH\x00R\x05stats\x12,\n" +
 	"\acontent\x18\x05 \x01(\v2\x10.coppice.ContentH\x00R\acontentB\n" +
 	"\n" +
-	"\bresponse\"9\n" +
+	"\bresponse\"Y\n" +
 	"\x04Stat\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1b\n" +
-	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\"\\\n" +
+	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1e\n" +
+	"\n" +
+	"allowances\x18\x06 \x01(\bR\n" +
+	"allowances\"\\\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
-	"\x05now_s\x18\x03 \x01(\x03R\x04nowS\"\x9a\x01\n" +
+	"\x05now_s\x18\x03 \x01(\x03R\x04nowS\"\xcc\x01\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +
 	"\fpath_moved_s\x18\x03 \x01(\x03R\n" +
 	"pathMovedS\x12#\n" +
-	"\rpath_attached\x18\x04 \x01(\x04R\fpathAttached\"g\n" +
+	"\rpath_attached\x18\x04 \x01(\x04R\fpathAttached\x120\n" +
+	"\tallowance\x18\n" +
+	" \x01(\v2\x12.coppice.AllowanceR\tallowance\"i\n" +
+	"\tAllowance\x12\x14\n" +
+	"\x05write\x18\x01 \x01(\bR\x05write\x12\x16\n" +
+	"\x06delete\x18\x02 \x01(\bR\x06delete\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x18\n" +
+	"\aentries\x18\x04 \x01(\x04R\aentries\"g\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x16\n" +
@@ -1921,7 +2017,7 @@ func file_api_tree_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tree_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tree_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_tree_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_tree_proto_goTypes = []any{
 	(Event_Type)(0),             // 0: coppice.Event.Type
 	(*Requests)(nil),            // 1: coppice.Requests
@@ -1932,88 +2028,90 @@ var file_api_tree_proto_goTypes = []any{
 	(*Stat)(nil),                // 6: coppice.Stat
 	(*Stats)(nil),               // 7: coppice.Stats
 	(*Found)(nil),               // 8: coppice.Found
-	(*Read)(nil),                // 9: coppice.Read
-	(*Content)(nil),             // 10: coppice.Content
-	(*Part)(nil),                // 11: coppice.Part
-	(*SignedRequest)(nil),       // 12: coppice.SignedRequest
-	(*ListRequest)(nil),         // 13: coppice.ListRequest
-	(*Page)(nil),                // 14: coppice.Page
-	(*DiffRequest)(nil),         // 15: coppice.DiffRequest
-	(*Differences)(nil),         // 16: coppice.Differences
-	(*Difference)(nil),          // 17: coppice.Difference
-	(*WatchRequest)(nil),        // 18: coppice.WatchRequest
-	(*Events)(nil),              // 19: coppice.Events
-	(*Event)(nil),               // 20: coppice.Event
-	(*ListVersionsRequest)(nil), // 21: coppice.ListVersionsRequest
-	(*NamedVersion)(nil),        // 22: coppice.NamedVersion
-	(*ListTrashRequest)(nil),    // 23: coppice.ListTrashRequest
-	(*TrashItem)(nil),           // 24: coppice.TrashItem
-	(*SignUploadRequest)(nil),   // 25: coppice.SignUploadRequest
-	(*SignUploadResponse)(nil),  // 26: coppice.SignUploadResponse
-	nil,                         // 27: coppice.SignedRequest.HeaderEntry
-	(*Write)(nil),               // 28: coppice.Write
-	(*Error)(nil),               // 29: coppice.Error
-	(*Outcome)(nil),             // 30: coppice.Outcome
-	(*At)(nil),                  // 31: coppice.At
-	(*Entry)(nil),               // 32: coppice.Entry
-	(Kind)(0),                   // 33: coppice.Kind
-	(*Lease)(nil),               // 34: coppice.Lease
-	(*Chunk)(nil),               // 35: coppice.Chunk
+	(*Allowance)(nil),           // 9: coppice.Allowance
+	(*Read)(nil),                // 10: coppice.Read
+	(*Content)(nil),             // 11: coppice.Content
+	(*Part)(nil),                // 12: coppice.Part
+	(*SignedRequest)(nil),       // 13: coppice.SignedRequest
+	(*ListRequest)(nil),         // 14: coppice.ListRequest
+	(*Page)(nil),                // 15: coppice.Page
+	(*DiffRequest)(nil),         // 16: coppice.DiffRequest
+	(*Differences)(nil),         // 17: coppice.Differences
+	(*Difference)(nil),          // 18: coppice.Difference
+	(*WatchRequest)(nil),        // 19: coppice.WatchRequest
+	(*Events)(nil),              // 20: coppice.Events
+	(*Event)(nil),               // 21: coppice.Event
+	(*ListVersionsRequest)(nil), // 22: coppice.ListVersionsRequest
+	(*NamedVersion)(nil),        // 23: coppice.NamedVersion
+	(*ListTrashRequest)(nil),    // 24: coppice.ListTrashRequest
+	(*TrashItem)(nil),           // 25: coppice.TrashItem
+	(*SignUploadRequest)(nil),   // 26: coppice.SignUploadRequest
+	(*SignUploadResponse)(nil),  // 27: coppice.SignUploadResponse
+	nil,                         // 28: coppice.SignedRequest.HeaderEntry
+	(*Write)(nil),               // 29: coppice.Write
+	(*Error)(nil),               // 30: coppice.Error
+	(*Outcome)(nil),             // 31: coppice.Outcome
+	(*At)(nil),                  // 32: coppice.At
+	(*Entry)(nil),               // 33: coppice.Entry
+	(Kind)(0),                   // 34: coppice.Kind
+	(*Lease)(nil),               // 35: coppice.Lease
+	(*Chunk)(nil),               // 36: coppice.Chunk
 }
 var file_api_tree_proto_depIdxs = []int32{
 	2,  // 0: coppice.Requests.requests:type_name -> coppice.Request
-	28, // 1: coppice.Request.write:type_name -> coppice.Write
+	29, // 1: coppice.Request.write:type_name -> coppice.Write
 	6,  // 2: coppice.Request.stat:type_name -> coppice.Stat
-	9,  // 3: coppice.Request.read:type_name -> coppice.Read
+	10, // 3: coppice.Request.read:type_name -> coppice.Read
 	5,  // 4: coppice.Responses.responses:type_name -> coppice.Response
 	4,  // 5: coppice.Responses.hello:type_name -> coppice.Hello
-	29, // 6: coppice.Response.error:type_name -> coppice.Error
-	30, // 7: coppice.Response.outcome:type_name -> coppice.Outcome
+	30, // 6: coppice.Response.error:type_name -> coppice.Error
+	31, // 7: coppice.Response.outcome:type_name -> coppice.Outcome
 	7,  // 8: coppice.Response.stats:type_name -> coppice.Stats
-	10, // 9: coppice.Response.content:type_name -> coppice.Content
-	31, // 10: coppice.Stat.at:type_name -> coppice.At
+	11, // 9: coppice.Response.content:type_name -> coppice.Content
+	32, // 10: coppice.Stat.at:type_name -> coppice.At
 	8,  // 11: coppice.Stats.found:type_name -> coppice.Found
-	32, // 12: coppice.Found.entry:type_name -> coppice.Entry
-	29, // 13: coppice.Found.error:type_name -> coppice.Error
-	31, // 14: coppice.Read.at:type_name -> coppice.At
-	32, // 15: coppice.Content.entry:type_name -> coppice.Entry
-	11, // 16: coppice.Content.parts:type_name -> coppice.Part
-	29, // 17: coppice.Content.error:type_name -> coppice.Error
-	12, // 18: coppice.Part.get:type_name -> coppice.SignedRequest
-	27, // 19: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
-	31, // 20: coppice.ListRequest.at:type_name -> coppice.At
-	32, // 21: coppice.Page.entries:type_name -> coppice.Entry
-	31, // 22: coppice.DiffRequest.from:type_name -> coppice.At
-	31, // 23: coppice.DiffRequest.to:type_name -> coppice.At
-	17, // 24: coppice.Differences.differences:type_name -> coppice.Difference
-	32, // 25: coppice.Difference.before:type_name -> coppice.Entry
-	32, // 26: coppice.Difference.after:type_name -> coppice.Entry
-	20, // 27: coppice.Events.events:type_name -> coppice.Event
-	0,  // 28: coppice.Event.type:type_name -> coppice.Event.Type
-	33, // 29: coppice.Event.kind:type_name -> coppice.Kind
-	32, // 30: coppice.TrashItem.entry:type_name -> coppice.Entry
-	34, // 31: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	35, // 32: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	12, // 33: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	1,  // 34: coppice.Tree.Session:input_type -> coppice.Requests
-	13, // 35: coppice.Tree.List:input_type -> coppice.ListRequest
-	15, // 36: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	18, // 37: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	21, // 38: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	23, // 39: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	25, // 40: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	3,  // 41: coppice.Tree.Session:output_type -> coppice.Responses
-	14, // 42: coppice.Tree.List:output_type -> coppice.Page
-	16, // 43: coppice.Tree.Diff:output_type -> coppice.Differences
-	19, // 44: coppice.Tree.Watch:output_type -> coppice.Events
-	22, // 45: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	24, // 46: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	26, // 47: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	41, // [41:48] is the sub-list for method output_type
-	34, // [34:41] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	33, // 12: coppice.Found.entry:type_name -> coppice.Entry
+	30, // 13: coppice.Found.error:type_name -> coppice.Error
+	9,  // 14: coppice.Found.allowance:type_name -> coppice.Allowance
+	32, // 15: coppice.Read.at:type_name -> coppice.At
+	33, // 16: coppice.Content.entry:type_name -> coppice.Entry
+	12, // 17: coppice.Content.parts:type_name -> coppice.Part
+	30, // 18: coppice.Content.error:type_name -> coppice.Error
+	13, // 19: coppice.Part.get:type_name -> coppice.SignedRequest
+	28, // 20: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
+	32, // 21: coppice.ListRequest.at:type_name -> coppice.At
+	33, // 22: coppice.Page.entries:type_name -> coppice.Entry
+	32, // 23: coppice.DiffRequest.from:type_name -> coppice.At
+	32, // 24: coppice.DiffRequest.to:type_name -> coppice.At
+	18, // 25: coppice.Differences.differences:type_name -> coppice.Difference
+	33, // 26: coppice.Difference.before:type_name -> coppice.Entry
+	33, // 27: coppice.Difference.after:type_name -> coppice.Entry
+	21, // 28: coppice.Events.events:type_name -> coppice.Event
+	0,  // 29: coppice.Event.type:type_name -> coppice.Event.Type
+	34, // 30: coppice.Event.kind:type_name -> coppice.Kind
+	33, // 31: coppice.TrashItem.entry:type_name -> coppice.Entry
+	35, // 32: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	36, // 33: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	13, // 34: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	1,  // 35: coppice.Tree.Session:input_type -> coppice.Requests
+	14, // 36: coppice.Tree.List:input_type -> coppice.ListRequest
+	16, // 37: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	19, // 38: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	22, // 39: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	24, // 40: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	26, // 41: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	3,  // 42: coppice.Tree.Session:output_type -> coppice.Responses
+	15, // 43: coppice.Tree.List:output_type -> coppice.Page
+	17, // 44: coppice.Tree.Diff:output_type -> coppice.Differences
+	20, // 45: coppice.Tree.Watch:output_type -> coppice.Events
+	23, // 46: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	25, // 47: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	27, // 48: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	42, // [42:49] is the sub-list for method output_type
+	35, // [35:42] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }
@@ -2040,7 +2138,7 @@ func file_api_tree_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tree_proto_rawDesc), len(file_api_tree_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

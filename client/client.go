@@ -26,6 +26,8 @@ import (
 type (
 	// Entry describes a file, directory or symlink at one version.
 	Entry = api.Entry
+	// Allowance is what a client may write at a path: its rights, and the room under the quotas.
+	Allowance = api.Allowance
 	// Reference names an existing object that Coppice reads but never writes or deletes.
 	Reference = api.Reference
 	// Chunk is one object of a large file.

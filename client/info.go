@@ -14,7 +14,9 @@ type Info struct {
 	Version uint64
 	// PathAttached, from Stat and StatAll, is the version since which the path has led to this entry.
 	PathAttached uint64
-	Err          error // only from StatAll: why this path has no Entry
+	// Allowance is set only by a view from [View.WithAllowances].
+	Allowance *Allowance
+	Err       error // only from StatAll: why this path has no Entry
 }
 
 // IsDir reports whether there is an entry and it is a directory.

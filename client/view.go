@@ -13,6 +13,8 @@ type View struct {
 	client  *Client
 	at      *api.At // nil for the newest
 	lagging bool
+	// allowances makes Stat and StatAll fill in Info.Allowance.
+	allowances bool
 }
 
 // At views a version by its number. An old one may have expired: see [Client.Pin].
@@ -49,6 +51,12 @@ func (c *Client) ParseView(text string) View {
 	return c.AtName(text)
 }
 
+// WithAllowances returns a view whose Stat and StatAll also tell what this client may write at each path.
+func (v View) WithAllowances() View {
+	v.allowances = true
+	return v
+}
+
 func (v View) selector() *api.At {
 	if v.lagging {
 		return &api.At{Which: &api.At_AtLeast{AtLeast: v.client.Seen()}}
@@ -69,7 +77,7 @@ func (v View) Stat(ctx context.Context, path string) (Info, error) {
 		return Info{}, err
 	}
 	found := stats.Found[0]
-	return Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached}, asError(found.Error)
+	return Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached, Allowance: found.Allowance}, asError(found.Error)
 }
 
 // StatAll looks up any number of paths at one version, and returns an Info for each.
@@ -82,10 +90,11 @@ func (v View) StatAll(ctx context.Context, paths []string) ([]Info, error) {
 			return nil, err
 		}
 		for _, found := range stats.Found {
-			infos = append(infos, Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached, Err: asError(found.Error)})
+			infos = append(infos, Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached, Allowance: found.Allowance, Err: asError(found.Error)})
 		}
 		if paths = paths[n:]; len(paths) > 0 && len(infos) == n {
-			v = v.client.At(stats.Version)
+			v.at = v.client.At(stats.Version).at
+			v.lagging = false
 			defer v.client.pinLater(stats.Version)()
 		}
 	}
@@ -104,7 +113,7 @@ func statBatch(paths []string) int {
 func (v View) stat(ctx context.Context, paths []string) (*api.Stats, error) {
 	c := v.client.link.spare.get()
 	defer v.client.link.spare.put(c)
-	c.request.Request = &api.Request_Stat{Stat: &api.Stat{Paths: paths, At: v.selector()}}
+	c.request.Request = &api.Request_Stat{Stat: &api.Stat{Paths: paths, At: v.selector(), Allowances: v.allowances}}
 	response, err := v.client.link.ask(ctx, c)
 	if err != nil {
 		return nil, err

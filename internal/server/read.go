@@ -117,6 +117,12 @@ func (c *call) stat(req *api.Stat) {
 			if refusal == nil {
 				stats.Found[i].Entry = describe(path, found.Entry)
 			}
+			if req.GetAllowances() && api.CheckPath(path) == nil {
+				stats.Found[i].Allowance, err = c.allowance(v, path)
+				if err != nil {
+					return err
+				}
+			}
 			if len(paths) > quickPaths {
 				size += proto.Size(stats.Found[i]) + attrOverhead*len(stats.Found[i].GetEntry().GetAttrs())
 			}
@@ -128,6 +134,15 @@ func (c *call) stat(req *api.Stat) {
 		c.response.Response = &api.Response_Stats{Stats: stats}
 		return nil
 	})
+}
+
+// allowance tells of quotas only to a caller who could learn as much by writing.
+func (c *call) allowance(v view, path string) (a *api.Allowance, err error) {
+	a = c.session.pass.Allowance(path)
+	if a.GetWrite() {
+		a.Bytes, a.Entries, err = v.Room(v.Version.Root, path)
+	}
+	return a, err
 }
 
 // find looks up a path from a client. A refusal is an answer about the version; an error is not.

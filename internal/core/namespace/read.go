@@ -46,6 +46,33 @@ func (r Reader) Lookup(root *Entry, path string) (Found, error) {
 	return found, nil
 }
 
+// Room returns how many more bytes and entries the quotas above path allow. The path need not exist.
+func (r Reader) Room(root *Entry, path string) (bytes, entries uint64, err error) {
+	left := func(have, quota uint64) uint64 {
+		if quota == 0 {
+			quota = maxTotal
+		}
+		return quota - min(have, quota)
+	}
+	bytes = maxTotal
+	entries = maxTotal
+	dir := root
+	for name := range strings.SplitSeq(path[1:], "/") {
+		quotas := dir.extra()
+		bytes = min(bytes, left(dir.Size, quotas.QuotaBytes))
+		entries = min(entries, left(dir.Files+dir.Dirs, quotas.QuotaEntries))
+		child, ok, err := r.Get(dir.Children, name)
+		if err != nil {
+			return 0, 0, err
+		}
+		if !ok || !child.IsDir() {
+			break
+		}
+		dir = child
+	}
+	return bytes, entries, nil
+}
+
 func refuse(code api.Code, path string) error { return &api.Error{Code: code, Path: path} }
 
 // notDirectory is the error for a path that runs into a file with rest still to go.

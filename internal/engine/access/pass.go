@@ -91,6 +91,11 @@ func (p *Pass) Screen(paths []string, stats *api.Stats) {
 	}
 }
 
+// Allowance returns the token's rights to change path.
+func (p *Pass) Allowance(path string) *api.Allowance {
+	return &api.Allowance{Write: p == nil || p.has(write, path), Delete: p == nil || p.has(remove, path)}
+}
+
 // Write authorizes a write that has passed commit.Check, and makes it the token's own.
 //
 // Its client id is masked with a secret of the token, so that no other token

@@ -55,14 +55,24 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 	return f.answerEntry(n, nil, &out.EntryOut)
 }
 
-func (f *fileSystem) create(dir *node, name string, a attrs, exclusive bool) (*node, error) {
-	if exclusive {
-		return f.commitNew(dir, name, a)
-	}
+func (f *fileSystem) create(dir *node, name string, a attrs, exclusive bool) (n *node, err error) {
 	if gone := f.nodes.stateOf(dir).gone; gone != nil {
 		return nil, gone
 	}
-	return f.nodes.addPending(dir, name, a), nil
+	allowed, err := f.permitNew(dir, name)
+	if err != nil {
+		return nil, err
+	}
+	if exclusive {
+		n, err = f.commitNew(dir, name, a)
+		if err != nil {
+			return nil, err
+		}
+	} else {
+		n = f.nodes.addPending(dir, name, a)
+	}
+	f.nodes.locked(func() { n.state.allowance = allowed })
+	return n, nil
 }
 
 // Open fixes the bytes that will be read: those that the lookup before it saw.
@@ -71,6 +81,9 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	err := f.recheck(n)
+	if err == nil && in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+		err = f.permit(n, intent{})
+	}
 	switch {
 	case err != nil:
 	case in.Flags&syscall.O_TRUNC != 0:
@@ -157,6 +170,7 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 }
 
 // Flush is close, of any one descriptor: the kernel does not say which is the last.
+// It puts off saving an empty file if it can tell that another close will follow.
 func (f *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if in.Fh == forReading {
 		return fuse.OK
@@ -164,6 +178,9 @@ func (f *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	n := f.nodes.get(in.NodeId)
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if at := f.nodes.stateOf(n); at.unsaved != nil && at.unsaved.size == 0 && redirected(in.Pid, n.ino) {
+		return fuse.OK
+	}
 	err := f.save(n)
 	if err != nil {
 		f.nodes.locked(n.unlink) // Release comes too late: the caller may look at once

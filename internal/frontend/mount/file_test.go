@@ -248,8 +248,8 @@ func TestCloseReportsARefusal(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
 	r.write(m.at("f"), "old")
-	r.committed(r.other.SetQuota(t.Context(), "/", client.Quota{Bytes: 5}))
 	file := r.open(m.at("f"), os.O_TRUNC, "too long")
+	r.committed(r.other.SetQuota(t.Context(), "/", client.Quota{Bytes: 5}))
 	twin, err := syscall.Dup(int(file.Fd())) // holds the release back
 	r.ok(err)
 	defer syscall.Close(twin)

@@ -26,7 +26,7 @@ func (f *fileSystem) statChild(dir *node, name string) (sighting, error) {
 			return sighting{}, at.gone
 		}
 		path := api.Join(at.path, name)
-		infos, err := f.view.StatAll(f.ctx, []string{at.path, path})
+		infos, err := f.view.WithAllowances().StatAll(f.ctx, []string{at.path, path})
 		if err != nil {
 			return sighting{}, err
 		}
@@ -34,7 +34,7 @@ func (f *fileSystem) statChild(dir *node, name string) (sighting, error) {
 			s := f.sighting(at.path, parent)
 			f.nodes.locked(func() { dir.confirm(s) })
 			if client.Absent(child.Err) {
-				return sighting{place: place{path, child.Version}}, nil
+				return sighting{place: place{path, child.Version}, allowed: allowanceOf(child)}, nil
 			}
 			return f.sighting(path, child), child.Err
 		}
@@ -127,17 +127,16 @@ func (f *fileSystem) commit(n *node, build func(tx *client.Tx, path string)) (pl
 	return place{}, errLost
 }
 
-// keepTrack locates where an open file will be saved. If that fails, the save will say so.
+// keepTrack locates where an open file will be saved, and learns how much room is left there.
+// If that fails, the save will say so.
 func (f *fileSystem) keepTrack(n *node) {
 	if !n.mu.TryLock() {
 		return
 	}
 	defer n.mu.Unlock()
 	at := f.nodes.stateOf(n)
-	if !at.pending() {
-		_, _ = f.locate(n)
-	}
 	if at.parent != nil {
 		_, _ = f.locate(at.parent)
 	}
+	_ = f.renewAllowance(n)
 }

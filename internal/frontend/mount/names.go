@@ -39,7 +39,11 @@ func (f *fileSystem) lookup(dir *node, name string) (*node, error) {
 		n = f.nodes.adopt(dir, name, s)
 	}
 	if n == nil {
+		f.nodes.locked(func() { dir.state.allowance = s.allowed })
 		return nil, syscall.ENOENT
+	}
+	if !s.saved.isDir() {
+		f.nodes.locked(func() { n.state.allowance = s.allowed })
 	}
 	return n, nil
 }
@@ -60,7 +64,7 @@ func (f *fileSystem) commitNew(dir *node, name string, a attrs) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f.nodes.adopt(dir, name, sighting{p.child(name), p.seen, a}), nil
+	return f.nodes.adopt(dir, name, sighting{place: p.child(name), attached: p.seen, saved: a}), nil
 }
 
 // Mkdir commits before it returns, as do all the requests in this file.

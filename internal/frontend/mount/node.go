@@ -24,10 +24,11 @@ type sighting struct {
 	place
 	attached uint64 // the version that put it under its name
 	saved    attrs
+	allowed  allowance // Only statChild fills this in.
 }
 
 func (f *fileSystem) sighting(path string, info client.Info) sighting {
-	return sighting{place{path, info.Version}, info.GetAttached(), attrsOf(info.Entry, f.owner)}
+	return sighting{place: place{path, info.Version}, attached: info.GetAttached(), saved: attrsOf(info.Entry, f.owner), allowed: allowanceOf(info)}
 }
 
 // state is all that the table knows of a node.
@@ -37,6 +38,8 @@ type state struct {
 	name    string
 	unsaved *attrs // of a file with writes to save; never changed in place
 	gone    error  // why it is no longer in the tree
+	// allowance is the latest known. That of a directory is for a new file in it.
+	allowance allowance
 }
 
 // pending reports whether it is a new file that no version has yet.

@@ -83,7 +83,7 @@ func (f *fileSystem) putOver(n *node, a attrs, add addPut, o client.PutOptions) 
 // savedAs needs the table's lock too.
 func (n *node) savedAs(p place, a attrs) {
 	n.ours = true
-	n.state.sighting, n.state.unsaved, n.state.gone = sighting{p, p.seen, a}, nil, nil
+	n.state.sighting, n.state.unsaved, n.state.gone = sighting{place: p, attached: p.seen, saved: a}, nil, nil
 }
 
 // addPut adds to a transaction the put of a body that is ready.

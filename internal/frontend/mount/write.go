@@ -46,6 +46,11 @@ func (f *fileSystem) write(n *node, data []byte, offset int64) error {
 	if end > maxFile {
 		return syscall.EFBIG
 	}
+	if uint64(end) > f.nodes.stateOf(n).attrs().size {
+		if err := f.permit(n, intent{size: uint64(end)}); err != nil {
+			return err
+		}
+	}
 	if err := f.fillSpool(n, maxFile); err != nil {
 		return err
 	}
@@ -65,6 +70,14 @@ func (f *fileSystem) write(n *node, data []byte, offset int64) error {
 func (f *fileSystem) resize(n *node, size uint64) error {
 	if size > maxFile {
 		return syscall.EFBIG
+	}
+	at := f.nodes.stateOf(n)
+	change := intent{discard: size == 0 && at.saved.size > 0}
+	if size > at.attrs().size {
+		change.size = size
+	}
+	if err := f.permit(n, change); err != nil {
+		return err
 	}
 	if err := f.fillSpool(n, int64(size)); err != nil {
 		return err
