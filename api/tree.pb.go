@@ -1639,6 +1639,10 @@ func (x *NamedVersion) GetWho() string {
 
 type ListTrashRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`   // only what was at or beneath this path; empty for all
+	After         string                 `protobuf:"bytes,2,opt,name=after" json:"after,omitempty"` // the id of an item to resume after, which need not exist
+	NewestFirst   bool                   `protobuf:"varint,3,opt,name=newest_first,json=newestFirst" json:"newest_first,omitempty"`
+	SinceMs       int64                  `protobuf:"varint,4,opt,name=since_ms,json=sinceMs" json:"since_ms,omitempty"` // only what was removed at or after this time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,6 +1677,35 @@ func (*ListTrashRequest) Descriptor() ([]byte, []int) {
 	return file_api_tree_proto_rawDescGZIP(), []int{23}
 }
 
+func (x *ListTrashRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ListTrashRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListTrashRequest) GetNewestFirst() bool {
+	if x != nil {
+		return x.NewestFirst
+	}
+	return false
+}
+
+func (x *ListTrashRequest) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+// TrashItem is one item or, if it has no path, only a sign of how far a listing has looked: it can resume after that id.
 type TrashItem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id" json:"id,omitempty"`
@@ -1681,6 +1714,7 @@ type TrashItem struct {
 	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
 	Who           string                 `protobuf:"bytes,5,opt,name=who" json:"who,omitempty"`
 	Entry         *Entry                 `protobuf:"bytes,6,opt,name=entry" json:"entry,omitempty"`
+	Replaced      bool                   `protobuf:"varint,7,opt,name=replaced" json:"replaced,omitempty"` // something else took its place
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1755,6 +1789,13 @@ func (x *TrashItem) GetEntry() *Entry {
 		return x.Entry
 	}
 	return nil
+}
+
+func (x *TrashItem) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
 }
 
 type SignUploadRequest struct {
@@ -1979,15 +2020,20 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x10\n" +
-	"\x03who\x18\x04 \x01(\tR\x03who\"\x12\n" +
-	"\x10ListTrashRequest\"\x9a\x01\n" +
+	"\x03who\x18\x04 \x01(\tR\x03who\"z\n" +
+	"\x10ListTrashRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12!\n" +
+	"\fnewest_first\x18\x03 \x01(\bR\vnewestFirst\x12\x19\n" +
+	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\"\xb6\x01\n" +
 	"\tTrashItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x10\n" +
 	"\x03who\x18\x05 \x01(\tR\x03who\x12$\n" +
-	"\x05entry\x18\x06 \x01(\v2\x0e.coppice.EntryR\x05entry\"l\n" +
+	"\x05entry\x18\x06 \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x1a\n" +
+	"\breplaced\x18\a \x01(\bR\breplaced\"l\n" +
 	"\x11SignUploadRequest\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +

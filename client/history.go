@@ -82,13 +82,6 @@ func (c *Client) Versions(ctx context.Context) iter.Seq2[*NamedVersion, error] {
 	})
 }
 
-// Trash yields what has been removed and can still be restored.
-func (c *Client) Trash(ctx context.Context) iter.Seq2[*TrashItem, error] {
-	return once(ctx, c.link, func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[TrashItem], error) {
-		return tree.ListTrash(ctx, &api.ListTrashRequest{})
-	})
-}
-
 // once is resume for the catalog, which has no versions to resume at: a stream
 // that breaks after its first message is an error.
 func once[T any](ctx context.Context, l *link, open opener[T]) iter.Seq2[*T, error] {

@@ -23,11 +23,12 @@ type stage struct {
 	names   []string
 
 	// answer returns nil for no answer. It is called for one request at a time.
-	answer func(*actor, *api.Request) *api.Response
-	list   func(*actor, *api.ListRequest, api.Tree_ListServer) error
-	diff   func(*actor, *api.DiffRequest, api.Tree_DiffServer) error
-	watch  func(*actor, *api.WatchRequest, api.Tree_WatchServer) error
-	trash  func(api.Tree_ListTrashServer) error
+	answer   func(*actor, *api.Request) *api.Response
+	list     func(*actor, *api.ListRequest, api.Tree_ListServer) error
+	diff     func(*actor, *api.DiffRequest, api.Tree_DiffServer) error
+	watch    func(*actor, *api.WatchRequest, api.Tree_WatchServer) error
+	trash    func(*api.ListTrashRequest, api.Tree_ListTrashServer) error
+	versions func(api.Tree_ListVersionsServer) error
 
 	mu      sync.Mutex
 	version uint64 // in every frame
@@ -143,8 +144,12 @@ func (a *actor) List(r *api.ListRequest, s api.Tree_ListServer) error    { retur
 func (a *actor) Diff(r *api.DiffRequest, s api.Tree_DiffServer) error    { return a.diff(a, r, s) }
 func (a *actor) Watch(r *api.WatchRequest, s api.Tree_WatchServer) error { return a.watch(a, r, s) }
 
-func (a *actor) ListTrash(_ *api.ListTrashRequest, s api.Tree_ListTrashServer) error {
-	return a.trash(s)
+func (a *actor) ListVersions(_ *api.ListVersionsRequest, s api.Tree_ListVersionsServer) error {
+	return a.stage.versions(s)
+}
+
+func (a *actor) ListTrash(req *api.ListTrashRequest, s api.Tree_ListTrashServer) error {
+	return a.trash(req, s)
 }
 
 func outcome(version uint64, code api.Code) *api.Response {

@@ -145,17 +145,40 @@ func TestWatchResumesAfterItsLastVersion(t *testing.T) {
 	})
 }
 
-func TestTrashListingThatBreaksIsAnError(t *testing.T) {
+func TestTrashListingResumesWhereItHadLooked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStage(t, "a")
-		calls := 0
-		s.trash = func(stream api.Tree_ListTrashServer) error {
-			if calls++; calls > 1 {
-				_ = stream.Send(&api.TrashItem{Id: "x"})
+		s.trash = func(req *api.ListTrashRequest, stream api.Tree_ListTrashServer) error {
+			switch req.GetAfter() {
+			case "":
+				_ = stream.Send(&api.TrashItem{Id: "1", Path: "/x"})
+			case "1":
+				_ = stream.Send(&api.TrashItem{Id: "7"}) // It found nothing up to there.
+			case "7":
+				return stream.Send(&api.TrashItem{Id: "8", Path: "/y"})
 			}
 			return errBreak
 		}
 		got, err := names(s.dial().Trash(t.Context()), (*client.TrashItem).GetId)
+		if err != nil {
+			t.Fatal(err)
+		}
+		wantNames(t, got, "1", "8")
+	})
+}
+
+func TestVersionListingThatBreaksIsAnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		calls := 0
+		s.versions = func(stream api.Tree_ListVersionsServer) error {
+			calls++
+			if calls > 1 {
+				_ = stream.Send(&api.NamedVersion{Name: "x"})
+			}
+			return errBreak
+		}
+		got, err := names(s.dial().Versions(t.Context()), (*client.NamedVersion).GetName)
 		wantCode(t, err, client.ErrUnavailable)
 		wantNames(t, got, "x")
 	})

@@ -3,30 +3,67 @@ package client
 import (
 	"context"
 	"errors"
+	"iter"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
 )
 
 const parallelDiscards = 1024
 
+// TrashOptions select items of the trash. The zero value selects all, the oldest first.
+type TrashOptions struct {
+	Path        string    // If it is set, only what was at or beneath it is listed.
+	Since       time.Time // If it is set, only what was removed at or after it is listed.
+	After       string    // The listing starts after the item with this id, which need not exist any more.
+	NewestFirst bool
+}
+
+// Trash yields all that has been removed and can still be restored, the oldest first.
+func (c *Client) Trash(ctx context.Context) iter.Seq2[*TrashItem, error] {
+	return c.ListTrash(ctx, TrashOptions{})
+}
+
+// ListTrash yields some of the trash. If a server fails it goes on at another, so it is not of one instant:
+// it has each item that was there throughout, once, and may or may not have one that came or went meanwhile.
+func (c *Client) ListTrash(ctx context.Context, o TrashOptions) iter.Seq2[*TrashItem, error] {
+	return func(yield func(*TrashItem, error) bool) {
+		request := &api.ListTrashRequest{Path: o.Path, After: o.After, NewestFirst: o.NewestFirst}
+		if !o.Since.IsZero() {
+			request.SinceMs = o.Since.UnixMilli()
+		}
+		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[TrashItem], error) {
+			return tree.ListTrash(ctx, request)
+		}
+		for item, err := range resume(ctx, c.link, open) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			request.After = item.Id
+			if item.Path != "" && !yield(item, nil) {
+				return
+			}
+		}
+	}
+}
+
 // FindTrash returns the item that was last removed from a path.
 func (c *Client) FindTrash(ctx context.Context, path string) (*TrashItem, error) {
-	var last *TrashItem
-	for item, err := range c.Trash(ctx) {
-		if err != nil {
-			return nil, err
-		}
-		if item.Path == path && item.Version >= last.GetVersion() {
-			last = item
+	for item, err := range c.ListTrash(ctx, TrashOptions{Path: path, NewestFirst: true}) {
+		if err != nil || item.Path == path {
+			return item, err
 		}
 	}
-	if last == nil {
-		return nil, api.Errorf(ErrNotFound, path, "nothing from there is in the trash")
-	}
-	return last, nil
+	return nil, notInTrash(path)
+}
+
+func notInTrash(path string) error {
+	return api.Errorf(ErrNotFound, path, "nothing from there is in the trash")
 }
 
 // EmptyAllTrash discards for good what is in the trash now, and returns how many items that was.

@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -64,10 +64,10 @@ func (t *core) externalSource(ctx context.Context, op *api.Op) (*namespace.Entry
 	if err != nil {
 		return nil, nil, err
 	}
-	id := op.GetRestoreTrash().GetId()
-	item, err := catalog.Trash.Get(t.log.Catalog(ctx, s), id)
+	name := op.GetRestoreTrash().GetId()
+	item, err := t.trashReader(ctx).Get(s.Trash, trash.IDOf(name))
 	if err == nil && item.Entry == nil {
-		err = api.Errorf(api.Code_NOT_FOUND, id, "it is not in the trash")
+		err = api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")
 	}
 	return item.Entry, &s.Version, err
 }

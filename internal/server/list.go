@@ -203,24 +203,3 @@ func (s *Server) ListVersions(_ *api.ListVersionsRequest, stream api.Tree_ListVe
 	}
 	return nil
 }
-
-// ListTrash implements api.TreeServer.
-func (s *Server) ListTrash(_ *api.ListTrashRequest, stream api.Tree_ListTrashServer) error {
-	b, err := s.latestCatalog(stream.Context())
-	if err != nil {
-		return err
-	}
-	for item, err := range catalog.Trash.Scan(b, "") {
-		if err == nil {
-			t := item.Value
-			err = stream.Send(&api.TrashItem{
-				Id: item.Key, Path: t.GetPath(), Version: catalog.Number(item.Key),
-				TimeMs: t.GetTimeMs(), Who: t.GetWho(), Entry: describe(t.GetPath(), item.Entry),
-			})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -183,3 +183,32 @@ func (e *Editor[V]) Delete(t *Tree[V], key string) error {
 	}
 	return err
 }
+
+// DeleteBefore removes every key that is lower than key, from a tree that has no insert buffers.
+// It loads only the path to key, and drops the subtrees to the left of that unread.
+func (e *Editor[V]) DeleteBefore(t *Tree[V], key string) error {
+	if t.Empty() {
+		return nil
+	}
+	n, err := e.thaw(t)
+	if err != nil {
+		return err
+	}
+	var gone int
+	if n.height == 0 {
+		gone, _ = search(n.keys, key)
+		n.values = slices.Delete(n.values, 0, gone)
+	} else {
+		gone = n.childFor(key)
+		err = e.DeleteBefore(&n.children[gone], key)
+		if n.children[gone].Empty() {
+			gone++
+		}
+		n.children = slices.Delete(n.children, 0, gone)
+	}
+	n.keys = slices.Delete(n.ownKeys(), 0, gone)
+	if len(n.keys) == 0 {
+		*t = Tree[V]{}
+	}
+	return err
+}

@@ -1,5 +1,5 @@
 // Package catalog holds what belongs to the newest commit and to no version:
-// names, leases, the trash, the horizon, and which packs exist and where
+// names, leases, the horizon, and which packs exist and where
 // compaction put them. Whatever keeps data alive, or ends that, is a row here,
 // and so is ordered with everything else by being part of a commit.
 //

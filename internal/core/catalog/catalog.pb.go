@@ -178,66 +178,6 @@ func (*Hold) Descriptor() ([]byte, []int) {
 	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{2}
 }
 
-type Trashed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
-	Who           string                 `protobuf:"bytes,3,opt,name=who" json:"who,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Trashed) Reset() {
-	*x = Trashed{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Trashed) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Trashed) ProtoMessage() {}
-
-func (x *Trashed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Trashed.ProtoReflect.Descriptor instead.
-func (*Trashed) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Trashed) GetPath() string {
-	if x != nil {
-		return x.Path
-	}
-	return ""
-}
-
-func (x *Trashed) GetTimeMs() int64 {
-	if x != nil {
-		return x.TimeMs
-	}
-	return 0
-}
-
-func (x *Trashed) GetWho() string {
-	if x != nil {
-		return x.Who
-	}
-	return ""
-}
-
 type ExternalSubtree struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -246,7 +186,7 @@ type ExternalSubtree struct {
 
 func (x *ExternalSubtree) Reset() {
 	*x = ExternalSubtree{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +198,7 @@ func (x *ExternalSubtree) String() string {
 func (*ExternalSubtree) ProtoMessage() {}
 
 func (x *ExternalSubtree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +211,7 @@ func (x *ExternalSubtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExternalSubtree.ProtoReflect.Descriptor instead.
 func (*ExternalSubtree) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 type Upload struct {
@@ -284,7 +224,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +236,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +249,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Upload) GetAdded() uint64 {
@@ -337,7 +277,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +289,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +302,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pack) GetAdded() uint64 {
@@ -400,7 +340,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +352,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +365,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Forward) GetTarget() string {
@@ -465,7 +405,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +417,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +430,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetRecord() []byte {
@@ -510,7 +450,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +462,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +475,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -561,7 +501,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +513,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +526,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Setting) GetValue() uint64 {
@@ -609,13 +549,16 @@ type Schedule struct {
 	// When the last full trace was, and a fingerprint of its roots.
 	FullMs          int64  `protobuf:"varint,7,opt,name=full_ms,json=fullMs" json:"full_ms,omitempty"`
 	FullFingerprint uint64 `protobuf:"fixed64,8,opt,name=full_fingerprint,json=fullFingerprint" json:"full_fingerprint,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// All that had ever been discarded from the trash by then.
+	FullDiscardedEntries uint64 `protobuf:"varint,20,opt,name=full_discarded_entries,json=fullDiscardedEntries" json:"full_discarded_entries,omitempty"`
+	FullDiscardedBytes   uint64 `protobuf:"varint,21,opt,name=full_discarded_bytes,json=fullDiscardedBytes" json:"full_discarded_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +570,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +583,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Schedule) GetGenerations() []*Generation {
@@ -699,6 +642,20 @@ func (x *Schedule) GetFullFingerprint() uint64 {
 	return 0
 }
 
+func (x *Schedule) GetFullDiscardedEntries() uint64 {
+	if x != nil {
+		return x.FullDiscardedEntries
+	}
+	return 0
+}
+
+func (x *Schedule) GetFullDiscardedBytes() uint64 {
+	if x != nil {
+		return x.FullDiscardedBytes
+	}
+	return 0
+}
+
 // Generation is the packs that one trace judged together.
 type Generation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -711,7 +668,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +680,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +693,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Generation) GetFrom() uint64 {
@@ -771,7 +728,7 @@ type TraceProgress struct {
 
 func (x *TraceProgress) Reset() {
 	*x = TraceProgress{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +740,7 @@ func (x *TraceProgress) String() string {
 func (*TraceProgress) ProtoMessage() {}
 
 func (x *TraceProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +753,7 @@ func (x *TraceProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceProgress.ProtoReflect.Descriptor instead.
 func (*TraceProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TraceProgress) GetFrom() uint64 {
@@ -825,7 +782,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +794,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +807,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Import) GetSource() string {
@@ -888,11 +845,7 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"expires_ms\x18\x01 \x01(\x03R\texpiresMs\x12\x10\n" +
 	"\x03who\x18\x02 \x01(\tR\x03who\x12\x16\n" +
 	"\x06pinned\x18\x03 \x01(\x04R\x06pinned\"\x06\n" +
-	"\x04Hold\"H\n" +
-	"\aTrashed\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x10\n" +
-	"\x03who\x18\x03 \x01(\tR\x03who\"\x11\n" +
+	"\x04Hold\"\x11\n" +
 	"\x0fExternalSubtree\"2\n" +
 	"\x06Upload\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12\x12\n" +
@@ -913,7 +866,7 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x1f\n" +
 	"\aSetting\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\xa4\x02\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\x8c\x03\n" +
 	"\bSchedule\x12=\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x1b.coppice.catalog.GenerationR\vgenerations\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12#\n" +
@@ -923,7 +876,9 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"peak_bytes\x18\x06 \x01(\x04R\tpeakBytes\x12\x17\n" +
 	"\afull_ms\x18\a \x01(\x03R\x06fullMs\x12)\n" +
-	"\x10full_fingerprint\x18\b \x01(\x06R\x0ffullFingerprint\"Y\n" +
+	"\x10full_fingerprint\x18\b \x01(\x06R\x0ffullFingerprint\x124\n" +
+	"\x16full_discarded_entries\x18\x14 \x01(\x04R\x14fullDiscardedEntries\x120\n" +
+	"\x14full_discarded_bytes\x18\x15 \x01(\x04R\x12fullDiscardedBytes\"Y\n" +
 	"\n" +
 	"Generation\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
@@ -949,26 +904,25 @@ func file_internal_core_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_core_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Name)(nil),            // 0: coppice.catalog.Name
 	(*Lease)(nil),           // 1: coppice.catalog.Lease
 	(*Hold)(nil),            // 2: coppice.catalog.Hold
-	(*Trashed)(nil),         // 3: coppice.catalog.Trashed
-	(*ExternalSubtree)(nil), // 4: coppice.catalog.ExternalSubtree
-	(*Upload)(nil),          // 5: coppice.catalog.Upload
-	(*Pack)(nil),            // 6: coppice.catalog.Pack
-	(*Forward)(nil),         // 7: coppice.catalog.Forward
-	(*Checkpoint)(nil),      // 8: coppice.catalog.Checkpoint
-	(*Epoch)(nil),           // 9: coppice.catalog.Epoch
-	(*Setting)(nil),         // 10: coppice.catalog.Setting
-	(*Schedule)(nil),        // 11: coppice.catalog.Schedule
-	(*Generation)(nil),      // 12: coppice.catalog.Generation
-	(*TraceProgress)(nil),   // 13: coppice.catalog.TraceProgress
-	(*Import)(nil),          // 14: coppice.catalog.Import
+	(*ExternalSubtree)(nil), // 3: coppice.catalog.ExternalSubtree
+	(*Upload)(nil),          // 4: coppice.catalog.Upload
+	(*Pack)(nil),            // 5: coppice.catalog.Pack
+	(*Forward)(nil),         // 6: coppice.catalog.Forward
+	(*Checkpoint)(nil),      // 7: coppice.catalog.Checkpoint
+	(*Epoch)(nil),           // 8: coppice.catalog.Epoch
+	(*Setting)(nil),         // 9: coppice.catalog.Setting
+	(*Schedule)(nil),        // 10: coppice.catalog.Schedule
+	(*Generation)(nil),      // 11: coppice.catalog.Generation
+	(*TraceProgress)(nil),   // 12: coppice.catalog.TraceProgress
+	(*Import)(nil),          // 13: coppice.catalog.Import
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
-	12, // 0: coppice.catalog.Schedule.generations:type_name -> coppice.catalog.Generation
+	11, // 0: coppice.catalog.Schedule.generations:type_name -> coppice.catalog.Generation
 	1,  // [1:1] is the sub-list for method output_type
 	1,  // [1:1] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
@@ -987,7 +941,7 @@ func file_internal_core_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_catalog_proto_rawDesc), len(file_internal_core_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,7 +15,6 @@ var (
 	Names       = Table[*Name]{"n"}            // the name
 	Leases      = Table[*Lease]{"l"}           // block.WriteLease.String
 	Holds       = Table[*Hold]{"h"}            // HoldKey: an index, by version, of the names and pins
-	Trash       = Table[*Trashed]{"t"}         // ChangeKey of the change that displaced the row's entry
 	Externals   = Table[*ExternalSubtree]{"g"} // ChangeKey of the change that linked in the row's entry from outside the tree
 	Uploads     = Table[*Upload]{"u"}          // block.WriteLease.String of the write lease that a file used up
 	Packs       = Table[*Pack]{"p"}            // block.PackID.String

@@ -48,7 +48,7 @@ func (s *guardedStream) SendMsg(m any) error {
 func (r rights) censor(answer any) bool {
 	switch a := answer.(type) {
 	case *api.TrashItem:
-		return r.has(read, a.GetPath())
+		return a.GetPath() == "" || r.has(read, a.GetPath())
 	case *api.Events:
 		for _, e := range a.GetEvents() {
 			r.censorEvent(e)

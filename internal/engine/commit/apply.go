@@ -54,8 +54,8 @@ func checkSender(draft *commitlog.Draft, req *Request) error {
 	return access.CheckRevoked(draft.Catalog(), req.GetWho())
 }
 
-// oneStep reports whether a request is guards and then one change to the tree
-// alone. Most are, and those fail before they change anything, so need no undo.
+// oneStep reports whether a request is guards and then one change to the tree, with none to
+// the catalog. Most are, and those fail before they change anything, so need no undo.
 func oneStep(req *Request) bool {
 	ops := req.GetWrite().GetOps()
 	for len(ops) > 1 && ops[0].GetGuard() != nil {
@@ -66,12 +66,10 @@ func oneStep(req *Request) bool {
 	}
 	switch o := ops[0].GetOp().(type) {
 	case *api.Op_Put:
-		return !o.Put.GetTrash() && o.Put.GetUpload() == nil
-	case *api.Op_Move:
-		return !o.Move.GetTrash()
+		return o.Put.GetUpload() == nil
 	case *api.Op_Remove:
-		return !o.Remove.GetTrash() && !o.Remove.GetRecursive()
-	case *api.Op_Mkdir, *api.Op_Update, *api.Op_Guard:
+		return !o.Remove.GetRecursive()
+	case *api.Op_Move, *api.Op_Mkdir, *api.Op_Update, *api.Op_Guard:
 		return true
 	}
 	return false
@@ -107,11 +105,7 @@ func (tx transaction) do(index int, op *api.Op) error {
 		_, err := tx.takeTrash(op, o.EmptyTrash.GetId())
 		return err
 	case *api.Op_RestoreTrash:
-		item, err := tx.takeTrash(op, o.RestoreTrash.GetId())
-		if err != nil {
-			return err
-		}
-		return tx.linkIn(index, &api.Copy{To: cmp.Or(o.RestoreTrash.GetTo(), item.GetPath())})
+		return tx.restoreTrash(index, op)
 	case *api.Op_Copy:
 		if o.Copy.GetAt().GetWhich() != nil {
 			return tx.linkIn(index, o.Copy)
@@ -194,22 +188,6 @@ func (tx transaction) checkName(name string, version uint64) error {
 	return err
 }
 
-func (tx transaction) takeTrash(op *api.Op, id string) (*catalog.Trashed, error) {
-	item, err := catalog.Trash.Get(tx.draft.Catalog(), id)
-	if err != nil {
-		return nil, err
-	}
-	if rights := tx.GetRights(); rights != nil {
-		if err := access.CheckTrash(rights, op, item.Value.GetPath()); err != nil {
-			return nil, err
-		}
-	}
-	if item.Value == nil {
-		return nil, api.Errorf(api.Code_NOT_FOUND, id, "it is not in the trash")
-	}
-	return item.Value, tx.draft.Set(catalog.Trash.Delete(id))
-}
-
 func (tx transaction) amend(a *Amendment) error {
 	b := tx.draft.Catalog()
 	for _, want := range a.GetExpect() {
@@ -220,6 +198,9 @@ func (tx transaction) amend(a *Amendment) error {
 		if found == want.GetAbsent() || row.Value != string(want.GetValue()) {
 			return api.Errorf(api.Code_CONFLICT, "", "row %q of the catalog is not as expected", want.GetKey())
 		}
+	}
+	if err := tx.expireTrash(a.GetTrashFloor()); err != nil {
+		return err
 	}
 	for _, row := range a.GetChange() {
 		change := catalog.Change{Key: string(row.GetKey()), Row: catalog.Row{Value: string(row.GetValue())}, Delete: row.GetAbsent()}

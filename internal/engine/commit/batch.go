@@ -65,7 +65,7 @@ func (b *batch) fill(requests []*pending) {
 	b.draft.Tree.Prepare(pathsOf(left), b.baseBlocks)
 	for i, j := range jobs {
 		if r := &results[i]; r.done {
-			_ = b.draft.Record(r.effect, j.who) // only the trash can fail, and these send nothing there
+			_ = b.draft.Record(r.effect, j.who)
 			b.recordOutcome(j.pending, r.err)
 		} else {
 			b.add(j.pending)

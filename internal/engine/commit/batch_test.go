@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -42,8 +43,8 @@ func TestOneBadRequestDoesNotFailItsBatch(t *testing.T) {
 		}
 		for _, n := range []*Node{n, c.Start("follower", commit.Options{})} {
 			wantPaths(t, n, "/dir", "/file", "/first", "/last")
-			if item, err := catalog.Trash.First(n.Log.Catalog(t.Context(), n.Latest()), ""); err != nil || item.Value != nil {
-				t.Errorf("the trash holds %v: %v", item.Value, err)
+			for item, err := range n.Log.TrashReader(t.Context()).Scan(n.Latest().Trash, trash.Range{To: trash.Newest}) {
+				t.Errorf("the trash holds %v: %v", item.Path, err)
 			}
 		}
 	})

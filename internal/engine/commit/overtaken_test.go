@@ -6,6 +6,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 )
@@ -29,14 +30,14 @@ func TestAnIdleCommitterNoticesThatItWasOutrun(t *testing.T) {
 func TestRestoringTrashIsNotRefusedForTheAgeOfItsPreparation(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
 		n := c.Lead("a", commit.Options{})
-		n.Do("rm -r /run seen=%d", n.Do("mkdir /run; put /run/f"))
+		removed := n.Do("rm -r /run seen=%d", n.Do("mkdir /run; put /run/f"))
 		Checkpoint()
 		s := n.Latest()
-		item, err := catalog.Trash.First(n.Log.Catalog(t.Context(), s), "")
+		item, err := n.Log.TrashReader(t.Context()).Get(s.Trash, trash.ID{Version: removed})
 		if err != nil {
 			t.Fatal(err)
 		}
-		restore := WriteOf(&api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: &api.RestoreTrash{Id: item.Key}}})
+		restore := WriteOf(&api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: &api.RestoreTrash{Id: item.ID.String()}}})
 		attempt := func(version, base uint64) *Call {
 			external := &commit.ExternalSubtree{Entry: item.Entry.Append(nil), Version: version, Base: base}
 			return n.SendRequest(&commit.Request{Write: restore, Externals: []*commit.ExternalSubtree{external}})

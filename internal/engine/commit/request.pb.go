@@ -264,6 +264,7 @@ type Amendment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Expect        []*Row                 `protobuf:"bytes,1,rep,name=expect" json:"expect,omitempty"` // CONFLICT unless each is so
 	Change        []*Row                 `protobuf:"bytes,2,rep,name=change" json:"change,omitempty"`
+	TrashFloor    []byte                 `protobuf:"bytes,10,opt,name=trash_floor,json=trashFloor" json:"trash_floor,omitempty"` // a trash.Position, before which all items expire
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +309,13 @@ func (x *Amendment) GetExpect() []*Row {
 func (x *Amendment) GetChange() []*Row {
 	if x != nil {
 		return x.Change
+	}
+	return nil
+}
+
+func (x *Amendment) GetTrashFloor() []byte {
+	if x != nil {
+		return x.TrashFloor
 	}
 	return nil
 }
@@ -395,10 +403,13 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\arefusal\x18\a \x01(\v2\x0e.coppice.ErrorR\arefusal\"2\n" +
 	"\fExternalPack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"e\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\x86\x01\n" +
 	"\tAmendment\x12+\n" +
 	"\x06expect\x18\x01 \x03(\v2\x13.coppice.commit.RowR\x06expect\x12+\n" +
-	"\x06change\x18\x02 \x03(\v2\x13.coppice.commit.RowR\x06change\"E\n" +
+	"\x06change\x18\x02 \x03(\v2\x13.coppice.commit.RowR\x06change\x12\x1f\n" +
+	"\vtrash_floor\x18\n" +
+	" \x01(\fR\n" +
+	"trashFloor\"E\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +

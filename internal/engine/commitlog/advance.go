@@ -42,7 +42,8 @@ func (d *Draft) Replay(c *Commit) error {
 	if err := d.Begin(c); err != nil {
 		return err
 	}
-	left := d.spread(c.Changes)
+	displaced := make([]*namespace.Entry, len(c.Changes))
+	left := d.spread(c.Changes, displaced)
 	var paths []string
 	for _, i := range left {
 		if paths = append(paths, c.Changes[i].Path); c.Changes[i].From != "" {
@@ -53,10 +54,8 @@ func (d *Draft) Replay(c *Commit) error {
 		d.fetch(cold)
 	}
 	for _, i := range left {
-		displaced, err := d.Tree.Replay(&c.Changes[i])
-		if err == nil {
-			err = d.trash(i, displaced)
-		}
+		var err error
+		displaced[i], err = d.Tree.Replay(&c.Changes[i])
 		if namespace.Absent(err) {
 			err = api.Errorf(api.Code_CORRUPT, "", "change %d does not fit the tree: %v", i, err)
 		}
@@ -64,17 +63,23 @@ func (d *Draft) Replay(c *Commit) error {
 			return fmt.Errorf("replaying commit %d: %w", c.Number, err)
 		}
 	}
+	for i, entry := range displaced {
+		d.addToTrash(i, entry)
+	}
+	for _, removal := range c.Untrashed {
+		d.trash.Remove(&d.state.Trash, removal)
+	}
 	d.End()
 	return d.apply(c.Rows...)
 }
 
-// spread replays on several cores what it can, and returns the other changes. The
-// committer puts most in order of scope. One that is out of order gets a wider scope, which is always safe.
-func (d *Draft) spread(changes []namespace.Change) (left []int) {
+// spread replays on several cores what it can, notes what each change displaced, and returns the other changes.
+// The committer puts most in order of scope. One that is out of order gets a wider scope, which is always safe.
+func (d *Draft) spread(changes []namespace.Change, displaced []*namespace.Entry) (left []int) {
 	scopes := make([]namespace.Scope, 0, len(changes))
 	for i := range changes {
 		c := &changes[i]
-		if c.Type == namespace.Copy || c.Trash {
+		if c.Type == namespace.Copy {
 			break
 		}
 		scope := c.Scope()
@@ -84,7 +89,8 @@ func (d *Draft) spread(changes []namespace.Change) (left []int) {
 		scopes = append(scopes, scope)
 	}
 	left = d.Tree.Spread(scopes, namespace.Totals{}, d.quick, func(e *namespace.Editor, i int) bool {
-		_, err := e.Replay(&changes[i])
+		var err error
+		displaced[i], err = e.Replay(&changes[i])
 		return err == nil
 	})
 	for i := len(scopes); i < len(changes); i++ {

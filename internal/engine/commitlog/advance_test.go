@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 )
 
@@ -39,7 +40,7 @@ func TestAGuardedChangeDoesNotMakeReplaySerial(t *testing.T) {
 
 	d := NewDraft(blocks, before)
 	_ = d.Begin(c)
-	for _, i := range d.spread(c.Changes) {
+	for _, i := range d.spread(c.Changes, make([]*namespace.Entry, len(c.Changes))) {
 		if change := c.Changes[i]; !strings.HasSuffix(change.Path, "/new") {
 			t.Fatalf("%s was left to be done in order", change.Path)
 		}

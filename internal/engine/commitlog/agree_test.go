@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
 // twins have the same CRC-32C, and so have any two names that differ only in which they contain.
@@ -61,6 +62,7 @@ func drawBatch(rng *rand.Rand, version uint64) (batch []request, jobs int) {
 		"put PATH x", "put PATH data -replace", "mkdir PATH -p", "rm PATH", "rm PATH seen=SEEN", "touch PATH mtime=7",
 		"mv PATH OTHER", "mv PATH OTHER -replace", "mv PATH PATH-b", "guard PARENT seen=SEEN; mkdir PATH -p",
 		"guard PATH seen=SEEN -unchanged; put PATH new -replace", "guard OTHER seen=SEEN; rm PATH",
+		"put PATH over -replace -trash", "rm PATH -trash", "mv PATH OTHER -replace -trash", "rm PATH -r -force",
 	}
 	forms = append(forms, slices.Repeat([]string{forms[rng.IntN(4)]}, 20)...) // so that directories swell and shrink
 	for range rng.IntN(400) {
@@ -176,6 +178,14 @@ func (s *server) describe(t *testing.T, earlier *namespace.Entry, after string) 
 	return lines
 }
 
+// trash describes every item of the trash, which is all in memory.
+func (s *server) trash() (lines []string) {
+	for item, err := range trash.NewReader(s.blocks).Scan(s.state.Trash, trash.Range{To: trash.Newest}) {
+		lines = append(lines, fmt.Sprint(item.Position, item.Path, item.Replaced, item.Entry.Totals(), item.Entry.Changed, err))
+	}
+	return lines
+}
+
 // The plain server does one thing at a time, keeps each directory in one node, and never writes a checkpoint.
 func TestTheCommitterAndAReplayAgreeWithAPlainServer(t *testing.T) {
 	for seed := range uint64(5) {
@@ -200,6 +210,10 @@ func TestTheCommitterAndAReplayAgreeWithAPlainServer(t *testing.T) {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 			plain.state, follower.state = d.Freeze(), replay.Freeze()
+
+			if got, want := follower.trash(), committer.trash(); !slices.Equal(got, want) || len(want) == 0 && version == 29 {
+				t.Fatalf("seed %d, version %d: the follower's trash has %d items and the committer's %d, or other ones", seed, version, len(got), len(want))
+			}
 
 			after := drawPath(rng)[1:]
 			want := plain.describe(t, earlier[2], after)

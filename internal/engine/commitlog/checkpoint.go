@@ -14,14 +14,16 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 )
 
-// Checkpoint is the tree, the catalog and the reply cache as of one commit, in blocks.
+// Checkpoint is the tree, the trash, the catalog and the reply cache as of one commit, in blocks.
 type Checkpoint struct {
 	Number     uint64
 	TimeMs     int64
 	Root       *namespace.Entry
+	Trash      trash.Stored
 	Catalog    *block.Ref
 	ReplyCache *block.Ref
 	Packs      []Pack // those that it wrote
@@ -43,6 +45,7 @@ func genesis() *Checkpoint { return &Checkpoint{Number: 1, Root: namespace.NewRo
 
 func (cp *Checkpoint) append(b []byte) []byte {
 	b = cp.Root.Append(codec.AppendFixed(codec.AppendUint(b, cp.Number), uint64(cp.TimeMs)))
+	b = cp.Trash.Append(b)
 	for _, ref := range []*block.Ref{cp.Catalog, cp.ReplyCache} {
 		if ref == nil {
 			b = append(b, 0)
@@ -62,6 +65,7 @@ func decodeCheckpoint(in *codec.Reader) *Checkpoint {
 	if cp.Root.Decode(in); !cp.Root.IsDir() {
 		in.Fail()
 	}
+	cp.Trash = trash.DecodeStored(in)
 	for _, ref := range []**block.Ref{&cp.Catalog, &cp.ReplyCache} {
 		if in.Byte() != 0 {
 			*ref = new(block.Ref)
@@ -204,6 +208,11 @@ func (p *Packer) CheckpointState(ctx context.Context, s *State, replyCache []byt
 	if err != nil {
 		return nil, err
 	}
+	trashWriter := trash.Checkpointer{Source: p.source, Resident: p.blockStore.Passing(), Nodes: p.writers[0], Entries: p.Checkpointer}
+	storedTrash, err := trashWriter.Checkpoint(s.Trash)
+	if err != nil {
+		return nil, err
+	}
 	last, catalogWriter := s.Checkpoint, p.newWriter(block.Catalog)
 	rows := btree.Checkpointer[catalog.Row]{
 		Reader:  catalog.Open(p.source, s.Catalog).Reader,
@@ -215,7 +224,7 @@ func (p *Packer) CheckpointState(ctx context.Context, s *State, replyCache []byt
 	if err != nil {
 		return nil, err
 	}
-	cp := &Checkpoint{Number: s.Number, TimeMs: s.TimeMs, Root: &root, Catalog: checkpointed.Ref(), ReplyCache: catalogWriter.Add(replyCache)}
+	cp := &Checkpoint{Number: s.Number, TimeMs: s.TimeMs, Root: &root, Trash: storedTrash, Catalog: checkpointed.Ref(), ReplyCache: catalogWriter.Add(replyCache)}
 	p.Flush()
 	cp.Packs = p.Packs
 	var written uint64

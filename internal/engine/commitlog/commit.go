@@ -9,6 +9,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
 // Commit is one batch. It is immutable once sealed.
@@ -20,6 +21,8 @@ type Commit struct {
 	Checkpoint *Checkpoint
 	Changes    []namespace.Change
 	Rows       []catalog.Change
+	Untrashed  []trash.Removal
+	TrashFloor *trash.Position // If it is set, the items before it expire at the end of the commit.
 	Outcomes   []Outcome
 	Size       int // of the canonical form
 }
@@ -47,6 +50,15 @@ func (c *Commit) Seal(sizeHint int) []byte {
 	b = codec.AppendUint(b, uint64(len(c.Rows)))
 	for i := range c.Rows {
 		b = c.Rows[i].Append(b)
+	}
+	b = codec.AppendUint(b, uint64(len(c.Untrashed)))
+	for _, removal := range c.Untrashed {
+		b = removal.Append(b)
+	}
+	if c.TrashFloor == nil {
+		b = append(b, 0)
+	} else {
+		b = c.TrashFloor.Append(append(b, 1))
 	}
 	b = codec.AppendUint(b, uint64(len(c.Outcomes)))
 	for i := range c.Outcomes {
@@ -77,6 +89,12 @@ func decodeCommit(data string) (*Commit, error) {
 	c.Rows = make([]catalog.Change, in.Count(2))
 	for i := range c.Rows {
 		c.Rows[i].Decode(in)
+	}
+	for range in.Count(trash.MinRemovalSize) {
+		c.Untrashed = append(c.Untrashed, trash.DecodeRemoval(in))
+	}
+	if in.Byte() != 0 {
+		c.TrashFloor = new(trash.DecodePosition(in))
 	}
 	c.Outcomes = make([]Outcome, in.Count(api.ClientSize))
 	for i := range c.Outcomes {

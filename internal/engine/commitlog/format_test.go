@@ -14,6 +14,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -26,7 +27,9 @@ func newLog(ctx context.Context) Log {
 
 func sampleCheckpoint() *Checkpoint {
 	ref := &block.Ref{Hash: block.Sum(nil), Pack: block.PackID{Number: 1, Nonce: 2, Part: 3, Kind: block.Catalog}, Offset: 4, Length: 5}
+	end := trash.Position{ID: trash.ID{Version: 1, Index: 2}, TimeMs: 3, Earlier: trash.Tally{Items: 4, Entries: 5, Bytes: 6}}
 	return &Checkpoint{
+		Trash:  trash.Stored{Summary: trash.Summary{End: end, Discarded: end.Earlier}, Runs: []trash.Run{{Root: ref, End: end}}},
 		Number: 1, TimeMs: 6, Root: namespace.NewRoot(), Catalog: ref, ReplyCache: ref,
 		Packs: []Pack{{ref.Pack, 7}}, CatalogSince: 1, CatalogWhole: 8, CatalogMore: 9,
 	}
@@ -44,6 +47,8 @@ func sampleCommit(t testing.TB) *Commit {
 	if err != nil {
 		t.Fatal(err)
 	}
+	d.Untrash(trash.Removal{ID: trash.ID{Version: 1, Index: 1}, Discarded: trash.Tally{Items: 1, Entries: 2, Bytes: 3}})
+	d.ExpireTrash(c.Checkpoint.Trash.End)
 	c.Outcomes = []Outcome{{ClientID{1}, 7, 6, nil}, {ClientID{2}, 1, 1, &api.Error{Code: api.Code_EXISTS, Op: "put", Path: "/f", Detail: "why"}}}
 	return c
 }
@@ -54,8 +59,8 @@ func TestTheFormatIsPinned(t *testing.T) {
 	c.Seal(0)
 	root := Root{Tree: "0123456789abcdef", Epoch: Epoch{5, 6}, Head: c.ID}.Encode()
 	for _, pin := range []struct{ what, got, want string }{
-		{"commit", c.Hash.String(), "51f3703bf5650ddca2e0681f0f435afb3c6f7bff0fea96d8316c69c25a63322d"},
-		{"root", block.Sum(root).String(), "b50ce29e7ee3e6f96b959ca927c42b096fc602cfad9a5ce9960e197c7d435717"},
+		{"commit", c.Hash.String(), "178f68c3ed8d0b9cd42497a9f93fc10522c60868916296b81787c5e81b855775"},
+		{"root", block.Sum(root).String(), "380950fc432204fbbfda2f7cf0ec87124c198f63ded00980d0d8be2f0136b4dc"},
 		{"key", block.Layout("tree").Pack(c.Pack()), "log/tree/00000003-0000000000000004/0000000000000002"},
 	} {
 		if pin.got != pin.want {
@@ -160,8 +165,8 @@ func FuzzCatalog(f *testing.F) {
 	moved := block.PackID{Number: 2, Kind: block.Nodes}
 	rows := []catalog.Change{
 		sampleCheckpoint().rows()[0],
+		catalog.Externals.SetWithEntry("1", &catalog.ExternalSubtree{}, namespace.NewRoot()),
 		catalog.Settings.Set(catalog.HorizonKey, &catalog.Setting{Value: 3}),
-		catalog.Trash.SetWithEntry("1", &catalog.Trashed{Path: "/a"}, namespace.NewRoot()),
 		catalog.Forwards.Set(moved.String(), &catalog.Forward{Target: moved.String(), From: []uint32{1}, Length: []uint32{9}, To: []uint32{3}}),
 	}
 	leaf := []byte{0, byte(len(rows))}
@@ -180,8 +185,8 @@ func FuzzCatalog(f *testing.F) {
 		_, _, locateErr := b.Locate(&block.Ref{Pack: moved, Offset: 2, Length: 3})
 		_, goneErr := b.Gone(moved)
 		_, checkpointErr := CheckpointAt(b, 5)
-		_, trashErr := catalog.Trash.First(b, "")
-		if err := errors.Join(locateErr, goneErr, checkpointErr, trashErr, b.CheckBase(3, 1)); bytes.Equal(data, leaf) && err != nil {
+		_, externalErr := catalog.Externals.First(b, "")
+		if err := errors.Join(locateErr, goneErr, checkpointErr, externalErr, b.CheckBase(3, 1)); bytes.Equal(data, leaf) && err != nil {
 			t.Error(err)
 		}
 	})

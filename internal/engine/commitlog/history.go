@@ -7,6 +7,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
 // scanTimeout is for callers whose context sets the limit.
@@ -15,6 +16,11 @@ const scanTimeout = time.Hour
 // Catalog opens the catalog of s.
 func (l Log) Catalog(ctx context.Context, s *State) catalog.Catalog {
 	return catalog.Open(l.BlockStore.Scan(ctx, scanTimeout), s.Catalog)
+}
+
+// TrashReader returns the means to read the trash of any state.
+func (l Log) TrashReader(ctx context.Context) trash.Reader {
+	return trash.NewReader(l.BlockStore.Scan(ctx, scanTimeout))
 }
 
 // EpochRow is the row that an epoch's first commit sets, by which its commits are found later.

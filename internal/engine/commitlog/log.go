@@ -71,6 +71,7 @@ func (l Log) Start(ctx context.Context, cp *Checkpoint) (*State, error) {
 func (cp *Checkpoint) state() *State {
 	return &State{
 		Version: Version{Number: cp.Number, TimeMs: cp.TimeMs, Root: cp.Root, Base: cp.Number},
+		Trash:   cp.Trash.Open(),
 		Head:    ID{Number: cp.Number}, Catalog: catalog.TreeAt(cp.Catalog), CatalogSince: cp.CatalogSince, Checkpoint: cp,
 	}
 }

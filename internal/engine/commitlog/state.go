@@ -7,6 +7,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
 // Version is the tree as of one commit. It is immutable.
@@ -20,10 +21,11 @@ type Version struct {
 	Partial bool
 }
 
-// State is a version together with its catalog, and the commits that made it. It is immutable.
+// State is a version together with its trash, its catalog, and the commits that made it. It is immutable.
 type State struct {
 	Version
 	Head         ID
+	Trash        trash.Trash
 	Catalog      catalog.Tree
 	CatalogSince uint64      // that of the checkpoint Base
 	Checkpoint   *Checkpoint // the newest, which may be newer than Base: see Log.Reload
@@ -51,6 +53,7 @@ func (s *State) Since(version uint64) []*Commit {
 type Draft struct {
 	Tree   *namespace.Editor
 	rows   btree.Editor[catalog.Row]
+	trash  trash.Editor
 	state  State
 	commit *Commit
 
@@ -64,6 +67,7 @@ func NewDraft(src block.Source, s *State) *Draft {
 	return &Draft{
 		Tree:  namespace.NewEditor(namespace.NewReader(src), s.Root),
 		rows:  btree.NewEditor(catalog.Open(src, s.Catalog).Reader),
+		trash: trash.NewEditor(),
 		state: *s,
 		quick: src,
 	}
@@ -112,17 +116,37 @@ func (d *Draft) Record(effect namespace.Effect, who string) error {
 	}
 	effect.Who = who
 	d.commit.Changes = append(d.commit.Changes, effect.Change)
-	return d.trash(len(d.commit.Changes)-1, effect.Displaced)
+	d.addToTrash(len(d.commit.Changes)-1, effect.Displaced)
+	return nil
 }
 
-// trash is derived from the change rather than logged, as the entry may not be written out yet.
-func (d *Draft) trash(index int, displaced *namespace.Entry) error {
+// addToTrash derives an item from a change. It is not logged, as its entry may not be written out yet.
+// Calls must come in order of index.
+func (d *Draft) addToTrash(index int, displaced *namespace.Entry) {
 	c := &d.commit.Changes[index]
 	if !c.Trash || displaced == nil {
-		return nil
+		return
 	}
-	item := &catalog.Trashed{Path: c.Path, TimeMs: d.commit.TimeMs, Who: c.Who}
-	return d.apply(catalog.Trash.SetWithEntry(catalog.ChangeKey(d.commit.Number, index), item, displaced))
+	at := trash.Position{ID: trash.ID{Version: d.commit.Number, Index: uint32(index)}, TimeMs: d.commit.TimeMs}
+	d.trash.Add(&d.state.Trash, trash.Item{Position: at, Path: c.Path, Who: c.Who, Replaced: c.Type != namespace.Remove, Entry: displaced})
+}
+
+// Trashed returns an item of the trash as it stands. If there is none, its Entry is nil.
+func (d *Draft) Trashed(id trash.ID) (trash.Item, error) {
+	return trash.NewReader(d.rows.Source).Get(d.state.Trash, id)
+}
+
+// Untrash takes an item out of the trash, as part of the commit begun.
+func (d *Draft) Untrash(r trash.Removal) {
+	d.commit.Untrashed = append(d.commit.Untrashed, r)
+	d.trash.Remove(&d.state.Trash, r)
+}
+
+// ExpireTrash has the items before floor expire at the end of the commit begun.
+func (d *Draft) ExpireTrash(floor trash.Position) {
+	if old := d.commit.TrashFloor; old == nil || old.ID.Before(floor.ID) {
+		d.commit.TrashFloor = &floor
+	}
 }
 
 // Mark returns a function that undoes whatever is done after this call.
@@ -130,14 +154,21 @@ func (d *Draft) trash(index int, displaced *namespace.Entry) error {
 func (d *Draft) Mark() (undo func()) {
 	s, c := d.Freeze(), d.commit
 	changes, rows := len(c.Changes), len(c.Rows)
+	untrashed, floor := len(c.Untrashed), c.TrashFloor
 	return func() {
 		d.Tree.Reset(s.Root)
+		d.state.Trash = s.Trash
+		c.Untrashed = c.Untrashed[:untrashed]
+		c.TrashFloor = floor
 		d.state.Catalog, c.Changes, c.Rows = s.Catalog, c.Changes[:changes], c.Rows[:rows]
 	}
 }
 
 // End finishes the commit begun, which must be sealed by now.
 func (d *Draft) End() {
+	if floor := d.commit.TrashFloor; floor != nil {
+		d.state.Trash.Expire(*floor)
+	}
 	d.state.Head, d.state.tail = d.commit.ID, &link{d.commit, d.state.tail}
 	d.state.Changes += len(d.commit.Changes)
 }
@@ -145,6 +176,7 @@ func (d *Draft) End() {
 // Freeze returns the state as it stands. Later edits will not change it.
 func (d *Draft) Freeze() *State {
 	d.rows.Freeze()
+	d.trash.Freeze()
 	d.state.Root = d.Tree.Freeze()
 	return new(d.state)
 }

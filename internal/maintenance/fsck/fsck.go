@@ -43,7 +43,7 @@ type Config struct {
 	Store   objstore.Store
 	Replica *replica.Replica
 	Rate    int // bytes a second that it may read
-	// Catalog yields the blocks of the newest catalog, which say what to check. It may be a cache.
+	// Catalog yields the blocks of the newest catalog and trash, which say what to check. It may be a cache.
 	Catalog block.Source
 	// Commit makes one write, and returns its version.
 	Commit func(context.Context, ...*api.Op) (uint64, error)

@@ -160,19 +160,6 @@ func (w *walk) held(version uint64, key string) error {
 	return w.commitsBetween(checkpoint.Number, version)
 }
 
-func (c *check) checkTrash(ctx context.Context) error {
-	return each(c, catalog.Trash, "", func(row catalog.Item[*catalog.Trashed]) error {
-		w := &walk{c, ctx, "the trash, as " + row.Key, hasRow(catalog.Trash.Key(row.Key))}
-		switch {
-		case row.Entry == nil:
-			return unlessReleased(w.judge(row.Value.GetPath(), damaged("it has no entry")))
-		case catalog.Number(row.Key) > c.state.Base || !row.Entry.Checkpointed():
-			return nil // it is made of the live tree and the commits since
-		}
-		return unlessReleased(w.entry(trailOf(row.Value.GetPath()), row.Entry, c.state.Base))
-	})
-}
-
 // checkHistory checks every version from the horizon on, which is to say their checkpoints and commits.
 func (c *check) checkHistory(ctx context.Context) error {
 	horizon, err := c.catalog().Horizon()

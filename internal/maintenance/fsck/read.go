@@ -107,9 +107,9 @@ func (c *check) relocate(ctx context.Context, ref *block.Ref, at *place) error {
 	return nil
 }
 
-// storedBy returns a time when a pack had been stored. Compaction may have written it during the check.
+// storedBy returns a time when a pack had been stored. Compaction or a checkpoint may have written it during the check.
 func (c *check) storedBy(at place) time.Time {
-	if !at.compacted {
+	if !at.compacted && at.pack.Number <= c.state.Checkpoint.Number {
 		return c.start
 	}
 	known, _ := c.missed.SetIfAbsent(at.pack, time.Now())

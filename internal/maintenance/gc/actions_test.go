@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -71,6 +73,11 @@ func (w *world) fill(files int, dirs ...string) (version uint64) {
 func (w *world) destroy(path string) {
 	id := catalog.ChangeKey(w.do(remove(path)), 0)
 	w.do(&api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: id}}})
+}
+
+// trashed yields all that is in the trash now.
+func (w *world) trashed() iter.Seq2[trash.Item, error] {
+	return w.log.TrashReader(w.ctx).Scan(w.latest().Trash, trash.Range{To: trash.Newest})
 }
 
 func (w *world) lease(take *api.TakeLease) *api.Lease {
@@ -178,7 +185,7 @@ func (w *world) readsBack(snapshots ...snapshot) {
 			w.t.Fatalf("version %d reads back %d paths of %d: %v", want.version, len(got), len(want.contents), err)
 		}
 	}
-	for item, err := range catalog.Trash.Scan(log.Catalog(ctx, s), "") {
+	for item, err := range log.TrashReader(ctx).Scan(s.Trash, trash.Range{To: trash.Newest}) {
 		w.must(err)
 		_, err = w.read(log.BlockStore.Source(ctx), item.Entry, true)
 		w.must(err)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -26,7 +25,7 @@ func TestThingsExpireAfterAClockHasJumpedAheadAndBack(t *testing.T) {
 		w.fill(3, "/d")
 		version := w.do(remove("/d"))
 		inTrash := func() bool {
-			for range catalog.Trash.Scan(w.log.Catalog(w.ctx, w.latest()), "") {
+			for range w.trashed() {
 				return true
 			}
 			return false

@@ -101,6 +101,7 @@ type Counters struct {
 	Full, Failed                           atomic.Uint64
 	TracedBlocks, TracedBytes, CopiedBytes atomic.Uint64
 	DeletedObjects, DeletedBytes           atomic.Uint64
+	ExpiredTrash                           atomic.Uint64
 }
 
 // Collector is one server's means to collect.

@@ -11,44 +11,47 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-// maxExpiries bounds the leases, and the items of trash, that one collection ends.
-const maxExpiries = 1 << 20
+// maxExpiries bounds the leases that are in memory at a time, on their way to being ended.
+const maxExpiries = 1 << 16
 
-// overdue returns the edits that end the leases, and the trash, whose time is up.
-func (c *collection) overdue() (leases, trash []edit, err error) {
+// overdue returns the edits that end some leases whose time is up, from this key on. If there may be more, it says where.
+func (c *collection) overdue(from string) (leases []edit, rest string, err error) {
 	now := c.nowMs()
-	for lease, err := range catalog.Leases.Scan(c.catalog, "") {
+	for lease, err := range catalog.Leases.Scan(c.catalog, from) {
 		if err != nil {
-			return nil, nil, err
+			return nil, "", err
 		}
-		if lease.Value.GetExpiresMs() <= now && len(leases) < maxExpiries {
+		if len(leases) == maxExpiries {
+			return leases, lease.Key, nil
+		}
+		if lease.Value.GetExpiresMs() <= now {
 			unrenewed := []catalog.Change{catalog.Leases.Set(lease.Key, lease.Value)}
-			leases = append(leases, edit{unrenewed, catalog.EndLease(lease)})
+			leases = append(leases, edit{expect: unrenewed, change: catalog.EndLease(lease)})
 		}
 	}
-	for item, err := range catalog.Trash.Scan(c.catalog, "") {
-		if err != nil || item.Value.GetTimeMs()+c.cfg.Trash.Milliseconds() > now || len(trash) == maxExpiries {
-			return leases, trash, err
-		}
-		trash = append(trash, changing(catalog.Trash.Delete(item.Key)))
-	}
-	return leases, trash, nil
+	return leases, "", nil
 }
 
+// expire ends all the leases, and all the trash, whose time is up.
 func (c *collection) expire(ctx context.Context) error {
-	leases, trash, err := c.overdue()
-	if err != nil {
+	for from, more := "", true; more; more = from != "" {
+		leases, rest, err := c.overdue(from)
+		if err != nil {
+			return err
+		}
+		c.cfg.AtPoint(ctx, BeforeExpiry)
+		switch err := c.amend(ctx, leases...); {
+		case err == nil:
+			c.report.ExpiredLeases += uint64(len(leases))
+		case !errors.Is(err, api.Code_CONFLICT): // one was renewed or used just in time; the others can wait
+			return err
+		}
+		from = rest
+	}
+	if err := c.expireTrash(ctx); err != nil {
 		return err
 	}
-	c.cfg.AtPoint(ctx, BeforeExpiry)
-	switch err := c.amend(ctx, leases...); {
-	case err == nil:
-		c.report.ExpiredLeases = uint64(len(leases))
-	case !errors.Is(err, api.Code_CONFLICT): // one was renewed or used just in time; the others can wait
-		return err
-	}
-	c.report.ExpiredTrash = uint64(len(trash))
-	return c.amend(ctx, trash...)
+	return c.awaitTrashCheckpoint(ctx)
 }
 
 // horizonLimit returns the newest version that the horizon may move to. A state

@@ -5,17 +5,18 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 // kept is the versions that must stay readable: those from the horizon on, and those held before it.
 type kept struct {
 	horizon *commitlog.Checkpoint
-	tails   []tail // in order
+	tails   []tail       // in order
+	trash   trash.Stored // that of the newest checkpoint
 }
 
 // tail is a checkpoint before the horizon, and its commits up to the last held version that is built on it.
@@ -25,7 +26,7 @@ type tail struct {
 }
 
 func (c *collection) keptFrom(horizon *commitlog.Checkpoint) (*kept, error) {
-	k := &kept{horizon: horizon}
+	k := &kept{horizon: horizon, trash: c.state.Checkpoint.Trash}
 	for hold, err := range catalog.Holds.Scan(c.catalog, "") {
 		version := catalog.Number(hold.Key)
 		if err != nil || version >= horizon.Number {
@@ -71,9 +72,9 @@ func (k *kept) needsCheckpoint(number uint64) bool {
 }
 
 // roots visits the entries from which every live block in a pack added by the horizon
-// can be reached, if the pack's number is at least from. Later versions and later
+// can be reached. Later versions and later
 // trash need no visit: they were made from these, and from blocks added since.
-func (k *kept) roots(b catalog.Catalog, from uint64, visit func(*namespace.Entry)) error {
+func (k *kept) roots(b catalog.Catalog, items trash.Reader, visit func(*namespace.Entry)) error {
 	visit(k.horizon.Root)
 	for _, t := range k.tails {
 		visit(t.checkpoint.Root)
@@ -86,16 +87,7 @@ func (k *kept) roots(b catalog.Catalog, from uint64, visit func(*namespace.Entry
 			visit(external.Entry)
 		}
 	}
-	for item, err := range catalog.Trash.Scan(b, catalog.Ascending(from)) {
-		if err != nil || catalog.Number(item.Key) > k.horizon.Number {
-			return err
-		}
-		if !item.Entry.Checkpointed() {
-			return api.Errorf(api.Code_INTERNAL, item.Value.GetPath(), "trash from before the horizon is in no checkpoint")
-		}
-		visit(item.Entry)
-	}
-	return nil
+	return items.Roots(k.trash, k.horizon.Number, visit)
 }
 
 // spentRows returns the edits that remove the rows which only versions no longer kept had a use for.

@@ -24,7 +24,7 @@ func (c *collection) trace(ctx context.Context, k *kept, from uint64) (*tracer, 
 		t.uploads, err = c.uploadsToJudge(k, from)
 	}
 	if err == nil {
-		err = k.roots(c.catalog, from, t.root)
+		err = k.roots(c.catalog, c.trashReader(ctx), t.root)
 	}
 	if err != nil {
 		return nil, err

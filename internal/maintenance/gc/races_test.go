@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -214,7 +215,7 @@ func TestTrashRestoredDuringTheTrace(t *testing.T) {
 
 func (w *world) untrash(id, to string) error {
 	s := w.latest()
-	item, err := catalog.Trash.Get(w.log.Catalog(w.ctx, s), id)
+	item, err := w.log.TrashReader(w.ctx).Get(s.Trash, trash.IDOf(id))
 	w.must(err)
 	return w.external(&api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: &api.RestoreTrash{Id: id, To: to}}}, item.Entry, &s.Version)()
 }

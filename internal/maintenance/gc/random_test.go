@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
 var seeds = flag.Uint64("seeds", 4, "how many random histories to collect")
@@ -121,11 +120,11 @@ func (c *churn) step() (err error) {
 // useTrash restores one item, or else empties the trash.
 func (c *churn) useTrash(to string) error {
 	restore := c.rand.IntN(2) == 0
-	for item, err := range catalog.Trash.Scan(c.log.Catalog(c.ctx, c.latest()), "") {
+	for item, err := range c.trashed() {
 		if c.must(err); restore {
-			return c.untrash(item.Key, to)
+			return c.untrash(item.ID.String(), to)
 		}
-		c.do(&api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: item.Key}}})
+		c.do(&api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: item.ID.String()}}})
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
-	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -18,8 +17,6 @@ const (
 	idleCommits = 16
 	// quietBytesPerMs spaces the full traces of a quiet tree: one of 100 GiB has to wait 10 days.
 	quietBytesPerMs = 128
-	// maxCensus bounds the items of trash that a census counts. It only steers the schedule.
-	maxCensus = 1 << 16
 )
 
 // schedule says how far back one collection traces.
@@ -40,21 +37,11 @@ type census struct {
 	fingerprint    uint64 // changes when the roots do
 }
 
-func (k *kept) census(b catalog.Catalog) (census, error) {
-	sum := k.horizon.Root.Totals()
-	counted := 0
-	for item, err := range catalog.Trash.Scan(b, "") {
-		if err != nil {
-			return census{}, err
-		}
-		if counted++; counted > maxCensus || catalog.Number(item.Key) > k.horizon.Number {
-			break
-		}
-		t := item.Entry.Totals()
-		sum = namespace.Totals{Bytes: sum.Bytes + t.Bytes, Files: sum.Files + t.Files, Dirs: sum.Dirs + t.Dirs}
-	}
-	c := census{entries: sum.Files + sum.Dirs, bytes: sum.Bytes}
+func (k *kept) census() census {
+	tree, trashed := k.horizon.Root.Totals(), k.trashAtHorizon()
+	c := census{entries: tree.Files + tree.Dirs + trashed.Entries, bytes: tree.Bytes + trashed.Bytes}
 	roots := codec.AppendUint(codec.AppendUint(nil, k.horizon.Root.Changed), c.entries)
+	roots = codec.AppendUint(roots, k.trash.Discarded.Items)
 	for _, held := range k.tails {
 		t := held.checkpoint.Root.Totals()
 		c.entries, c.bytes, roots = max(c.entries, t.Files+t.Dirs), max(c.bytes, t.Bytes), codec.AppendUint(roots, held.last)
@@ -62,7 +49,7 @@ func (k *kept) census(b catalog.Catalog) (census, error) {
 	hash := fnv.New64a()
 	hash.Write(roots)
 	c.fingerprint = hash.Sum64()
-	return c, nil
+	return c
 }
 
 func (c *collection) lastSchedule() (*catalog.Schedule, error) {
@@ -85,6 +72,11 @@ func (c *collection) fullIsDue(k *kept, last *catalog.Schedule, now census) bool
 	if fallen(now.entries, last.GetPeakEntries()) || fallen(now.bytes, last.GetPeakBytes()) {
 		return true
 	}
+	// The census cannot see what was discarded from the middle of the trash. History has let go of it once the horizon has passed that.
+	discarded := k.horizon.Trash.Discarded
+	if discarded.Entries-last.GetFullDiscardedEntries() > now.entries/4 || discarded.Bytes-last.GetFullDiscardedBytes() > now.bytes/4 {
+		return true
+	}
 	if k.changedSince(last) || last.GetFullMs() == 0 || now.fingerprint == last.GetFullFingerprint() {
 		return false
 	}
@@ -97,7 +89,10 @@ func (c *collection) fullIsDue(k *kept, last *catalog.Schedule, now census) bool
 
 // due reports whether a routine collection has anything to gain.
 func (c *collection) due(limit uint64) (bool, error) {
-	if leases, trash, err := c.overdue(); err != nil || len(leases)+len(trash) > 0 {
+	if c.cfg.trashOverdue(c.state, c.nowMs()) >= 0 {
+		return true, nil
+	}
+	if leases, _, err := c.overdue(""); err != nil || len(leases) > 0 {
 		return true, err
 	}
 	if unfinished, err := catalog.UnfinishedTraces.Get(c.catalog, ""); err != nil || unfinished.Value != nil {
@@ -115,8 +110,7 @@ func (c *collection) due(limit uint64) (bool, error) {
 	if err != nil || k.changedSince(last) || next.Number > last.GetEnded()+idleCommits {
 		return true, err
 	}
-	now, err := k.census(c.catalog)
-	return c.fullIsDue(k, last, now), err
+	return c.fullIsDue(k, last, k.census()), nil
 }
 
 func (c *collection) schedule(k *kept) (*schedule, error) {
@@ -124,10 +118,7 @@ func (c *collection) schedule(k *kept) (*schedule, error) {
 	if err != nil {
 		return nil, err
 	}
-	now, err := k.census(c.catalog)
-	if err != nil {
-		return nil, err
-	}
+	now := k.census()
 	sched := &schedule{from: s.GetHorizon() + 1, nursery: s.GetHorizon() + 1, next: s}
 	if !c.Routine || c.fullIsDue(k, s, now) {
 		s.Generations = nil
@@ -136,6 +127,8 @@ func (c *collection) schedule(k *kept) (*schedule, error) {
 	}
 	if len(s.GetGenerations()) == 0 {
 		sched.from, s.PeakEntries, s.PeakBytes, s.FullMs, s.FullFingerprint = 0, 0, 0, c.nowMs(), now.fingerprint
+		s.FullDiscardedEntries = k.horizon.Trash.Discarded.Entries
+		s.FullDiscardedBytes = k.horizon.Trash.Discarded.Bytes
 	}
 	s.Horizon, s.CatalogSince = k.horizon.Number, k.horizon.CatalogSince
 	s.PeakEntries, s.PeakBytes = max(s.GetPeakEntries(), now.entries), max(s.GetPeakBytes(), now.bytes)

@@ -1,0 +1,56 @@
+package commit
+
+import (
+	"cmp"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/trash"
+	"github.com/coppicefs/coppice/internal/engine/access"
+)
+
+// takeTrash takes out the item that op restores or discards, and returns the path that it had.
+func (tx transaction) takeTrash(op *api.Op, name string) (string, error) {
+	id := trash.IDOf(name)
+	item, err := tx.draft.Trashed(id)
+	if err != nil {
+		return "", err
+	}
+	if rights := tx.GetRights(); rights != nil {
+		if err := access.CheckTrash(rights, op, item.Path); err != nil {
+			return "", err
+		}
+	}
+	if item.Entry == nil {
+		return "", api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")
+	}
+	removal := trash.Removal{ID: id}
+	if op.GetEmptyTrash() != nil {
+		removal.Discarded = trash.TallyOf(item.Entry)
+	}
+	tx.draft.Untrash(removal)
+	return item.Path, nil
+}
+
+func (tx transaction) restoreTrash(index int, op *api.Op) error {
+	restore := op.GetRestoreTrash()
+	from, err := tx.takeTrash(op, restore.GetId())
+	if err != nil {
+		return err
+	}
+	return tx.linkIn(index, &api.Copy{To: cmp.Or(restore.GetTo(), from)})
+}
+
+// expireTrash takes an encoded trash.Position, or nothing.
+func (tx transaction) expireTrash(encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	in := codec.NewReader(string(encoded))
+	floor := trash.DecodePosition(in)
+	if err := in.Close(); err != nil {
+		return api.Errorf(api.Code_INTERNAL, "", "the trash's new floor: %v", err)
+	}
+	tx.draft.ExpireTrash(floor)
+	return nil
+}

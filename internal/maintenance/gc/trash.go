@@ -1,0 +1,86 @@
+package gc
+
+import (
+	"context"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/trash"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// checkpointWait is how long a collection waits for a checkpoint that lets go of trash. What that misses is left to the next.
+const checkpointWait = 15 * time.Second
+
+// trashOverdue returns how long ago the oldest item of the trash should have expired. If none should have, it is negative.
+func (c Config) trashOverdue(s *commitlog.State, nowMs int64) time.Duration {
+	if s.Trash.Empty() {
+		return -1
+	}
+	return time.Duration(nowMs-s.Trash.Floor.TimeMs)*time.Millisecond - c.Trash
+}
+
+// expireTrash ends, in one small commit, all the items that were overdue at the snapshot. It goes by the
+// snapshot's time, which is the committer's, and needs no write lease: a late expiry is still right.
+func (c *collection) expireTrash(ctx context.Context) error {
+	if c.cfg.trashOverdue(c.state, c.nowMs()) < 0 {
+		return nil
+	}
+	nowMs := c.state.TimeMs
+	if c.DryRun {
+		nowMs = c.nowMs()
+	}
+	old := c.state.Trash.Floor
+	floor, err := c.trashReader(ctx).Cut(c.state.Trash, nowMs-c.cfg.Trash.Milliseconds())
+	if err != nil {
+		return err
+	}
+	if floor == old || floor.ID.Before(old.ID) {
+		return nil
+	}
+	expired := floor.Earlier.Minus(old.Earlier).Items
+	c.report.ExpiredTrash += expired
+	if c.DryRun {
+		return nil
+	}
+	if _, err := c.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(expectOn), TrashFloor: floor.Append(nil)}); err != nil {
+		return err
+	}
+	c.ExpiredTrash.Add(expired)
+	return c.look(ctx)
+}
+
+// awaitTrashCheckpoint lets a collection free what has just expired or been discarded: it traces the newest checkpoint's trash.
+func (c *collection) awaitTrashCheckpoint(ctx context.Context) error {
+	stored, now := c.state.Checkpoint.Trash, c.state.Trash
+	if c.DryRun || stored.Floor.Earlier == now.Floor.Earlier && stored.Discarded == now.Discarded {
+		return nil
+	}
+	version := c.state.Number
+	for start := time.Now(); c.state.Checkpoint.Number < version && time.Since(start) < checkpointWait; {
+		if !retry.Sleep(ctx, showPause) {
+			return ctx.Err()
+		}
+		if err := c.look(ctx); err != nil {
+			return err
+		}
+		if c.state.Checkpoint.Trash.Floor == now.Floor && c.state.Checkpoint.Trash.Discarded == now.Discarded {
+			break
+		}
+	}
+	return nil
+}
+
+func (c *collection) trashReader(ctx context.Context) trash.Reader {
+	return trash.NewReader(c.cfg.Log.BlockStore.Scan(ctx, catalogTimeout))
+}
+
+// trashAtHorizon measures the items from before the horizon that have not expired. It counts those that were restored or discarded too.
+func (k *kept) trashAtHorizon() trash.Tally {
+	end, floor := k.horizon.Trash.End, k.trash.Floor
+	if !floor.ID.Before(end.ID) {
+		return trash.Tally{}
+	}
+	return end.Earlier.Minus(floor.Earlier)
+}

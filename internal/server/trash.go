@@ -1,0 +1,88 @@
+package server
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/trash"
+)
+
+// trashPulse is how many items a listing looks at between signs of life. All of them may be filtered out.
+const trashPulse = 4096
+
+// ListTrash implements api.TreeServer.
+func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashServer) error {
+	dir := cmp.Or(req.GetPath(), "/")
+	t, err := s.ready()
+	if err != nil {
+		return err
+	}
+	if err := api.CheckPath(dir); err != nil {
+		return err
+	}
+	want, err := trashRange(req)
+	if err != nil {
+		return err
+	}
+	ctx := stream.Context()
+	state, err := t.replica.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	reader := t.trashReader(ctx)
+	if since := req.GetSinceMs(); since > 0 {
+		start, err := reader.Cut(state.Trash, since-1)
+		if err != nil {
+			return err
+		}
+		if want.From.Before(start.ID) {
+			want.From = start.ID
+		}
+	}
+	seen := 0
+	for item, err := range reader.Scan(state.Trash, want) {
+		if err != nil {
+			return err
+		}
+		if api.Within(item.Path, dir) && item.TimeMs >= req.GetSinceMs() {
+			if err := stream.Send(describeTrashed(item)); err != nil {
+				return err
+			}
+		}
+		seen++
+		if seen%trashPulse == 0 {
+			if err := stream.Send(&api.TrashItem{Id: item.ID.String()}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *core) trashReader(ctx context.Context) trash.Reader {
+	return trash.NewReader(t.log.BlockStore.Scan(ctx, readTimeout))
+}
+
+// trashRange returns the items that come after a listing's cursor.
+func trashRange(req *api.ListTrashRequest) (trash.Range, error) {
+	want := trash.Range{To: trash.Newest, NewestFirst: req.GetNewestFirst()}
+	after, ok := trash.ParseID(req.GetAfter())
+	switch {
+	case req.GetAfter() == "":
+	case !ok:
+		return want, api.Errorf(api.Code_INVALID, "", "the cursor is not the id of an item")
+	case want.NewestFirst:
+		want.To = after
+	default:
+		want.From = after.Next()
+	}
+	return want, nil
+}
+
+func describeTrashed(item trash.Item) *api.TrashItem {
+	return &api.TrashItem{
+		Id: item.ID.String(), Path: item.Path, Version: item.ID.Version, TimeMs: item.TimeMs,
+		Who: item.Who, Replaced: item.Replaced, Entry: describe(item.Path, item.Entry),
+	}
+}
