@@ -64,7 +64,7 @@ func ExampleClient_Put_ifUnchanged() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		_, err = c.Put(ctx, "/runs/42/samples.txt", append(samples, "S17\n"...), client.PutOptions{IfUnchanged: info.Version})
+		_, err = c.Put(ctx, "/runs/42/samples.txt", append(samples, "S17\n"...), client.PutOptions{IfUnchanged: &info.Version})
 		if !errors.Is(err, client.ErrConflict) {
 			fmt.Println(err)
 			return
@@ -73,7 +73,7 @@ func ExampleClient_Put_ifUnchanged() {
 }
 
 func ExampleClient_RemoveAll() {
-	_, err := c.RemoveAll(ctx, "/runs/41", client.Guarded{})
+	_, err := c.RemoveAll(ctx, "/runs/41", client.Guarded{LookFirst: true})
 	if arrival, ok := errors.AsType[*client.ArrivalError](err); ok {
 		fmt.Println("not removed:", arrival.What())
 	}

@@ -35,7 +35,8 @@ type MkdirOptions struct {
 type PutOptions struct {
 	Replace bool // an existing file or symlink, never a directory
 	// IfUnchanged, a version, replaces the file only if it has not changed since.
-	IfUnchanged uint64
+	// Nil asks for no guard. Version 0 is a guard that was never filled in, and is ErrInvalid.
+	IfUnchanged *uint64
 	Trash       bool // what is replaced goes to the trash
 	Parents     bool // make missing parents in the same transaction
 	Metadata
@@ -54,23 +55,36 @@ type CopyOptions struct {
 	// Replace sends whatever is at the destination to the trash. A directory
 	// that is not empty needs Seen or Force too.
 	Replace bool
-	Seen    uint64 // only if the destination has not changed since this version
+	Seen    *uint64 // only if the destination has not changed since this version, which may not be 0
 	Force   bool
 }
 
 // RemoveOptions adjusts Remove.
 type RemoveOptions struct {
 	Only  api.Kind // DIRECTORY for rmdir, FILE for unlink (symlinks too); by default either
-	Seen  uint64   // only if it has not changed since this version
+	Seen  *uint64  // only if it has not changed since this version, which may not be 0
 	Trash bool
 }
 
 // Guarded says what protects a directory that is about to be removed or
-// replaced with all that is in it. If neither field is set, [Client.RemoveAll]
-// and [Client.Restore] look first, and a [Tx] is refused.
+// replaced with all that is in it. One field must be set: the zero Guarded is
+// ErrInvalid, since it is what a version that was never filled in looks like.
 type Guarded struct {
 	Seen  uint64 // only if nothing at or beneath the path has changed since this version
 	Force bool   // whatever has changed; it still goes to the trash
+	// LookFirst takes for Seen the version at the time of the call, and refuses as
+	// [Client.Review] does. A [Tx] cannot look, and is refused.
+	LookFirst bool
+}
+
+func (g Guarded) check(path string) error {
+	switch {
+	case g == Guarded{}:
+		return api.Errorf(ErrInvalid, path, "the guard is unset: give the version seen, LookFirst or Force")
+	case g.LookFirst && g != Guarded{LookFirst: true}:
+		return api.Errorf(ErrInvalid, path, "a guard cannot have LookFirst as well as Seen or Force")
+	}
+	return nil
 }
 
 // Quota bounds the totals beneath a directory. Zero means no bound.

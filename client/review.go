@@ -41,10 +41,13 @@ func (e *ArrivalError) Error() string { return e.Unwrap().Error() }
 // Unwrap returns the refusal as an *Error.
 func (e *ArrivalError) Unwrap() error { return api.Errorf(ErrConflict, e.Path, "%s", e.What()) }
 
-// RemoveAll sends a directory with all that is in it to the trash. With the
-// zero Guarded it looks first, as [Client.Review] does, and removes only what it saw.
+// RemoveAll sends a directory with all that is in it to the trash. With
+// LookFirst it looks, as [Client.Review] does, and removes only what it saw.
 func (c *Client) RemoveAll(ctx context.Context, path string, g Guarded) (uint64, error) {
-	if g == (Guarded{}) {
+	if err := g.check(path); err != nil {
+		return 0, err
+	}
+	if g.LookFirst {
 		info, err := c.Review(ctx, path)
 		if err != nil {
 			return info.Version, err
@@ -57,14 +60,21 @@ func (c *Client) RemoveAll(ctx context.Context, path string, g Guarded) (uint64,
 // Restore puts a path back as it was in a version. What is there now goes to
 // the trash, guarded as in [Client.RemoveAll].
 func (c *Client) Restore(ctx context.Context, from View, path string, g Guarded) (uint64, error) {
-	o := CopyOptions{From: from, Replace: true, Seen: g.Seen, Force: g.Force}
-	if g == (Guarded{}) {
+	if err := g.check(path); err != nil {
+		return 0, err
+	}
+	o := CopyOptions{From: from, Replace: true, Force: g.Force}
+	if g.Seen != 0 {
+		o.Seen = &g.Seen
+	}
+	if g.LookFirst {
 		info, err := c.Review(ctx, path)
 		if err != nil && !errors.Is(err, ErrNotFound) {
 			return info.Version, err
 		}
-		if o.Replace = err == nil; o.Replace {
-			o.Seen = info.Version
+		o.Replace = err == nil
+		if o.Replace {
+			o.Seen = &info.Version
 		}
 	}
 	return c.Copy(ctx, path, path, o)

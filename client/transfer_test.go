@@ -241,7 +241,7 @@ func FuzzAnswers(f *testing.F) {
 			s.inTurn(&response)
 			s.list = func(*actor, *api.ListRequest, api.Tree_ListServer) error { return nil }
 			c := s.dial(store(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("abc")) }).use)
-			_, _ = c.RemoveAll(within(t, time.Second), "/d", client.Guarded{})
+			_, _ = c.RemoveAll(within(t, time.Second), "/d", client.Guarded{LookFirst: true})
 			_, _ = c.Usage(within(t, time.Second), "/d")
 			if file, err := c.Open(within(t, time.Second), "/f"); err == nil {
 				_, _ = io.CopyN(io.Discard, file, 100)

@@ -58,10 +58,10 @@ func (t *Tx) put(put *api.Put, o PutOptions) *Tx {
 	if slash := strings.LastIndexByte(put.Path, '/'); o.Parents && slash > 0 {
 		t.Mkdir(put.Path[:slash], MkdirOptions{Parents: true})
 	}
-	if o.IfUnchanged != 0 {
-		t.IfUnchanged(put.Path, o.IfUnchanged)
+	if o.IfUnchanged != nil {
+		t.IfUnchanged(put.Path, *o.IfUnchanged)
 	}
-	put.Replace, put.Trash, put.Metadata = o.Replace || o.IfUnchanged != 0, o.Trash, o.message()
+	put.Replace, put.Trash, put.Metadata = o.Replace || o.IfUnchanged != nil, o.Trash, o.message()
 	return t.Add(&api.Op{Op: &api.Op_Put{Put: put}})
 }
 
@@ -72,14 +72,28 @@ func (t *Tx) Move(from, to string, o MoveOptions) *Tx {
 
 // Copy clones a file or a whole directory, at the cost of one entry.
 func (t *Tx) Copy(from, to string, o CopyOptions) *Tx {
+	seen := t.guardVersion(to, o.Seen)
 	return t.Add(&api.Op{Op: &api.Op_Copy{Copy: &api.Copy{
-		From: from, To: to, At: o.From.at, Replace: o.Replace, Seen: o.Seen, Force: o.Force,
+		From: from, To: to, At: o.From.at, Replace: o.Replace, Seen: seen, Force: o.Force,
 	}}})
 }
 
 // Remove removes a file, a symlink or an empty directory.
 func (t *Tx) Remove(path string, o RemoveOptions) *Tx {
-	return t.Add(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, Only: o.Only, Seen: o.Seen, Trash: o.Trash}}})
+	seen := t.guardVersion(path, o.Seen)
+	return t.Add(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, Only: o.Only, Seen: seen, Trash: o.Trash}}})
+}
+
+// guardVersion returns an optional guard as the wire has it, where 0 means none. A guard
+// that is given as 0 becomes an operation of its own, for which the server refuses the transaction.
+func (t *Tx) guardVersion(path string, seen *uint64) uint64 {
+	if seen == nil {
+		return 0
+	}
+	if *seen == 0 {
+		t.IfUnchanged(path, 0)
+	}
+	return *seen
 }
 
 // RemoveAll sends a directory with all that is in it to the trash. It needs g.Seen or g.Force.

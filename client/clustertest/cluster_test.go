@@ -64,8 +64,8 @@ func TestTransactionIsAllOrNothing(t *testing.T) {
 func TestReplaceOnlyIfUnchanged(t *testing.T) {
 	c, ctx := start(t), t.Context()
 	seen := put(t, c, "/f")
-	must(t)(c.Put(ctx, "/f", []byte("first"), client.PutOptions{IfUnchanged: seen}))
-	_, err := c.Put(ctx, "/f", []byte("second"), client.PutOptions{IfUnchanged: seen})
+	must(t)(c.Put(ctx, "/f", []byte("first"), client.PutOptions{IfUnchanged: &seen}))
+	_, err := c.Put(ctx, "/f", []byte("second"), client.PutOptions{IfUnchanged: &seen})
 	wantCode(t, err, client.ErrConflict)
 	for view, want := range map[client.View]string{c.View: "first", c.Lagging(): "first", c.At(seen): "/f"} {
 		if data, _, err := view.ReadFile(ctx, "/f"); string(data) != want {
@@ -111,10 +111,10 @@ func TestRemoveAllNamesWhatArrived(t *testing.T) {
 		Move("/quiet/tmp", "/quiet/renamed", client.MoveOptions{}).
 		Move("/old", "/new", client.MoveOptions{}).
 		Commit(ctx))
-	must(t)(c.RemoveAll(ctx, "/quiet", client.Guarded{})) // a rename within is no arrival
+	must(t)(c.RemoveAll(ctx, "/quiet", client.Guarded{LookFirst: true})) // a rename within is no arrival
 
 	for path, want := range map[string]string{"/run": "/run/z/deep/precious", "/new/place": "/new"} {
-		_, err := c.RemoveAll(ctx, path, client.Guarded{})
+		_, err := c.RemoveAll(ctx, path, client.Guarded{LookFirst: true})
 		wantCode(t, err, client.ErrConflict)
 		arrival, _ := errors.AsType[*client.ArrivalError](err)
 		if arrival == nil || arrival.Arrival != want || !arrival.Exact {
@@ -202,4 +202,30 @@ func TestFS(t *testing.T) {
 		t.Errorf("a loop: %v", err)
 	}
 	ok(t, pin.Release(ctx))
+}
+
+func TestAnUnsetGuardIsAnError(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	must(t)(c.Put(ctx, "/d/f", []byte("kept"), client.PutOptions{Parents: true}))
+	before := must(t)(c.Put(ctx, "/other", nil, client.PutOptions{}))
+	var unset uint64
+	for name, tx := range map[string]*client.Tx{
+		"Put":         c.Begin().Put("/d/f", nil, client.PutOptions{Replace: true, IfUnchanged: &unset}),
+		"Copy":        c.Begin().Copy("/other", "/d/f", client.CopyOptions{Replace: true, Seen: &unset}),
+		"Remove":      c.Begin().Remove("/d/f", client.RemoveOptions{Seen: &unset}),
+		"RemoveAll":   c.Begin().RemoveAll("/d", client.Guarded{Seen: unset}),
+		"IfSame":      c.Begin().IfSame("/d/f", unset),
+		"IfUnchanged": c.Begin().IfUnchanged("/d/f", unset),
+	} {
+		if _, err := tx.Commit(ctx); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("Tx.%s: %v", name, err)
+		}
+	}
+	if _, err := c.RemoveAll(ctx, "/d", client.Guarded{Seen: unset}); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("RemoveAll: %v", err)
+	}
+	if _, err := c.Restore(ctx, c.At(before), "/d", client.Guarded{Seen: unset}); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("Restore: %v", err)
+	}
+	must(t)(c.Begin().IfUnchanged("/d", before).Commit(ctx))
 }

@@ -89,9 +89,13 @@ asks on a terminal and refuses elsewhere.`,
 			return err
 		}
 		if *recursive {
-			version, err = in.removeAll(path, client.Guarded{Seen: version, Force: *force})
+			version, err = in.removeAll(path, client.Guarded{Seen: version, Force: *force, LookFirst: version == 0 && !*force})
 		} else {
-			version, err = in.client.Remove(in.ctx, path, client.RemoveOptions{Seen: version, Trash: *force})
+			o := client.RemoveOptions{Trash: *force}
+			if version != 0 {
+				o.Seen = new(version)
+			}
+			version, err = in.client.Remove(in.ctx, path, o)
 		}
 		return in.wrote(object{"path": path}, version, hint(err, client.ErrNotEmpty, "-r sends it to the trash with all that is in it"))
 	}, treePath)

@@ -116,7 +116,7 @@ there during the last minute, and on a terminal asks before it goes on.`,
 	needFlag(cmd, "it says which version to go back to; 'coppice trash restore' undoes a delete", "from")
 	return clientCommand(cmd, func(in *invocation) error {
 		view, path := in.client.ParseView(*from), in.args[0]
-		version, err := in.client.Restore(in.ctx, view, path, client.Guarded{})
+		version, err := in.client.Restore(in.ctx, view, path, client.Guarded{LookFirst: true})
 		if arrival, ok := errors.AsType[*client.ArrivalError](err); ok {
 			warning := printable(arrival.What()) + ", and goes to the trash."
 			if !in.interactive() {

@@ -72,7 +72,8 @@ func commitRestore(v *visit) error {
 	from, err := v.version("at")
 	o := client.CopyOptions{From: v.client.At(from), Replace: v.query.Has("replace")}
 	if err == nil && o.Replace {
-		o.Seen, err = v.version("seen")
+		o.Seen = new(uint64)
+		*o.Seen, err = v.version("seen")
 	}
 	if err == nil {
 		_, err = v.client.Copy(v.ctx, v.path(), v.path(), o)
