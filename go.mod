@@ -27,6 +27,7 @@ require (
 	github.com/vbauerster/mpb/v8 v8.17.1
 	github.com/versity/versitygw v1.8.0
 	go.etcd.io/raft/v3 v3.7.0
+	golang.org/x/net v0.65.0
 	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.51.0
 	golang.org/x/term v0.49.0
@@ -99,7 +100,6 @@ require (
 	github.com/vbauerster/cupwriter v0.0.6 // indirect
 	github.com/zeebo/xxh3 v1.1.0 // indirect
 	golang.org/x/crypto v0.61.0 // indirect
-	golang.org/x/net v0.65.0 // indirect
 	golang.org/x/text v0.45.0 // indirect
 	golang.org/x/tools v0.54.0 // indirect
 )

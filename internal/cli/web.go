@@ -9,10 +9,18 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/lobby"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/frontend/console"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/metrics"
+)
+
+const (
+	// maxWebStrangers bounds the connections to --http on which nobody has signed in.
+	maxWebStrangers = 256
+	// maxWebHeaders leaves room for the cookies that a browser has for other ports of the host.
+	maxWebHeaders = 32 << 10
 )
 
 // serveWeb serves --http. On loopback that is plain HTTP even with keys: nobody can
@@ -31,11 +39,19 @@ func serveWeb(l net.Listener, given string, node *server.Node, cfg server.Config
 		mux.Handle("/", pages)
 	}
 
+	if cfg.Keys != nil {
+		l = lobby.Listen(l, lobby.Limits{Connections: maxWebStrangers})
+	}
 	if config := cfg.Keys.ServerTLS(hostOf(given), hostOf(cfg.Address), "localhost"); config != nil && !loopback {
 		l = tls.NewListener(l, config)
 	}
 	web := &http.Server{
-		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxWebHeaders,
+		ConnState: func(c net.Conn, state http.ConnState) {
+			if state == http.StateIdle || state == http.StateActive { // Prometheus keeps one connection, and never signs in
+				lobby.Renew(c.LocalAddr(), 0)
+			}
+		},
 		ErrorLog: slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
 	go web.Serve(l) //nolint:errcheck // it ends with Close

@@ -18,6 +18,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/framing"
+	"github.com/coppicefs/coppice/internal/base/lobby"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/register"
 )
@@ -25,6 +26,10 @@ import (
 const (
 	// window is gRPC's flow-control window. Fixing it turns off the pings that would size it.
 	window = 8 << 20
+	// maxHeaders bounds the headers of one call, which a server holds before it knows whose they are.
+	maxHeaders = 16 << 10
+	// maxStrangers bounds the connections that have shown no token yet.
+	maxStrangers = 2048
 	// drainTimeout is how long a stopping server waits for its clients to leave.
 	drainTimeout = 2 * time.Second
 )
@@ -70,7 +75,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	n := new(Node)
 	n.grpc = grpc.NewServer(append(n.entrance(cfg.Config),
 		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window), grpc.MaxRecvMsgSize(api.MaxFrame),
-		grpc.MaxConcurrentStreams(4096), grpc.WaitForHandlers(true),
+		grpc.MaxConcurrentStreams(4096), grpc.WaitForHandlers(true), grpc.MaxHeaderListSize(maxHeaders),
 		grpc.ForceServerCodecV2(countingCodec{encoding.GetCodecV2(proto.Name)}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
@@ -128,6 +133,9 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 // Serve runs the node until ctx ends, and then stops it dead, as a crash would.
 // For a planned stop, call Drain first.
 func (n *Node) Serve(ctx context.Context, l net.Listener) error {
+	if n.gate != nil {
+		l = lobby.Listen(l, lobby.Limits{Connections: maxStrangers})
+	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.runRegister(ctx) })
 	g.Go(func() error { return n.Run(ctx) })

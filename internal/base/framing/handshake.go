@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 )
 
@@ -88,7 +89,8 @@ func (b Server) serve(s *Stream) {
 	}
 	ctx, cancel := context.WithCancel(metadata.NewIncomingContext(s.ctx, metadata.Pairs("authorization", string(authorization))))
 	defer cancel()
-	s.ctx, s.check = ctx, b.Check
+	s.ctx = peer.NewContext(ctx, &peer.Peer{Addr: s.conn.RemoteAddr(), LocalAddr: s.conn.LocalAddr()})
+	s.check = b.Check
 	if _, err := io.WriteString(s.conn, preface); err != nil {
 		return
 	}

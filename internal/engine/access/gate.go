@@ -9,10 +9,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/lobby"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -67,7 +69,15 @@ func (g *Gate) tap(ctx context.Context, info *tap.Info) (context.Context, error)
 	if denial.GetCode() == api.Code_DENIED {
 		return ctx, status.Error(codes.PermissionDenied, denial.GetDetail())
 	}
+	admit(ctx)
 	return ctx, nil
+}
+
+// admit lets the connection of a call out of the lobby.
+func admit(ctx context.Context) {
+	if p, ok := peer.FromContext(ctx); ok {
+		lobby.Admit(p.LocalAddr)
+	}
 }
 
 func (g *Gate) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
@@ -81,10 +91,11 @@ func (g *Gate) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, h
 // Stream is the gate as an interceptor.
 func (g *Gate) Stream(service any, s grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	p, denial := g.authorize(s.Context(), info.FullMethod, nil)
-	switch {
-	case denial != nil:
+	if denial != nil {
 		return denial
-	case betweenServers(info.FullMethod):
+	}
+	admit(s.Context()) // a framed stream has passed no tap
+	if betweenServers(info.FullMethod) {
 		return handle(service, s)
 	}
 	return handle(service, &guardedStream{s, context.WithValue(s.Context(), passKey{}, p), p, info.FullMethod})

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 
 	"google.golang.org/grpc/metadata"
+
+	"github.com/coppicefs/coppice/internal/base/lobby"
 )
 
 // Loopback reports whether an address, as IP:PORT, can be reached from this machine alone.
@@ -37,6 +39,7 @@ func (g *Gate) AdminOnly(h http.Handler) http.Handler {
 			http.Error(w, denial.GetDetail(), http.StatusForbidden)
 			return
 		}
+		lobby.AdmitRequest(r)
 		h.ServeHTTP(w, r)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/lobby"
 )
 
 const (
@@ -100,6 +101,7 @@ func (c *Console) signedIn(p page) http.HandlerFunc {
 			http.Redirect(w, r, "/", http.StatusSeeOther)
 			return
 		}
+		lobby.AdmitRequest(r)
 		if r.Method == http.MethodPost && !s.proves(r.PostFormValue("proof")) {
 			http.Error(w, "this request did not come from a page of the console", http.StatusForbidden)
 			return

@@ -12,6 +12,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/lobby"
 )
 
 // backend is the gateway's way in. This file lists all that is supported.
@@ -44,6 +45,7 @@ func serve[In, Out any](ctx context.Context, b *backend, in In, action func(*cal
 	if err != nil {
 		return out, translate(err)
 	}
+	lobby.Admit(request.LocalAddr())
 	c := &call{tree, account.Access, request, b.memory, release}
 	defer func() { c.release() }()
 	out, err = action(c, b.lifetime, in)

@@ -27,6 +27,8 @@ import (
 	gateway "github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
+
+	"github.com/coppicefs/coppice/internal/base/lobby"
 )
 
 // Defaults of a Config.
@@ -87,14 +89,23 @@ func Serve(ctx context.Context, config Config) error {
 }
 
 func listen(config Config) (net.Listener, error) {
-	if config.CertFile == "" && config.KeyFile == "" {
-		return net.Listen("tcp", config.Listen)
+	var certificates []tls.Certificate
+	if config.CertFile != "" || config.KeyFile != "" {
+		certificate, err := tls.LoadX509KeyPair(config.CertFile, config.KeyFile)
+		if err != nil {
+			return nil, err
+		}
+		certificates = append(certificates, certificate)
 	}
-	certificate, err := tls.LoadX509KeyPair(config.CertFile, config.KeyFile)
+	l, err := net.Listen("tcp", config.Listen)
 	if err != nil {
 		return nil, err
 	}
-	return tls.Listen("tcp", config.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}})
+	l = lobby.Listen(l, lobby.Limits{}) // serve admits a connection, at its first good signature
+	if certificates != nil {
+		l = tls.NewListener(l, &tls.Config{Certificates: certificates})
+	}
+	return l, nil
 }
 
 // appOf reaches the gateway's HTTP server, which it does not export. The gateway itself takes no

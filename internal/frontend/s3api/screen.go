@@ -9,6 +9,8 @@ import (
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
+
+	"github.com/coppicefs/coppice/internal/base/lobby"
 )
 
 // maxDocument bounds a request's XML, which the gateway reads whole. The list of 10,000 parts fits.
@@ -32,6 +34,7 @@ var unsupportedActions = []string{"renameObject", "torrent", "encryption", "sess
 func screen(c fiber.Ctx) error {
 	refusal := objection(c.RequestCtx())
 	if refusal == nil {
+		lobby.Renew(c.RequestCtx().LocalAddr(), documentSize(c.RequestCtx()))
 		return c.Next()
 	}
 	c.Response().Header.SetContentType(fiber.MIMEApplicationXML)
@@ -64,6 +67,15 @@ func objection(request *fasthttp.RequestCtx) s3err.S3Error {
 		return s3err.GetAPIError(s3err.ErrMissingContentLength)
 	}
 	return nil
+}
+
+// documentSize returns the length of a body that the gateway reads whole. It does that
+// after it has found the signature good, but before the backend can admit the connection.
+func documentSize(request *fasthttp.RequestCtx) int64 {
+	if carriesObject(request) {
+		return 0
+	}
+	return int64(max(request.Request.Header.ContentLength(), 0))
 }
 
 // carriesObject reports whether the body is an object's or a part's, and so is streamed.
