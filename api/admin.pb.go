@@ -76,6 +76,7 @@ type ServerStatus struct {
 	Store         *StoreStatus      `protobuf:"bytes,13,opt,name=store" json:"store,omitempty"`
 	Draining      bool              `protobuf:"varint,14,opt,name=draining" json:"draining,omitempty"` // it is making a planned stop
 	CollectionOff bool              `protobuf:"varint,15,opt,name=collection_off,json=collectionOff" json:"collection_off,omitempty"`
+	ClockAheadMs  int64             `protobuf:"zigzag64,24,opt,name=clock_ahead_ms,json=clockAheadMs" json:"clock_ahead_ms,omitempty"` // of its own clock, against the time that the members and the store agree on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +216,13 @@ func (x *ServerStatus) GetCollectionOff() bool {
 	return false
 }
 
+func (x *ServerStatus) GetClockAheadMs() int64 {
+	if x != nil {
+		return x.ClockAheadMs
+	}
+	return 0
+}
+
 // Latency is a sample of the times from a request's arrival to its answer, since the process started.
 type Latency struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -270,11 +278,14 @@ func (x *Latency) GetSumUs() uint64 {
 
 // StoreStatus is the object store as one server has found it. Every attempt counts, hedges too.
 type StoreStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ByVerb        map[string]*Traffic    `protobuf:"bytes,1,rep,name=by_verb,json=byVerb" json:"by_verb,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	PutUs         uint64                 `protobuf:"varint,2,opt,name=put_us,json=putUs" json:"put_us,omitempty"` // a moving average
-	GetUs         uint64                 `protobuf:"varint,3,opt,name=get_us,json=getUs" json:"get_us,omitempty"`
-	FailingMs     uint64                 `protobuf:"varint,4,opt,name=failing_ms,json=failingMs" json:"failing_ms,omitempty"` // for how long every request has failed, if any was made of late
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ByVerb    map[string]*Traffic    `protobuf:"bytes,1,rep,name=by_verb,json=byVerb" json:"by_verb,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	PutUs     uint64                 `protobuf:"varint,2,opt,name=put_us,json=putUs" json:"put_us,omitempty"` // a moving average
+	GetUs     uint64                 `protobuf:"varint,3,opt,name=get_us,json=getUs" json:"get_us,omitempty"`
+	FailingMs uint64                 `protobuf:"varint,4,opt,name=failing_ms,json=failingMs" json:"failing_ms,omitempty"` // for how long every request has failed, if any was made of late
+	// Why the server neither commits nor signs uploads: the store denies it, or has not answered since it started.
+	Trouble       string `protobuf:"bytes,5,opt,name=trouble" json:"trouble,omitempty"`
+	Denied        bool   `protobuf:"varint,6,opt,name=denied" json:"denied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +346,20 @@ func (x *StoreStatus) GetFailingMs() uint64 {
 		return x.FailingMs
 	}
 	return 0
+}
+
+func (x *StoreStatus) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *StoreStatus) GetDenied() bool {
+	if x != nil {
+		return x.Denied
+	}
+	return false
 }
 
 type Traffic struct {
@@ -691,7 +716,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\xdd\x04\n" +
+	"\rStatusRequest\"\x83\x05\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -710,19 +735,22 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fread_latency\x18\f \x01(\v2\x10.coppice.LatencyR\vreadLatency\x12*\n" +
 	"\x05store\x18\r \x01(\v2\x14.coppice.StoreStatusR\x05store\x12\x1a\n" +
 	"\bdraining\x18\x0e \x01(\bR\bdraining\x12%\n" +
-	"\x0ecollection_off\x18\x0f \x01(\bR\rcollectionOff\x1a;\n" +
+	"\x0ecollection_off\x18\x0f \x01(\bR\rcollectionOff\x12$\n" +
+	"\x0eclock_ahead_ms\x18\x18 \x01(\x12R\fclockAheadMs\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"8\n" +
 	"\aLatency\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
-	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\xe2\x01\n" +
+	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\x94\x02\n" +
 	"\vStoreStatus\x129\n" +
 	"\aby_verb\x18\x01 \x03(\v2 .coppice.StoreStatus.ByVerbEntryR\x06byVerb\x12\x15\n" +
 	"\x06put_us\x18\x02 \x01(\x04R\x05putUs\x12\x15\n" +
 	"\x06get_us\x18\x03 \x01(\x04R\x05getUs\x12\x1d\n" +
 	"\n" +
-	"failing_ms\x18\x04 \x01(\x04R\tfailingMs\x1aK\n" +
+	"failing_ms\x18\x04 \x01(\x04R\tfailingMs\x12\x18\n" +
+	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x16\n" +
+	"\x06denied\x18\x06 \x01(\bR\x06denied\x1aK\n" +
 	"\vByVerbEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.coppice.TrafficR\x05value:\x028\x01\"m\n" +

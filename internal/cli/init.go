@@ -21,6 +21,7 @@ func initCommand() *cobra.Command {
 		members []string
 		keys    keyFlags
 		timeout time.Duration
+		beside  bool
 	)
 	cmd := &cobra.Command{
 		Use:   "init",
@@ -28,7 +29,9 @@ func initCommand() *cobra.Command {
 		Long: `With --keys alone, make a new cluster's keys: server.key for every server, ca.pem
 for every client, and admin.token, the first token, for you.
 
-With --peers, make a new, empty tree on running servers that have none.`,
+With --peers, make a new, empty tree on running servers that have none. The
+root records their --store and --store-endpoint, which must all be the same. If
+a tree shows in that place, nothing is made: 'coppice recover' brings it back.`,
 		Example: `  coppice init --keys ./keys
   # copy server.key to the servers, and start them
   coppice init --keys ./keys --peers a:7300,b:7300,c:7300`,
@@ -38,7 +41,7 @@ With --peers, make a new, empty tree on running servers that have none.`,
 			case len(members) > 0:
 				ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 				defer cancel()
-				return makeTree(ctx, newPrinter(cmd), keys, members)
+				return makeTree(ctx, newPrinter(cmd), keys, members, beside)
 			case keys.dir != "":
 				return makeKeys(newPrinter(cmd), keys.dir)
 			}
@@ -48,10 +51,11 @@ With --peers, make a new, empty tree on running servers that have none.`,
 	keys.add(cmd.Flags())
 	cmd.Flags().StringSliceVar(&members, "peers", nil, "the `ADDRESS`es of the register's members: one, three or five")
 	cmd.Flags().DurationVar(&timeout, "timeout", answerTimeout, "how long to wait for them")
+	cmd.Flags().BoolVar(&beside, "beside", false, "make the tree even if the place holds another, which stays as it is")
 	return cmd
 }
 
-func makeTree(ctx context.Context, p *printer, flags keyFlags, members []string) error {
+func makeTree(ctx context.Context, p *printer, flags keyFlags, members []string, beside bool) error {
 	if err := checkAddresses("--peers", members); err != nil {
 		return err
 	}
@@ -59,7 +63,11 @@ func makeTree(ctx context.Context, p *printer, flags keyFlags, members []string)
 	if err != nil {
 		return err
 	}
-	err = server.Init(ctx, server.Dialer(keys.DialOptions()...), members)
+	create := server.Init
+	if beside {
+		create = server.InitBeside
+	}
+	err = create(ctx, server.Dialer(keys.DialOptions()...), members)
 	if errors.Is(err, register.ErrExists) {
 		return api.Errorf(api.Code_EXISTS, "", "these servers already have a tree")
 	}

@@ -116,7 +116,8 @@ func (f *recoverFlags) found(ctx context.Context, dial register.Dial, plan *reco
 	defer cancel()
 	root, err := plan.Root(ctx, f.Store)
 	if err == nil {
-		err = register.Init(ctx, dial, f.members, root.Encode())
+		root.Store = server.LocationOf(f.store.config)
+		err = server.InitAt(ctx, dial, f.members, root)
 	}
 	if errors.Is(err, register.ErrExists) {
 		return errNotBlank

@@ -104,6 +104,8 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 	}
 	defer s3.Close()
 	cfg.Store, cfg.Signer, cfg.Bucket, cfg.Owns = s3, s3, s3.Bucket, f.store.owns
+	cfg.Location = server.LocationOf(f.store.config)
+	cfg.StoreTime = s3.Time
 	if f.diskCache > 0 {
 		if cfg.DiskCache, err = diskcache.Open(filepath.Join(cfg.Dir, "cache"), int64(f.diskCache)); err != nil {
 			return err

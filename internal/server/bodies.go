@@ -88,6 +88,9 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	if err != nil {
 		return nil, err
 	}
+	if err := s.maySign(); err != nil {
+		return nil, err
+	}
 	if _, err := commit.Lease(t.log.Catalog(ctx, state), req.GetWriteLease(), access.From(ctx).Name()); err != nil {
 		return nil, err
 	}

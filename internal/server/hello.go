@@ -20,7 +20,7 @@ func (s *Server) hello() *api.Hello {
 	absent := slices.DeleteFunc(slices.Clone(members), func(member string) bool { return slices.Contains(running, member) })
 	return &api.Hello{
 		Servers: slices.Concat(running, absent), Absent: absent, Spared: spared(len(running), members, view.Leader),
-		Draining: s.draining.Err() != nil,
+		Draining: s.turnsClientsAway(),
 	}
 }
 

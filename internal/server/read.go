@@ -103,7 +103,7 @@ func (c *call) stat(req *api.Stat) {
 		return
 	}
 	c.serve(req.GetAt(), len(paths) <= quickPaths, func(v view) error {
-		stats := &api.Stats{Version: v.Number, Found: make([]*api.Found, len(paths)), NowS: time.Now().Unix()}
+		stats := &api.Stats{Version: v.Number, Found: make([]*api.Found, len(paths)), NowS: c.session.server.clock.Now().Unix()}
 		if v.mayWait && len(paths) > 1 {
 			v.Version = &commitlog.Version{Number: v.Number, Root: c.session.tree.log.Warm(v.Source, v.Version.Root, validPaths(paths))}
 		}

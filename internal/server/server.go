@@ -44,6 +44,9 @@ type Config struct {
 	Dial     register.Dial
 	Store    objstore.Store // unwrapped: the server adds retries and hedging
 	Signer   objstore.Signer
+	Location commitlog.Location // of Store, which the root must agree with
+	// StoreTime reads the store's clock, as objstore.S3.Time does. It may be nil.
+	StoreTime func(context.Context) (time.Time, error)
 	// Owns reports whether an object lies in Store, where the collector may delete it.
 	Owns func(bucket, key string) bool
 	// Bucket opens any bucket of the store, for an import to list. It may be nil.
@@ -85,6 +88,8 @@ type Server struct {
 	reads      atomic.Uint64
 	sessions   atomic.Int64
 	pacer      pacer
+	clock      clock
+	fitness    atomic.Pointer[fitness]
 	voters     atomic.Uint64
 	latency    struct{ write, read metrics.Latency }
 }
@@ -106,6 +111,8 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, meter: objstore.Meter(cfg.Store), serverList: peer.NewServerList(cfg.Peers)}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.members.Store(&cfg.Peers)
+	s.clock.own = cfg.now
+	s.fitness.Store(newFitness(errUnchecked))
 	return s
 }
 
@@ -117,13 +124,15 @@ func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterAccessServer(g, tokens{server: s})
 	api.RegisterImporterServer(g, importer{server: s})
 	api.RegisterMembersServer(g, members{server: s})
-	peer.RegisterPeerServer(g, peer.Service{ServerList: s.serverList, Parts: func() (*blockstore.Store, *commit.Committer, error) {
-		t := s.tree.Load()
-		if t == nil {
-			return nil, nil, errStarting
-		}
-		return t.log.BlockStore, t.committer, nil
-	}})
+	peer.RegisterPeerServer(g, peer.Service{ServerList: s.serverList, Parts: s.peerParts, ReadClock: s.readClock, InspectStore: s.inspectStore})
+}
+
+func (s *Server) peerParts() (*blockstore.Store, *commit.Committer, error) {
+	t := s.tree.Load()
+	if t == nil {
+		return nil, nil, errStarting
+	}
+	return t.log.BlockStore, t.committer, nil
 }
 
 var errStarting = api.Errorf(api.Code_UNAVAILABLE, "", "this server has not loaded the tree yet")
@@ -137,12 +146,14 @@ func (s *Server) ready() (*core, error) {
 	return t, nil
 }
 
-// Run serves the register's tree until ctx ends.
+// Run serves the register's tree until ctx ends, or until the root names another store than this server's.
 func (s *Server) Run(ctx context.Context) error {
 	root, err := s.awaitRoot(ctx)
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	urgent := objstore.Hedge(s.meter, objstore.HedgeConfig{})
 	defer urgent.Close()
 	bulk := objstore.Hedge(s.meter, objstore.HedgeConfig{PutQuantile: 0.95})
@@ -153,35 +164,25 @@ func (s *Server) Run(ctx context.Context) error {
 
 	var wg sync.WaitGroup
 	wg.Go(func() { t.replica.Run(ctx) })
-	wg.Go(func() { t.committer.Run(ctx) })
+	wg.Go(func() { s.checkStore(ctx, t, objstore.Retry(urgent)) })
+	wg.Go(func() { s.commitWhileFit(ctx, t.committer) })
 	wg.Go(func() { t.collector.Run(ctx) })
 	wg.Go(func() { t.peers.Run(ctx, t.log.BlockStore.Receive) })
 	wg.Go(func() { s.cfg.DiskCache.Run(ctx) })
 	wg.Go(func() { s.trackMembers(ctx) })
 	wg.Go(func() { s.pacer.run(ctx) })
+	err = s.awaitRelocation(ctx)
+	stop()
 	wg.Wait()
-	return nil
-}
-
-func (s *Server) awaitRoot(ctx context.Context) (commitlog.Root, error) {
-	for {
-		view, changed := s.cfg.Register.Watch()
-		if view.Value != nil {
-			return commitlog.DecodeRoot(view.Value)
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return commitlog.Root{}, nil
-		}
-	}
+	return err
 }
 
 func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk objstore.Store) *core {
 	cfg, t := s.cfg, new(core)
+	cfg.Commit.Now = s.clock.Now
 	t.peers = peer.New(peer.Config{
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,
-		Serving: func() bool { return s.draining.Err() == nil && t.replica.Current() != nil },
+		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },
 	})
 	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{
 		Layout: id, Store: urgent, Bulk: bulk, Peers: t.peers, Disk: cfg.DiskCache,
@@ -191,6 +192,7 @@ func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk obj
 	t.replica.IndexRequestGap = s.serverList.Gap
 	t.committer = commit.New(commit.Config{
 		Options: cfg.Commit, Log: t.log, Register: cfg.Register, Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,
+		Store: cfg.Location,
 	})
 	t.collector = s.newCollector(t)
 	return t
@@ -245,9 +247,4 @@ func (s *Server) Drain(ctx context.Context) {
 	for s.sessions.Load() > 0 && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
-}
-
-// Init makes a new, empty tree on a set of running, blank members.
-func Init(ctx context.Context, dial register.Dial, members []string) error {
-	return register.Init(ctx, dial, members, commitlog.NewRoot().Encode())
 }

@@ -56,6 +56,9 @@ func (s *Server) Session(stream api.Tree_SessionServer) error {
 	if err != nil {
 		return err
 	}
+	if f := s.fitness.Load(); f.denied() {
+		return f.refusal()
+	}
 	s.sessions.Add(1)
 	defer s.sessions.Add(-1)
 	ctx, end := context.WithCancelCause(stream.Context())

@@ -26,7 +26,13 @@ func (s *Server) Describe() *api.ServerStatus {
 		Counters: s.Counters(), Store: describeStore(s.meter.Stats()),
 		WriteLatency: s.latency.write.Describe(), ReadLatency: s.latency.read.Describe(),
 	}
-	if t, err := s.ready(); err == nil {
+	status.ClockAheadMs = s.clock.aheadMs()
+	fitness := s.fitness.Load()
+	if fitness.err != nil && fitness.checked() {
+		status.Store.Trouble = fitness.err.Error()
+		status.Store.Denied = fitness.denied()
+	}
+	if t, err := s.ready(); err == nil && fitness.checked() {
 		state := t.replica.Current()
 		status.Ready, status.Committing = true, t.committer.Accepting()
 		status.Version, status.Epoch, status.Checkpointed = state.Number, uint64(state.Head.Epoch.Number), state.Checkpoint.Number
@@ -52,10 +58,14 @@ func describeStore(stats objstore.MeterStats) *api.StoreStatus {
 	return store
 }
 
-// Check returns nil if a client should be sent here: the server could answer a linearizable read just now.
+// Check returns nil if a client should be sent here: the server could answer a linearizable read just now,
+// and the store accepts it.
 func (s *Server) Check(ctx context.Context) error {
 	if s.draining.Err() != nil {
 		return api.Errorf(api.Code_UNAVAILABLE, "", "this server is stopping")
+	}
+	if err := s.fitness.Load().refusal(); err != nil {
+		return err
 	}
 	t, err := s.ready()
 	if err == nil {

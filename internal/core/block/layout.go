@@ -15,8 +15,11 @@ import (
 // Stores throttle by prefix, so packs, which take most reads, are spread over many.
 type Layout string
 
+// AllLogs starts the key of every commit of every tree.
+const AllLogs = "log/"
+
 // LogPrefix starts the key of every commit.
-func (l Layout) LogPrefix() string { return "log/" + string(l) + "/" }
+func (l Layout) LogPrefix() string { return AllLogs + string(l) + "/" }
 
 // PackPrefix starts the key of every pack.
 func (l Layout) PackPrefix() string { return "packs/" + string(l) + "/" }

@@ -80,6 +80,7 @@ type Config struct {
 	Log      commitlog.Log
 	Register register.Register
 	Replica  *replica.Replica
+	Store    commitlog.Location          // of Log's objects; no root that names another is taken over
 	Resign   func(context.Context) error // asks the register for another leader; may be nil
 	Logger   *slog.Logger
 }
@@ -218,6 +219,9 @@ func (c *Committer) takeOver(ctx context.Context) (*sequencer, error) {
 	}
 	root, err := commitlog.DecodeRoot(old)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.cfg.Store.Match(root.Store); err != nil {
 		return nil, err
 	}
 	c.cfg.Replica.Learn(root.Head)

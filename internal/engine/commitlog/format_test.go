@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
@@ -57,10 +58,10 @@ func sampleCommit(t testing.TB) *Commit {
 func TestTheFormatIsPinned(t *testing.T) {
 	c := sampleCommit(t)
 	c.Seal(0)
-	root := Root{Tree: "0123456789abcdef", Epoch: Epoch{5, 6}, Head: c.ID}.Encode()
+	root := Root{Tree: "0123456789abcdef", Epoch: Epoch{5, 6}, Head: c.ID, Store: NewLocation([]string{"https://s3.example"}, "lab", "tree")}.Encode()
 	for _, pin := range []struct{ what, got, want string }{
 		{"commit", c.Hash.String(), "178f68c3ed8d0b9cd42497a9f93fc10522c60868916296b81787c5e81b855775"},
-		{"root", block.Sum(root).String(), "380950fc432204fbbfda2f7cf0ec87124c198f63ded00980d0d8be2f0136b4dc"},
+		{"root", block.Sum(root).String(), "643c4af5e925b6ef7f70bce6af7bc9f3bc54e1b50ad60c27046f61103970e266"},
 		{"key", block.Layout("tree").Pack(c.Pack()), "log/tree/00000003-0000000000000004/0000000000000002"},
 	} {
 		if pin.got != pin.want {
@@ -124,7 +125,9 @@ func FuzzCheckpoint(f *testing.F) {
 }
 
 func FuzzRoot(f *testing.F) {
-	largest := Root{NewRoot().Tree, Epoch{^uint32(0), 1}, ID{^uint64(0), Epoch{^uint32(0), 1}, block.Sum(nil)}}.Encode()
+	long := strings.Repeat("x", 1000)
+	longest := NewLocation([]string{long, long}, long, long)
+	largest := Root{NewRoot().Tree, Epoch{^uint32(0), 1}, ID{^uint64(0), Epoch{^uint32(0), 1}, block.Sum(nil)}, longest}.Encode()
 	if len(largest) > register.MaxValue {
 		f.Errorf("a root can take %d bytes", len(largest))
 	}

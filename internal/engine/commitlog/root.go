@@ -73,6 +73,7 @@ type Root struct {
 	Tree  block.Layout
 	Epoch Epoch // of the committer that last swung it
 	Head  ID
+	Store Location // where the tree's objects are
 }
 
 // NewRoot returns the root of a new, empty tree, which needs no object in the store.
@@ -82,7 +83,10 @@ func NewRoot() Root {
 
 // Encode returns the register's value for r.
 func (r Root) Encode() []byte {
-	return r.Head.append(r.Epoch.append(codec.AppendString([]byte{format}, string(r.Tree))))
+	b := codec.AppendString([]byte{format}, string(r.Tree))
+	b = r.Epoch.append(b)
+	b = r.Head.append(b)
+	return r.Store.append(b)
 }
 
 // DecodeRoot is the inverse of Encode.
@@ -91,7 +95,7 @@ func DecodeRoot(value []byte) (Root, error) {
 	if got := in.Byte(); got != format {
 		return Root{}, api.Errorf(api.Code_CORRUPT, "", "the root has format %d, and this binary reads only %d", got, format)
 	}
-	r := Root{block.Layout(in.Text()), decodeEpoch(in), decodeID(in)}
+	r := Root{block.Layout(in.Text()), decodeEpoch(in), decodeID(in), decodeLocation(in)}
 	if err := in.Close(); err != nil {
 		return Root{}, api.Errorf(api.Code_CORRUPT, "", "the root: %v", err)
 	}

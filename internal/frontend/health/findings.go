@@ -15,6 +15,8 @@ const (
 	slowPut = 250 * time.Millisecond
 	// failingFor tells an outage from a run of bad luck.
 	failingFor = time.Second
+	// maxSkew is well beyond what a synchronized clock is ever off by, and what a slow answer makes it seem.
+	maxSkew = 30 * time.Second
 )
 
 // Finding is something amiss, and what to do about it.
@@ -33,7 +35,7 @@ func (c Cluster) examine() []Finding {
 	}
 	all := []Finding{c.examineRegister()}
 	for _, s := range c.Servers {
-		all = append(all, c.examineServer(s), c.examineStore(s))
+		all = append(all, c.examineServer(s), c.examineStore(s), examineClock(s))
 	}
 	var grave, other []Finding
 	for _, f := range append(all, c.examineCollection()) {
@@ -110,6 +112,12 @@ func (c Cluster) examineStore(s Server) Finding {
 	store := s.Status.GetStore()
 	failing, put := time.Duration(store.GetFailingMs())*time.Millisecond, time.Duration(store.GetPutUs())*time.Microsecond
 	switch {
+	case store.GetTrouble() != "":
+		return Finding{
+			Grave:   c.Committer == "",
+			Problem: fmt.Sprintf("%s neither commits nor signs uploads: %s", s.Address, store.GetTrouble()),
+			Advice:  "Mend the store or its rights, and the server comes back by itself. If a setting is wrong, correct it and restart the server.",
+		}
 	case failing >= failingFor:
 		return Finding{
 			Grave:   s.Status.GetCommitting() || c.Committer == "",
@@ -123,6 +131,20 @@ func (c Cluster) examineStore(s Server) Finding {
 		}
 	}
 	return fine
+}
+
+func examineClock(s Server) Finding {
+	seconds, direction := s.Status.GetClockAheadMs()/1000, "ahead of"
+	if seconds < 0 {
+		seconds, direction = -seconds, "behind"
+	}
+	if float64(seconds) < maxSkew.Seconds() {
+		return fine
+	}
+	return Finding{
+		Problem: fmt.Sprintf("the clock of %s is %d s %s the time that the members and the store agree on", s.Address, seconds, direction),
+		Advice:  "Commits are dated by the agreed time, so nothing expires early. Set the clock before a second one goes wrong.",
+	}
 }
 
 func (c Cluster) examineCollection() Finding {

@@ -103,7 +103,7 @@ func (c Cluster) Serving() bool {
 // Whole reports whether every server serves and every member votes, so that any one may be stopped.
 func (c Cluster) Whole() bool {
 	return c.Quorum && c.Voters == c.Members && c.Committer != "" && !slices.ContainsFunc(c.Servers, func(s Server) bool {
-		return !s.Status.GetReady() || s.Status.GetDraining() || s.Lag > maxLag
+		return !s.Status.GetReady() || s.Status.GetDraining() || s.Lag > maxLag || s.Status.GetStore().GetTrouble() != ""
 	})
 }
 
@@ -116,6 +116,8 @@ func (s Server) State() string {
 		return "down"
 	case s.Status.GetDraining():
 		return "stopping"
+	case s.Status.GetStore().GetDenied():
+		return "store denies"
 	case !s.Status.GetReady():
 		return "starting"
 	case s.Status.GetCommitting():

@@ -96,7 +96,7 @@ func (p *process) config() server.Config {
 		Store: writeOnce{w.store.As(p.address), w}, Signer: signer{}, Logger: p.logger,
 		History: w.history, Trash: w.trash, CacheBytes: w.cacheBytes, FreshBytes: w.cacheBytes / 2, Commit: w.commit,
 	}
-	cfg.Commit.Rival, cfg.Commit.Now, cfg.Collect.Now = p.index == w.rival, p.now, p.now
+	cfg.Commit.Rival, cfg.Commit.Now = p.index == w.rival, p.now
 	cfg.Commit.AtPoint = func(_ context.Context, point commit.Point) { w.traps.spring(p, string(point)) }
 	cfg.Collect.AtPoint = func(_ context.Context, point gc.Point) { w.traps.spring(p, string(point)) }
 	return cfg

@@ -58,7 +58,7 @@ type victim struct {
 
 func (v *victim) adjust(cfg *server.NodeConfig) {
 	namespace.Format.Fanout = cmp.Or(v.fanout, namespace.Format.Fanout)
-	cfg.Dial, cfg.Commit.Now, cfg.Collect.Now = server.Dialer(grpc.WithContextDialer(v.dial)), v.now, v.now
+	cfg.Dial, cfg.Commit.Now = server.Dialer(grpc.WithContextDialer(v.dial)), v.now
 	cobra.CheckErr(syscall.Getrlimit(syscall.RLIMIT_FSIZE, &v.limit))
 	v.suffer()
 	go func() {

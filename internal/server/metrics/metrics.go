@@ -43,10 +43,13 @@ func Attach(mux *http.ServeMux, s Server) {
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), readyTimeout)
 		defer cancel()
-		if s.Check(ctx) != nil {
+		switch {
+		case s.Check(ctx) == nil:
+			fmt.Fprintln(w, "ok")
+		case s.Describe().GetStore().GetDenied():
+			http.Error(w, "not ready: the store denies this server; 'coppice status' says more", http.StatusServiceUnavailable)
+		default:
 			http.Error(w, "not ready: 'coppice status' says why", http.StatusServiceUnavailable)
-			return
 		}
-		fmt.Fprintln(w, "ok")
 	})
 }

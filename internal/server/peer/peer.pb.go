@@ -23,6 +23,215 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type TimeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeRequest) Reset() {
+	*x = TimeRequest{}
+	mi := &file_internal_server_peer_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeRequest) ProtoMessage() {}
+
+func (x *TimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_peer_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
+func (*TimeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{0}
+}
+
+type ClockReading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_internal_server_peer_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_peer_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockReading) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ClockReading) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+type InspectRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectRequest) Reset() {
+	*x = InspectRequest{}
+	mi := &file_internal_server_peer_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectRequest) ProtoMessage() {}
+
+func (x *InspectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_peer_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
+func (*InspectRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{2}
+}
+
+type Inspection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These three are a commitlog.Location.
+	Endpoints     string `protobuf:"bytes,1,opt,name=endpoints" json:"endpoints,omitempty"`
+	Bucket        string `protobuf:"bytes,2,opt,name=bucket" json:"bucket,omitempty"`
+	Prefix        string `protobuf:"bytes,3,opt,name=prefix" json:"prefix,omitempty"`
+	HasRoot       bool   `protobuf:"varint,4,opt,name=has_root,json=hasRoot" json:"has_root,omitempty"` // the server belongs to a tree, and has not looked at the store
+	Denial        string `protobuf:"bytes,5,opt,name=denial" json:"denial,omitempty"`                   // the store's refusal, if it refused
+	Occupant      string `protobuf:"bytes,6,opt,name=occupant" json:"occupant,omitempty"`               // the key of an object that belongs to some tree, if one shows
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inspection) Reset() {
+	*x = Inspection{}
+	mi := &file_internal_server_peer_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inspection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inspection) ProtoMessage() {}
+
+func (x *Inspection) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_peer_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
+func (*Inspection) Descriptor() ([]byte, []int) {
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Inspection) GetEndpoints() string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return ""
+}
+
+func (x *Inspection) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Inspection) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Inspection) GetHasRoot() bool {
+	if x != nil {
+		return x.HasRoot
+	}
+	return false
+}
+
+func (x *Inspection) GetDenial() string {
+	if x != nil {
+		return x.Denial
+	}
+	return ""
+}
+
+func (x *Inspection) GetOccupant() string {
+	if x != nil {
+		return x.Occupant
+	}
+	return ""
+}
+
 type Attendance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
@@ -33,7 +242,7 @@ type Attendance struct {
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[0]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +254,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[0]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +267,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{0}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attendance) GetAddress() string {
@@ -84,7 +293,7 @@ type Servers struct {
 
 func (x *Servers) Reset() {
 	*x = Servers{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[1]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +305,7 @@ func (x *Servers) String() string {
 func (*Servers) ProtoMessage() {}
 
 func (x *Servers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[1]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +318,7 @@ func (x *Servers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Servers.ProtoReflect.Descriptor instead.
 func (*Servers) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Servers) GetAddresses() []string {
@@ -128,7 +337,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[2]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +349,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[2]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +362,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Forwarded) GetRequests() []*commit.Request {
@@ -173,7 +382,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[3]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +394,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[3]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +407,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FeedRequest) GetCommits() bool {
@@ -219,7 +428,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[4]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +440,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[4]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +453,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pack) GetId() []byte {
@@ -278,7 +487,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[5]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +499,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[5]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +512,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Want) GetPack() []byte {
@@ -324,7 +533,20 @@ var File_internal_server_peer_peer_proto protoreflect.FileDescriptor
 
 const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/server/peer/peer.proto\x12\fcoppice.peer\x1a\x0eapi/tree.proto\x1a$internal/engine/commit/request.proto\"@\n" +
+	"\x1finternal/server/peer/peer.proto\x12\fcoppice.peer\x1a\x0eapi/tree.proto\x1a$internal/engine/commit/request.proto\"\r\n" +
+	"\vTimeRequest\"A\n" +
+	"\fClockReading\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\x10\n" +
+	"\x0eInspectRequest\"\xa9\x01\n" +
+	"\n" +
+	"Inspection\x12\x1c\n" +
+	"\tendpoints\x18\x01 \x01(\tR\tendpoints\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x19\n" +
+	"\bhas_root\x18\x04 \x01(\bR\ahasRoot\x12\x16\n" +
+	"\x06denial\x18\x05 \x01(\tR\x06denial\x12\x1a\n" +
+	"\boccupant\x18\x06 \x01(\tR\boccupant\"@\n" +
 	"\n" +
 	"Attendance\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -342,12 +564,14 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"baseBlocks\",\n" +
 	"\x04Want\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
-	"\x03ref\x18\x02 \x01(\fR\x03ref2\xe5\x01\n" +
+	"\x03ref\x18\x02 \x01(\fR\x03ref2\xe7\x02\n" +
 	"\x04Peer\x12:\n" +
 	"\aForward\x12\x17.coppice.peer.Forwarded\x1a\x12.coppice.Responses(\x010\x01\x127\n" +
 	"\x04Feed\x12\x19.coppice.peer.FeedRequest\x1a\x12.coppice.peer.Pack0\x01\x12-\n" +
 	"\x03Ask\x12\x12.coppice.peer.Want\x1a\x12.coppice.peer.Pack\x129\n" +
-	"\x06Attend\x12\x18.coppice.peer.Attendance\x1a\x15.coppice.peer.ServersB8Z1github.com/coppicefs/coppice/internal/server/peer\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"\x06Attend\x12\x18.coppice.peer.Attendance\x1a\x15.coppice.peer.Servers\x12=\n" +
+	"\x04Time\x12\x19.coppice.peer.TimeRequest\x1a\x1a.coppice.peer.ClockReading\x12A\n" +
+	"\aInspect\x12\x1c.coppice.peer.InspectRequest\x1a\x18.coppice.peer.InspectionB8Z1github.com/coppicefs/coppice/internal/server/peer\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_internal_server_peer_peer_proto_rawDescOnce sync.Once
@@ -361,32 +585,40 @@ func file_internal_server_peer_peer_proto_rawDescGZIP() []byte {
 	return file_internal_server_peer_peer_proto_rawDescData
 }
 
-var file_internal_server_peer_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_server_peer_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_server_peer_peer_proto_goTypes = []any{
-	(*Attendance)(nil),     // 0: coppice.peer.Attendance
-	(*Servers)(nil),        // 1: coppice.peer.Servers
-	(*Forwarded)(nil),      // 2: coppice.peer.Forwarded
-	(*FeedRequest)(nil),    // 3: coppice.peer.FeedRequest
-	(*Pack)(nil),           // 4: coppice.peer.Pack
-	(*Want)(nil),           // 5: coppice.peer.Want
-	(*commit.Request)(nil), // 6: coppice.commit.Request
-	(*api.Responses)(nil),  // 7: coppice.Responses
+	(*TimeRequest)(nil),    // 0: coppice.peer.TimeRequest
+	(*ClockReading)(nil),   // 1: coppice.peer.ClockReading
+	(*InspectRequest)(nil), // 2: coppice.peer.InspectRequest
+	(*Inspection)(nil),     // 3: coppice.peer.Inspection
+	(*Attendance)(nil),     // 4: coppice.peer.Attendance
+	(*Servers)(nil),        // 5: coppice.peer.Servers
+	(*Forwarded)(nil),      // 6: coppice.peer.Forwarded
+	(*FeedRequest)(nil),    // 7: coppice.peer.FeedRequest
+	(*Pack)(nil),           // 8: coppice.peer.Pack
+	(*Want)(nil),           // 9: coppice.peer.Want
+	(*commit.Request)(nil), // 10: coppice.commit.Request
+	(*api.Responses)(nil),  // 11: coppice.Responses
 }
 var file_internal_server_peer_peer_proto_depIdxs = []int32{
-	6, // 0: coppice.peer.Forwarded.requests:type_name -> coppice.commit.Request
-	2, // 1: coppice.peer.Peer.Forward:input_type -> coppice.peer.Forwarded
-	3, // 2: coppice.peer.Peer.Feed:input_type -> coppice.peer.FeedRequest
-	5, // 3: coppice.peer.Peer.Ask:input_type -> coppice.peer.Want
-	0, // 4: coppice.peer.Peer.Attend:input_type -> coppice.peer.Attendance
-	7, // 5: coppice.peer.Peer.Forward:output_type -> coppice.Responses
-	4, // 6: coppice.peer.Peer.Feed:output_type -> coppice.peer.Pack
-	4, // 7: coppice.peer.Peer.Ask:output_type -> coppice.peer.Pack
-	1, // 8: coppice.peer.Peer.Attend:output_type -> coppice.peer.Servers
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	10, // 0: coppice.peer.Forwarded.requests:type_name -> coppice.commit.Request
+	6,  // 1: coppice.peer.Peer.Forward:input_type -> coppice.peer.Forwarded
+	7,  // 2: coppice.peer.Peer.Feed:input_type -> coppice.peer.FeedRequest
+	9,  // 3: coppice.peer.Peer.Ask:input_type -> coppice.peer.Want
+	4,  // 4: coppice.peer.Peer.Attend:input_type -> coppice.peer.Attendance
+	0,  // 5: coppice.peer.Peer.Time:input_type -> coppice.peer.TimeRequest
+	2,  // 6: coppice.peer.Peer.Inspect:input_type -> coppice.peer.InspectRequest
+	11, // 7: coppice.peer.Peer.Forward:output_type -> coppice.Responses
+	8,  // 8: coppice.peer.Peer.Feed:output_type -> coppice.peer.Pack
+	8,  // 9: coppice.peer.Peer.Ask:output_type -> coppice.peer.Pack
+	5,  // 10: coppice.peer.Peer.Attend:output_type -> coppice.peer.Servers
+	1,  // 11: coppice.peer.Peer.Time:output_type -> coppice.peer.ClockReading
+	3,  // 12: coppice.peer.Peer.Inspect:output_type -> coppice.peer.Inspection
+	7,  // [7:13] is the sub-list for method output_type
+	1,  // [1:7] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_server_peer_peer_proto_init() }
@@ -400,7 +632,7 @@ func file_internal_server_peer_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_peer_peer_proto_rawDesc), len(file_internal_server_peer_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

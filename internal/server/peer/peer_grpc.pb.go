@@ -24,6 +24,8 @@ const (
 	Peer_Feed_FullMethodName    = "/coppice.peer.Peer/Feed"
 	Peer_Ask_FullMethodName     = "/coppice.peer.Peer/Ask"
 	Peer_Attend_FullMethodName  = "/coppice.peer.Peer/Attend"
+	Peer_Time_FullMethodName    = "/coppice.peer.Peer/Time"
+	Peer_Inspect_FullMethodName = "/coppice.peer.Peer/Inspect"
 )
 
 // PeerClient is the client API for Peer service.
@@ -40,6 +42,10 @@ type PeerClient interface {
 	Ask(ctx context.Context, in *Want, opts ...grpc.CallOption) (*Pack, error)
 	// Attend tells the leader whether a server is there for clients, and returns all that are.
 	Attend(ctx context.Context, in *Attendance, opts ...grpc.CallOption) (*Servers, error)
+	// Time reads this server's own clock. It needs no tree.
+	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*ClockReading, error)
+	// Inspect says where this server's store is, and what it sees there. It needs no tree.
+	Inspect(ctx context.Context, in *InspectRequest, opts ...grpc.CallOption) (*Inspection, error)
 }
 
 type peerClient struct {
@@ -102,6 +108,26 @@ func (c *peerClient) Attend(ctx context.Context, in *Attendance, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *peerClient) Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*ClockReading, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClockReading)
+	err := c.cc.Invoke(ctx, Peer_Time_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) Inspect(ctx context.Context, in *InspectRequest, opts ...grpc.CallOption) (*Inspection, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Inspection)
+	err := c.cc.Invoke(ctx, Peer_Inspect_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -116,6 +142,10 @@ type PeerServer interface {
 	Ask(context.Context, *Want) (*Pack, error)
 	// Attend tells the leader whether a server is there for clients, and returns all that are.
 	Attend(context.Context, *Attendance) (*Servers, error)
+	// Time reads this server's own clock. It needs no tree.
+	Time(context.Context, *TimeRequest) (*ClockReading, error)
+	// Inspect says where this server's store is, and what it sees there. It needs no tree.
+	Inspect(context.Context, *InspectRequest) (*Inspection, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -137,6 +167,12 @@ func (UnimplementedPeerServer) Ask(context.Context, *Want) (*Pack, error) {
 }
 func (UnimplementedPeerServer) Attend(context.Context, *Attendance) (*Servers, error) {
 	return nil, status.Error(codes.Unimplemented, "method Attend not implemented")
+}
+func (UnimplementedPeerServer) Time(context.Context, *TimeRequest) (*ClockReading, error) {
+	return nil, status.Error(codes.Unimplemented, "method Time not implemented")
+}
+func (UnimplementedPeerServer) Inspect(context.Context, *InspectRequest) (*Inspection, error) {
+	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -213,6 +249,42 @@ func _Peer_Attend_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_Time_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TimeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Time(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Time_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Time(ctx, req.(*TimeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_Inspect_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InspectRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Inspect(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Inspect_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Inspect(ctx, req.(*InspectRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -227,6 +299,14 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Attend",
 			Handler:    _Peer_Attend_Handler,
+		},
+		{
+			MethodName: "Time",
+			Handler:    _Peer_Time_Handler,
+		},
+		{
+			MethodName: "Inspect",
+			Handler:    _Peer_Inspect_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -173,6 +173,35 @@ func (p *Peers) ask(ctx context.Context, address string, req *Want) []byte {
 	return pack.GetData()
 }
 
+// ClockLeads returns how far the clock of each other member that answers is ahead of local.
+// An answer is compared with local when it arrives, so a delay can only make a lead too small.
+func (p *Peers) ClockLeads(ctx context.Context, local func() time.Time) map[string]int64 {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	var (
+		mu sync.Mutex
+		wg sync.WaitGroup
+	)
+	leadsMs := map[string]int64{} // by the member's own name for itself, so that none counts twice
+	for _, address := range p.cfg.Members() {
+		conn := p.conn(address)
+		if conn == nil {
+			continue
+		}
+		wg.Go(func() {
+			reading, err := NewPeerClient(conn).Time(ctx, new(TimeRequest))
+			if err != nil || ctx.Err() != nil || reading.GetAddress() == p.cfg.Self {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			leadsMs[reading.GetAddress()] = reading.GetUnixMs() - local().UnixMilli()
+		})
+	}
+	wg.Wait()
+	return leadsMs
+}
+
 func (p *Peers) conn(address string) grpc.ClientConnInterface {
 	p.mu.Lock()
 	defer p.mu.Unlock()

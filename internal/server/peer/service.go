@@ -21,6 +21,19 @@ type Service struct {
 	ServerList *ServerList
 	// Parts returns this server's block store and committer, or an error before it has them.
 	Parts func() (*blockstore.Store, *commit.Committer, error)
+	// ReadClock and InspectStore answer Time and Inspect.
+	ReadClock    func() *ClockReading
+	InspectStore func(context.Context) (*Inspection, error)
+}
+
+// Time implements PeerServer.
+func (s Service) Time(context.Context, *TimeRequest) (*ClockReading, error) {
+	return s.ReadClock(), nil
+}
+
+// Inspect implements PeerServer.
+func (s Service) Inspect(ctx context.Context, _ *InspectRequest) (*Inspection, error) {
+	return s.InspectStore(ctx)
 }
 
 func (s Service) parts(ctx context.Context) (*blockstore.Store, *commit.Committer, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
 	"github.com/coppicefs/coppice/internal/lab/ports"
 	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // tick makes a leader outlast a stall of 2 s, or a busy machine would hold elections that no test asked for.
@@ -37,6 +38,7 @@ type node struct {
 	cfg  server.NodeConfig
 	live *server.Node
 	stop func()
+	done <-chan error
 }
 
 // Option changes the configuration of the i-th server.
@@ -73,11 +75,11 @@ func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *C
 		listeners, c.Addresses = append(listeners, l), append(c.Addresses, l.Addr().String())
 	}
 	for i, l := range listeners {
-		s3 := fakestoretest.Open(t, c.Store.Config)
 		cfg := server.NodeConfig{Dir: t.TempDir(), Tick: tick, Config: server.Config{
-			Address: c.Addresses[i], Peers: c.Addresses, Dial: server.Dialer(), Store: s3, Signer: s3, CacheBytes: 256 << 20,
+			Address: c.Addresses[i], Peers: c.Addresses, Dial: server.Dialer(), CacheBytes: 256 << 20,
 			Owns: func(bucket, _ string) bool { return bucket == c.Store.Config.Bucket },
 		}}
+		On(t, c.Store.Config)(i, &cfg)
 		for _, option := range options {
 			option(i, &cfg)
 		}
@@ -144,6 +146,27 @@ func (c *Cluster) serve(i int, l net.Listener) {
 		if err := <-done; err != nil {
 			c.t.Errorf("server %d: %v", i, err)
 		}
+	}
+	n.done = done
+}
+
+// Exit waits for a server to stop by itself, and returns why it did.
+func (c *Cluster) Exit(i int) error {
+	n := c.nodes[i]
+	err := <-n.done
+	n.live = nil
+	return err
+}
+
+// Configure changes the configuration that a server has from its next start.
+func (c *Cluster) Configure(i int, option Option) { option(i, &c.nodes[i].cfg) }
+
+// On gives a server this store.
+func On(t testing.TB, store objstore.S3Config) Option {
+	return func(_ int, cfg *server.NodeConfig) {
+		s3 := fakestoretest.Open(t, store)
+		cfg.Store, cfg.Signer, cfg.StoreTime = s3, s3, s3.Time
+		cfg.Location = server.LocationOf(store)
 	}
 }
 

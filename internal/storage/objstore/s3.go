@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -134,6 +135,20 @@ func (s *S3) Head(ctx context.Context, key string) (Object, error) {
 	return Object{key, aws.ToInt64(out.ContentLength), unquote(out.ETag), aws.ToTime(out.LastModified)}, nil
 }
 
+// Time returns the time of day by the store's clock, to the second. It asks with a
+// listing, whose refusal says what is wrong. It returns the zero time if the store sends no date.
+func (s *S3) Time(ctx context.Context) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	prefix := s.prefix + "time" // nothing is there, so the store has nothing to search
+	out, err := s.owner(prefix).client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix, MaxKeys: new(int32(1))})
+	if err != nil {
+		return time.Time{}, translate("list", s.prefix, err)
+	}
+	date, _ := awsmiddleware.GetServerTime(out.ResultMetadata)
+	return date, nil
+}
+
 func unquote(etag *string) string { return strings.Trim(aws.ToString(etag), `"`) }
 
 // Delete implements Store.
@@ -175,22 +190,25 @@ func (s *S3) deleteBatch(ctx context.Context, e *endpoint, batch []types.ObjectI
 // errorKinds lists the S3 error codes that are more than a passing failure.
 // An unknown code is taken to be transient, which only costs time.
 var errorKinds = map[string]error{
-	"NoSuchKey":             ErrMissing,
-	"NotFound":              ErrMissing, // a reply to HEAD has no body to hold a code
-	"InvalidRange":          ErrRange,
-	"SlowDown":              ErrThrottled,
-	"ServiceUnavailable":    ErrThrottled,
-	"AccessDenied":          ErrRefused,
-	"Forbidden":             ErrRefused,
-	"InvalidAccessKeyId":    ErrRefused,
-	"SignatureDoesNotMatch": ErrRefused,
-	"NoSuchBucket":          ErrRefused,
-	"InvalidBucketName":     ErrRefused,
-	"PermanentRedirect":     ErrRefused,
-	"KeyTooLongError":       ErrRefused,
-	"EntityTooLarge":        ErrRefused,
-	"InvalidArgument":       ErrRefused,
-	"NotImplemented":        ErrRefused,
+	"NoSuchKey":                    ErrMissing,
+	"NotFound":                     ErrMissing, // a reply to HEAD has no body to hold a code
+	"InvalidRange":                 ErrRange,
+	"SlowDown":                     ErrThrottled,
+	"ServiceUnavailable":           ErrThrottled,
+	"AccessDenied":                 ErrRefused,
+	"Forbidden":                    ErrRefused,
+	"InvalidAccessKeyId":           ErrRefused,
+	"SignatureDoesNotMatch":        ErrRefused,
+	"NoSuchBucket":                 ErrRefused,
+	"AllAccessDisabled":            ErrRefused,
+	"InvalidToken":                 ErrRefused,
+	"AuthorizationHeaderMalformed": ErrRefused, // the region is wrong
+	"InvalidBucketName":            ErrRefused,
+	"PermanentRedirect":            ErrRefused,
+	"KeyTooLongError":              ErrRefused,
+	"EntityTooLarge":               ErrRefused,
+	"InvalidArgument":              ErrRefused,
+	"NotImplemented":               ErrRefused,
 }
 
 func translate(verb, key string, err error) error {
