@@ -24,6 +24,7 @@ import (
 	"reflect"
 
 	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
 	gateway "github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
@@ -74,6 +75,12 @@ func Serve(ctx context.Context, config Config) error {
 	app := appOf(server)
 	// Or a form of any size is spooled to disk before its signature is looked at.
 	app.Server().DisablePreParseMultipartForm = true
+	report := app.Server().ErrorHandler
+	app.Server().ErrorHandler = func(request *fasthttp.RequestCtx, err error) {
+		if !errors.Is(err, net.ErrClosed) { // or each stranger that the lobby evicts is logged as an internal error
+			report(request, err)
+		}
+	}
 	failed := make(chan error, 1)
 	go func() { failed <- app.Listener(listener, fiber.ListenConfig{DisableStartupMessage: true}) }()
 	select {
