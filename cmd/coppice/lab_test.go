@@ -73,7 +73,13 @@ func checkReport(t *testing.T, out []byte) {
 func TestBenchOnItsOwnCluster(t *testing.T) {
 	t.Parallel()
 	script := `"$0" bench lab --duration 6s --kill-committer --hold-version` + smallBench + ` && test -z "$(ls "$TMPDIR")"`
-	checkReport(t, output(t, script))
+	out := output(t, script)
+	checkReport(t, out)
+	for _, want := range []string{`"tokens":true`, `"restarted":true`, `"sustained":false`, `"unread":0`} {
+		if !bytes.Contains(out, []byte(want)) {
+			t.Errorf("the report lacks %s: %s", want, out)
+		}
+	}
 }
 
 type process struct {

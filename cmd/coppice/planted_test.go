@@ -6,10 +6,33 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/coppicefs/coppice/internal/base/planted"
 )
+
+// A server that skips work must not get a figure. See .ci/planted.
+func TestBenchCatchesEachShortcut(t *testing.T) {
+	for _, c := range []struct {
+		bug          planted.Bug
+		flags, shows string
+	}{
+		// No wait would bring this tree back, so a short one loses nothing.
+		{planted.StoreNothing, " --restart-timeout 10s", "the tree did not come back"},
+		{planted.SkipExistsCheck, "", "a create of a name that is taken got success"},
+		{planted.SkipCycleCheck, "", "a move of a directory into itself got success"},
+	} {
+		t.Run(string(c.bug), func(t *testing.T) {
+			t.Parallel()
+			cmd := shell(t, "COPPICE_PLANTED="+string(c.bug)+` "$0" bench lab --store calm --duration 1s`+smallBench+c.flags+" 2>&1")
+			out, _ := cmd.Output()
+			if cmd.ProcessState.ExitCode() != 1 || !strings.Contains(string(out), c.shows) {
+				t.Errorf("it was not caught (%v): %s", cmd.ProcessState, out)
+			}
+		})
+	}
+}
 
 // Each bug meets the faults that bring it out, and the ordinary load and checks.
 // A run ends at its first violation. See .ci/planted.

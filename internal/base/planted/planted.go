@@ -21,3 +21,9 @@ const (
 	ReadWhenDeposed   Bug = "read-when-deposed"
 	MissingIsEmpty    Bug = "missing-is-empty"
 )
+
+// The shortcuts that would make the benchmark faster, and that it must catch. SkipCycleCheck is one too.
+const (
+	StoreNothing    Bug = "store-nothing"
+	SkipExistsCheck Bug = "skip-exists-check"
+)

@@ -49,7 +49,7 @@ func (e *Editor) put(op *api.Put) (Effect, error) {
 	switch {
 	case err != nil:
 		return Effect{}, err
-	case to.entry != nil && !op.GetReplace():
+	case to.entry != nil && !op.GetReplace() && !planted.On(planted.SkipExistsCheck):
 		return Effect{}, refuse(api.Code_EXISTS, op.GetPath())
 	case to.entry != nil && to.entry.IsDir():
 		return Effect{}, refuse(api.Code_IS_DIRECTORY, op.GetPath())

@@ -1,8 +1,10 @@
 // Package bench measures a cluster under a workload: it preloads the tree,
-// offers load in an open loop, checks every answer, and ends with an audit.
+// offers load in an open loop, checks every answer, and ends by killing
+// every server, starting them again, and auditing the tree.
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/lab/load"
 	"github.com/coppicefs/coppice/internal/lab/workload"
 )
@@ -25,6 +28,8 @@ type Options struct {
 	StartAt     time.Time // of the warm-up, so that several runs can share a cluster; zero for at once
 	Fault       Fault     // befalls the committer halfway through
 	ProfileDir  string
+	// RestartTimeout is how long the servers have to come back before the audit; 0 means two minutes.
+	RestartTimeout time.Duration
 
 	// Say is told what is going on, and Each gets every second's figures. Both are called concurrently.
 	Say  func(format string, args ...any)
@@ -63,6 +68,7 @@ func Run(ctx context.Context, t *Target, o Options) (*Report, error) {
 	if err := o.validate(t); err != nil {
 		return nil, err
 	}
+	o.NoArchive = t.storeFaults(ctx) == unknownStore
 	w, err := workload.New(o.Workload, o.Config)
 	if err != nil {
 		return nil, err
@@ -87,12 +93,14 @@ func (r *run) prepare(ctx context.Context) error {
 		return err
 	}
 	defer p.close()
-	err = r.workload.Prepare(ctx, p.client(0))
+	if err := r.workload.Prepare(ctx, p.client(0)); err != nil {
+		return err
+	}
 	r.report.PreloadS = round(time.Since(started).Seconds())
-	return err
+	return r.workload.Probe(ctx, p.client(0))
 }
 
-// offer runs the workers, and beside them the analysts, the gauges and any fault.
+// offer runs the workers, and beside them the analysts, the gauges, the probes and any fault.
 func (r *run) offer(ctx context.Context) error {
 	connections := min(r.Workers, r.Connections)
 	p, err := dialPool(ctx, r.target.client, connections)
@@ -114,6 +122,7 @@ func (r *run) offer(ctx context.Context) error {
 	var faultErr, profileErr error
 	r.startAnalysts(ctx, &beside, p)
 	beside.Go(func() { g.watch(ctx, r.schedule) })
+	beside.Go(func() { r.probeUnderLoad(ctx, p.client(0)) })
 	beside.Go(func() { faultErr = r.inflict(ctx) })
 	beside.Go(func() { profileErr = r.profile(ctx) })
 	result := load.Run(ctx, r.schedule, workers, func(s load.Second) { r.Each(r.second(s, g)) })
@@ -123,9 +132,20 @@ func (r *run) offer(ctx context.Context) error {
 	}
 	r.report.describe(r.Options, connections)
 	r.report.Store, r.report.ServerFlags, r.report.ServerCores = r.target.storeFaults(ctx), r.target.serverFlags, r.target.serverCores
+	r.report.Tokens = r.target.needsToken(ctx)
 	r.report.measure(r.Duration, result, g)
 	r.report.Analysts, r.report.AnalystMaxMS = r.analysts.summary()
 	return errors.Join(ctx.Err(), faultErr)
+}
+
+// probeUnderLoad probes once more, since a committer applies large batches by other code than small ones.
+func (r *run) probeUnderLoad(ctx context.Context, c workload.Client) {
+	if !retry.Sleep(ctx, time.Until(r.schedule.From().Add(r.Duration/4))) {
+		return
+	}
+	if err := r.workload.Probe(ctx, c); err != nil {
+		r.Say("under load, %v", err) // That is lateness, which the workers' own figures show.
+	}
 }
 
 // start leaves time for all workers' goroutines to be made before the first is due.
@@ -155,8 +175,25 @@ func (r *run) startAnalysts(ctx context.Context, group *sync.WaitGroup, p pool) 
 	}
 }
 
+// restart empties the memory of every server, if the target allows that.
+func (r *run) restart(ctx context.Context) error {
+	if !r.target.canRestart() {
+		return nil
+	}
+	r.Say("killing every server, and starting them again")
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.RestartTimeout, defaultRestartTimeout))
+	defer cancel()
+	if err := r.target.restart(ctx); err != nil {
+		return fmt.Errorf("restart every server: %w", err)
+	}
+	return nil
+}
+
 func (r *run) audit(ctx context.Context) error {
 	started := time.Now()
+	if err := r.restart(ctx); err != nil {
+		return err
+	}
 	config, by, done, err := r.target.auditor(ctx)
 	if err != nil {
 		return fmt.Errorf("start a server for the audit: %w", err)
@@ -170,6 +207,12 @@ func (r *run) audit(ctx context.Context) error {
 	}
 	defer p.close()
 	audited, err := r.workload.Audit(ctx, p.client(0))
-	r.report.Audit = Audit{Audited: audited, By: by, StartS: startS, Seconds: round(time.Since(started).Seconds())}
-	return err
+	r.report.Audit = Audit{
+		Audited: audited, By: by, Restarted: r.target.canRestart(),
+		StartS: startS, Seconds: round(time.Since(started).Seconds()),
+	}
+	if err != nil {
+		return err
+	}
+	return r.workload.Probe(ctx, p.client(0))
 }

@@ -52,10 +52,17 @@ const help = `Measure a cluster under a seeded workload, check every answer, and
 The loop is open: latency runs from when an operation was due, and one that gets
 no answer counts as having taken a minute. The warm-up is checked but not measured.
 
-It starts a cluster of its own under $TMPDIR, which keeps history and trash for
-30 s, unless COPPICE_SERVER is set. Each seed keeps to a directory of its own, so
-several runs can share a cluster: give them different seeds and one --start-at.
-The exit code is 1 if any answer was wrong.`
+It starts a cluster of its own under $TMPDIR, with tokens on, which keeps history
+and trash for 30 s, unless COPPICE_SERVER is set. Each seed keeps to a directory of
+its own, so several runs can share a cluster: give them different seeds and one --start-at.
+
+A few probes, which are not counted, try what must be refused: a name that is taken,
+a cycle. At the end every server is killed and started again, and the tree is audited.
+The servers of a running cluster are left alone, unless there is a --restart-command.
+The exit code is 1 if any answer was wrong, or the audit could not finish.
+
+A run "holds" if both p99s are within 250 ms. It is "sustained" if it also lasts 10
+minutes on the hostile store, two collections free data, and garbage no longer grows.`
 
 type flags struct {
 	Options
@@ -64,6 +71,7 @@ type flags struct {
 	killOther            bool
 	bigRun, series, keep bool
 	store, auditServer   string
+	restartCommand       string
 }
 
 // Command returns `coppice bench`.
@@ -107,11 +115,13 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.IntVar(&f.cluster.ServerCores, "server-cores", 0, "confine each server to this many cores, with taskset")
 	set.StringArrayVar(&f.cluster.ServerFlags, "server-flag", nil, "one more argument for every server, such as --server-flag=--cache=64")
 	set.StringVar(&f.cluster.Store, "store", "hostile", "how its own fake store behaves: hostile or calm")
-	set.BoolVar(&f.cluster.TLS, "tls", false, "turn tokens and TLS on in its own cluster")
+	set.BoolVar(&f.cluster.TLS, "tls", false, "turn TLS on in its own cluster")
 	set.BoolVar(&f.keep, "keep", false, "keep its own cluster's data and logs, as it does after a failure")
 	set.TimeVar(&f.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "when to begin the warm-up, in RFC 3339")
 	set.StringVar(&f.store, "fakestore", "", "address of a running cluster's fake store, for its counters")
 	set.StringVar(&f.auditServer, "audit-server", "", "a server of a running cluster that took no load, for the audit")
+	set.StringVar(&f.restartCommand, "restart-command", "", "a shell command that kills all servers of a running cluster and starts them again, for the audit")
+	set.DurationVar(&f.RestartTimeout, "restart-timeout", defaultRestartTimeout, "how long the servers have to come back before the audit")
 	cmd.MarkFlagsMutuallyExclusive("kill-committer", "pause-committer", "restart-committer", "kill-other")
 }
 
@@ -162,7 +172,7 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 	}
 	var t *Target
 	if running := client.FromEnv(); len(running.Servers) > 0 {
-		t = attach(running, f.store, f.auditServer)
+		t = attach(running, f.store, f.auditServer, f.restartCommand)
 	} else if t, err = Launch(cmd.Context(), f.cluster); err != nil {
 		return err
 	}

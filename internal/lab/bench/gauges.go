@@ -35,6 +35,7 @@ type gauges struct {
 
 	rss, bucketBytes, liveFiles atomic.Uint64 // the latest
 	peakRSS, peakBucketBytes    uint64
+	trend                       trend
 	first, last                 meters // at the ends of the measured time
 }
 
@@ -82,7 +83,10 @@ func (g *gauges) watch(ctx context.Context, s load.Schedule) {
 	g.first = g.readMeters(ctx)
 	g.sample(ctx, endWithin)
 	for due := s.From().Add(time.Second); due.Before(s.End()) && retry.Sleep(ctx, time.Until(due)); due = due.Add(time.Second) {
-		g.sample(ctx, sampleWithin)
+		sawBucket := g.sample(ctx, sampleWithin)
+		if sawBucket {
+			g.trend.add(float64(due.Sub(s.From()))/float64(s.Duration), g.bucketBytes.Load(), g.liveFiles.Load())
+		}
 	}
 	retry.Sleep(ctx, time.Until(s.End()))
 	g.last = g.readMeters(ctx)
@@ -108,7 +112,7 @@ func (g *gauges) readMeters(ctx context.Context) (m meters) {
 }
 
 // sample skips whatever does not answer in time. Its counts show up in a later one.
-func (g *gauges) sample(ctx context.Context, within time.Duration) {
+func (g *gauges) sample(ctx context.Context, within time.Duration) (sawBucket bool) {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	var asking sync.WaitGroup
@@ -123,6 +127,7 @@ func (g *gauges) sample(ctx context.Context, within time.Duration) {
 	if g.target.store != nil {
 		if usage, err := g.target.store.Usage(ctx, ""); err == nil {
 			g.bucketBytes.Store(uint64(usage.Bytes))
+			sawBucket = true
 		}
 	}
 	asking.Wait()
@@ -132,6 +137,7 @@ func (g *gauges) sample(ctx context.Context, within time.Duration) {
 	}
 	g.rss.Store(rss)
 	g.peakRSS, g.peakBucketBytes = max(g.peakRSS, rss), max(g.peakBucketBytes, g.bucketBytes.Load())
+	return sawBucket
 }
 
 func (s *serverGauge) sample(ctx context.Context) {

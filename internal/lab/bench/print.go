@@ -46,6 +46,11 @@ func (r *Report) String() string {
 		line("", "%s", example)
 	}
 	line("holds", "%v", r.Holds)
+	if r.Sustained {
+		line("sustained", "true; the bucket changed by %+.1f%% in the last third", 100**r.GarbageGrowth)
+	} else {
+		line("sustained", "false: %s", strings.Join(r.NotSustained, "; "))
+	}
 	return b.String()
 }
 
@@ -54,6 +59,14 @@ func (a Audit) String() string {
 		return "not finished"
 	}
 	text := fmt.Sprintf("%d files in %d directories, the bytes of %d, in %.1f s, by %s", a.Files, a.Directories, a.Read, a.Seconds, a.By)
+	if a.Restarted {
+		text += ", after every server was killed"
+	} else {
+		text += "; no server was killed, so their memory may have stood in for the store"
+	}
+	if a.Unread > 0 {
+		text += fmt.Sprintf("; %d references by name only, since this store may lack their objects", a.Unread)
+	}
 	if a.ReadHeld > 0 {
 		text += fmt.Sprintf("; the bytes of %d more in the held version", a.ReadHeld)
 	}

@@ -23,14 +23,19 @@ type Report struct {
 	Servers     int      `json:"servers"`
 	ServerFlags []string `json:"server_flags,omitempty"`
 	ServerCores int      `json:"server_cores,omitempty"`
-	Store       string   `json:"store"` // hostile, calm, altered or unknown
+	Store       string   `json:"store"`  // hostile, calm, altered or unknown
+	Tokens      bool     `json:"tokens"` // a client without one is turned away
 	PreloadS    float64  `json:"preload_s"`
 	WarmUpS     float64  `json:"warmup_s"`
 	DurationS   float64  `json:"duration_s"`
 	Fault       Fault    `json:"fault,omitempty"`
 
 	// Holds means both p99s within the limit, enough writes that changed the tree, a finished audit and nothing wrong.
-	Holds      bool    `json:"holds"`
+	Holds bool `json:"holds"`
+	// Sustained means that it held for long enough, with garbage level. NotSustained says what is lacking.
+	Sustained    bool     `json:"sustained"`
+	NotSustained []string `json:"not_sustained,omitempty"`
+
 	OpsPerS    float64 `json:"ops_per_s"`
 	WritesPerS float64 `json:"writes_per_s"`
 	// An operation without an answer is in the percentiles as one of a minute.
@@ -69,6 +74,7 @@ type Report struct {
 	StoreBytesPerWrite *float64 `json:"store_bytes_per_write"` // all but uploads
 	BucketBytes        *uint64  `json:"bucket_bytes"`
 	PeakBucketBytes    *uint64  `json:"peak_bucket_bytes"`
+	GarbageGrowth      *float64 `json:"garbage_growth"` // as a share, from the middle third of the run to the last
 
 	Audit    Audit    `json:"audit"`
 	Wrong    int64    `json:"wrong"`
@@ -78,10 +84,11 @@ type Report struct {
 // Audit says how the audit was made.
 type Audit struct {
 	workload.Audited
-	By       string  `json:"by"`
-	StartS   float64 `json:"start_s"` // until its server was ready
-	Seconds  float64 `json:"seconds"` // in all
-	Finished bool    `json:"finished"`
+	By        string  `json:"by"`
+	Restarted bool    `json:"restarted"` // every server was killed and started again first
+	StartS    float64 `json:"start_s"`   // until its server was ready
+	Seconds   float64 `json:"seconds"`   // in all
+	Finished  bool    `json:"finished"`
 }
 
 // Second holds the operations that ended during one second. The gauges are up to a second older.
@@ -139,6 +146,7 @@ func (r *Report) measure(duration time.Duration, l load.Result, g *gauges) {
 		r.StorePutsPerS, r.MetadataPutsPerS = new(ratio(puts, seconds)), new(ratio(metadataPuts, seconds))
 		r.StoreGetsPerS, r.StoreBytesPerWrite = new(ratio(gets, seconds)), new(ratio(metadataBytes, writes))
 		r.BucketBytes, r.PeakBucketBytes = new(g.bucketBytes.Load()), new(g.peakBucketBytes)
+		r.GarbageGrowth = g.trend.garbageGrowth()
 	}
 }
 
@@ -146,6 +154,8 @@ func (r *Report) conclude(w *workload.Workload, audited bool) {
 	r.Wrong, r.Examples = w.Wrong()
 	r.LargestRun, r.Audit.Finished = w.LargestRun(), audited
 	r.Holds = max(r.WriteP99MS, r.ReadP99MS) <= ms(load.Limit) && r.ChangedShare >= minChanged && audited && r.Wrong == 0
+	r.NotSustained = r.shortfalls()
+	r.Sustained = len(r.NotSustained) == 0
 }
 
 func round(x float64) float64 { return math.Round(x*1000) / 1000 }

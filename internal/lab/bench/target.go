@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/cluster"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
@@ -22,6 +23,8 @@ const (
 	dialWithin    = time.Minute
 	dialsAtOnce   = 64
 	auditorWithin = 10 * time.Minute
+	// unknownStore is any store that does not answer as the fake one does.
+	unknownStore = "unknown"
 )
 
 // Target is the cluster that a benchmark runs against.
@@ -33,6 +36,8 @@ type Target struct {
 	auditServer string
 	serverFlags []string
 	serverCores int
+	// restartCommand kills and starts all the servers of a cluster that is not our own.
+	restartCommand string
 }
 
 // Launch starts a throw-away cluster in a new directory under the temporary one.
@@ -41,7 +46,9 @@ func Launch(ctx context.Context, config cluster.Config) (_ *Target, err error) {
 	if config.Dir, err = os.MkdirTemp("", "coppice-"); err != nil {
 		return nil, err
 	}
-	config.History, config.Trash = Retention, Retention
+	config.History = Retention
+	config.Trash = Retention
+	config.Tokens = true
 	c, err := cluster.Start(ctx, config)
 	if err != nil {
 		_ = os.RemoveAll(config.Dir) // the first error says more
@@ -55,8 +62,8 @@ func Launch(ctx context.Context, config cluster.Config) (_ *Target, err error) {
 
 // attach aims at a running cluster. If `coppice dev` runs it on this machine,
 // its store's counters can be read, and a new server can be started for the audit.
-func attach(config client.Config, storeAddress, auditServer string) *Target {
-	t := &Target{client: config, auditServer: auditServer}
+func attach(config client.Config, storeAddress, auditServer, restartCommand string) *Target {
+	t := &Target{client: config, auditServer: auditServer, restartCommand: restartCommand}
 	if dir := os.Getenv(cluster.EnvDir); dir != "" {
 		if c, err := cluster.Join(dir, config.Servers[0]); err == nil {
 			t.cluster, t.store = c, new(c.Control())
@@ -99,17 +106,26 @@ func (t *Target) Crashed() (err error) {
 // storeFaults names how the store says that it behaves.
 func (t *Target) storeFaults(ctx context.Context) string {
 	if t.store == nil {
-		return "unknown"
+		return unknownStore
 	}
 	switch faults, err := t.store.Faults(ctx); {
 	case err != nil:
-		return "unknown"
+		return unknownStore
 	case faults == fakestore.Hostile():
 		return "hostile"
 	case faults == fakestore.Calm():
 		return "calm"
 	}
 	return "altered"
+}
+
+// needsToken reports whether the cluster turns away a client that has no token.
+func (t *Target) needsToken(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, dialWithin)
+	defer cancel()
+	stranger := t.client
+	stranger.Token = ""
+	return errors.Is(statRoot(ctx, stranger), api.Code_DENIED)
 }
 
 // auditor returns the coldest server that there can be, and says which that is.
@@ -120,6 +136,8 @@ func (t *Target) auditor(ctx context.Context) (config client.Config, by string, 
 	case t.auditServer != "":
 		config.Servers = []string{t.auditServer}
 		return config, "the server given, " + t.auditServer, func() {}, nil
+	case t.cluster == nil && t.canRestart():
+		return config, "a server that has just started", func() {}, nil
 	case t.cluster == nil:
 		return config, "a server that took the load, so its cache may be warm", func() {}, nil
 	}

@@ -25,7 +25,7 @@ func Command() *cobra.Command {
 		Long: `Start three servers and a misbehaving object store, and run a genomics lab's day
 on them, at a rate that suits this machine. On the way a delete is refused because
 a file has just moved in, and the committer is killed. Every answer is checked,
-and a new server audits the tree at the end. Nothing is left behind.`,
+and at the end all servers are killed and the tree is audited. Nothing is left behind.`,
 		Example: "  coppice demo --duration 1m",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return bench.Verdict(cmd.Context(), run(cmd, duration)) },

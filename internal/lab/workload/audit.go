@@ -21,7 +21,8 @@ type Audited struct {
 	Directories uint64 `json:"directories"`
 	Skimmed     uint64 `json:"skimmed"`   // files of a huge preload that were checked only through their totals
 	Read        int    `json:"read"`      // files whose bytes were compared
-	ReadHeld    int    `json:"read_held"` // the same, in the version held from the start
+	Unread      int    `json:"unread"`    // files that refer to objects, of which only the names were compared
+	ReadHeld    int    `json:"read_held"` // files whose bytes were compared in the version held from the start
 }
 
 // part is a directory whose contents a workload can vouch for.
@@ -49,7 +50,7 @@ type audit struct {
 // file's name, size and version, each directory's totals, and a sample of bytes.
 // What it finds amiss counts as wrong. An error means that it could not finish.
 func (w *Workload) Audit(ctx context.Context, c Client) (Audited, error) {
-	parts := w.job.parts()
+	parts := append(w.job.parts(), w.probePart())
 	if w.ballast != nil {
 		parts = append(parts, w.ballast.parts()...)
 	}
@@ -74,8 +75,17 @@ func (w *Workload) Audit(ctx context.Context, c Client) (Audited, error) {
 			a.wrong(p.at[0], "lost or duplicated: found in %d places", a.found[p])
 		}
 	}
+	var references []sample
+	if w.noArchive {
+		references = a.samples.kept[referred]
+		a.samples.kept[referred] = nil
+	}
+	if err := a.checkReferences(ctx, references); err != nil {
+		return Audited{}, err
+	}
 	files := slices.Concat(a.samples.kept[:]...)
 	audited := Audited{Files: root.GetFiles(), Directories: root.GetDirectories(), Skimmed: a.skimmed.Load(), Read: len(files)}
+	audited.Unread = len(references)
 	err := a.readAll(ctx, files, "")
 	if l, ok := w.job.(*lab); ok && err == nil {
 		audited.ReadHeld, err = l.releaseNames(ctx, a.session)

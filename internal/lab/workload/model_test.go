@@ -118,6 +118,9 @@ func (m *model) apply(root *node, op *api.Op, version uint64) (*node, error) {
 		if root.find(op.Mkdir.Path) == nil {
 			return root.with(op.Mkdir.Path, &node{children: map[string]*node{}, attached: version}, version), nil
 		}
+		if !op.Mkdir.Parents {
+			return nil, api.Code_EXISTS
+		}
 	case *api.Op_Put:
 		return root.create(op.Put.Path, node{data: op.Put.GetData(), reference: op.Put.GetReference()}, version)
 	case *api.Op_Move:

@@ -30,6 +30,27 @@ func (s session) readAll(ctx context.Context, files []sample, at string) error {
 	return g.Wait()
 }
 
+// checkReferences compares the objects that files refer to, by bucket and key.
+func (s session) checkReferences(ctx context.Context, files []sample) error {
+	return inBatches(ctx, uint64(len(files)), 1, func(ctx context.Context, i, _ uint64) error {
+		f := files[i]
+		var entry *api.Entry
+		a := persist(ctx, func() (a answer) {
+			entry, a = s.stat(ctx, f.path)
+			return a
+		})
+		if a.failed() {
+			return fmt.Errorf("audit: %w", a.err)
+		}
+		s.expect(a, api.Code_OK)
+		got, want := entry.GetReference(), f.body.put(f.path).GetPut().GetReference()
+		if a.ok() && (got.GetBucket() != want.GetBucket() || got.GetKey() != want.GetKey()) {
+			s.wrong(f.path, "it refers to %v, but was written with %v", got, want)
+		}
+		return nil
+	})
+}
+
 // samples keeps an even choice of the files of each kind of body.
 type samples struct {
 	mu      sync.Mutex

@@ -17,6 +17,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -50,6 +51,9 @@ type Config struct {
 	Preload  uint64 // further entries that nobody touches
 	// HoldVersion names the version that lab or lookups starts with, and has the audit read all of its runs back.
 	HoldVersion bool
+	// NoArchive says that the store may lack the objects that files refer to, as any but the fake
+	// store does. The audit then compares the names of those objects, and does not read them.
+	NoArchive bool
 }
 
 // Action is one operation of an analyst.
@@ -78,12 +82,15 @@ type Workload struct {
 	checker checker
 	job     job
 	ballast *inputSet
+
+	noArchive   bool
+	probeRounds atomic.Uint64
 }
 
 // New makes the named workload.
 func New(name string, c Config) (*Workload, error) {
 	key := derive(c.Seed, uint64(slices.Index(Names, name)))
-	w := &Workload{root: fmt.Sprintf("/%s-%d", name, c.Seed)}
+	w := &Workload{root: fmt.Sprintf("/%s-%d", name, c.Seed), noArchive: c.NoArchive}
 	switch name {
 	case "lab":
 		w.job = newLab(w.root, key, c, 0.5)

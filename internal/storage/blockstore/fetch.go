@@ -205,6 +205,9 @@ func (d *Store) Pack(ctx context.Context, id block.PackID, open func([]byte) err
 // Put keeps a fresh pack, which sends it to the followers, and stores it.
 func (d *Store) Put(ctx context.Context, id block.PackID, pack []byte) error {
 	d.Keep(id, pack)
+	if planted.On(planted.StoreNothing) {
+		return nil
+	}
 	store := d.Bulk
 	if id.Kind == block.Commit {
 		store = d.Store
