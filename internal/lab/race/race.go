@@ -41,7 +41,7 @@ type Config struct {
 	// Rate is the operations a second of the wide load, whose rounds mostly make
 	// files and seldom collide. What falls due during an outage is made up for.
 	Rate int
-	// Length is the actions of a round, for each of its clients; by default 60.
+	// Length is the actions of a round, for each of its clients; by default 100.
 	Length int
 	// Hold is the longest that a reader keeps a version; by default 20 s.
 	Hold       time.Duration
@@ -70,7 +70,8 @@ type Load struct {
 
 // New returns a Load for a tree that no other Load with this seed has used.
 func New(cfg Config) *Load {
-	cfg.Length, cfg.Hold = cmp.Or(cfg.Length, 60), cmp.Or(cfg.Hold, 20*time.Second)
+	cfg.Length = cmp.Or(cfg.Length, 100)
+	cfg.Hold = cmp.Or(cfg.Hold, 20*time.Second)
 	return &Load{Recorder: history.NewRecorder(), cfg: cfg, lingering: make(chan struct{}, maxLingering)}
 }
 

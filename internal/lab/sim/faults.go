@@ -131,11 +131,34 @@ func (w *world) check(ctx context.Context, _ dice, m *machine) {
 }
 
 // removeMember leaves it to the roll call to add the member again, if there is no time for that.
-// Only one is ever removed: a register that is down to one disk cannot survive its loss.
 func (w *world) removeMember(ctx context.Context, d dice, m *machine) {
-	if p := w.member(ctx, d).running(); p != nil && w.removed.CompareAndSwap(nil, m) {
-		m.logger.Info("is removed", "error", p.member.Remove(ctx, m.address, true))
-		retry.Sleep(ctx, d.between(0, time.Second))
-		m.logger.Info("is added", "error", p.member.Add(ctx, m.address))
+	p := w.member(ctx, d).running()
+	if p == nil {
+		return
 	}
+	allowed := w.markRemoved(m)
+	if !allowed {
+		return
+	}
+	m.logger.Info("is removed", "error", p.member.Remove(ctx, m.address, true))
+	retry.Sleep(ctx, d.between(0, time.Second))
+	m.logger.Info("is added", "error", p.member.Add(ctx, m.address))
+}
+
+// markRemoved notes that m is to be removed, and reports whether it may be. A register that is
+// down to one disk cannot survive the loss of it, so a schedule that spoils disks keeps two members.
+func (w *world) markRemoved(m *machine) bool {
+	w.removals.Lock()
+	defer w.removals.Unlock()
+	staying := 0
+	for _, other := range w.machines[:w.members] {
+		if other != m && !other.removed.Load() {
+			staying++
+		}
+	}
+	if staying < 2 && w.spoilsDisks() {
+		return false
+	}
+	m.removed.Store(true)
+	return true
 }

@@ -23,6 +23,7 @@ type machine struct {
 	logger  *slog.Logger
 	disk    *registertest.Disk // nil on a follower
 	skew    atomic.Int64       // of its clock
+	removed atomic.Bool        // An operator has asked for its removal from the register.
 
 	mu      sync.Mutex
 	process *process // nil while it is down

@@ -2,4 +2,4 @@
 
 package sim_test
 
-const defaultSchedules = 250
+const defaultSchedules = 300

@@ -3,4 +3,4 @@
 package sim_test
 
 // The race detector makes a schedule ten times dearer.
-const defaultSchedules = 25
+const defaultSchedules = 30

@@ -56,7 +56,7 @@ func (m *machine) serves(ctx context.Context) error {
 func (m *machine) votesAgain(ctx context.Context) error {
 	return insist(ctx, func() error {
 		var err error
-		if leader := m.world.leading(); leader != nil && m.world.removed.Load() == m {
+		if leader := m.world.leading(); leader != nil && m.removed.Load() {
 			err = leader.member.Add(ctx, m.address)
 		}
 		if m.disk != nil && !m.votes(ctx) {
@@ -161,7 +161,14 @@ func (w *world) audit(ctx context.Context, load *race.Load) bool {
 		defer c.Close()
 		load.Audit(ctx, c)
 		w.count("entries audited", load.Audited.Load())
+		// Fsck looks at what the power cut left, and again at what a new committer has made of it.
+		if _, err := w.witness().check(ctx); err != nil {
+			return err
+		}
+		if err := w.witness().serves(ctx); err != nil {
+			return err
+		}
 		_, err = w.witness().check(ctx)
-		return errors.Join(err, w.witness().serves(ctx))
+		return err
 	})
 }

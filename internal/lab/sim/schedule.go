@@ -21,7 +21,20 @@ type fault struct {
 	strike func(*world, context.Context, dice, *machine)
 }
 
-const clockJump = "clock jump"
+// These faults bear on what else a schedule may do or demand.
+const (
+	clockJump         = "clock jump"
+	emptyDisk         = "empty disk"
+	oldDisk           = "old disk"
+	forgetfulMajority = "forgetful majority"
+)
+
+// spoilsDisks reports whether some member's disk is to be emptied or put back in time.
+func (s *settings) spoilsDisks() bool {
+	return slices.ContainsFunc(s.blows, func(b blow) bool {
+		return b.name == emptyDisk || b.name == oldDisk || b.name == forgetfulMajority
+	})
+}
 
 // failovers are the faults that take the leader away. Each schedule has one.
 var failovers = []fault{
@@ -30,15 +43,15 @@ var failovers = []fault{
 	{"leader resigns", 1, (*world).leader, (*world).resign},
 	{"crash at a commit point", 3, (*world).atCommitPoint, (*world).crash},
 	{"isolation at a commit point", 3, (*world).atCommitPoint, (*world).isolate},
-	{"forgetful majority", 2, (*world).leader, (*world).forgetfulMajority},
+	{forgetfulMajority, 2, (*world).leader, (*world).forgetfulMajority},
 }
 
 var faults = slices.Concat(failovers, []fault{
 	{"crash", 4, (*world).anyone, (*world).crash},
 	{"power cut", 1, (*world).anyone, (*world).powerCut},
 	{"planned stop", 1, (*world).likelyLeader, (*world).drain},
-	{"empty disk", 2, (*world).member, (*world).emptyDisk},
-	{"old disk", 2, (*world).member, (*world).oldDisk},
+	{emptyDisk, 2, (*world).member, (*world).emptyDisk},
+	{oldDisk, 2, (*world).member, (*world).oldDisk},
 	{"full or slow disk", 2, (*world).member, (*world).badDisk},
 	{"member removed and added", 2, (*world).member, (*world).removeMember},
 	{"partition", 3, (*world).anyone, (*world).partition},

@@ -20,7 +20,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -44,8 +43,8 @@ type world struct {
 	machines []*machine // the members, then any follower
 	traps    traps
 	spoiling spoiling
-	removed  atomic.Pointer[machine] // the member whose removal has been asked for
-	tasks    sync.WaitGroup          // the processes
+	removals sync.Mutex     // guards the choice of a member to remove
+	tasks    sync.WaitGroup // the processes
 }
 
 // Run runs the schedule of a seed, fails t if it breaks a rule, and returns what it reached.
