@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/coppicefs/coppice/internal/base/durable"
 )
 
 // Disk keeps one record of a few hundred bytes.
@@ -39,7 +41,7 @@ type fileDisk struct {
 }
 
 func openFileDisk(dir string) (Disk, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(filepath.Join(dir, "register"), os.O_RDWR|os.O_CREATE, 0o600)
@@ -49,18 +51,10 @@ func openFileDisk(dir string) (Disk, error) {
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s is in use by another process: %w", dir, err), file.Close())
 	}
-	if err := errors.Join(syncDir(dir), syncDir(filepath.Dir(dir))); err != nil {
+	if err := durable.SyncDir(dir); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &fileDisk{file: file}, nil
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (d *fileDisk) Load() ([]byte, error) {
@@ -83,7 +77,7 @@ func (d *fileDisk) Load() ([]byte, error) {
 	}
 	// The last incarnation may have died before its sync. The other slot, which is
 	// the next to be overwritten, would then be the only durable one.
-	return newest, d.file.Sync()
+	return newest, durable.Sync(d.file)
 }
 
 func (d *fileDisk) Save(record []byte) error {
@@ -94,7 +88,7 @@ func (d *fileDisk) Save(record []byte) error {
 	if _, err := d.file.WriteAt(encodeSlot(sequence, record), int64(sequence%2)*slotSize); err != nil {
 		return err
 	}
-	if err := syncData(d.file); err != nil {
+	if err := durable.SyncData(d.file); err != nil {
 		return err
 	}
 	d.sequence = sequence

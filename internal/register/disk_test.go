@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/coppicefs/coppice/internal/base/durable/durabletest"
 	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
 
@@ -116,5 +117,26 @@ func TestAnEmptyDiskLoadsEvenIfItIsFull(t *testing.T) {
 	}
 	if disk.Save([]byte("record")) == nil {
 		t.Error("a save that failed was not reported")
+	}
+}
+
+func TestASavedRecordSurvivesAPowerCut(t *testing.T) {
+	machine := durabletest.New(t)
+	const dir = "/var/lib/coppice/"
+	for _, record := range []string{"first", "second", "third"} {
+		reopen(t, machine.Dir+dir, record)
+		if got := reopen(t, machine.PowerCut()+dir); got != record {
+			t.Errorf("saved %q, and loaded %q after a power cut", record, got)
+		}
+	}
+}
+
+// A process that dies between its write and its sync leaves a record that the next one acts on.
+func TestALoadedRecordSurvivesAPowerCut(t *testing.T) {
+	machine := durabletest.New(t)
+	must(os.WriteFile(filepath.Join(machine.Dir, "register"), encodeSlot(2, []byte("unsynced")), 0o600))
+	loaded := reopen(t, machine.Dir)
+	if got := reopen(t, machine.PowerCut()); loaded != "unsynced" || got != loaded {
+		t.Errorf("loaded %q, and then %q after a power cut", loaded, got)
 	}
 }

@@ -13,6 +13,7 @@ const (
 	AnswerBeforeSwing Bug = "answer-before-swing"
 	RefuseEarly       Bug = "refuse-early"
 	SkipRecheck       Bug = "skip-recheck"
+	DropPreconditions Bug = "drop-preconditions"
 	SkipCycleCheck    Bug = "skip-cycle-check"
 	DropDeleteGuard   Bug = "drop-delete-guard"
 	ApplyRetryTwice   Bug = "apply-retry-twice"

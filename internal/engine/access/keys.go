@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/durable"
 )
 
 // The files in a directory of keys.
@@ -94,7 +95,7 @@ func encodeBlock(kind string, data []byte) []byte {
 
 // Save writes the three files into a directory. It overwrites none, and then fails with fs.ErrExist.
 func (k *Keys) Save(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	ca := encodeBlock(certificateBlock, k.ca.Raw)
@@ -103,8 +104,13 @@ func (k *Keys) Save(dir string) error {
 	if err := createFile(filepath.Join(dir, KeyFile), key, 0o600); err != nil {
 		return err
 	}
-	return errors.Join(createFile(filepath.Join(dir, CAFile), ca, 0o644),
-		createFile(filepath.Join(dir, TokenFile), []byte(k.First().Bearer()+"\n"), 0o600))
+	if err := createFile(filepath.Join(dir, CAFile), ca, 0o644); err != nil {
+		return err
+	}
+	if err := createFile(filepath.Join(dir, TokenFile), []byte(k.First().Bearer()+"\n"), 0o600); err != nil {
+		return err
+	}
+	return durable.SyncDir(dir)
 }
 
 func createFile(path string, data []byte, mode os.FileMode) error {
@@ -113,7 +119,7 @@ func createFile(path string, data []byte, mode os.FileMode) error {
 		return err
 	}
 	_, err = f.Write(data)
-	return errors.Join(err, f.Sync(), f.Close())
+	return errors.Join(err, durable.Sync(f), f.Close())
 }
 
 // LoadKeys reads the KeyFile in a directory, unless everyone on the machine can.

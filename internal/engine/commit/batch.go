@@ -44,6 +44,9 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 // fill applies the requests. They are concurrent, so any order will do; it
 // picks the one that lets most be done side by side, here and in every replay.
 func (b *batch) fill(requests []*pending) {
+	if planted.On(planted.DropPreconditions) {
+		dropPreconditions(requests)
+	}
 	b.commit.Changes = slices.Grow(b.commit.Changes, len(requests))
 	b.commit.Outcomes = slices.Grow(b.commit.Outcomes, len(requests))
 	b.answers = make([]*pending, 0, len(requests))

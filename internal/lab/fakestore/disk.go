@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/durable"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -47,7 +48,7 @@ type file struct {
 
 // openDisk returns the objects that dir holds, in the order of their writing.
 func openDisk(dir string) (*disk, []*object, error) {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := durable.MkdirAll(dir, 0o755); err != nil {
 		return nil, nil, err
 	}
 	handle, err := os.Open(dir)
@@ -136,7 +137,7 @@ func (d *disk) write(f *file, data []byte) error {
 	if _, err = out.Write(data); err == nil {
 		_, err = out.Write(f.trailer.encode())
 	}
-	return errors.Join(err, out.Sync(), out.Close())
+	return errors.Join(err, durable.Sync(out), out.Close())
 }
 
 func (d *disk) retire(b body) error {
@@ -149,7 +150,7 @@ func (d *disk) retire(b body) error {
 	return os.Rename(f.path, f.path+retiredSuffix)
 }
 
-func (d *disk) sync() error { return d.dir.Sync() }
+func (d *disk) sync() error { return durable.Sync(d.dir) }
 
 func (d *disk) discard(b body) {
 	_ = os.Remove(b.(*file).path + retiredSuffix) // a restart would remove it too

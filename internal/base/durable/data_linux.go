@@ -1,4 +1,4 @@
-package register
+package durable
 
 import (
 	"os"
