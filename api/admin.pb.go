@@ -77,6 +77,8 @@ type ServerStatus struct {
 	Draining      bool              `protobuf:"varint,14,opt,name=draining" json:"draining,omitempty"` // it is making a planned stop
 	CollectionOff bool              `protobuf:"varint,15,opt,name=collection_off,json=collectionOff" json:"collection_off,omitempty"`
 	ClockAheadMs  int64             `protobuf:"zigzag64,24,opt,name=clock_ahead_ms,json=clockAheadMs" json:"clock_ahead_ms,omitempty"` // of its own clock, against the time that the members and the store agree on
+	Checkpoints   *CheckpointStatus `protobuf:"bytes,22,opt,name=checkpoints" json:"checkpoints,omitempty"`
+	Damage        []*DamagedBlock   `protobuf:"bytes,23,rep,name=damage" json:"damage,omitempty"` // Reads on this server have met these in the last day. There are 16 at most.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,136 @@ func (x *ServerStatus) GetClockAheadMs() int64 {
 	return 0
 }
 
+func (x *ServerStatus) GetCheckpoints() *CheckpointStatus {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+func (x *ServerStatus) GetDamage() []*DamagedBlock {
+	if x != nil {
+		return x.Damage
+	}
+	return nil
+}
+
+// CheckpointStatus says whether checkpoints keep up.
+type CheckpointStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share of its bound that the tail takes on this server. Writes are slowed from 0.75, and refused at 1.
+	TailFill float64 `protobuf:"fixed64,1,opt,name=tail_fill,json=tailFill" json:"tail_fill,omitempty"`
+	// Only the committer fills in the rest.
+	OverdueMs     uint64 `protobuf:"varint,2,opt,name=overdue_ms,json=overdueMs" json:"overdue_ms,omitempty"` // For so long a checkpoint has been due, and not been stored.
+	Failure       string `protobuf:"bytes,3,opt,name=failure" json:"failure,omitempty"`                       // This is the last since a checkpoint was stored.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckpointStatus) Reset() {
+	*x = CheckpointStatus{}
+	mi := &file_api_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointStatus) ProtoMessage() {}
+
+func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointStatus.ProtoReflect.Descriptor instead.
+func (*CheckpointStatus) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CheckpointStatus) GetTailFill() float64 {
+	if x != nil {
+		return x.TailFill
+	}
+	return 0
+}
+
+func (x *CheckpointStatus) GetOverdueMs() uint64 {
+	if x != nil {
+		return x.OverdueMs
+	}
+	return 0
+}
+
+func (x *CheckpointStatus) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+// DamagedBlock is a block whose bytes in the store do not match its hash.
+type DamagedBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Block         string                 `protobuf:"bytes,1,opt,name=block" json:"block,omitempty"`    // This names it as errors do, with its pack and its place there.
+	Spared        bool                   `protobuf:"varint,2,opt,name=spared" json:"spared,omitempty"` // It has a good spare copy, so no request fails.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DamagedBlock) Reset() {
+	*x = DamagedBlock{}
+	mi := &file_api_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DamagedBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DamagedBlock) ProtoMessage() {}
+
+func (x *DamagedBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DamagedBlock.ProtoReflect.Descriptor instead.
+func (*DamagedBlock) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DamagedBlock) GetBlock() string {
+	if x != nil {
+		return x.Block
+	}
+	return ""
+}
+
+func (x *DamagedBlock) GetSpared() bool {
+	if x != nil {
+		return x.Spared
+	}
+	return false
+}
+
 // Latency is a sample of the times from a request's arrival to its answer, since the process started.
 type Latency struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -234,7 +366,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[2]
+	mi := &file_api_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +378,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[2]
+	mi := &file_api_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +391,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Latency) GetCounts() []uint64 {
@@ -292,7 +424,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +436,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +449,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreStatus) GetByVerb() map[string]*Traffic {
@@ -374,7 +506,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +518,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +531,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Traffic) GetRequests() uint64 {
@@ -439,7 +571,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +583,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +596,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CollectRequest) GetDryRun() bool {
@@ -498,7 +630,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +642,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +655,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Collection) GetStep() string {
@@ -640,7 +772,7 @@ type SwitchCollectionRequest struct {
 
 func (x *SwitchCollectionRequest) Reset() {
 	*x = SwitchCollectionRequest{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +784,7 @@ func (x *SwitchCollectionRequest) String() string {
 func (*SwitchCollectionRequest) ProtoMessage() {}
 
 func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +797,7 @@ func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionRequest.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SwitchCollectionRequest) GetOn() bool {
@@ -683,7 +815,7 @@ type SwitchCollectionResponse struct {
 
 func (x *SwitchCollectionResponse) Reset() {
 	*x = SwitchCollectionResponse{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +827,7 @@ func (x *SwitchCollectionResponse) String() string {
 func (*SwitchCollectionResponse) ProtoMessage() {}
 
 func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +840,7 @@ func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionResponse.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 var File_api_admin_proto protoreflect.FileDescriptor
@@ -716,7 +848,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\x83\x05\n" +
+	"\rStatusRequest\"\xef\x05\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -736,10 +868,20 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05store\x18\r \x01(\v2\x14.coppice.StoreStatusR\x05store\x12\x1a\n" +
 	"\bdraining\x18\x0e \x01(\bR\bdraining\x12%\n" +
 	"\x0ecollection_off\x18\x0f \x01(\bR\rcollectionOff\x12$\n" +
-	"\x0eclock_ahead_ms\x18\x18 \x01(\x12R\fclockAheadMs\x1a;\n" +
+	"\x0eclock_ahead_ms\x18\x18 \x01(\x12R\fclockAheadMs\x12;\n" +
+	"\vcheckpoints\x18\x16 \x01(\v2\x19.coppice.CheckpointStatusR\vcheckpoints\x12-\n" +
+	"\x06damage\x18\x17 \x03(\v2\x15.coppice.DamagedBlockR\x06damage\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"8\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"h\n" +
+	"\x10CheckpointStatus\x12\x1b\n" +
+	"\ttail_fill\x18\x01 \x01(\x01R\btailFill\x12\x1d\n" +
+	"\n" +
+	"overdue_ms\x18\x02 \x01(\x04R\toverdueMs\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"<\n" +
+	"\fDamagedBlock\x12\x14\n" +
+	"\x05block\x18\x01 \x01(\tR\x05block\x12\x16\n" +
+	"\x06spared\x18\x02 \x01(\bR\x06spared\"8\n" +
 	"\aLatency\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
 	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\x94\x02\n" +
@@ -801,38 +943,42 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),            // 0: coppice.StatusRequest
 	(*ServerStatus)(nil),             // 1: coppice.ServerStatus
-	(*Latency)(nil),                  // 2: coppice.Latency
-	(*StoreStatus)(nil),              // 3: coppice.StoreStatus
-	(*Traffic)(nil),                  // 4: coppice.Traffic
-	(*CollectRequest)(nil),           // 5: coppice.CollectRequest
-	(*Collection)(nil),               // 6: coppice.Collection
-	(*SwitchCollectionRequest)(nil),  // 7: coppice.SwitchCollectionRequest
-	(*SwitchCollectionResponse)(nil), // 8: coppice.SwitchCollectionResponse
-	nil,                              // 9: coppice.ServerStatus.CountersEntry
-	nil,                              // 10: coppice.StoreStatus.ByVerbEntry
+	(*CheckpointStatus)(nil),         // 2: coppice.CheckpointStatus
+	(*DamagedBlock)(nil),             // 3: coppice.DamagedBlock
+	(*Latency)(nil),                  // 4: coppice.Latency
+	(*StoreStatus)(nil),              // 5: coppice.StoreStatus
+	(*Traffic)(nil),                  // 6: coppice.Traffic
+	(*CollectRequest)(nil),           // 7: coppice.CollectRequest
+	(*Collection)(nil),               // 8: coppice.Collection
+	(*SwitchCollectionRequest)(nil),  // 9: coppice.SwitchCollectionRequest
+	(*SwitchCollectionResponse)(nil), // 10: coppice.SwitchCollectionResponse
+	nil,                              // 11: coppice.ServerStatus.CountersEntry
+	nil,                              // 12: coppice.StoreStatus.ByVerbEntry
 }
 var file_api_admin_proto_depIdxs = []int32{
-	9,  // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
-	2,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
-	2,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
-	3,  // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
-	10, // 4: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
-	4,  // 5: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
-	0,  // 6: coppice.Admin.Status:input_type -> coppice.StatusRequest
-	5,  // 7: coppice.Admin.Collect:input_type -> coppice.CollectRequest
-	7,  // 8: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
-	1,  // 9: coppice.Admin.Status:output_type -> coppice.ServerStatus
-	6,  // 10: coppice.Admin.Collect:output_type -> coppice.Collection
-	8,  // 11: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
-	9,  // [9:12] is the sub-list for method output_type
-	6,  // [6:9] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
+	4,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
+	4,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
+	5,  // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
+	2,  // 4: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
+	3,  // 5: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
+	12, // 6: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
+	6,  // 7: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
+	0,  // 8: coppice.Admin.Status:input_type -> coppice.StatusRequest
+	7,  // 9: coppice.Admin.Collect:input_type -> coppice.CollectRequest
+	9,  // 10: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
+	1,  // 11: coppice.Admin.Status:output_type -> coppice.ServerStatus
+	8,  // 12: coppice.Admin.Collect:output_type -> coppice.Collection
+	10, // 13: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -846,7 +992,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

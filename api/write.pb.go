@@ -24,7 +24,7 @@ const (
 // Write is a transaction: all of its operations take effect in one version, or none does.
 //
 // It is applied at most once however often it is sent, and every repeat gets
-// the first outcome, as long as client, sequence and since stay the same.
+// the first outcome, as long as client, sequence, since and the token stay the same.
 type Write struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Client   []byte                 `protobuf:"bytes,1,opt,name=client" json:"client,omitempty"`      // 16 random bytes

@@ -16,6 +16,32 @@ groups:
         annotations:
           summary: The store fails every request of {{ $labels.instance }}.
           description: Check the store, the server's credentials and the network. The server's log has the error.
+      - alert: CoppiceCheckpointsBehind
+        expr: max(coppice_checkpoint_overdue_seconds) > 30
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No checkpoint has been stored for {{ $value | humanizeDuration }}. Writes will be slowed, and then refused.
+          description: Run 'coppice status' for the last failure, and see "Checkpoints fall behind" in docs/operations.md.
+      - alert: CoppiceCheckpointsFailing
+        expr: sum(increase(coppice_checkpoints_failed_total[1h])) >= 5
+        labels: {severity: warn}
+        annotations:
+          summary: Checkpoints have failed five times or more in an hour.
+          description: The committer's log has the error.
+      - alert: CoppiceTailFilling
+        expr: coppice_tail_fill > 0.75
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The tail of {{ $labels.instance }} is {{ $value | humanizePercentage }} full. On the committer, that slows writes.
+          description: See "Checkpoints fall behind" in docs/operations.md.
+      - alert: CoppiceDamage
+        expr: coppice_damaged_blocks > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} has read damaged blocks from the store."
+          description: Run 'coppice status' and 'coppice fsck', and see "A damaged block" in docs/operations.md.
       - alert: CoppiceServerDown
         expr: up{job="coppice"} == 0 or coppice_ready == 0
         for: 5m

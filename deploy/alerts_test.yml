@@ -12,6 +12,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 8m
         exp_samples: [{labels: '{alertname="CoppiceNoCommitter"}', value: 1}]
+  - name: a slow checkpoint wakes nobody, and one that is never stored does
+    interval: 15s
+    input_series:
+      - {series: 'coppice_committing{instance="a"}', values: 1x40}
+      - {series: 'coppice_checkpoint_overdue_seconds{instance="a"}', values: 0 10 25 40 0x16 0+15x20}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[5m])
+        eval_time: 5m
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="CoppiceCheckpointsBehind"}', value: 1}]
   - name: a server that is stuck lags, and one that was scraped earlier does not
     interval: 15s
     input_series:

@@ -32,8 +32,14 @@ func (s *Server) Describe() *api.ServerStatus {
 		status.Store.Trouble = fitness.err.Error()
 		status.Store.Denied = fitness.denied()
 	}
+	if t := s.tree.Load(); t != nil { // Damage may be why it is not ready.
+		for _, damage := range t.log.BlockStore.Damage() {
+			status.Damage = append(status.Damage, &api.DamagedBlock{Block: damage.Ref.String(), Spared: damage.Spared})
+		}
+	}
 	if t, err := s.ready(); err == nil && fitness.checked() {
 		state := t.replica.Current()
+		status.Checkpoints = t.committer.DescribeCheckpoints(state)
 		status.Ready, status.Committing = true, t.committer.Accepting()
 		status.Version, status.Epoch, status.Checkpointed = state.Number, uint64(state.Head.Epoch.Number), state.Checkpoint.Number
 		resident := catalog.Open(t.log.BlockStore.Resident(), state.Catalog) // the rest is not worth waiting for
@@ -100,6 +106,7 @@ func (s *Server) Counters() map[string]uint64 {
 	for name, counter := range map[string]interface{ Load() uint64 }{
 		"epochs": &c.Epochs, "swings": &c.Swings, "commits": &c.Commits, "checkpoints": &c.Checkpoints, "writes": &c.Writes,
 		"writes_rechecked": &c.Rechecked, "writes_parked": &c.Parked, "writes_shed": &c.Shed,
+		"checkpoints_failed": &c.CheckpointFailures, "reply_cache_bytes": &c.ReplyBytes,
 		"block_reads": &d.BlockReads, "peer_reads": &d.PeerReads,
 		"collections": &g.Collections, "collections_full": &g.Full, "collections_failed": &g.Failed,
 		"gc_traced_blocks": &g.TracedBlocks, "gc_traced_bytes": &g.TracedBytes, "gc_copied_bytes": &g.CopiedBytes,

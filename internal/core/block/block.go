@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/codec"
@@ -51,6 +52,11 @@ func (r *Ref) Decode(in *codec.Reader) {
 
 // Corrupt is the error for a block whose bytes are not what r says.
 func (r *Ref) Corrupt(why any) error { return api.Errorf(api.Code_CORRUPT, "", "%s: %v", r, why) }
+
+// Blamed reports whether err came from r.Corrupt, and not from some other block that was needed on the way to r.
+func (r *Ref) Blamed(err error) bool {
+	return errors.Is(err, api.Code_CORRUPT) && strings.HasPrefix(api.AsError(err).GetDetail(), r.String())
+}
 
 // A Decoder turns a block's bytes into the form that is worth caching, and
 // estimates the memory that this takes on top of the bytes.

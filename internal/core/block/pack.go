@@ -23,6 +23,15 @@ const (
 	Commit  Kind = 'c' // one commit; the pack's Part and Nonce are its epoch's
 )
 
+// copies is how often a pack of this kind holds each block. Every write and every start needs the catalog,
+// and it is small, so its packs end with a spare copy of all their blocks.
+func (k Kind) copies() int {
+	if k == Catalog {
+		return 2
+	}
+	return 1
+}
+
 // PackID names a pack. A block never refers to one with a higher Number.
 type PackID struct {
 	Number uint64 // the version that was checkpointed, or that granted the writer's write lease
@@ -91,7 +100,7 @@ func (w *Writer) Add(data []byte) *Ref {
 	ref := &Ref{Hash: Sum(data), Pack: w.id, Offset: uint32(len(w.pack))}
 	w.pack, w.scratch = Compress(w.pack, data, w.scratch)
 	ref.Length = uint32(len(w.pack)) - ref.Offset
-	if len(w.pack) >= PackSize {
+	if len(w.pack)*w.id.Kind.copies() >= PackSize {
 		w.Flush()
 	}
 	return ref
@@ -105,7 +114,8 @@ func (w *Writer) Wrote(ref *Ref) bool {
 // Flush finishes the current pack, if it holds anything.
 func (w *Writer) Flush() {
 	if len(w.pack) > 0 {
-		w.emit(w.id, bytes.Clone(w.pack))
+		spare := bytes.Repeat(w.pack[len(PackHeader):], w.id.Kind.copies()-1)
+		w.emit(w.id, slices.Concat(w.pack, spare))
 		w.pack = w.pack[:0]
 		w.id.Part++
 	}
@@ -149,6 +159,12 @@ func expand(stored []byte) ([]byte, error) {
 		return s2.Decode(nil, body)
 	}
 	return nil, fmt.Errorf("unknown compression %d: damaged, or from a newer Coppice", stored[0])
+}
+
+// OpenSpare takes the spare copy of a block of the catalog out of its whole pack, and checks it.
+func (r *Ref) OpenSpare(pack []byte) (string, error) {
+	blocks := max(len(pack)-len(PackHeader), 0) / 2
+	return r.Open(pack[blocks:], 0)
 }
 
 // Open takes the block out of bytes of its pack that start at offset from, and checks it.

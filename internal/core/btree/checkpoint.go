@@ -13,8 +13,6 @@ type Checkpointer[V any] struct {
 	Writer *block.Writer
 	// Append encodes a value. It may call Checkpoint, for a tree within the value.
 	Append func(b []byte, value V) ([]byte, error)
-	// Rewrite makes Checkpoint write every node afresh, dirty or not.
-	Rewrite bool
 	// Cold, unless nil, is where compaction reads. It needs many leaves that no edit has, so it is worth some waiting.
 	Cold block.Source
 
@@ -36,15 +34,13 @@ func (f *Checkpointer[V]) Checkpoint(t Tree[V]) (Tree[V], error) {
 }
 
 func (f *Checkpointer[V]) checkpoint(t Tree[V]) (Tree[V], error) {
-	if t.Empty() || !t.Dirty() && !f.Rewrite {
+	n := t.node
+	if n == nil {
 		return t, nil
-	}
-	n, err := f.load(t)
-	if err != nil {
-		return t, err
 	}
 	ref := n.checkpointed.Load()
 	if ref == nil || !f.Writer.Wrote(ref) {
+		var err error
 		if ref, err = f.write(n); err != nil {
 			return t, err
 		}
@@ -55,9 +51,6 @@ func (f *Checkpointer[V]) checkpoint(t Tree[V]) (Tree[V], error) {
 
 func (f *Checkpointer[V]) write(n *node[V]) (*block.Ref, error) {
 	n = f.shape(n)
-	if f.Rewrite {
-		f.fetchLevels(n.children, min(int(n.height), rewriteLevels))
-	}
 	b := n.appendHead(f.buffer())
 	var err error
 	for _, value := range n.values {
@@ -88,23 +81,6 @@ func (f *Checkpointer[V]) shape(n *node[V]) *node[V] {
 		n = n.finalize()
 	}
 	return n
-}
-
-// rewriteLevels is how far a rewrite reads ahead. It is cold after a restart, and writes wait for it in the end.
-const rewriteLevels = 3
-
-// fetchLevels prefetches the top levels of these trees, each level at once.
-func (r Reader[V]) fetchLevels(level []Tree[V], levels int) {
-	for r.Prefetch(level); levels > 1; levels-- {
-		var below []Tree[V]
-		for _, t := range level {
-			if n, err := r.load(t); err == nil { // the rewrite will meet any failure
-				below = append(below, n.children...)
-			}
-		}
-		level = below
-		r.Prefetch(level)
-	}
 }
 
 func (f *Checkpointer[V]) buffer() []byte {

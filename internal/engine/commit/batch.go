@@ -90,6 +90,7 @@ func (b *batch) remember() {
 		b.sequencer.replyCache.Record(b.commit, outcome)
 	}
 	b.remembered = len(b.commit.Outcomes)
+	b.sequencer.ReplyBytes.Store(uint64(b.sequencer.replyCache.Bytes()))
 }
 
 // seal ends the batch, and returns its commit's canonical form.
@@ -137,7 +138,8 @@ type result struct {
 
 // attempt runs beside others, so it only reads the reply cache and the catalog. It leaves all but the plain case to add.
 func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
-	if b.sequencer.replyCache.Recall(p.GetWrite()) != nil || checkSender(b.draft, p.Request) != nil {
+	known, certain := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
+	if known != nil || !certain || checkSender(b.draft, p.Request) != nil {
 		return r
 	}
 	for _, op := range p.GetWrite().GetOps() {
@@ -152,8 +154,12 @@ func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
 }
 
 func (b *batch) add(p *pending) {
-	seq, w := b.sequencer, p.GetWrite()
-	if known := seq.replyCache.Recall(w); known != nil && !planted.On(planted.ApplyRetryTwice) {
+	known, certain := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
+	if !certain {
+		b.sequencer.parkForReplies(b.ctx, p)
+		return
+	}
+	if known != nil && !planted.On(planted.ApplyRetryTwice) {
 		if known.GetVersion() != 0 {
 			// The commit that it names may not be published yet, but it will be before this one.
 			p.outcome, p.tried, b.answers = known, true, append(b.answers, p)
@@ -182,7 +188,7 @@ func (b *batch) recordOutcome(p *pending, err error) {
 		p.fail(refusal)
 		return
 	}
-	outcome := commitlog.Outcome{Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Refusal: refusal}
+	outcome := commitlog.Outcome{Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Refusal: refusal, Who: p.who}
 	b.commit.Outcomes = append(b.commit.Outcomes, outcome)
 	p.outcome, p.tried, p.held = &api.Outcome{Version: b.commit.Number, Error: refusal}, true, nil
 	b.answers = append(b.answers, p)

@@ -1,99 +1,102 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-const (
-	// checkpointWeight is how much work since the last checkpoint starts the next before its time. It
-	// bounds what a server holds in memory, and replays when it starts.
-	checkpointWeight = 384 << 20
-	// changeWeight is about what a change costs in memory, beyond its bytes.
-	changeWeight = 256
-	// checkpointTimeout is how long a checkpoint or a reload may wait for the store.
-	checkpointTimeout = 2 * time.Minute
-)
+// reloadTimeout is how long a reload may go without progress.
+const reloadTimeout = 2 * time.Minute
 
 // checkpoints is the state of an epoch's cycle: checkpoint, announce, reload, and wait for the next to be due.
 type checkpoints struct {
 	stored   chan *commitlog.Checkpoint
 	reloaded chan *commitlog.State
 	busy     bool
-	weight   int         // of the commits that no checkpoint has begun on
-	due      *time.Timer // started by the first of them
-	deadline time.Time
+	writing  time.Time // This is when the first commit of the checkpoint being written was made, or zero.
+
+	// These describe the commits that no checkpoint has begun on.
+	commits uint64
+	weight  int
+	first   time.Time   // This is when the first was made, or zero if there is none.
+	due     *time.Timer // It fires when the first has waited long enough.
 }
 
-func (cp *checkpoints) count(c *commitlog.Commit) {
-	if !c.Idle() {
-		cp.weight += c.Size + changeWeight*(len(c.Changes)+len(c.Outcomes))
+// count notes a commit that was made at a time.
+func (cp *checkpoints) count(c *commitlog.Commit, made time.Time) {
+	if c.Idle() {
+		return
 	}
+	if cp.commits == 0 {
+		cp.first = made
+	}
+	cp.commits++
+	cp.weight += c.Weight()
 }
 
-// inherit counts the commits that earlier epochs did not write out, and the time that
+// inheritTail counts the commits that earlier epochs did not write out, and the time that
 // those have waited. Otherwise a run of short epochs would never write a checkpoint.
-func (cp *checkpoints) inherit(tail []*commitlog.Commit, nowMs int64, every time.Duration) {
-	for _, c := range tail {
-		if cp.count(c); cp.weight > 0 && cp.due == nil {
-			waited := time.Duration(nowMs-c.TimeMs) * time.Millisecond
-			cp.dueIn(max(every-waited, time.Millisecond))
-		}
+func (seq *sequencer) inheritTail(head *commitlog.State) {
+	now, nowMs := time.Now(), seq.clock.Ms(seq.cfg.Now())
+	for _, c := range head.Since(head.Checkpoint.Number) {
+		waited := time.Duration(max(nowMs-c.TimeMs, 0)) * time.Millisecond
+		seq.checkpoints.count(c, now.Add(-waited))
 	}
 }
-
-func (cp *checkpoints) dueIn(d time.Duration) {
-	cp.deadline = time.Now().Add(d) // first, or the timer could fire too early, and for the only time
-	cp.due = time.NewTimer(d)
-}
-
-// behind reports whether requests must wait for checkpoints to catch up.
-func (cp *checkpoints) behind() bool { return cp.busy && cp.weight > 2*checkpointWeight }
 
 // tendCheckpoints starts the next step of the cycle, if one is due. If time is all that
 // it waits for, it returns a channel for the loop to wait on.
 func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 	cp, head := &seq.checkpoints, seq.head.Load()
-	if cp.weight > 0 && cp.due == nil {
-		cp.dueIn(seq.cfg.CheckpointEvery)
-	}
+	seq.health.setOldest(cmp.Or(cp.writing, cp.first))
+	left := seq.cfg.CheckpointEvery - time.Since(cp.first)
 	switch {
 	case cp.busy:
 	case head.Base < head.Checkpoint.Number:
 		cp.busy = true
 		seq.reload(ctx, nil)
-	case cp.weight == 0:
-	case cp.weight < checkpointWeight && time.Now().Before(cp.deadline):
+	case cp.commits == 0:
+		seq.health.reset()
+	case left > 0 && seq.cfg.fill(cp.commits, cp.weight) < checkpointAt:
+		if cp.due == nil {
+			cp.due = time.NewTimer(left)
+		}
 		return cp.due.C
 	default:
-		cp.busy, cp.weight, cp.due = true, 0, nil
-		replyCache := seq.replyCache.Snapshot(head.TimeMs - seq.cfg.Memory.Milliseconds())
-		seq.background(ctx, func(ctx context.Context) error { return seq.checkpoint(ctx, head, replyCache) })
+		*cp = checkpoints{stored: cp.stored, reloaded: cp.reloaded, busy: true, writing: cp.first}
+		replies := seq.replyCache.Snapshot(head.TimeMs)
+		seq.background(ctx, func() error { return seq.checkpoint(ctx, head, replies) })
 	}
 	return nil
 }
 
 // background runs a step beside the loop. If it fails, so does the epoch.
-func (seq *sequencer) background(ctx context.Context, step func(context.Context) error) {
+func (seq *sequencer) background(ctx context.Context, step func() error) {
 	seq.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
-		defer cancel()
-		if err := step(ctx); err != nil {
-			seq.end(fmt.Errorf("writing a checkpoint: %w", err))
+		err := step()
+		if err == nil || ctx.Err() != nil {
+			return
 		}
+		seq.checkpointFailed(err)
+		seq.end(fmt.Errorf("writing a checkpoint: %w", err))
 	})
 }
 
 // checkpoint writes s out, which may not be published yet. It is announced only once s
 // is: otherwise a recovery could build on it across a commit that was never stored.
-func (seq *sequencer) checkpoint(ctx context.Context, s *commitlog.State, replyCache []byte) error {
+//
+// It has no timeout. It waits for the store only to take its packs, and a fresh start would have to store those too.
+func (seq *sequencer) checkpoint(ctx context.Context, s *commitlog.State, replies *commitlog.ReplySnapshot) error {
 	packer := seq.cfg.Log.NewPacker(ctx, block.WriteLease{Number: s.Number, Nonce: seq.epoch.Nonce})
-	checkpoint, err := packer.CheckpointState(ctx, s, replyCache)
+	packer.PutFailed = seq.checkpointFailed
+	checkpoint, err := packer.CheckpointState(ctx, s, replies)
 	if putErr := packer.Wait(); err != nil || putErr != nil {
 		return errors.Join(err, putErr)
 	}
@@ -107,7 +110,9 @@ func (seq *sequencer) checkpoint(ctx context.Context, s *commitlog.State, replyC
 }
 
 func (seq *sequencer) reload(ctx context.Context, from *commitlog.State) {
-	seq.background(ctx, func(ctx context.Context) error {
+	seq.background(ctx, func() error {
+		ctx, cancel := retry.WhileProgressing(ctx, reloadTimeout)
+		defer cancel()
 		s, err := seq.cfg.Log.Reload(ctx, from, seq.head.Load)
 		if err == nil {
 			seq.checkpoints.reloaded <- s

@@ -50,6 +50,10 @@ type Options struct {
 	MaxQueue        int           // bytes of requests waiting for a commit
 	// Memory is how long a silent client's outcomes are remembered.
 	Memory time.Duration
+	// MaxReplyBytes bounds the memory that the remembered outcomes take. One token may have a quarter of it.
+	MaxReplyBytes int
+	// MaxTailCommits and MaxTailBytes bound the commits since the last checkpoint, and the memory that they take.
+	MaxTailCommits, MaxTailBytes int
 	// StoreTimeout is how long a commit's PUT may take before the committer gives way to another.
 	StoreTimeout time.Duration
 	// Rival makes this server commit what it is sent even when it does not lead the register.
@@ -64,6 +68,9 @@ func (o Options) withDefaults() Options {
 	o.MaxBatch = cmp.Or(o.MaxBatch, 16384)
 	o.MaxQueue = cmp.Or(o.MaxQueue, 64<<20)
 	o.Memory = cmp.Or(o.Memory, 10*time.Minute)
+	o.MaxReplyBytes = cmp.Or(o.MaxReplyBytes, 192<<20)
+	o.MaxTailCommits = cmp.Or(o.MaxTailCommits, 16384)
+	o.MaxTailBytes = cmp.Or(o.MaxTailBytes, 1280<<20)
 	o.StoreTimeout = cmp.Or(o.StoreTimeout, 5*time.Second)
 	if o.Now == nil {
 		o.Now = time.Now
@@ -88,6 +95,9 @@ type Config struct {
 // Counters are totals since a Committer was made.
 type Counters struct {
 	Epochs, Swings, Commits, Checkpoints, Writes, Rechecked, Parked, Shed atomic.Uint64
+
+	CheckpointFailures atomic.Uint64
+	ReplyBytes         atomic.Uint64 // This is no total, but the size of the reply cache after the last commit.
 }
 
 // Committer commits the requests that it is sent, whenever its server leads.
@@ -96,6 +106,8 @@ type Committer struct {
 	cfg   Config
 	queue queue
 	clock commitlog.Clock // for the batch loop; it outlasts epochs, however short
+
+	health checkpointHealth
 }
 
 // New returns a Committer that refuses everything until it is Run.
@@ -130,6 +142,7 @@ func (c *Committer) Run(ctx context.Context) {
 		view, changed := c.cfg.Register.Watch()
 		if !c.mayLead(view) {
 			c.queue.close()
+			c.health.reset()
 			select {
 			case <-changed:
 			case <-ctx.Done():
@@ -239,7 +252,7 @@ func (c *Committer) takeOver(ctx context.Context) (*sequencer, error) {
 	if head.Head != root.Head {
 		return nil, errOutrun
 	}
-	replyCache, err := c.cfg.Log.ReplyCache(ctx, head)
+	replyCache, err := c.cfg.Log.ReplyCache(ctx, head, commitlog.ReplyLimits{Age: c.cfg.Memory, Bytes: c.cfg.MaxReplyBytes})
 	if err != nil {
 		return nil, errors.Join(context.Cause(ctx), err)
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-var full = flag.Bool("full", false, "use trees of millions of entries")
+var full = flag.Bool("full", false, "use trees of millions of entries, and faults that last for hours")
 
 // scaled returns n under -full, and otherwise a hundredth of it.
 func scaled(n int) int {

@@ -31,6 +31,11 @@ func (s *loopSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 // park takes a request off the loop, so that one cold path stalls nobody else.
 // A rehearsal of it fetches just the blocks that it needs, and then it queues again.
 func (seq *sequencer) park(ctx context.Context, p *pending) {
+	seq.parkUntil(ctx, p, func() *api.Error { return seq.rehearse(ctx, p) })
+}
+
+// parkUntil runs wait beside the loop. Then it queues p again, or fails it if wait has failed.
+func (seq *sequencer) parkUntil(ctx context.Context, p *pending, wait func() *api.Error) {
 	select {
 	case seq.parking <- struct{}{}:
 	default:
@@ -41,7 +46,7 @@ func (seq *sequencer) park(ctx context.Context, p *pending) {
 	seq.Parked.Add(1)
 	seq.tasks.Go(func() {
 		defer func() { <-seq.parking }()
-		if err := seq.rehearse(ctx, p); err != nil && ctx.Err() == nil {
+		if err := wait(); err != nil && ctx.Err() == nil {
 			p.fail(err)
 		} else {
 			seq.queue.giveBack(p)

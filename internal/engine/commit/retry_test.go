@@ -97,7 +97,7 @@ func TestADamagedReplyCacheCostsOnlyItsOutcomes(t *testing.T) {
 		wantCode(t, a.Send(old), api.Code_OK)
 		a.Do("rm /f")
 		Checkpoint()
-		c.Flip(a.Latest().Checkpoint.ReplyCache)
+		c.Destroy(a.Latest().Checkpoint.ReplyCache)
 		a.Kill()
 		b := c.Lead("b", commit.Options{})
 		b.Do("put /g")

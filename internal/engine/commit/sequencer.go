@@ -17,6 +17,10 @@ type sequencer struct {
 	head        atomic.Pointer[commitlog.State] // the newest, published or not
 	replyCache  *commitlog.ReplyCache
 	checkpoints checkpoints
+	lastCommit  time.Time
+
+	loadedReplies chan *commitlog.LoadedSegment
+	repliesMerged chan struct{} // It is closed, and replaced, when a segment has been merged.
 
 	flights  chan *flight
 	parking  chan struct{} // a slot for each request whose blocks are being fetched
@@ -29,11 +33,12 @@ func newSequencer(c *Committer, root commitlog.Root, head *commitlog.State, repl
 	seq := &sequencer{
 		Committer: c, root: root, epoch: root.Epoch, replyCache: replyCache,
 		flights: make(chan *flight, maxFlights), parking: make(chan struct{}, maxParked),
+		loadedReplies: make(chan *commitlog.LoadedSegment), repliesMerged: make(chan struct{}),
 		checkpoints: checkpoints{stored: make(chan *commitlog.Checkpoint, 1), reloaded: make(chan *commitlog.State, 1)},
 	}
 	seq.head.Store(head)
 	seq.clock.See(head.TimeMs)
-	seq.checkpoints.inherit(head.Since(head.Checkpoint.Number), seq.clock.Ms(c.cfg.Now()), c.cfg.CheckpointEvery)
+	seq.inheritTail(head)
 	return seq
 }
 
@@ -45,6 +50,8 @@ func (seq *sequencer) run(ctx context.Context, end context.CancelCauseFunc) {
 
 	var unpublished []*pending
 	seq.tasks.Go(func() { unpublished = seq.publish(ctx) })
+	segments := seq.replyCache.Unloaded()
+	seq.tasks.Go(func() { seq.loadReplies(ctx, segments) })
 	end(seq.loop(ctx))
 	close(seq.flights)
 	seq.tasks.Wait()
@@ -61,8 +68,13 @@ func (seq *sequencer) loop(ctx context.Context) error {
 		due := seq.tendCheckpoints(ctx)
 		requests := seq.queue.ready
 		// A reloaded state goes first: each commit that it misses is one more to replay on this loop.
-		if seq.checkpoints.behind() || len(seq.checkpoints.reloaded) > 0 {
+		if len(seq.checkpoints.reloaded) > 0 {
 			requests = nil
+		}
+		var paused <-chan time.Time
+		if pause := seq.tailPause(); pause > 0 {
+			requests = nil
+			paused = time.After(pause)
 		}
 		var err error
 		select {
@@ -70,10 +82,15 @@ func (seq *sequencer) loop(ctx context.Context) error {
 			err = seq.commit(ctx, pace, nil)
 		case checkpoint := <-seq.checkpoints.stored:
 			seq.checkpoints.busy = false
+			seq.checkpoints.writing = time.Time{}
+			seq.health.reset()
 			err = seq.commit(ctx, pace, checkpoint)
 		case s := <-seq.checkpoints.reloaded:
 			seq.adopt(ctx, s)
+		case loaded := <-seq.loadedReplies:
+			seq.mergeReplies(loaded)
 		case <-due:
+		case <-paused:
 		case <-ctx.Done():
 			return nil
 		}
@@ -105,7 +122,7 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	if err != nil {
 		return err
 	}
-	b.fill(seq.queue.take(seq.cfg.MaxBatch))
+	b.fill(seq.takeRequests(head))
 	if len(b.answers) == 0 && checkpoint == nil {
 		return nil
 	}
@@ -114,7 +131,8 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	seq.tasks.Go(func() { seq.store(ctx, f, canonical, b.baseBlocks.Blocks()) })
 	seq.lastSize = c.Size
 	seq.Commits.Add(1)
-	seq.checkpoints.count(c)
+	seq.lastCommit = time.Now()
+	seq.checkpoints.count(c, seq.lastCommit)
 	seq.setHead(b.draft.Freeze())
 	seq.flights <- f // waits while too many are unpublished; the publisher drains it even when the epoch ends
 	return nil

@@ -8,17 +8,19 @@ import (
 	"sync"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
 // Advance returns s after the commits that follow it.
 func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, error) {
-	return l.advance(l.BlockStore.Urgent(ctx), s, commits)
+	return l.advance(ctx, l.BlockStore.Urgent(ctx), s, commits)
 }
 
-func (l Log) advance(src block.Source, s *State, commits []*Commit) (*State, error) {
+func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []*Commit) (*State, error) {
 	d := NewDraft(src, s)
+	l.warmCatalog(d, rowsOf(s, commits))
 	var once sync.Once
 	d.quick, d.fetch = l.BlockStore.Passing(), func(cold []string) {
 		// Where some blocks are missing, more will be: get them for all the commits at once.
@@ -29,6 +31,7 @@ func (l Log) advance(src block.Source, s *State, commits []*Commit) (*State, err
 		if err := d.Replay(commits[0]); err != nil {
 			return nil, err
 		}
+		retry.Progressed(ctx)
 	}
 	return d.Freeze(), nil
 }

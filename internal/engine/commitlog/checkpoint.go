@@ -2,15 +2,17 @@ package commitlog
 
 import (
 	"context"
+	"fmt"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
-	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -28,11 +30,9 @@ type Checkpoint struct {
 	ReplyCache *block.Ref
 	Packs      []Pack // those that it wrote
 
-	// The catalog's packs cannot be compacted, so now and then a checkpoint writes the
-	// catalog out whole, and no older pack of it is needed from then on.
-	CatalogSince uint64 // the last checkpoint that did so
-	CatalogWhole uint64 // the bytes that it wrote
-	CatalogMore  uint64 // the bytes of catalog blocks written since
+	// CatalogSince is the lowest number of any pack that holds a block of the catalog or of the reply cache.
+	CatalogSince uint64
+	Renewal      CatalogRenewal
 }
 
 // Pack is a pack and its size.
@@ -41,7 +41,9 @@ type Pack struct {
 	Size uint64
 }
 
-func genesis() *Checkpoint { return &Checkpoint{Number: 1, Root: namespace.NewRoot(), CatalogSince: 1} }
+func genesis() *Checkpoint {
+	return &Checkpoint{Number: 1, Root: namespace.NewRoot(), CatalogSince: 1, Renewal: CatalogRenewal{Since: 1}}
+}
 
 func (cp *Checkpoint) append(b []byte) []byte {
 	b = cp.Root.Append(codec.AppendFixed(codec.AppendUint(b, cp.Number), uint64(cp.TimeMs)))
@@ -57,7 +59,10 @@ func (cp *Checkpoint) append(b []byte) []byte {
 	for _, p := range cp.Packs {
 		b = codec.AppendUint(p.ID.Append(b), p.Size)
 	}
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, cp.CatalogSince), cp.CatalogWhole), cp.CatalogMore)
+	b = codec.AppendUint(b, cp.CatalogSince)
+	b = codec.AppendUint(b, cp.Renewal.Since)
+	b = codec.AppendUint(b, cp.Renewal.Pass.Start)
+	return codec.AppendString(b, cp.Renewal.Pass.Next)
 }
 
 func decodeCheckpoint(in *codec.Reader) *Checkpoint {
@@ -76,7 +81,10 @@ func decodeCheckpoint(in *codec.Reader) *Checkpoint {
 	for i := range cp.Packs {
 		cp.Packs[i] = Pack{block.DecodePackID(in), in.Uint()}
 	}
-	cp.CatalogSince, cp.CatalogWhole, cp.CatalogMore = in.Uint(), in.Uint(), in.Uint()
+	cp.CatalogSince = in.Uint()
+	cp.Renewal.Since = in.Uint()
+	cp.Renewal.Pass.Start = in.Uint()
+	cp.Renewal.Pass.Next = strings.Clone(in.Text())
 	return cp
 }
 
@@ -113,10 +121,11 @@ func (cp *Checkpoint) rows() []catalog.Change {
 type Packer struct {
 	*namespace.Checkpointer
 	Packs []Pack // so far
+	// PutFailed, if it is set, hears of each PUT that fails, and the PUT is then repeated until it succeeds or the context ends.
+	PutFailed func(error)
 
 	writeLease block.WriteLease
 	blockStore *blockstore.Store
-	source     block.Source
 	writers    []*block.Writer
 	emit       func(block.PackID, []byte)
 	puts       *errgroup.Group
@@ -131,6 +140,11 @@ const (
 	// compactTimeout is how long a checkpoint waits, in all, for leaves to compact.
 	// What has not come by then is left to the next.
 	compactTimeout = 2 * time.Second
+	// blockTimeout is how long a checkpoint waits for a block that it cannot do without.
+	blockTimeout = 2 * time.Minute
+
+	firstPutTimeout, maxPutTimeout = time.Minute, 16 * time.Minute
+	putPause                       = 2 * time.Second
 )
 
 // spareLanes is how many cores a checkpoint may take. On a small machine a checkpoint
@@ -139,7 +153,7 @@ func spareLanes() int { return min(max((runtime.GOMAXPROCS(0)-2)*3/5, 1), maxLan
 
 // NewPacker returns a Packer whose packs are named after t.
 func (l Log) NewPacker(ctx context.Context, t block.WriteLease) *Packer {
-	p := &Packer{writeLease: t, blockStore: l.BlockStore, source: l.BlockStore.Scan(ctx, scanTimeout)}
+	p := &Packer{writeLease: t, blockStore: l.BlockStore}
 	p.puts, ctx = errgroup.WithContext(ctx)
 	p.puts.SetLimit(min(lanePuts*spareLanes(), maxPuts))
 	var mu sync.Mutex
@@ -148,10 +162,27 @@ func (l Log) NewPacker(ctx context.Context, t block.WriteLease) *Packer {
 		defer mu.Unlock()
 		p.Packs = append(p.Packs, Pack{id, uint64(len(pack))})
 		l.BlockStore.Keep(id, pack) // at once: the caller may read it back before the PUT starts
-		p.puts.Go(func() error { return l.BlockStore.Put(ctx, id, pack) })
+		p.puts.Go(func() error { return p.put(ctx, id, pack) })
 	}
 	p.Checkpointer = p.newCheckpointer()
 	return p
+}
+
+func (p *Packer) put(ctx context.Context, id block.PackID, pack []byte) error {
+	if p.PutFailed == nil {
+		return p.blockStore.Put(ctx, id, pack)
+	}
+	// The timeout is there to have a failure reported. It doubles, in case the link is merely thin.
+	for timeout := firstPutTimeout; ; timeout = min(2*timeout, maxPutTimeout) {
+		bounded, cancel := context.WithTimeout(ctx, timeout)
+		err := p.blockStore.Put(bounded, id, pack)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		p.PutFailed(fmt.Errorf("storing %s: %w", p.blockStore.Layout.Pack(id), err))
+		retry.Sleep(ctx, putPause)
+	}
 }
 
 // newWriter returns a writer with part numbers of its own.
@@ -203,40 +234,21 @@ func (p *Packer) Wait() error { return p.puts.Wait() }
 
 // CheckpointState writes s out, with a Snapshot of its reply cache.
 // The checkpoint may be named in a commit once Wait returns.
-func (p *Packer) CheckpointState(ctx context.Context, s *State, replyCache []byte) (*Checkpoint, error) {
+func (p *Packer) CheckpointState(ctx context.Context, s *State, replies *ReplySnapshot) (*Checkpoint, error) {
 	root, err := p.checkpointTree(ctx, s)
 	if err != nil {
 		return nil, err
 	}
-	trashWriter := trash.Checkpointer{Source: p.source, Resident: p.blockStore.Passing(), Nodes: p.writers[0], Entries: p.Checkpointer}
+	trashWriter := trash.Checkpointer{Source: p.blockStore.Scan(ctx, blockTimeout), Resident: p.blockStore.Passing(), Nodes: p.writers[0], Entries: p.Checkpointer}
 	storedTrash, err := trashWriter.Checkpoint(s.Trash)
 	if err != nil {
 		return nil, err
 	}
-	last, catalogWriter := s.Checkpoint, p.newWriter(block.Catalog)
-	rows := btree.Checkpointer[catalog.Row]{
-		Reader:  catalog.Open(p.source, s.Catalog).Reader,
-		Writer:  catalogWriter,
-		Append:  func(b []byte, row catalog.Row) ([]byte, error) { return row.Append(b, p.Append) },
-		Rewrite: last.CatalogMore >= last.CatalogWhole,
-	}
-	checkpointed, err := rows.Checkpoint(s.Catalog)
-	if err != nil {
+	cp := &Checkpoint{Number: s.Number, TimeMs: s.TimeMs, Root: &root, Trash: storedTrash}
+	if err := p.checkpointCatalog(ctx, s, replies, cp); err != nil {
 		return nil, err
 	}
-	cp := &Checkpoint{Number: s.Number, TimeMs: s.TimeMs, Root: &root, Trash: storedTrash, Catalog: checkpointed.Ref(), ReplyCache: catalogWriter.Add(replyCache)}
 	p.Flush()
 	cp.Packs = p.Packs
-	var written uint64
-	for _, pack := range cp.Packs {
-		if pack.ID.Kind == block.Catalog {
-			written += pack.Size
-		}
-	}
-	if rows.Rewrite {
-		cp.CatalogSince, cp.CatalogWhole = cp.Number, written
-	} else {
-		cp.CatalogSince, cp.CatalogWhole, cp.CatalogMore = last.CatalogSince, last.CatalogWhole, last.CatalogMore+written
-	}
 	return cp, nil
 }

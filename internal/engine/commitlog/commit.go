@@ -30,6 +30,12 @@ type Commit struct {
 // Idle reports whether c does nothing but announce a checkpoint.
 func (c *Commit) Idle() bool { return len(c.Changes)+len(c.Rows)+len(c.Outcomes) == 0 }
 
+// Weight returns about how much memory c takes as part of a tail, with the nodes that it makes dirty.
+func (c *Commit) Weight() int {
+	const perChange = 256
+	return c.Size + perChange*(len(c.Changes)+len(c.Rows)+len(c.Outcomes))
+}
+
 // Seal sets c.Hash, and returns the canonical form. SizeHint saves growing it.
 func (c *Commit) Seal(sizeHint int) []byte {
 	b := codec.AppendUint(append(make([]byte, 0, sizeHint), format), c.Number)
@@ -40,12 +46,8 @@ func (c *Commit) Seal(sizeHint int) []byte {
 	b = codec.AppendUint(b, uint64(len(c.Changes)))
 	who := ""
 	for i := range c.Changes {
-		if change := &c.Changes[i]; change.Who == who {
-			b = change.Append(append(b, 0))
-		} else {
-			who = change.Who
-			b = change.Append(codec.AppendString(append(b, 1), who))
-		}
+		b = appendWho(b, &who, c.Changes[i].Who)
+		b = c.Changes[i].Append(b)
 	}
 	b = codec.AppendUint(b, uint64(len(c.Rows)))
 	for i := range c.Rows {
@@ -61,11 +63,29 @@ func (c *Commit) Seal(sizeHint int) []byte {
 		b = c.TrashFloor.Append(append(b, 1))
 	}
 	b = codec.AppendUint(b, uint64(len(c.Outcomes)))
+	who = ""
 	for i := range c.Outcomes {
+		b = appendWho(b, &who, c.Outcomes[i].Who)
 		b = c.Outcomes[i].append(b)
 	}
 	c.Hash, c.Size = block.Sum(b), len(b)
 	return b
+}
+
+// appendWho encodes a token's name, in one byte if it is the same as the last. It updates last.
+func appendWho(b []byte, last *string, who string) []byte {
+	if who == *last {
+		return append(b, 0)
+	}
+	*last = who
+	return codec.AppendString(append(b, 1), who)
+}
+
+func decodeWho(in *codec.Reader, last string) string {
+	if in.Byte() == 0 {
+		return last
+	}
+	return in.Text()
 }
 
 func decodeCommit(data string) (*Commit, error) {
@@ -80,9 +100,7 @@ func decodeCommit(data string) (*Commit, error) {
 	c.Changes = make([]namespace.Change, in.Count(4))
 	who := ""
 	for i := range c.Changes {
-		if in.Byte() != 0 {
-			who = in.Text()
-		}
+		who = decodeWho(in, who)
 		c.Changes[i].Who = who
 		c.Changes[i].Decode(in)
 	}
@@ -97,7 +115,10 @@ func decodeCommit(data string) (*Commit, error) {
 		c.TrashFloor = new(trash.DecodePosition(in))
 	}
 	c.Outcomes = make([]Outcome, in.Count(api.ClientSize))
+	who = ""
 	for i := range c.Outcomes {
+		who = decodeWho(in, who)
+		c.Outcomes[i].Who = who
 		c.Outcomes[i].decode(in)
 	}
 	if c.Parent.Number+1 != c.Number || c.EpochStart > c.Number || c.Checkpoint.Number > c.Number {

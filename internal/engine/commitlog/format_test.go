@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -32,7 +33,7 @@ func sampleCheckpoint() *Checkpoint {
 	return &Checkpoint{
 		Trash:  trash.Stored{Summary: trash.Summary{End: end, Discarded: end.Earlier}, Runs: []trash.Run{{Root: ref, End: end}}},
 		Number: 1, TimeMs: 6, Root: namespace.NewRoot(), Catalog: ref, ReplyCache: ref,
-		Packs: []Pack{{ref.Pack, 7}}, CatalogSince: 1, CatalogWhole: 8, CatalogMore: 9,
+		Packs: []Pack{{ref.Pack, 7}}, CatalogSince: 1, Renewal: CatalogRenewal{8, btree.Renewal{Start: 9, Next: "p"}},
 	}
 }
 
@@ -50,7 +51,10 @@ func sampleCommit(t testing.TB) *Commit {
 	}
 	d.Untrash(trash.Removal{ID: trash.ID{Version: 1, Index: 1}, Discarded: trash.Tally{Items: 1, Entries: 2, Bytes: 3}})
 	d.ExpireTrash(c.Checkpoint.Trash.End)
-	c.Outcomes = []Outcome{{ClientID{1}, 7, 6, nil}, {ClientID{2}, 1, 1, &api.Error{Code: api.Code_EXISTS, Op: "put", Path: "/f", Detail: "why"}}}
+	c.Outcomes = []Outcome{
+		{Client: ClientID{1}, Sequence: 7, Awaited: 6},
+		{Client: ClientID{2}, Sequence: 1, Awaited: 1, Who: "ann", Refusal: &api.Error{Code: api.Code_EXISTS, Op: "put", Path: "/f", Detail: "why"}},
+	}
 	return c
 }
 
@@ -60,8 +64,8 @@ func TestTheFormatIsPinned(t *testing.T) {
 	c.Seal(0)
 	root := Root{Tree: "0123456789abcdef", Epoch: Epoch{5, 6}, Head: c.ID, Store: NewLocation([]string{"https://s3.example"}, "lab", "tree")}.Encode()
 	for _, pin := range []struct{ what, got, want string }{
-		{"commit", c.Hash.String(), "178f68c3ed8d0b9cd42497a9f93fc10522c60868916296b81787c5e81b855775"},
-		{"root", block.Sum(root).String(), "643c4af5e925b6ef7f70bce6af7bc9f3bc54e1b50ad60c27046f61103970e266"},
+		{"commit", c.Hash.String(), "2f28f0a018df95c2038f6c63f0fd121358271a3febb46a436c14eee0af3bd9a8"},
+		{"root", block.Sum(root).String(), "061b3b488c8f81c9016b8c547620f7b41ef927aeb2acd4937df79a30bbfb1a1b"},
 		{"key", block.Layout("tree").Pack(c.Pack()), "log/tree/00000003-0000000000000004/0000000000000002"},
 	} {
 		if pin.got != pin.want {
@@ -141,24 +145,34 @@ func FuzzRoot(f *testing.F) {
 	})
 }
 
+// FuzzReplyCache takes its input for an index, and for a segment.
 func FuzzReplyCache(f *testing.F) {
-	c := sampleCommit(f)
-	replyCache, _ := genesis().ReadReplyCache(nil)
+	c, limits := sampleCommit(f), ReplyLimits{Age: time.Hour, Bytes: 1 << 20}
+	sample := newReplyCache(limits)
 	for _, o := range c.Outcomes {
-		replyCache.Record(c, o)
+		sample.Record(c, o)
 	}
-	f.Add(replyCache.Snapshot(0))
+	snapshot := sample.Snapshot(0)
+	snapshot.write(block.NewWriter(block.PackID{}, nil))
+	f.Add(snapshot.index.append(nil))
+	f.Add(append(snapshot.fresh[0].data, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		replyCache, err := decodeReplyCache(string(data))
-		if err != nil {
-			return
+		replyCache := newReplyCache(limits)
+		if index, err := decodeReplyIndex(string(data)); err == nil {
+			replyCache.open(index)
+		}
+		if clients, err := decodeSegment(string(data)); err == nil {
+			segment := &Segment{ref: new(block.Ref)}
+			replyCache.segments = append(replyCache.segments, segment)
+			replyCache.Merge(&LoadedSegment{segment: segment, clients: clients})
 		}
 		o := c.Outcomes[0]
-		w := &api.Write{Client: o.Client[:], Sequence: o.Sequence, Awaited: o.Awaited}
-		replyCache.Recall(w)
+		replyCache.Recall("", &api.Write{Client: o.Client[:], Sequence: o.Sequence, Awaited: o.Awaited})
 		replyCache.Record(c, o)
-		if _, err := decodeReplyCache(string(replyCache.Snapshot(0))); err != nil {
-			t.Error(err)
+		for _, w := range replyCache.Snapshot(0).fresh {
+			if _, err := decodeSegment(string(append(w.data, 0))); err != nil {
+				t.Error(err)
+			}
 		}
 	})
 }

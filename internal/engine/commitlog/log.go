@@ -3,10 +3,13 @@ package commitlog
 import (
 	"context"
 	"errors"
+	"maps"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 )
@@ -29,6 +32,13 @@ func (l Log) Commit(ctx context.Context, id ID) (c *Commit, err error) {
 // Ancestry returns the commits from the one after a version up to last, checked link by link.
 // Within an epoch the keys are known beforehand, so they are fetched side by side.
 func (l Log) Ancestry(ctx context.Context, after uint64, last *Commit) ([]*Commit, error) {
+	return ancestry(ctx, l.Commit, after, last)
+}
+
+// commitSource returns one commit, as Log.Commit does.
+type commitSource func(context.Context, ID) (*Commit, error)
+
+func ancestry(ctx context.Context, fetch commitSource, after uint64, last *Commit) ([]*Commit, error) {
 	if last.Number <= after {
 		return nil, nil
 	}
@@ -38,7 +48,7 @@ func (l Log) Ancestry(ctx context.Context, after uint64, last *Commit) ([]*Commi
 		c := commits[i]
 		if commits[i-1] == nil {
 			first := max(after+1, min(c.EpochStart, c.Parent.Number))
-			if err := l.fill(ctx, commits[first-after-1:i], first, c.Parent.Epoch); err != nil {
+			if err := fill(ctx, fetch, commits[first-after-1:i], first, c.Parent.Epoch); err != nil {
 				return nil, err
 			}
 		}
@@ -49,12 +59,12 @@ func (l Log) Ancestry(ctx context.Context, after uint64, last *Commit) ([]*Commi
 	return commits, nil
 }
 
-func (l Log) fill(ctx context.Context, commits []*Commit, first uint64, epoch Epoch) error {
+func fill(ctx context.Context, fetch commitSource, commits []*Commit, first uint64, epoch Epoch) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(parallelReads)
 	for i := range commits {
 		g.Go(func() (err error) {
-			commits[i], err = l.Commit(ctx, ID{Number: first + uint64(i), Epoch: epoch})
+			commits[i], err = fetch(ctx, ID{Number: first + uint64(i), Epoch: epoch})
 			return err
 		})
 	}
@@ -64,6 +74,7 @@ func (l Log) fill(ctx context.Context, commits []*Commit, first uint64, epoch Ep
 // Start returns the state of a checkpoint, which has no tail.
 func (l Log) Start(ctx context.Context, cp *Checkpoint) (*State, error) {
 	d := NewDraft(l.BlockStore.Urgent(ctx), cp.state())
+	l.warmCatalog(d, cp.rows())
 	err := d.apply(cp.rows()...)
 	return d.Freeze(), err
 }
@@ -76,9 +87,46 @@ func (cp *Checkpoint) state() *State {
 	}
 }
 
-// StateAt returns the state at a confirmed head. It carries s forward if that is
-// near enough, and otherwise, or if s is nil, starts from the newest checkpoint.
+// StateAt is Loader.StateAt, for one who tries only once.
 func (l Log) StateAt(ctx context.Context, s *State, head ID) (*State, error) {
+	return (&Loader{Log: l}).StateAt(ctx, s, head)
+}
+
+// Loader builds the state at a head. It keeps the commits that a failed attempt has fetched, so that the next goes on from there.
+type Loader struct {
+	Log
+
+	mu      sync.Mutex
+	fetched map[ID]*Commit // These are keyed without their hashes, and are all after the newest checkpoint.
+}
+
+// commit is Log.Commit, for a commit whose hash the caller will check.
+func (l *Loader) commit(ctx context.Context, id ID) (*Commit, error) {
+	l.mu.Lock()
+	c := l.fetched[id]
+	l.mu.Unlock()
+	if c != nil {
+		return c, nil
+	}
+	c, err := l.Commit(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.fetched == nil {
+		l.fetched = map[ID]*Commit{}
+	}
+	l.fetched[id] = c
+	return c, nil
+}
+
+// Forget drops the commits that are kept for another attempt.
+func (l *Loader) Forget() { l.fetched = nil }
+
+// StateAt returns the state at a confirmed head. It carries s forward if that is near enough, and otherwise,
+// or if s is nil, starts from the newest checkpoint. Calls of it and of Forget must not overlap.
+func (l *Loader) StateAt(ctx context.Context, s *State, head ID) (*State, error) {
 	if head.Number == 1 {
 		return l.Start(ctx, genesis())
 	}
@@ -86,24 +134,33 @@ func (l Log) StateAt(ctx context.Context, s *State, head ID) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	maps.DeleteFunc(l.fetched, func(id ID, _ *Commit) bool { return id.Number <= last.Checkpoint.Number })
 	afresh := s == nil || s.Number < last.Checkpoint.Number
 	if afresh {
 		if s, err = l.Start(ctx, last.Checkpoint); err != nil {
 			return nil, err
 		}
 	}
-	commits, err := l.Ancestry(ctx, s.Number, last)
-	src := l.BlockStore.Urgent(ctx)
-	if err == nil && afresh {
-		// A whole tail needs much of its checkpoint, so neighbours are best read together.
-		src, err = l.BlockStore.Scan(ctx, scanTimeout), l.guide(ctx, s, commits)
-	}
-	if err == nil {
-		s, err = l.advance(src, s, commits)
+	commits, err := ancestry(ctx, l.commit, s.Number, last)
+	if errors.Is(err, api.Code_CORRUPT) {
+		l.Forget() // One of them may be the wrong one.
 	}
 	if err != nil {
 		return nil, err
 	}
+	src := l.BlockStore.Urgent(ctx)
+	if afresh {
+		// A whole tail needs much of its checkpoint, so neighbours are best read together.
+		src = l.BlockStore.Scan(ctx, scanTimeout)
+		if err := l.guide(ctx, s, commits); err != nil {
+			return nil, err
+		}
+	}
+	s, err = l.advance(ctx, src, s, commits)
+	if err != nil {
+		return nil, err
+	}
+	l.Forget()
 	s.Head = head
 	return s, nil
 }
@@ -111,10 +168,12 @@ func (l Log) StateAt(ctx context.Context, s *State, head ID) (*State, error) {
 // guide replays the catalog alone: the tree's blocks may have moved, and only the newest catalog knows where.
 func (l Log) guide(ctx context.Context, s *State, commits []*Commit) error {
 	d := NewDraft(l.BlockStore.Urgent(ctx), s)
+	l.warmCatalog(d, rowsOf(s, commits))
 	for _, c := range commits {
 		if err := errors.Join(d.Begin(c), d.apply(c.Rows...)); err != nil {
 			return err
 		}
+		retry.Progressed(ctx)
 	}
 	s = d.Freeze()
 	l.BlockStore.Guide(s.Number, s.Catalog, s.CatalogSince)

@@ -1,180 +1,256 @@
 package commitlog
 
+// The reply cache makes a write apply exactly once: it remembers each outcome for as long as the client may ask for it again.
+//
+// It has to forget, and forgetting must not let a write apply twice. So every write carries Since, a version from before its first
+// attempt, and the cache keeps floors: versions up to which it may have forgotten something. A write whose Since is below its
+// floor is not applied, and its outcome is "unknown".
+//
+// Invariants:
+//   - An outcome is dropped only if its client no longer waits for it, or if a floor of its token is at or above its version.
+//   - Each token has a floor and a bound of its own, so one that floods the cache loses only its own outcomes.
+//   - A write is called new only if every segment that could hold its outcome has been loaded.
+//
+// Only a committer needs the cache, so it is kept in maps. See replysegments.go for how it is stored.
+
 import (
 	"cmp"
-	"context"
-	"errors"
-	"fmt"
+	"container/list"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/core/block"
-	"github.com/coppicefs/coppice/internal/core/codec"
 )
 
-// ClientID names a client. Its first write registers it.
-type ClientID [api.ClientSize]byte
-
-// Outcome records that a commit applied, or refused, one write.
-type Outcome struct {
-	Client   ClientID
-	Sequence uint64
-	Awaited  uint64
-	Refusal  *api.Error
+// ReplyLimits bound a reply cache.
+type ReplyLimits struct {
+	Age   time.Duration // The outcomes of a client that has been silent for this long are forgotten.
+	Bytes int           // The cache takes about this much memory at most, and one token a quarter of it.
 }
 
-func (o *Outcome) append(b []byte) []byte {
-	b = codec.AppendUint(append(b, o.Client[:]...), o.Sequence)
-	return appendRefusal(codec.AppendUint(b, o.Sequence-o.Awaited), o.Refusal)
-}
+const (
+	tokenShare = 4
+	// maxAnswers bounds the outcomes that one client may wait for.
+	maxAnswers = 16 * api.MaxInFlight
+	// These are about what each takes in memory, apart from its strings.
+	clientBytes, answerBytes, refusalBytes = 176, 32, 112
+)
 
-func (o *Outcome) decode(in *codec.Reader) {
-	copy(o.Client[:], in.Take(api.ClientSize))
-	o.Sequence = in.Uint()
-	o.Awaited, o.Refusal = o.Sequence-in.Uint(), decodeRefusal(in)
-}
-
-func appendRefusal(b []byte, e *api.Error) []byte {
-	if b = append(b, byte(e.GetCode())); e == nil {
-		return b
-	}
-	return codec.AppendString(codec.AppendString(codec.AppendString(b, e.GetOp()), e.GetPath()), e.GetDetail())
-}
-
-func decodeRefusal(in *codec.Reader) *api.Error {
-	code := api.Code(in.Byte())
-	if code == api.Code_OK {
-		return nil
-	}
-	return &api.Error{Code: code, Op: in.Text(), Path: in.Text(), Detail: in.Text()}
-}
-
-// ReplyCache remembers the outcomes that clients may still ask for again, which is
-// what makes a write apply exactly once. It is part of the catalog, but only a
-// committer needs it, and never as of an older commit: so it is a plain map,
-// written whole at each checkpoint and rebuilt from that and the tail at a takeover.
+// ReplyCache holds the outcomes that clients may still ask for again. Calls of Recall may run side by side, and no others.
 type ReplyCache struct {
+	limits ReplyLimits
+	tokens map[string]*tokenReplies // These are keyed by the token's name.
+	floor  uint64                   // This one applies to every token.
+	bytes  int
+
+	segments     []*Segment
+	unloadedUpTo uint64 // This is the newest version that a segment not yet loaded has, or 0.
+}
+
+// tokenReplies is the part of the cache that belongs to one token.
+type tokenReplies struct {
 	clients map[ClientID]*client
-	floor   uint64 // the newest version whose outcome was forgotten by expiry
+	bySeen  list.List // It lists the clients, from the one that has been silent longest.
+	unsaved []*client // These have answers that are in no segment.
+	floor   uint64
+	bytes   int
 }
 
 type client struct {
+	id      ClientID
+	token   *tokenReplies
+	place   *list.Element // This is its place in token.bySeen.
 	awaited uint64
 	seenMs  int64
-	answers []answer // in order of sequence
+	answers []answer // They are in order of sequence.
+	unsaved bool     // It is in token.unsaved.
 }
 
 type answer struct {
 	sequence, version uint64
 	refusal           *api.Error
+	segment           *Segment // It is nil until a checkpoint has taken the answer.
 }
 
-// maxAnswers bounds what one client can make the reply cache hold.
-const maxAnswers = 16 * api.MaxInFlight
+func (a *answer) bytes() int {
+	if a.refusal == nil {
+		return answerBytes
+	}
+	return answerBytes + refusalBytes + len(a.refusal.GetOp()) + len(a.refusal.GetPath()) + len(a.refusal.GetDetail())
+}
+
+func newReplyCache(limits ReplyLimits) *ReplyCache {
+	return &ReplyCache{limits: limits, tokens: map[string]*tokenReplies{}}
+}
 
 func (c *client) find(sequence uint64) (int, bool) {
 	return slices.BinarySearchFunc(c.answers, sequence, func(a answer, s uint64) int { return cmp.Compare(a.sequence, s) })
 }
 
+// Bytes returns about how much memory the cache takes.
+func (r *ReplyCache) Bytes() int { return r.bytes }
+
 // Recall returns the answer for a write that must not be applied now, or nil for a new one.
-func (l *ReplyCache) Recall(w *api.Write) *api.Outcome {
-	if c := l.clients[ClientID(w.GetClient())]; c != nil {
-		if i, ok := c.find(w.GetSequence()); ok {
-			return &api.Outcome{Version: c.answers[i].version, Error: c.answers[i].refusal}
+// If it returns false, the answer depends on a segment that has not been loaded yet.
+func (r *ReplyCache) Recall(who string, w *api.Write) (known *api.Outcome, certain bool) {
+	floor := r.floor
+	if token := r.tokens[who]; token != nil {
+		if outcome := token.recall(w); outcome != nil {
+			return outcome, true
 		}
-		if w.GetSequence() < c.awaited {
-			return &api.Outcome{Error: api.Errorf(api.Code_UNKNOWN, "", "the client said that it no longer waits for this write")}
-		}
-		if needed, _ := c.find(w.GetAwaited()); len(c.answers)-needed >= maxAnswers {
-			return &api.Outcome{Error: api.Errorf(api.Code_OVERLOADED, "", "the client waits for too many writes")}
-		}
+		floor = max(floor, token.floor)
 	}
-	// Any earlier attempt landed after w.Since. If nothing that new has been forgotten, there was none.
-	if w.GetSince() < l.floor {
-		return &api.Outcome{Stale: true, Error: api.Errorf(api.Code_UNKNOWN, "", "outcomes from before version %d are forgotten", l.floor)}
+	// Any earlier attempt landed after w.Since. If nothing that new is forgotten or still to be loaded, there was none.
+	if w.GetSince() < floor {
+		return &api.Outcome{Stale: true, Error: api.Errorf(api.Code_UNKNOWN, "", "outcomes from before version %d are forgotten", floor)}, true
+	}
+	return nil, w.GetSince() >= r.unloadedUpTo
+}
+
+func (t *tokenReplies) recall(w *api.Write) *api.Outcome {
+	c := t.clients[ClientID(w.GetClient())]
+	if c == nil {
+		return nil
+	}
+	if i, ok := c.find(w.GetSequence()); ok {
+		return &api.Outcome{Version: c.answers[i].version, Error: c.answers[i].refusal}
+	}
+	if w.GetSequence() < c.awaited {
+		return &api.Outcome{Error: api.Errorf(api.Code_UNKNOWN, "", "the client said that it no longer waits for this write")}
+	}
+	if needed, _ := c.find(w.GetAwaited()); len(c.answers)-needed >= maxAnswers {
+		return &api.Outcome{Error: api.Errorf(api.Code_OVERLOADED, "", "the client waits for too many writes")}
 	}
 	return nil
 }
 
-// Record notes an outcome of c.
-func (l *ReplyCache) Record(c *Commit, o Outcome) {
-	cl := l.clients[o.Client]
-	if cl == nil {
-		cl = new(client)
-		l.clients[o.Client] = cl
-	}
-	cl.awaited, cl.seenMs = max(cl.awaited, o.Awaited), c.TimeMs
-	done, _ := cl.find(cl.awaited)
-	cl.answers = slices.Delete(cl.answers, 0, done)
-	i, _ := cl.find(o.Sequence)
-	cl.answers = slices.Insert(cl.answers, i, answer{o.Sequence, c.Number, o.Refusal})
+// Record notes an outcome of a commit.
+func (r *ReplyCache) Record(commit *Commit, o Outcome) {
+	token := r.token(o.Who)
+	c := r.client(token, o.Client)
+	c.seenMs = commit.TimeMs
+	token.bySeen.MoveToBack(c.place)
+	r.acknowledge(c, o.Awaited)
+	r.insert(c, answer{sequence: o.Sequence, version: commit.Number, refusal: o.Refusal})
+	c.markUnsaved()
+	r.makeRoom(token)
 }
 
-// Snapshot forgets the clients that have been silent since before a time, and encodes the rest.
-func (l *ReplyCache) Snapshot(forgetBeforeMs int64) []byte {
-	b := make([]byte, 0, 40*len(l.clients)+16)
-	for id, c := range l.clients {
-		if c.seenMs < forgetBeforeMs {
-			for _, a := range c.answers {
-				l.floor = max(l.floor, a.version)
+// token returns a token's part of the cache, and adds one if there is none.
+func (r *ReplyCache) token(who string) *tokenReplies {
+	token := r.tokens[who]
+	if token == nil {
+		token = &tokenReplies{clients: map[ClientID]*client{}}
+		r.tokens[strings.Clone(who)] = token
+	}
+	return token
+}
+
+// client returns one of a token's clients. If there is none it adds one, as the first to be forgotten.
+func (r *ReplyCache) client(token *tokenReplies, id ClientID) *client {
+	c := token.clients[id]
+	if c == nil {
+		c = &client{id: id, token: token}
+		c.place = token.bySeen.PushFront(c)
+		token.clients[id] = c
+		r.charge(token, clientBytes)
+	}
+	return c
+}
+
+func (r *ReplyCache) charge(token *tokenReplies, bytes int) {
+	token.bytes += bytes
+	r.bytes += bytes
+}
+
+func (c *client) markUnsaved() {
+	if !c.unsaved {
+		c.unsaved = true
+		c.token.unsaved = append(c.token.unsaved, c)
+	}
+}
+
+func (r *ReplyCache) insert(c *client, a answer) {
+	i, _ := c.find(a.sequence)
+	c.answers = slices.Insert(c.answers, i, a)
+	r.charge(c.token, a.bytes())
+}
+
+// acknowledge drops the answers that c has said it no longer waits for.
+func (r *ReplyCache) acknowledge(c *client, awaited uint64) {
+	c.awaited = max(c.awaited, awaited)
+	done, _ := c.find(c.awaited)
+	r.dropAnswers(c, done)
+}
+
+// dropAnswers drops the first n answers of c.
+func (r *ReplyCache) dropAnswers(c *client, n int) {
+	for _, a := range c.answers[:n] {
+		r.charge(c.token, -a.bytes())
+		if a.segment != nil {
+			a.segment.live -= a.bytes()
+		}
+	}
+	c.answers = slices.Delete(c.answers, 0, n)
+	if cap(c.answers) > 4*len(c.answers)+64 {
+		c.answers = slices.Clone(c.answers) // The room that a burst took is not charged for, so it is given back.
+	}
+}
+
+// longestSilent returns the client that is next to be forgotten, or nil if there is none.
+func (t *tokenReplies) longestSilent() *client {
+	front := t.bySeen.Front()
+	if front == nil {
+		return nil
+	}
+	c, _ := front.Value.(*client)
+	return c
+}
+
+// forget drops a client, and returns the version to which the caller must raise a floor.
+func (r *ReplyCache) forget(c *client) (newest uint64) {
+	for _, a := range c.answers {
+		newest = max(newest, a.version)
+	}
+	r.dropAnswers(c, len(c.answers))
+	c.answers = nil
+	r.charge(c.token, -clientBytes)
+	c.token.bySeen.Remove(c.place)
+	delete(c.token.clients, c.id)
+	return newest
+}
+
+// makeRoom brings the cache back within its bounds after a token's part has grown. The largest part pays for the total.
+func (r *ReplyCache) makeRoom(grown *tokenReplies) {
+	r.shrink(grown, r.limits.Bytes/tokenShare)
+	for r.bytes > r.limits.Bytes {
+		largest := grown
+		for _, token := range r.tokens {
+			if token.bytes > largest.bytes {
+				largest = token
 			}
-			delete(l.clients, id)
-			continue
 		}
-		b = append(append(b, 1), id[:]...)
-		b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.awaited), uint64(c.seenMs)), uint64(len(c.answers)))
-		for _, a := range c.answers {
-			b = appendRefusal(codec.AppendUint(codec.AppendUint(b, a.sequence-c.awaited), a.version), a.refusal)
-		}
+		r.shrink(largest, largest.bytes*15/16) // It frees more than is needed, so that the search is rare.
 	}
-	return codec.AppendUint(append(b, 0), l.floor)
 }
 
-func decodeReplyCache(data string) (*ReplyCache, error) {
-	in, l := codec.NewReader(data), &ReplyCache{clients: map[ClientID]*client{}}
-	for in.Byte() != 0 {
-		var id ClientID
-		copy(id[:], in.Take(api.ClientSize))
-		c := &client{awaited: in.Uint(), seenMs: int64(in.Uint()), answers: make([]answer, in.Count(3))}
-		for i := range c.answers {
-			c.answers[i] = answer{c.awaited + in.Uint(), in.Uint(), decodeRefusal(in)}
-		}
-		l.clients[id] = c
+func (r *ReplyCache) shrink(token *tokenReplies, bytes int) {
+	for token.bytes > bytes {
+		newest := r.forget(token.longestSilent())
+		token.floor = max(token.floor, newest)
 	}
-	l.floor = in.Uint()
-	return l, in.Close()
 }
 
-// ReadReplyCache returns the reply cache that cp wrote.
-func (cp *Checkpoint) ReadReplyCache(src block.Source) (*ReplyCache, error) {
-	if cp.ReplyCache == nil {
-		return &ReplyCache{clients: map[ClientID]*client{}}, nil
-	}
-	data, err := block.Bytes(src, cp.ReplyCache)
-	if err != nil {
-		return nil, err
-	}
-	replyCache, err := decodeReplyCache(data)
-	if err != nil {
-		return nil, cp.ReplyCache.Corrupt(err)
-	}
-	return replyCache, nil
-}
-
-// ReplyCache returns the reply cache as of s.
-func (l Log) ReplyCache(ctx context.Context, s *State) (*ReplyCache, error) {
-	replyCache, err := s.Checkpoint.ReadReplyCache(l.BlockStore.Urgent(ctx))
-	if errors.Is(err, api.Code_CORRUPT) {
-		// Forgetting is always safe. Without a reply cache nobody could commit again.
-		replyCache = &ReplyCache{clients: map[ClientID]*client{}, floor: s.Checkpoint.Number}
-	} else if err != nil {
-		// A missing one is not forgotten: it may only be late, and its pack holds catalog blocks as well.
-		return nil, fmt.Errorf("nobody can commit without the reply cache in %s: %w", l.BlockStore.Layout.Pack(s.Checkpoint.ReplyCache.Pack), err)
-	}
-	for _, c := range s.Since(s.Checkpoint.Number) {
-		for _, o := range c.Outcomes {
-			replyCache.Record(c, o)
+// expire forgets the clients that have been silent since before a time.
+func (r *ReplyCache) expire(beforeMs int64) {
+	for who, token := range r.tokens {
+		for c := token.longestSilent(); c != nil && c.seenMs < beforeMs; c = token.longestSilent() {
+			newest := r.forget(c)
+			r.floor = max(r.floor, newest)
+		}
+		if len(token.clients) == 0 && token.floor <= r.floor {
+			delete(r.tokens, who)
 		}
 	}
-	return replyCache, nil
 }

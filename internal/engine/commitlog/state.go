@@ -29,6 +29,7 @@ type State struct {
 	Catalog      catalog.Tree
 	CatalogSince uint64      // that of the checkpoint Base
 	Checkpoint   *Checkpoint // the newest, which may be newer than Base: see Log.Reload
+	TailWeight   int         // This is the sum of Commit.Weight since Base.
 	tail         *link
 }
 
@@ -171,6 +172,7 @@ func (d *Draft) End() {
 	}
 	d.state.Head, d.state.tail = d.commit.ID, &link{d.commit, d.state.tail}
 	d.state.Changes += len(d.commit.Changes)
+	d.state.TailWeight += d.commit.Weight()
 }
 
 // Freeze returns the state as it stands. Later edits will not change it.

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/btree"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
@@ -31,6 +33,34 @@ func warm(e *namespace.Editor, quick, src block.Source, paths []string) {
 	}
 }
 
+// warmCatalog is warm, for the rows that these changes will set or delete.
+func (l Log) warmCatalog(d *Draft, changes []catalog.Change) {
+	level := &levelSource{Source: l.BlockStore.Resident(), wanted: map[block.Hash]*block.Ref{}}
+	editor := btree.NewEditor(catalog.Open(level, d.state.Catalog).Reader)
+	for {
+		changes = slices.DeleteFunc(changes, func(c catalog.Change) bool {
+			_, err := editor.Slot(&d.state.Catalog, c.Key)
+			return err == nil
+		})
+		if len(changes) == 0 || !level.fetch(d.rows.Source) {
+			return
+		}
+	}
+}
+
+// rowsOf returns the changes to the catalog that commits log, or that follow from the checkpoints that they announce.
+func rowsOf(s *State, commits []*Commit) (changes []catalog.Change) {
+	announced := s.Checkpoint.Number
+	for _, c := range commits {
+		if c.Checkpoint.Number > announced {
+			announced = c.Checkpoint.Number
+			changes = append(changes, c.Checkpoint.rows()...)
+		}
+		changes = append(changes, c.Rows...)
+	}
+	return changes
+}
+
 // levelSource notes the blocks that it lacks, and has them the next time round.
 type levelSource struct {
 	block.Source
@@ -38,7 +68,7 @@ type levelSource struct {
 
 	mu     sync.Mutex
 	wanted map[block.Hash]*block.Ref
-	decode block.Decoder // the same for all: they are directories
+	decode block.Decoder // It is the same for all, as they are nodes of one kind of tree.
 }
 
 func (s *levelSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {

@@ -19,9 +19,9 @@ import (
 	"github.com/coppicefs/coppice/internal/register"
 )
 
-// An attempt to reach a root has a time limit, since what it waits for may have
+// An attempt to reach a root ends if it makes no progress for a while, since what it waits for may have
 // been collected while this server slept, and a newer root would not need it.
-// The limit doubles, in case the store is merely slow.
+// That time doubles, in case the store is merely slow.
 const (
 	firstTimeout = 2 * time.Second
 	maxTimeout   = time.Minute
@@ -35,6 +35,7 @@ type Replica struct {
 	IndexRequestGap func() time.Duration
 
 	log          commitlog.Log
+	loader       commitlog.Loader // Only Run uses it.
 	register     register.Register
 	logger       *slog.Logger
 	current      atomic.Pointer[commitlog.State]
@@ -53,7 +54,7 @@ type Replica struct {
 func New(log commitlog.Log, reg register.Register, logger *slog.Logger) *Replica {
 	return &Replica{
 		IndexRequestGap: func() time.Duration { return indexRequestGap },
-		log:             log, register: reg, logger: logger,
+		log:             log, loader: commitlog.Loader{Log: log}, register: reg, logger: logger,
 		wake: make(chan struct{}, 1), changed: make(chan struct{}),
 		readIndex:    readIndex{wake: make(chan struct{}, 1)},
 		versionCache: versionCache{builders: make(chan struct{}, maxBuilders)},
@@ -181,7 +182,7 @@ func (r *Replica) follow(ctx context.Context, timeout time.Duration) (led bool, 
 		if timeout > firstTimeout {
 			now = nil // its blocks may be what is missing
 		}
-		ctx, cancel := context.WithTimeout(ctx, timeout)
+		ctx, cancel := retry.WhileProgressing(ctx, timeout)
 		defer cancel()
 		if target == r.missed {
 			// The root seems to stand still, as it does to a server that is cut off. If it moves, that is the better chance.
@@ -190,11 +191,12 @@ func (r *Replica) follow(ctx context.Context, timeout time.Duration) (led bool, 
 				r.awaitRootAfter(ctx, target)
 			}()
 		}
-		if s, err = r.log.StateAt(ctx, now, target); err != nil {
+		if s, err = r.loader.StateAt(ctx, now, target); err != nil {
 			r.missed = target
 			return led, err
 		}
 	}
+	r.loader.Forget()
 	r.publish(s)
 	return led, nil
 }
@@ -227,7 +229,7 @@ func (r *Replica) takeOffer() (target commitlog.ID, offer *commitlog.State, led 
 
 // reload returns nil if it fails; it is then simply started again.
 func (r *Replica) reload(ctx context.Context, from *commitlog.State) *commitlog.State {
-	ctx, cancel := context.WithTimeout(ctx, maxTimeout)
+	ctx, cancel := retry.WhileProgressing(ctx, maxTimeout)
 	defer cancel()
 	var base uint64
 	if from == nil {
@@ -258,6 +260,7 @@ func (r *Replica) awaitCheckpoint(ctx context.Context) {
 		if cancel(); late {
 			return
 		}
+		retry.Progressed(ctx)
 	}
 }
 

@@ -35,7 +35,7 @@ func (c Cluster) examine() []Finding {
 	}
 	all := []Finding{c.examineRegister()}
 	for _, s := range c.Servers {
-		all = append(all, c.examineServer(s), c.examineStore(s), examineClock(s))
+		all = append(all, c.examineServer(s), c.examineStore(s), examineClock(s), examineCheckpoints(s), examineDamage(s))
 	}
 	var grave, other []Finding
 	for _, f := range append(all, c.examineCollection()) {

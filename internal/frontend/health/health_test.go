@@ -49,6 +49,16 @@ func TestJudge(t *testing.T) {
 		{"every request of a for 5s", true, true, func(s *scene) { s.reports[0].Status.Store.FailingMs = 5000 }},
 		{"takes 400ms", false, true, func(s *scene) { s.reports[0].Status.Store.PutUs = 400_000 }},
 		{"collection is off", false, true, func(s *scene) { s.reports[0].Status.CollectionOff = true }},
+		{"", false, true, func(s *scene) {
+			s.reports[0].Status.Checkpoints = &api.CheckpointStatus{OverdueMs: 3000, TailFill: 0.4}
+		}},
+		{"checkpoints are 1m0s behind", false, true, func(s *scene) { s.reports[0].Status.Checkpoints = &api.CheckpointStatus{OverdueMs: 60_000} }},
+		{"the last failure: denied", false, true, func(s *scene) { s.reports[0].Status.Checkpoints = &api.CheckpointStatus{Failure: "denied"} }},
+		{"writes are slowed", false, true, func(s *scene) { s.reports[0].Status.Checkpoints = &api.CheckpointStatus{TailFill: 0.8} }},
+		{"writes are refused", true, true, func(s *scene) { s.reports[0].Status.Checkpoints = &api.CheckpointStatus{TailFill: 1} }},
+		{"b found block y damaged in the store, and 2 more", false, true, func(s *scene) {
+			s.reports[1].Status.Damage = []*api.DamagedBlock{{Block: "block x", Spared: true}, {Block: "block y"}, {Block: "block z", Spared: true}}
+		}},
 		{"no tree", true, false, func(s *scene) {
 			s.membership, s.reports = nil, []client.Report{{Address: "a", Status: new(api.ServerStatus)}}
 		}},

@@ -81,8 +81,12 @@ func (c *check) checkCatalog(ctx context.Context) error {
 	for more := true; more; {
 		_, _, more = rows.Next()
 	}
-	_, replyCacheErr := checkpoint.ReadReplyCache(src)
-	return unlessReleased(errors.Join(w.judge("", rows.Err()), w.judge("", replyCacheErr)))
+	for _, failure := range append(checkpoint.CheckReplyCache(src), rows.Err()) {
+		if err := w.judge("", failure); err != nil {
+			return unlessReleased(err)
+		}
+	}
+	return nil
 }
 
 func (c *check) checkLive(ctx context.Context) error {

@@ -17,6 +17,7 @@ var totals = map[string]string{
 	"commits":             "Commits that this server has made.",
 	"swings":              "Swings of the root by this server.",
 	"checkpoints":         "Checkpoints that this server has made.",
+	"checkpoints_failed":  "Checkpoints that this server has given up, and PUTs of their packs that it had to repeat.",
 	"block_reads":         "Reads of blocks that were not in memory.",
 	"disk_cache_hits":     "Blocks that the disk cache supplied.",
 	"disk_cache_failures": "Writes to the disk cache that failed: its disk is full or broken.",
@@ -47,6 +48,10 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out.flag("collection_off", "1 if collection is paused.", s.GetCollectionOff())
 	out.gauge("version", "The newest version that this server has.", float64(s.GetVersion()))
 	out.gauge("checkpointed_version", "The version of the newest checkpoint.", float64(s.GetCheckpointed()))
+	out.gauge("checkpoint_overdue_seconds", "On the committer, for how long a checkpoint has been due.", float64(s.GetCheckpoints().GetOverdueMs())/1e3)
+	out.gauge("tail_fill", "The share of its bound that the tail takes. Writes are slowed from 0.75, and refused at 1.", s.GetCheckpoints().GetTailFill())
+	out.gauge("reply_cache_bytes", "The memory that the reply cache took when this server last committed.", float64(s.GetCounters()["reply_cache_bytes"]))
+	out.gauge("damaged_blocks", "Damaged blocks that this server has met in the last day.", float64(len(s.GetDamage())))
 	out.gauge("horizon_version", "Older versions are kept only if named or pinned.", float64(s.GetHorizon()))
 	out.gauge("epoch", "Rises with each new committer.", float64(s.GetEpoch()))
 	out.gauge("sessions", "Connections of clients.", float64(s.GetCounters()["sessions"]))

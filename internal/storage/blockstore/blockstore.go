@@ -64,6 +64,7 @@ type Store struct {
 	scanned   lately[cacheKey, struct{}] // read by a scan, and not cached
 	windows   windows
 	borrowing singleflight.Group
+	damage    damageLog
 
 	mu      sync.Mutex
 	flights map[flightKey]*flight

@@ -82,8 +82,14 @@ func (d *Store) fetch(ctx context.Context, ref *block.Ref, urgent bool) (string,
 		},
 		func() (err error) {
 			data, err = d.readBlock(ctx, ref)
+			if err == nil {
+				d.damage.forget(ref)
+			}
 			return err
 		})
+	if ref.Blamed(err) {
+		data, err = d.fetchDamaged(ctx, ref, err)
+	}
 	if err == nil {
 		d.Disk.Put(ref.Hash, data)
 	}
@@ -127,6 +133,13 @@ func (d *Store) locate(ctx context.Context, ref *block.Ref) (p placed, err error
 
 func (d *Store) readBlock(ctx context.Context, ref *block.Ref) (string, error) {
 	p, err := d.locate(ctx, ref)
+	if errors.Is(err, api.Code_CORRUPT) {
+		// Most blocks have never been moved, and those do not need the damaged part of the catalog.
+		stored, _ := d.get(ctx, ref.Pack, objstore.Range{Offset: int64(ref.Offset), Length: int64(ref.Length)})
+		if data, openErr := ref.Open(stored, ref.Offset); openErr == nil {
+			return data, nil
+		}
+	}
 	if err != nil {
 		return "", err
 	}
@@ -191,7 +204,7 @@ func (d *Store) get(ctx context.Context, pack block.PackID, r objstore.Range) ([
 // Pack finds a whole pack that is known to have been stored, and hands it to
 // open, which must fail with CORRUPT if the copy is not good.
 func (d *Store) Pack(ctx context.Context, id block.PackID, open func([]byte) error) error {
-	return d.search(ctx, Want{Pack: id}, true,
+	err := d.search(ctx, Want{Pack: id}, true,
 		func(offered []byte) bool { return open(offered) == nil },
 		func() error {
 			pack, err := d.get(ctx, id, objstore.Range{})
@@ -200,6 +213,11 @@ func (d *Store) Pack(ctx context.Context, id block.PackID, open func([]byte) err
 			}
 			return open(pack)
 		})
+	if err != nil {
+		return err
+	}
+	retry.Progressed(ctx)
+	return nil
 }
 
 // Put keeps a fresh pack, which sends it to the followers, and stores it.

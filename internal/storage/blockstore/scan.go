@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -52,6 +53,7 @@ func (d *Store) Scan(ctx context.Context, timeout time.Duration) block.Source {
 func (s *scan) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 	if f, ok := s.ahead.get(keyOf(ref)); ok {
 		if <-f.done; f.block != nil {
+			retry.Progressed(s.ctx)
 			return f.block.value, nil
 		}
 	}

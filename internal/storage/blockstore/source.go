@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 )
 
@@ -77,6 +78,9 @@ func (s *source) await(ref *block.Ref, decode block.Decoder) (*cached, error) {
 		}
 		select {
 		case <-f.done:
+			if f.block != nil {
+				retry.Progressed(s.ctx)
+			}
 			// Another's failure may be that of another copy of the same bytes.
 			if f.block != nil || f.err != nil && mine {
 				return f.block, f.err

@@ -14,6 +14,19 @@ func (c *Cluster) Flip(ref *block.Ref) {
 	FlipBit(c.t, c.Store, c.Register.Root().Tree.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
 }
 
+// Destroy damages a block of the catalog, and its spare copy too.
+func (c *Cluster) Destroy(ref *block.Ref) {
+	c.t.Helper()
+	c.Flip(ref)
+	object, err := c.Store.Head(context.Background(), c.Register.Root().Tree.Pack(ref.Pack))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	spare := *ref
+	spare.Offset += uint32(int(object.Size)-len(block.PackHeader)) / 2
+	c.Flip(&spare)
+}
+
 // FlipBit damages the byte at an offset of an object.
 func FlipBit(t testing.TB, store objstore.Store, key string, offset int) {
 	t.Helper()

@@ -1,0 +1,57 @@
+package commit
+
+import (
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// checkpointHealth is what an operator is told about checkpoints. It outlasts epochs, since a failure may end one.
+type checkpointHealth struct {
+	mu      sync.Mutex
+	oldest  time.Time // This is when the oldest commit that no checkpoint holds was made, or zero.
+	failure error     // This is the last since a checkpoint was stored.
+}
+
+func (h *checkpointHealth) setOldest(made time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.oldest = made
+}
+
+// reset is for when a checkpoint has been stored, none is needed, or checkpoints are no longer this server's business.
+func (h *checkpointHealth) reset() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.oldest = time.Time{}
+	h.failure = nil
+}
+
+// checkpointFailed notes a failure. It logs only the first of a run, as a refused PUT is repeated every few seconds.
+func (c *Committer) checkpointFailed(err error) {
+	c.CheckpointFailures.Add(1)
+	c.health.mu.Lock()
+	defer c.health.mu.Unlock()
+	if c.health.failure == nil {
+		c.cfg.Logger.Warn("checkpoints are failing", "error", err)
+	}
+	c.health.failure = err
+}
+
+// DescribeCheckpoints says whether checkpoints keep up. S is this server's newest state.
+func (c *Committer) DescribeCheckpoints(s *commitlog.State) *api.CheckpointStatus {
+	status := &api.CheckpointStatus{TailFill: c.tailFill(s)}
+	c.health.mu.Lock()
+	defer c.health.mu.Unlock()
+	if !c.health.oldest.IsZero() {
+		overdue := max(time.Since(c.health.oldest)-c.cfg.CheckpointEvery, 0)
+		status.OverdueMs = uint64(overdue.Milliseconds())
+	}
+	if c.health.failure != nil {
+		status.Failure = strings.ToValidUTF8(c.health.failure.Error(), "?")
+	}
+	return status
+}

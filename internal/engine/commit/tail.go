@@ -1,0 +1,56 @@
+package commit
+
+// Every server holds the commits since its checkpoint in memory, and one that starts must fetch and replay them. So that tail has
+// a bound, in bytes and in commits. While checkpoints keep up it stays under a third full. If they do not:
+//
+//	0 ── checkpointAt ────────── slowAt ─────────────────────── 1
+//	     a checkpoint starts     commits come ever more         writes are refused
+//	     before its time         slowly, and so in larger batches
+//
+// The commit that announces a checkpoint is never held back, since it is what empties the tail.
+
+import (
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+const (
+	checkpointAt = 0.3
+	slowAt       = 0.75
+	// maxPause is the time between commits when the tail is all but full.
+	maxPause = 2 * time.Second
+)
+
+// fill returns the share of the tail's bound that so many commits, of this weight in all, take.
+func (o Options) fill(commits uint64, weight int) float64 {
+	return max(float64(commits)/float64(o.MaxTailCommits), float64(weight)/float64(o.MaxTailBytes))
+}
+
+// tailFill returns the share of its bound that the tail of s takes.
+func (c *Committer) tailFill(s *commitlog.State) float64 {
+	return c.cfg.fill(s.Number-s.Base, s.TailWeight)
+}
+
+// tailPause returns how much longer the next commit must wait because the tail is filling. Once it is full, nothing waits: it is refused.
+func (seq *sequencer) tailPause() time.Duration {
+	fill := seq.tailFill(seq.head.Load())
+	if fill <= slowAt || fill >= 1 {
+		return 0
+	}
+	return time.Duration((fill-slowAt)/(1-slowAt)*float64(maxPause)) - time.Since(seq.lastCommit)
+}
+
+// takeRequests returns the next batch. If the tail is full it refuses that, and returns none.
+func (seq *sequencer) takeRequests(head *commitlog.State) []*pending {
+	requests := seq.queue.take(seq.cfg.MaxBatch)
+	if seq.tailFill(head) < 1 {
+		return requests
+	}
+	for _, p := range requests {
+		seq.Shed.Add(1)
+		p.fail(api.Errorf(api.Code_OVERLOADED, "", "checkpoints have fallen too far behind: see 'coppice status'"))
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+const (
+	// maxDamage bounds the damaged blocks that a Store remembers. Fsck finds them all.
+	maxDamage = 16
+	// damageMemory is how long a damaged block is reported after it was last read.
+	damageMemory = 24 * time.Hour
+)
+
+// Damage is a block whose bytes in the store do not match its hash.
+type Damage struct {
+	Ref    block.Ref
+	Spared bool // Its spare copy is good, so no request fails.
+	seen   time.Time
+}
+
+// damageLog is the damaged blocks that reads have met lately.
+type damageLog struct {
+	mu     sync.Mutex
+	blocks map[block.Ref]Damage
+}
+
+func (l *damageLog) note(ref *block.Ref, spared bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.blocks == nil {
+		l.blocks = map[block.Ref]Damage{}
+	}
+	l.blocks[*ref] = Damage{*ref, spared, time.Now()}
+	if len(l.blocks) > maxDamage {
+		oldest := slices.MinFunc(slices.Collect(maps.Values(l.blocks)), func(a, b Damage) int { return a.seen.Compare(b.seen) })
+		delete(l.blocks, oldest.Ref)
+	}
+}
+
+func (l *damageLog) forget(ref *block.Ref) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.blocks, *ref)
+}
+
+// Damage returns the blocks that reads have lately found damaged in the store, and have not found mended since.
+func (d *Store) Damage() []Damage {
+	l := &d.damage
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.blocks, func(_ block.Ref, b Damage) bool { return time.Since(b.seen) > damageMemory })
+	return slices.SortedFunc(maps.Values(l.blocks), func(a, b Damage) int { return cmp.Compare(a.Ref.String(), b.Ref.String()) })
+}
+
+// fetchDamaged is for a block that the store has only given damaged. It notes that, and returns the spare copy if there is a good one.
+func (d *Store) fetchDamaged(ctx context.Context, ref *block.Ref, damage error) (data string, err error) {
+	if ref.Pack.Kind != block.Catalog {
+		d.damage.note(ref, false)
+		return "", damage
+	}
+	// Only the pack's length says where the spare copy is, so all of it is read.
+	err = d.search(ctx, Want{ref.Pack, ref}, false, func([]byte) bool { return false }, func() error {
+		pack, err := d.get(ctx, ref.Pack, objstore.Range{})
+		if err != nil {
+			return err
+		}
+		data, err = ref.OpenSpare(pack)
+		return err
+	})
+	if err == nil || errors.Is(err, api.Code_CORRUPT) {
+		d.damage.note(ref, err == nil)
+	}
+	return data, err
+}
