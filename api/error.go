@@ -33,6 +33,8 @@ var meanings = map[Code]struct {
 	Code_NOT_DIRECTORY: {"not a directory", codes.FailedPrecondition, 5},
 	Code_IS_DIRECTORY:  {"is a directory", codes.FailedPrecondition, 5},
 	Code_NOT_EMPTY:     {"directory not empty", codes.FailedPrecondition, 5},
+	Code_BUSY:          {"in use", codes.FailedPrecondition, 5},
+	Code_FENCED:        {"a lock was lost", codes.Aborted, 11},
 }
 
 // Error makes a Code usable as the target of errors.Is.

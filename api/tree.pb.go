@@ -132,6 +132,8 @@ type Request struct {
 	//	*Request_Write
 	//	*Request_Stat
 	//	*Request_Read
+	//	*Request_AwaitLock
+	//	*Request_TestLock
 	Request       isRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -208,6 +210,24 @@ func (x *Request) GetRead() *Read {
 	return nil
 }
 
+func (x *Request) GetAwaitLock() *AwaitLock {
+	if x != nil {
+		if x, ok := x.Request.(*Request_AwaitLock); ok {
+			return x.AwaitLock
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetTestLock() *TestLock {
+	if x != nil {
+		if x, ok := x.Request.(*Request_TestLock); ok {
+			return x.TestLock
+		}
+	}
+	return nil
+}
+
 type isRequest_Request interface {
 	isRequest_Request()
 }
@@ -224,11 +244,23 @@ type Request_Read struct {
 	Read *Read `protobuf:"bytes,4,opt,name=read,oneof"`
 }
 
+type Request_AwaitLock struct {
+	AwaitLock *AwaitLock `protobuf:"bytes,8,opt,name=await_lock,json=awaitLock,oneof"`
+}
+
+type Request_TestLock struct {
+	TestLock *TestLock `protobuf:"bytes,9,opt,name=test_lock,json=testLock,oneof"`
+}
+
 func (*Request_Write) isRequest_Request() {}
 
 func (*Request_Stat) isRequest_Request() {}
 
 func (*Request_Read) isRequest_Request() {}
+
+func (*Request_AwaitLock) isRequest_Request() {}
+
+func (*Request_TestLock) isRequest_Request() {}
 
 type Responses struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -377,6 +409,7 @@ type Response struct {
 	//	*Response_Outcome
 	//	*Response_Stats
 	//	*Response_Content
+	//	*Response_LockState
 	Response      isResponse_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -462,6 +495,15 @@ func (x *Response) GetContent() *Content {
 	return nil
 }
 
+func (x *Response) GetLockState() *LockState {
+	if x != nil {
+		if x, ok := x.Response.(*Response_LockState); ok {
+			return x.LockState
+		}
+	}
+	return nil
+}
+
 type isResponse_Response interface {
 	isResponse_Response()
 }
@@ -482,6 +524,10 @@ type Response_Content struct {
 	Content *Content `protobuf:"bytes,5,opt,name=content,oneof"`
 }
 
+type Response_LockState struct {
+	LockState *LockState `protobuf:"bytes,8,opt,name=lock_state,json=lockState,oneof"`
+}
+
 func (*Response_Error) isResponse_Response() {}
 
 func (*Response_Outcome) isResponse_Response() {}
@@ -489,6 +535,8 @@ func (*Response_Outcome) isResponse_Response() {}
 func (*Response_Stats) isResponse_Response() {}
 
 func (*Response_Content) isResponse_Response() {}
+
+func (*Response_LockState) isResponse_Response() {}
 
 // Stat looks up paths, all at one version.
 type Stat struct {
@@ -1898,14 +1946,17 @@ var File_api_tree_proto protoreflect.FileDescriptor
 
 const file_api_tree_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/tree.proto\x12\acoppice\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"8\n" +
+	"\x0eapi/tree.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"8\n" +
 	"\bRequests\x12,\n" +
-	"\brequests\x18\x01 \x03(\v2\x10.coppice.RequestR\brequests\"\x96\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x10.coppice.RequestR\brequests\"\xfd\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.coppice.WriteH\x00R\x05write\x12#\n" +
 	"\x04stat\x18\x03 \x01(\v2\r.coppice.StatH\x00R\x04stat\x12#\n" +
-	"\x04read\x18\x04 \x01(\v2\r.coppice.ReadH\x00R\x04readB\t\n" +
+	"\x04read\x18\x04 \x01(\v2\r.coppice.ReadH\x00R\x04read\x123\n" +
+	"\n" +
+	"await_lock\x18\b \x01(\v2\x12.coppice.AwaitLockH\x00R\tawaitLock\x120\n" +
+	"\ttest_lock\x18\t \x01(\v2\x11.coppice.TestLockH\x00R\btestLockB\t\n" +
 	"\arequest\"\x95\x01\n" +
 	"\tResponses\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.coppice.ResponseR\tresponses\x12\x18\n" +
@@ -1916,13 +1967,15 @@ const file_api_tree_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\tR\aservers\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x16\n" +
 	"\x06absent\x18\x03 \x03(\tR\x06absent\x12\x16\n" +
-	"\x06spared\x18\x04 \x03(\tR\x06spared\"\xd2\x01\n" +
+	"\x06spared\x18\x04 \x03(\tR\x06spared\"\x87\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorH\x00R\x05error\x12,\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x10.coppice.OutcomeH\x00R\aoutcome\x12&\n" +
 	"\x05stats\x18\x04 \x01(\v2\x0e.coppice.StatsH\x00R\x05stats\x12,\n" +
-	"\acontent\x18\x05 \x01(\v2\x10.coppice.ContentH\x00R\acontentB\n" +
+	"\acontent\x18\x05 \x01(\v2\x10.coppice.ContentH\x00R\acontent\x123\n" +
+	"\n" +
+	"lock_state\x18\b \x01(\v2\x12.coppice.LockStateH\x00R\tlockStateB\n" +
 	"\n" +
 	"\bresponse\"Y\n" +
 	"\x04Stat\x12\x14\n" +
@@ -2095,69 +2148,75 @@ var file_api_tree_proto_goTypes = []any{
 	(*SignUploadResponse)(nil),  // 27: coppice.SignUploadResponse
 	nil,                         // 28: coppice.SignedRequest.HeaderEntry
 	(*Write)(nil),               // 29: coppice.Write
-	(*Error)(nil),               // 30: coppice.Error
-	(*Outcome)(nil),             // 31: coppice.Outcome
-	(*At)(nil),                  // 32: coppice.At
-	(*Entry)(nil),               // 33: coppice.Entry
-	(Kind)(0),                   // 34: coppice.Kind
-	(*Lease)(nil),               // 35: coppice.Lease
-	(*Chunk)(nil),               // 36: coppice.Chunk
+	(*AwaitLock)(nil),           // 30: coppice.AwaitLock
+	(*TestLock)(nil),            // 31: coppice.TestLock
+	(*Error)(nil),               // 32: coppice.Error
+	(*Outcome)(nil),             // 33: coppice.Outcome
+	(*LockState)(nil),           // 34: coppice.LockState
+	(*At)(nil),                  // 35: coppice.At
+	(*Entry)(nil),               // 36: coppice.Entry
+	(Kind)(0),                   // 37: coppice.Kind
+	(*Lease)(nil),               // 38: coppice.Lease
+	(*Chunk)(nil),               // 39: coppice.Chunk
 }
 var file_api_tree_proto_depIdxs = []int32{
 	2,  // 0: coppice.Requests.requests:type_name -> coppice.Request
 	29, // 1: coppice.Request.write:type_name -> coppice.Write
 	6,  // 2: coppice.Request.stat:type_name -> coppice.Stat
 	10, // 3: coppice.Request.read:type_name -> coppice.Read
-	5,  // 4: coppice.Responses.responses:type_name -> coppice.Response
-	4,  // 5: coppice.Responses.hello:type_name -> coppice.Hello
-	30, // 6: coppice.Response.error:type_name -> coppice.Error
-	31, // 7: coppice.Response.outcome:type_name -> coppice.Outcome
-	7,  // 8: coppice.Response.stats:type_name -> coppice.Stats
-	11, // 9: coppice.Response.content:type_name -> coppice.Content
-	32, // 10: coppice.Stat.at:type_name -> coppice.At
-	8,  // 11: coppice.Stats.found:type_name -> coppice.Found
-	33, // 12: coppice.Found.entry:type_name -> coppice.Entry
-	30, // 13: coppice.Found.error:type_name -> coppice.Error
-	9,  // 14: coppice.Found.allowance:type_name -> coppice.Allowance
-	32, // 15: coppice.Read.at:type_name -> coppice.At
-	33, // 16: coppice.Content.entry:type_name -> coppice.Entry
-	12, // 17: coppice.Content.parts:type_name -> coppice.Part
-	30, // 18: coppice.Content.error:type_name -> coppice.Error
-	13, // 19: coppice.Part.get:type_name -> coppice.SignedRequest
-	28, // 20: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
-	32, // 21: coppice.ListRequest.at:type_name -> coppice.At
-	33, // 22: coppice.Page.entries:type_name -> coppice.Entry
-	32, // 23: coppice.DiffRequest.from:type_name -> coppice.At
-	32, // 24: coppice.DiffRequest.to:type_name -> coppice.At
-	18, // 25: coppice.Differences.differences:type_name -> coppice.Difference
-	33, // 26: coppice.Difference.before:type_name -> coppice.Entry
-	33, // 27: coppice.Difference.after:type_name -> coppice.Entry
-	21, // 28: coppice.Events.events:type_name -> coppice.Event
-	0,  // 29: coppice.Event.type:type_name -> coppice.Event.Type
-	34, // 30: coppice.Event.kind:type_name -> coppice.Kind
-	33, // 31: coppice.TrashItem.entry:type_name -> coppice.Entry
-	35, // 32: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	36, // 33: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	13, // 34: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	1,  // 35: coppice.Tree.Session:input_type -> coppice.Requests
-	14, // 36: coppice.Tree.List:input_type -> coppice.ListRequest
-	16, // 37: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	19, // 38: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	22, // 39: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	24, // 40: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	26, // 41: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	3,  // 42: coppice.Tree.Session:output_type -> coppice.Responses
-	15, // 43: coppice.Tree.List:output_type -> coppice.Page
-	17, // 44: coppice.Tree.Diff:output_type -> coppice.Differences
-	20, // 45: coppice.Tree.Watch:output_type -> coppice.Events
-	23, // 46: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	25, // 47: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	27, // 48: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	42, // [42:49] is the sub-list for method output_type
-	35, // [35:42] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 4: coppice.Request.await_lock:type_name -> coppice.AwaitLock
+	31, // 5: coppice.Request.test_lock:type_name -> coppice.TestLock
+	5,  // 6: coppice.Responses.responses:type_name -> coppice.Response
+	4,  // 7: coppice.Responses.hello:type_name -> coppice.Hello
+	32, // 8: coppice.Response.error:type_name -> coppice.Error
+	33, // 9: coppice.Response.outcome:type_name -> coppice.Outcome
+	7,  // 10: coppice.Response.stats:type_name -> coppice.Stats
+	11, // 11: coppice.Response.content:type_name -> coppice.Content
+	34, // 12: coppice.Response.lock_state:type_name -> coppice.LockState
+	35, // 13: coppice.Stat.at:type_name -> coppice.At
+	8,  // 14: coppice.Stats.found:type_name -> coppice.Found
+	36, // 15: coppice.Found.entry:type_name -> coppice.Entry
+	32, // 16: coppice.Found.error:type_name -> coppice.Error
+	9,  // 17: coppice.Found.allowance:type_name -> coppice.Allowance
+	35, // 18: coppice.Read.at:type_name -> coppice.At
+	36, // 19: coppice.Content.entry:type_name -> coppice.Entry
+	12, // 20: coppice.Content.parts:type_name -> coppice.Part
+	32, // 21: coppice.Content.error:type_name -> coppice.Error
+	13, // 22: coppice.Part.get:type_name -> coppice.SignedRequest
+	28, // 23: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
+	35, // 24: coppice.ListRequest.at:type_name -> coppice.At
+	36, // 25: coppice.Page.entries:type_name -> coppice.Entry
+	35, // 26: coppice.DiffRequest.from:type_name -> coppice.At
+	35, // 27: coppice.DiffRequest.to:type_name -> coppice.At
+	18, // 28: coppice.Differences.differences:type_name -> coppice.Difference
+	36, // 29: coppice.Difference.before:type_name -> coppice.Entry
+	36, // 30: coppice.Difference.after:type_name -> coppice.Entry
+	21, // 31: coppice.Events.events:type_name -> coppice.Event
+	0,  // 32: coppice.Event.type:type_name -> coppice.Event.Type
+	37, // 33: coppice.Event.kind:type_name -> coppice.Kind
+	36, // 34: coppice.TrashItem.entry:type_name -> coppice.Entry
+	38, // 35: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	39, // 36: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	13, // 37: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	1,  // 38: coppice.Tree.Session:input_type -> coppice.Requests
+	14, // 39: coppice.Tree.List:input_type -> coppice.ListRequest
+	16, // 40: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	19, // 41: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	22, // 42: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	24, // 43: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	26, // 44: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	3,  // 45: coppice.Tree.Session:output_type -> coppice.Responses
+	15, // 46: coppice.Tree.List:output_type -> coppice.Page
+	17, // 47: coppice.Tree.Diff:output_type -> coppice.Differences
+	20, // 48: coppice.Tree.Watch:output_type -> coppice.Events
+	23, // 49: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	25, // 50: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	27, // 51: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	45, // [45:52] is the sub-list for method output_type
+	38, // [38:45] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }
@@ -2165,18 +2224,22 @@ func file_api_tree_proto_init() {
 	if File_api_tree_proto != nil {
 		return
 	}
+	file_api_claims_proto_init()
 	file_api_types_proto_init()
 	file_api_write_proto_init()
 	file_api_tree_proto_msgTypes[1].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Stat)(nil),
 		(*Request_Read)(nil),
+		(*Request_AwaitLock)(nil),
+		(*Request_TestLock)(nil),
 	}
 	file_api_tree_proto_msgTypes[4].OneofWrappers = []any{
 		(*Response_Error)(nil),
 		(*Response_Outcome)(nil),
 		(*Response_Stats)(nil),
 		(*Response_Content)(nil),
+		(*Response_LockState)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -42,6 +42,8 @@ const (
 	Code_NOT_DIRECTORY Code = 14
 	Code_IS_DIRECTORY  Code = 15
 	Code_NOT_EMPTY     Code = 16
+	Code_BUSY          Code = 17 // another owner has a lock on the file, or another client is writing it
+	Code_FENCED        Code = 18 // the claim lease that the write depends on has ended
 )
 
 // Enum value maps for Code.
@@ -64,6 +66,8 @@ var (
 		14: "NOT_DIRECTORY",
 		15: "IS_DIRECTORY",
 		16: "NOT_EMPTY",
+		17: "BUSY",
+		18: "FENCED",
 	}
 	Code_value = map[string]int32{
 		"OK":            0,
@@ -83,6 +87,8 @@ var (
 		"NOT_DIRECTORY": 14,
 		"IS_DIRECTORY":  15,
 		"NOT_EMPTY":     16,
+		"BUSY":          17,
+		"FENCED":        18,
 	}
 )
 
@@ -256,9 +262,13 @@ type Entry struct {
 	// When a move put this entry here, in Unix seconds; 0 if none did.
 	MovedS int64 `protobuf:"varint,12,opt,name=moved_s,json=movedS" json:"moved_s,omitempty"`
 	// When a move last brought something into this directory, at any depth, from outside it.
-	ArrivedS      int64      `protobuf:"varint,13,opt,name=arrived_s,json=arrivedS" json:"arrived_s,omitempty"`
-	Quota         *Quota     `protobuf:"bytes,14,opt,name=quota" json:"quota,omitempty"`
-	Reference     *Reference `protobuf:"bytes,15,opt,name=reference" json:"reference,omitempty"` // set if the file only refers to an existing object
+	ArrivedS  int64      `protobuf:"varint,13,opt,name=arrived_s,json=arrivedS" json:"arrived_s,omitempty"`
+	Quota     *Quota     `protobuf:"bytes,14,opt,name=quota" json:"quota,omitempty"`
+	Reference *Reference `protobuf:"bytes,15,opt,name=reference" json:"reference,omitempty"` // set if the file only refers to an existing object
+	// A writer has marked the file and has not finished it. It may be alive or dead.
+	Unfinished bool `protobuf:"varint,20,opt,name=unfinished" json:"unfinished,omitempty"`
+	// A live writer of an unfinished file. Only a linearizable read tells of one.
+	Writer        *Holder `protobuf:"bytes,21,opt,name=writer" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +408,73 @@ func (x *Entry) GetReference() *Reference {
 	return nil
 }
 
+func (x *Entry) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
+func (x *Entry) GetWriter() *Holder {
+	if x != nil {
+		return x.Writer
+	}
+	return nil
+}
+
+// Holder is the client that has a lock or a mark.
+type Holder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Who           string                 `protobuf:"bytes,1,opt,name=who" json:"who,omitempty"` // the name of its token
+	Machine       string                 `protobuf:"bytes,2,opt,name=machine" json:"machine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holder) Reset() {
+	*x = Holder{}
+	mi := &file_api_types_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holder) ProtoMessage() {}
+
+func (x *Holder) ProtoReflect() protoreflect.Message {
+	mi := &file_api_types_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holder.ProtoReflect.Descriptor instead.
+func (*Holder) Descriptor() ([]byte, []int) {
+	return file_api_types_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Holder) GetWho() string {
+	if x != nil {
+		return x.Who
+	}
+	return ""
+}
+
+func (x *Holder) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
 // Quota bounds a directory's totals. Zero means no bound.
 type Quota struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -409,7 +486,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_api_types_proto_msgTypes[2]
+	mi := &file_api_types_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +498,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_api_types_proto_msgTypes[2]
+	mi := &file_api_types_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +511,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_api_types_proto_rawDescGZIP(), []int{2}
+	return file_api_types_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Quota) GetBytes() uint64 {
@@ -464,7 +541,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_api_types_proto_msgTypes[3]
+	mi := &file_api_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +553,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_types_proto_msgTypes[3]
+	mi := &file_api_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +566,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_api_types_proto_rawDescGZIP(), []int{3}
+	return file_api_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reference) GetBucket() string {
@@ -531,7 +608,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_types_proto_msgTypes[4]
+	mi := &file_api_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +620,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_types_proto_msgTypes[4]
+	mi := &file_api_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +633,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_types_proto_rawDescGZIP(), []int{4}
+	return file_api_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lease) GetVersion() uint64 {
@@ -586,7 +663,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_api_types_proto_msgTypes[5]
+	mi := &file_api_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +675,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_types_proto_msgTypes[5]
+	mi := &file_api_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +688,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_api_types_proto_rawDescGZIP(), []int{5}
+	return file_api_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chunk) GetSha256() []byte {
@@ -651,7 +728,7 @@ type At struct {
 
 func (x *At) Reset() {
 	*x = At{}
-	mi := &file_api_types_proto_msgTypes[6]
+	mi := &file_api_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +740,7 @@ func (x *At) String() string {
 func (*At) ProtoMessage() {}
 
 func (x *At) ProtoReflect() protoreflect.Message {
-	mi := &file_api_types_proto_msgTypes[6]
+	mi := &file_api_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +753,7 @@ func (x *At) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use At.ProtoReflect.Descriptor instead.
 func (*At) Descriptor() ([]byte, []int) {
-	return file_api_types_proto_rawDescGZIP(), []int{6}
+	return file_api_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *At) GetWhich() isAt_Which {
@@ -759,7 +836,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\r.coppice.CodeR\x04code\x12\x0e\n" +
 	"\x02op\x18\x02 \x01(\tR\x02op\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x80\x04\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xc9\x04\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.coppice.KindR\x04kind\x12\x12\n" +
@@ -776,11 +853,18 @@ const file_api_types_proto_rawDesc = "" +
 	"\amoved_s\x18\f \x01(\x03R\x06movedS\x12\x1b\n" +
 	"\tarrived_s\x18\r \x01(\x03R\barrivedS\x12$\n" +
 	"\x05quota\x18\x0e \x01(\v2\x0e.coppice.QuotaR\x05quota\x120\n" +
-	"\treference\x18\x0f \x01(\v2\x12.coppice.ReferenceR\treference\x1a8\n" +
+	"\treference\x18\x0f \x01(\v2\x12.coppice.ReferenceR\treference\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x14 \x01(\bR\n" +
+	"unfinished\x12'\n" +
+	"\x06writer\x18\x15 \x01(\v2\x0f.coppice.HolderR\x06writer\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"7\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"4\n" +
+	"\x06Holder\x12\x10\n" +
+	"\x03who\x18\x01 \x01(\tR\x03who\x12\x18\n" +
+	"\amachine\x18\x02 \x01(\tR\amachine\"7\n" +
 	"\x05Quota\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"]\n" +
@@ -801,7 +885,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tH\x00R\x04name\x12\x19\n" +
 	"\atime_ms\x18\x03 \x01(\x03H\x00R\x06timeMs\x12\x1b\n" +
 	"\bat_least\x18\x04 \x01(\x04H\x00R\aatLeastB\a\n" +
-	"\x05which*\xf5\x01\n" +
+	"\x05which*\x8b\x02\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\v\n" +
@@ -824,7 +908,10 @@ const file_api_types_proto_rawDesc = "" +
 	"OVERLOADED\x10\r\x12\x11\n" +
 	"\rNOT_DIRECTORY\x10\x0e\x12\x10\n" +
 	"\fIS_DIRECTORY\x10\x0f\x12\r\n" +
-	"\tNOT_EMPTY\x10\x10*B\n" +
+	"\tNOT_EMPTY\x10\x10\x12\b\n" +
+	"\x04BUSY\x10\x11\x12\n" +
+	"\n" +
+	"\x06FENCED\x10\x12*B\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\r\n" +
@@ -844,30 +931,32 @@ func file_api_types_proto_rawDescGZIP() []byte {
 }
 
 var file_api_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_types_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_types_proto_goTypes = []any{
 	(Code)(0),         // 0: coppice.Code
 	(Kind)(0),         // 1: coppice.Kind
 	(*Error)(nil),     // 2: coppice.Error
 	(*Entry)(nil),     // 3: coppice.Entry
-	(*Quota)(nil),     // 4: coppice.Quota
-	(*Reference)(nil), // 5: coppice.Reference
-	(*Lease)(nil),     // 6: coppice.Lease
-	(*Chunk)(nil),     // 7: coppice.Chunk
-	(*At)(nil),        // 8: coppice.At
-	nil,               // 9: coppice.Entry.AttrsEntry
+	(*Holder)(nil),    // 4: coppice.Holder
+	(*Quota)(nil),     // 5: coppice.Quota
+	(*Reference)(nil), // 6: coppice.Reference
+	(*Lease)(nil),     // 7: coppice.Lease
+	(*Chunk)(nil),     // 8: coppice.Chunk
+	(*At)(nil),        // 9: coppice.At
+	nil,               // 10: coppice.Entry.AttrsEntry
 }
 var file_api_types_proto_depIdxs = []int32{
-	0, // 0: coppice.Error.code:type_name -> coppice.Code
-	1, // 1: coppice.Entry.kind:type_name -> coppice.Kind
-	9, // 2: coppice.Entry.attrs:type_name -> coppice.Entry.AttrsEntry
-	4, // 3: coppice.Entry.quota:type_name -> coppice.Quota
-	5, // 4: coppice.Entry.reference:type_name -> coppice.Reference
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: coppice.Error.code:type_name -> coppice.Code
+	1,  // 1: coppice.Entry.kind:type_name -> coppice.Kind
+	10, // 2: coppice.Entry.attrs:type_name -> coppice.Entry.AttrsEntry
+	5,  // 3: coppice.Entry.quota:type_name -> coppice.Quota
+	6,  // 4: coppice.Entry.reference:type_name -> coppice.Reference
+	4,  // 5: coppice.Entry.writer:type_name -> coppice.Holder
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_types_proto_init() }
@@ -875,7 +964,7 @@ func file_api_types_proto_init() {
 	if File_api_types_proto != nil {
 		return
 	}
-	file_api_types_proto_msgTypes[6].OneofWrappers = []any{
+	file_api_types_proto_msgTypes[7].OneofWrappers = []any{
 		(*At_Number)(nil),
 		(*At_Name)(nil),
 		(*At_TimeMs)(nil),
@@ -887,7 +976,7 @@ func file_api_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_types_proto_rawDesc), len(file_api_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,7 @@ type Write struct {
 	// answer is UNKNOWN with Outcome.stale set.
 	Since         uint64 `protobuf:"varint,4,opt,name=since" json:"since,omitempty"`
 	Ops           []*Op  `protobuf:"bytes,5,rep,name=ops" json:"ops,omitempty"`
+	Fence         *Fence `protobuf:"bytes,6,opt,name=fence" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +102,13 @@ func (x *Write) GetSince() uint64 {
 func (x *Write) GetOps() []*Op {
 	if x != nil {
 		return x.Ops
+	}
+	return nil
+}
+
+func (x *Write) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
 	}
 	return nil
 }
@@ -193,6 +201,10 @@ type Op struct {
 	//	*Op_DropLease
 	//	*Op_RestoreTrash
 	//	*Op_EmptyTrash
+	//	*Op_TakeClaimLease
+	//	*Op_EndClaimLease
+	//	*Op_Lock
+	//	*Op_Mark
 	//	*Op_Patch
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -362,6 +374,42 @@ func (x *Op) GetEmptyTrash() *EmptyTrash {
 	return nil
 }
 
+func (x *Op) GetTakeClaimLease() *TakeClaimLease {
+	if x != nil {
+		if x, ok := x.Op.(*Op_TakeClaimLease); ok {
+			return x.TakeClaimLease
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetEndClaimLease() *EndClaimLease {
+	if x != nil {
+		if x, ok := x.Op.(*Op_EndClaimLease); ok {
+			return x.EndClaimLease
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetLock() *Lock {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Lock); ok {
+			return x.Lock
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetMark() *Mark {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Mark); ok {
+			return x.Mark
+		}
+	}
+	return nil
+}
+
 func (x *Op) GetPatch() *Patch {
 	if x != nil {
 		if x, ok := x.Op.(*Op_Patch); ok {
@@ -431,6 +479,22 @@ type Op_EmptyTrash struct {
 	EmptyTrash *EmptyTrash `protobuf:"bytes,14,opt,name=empty_trash,json=emptyTrash,oneof"`
 }
 
+type Op_TakeClaimLease struct {
+	TakeClaimLease *TakeClaimLease `protobuf:"bytes,30,opt,name=take_claim_lease,json=takeClaimLease,oneof"`
+}
+
+type Op_EndClaimLease struct {
+	EndClaimLease *EndClaimLease `protobuf:"bytes,31,opt,name=end_claim_lease,json=endClaimLease,oneof"`
+}
+
+type Op_Lock struct {
+	Lock *Lock `protobuf:"bytes,32,opt,name=lock,oneof"`
+}
+
+type Op_Mark struct {
+	Mark *Mark `protobuf:"bytes,33,opt,name=mark,oneof"`
+}
+
 type Op_Patch struct {
 	Patch *Patch `protobuf:"bytes,24,opt,name=patch,oneof"`
 }
@@ -462,6 +526,14 @@ func (*Op_DropLease) isOp_Op() {}
 func (*Op_RestoreTrash) isOp_Op() {}
 
 func (*Op_EmptyTrash) isOp_Op() {}
+
+func (*Op_TakeClaimLease) isOp_Op() {}
+
+func (*Op_EndClaimLease) isOp_Op() {}
+
+func (*Op_Lock) isOp_Op() {}
+
+func (*Op_Mark) isOp_Op() {}
 
 func (*Op_Patch) isOp_Op() {}
 
@@ -603,6 +675,7 @@ type Put struct {
 	//	*Put_Reference
 	//	*Put_Target
 	Content       isPut_Content `protobuf_oneof:"content"`
+	Force         bool          `protobuf:"varint,12,opt,name=force" json:"force,omitempty"` // replace it even if another client is writing it; it then goes to the trash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +779,13 @@ func (x *Put) GetTarget() string {
 		}
 	}
 	return ""
+}
+
+func (x *Put) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type isPut_Content interface {
@@ -1246,6 +1326,7 @@ type Move struct {
 	To            string                 `protobuf:"bytes,2,opt,name=to" json:"to,omitempty"`            // the full new path
 	Replace       bool                   `protobuf:"varint,3,opt,name=replace" json:"replace,omitempty"` // a file with a file, or an empty directory with a directory
 	Trash         bool                   `protobuf:"varint,4,opt,name=trash" json:"trash,omitempty"`     // what is replaced goes to the trash
+	Force         bool                   `protobuf:"varint,5,opt,name=force" json:"force,omitempty"`     // as in Put
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1304,6 +1385,13 @@ func (x *Move) GetReplace() bool {
 func (x *Move) GetTrash() bool {
 	if x != nil {
 		return x.Trash
+	}
+	return false
+}
+
+func (x *Move) GetForce() bool {
+	if x != nil {
+		return x.Force
 	}
 	return false
 }
@@ -1400,6 +1488,7 @@ type Remove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	// Remove a directory with all that is in it, into the trash. Needs seen or force.
+	// Without force, it is refused as BUSY while another client is writing a file there.
 	Recursive bool `protobuf:"varint,2,opt,name=recursive" json:"recursive,omitempty"`
 	// Only if nothing at or beneath the path has changed since this version.
 	Seen          uint64 `protobuf:"varint,3,opt,name=seen" json:"seen,omitempty"`
@@ -1967,18 +2056,19 @@ var File_api_write_proto protoreflect.FileDescriptor
 
 const file_api_write_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/write.proto\x12\acoppice\x1a\x0fapi/types.proto\"\x8a\x01\n" +
+	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x0fapi/types.proto\"\xb0\x01\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aawaited\x18\x03 \x01(\x04R\aawaited\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x1d\n" +
-	"\x03ops\x18\x05 \x03(\v2\v.coppice.OpR\x03ops\"\x8b\x01\n" +
+	"\x03ops\x18\x05 \x03(\v2\v.coppice.OpR\x03ops\x12$\n" +
+	"\x05fence\x18\x06 \x01(\v2\x0e.coppice.FenceR\x05fence\"\x8b\x01\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x12*\n" +
-	"\apatched\x18\b \x01(\v2\x10.coppice.PatchedR\apatched\"\xdb\x05\n" +
+	"\apatched\x18\b \x01(\v2\x10.coppice.PatchedR\apatched\"\xac\a\n" +
 	"\x02Op\x12&\n" +
 	"\x05mkdir\x18\x01 \x01(\v2\x0e.coppice.MkdirH\x00R\x05mkdir\x12 \n" +
 	"\x03put\x18\x02 \x01(\v2\f.coppice.PutH\x00R\x03put\x12#\n" +
@@ -1998,7 +2088,11 @@ const file_api_write_proto_rawDesc = "" +
 	"drop_lease\x18\f \x01(\v2\x12.coppice.DropLeaseH\x00R\tdropLease\x12<\n" +
 	"\rrestore_trash\x18\r \x01(\v2\x15.coppice.RestoreTrashH\x00R\frestoreTrash\x126\n" +
 	"\vempty_trash\x18\x0e \x01(\v2\x13.coppice.EmptyTrashH\x00R\n" +
-	"emptyTrash\x12&\n" +
+	"emptyTrash\x12C\n" +
+	"\x10take_claim_lease\x18\x1e \x01(\v2\x17.coppice.TakeClaimLeaseH\x00R\x0etakeClaimLease\x12@\n" +
+	"\x0fend_claim_lease\x18\x1f \x01(\v2\x16.coppice.EndClaimLeaseH\x00R\rendClaimLease\x12#\n" +
+	"\x04lock\x18  \x01(\v2\r.coppice.LockH\x00R\x04lock\x12#\n" +
+	"\x04mark\x18! \x01(\v2\r.coppice.MarkH\x00R\x04mark\x12&\n" +
 	"\x05patch\x18\x18 \x01(\v2\x0e.coppice.PatchH\x00R\x05patchB\x04\n" +
 	"\x02op\"\xb5\x01\n" +
 	"\bMetadata\x12\x19\n" +
@@ -2012,7 +2106,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x05Mkdir\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aparents\x18\x02 \x01(\bR\aparents\x12-\n" +
-	"\bmetadata\x18\x03 \x01(\v2\x11.coppice.MetadataR\bmetadata\"\x92\x02\n" +
+	"\bmetadata\x18\x03 \x01(\v2\x11.coppice.MetadataR\bmetadata\"\xa8\x02\n" +
 	"\x03Put\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\areplace\x18\x02 \x01(\bR\areplace\x12\x14\n" +
@@ -2021,7 +2115,8 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fH\x00R\x04data\x12)\n" +
 	"\x06upload\x18\x06 \x01(\v2\x0f.coppice.UploadH\x00R\x06upload\x122\n" +
 	"\treference\x18\a \x01(\v2\x12.coppice.ReferenceH\x00R\treference\x12\x18\n" +
-	"\x06target\x18\b \x01(\tH\x00R\x06targetB\t\n" +
+	"\x06target\x18\b \x01(\tH\x00R\x06target\x12\x14\n" +
+	"\x05force\x18\f \x01(\bR\x05forceB\t\n" +
 	"\acontent\"a\n" +
 	"\x06Upload\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
@@ -2059,12 +2154,13 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x18\n" +
 	"\atrashed\x18\x03 \x01(\bR\atrashed\x12\x16\n" +
-	"\x06unseen\x18\x04 \x01(\bR\x06unseen\"Z\n" +
+	"\x06unseen\x18\x04 \x01(\bR\x06unseen\"p\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
 	"\areplace\x18\x03 \x01(\bR\areplace\x12\x14\n" +
-	"\x05trash\x18\x04 \x01(\bR\x05trash\"\x8b\x01\n" +
+	"\x05trash\x18\x04 \x01(\bR\x05trash\x12\x14\n" +
+	"\x05force\x18\x05 \x01(\bR\x05force\"\x8b\x01\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1b\n" +
@@ -2149,58 +2245,68 @@ var file_api_write_proto_goTypes = []any{
 	(*RestoreTrash)(nil),   // 22: coppice.RestoreTrash
 	(*EmptyTrash)(nil),     // 23: coppice.EmptyTrash
 	nil,                    // 24: coppice.Metadata.AttrsEntry
-	(*Error)(nil),          // 25: coppice.Error
-	(*Reference)(nil),      // 26: coppice.Reference
-	(*Lease)(nil),          // 27: coppice.Lease
-	(*Chunk)(nil),          // 28: coppice.Chunk
-	(*At)(nil),             // 29: coppice.At
-	(Kind)(0),              // 30: coppice.Kind
-	(*Quota)(nil),          // 31: coppice.Quota
+	(*Fence)(nil),          // 25: coppice.Fence
+	(*Error)(nil),          // 26: coppice.Error
+	(*TakeClaimLease)(nil), // 27: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 28: coppice.EndClaimLease
+	(*Lock)(nil),           // 29: coppice.Lock
+	(*Mark)(nil),           // 30: coppice.Mark
+	(*Reference)(nil),      // 31: coppice.Reference
+	(*Lease)(nil),          // 32: coppice.Lease
+	(*Chunk)(nil),          // 33: coppice.Chunk
+	(*At)(nil),             // 34: coppice.At
+	(Kind)(0),              // 35: coppice.Kind
+	(*Quota)(nil),          // 36: coppice.Quota
 }
 var file_api_write_proto_depIdxs = []int32{
 	2,  // 0: coppice.Write.ops:type_name -> coppice.Op
-	25, // 1: coppice.Outcome.error:type_name -> coppice.Error
-	11, // 2: coppice.Outcome.patched:type_name -> coppice.Patched
-	4,  // 3: coppice.Op.mkdir:type_name -> coppice.Mkdir
-	5,  // 4: coppice.Op.put:type_name -> coppice.Put
-	12, // 5: coppice.Op.move:type_name -> coppice.Move
-	13, // 6: coppice.Op.copy:type_name -> coppice.Copy
-	14, // 7: coppice.Op.remove:type_name -> coppice.Remove
-	15, // 8: coppice.Op.update:type_name -> coppice.Update
-	16, // 9: coppice.Op.guard:type_name -> coppice.Guard
-	17, // 10: coppice.Op.name_version:type_name -> coppice.NameVersion
-	18, // 11: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
-	19, // 12: coppice.Op.take_lease:type_name -> coppice.TakeLease
-	20, // 13: coppice.Op.renew_lease:type_name -> coppice.RenewLease
-	21, // 14: coppice.Op.drop_lease:type_name -> coppice.DropLease
-	22, // 15: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
-	23, // 16: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
-	7,  // 17: coppice.Op.patch:type_name -> coppice.Patch
-	24, // 18: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	3,  // 19: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	3,  // 20: coppice.Put.metadata:type_name -> coppice.Metadata
-	6,  // 21: coppice.Put.upload:type_name -> coppice.Upload
-	26, // 22: coppice.Put.reference:type_name -> coppice.Reference
-	27, // 23: coppice.Upload.write_lease:type_name -> coppice.Lease
-	28, // 24: coppice.Upload.chunks:type_name -> coppice.Chunk
-	8,  // 25: coppice.Patch.edits:type_name -> coppice.Edit
-	3,  // 26: coppice.Patch.metadata:type_name -> coppice.Metadata
-	9,  // 27: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	10, // 28: coppice.Edit.file:type_name -> coppice.FileRange
-	27, // 29: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	28, // 30: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	29, // 31: coppice.FileRange.at:type_name -> coppice.At
-	29, // 32: coppice.Copy.at:type_name -> coppice.At
-	30, // 33: coppice.Remove.only:type_name -> coppice.Kind
-	3,  // 34: coppice.Update.metadata:type_name -> coppice.Metadata
-	31, // 35: coppice.Update.quota:type_name -> coppice.Quota
-	27, // 36: coppice.RenewLease.lease:type_name -> coppice.Lease
-	27, // 37: coppice.DropLease.lease:type_name -> coppice.Lease
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	25, // 1: coppice.Write.fence:type_name -> coppice.Fence
+	26, // 2: coppice.Outcome.error:type_name -> coppice.Error
+	11, // 3: coppice.Outcome.patched:type_name -> coppice.Patched
+	4,  // 4: coppice.Op.mkdir:type_name -> coppice.Mkdir
+	5,  // 5: coppice.Op.put:type_name -> coppice.Put
+	12, // 6: coppice.Op.move:type_name -> coppice.Move
+	13, // 7: coppice.Op.copy:type_name -> coppice.Copy
+	14, // 8: coppice.Op.remove:type_name -> coppice.Remove
+	15, // 9: coppice.Op.update:type_name -> coppice.Update
+	16, // 10: coppice.Op.guard:type_name -> coppice.Guard
+	17, // 11: coppice.Op.name_version:type_name -> coppice.NameVersion
+	18, // 12: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
+	19, // 13: coppice.Op.take_lease:type_name -> coppice.TakeLease
+	20, // 14: coppice.Op.renew_lease:type_name -> coppice.RenewLease
+	21, // 15: coppice.Op.drop_lease:type_name -> coppice.DropLease
+	22, // 16: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
+	23, // 17: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
+	27, // 18: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
+	28, // 19: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
+	29, // 20: coppice.Op.lock:type_name -> coppice.Lock
+	30, // 21: coppice.Op.mark:type_name -> coppice.Mark
+	7,  // 22: coppice.Op.patch:type_name -> coppice.Patch
+	24, // 23: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	3,  // 24: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	3,  // 25: coppice.Put.metadata:type_name -> coppice.Metadata
+	6,  // 26: coppice.Put.upload:type_name -> coppice.Upload
+	31, // 27: coppice.Put.reference:type_name -> coppice.Reference
+	32, // 28: coppice.Upload.write_lease:type_name -> coppice.Lease
+	33, // 29: coppice.Upload.chunks:type_name -> coppice.Chunk
+	8,  // 30: coppice.Patch.edits:type_name -> coppice.Edit
+	3,  // 31: coppice.Patch.metadata:type_name -> coppice.Metadata
+	9,  // 32: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	10, // 33: coppice.Edit.file:type_name -> coppice.FileRange
+	32, // 34: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	33, // 35: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	34, // 36: coppice.FileRange.at:type_name -> coppice.At
+	34, // 37: coppice.Copy.at:type_name -> coppice.At
+	35, // 38: coppice.Remove.only:type_name -> coppice.Kind
+	3,  // 39: coppice.Update.metadata:type_name -> coppice.Metadata
+	36, // 40: coppice.Update.quota:type_name -> coppice.Quota
+	32, // 41: coppice.RenewLease.lease:type_name -> coppice.Lease
+	32, // 42: coppice.DropLease.lease:type_name -> coppice.Lease
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -2208,6 +2314,7 @@ func file_api_write_proto_init() {
 	if File_api_write_proto != nil {
 		return
 	}
+	file_api_claims_proto_init()
 	file_api_types_proto_init()
 	file_api_write_proto_msgTypes[2].OneofWrappers = []any{
 		(*Op_Mkdir)(nil),
@@ -2224,6 +2331,10 @@ func file_api_write_proto_init() {
 		(*Op_DropLease)(nil),
 		(*Op_RestoreTrash)(nil),
 		(*Op_EmptyTrash)(nil),
+		(*Op_TakeClaimLease)(nil),
+		(*Op_EndClaimLease)(nil),
+		(*Op_Lock)(nil),
+		(*Op_Mark)(nil),
 		(*Op_Patch)(nil),
 	}
 	file_api_write_proto_msgTypes[5].OneofWrappers = []any{

@@ -54,6 +54,7 @@ type Client struct {
 	id        [api.ClientSize]byte
 	sequences sequences
 	seen      watermark
+	claims    claimTable
 }
 
 // Dial connects to one of the servers, and keeps trying until the context

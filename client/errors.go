@@ -29,6 +29,8 @@ const (
 	ErrNotDirectory = api.Code_NOT_DIRECTORY
 	ErrIsDirectory  = api.Code_IS_DIRECTORY
 	ErrNotEmpty     = api.Code_NOT_EMPTY
+	ErrBusy         = api.Code_BUSY   // another owner has a lock on the file, or another client is writing it
+	ErrFenced       = api.Code_FENCED // this client has lost a lock: see [Lock]
 )
 
 // Absent reports whether err says that a path leads nowhere: to no entry, or through a file.

@@ -38,6 +38,7 @@ type PutOptions struct {
 	// Nil asks for no guard. Version 0 is a guard that was never filled in, and is ErrInvalid.
 	IfUnchanged *uint64
 	Trash       bool // what is replaced goes to the trash
+	Force       bool // replace it even if another client is writing it; it then goes to the trash
 	Parents     bool // make missing parents in the same transaction
 	Metadata
 }
@@ -46,6 +47,7 @@ type PutOptions struct {
 type MoveOptions struct {
 	Replace bool // a file with a file, or an empty directory with a directory
 	Trash   bool // what is replaced goes to the trash
+	Force   bool // replace it even if another client is writing it; it then goes to the trash
 }
 
 // CopyOptions adjusts Copy.

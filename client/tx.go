@@ -62,12 +62,13 @@ func (t *Tx) put(put *api.Put, o PutOptions) *Tx {
 		t.IfUnchanged(put.Path, *o.IfUnchanged)
 	}
 	put.Replace, put.Trash, put.Metadata = o.Replace || o.IfUnchanged != nil, o.Trash, o.message()
+	put.Force = o.Force
 	return t.Add(&api.Op{Op: &api.Op_Put{Put: put}})
 }
 
 // Move gives an entry a new full path.
 func (t *Tx) Move(from, to string, o MoveOptions) *Tx {
-	return t.Add(&api.Op{Op: &api.Op_Move{Move: &api.Move{From: from, To: to, Replace: o.Replace, Trash: o.Trash}}})
+	return t.Add(&api.Op{Op: &api.Op_Move{Move: &api.Move{From: from, To: to, Replace: o.Replace, Trash: o.Trash, Force: o.Force}}})
 }
 
 // Copy clones a file or a whole directory, at the cost of one entry.

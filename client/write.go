@@ -17,8 +17,16 @@ func (c *Client) Apply(ctx context.Context, ops ...*api.Op) (uint64, error) {
 
 // apply returns the outcome of a transaction, or nil if none is known.
 func (c *Client) apply(ctx context.Context, ops []*api.Op) (*api.Outcome, error) {
+	if !c.claims.used.Load() || !slices.ContainsFunc(ops, needsFence) {
+		return c.send(ctx, nil, ops...)
+	}
+	return c.applyFenced(ctx, ops)
+}
+
+// send makes one write, under a fence unless that is nil.
+func (c *Client) send(ctx context.Context, fence *api.Fence, ops ...*api.Op) (*api.Outcome, error) {
 	w := write{client: c, call: c.link.spare.get()}
-	w.message = &api.Write{Client: c.id[:], Ops: ops}
+	w.message = &api.Write{Client: c.id[:], Ops: ops, Fence: fence}
 	w.call.request.Request = &api.Request_Write{Write: w.message}
 	defer c.link.spare.put(w.call)
 	defer w.forget()

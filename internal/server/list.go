@@ -50,14 +50,14 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 		return err
 	}
 	ctx := stream.Context()
-	v, err := t.resolve(ctx, req.GetAt(), req.GetPath())
+	v, latest, err := t.resolveWithState(ctx, req.GetAt(), req.GetPath())
 	if err != nil {
 		return err
 	}
 	// Sending a page, which encodes it, takes as long as filling one.
 	for page, err := range readahead.By(ctx, 2, func(ctx context.Context) iter.Seq2[*api.Page, error] {
 		return func(yield func(*api.Page, error) bool) {
-			if err := list(t.streamingReader(ctx), v, req, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
+			if err := list(t.streamingReader(ctx), v, latest, req, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
 				yield(nil, err)
 			}
 		}
@@ -85,7 +85,7 @@ func checkCursor(req *api.ListRequest) error {
 	return nil
 }
 
-func list(r namespace.Reader, v *commitlog.Version, req *api.ListRequest, send func(*api.Page) bool) error {
+func list(r namespace.Reader, v *commitlog.Version, latest *commitlog.State, req *api.ListRequest, send func(*api.Page) bool) error {
 	dir, err := r.Lookup(v.Root, req.GetPath())
 	if err != nil {
 		return err
@@ -105,7 +105,14 @@ func list(r namespace.Reader, v *commitlog.Version, req *api.ListRequest, send f
 			}
 			page, size = next, 0
 		}
-		page.Entries, size = append(page.Entries, e.Describe(e.Name)), size+entryBytes(e.Name, e.Entry)
+		entry := e.Describe(e.Name)
+		if entry.GetUnfinished() {
+			if err := addWriter(r.Source, latest, api.Join(req.GetPath(), e.Name), entry); err != nil {
+				return err
+			}
+		}
+		page.Entries = append(page.Entries, entry)
+		size += entryBytes(e.Name, e.Entry)
 		if count++; count == req.GetLimit() {
 			break
 		}

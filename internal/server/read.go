@@ -30,7 +30,8 @@ type view struct {
 	namespace.Reader
 	*commitlog.Version
 	ctx     context.Context
-	mayWait bool // if not, whatever would have to fails with block.ErrCold
+	mayWait bool             // if not, whatever would have to fails with block.ErrCold
+	latest  *commitlog.State // It is set for a linearizable read alone, and holds the version.
 }
 
 // A lookup fills in a call's response from one version.
@@ -51,29 +52,32 @@ func (c *call) serve(at *api.At, quick bool, look lookup) {
 	}
 	t.replica.WithLatest(func(s *commitlog.State, err error) {
 		if err == nil {
-			err = look(view{namespace.NewReader(t.log.BlockStore.Resident()), &s.Version, c.session.ctx, false})
+			err = look(view{namespace.NewReader(t.log.BlockStore.Resident()), &s.Version, c.session.ctx, false, s})
 		}
 		switch {
 		case err == nil:
 			c.finish()
 		case errors.Is(err, block.ErrCold):
-			go c.serveSlowly(at, &s.Version, look)
+			go c.serveSlowly(at, s, look)
 		default:
 			c.fail(err)
 		}
 	})
 }
 
-func (c *call) serveSlowly(at *api.At, v *commitlog.Version, look lookup) {
+func (c *call) serveSlowly(at *api.At, latest *commitlog.State, look lookup) {
 	t := c.session.tree
 	ctx, cancel := context.WithTimeout(c.session.ctx, readTimeout)
 	defer cancel()
 	var err error
-	if v == nil {
-		v, err = t.replica.Resolve(ctx, at)
+	var v *commitlog.Version
+	if latest == nil {
+		v, latest, err = t.resolveWithState(ctx, at, "/")
+	} else {
+		v = &latest.Version
 	}
 	if err == nil {
-		err = t.explain(c.session.ctx, at, v, look(view{t.reader(ctx), v, ctx, true}))
+		err = t.explain(c.session.ctx, at, v, look(view{t.reader(ctx), v, ctx, true, latest}))
 	}
 	if err != nil {
 		c.fail(err)
@@ -122,6 +126,9 @@ func (c *call) stat(req *api.Stat) {
 				if err != nil {
 					return err
 				}
+			}
+			if err := addWriter(v.Source, v.latest, path, stats.Found[i].GetEntry()); err != nil {
+				return err
 			}
 			if len(paths) > quickPaths {
 				size += proto.Size(stats.Found[i]) + attrOverhead*len(stats.Found[i].GetEntry().GetAttrs())
@@ -175,6 +182,9 @@ func (c *call) read(req *api.Read) {
 			return err
 		}
 		content.Entry = describe(req.GetPath(), found.Entry)
+		if err := addWriter(v.Source, v.latest, req.GetPath(), content.GetEntry()); err != nil {
+			return err
+		}
 		start := min(req.GetOffset(), found.Size)
 		end := found.Size
 		if n := req.GetLength(); n != 0 && n < end-start {

@@ -142,6 +142,10 @@ func (c *call) dispatch(req *api.Request, size int) {
 		c.stat(r.Stat)
 	case *api.Request_Read:
 		c.read(r.Read)
+	case *api.Request_AwaitLock:
+		c.answerLock(func(ctx context.Context) (*api.LockState, error) { return c.session.awaitLock(ctx, r.AwaitLock) })
+	case *api.Request_TestLock:
+		c.answerLock(func(ctx context.Context) (*api.LockState, error) { return c.session.testLock(ctx, r.TestLock) })
 	default:
 		c.fail(api.Errorf(api.Code_INVALID, "", "the request is empty, or from a newer client"))
 	}

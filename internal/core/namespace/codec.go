@@ -21,11 +21,12 @@ func NewFormat(fanout int) *btree.Format[*Entry] {
 
 // An entry starts with one byte: its Form in the low bits, and what follows in the others.
 const (
-	formMask = 0b111
-	hasRef   = 1 << 3 // a directory's root node, or a file's body
-	hasMoves = 1 << 4
-	hasExtra = 1 << 5
-	flagsEnd = 1 << 6
+	formMask   = 0b111
+	hasRef     = 1 << 3 // a directory's root node, or a file's body
+	hasMoves   = 1 << 4
+	hasExtra   = 1 << 5
+	hasWriters = 1 << 6 // only with hasExtra
+	flagsEnd   = 1 << 7
 )
 
 // Append encodes e, whose Children must be checkpointed.
@@ -49,6 +50,10 @@ func (e *Entry) Append(b []byte) []byte {
 		b[at] |= hasExtra
 		b = codec.AppendUint(codec.AppendUint(codec.AppendString(b, x.Attrs), x.WriteLease.Number), x.WriteLease.Nonce)
 		b = codec.AppendUint(codec.AppendUint(b, x.QuotaBytes), x.QuotaEntries)
+		if x.Writers != 0 {
+			b[at] |= hasWriters
+			b = codec.AppendUint(b, x.Writers)
+		}
 	}
 	switch {
 	case ref != nil:
@@ -75,7 +80,10 @@ func (e *Entry) decode(in *codec.Reader, newRef func() *block.Ref) {
 		e.Moved, e.Arrived = in.Uint32(), in.Uint32()
 	}
 	if head&hasExtra != 0 {
-		e.Extra = &Extra{in.Text(), block.WriteLease{Number: in.Uint(), Nonce: in.Uint()}, in.Uint(), in.Uint()}
+		e.Extra = &Extra{in.Text(), block.WriteLease{Number: in.Uint(), Nonce: in.Uint()}, in.Uint(), in.Uint(), 0}
+		if head&hasWriters != 0 {
+			e.Extra.Writers = in.Uint()
+		}
 	}
 	switch {
 	case head&hasRef != 0:

@@ -64,6 +64,7 @@ type Extra struct {
 	WriteLease   block.WriteLease
 	QuotaBytes   uint64
 	QuotaEntries uint64
+	Writers      uint64 // How many writers have marked the file and not finished it, whether they are alive or dead.
 }
 
 // NewRoot returns the empty tree, as of version 1.
@@ -130,6 +131,7 @@ func (e *Entry) Describe(name string) *api.Entry {
 	}
 	if x := e.Extra; x != nil {
 		out.Attrs = decodeAttrs(x.Attrs)
+		out.Unfinished = x.Writers != 0
 		if x.QuotaBytes != 0 || x.QuotaEntries != 0 {
 			out.Quota = &api.Quota{Bytes: x.QuotaBytes, Entries: x.QuotaEntries}
 		}

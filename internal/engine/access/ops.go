@@ -38,6 +38,8 @@ func (r rights) op(op *api.Op) *api.Error {
 		return r.needSomewhere(write)
 	case *api.Op_RenewLease, *api.Op_DropLease, *api.Op_RestoreTrash, *api.Op_EmptyTrash:
 		return nil // the committer knows whose the lease is, and asks CheckTrash
+	case *api.Op_TakeClaimLease, *api.Op_EndClaimLease, *api.Op_Lock, *api.Op_Mark:
+		return r.claim(op)
 	}
 	return r.need(admin, "/")
 }

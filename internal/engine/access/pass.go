@@ -70,6 +70,10 @@ func (p *Pass) Request(ctx context.Context, req *api.Request) *api.Error {
 		return nil
 	case *api.Request_Read:
 		return p.need(read, r.Read.GetPath())
+	case *api.Request_AwaitLock:
+		return nil // The lease must be the token's own.
+	case *api.Request_TestLock:
+		return p.need(read, r.TestLock.GetLock().GetPath())
 	case *api.Request_Stat:
 		for _, path := range r.Stat.GetPaths() {
 			if !p.has(read, path) && !p.leadsTo(path) {
@@ -131,9 +135,11 @@ func (p *Pass) Explain(spared []string, outcome *api.Outcome) *api.Outcome {
 	return &api.Outcome{Version: outcome.GetVersion(), Error: denial}
 }
 
-// ForCommitter returns the token if the committer will need it for CheckTrash, and otherwise nil.
+// ForCommitter returns the token if the committer will need it for CheckTrash or MayLockExclusively, and otherwise nil.
 func (p *Pass) ForCommitter(w *api.Write) *api.Token {
-	if p != nil && slices.ContainsFunc(w.GetOps(), func(op *api.Op) bool { return op.GetRestoreTrash() != nil || op.GetEmptyTrash() != nil }) {
+	if p != nil && slices.ContainsFunc(w.GetOps(), func(op *api.Op) bool {
+		return op.GetRestoreTrash() != nil || op.GetEmptyTrash() != nil || op.GetLock() != nil
+	}) {
 		return p.token
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/access"
@@ -25,7 +26,10 @@ func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (err error
 	if err := checkSender(draft, req); err != nil {
 		return err
 	}
-	if !oneStep(req) {
+	if req.GetAmendment() == nil && len(req.GetWrite().GetOps()) == 0 {
+		return nil // It only renews a claim lease.
+	}
+	if !oneStep(req) || disturbsClaims(draft, req) {
 		undo := draft.Mark()
 		defer func() {
 			if err != nil {
@@ -38,7 +42,7 @@ func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (err error
 		return err
 	}
 	for i, op := range req.GetWrite().GetOps() {
-		if err := tx.do(i, op); errors.Is(err, block.ErrCold) {
+		if err := tx.doWithClaims(i, op); errors.Is(err, block.ErrCold) {
 			return err
 		} else if err != nil {
 			return blame(op, err)
@@ -48,6 +52,11 @@ func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (err error
 }
 
 func checkSender(draft *commitlog.Draft, req *Request) error {
+	if fence := req.GetWrite().GetFence(); fence != nil {
+		if err := claims.CheckFence(draft.Catalog(), fence, req.GetWho()); err != nil {
+			return err
+		}
+	}
 	if req.GetWho() == "" {
 		return nil
 	}

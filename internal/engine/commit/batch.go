@@ -139,7 +139,7 @@ type result struct {
 // attempt runs beside others, so it only reads the reply cache and the catalog. It leaves all but the plain case to add.
 func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
 	known, certain := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
-	if known != nil || !certain || checkSender(b.draft, p.Request) != nil {
+	if known != nil || !certain || checkSender(b.draft, p.Request) != nil || disturbsClaims(b.draft, p.Request) {
 		return r
 	}
 	for _, op := range p.GetWrite().GetOps() {

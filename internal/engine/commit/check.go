@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
@@ -61,6 +62,8 @@ func checkOp(op *api.Op) error {
 		return cmp.Or(api.CheckName(o.RestoreTrash.GetId()), api.CheckPath(cmp.Or(o.RestoreTrash.GetTo(), "/")))
 	case *api.Op_EmptyTrash:
 		return api.CheckName(o.EmptyTrash.GetId())
+	case *api.Op_TakeClaimLease, *api.Op_EndClaimLease, *api.Op_Lock, *api.Op_Mark:
+		return claims.Check(op)
 	}
 	return namespace.Check(op)
 }
@@ -104,6 +107,12 @@ func Describe(op *api.Op) (name, path string) {
 		return "lease", ""
 	case *api.Op_RestoreTrash, *api.Op_EmptyTrash:
 		return "trash", ""
+	case *api.Op_TakeClaimLease, *api.Op_EndClaimLease:
+		return "claim lease", ""
+	case *api.Op_Lock:
+		return "lock", o.Lock.GetPath()
+	case *api.Op_Mark:
+		return "mark", o.Mark.GetPath()
 	}
 	return "write", ""
 }

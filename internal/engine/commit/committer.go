@@ -107,7 +107,8 @@ type Committer struct {
 	queue queue
 	clock commitlog.Clock // for the batch loop; it outlasts epochs, however short
 
-	health checkpointHealth
+	health  checkpointHealth
+	silence silence
 }
 
 // New returns a Committer that refuses everything until it is Run.
@@ -121,6 +122,7 @@ func (c *Committer) Accepting() bool { return c.queue.open.Load() }
 
 // Submit queues a request that has passed Check. Done is called exactly once, and must not wait.
 func (c *Committer) Submit(req *Request, done func(*api.Outcome)) {
+	c.silence.hear(req)
 	p := newPending(req, done)
 	if code := c.queue.push(p); code != api.Code_OK {
 		c.Shed.Add(1)

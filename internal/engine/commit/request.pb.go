@@ -30,7 +30,7 @@ type Request struct {
 	Externals []*ExternalSubtree     `protobuf:"bytes,3,rep,name=externals" json:"externals,omitempty"`
 	Amendment *Amendment             `protobuf:"bytes,4,opt,name=amendment" json:"amendment,omitempty"` // applied before the write's operations, in the same transaction
 	Id        uint64                 `protobuf:"varint,5,opt,name=id" json:"id,omitempty"`              // echoed to the server that forwarded it
-	// The rights of who, if the write names an item of the trash: only the committer can know its path.
+	// The rights of who, if the write names an item of the trash or a lock: only the committer can know its path.
 	Rights        *api.Token `protobuf:"bytes,6,opt,name=rights" json:"rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

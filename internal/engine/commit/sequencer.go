@@ -52,6 +52,7 @@ func (seq *sequencer) run(ctx context.Context, end context.CancelCauseFunc) {
 	seq.tasks.Go(func() { unpublished = seq.publish(ctx) })
 	segments := seq.replyCache.Unloaded()
 	seq.tasks.Go(func() { seq.loadReplies(ctx, segments) })
+	seq.tasks.Go(func() { seq.expireClaimLeases(ctx) })
 	end(seq.loop(ctx))
 	close(seq.flights)
 	seq.tasks.Wait()

@@ -36,6 +36,7 @@ var errnos = map[api.Code]syscall.Errno{
 	api.Code_NOT_DIRECTORY: syscall.ENOTDIR,
 	api.Code_IS_DIRECTORY:  syscall.EISDIR,
 	api.Code_NOT_EMPTY:     syscall.ENOTEMPTY,
+	api.Code_BUSY:          syscall.EBUSY,
 }
 
 // errnoOf is the one place where errors become errnos. Corruption, and

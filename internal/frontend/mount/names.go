@@ -147,7 +147,7 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 		if err != nil {
 			return f.status(err)
 		}
-		err = f.move(n, to, newName, client.MoveOptions{Replace: in.Flags == 0, Trash: true})
+		err = f.move(n, to, newName, client.MoveOptions{Replace: in.Flags == 0, Trash: true, Force: true})
 		f.nodes.forget(n.id, 1)
 		if !misplaced(err) {
 			return f.status(err)

@@ -13,8 +13,8 @@ import (
 // Parse reads one operation, and panics if it cannot. The forms are:
 //
 //	mkdir PATH [-p]
-//	put PATH [DATA] [-replace] [-trash]
-//	mv FROM TO [-replace] [-trash]
+//	put PATH [DATA] [-replace] [-trash] [-force]
+//	mv FROM TO [-replace] [-trash] [-force]
 //	cp FROM TO [-replace] [-force] [seen=V]
 //	rm PATH [-r] [-force] [-trash] [seen=V]
 //	touch PATH mtime=N
@@ -29,10 +29,10 @@ func Parse(text string) *api.Op {
 		return &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: a, Parents: l.has("-p")}}}
 	case "put":
 		return &api.Op{Op: &api.Op_Put{Put: &api.Put{
-			Path: a, Content: &api.Put_Data{Data: []byte(b)}, Replace: l.has("-replace"), Trash: l.has("-trash"),
+			Path: a, Content: &api.Put_Data{Data: []byte(b)}, Replace: l.has("-replace"), Trash: l.has("-trash"), Force: l.has("-force"),
 		}}}
 	case "mv":
-		return &api.Op{Op: &api.Op_Move{Move: &api.Move{From: a, To: b, Replace: l.has("-replace"), Trash: l.has("-trash")}}}
+		return &api.Op{Op: &api.Op_Move{Move: &api.Move{From: a, To: b, Replace: l.has("-replace"), Trash: l.has("-trash"), Force: l.has("-force")}}}
 	case "cp":
 		return &api.Op{Op: &api.Op_Copy{Copy: &api.Copy{
 			From: a, To: b, Replace: l.has("-replace"), Force: l.has("-force"), Seen: l.number("seen"),

@@ -1,0 +1,241 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+)
+
+// All the locks and marks of one Client are under one claim lease, which it takes when it first needs one.
+//
+// Invariants:
+//   - Every write that can change the tree carries the lease's fence, from before a lock is granted
+//     until the lock has been given up. If the lease ends meanwhile, all those writes fail.
+//   - A write whose outcome is unknown raises the fence's generation. So it cannot land after the next change of a lock.
+//   - A claim that the servers may hold and its owner does not is released in the background.
+const (
+	// claimLeaseDuration is how long locks and marks outlive a holder that dies or is cut off.
+	claimLeaseDuration = 8 * time.Second
+	renewEvery         = claimLeaseDuration / 5
+	// idleRenewals is how many times in a row a lease with no claims is renewed before it is ended.
+	idleRenewals = 5
+)
+
+// claimTable is what a Client knows of its claims.
+type claimTable struct {
+	used    atomic.Bool // It spares the writes of most clients the mutex.
+	numbers atomic.Uint64
+
+	mu     sync.Mutex
+	lease  *claimLease   // It is nil if there is none, or the last has ended.
+	taking chan struct{} // It is closed when the lease that is being taken has been, or has not.
+	lost   int           // How many locks have been lost and not given up.
+}
+
+// claimLease is under the table's mutex.
+type claimLease struct {
+	id         *api.Lease
+	generation uint64
+	claims     int // How many locks and marks use it, including those on their way.
+	locks      int // How many of those are locks that hold something.
+	ended      bool
+	repairs    map[uint64]func(context.Context) // By claim, what makes the servers agree with this client again.
+}
+
+// ErrLockLost is why the writes of a client that has lost a lock fail. It matches ErrFenced.
+var ErrLockLost = api.Errorf(ErrFenced, "", "this client was out of reach for too long, and can change nothing until it has given its locks up")
+
+// Fenced reports whether the client knows that it has lost a lock which it has not given up yet.
+func (c *Client) Fenced() bool {
+	if !c.claims.used.Load() {
+		return false
+	}
+	c.claims.mu.Lock()
+	defer c.claims.mu.Unlock()
+	return c.claims.lost > 0
+}
+
+// needsFence reports whether op does more than look after a pin or a write lease.
+func needsFence(op *api.Op) bool {
+	return op.GetTakeLease() == nil && op.GetRenewLease() == nil && op.GetDropLease() == nil
+}
+
+// applyFenced is Apply, for a client that may have a claim lease.
+func (c *Client) applyFenced(ctx context.Context, ops []*api.Op) (*api.Outcome, error) {
+	for {
+		c.claims.mu.Lock()
+		lease, lost := c.claims.lease, c.claims.lost > 0
+		locking := lease != nil && lease.locks > 0
+		c.claims.mu.Unlock()
+		switch {
+		case lost:
+			return nil, ErrLockLost
+		case lease == nil:
+			return c.send(ctx, nil, ops...)
+		}
+		outcome, err := c.sendUnder(ctx, lease, ops...)
+		if locking || !errors.Is(err, ErrFenced) {
+			return outcome, err
+		}
+	}
+}
+
+// sendUnder makes a write under a lease. It fails with ErrFenced only if the lease has ended.
+func (c *Client) sendUnder(ctx context.Context, lease *claimLease, ops ...*api.Op) (*api.Outcome, error) {
+	for {
+		fence := c.claims.fence(lease)
+		if fence == nil {
+			return nil, ErrLockLost
+		}
+		outcome, err := c.send(ctx, fence, ops...)
+		if errors.Is(err, ErrUnknown) && len(ops) > 0 {
+			c.claims.locked(func() { lease.generation++ })
+		}
+		if !errors.Is(err, ErrFenced) {
+			return outcome, err
+		}
+		if c.claims.fence(lease).GetGeneration() <= fence.GetGeneration() {
+			c.claims.locked(func() { c.claims.end(lease) })
+			return outcome, ErrLockLost
+		}
+	}
+}
+
+func (t *claimTable) locked(change func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change()
+}
+
+// fence returns nil if the lease is known to have ended.
+func (t *claimTable) fence(lease *claimLease) *api.Fence {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if lease.ended {
+		return nil
+	}
+	return &api.Fence{Lease: lease.id, Generation: lease.generation}
+}
+
+// end notes that a lease has ended, and with it its locks. The mutex must be held.
+func (t *claimTable) end(lease *claimLease) {
+	if lease.ended {
+		return
+	}
+	lease.ended = true
+	t.lost += lease.locks
+	t.lease = nil
+}
+
+// joinLease returns the lease for a new claim, which it counts. The claim must leave it again.
+func (c *Client) joinLease(ctx context.Context) (*claimLease, error) {
+	t := &c.claims
+	t.used.Store(true)
+	for {
+		t.mu.Lock()
+		lease, taking, lost := t.lease, t.taking, t.lost > 0
+		switch {
+		case lost:
+			t.mu.Unlock()
+			return nil, ErrLockLost
+		case lease != nil:
+			lease.claims++
+			t.mu.Unlock()
+			return lease, nil
+		case taking == nil:
+			t.taking = make(chan struct{})
+			t.mu.Unlock()
+			return c.takeClaimLease(ctx)
+		}
+		t.mu.Unlock()
+		select {
+		case <-taking:
+		case <-ctx.Done():
+			return nil, gaveUp(ctx, api.Errorf(ErrUnavailable, "", "nothing was sent"))
+		}
+	}
+}
+
+func (t *claimTable) leave(lease *claimLease) { t.locked(func() { lease.claims-- }) }
+
+func (c *Client) takeClaimLease(ctx context.Context) (*claimLease, error) {
+	machine, _ := os.Hostname() // It is only for people.
+	take := &api.TakeClaimLease{Nonce: rand.Uint64(), Seconds: seconds(claimLeaseDuration), Machine: machine}
+	outcome, err := c.send(ctx, nil, &api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: take}})
+
+	t := &c.claims
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	close(t.taking)
+	t.taking = nil
+	if errors.Is(err, ErrUnknown) {
+		return nil, gaveUp(ctx, api.Errorf(ErrUnavailable, "", "a request for a lease went unanswered"))
+	}
+	if err != nil {
+		return nil, err
+	}
+	t.lease = &claimLease{id: &api.Lease{Version: outcome.GetVersion(), Nonce: take.GetNonce()}, claims: 1, repairs: map[uint64]func(context.Context){}}
+	go c.keepClaimLease(t.lease)
+	return t.lease, nil
+}
+
+// keepClaimLease renews a lease until it has ended or been idle for a while, or the client closes.
+func (c *Client) keepClaimLease(lease *claimLease) {
+	t := &c.claims
+	for idle := 0; retry.Sleep(c.link.ctx, renewEvery); {
+		t.mu.Lock()
+		ended, repairs := lease.ended, lease.repairs
+		lease.repairs = map[uint64]func(context.Context){}
+		idle++
+		if lease.claims > 0 || len(repairs) > 0 {
+			idle = 0
+		}
+		if idle > idleRenewals {
+			t.end(lease)
+		}
+		t.mu.Unlock()
+
+		switch {
+		case ended:
+			return
+		case idle > idleRenewals:
+			// If this fails, the lease expires.
+			_, _ = c.send(c.link.ctx, nil, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: lease.id}}})
+			return
+		}
+		// A renewal counts when it arrives, so the next must not wait for the answer to this one.
+		c.briefly(func(ctx context.Context) { _, _ = c.sendUnder(ctx, lease) })
+		for _, repair := range repairs {
+			c.briefly(repair)
+		}
+	}
+}
+
+// briefly runs a task in the background, for no longer than a claim lease lasts.
+func (c *Client) briefly(task func(context.Context)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(c.link.ctx, claimLeaseDuration)
+		defer cancel()
+		task(ctx)
+	}()
+}
+
+// repairLater has repair called once, at the next renewal.
+func (t *claimTable) repairLater(lease *claimLease, claim uint64, repair func(context.Context)) {
+	t.locked(func() { lease.repairs[claim] = repair })
+}
+
+// withGuard returns op, after a guard that path has led to one entry since the version seen, unless that is nil.
+func withGuard(path string, seen *uint64, op *api.Op) []*api.Op {
+	if seen == nil {
+		return []*api.Op{op}
+	}
+	return []*api.Op{{Op: &api.Op_Guard{Guard: &api.Guard{Path: path, Seen: *seen}}}, op}
+}

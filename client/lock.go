@@ -1,0 +1,301 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/lockranges"
+)
+
+type (
+	// LockRange is the bytes from First to Last, and whether they are locked exclusively or shared.
+	LockRange = api.LockRange
+	// Holder is the client that has a lock or a mark.
+	Holder = api.Holder
+)
+
+// Lock is what one owner has locked of one file, which may be nothing. Locks are advisory: they
+// exclude only other Locks, of this client or any other. They follow the file when it is moved.
+//
+// A client that dies, closes, or is out of reach for some seconds loses its locks. From then on all
+// its writes fail with [ErrFenced], including those already on their way, until it has called Close on
+// each lock that it lost. So nothing that it did under a lock lands after another owner was granted that.
+//
+// A Lock is safe for concurrent use.
+type Lock struct {
+	client *Client
+	flock  bool
+	number uint64
+	waiter chan struct{} // It holds a token while a call waits. The servers keep one wait for each owner.
+
+	mu      sync.Mutex  // It is held during a write, but not during a wait.
+	lease   *claimLease // It is nil unless the servers may know of the lock.
+	held    []*LockRange
+	changes uint64 // How many changes have been sent. Each ends the wait that the one before began.
+	unsure  bool   // The servers may have something other than held, or a wait.
+}
+
+// LockKind says which locks a lock excludes. Those of different kinds ignore each other, as on Linux.
+type LockKind int
+
+// The kinds of lock.
+const (
+	Flock LockKind = iota // It excludes flock(2) on a mount.
+	Fcntl                 // It excludes fcntl(2) and lockf(3) on a mount.
+)
+
+// NewLock returns an owner that holds nothing. It costs no request.
+func (c *Client) NewLock(kind LockKind) *Lock {
+	return &Lock{client: c, flock: kind == Flock, number: c.claims.numbers.Add(1), waiter: make(chan struct{}, 1)}
+}
+
+// LockOptions adjusts Acquire. By default it takes an exclusive lock on the whole file, or fails at once.
+type LockOptions struct {
+	Shared bool
+	Offset uint64
+	Length uint64 // 0 means up to the end, however long the file grows
+	// Wait queues behind those who asked before, for as long as the context lasts. Deadlocks are not detected.
+	Wait bool
+	// Seen, a version, locks the file only if the path has led to it since.
+	Seen *uint64
+}
+
+func (o LockOptions) bytes() *LockRange {
+	r := &LockRange{First: o.Offset, Last: api.LastByte, Exclusive: !o.Shared}
+	if o.Length != 0 && o.Length <= api.LastByte-o.Offset {
+		r.Last = o.Offset + o.Length - 1
+	}
+	return r
+}
+
+// Held returns the ranges that the owner has been granted and has not given up. They must not be changed.
+func (l *Lock) Held() []*LockRange {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.held
+}
+
+// Acquire adds a range to what is held, or changes its mode, as fcntl(2) does. It fails with [ErrBusy] if
+// another owner is in the way. After any failure the owner holds what it did before.
+// Path and o.Seen matter only if it holds nothing yet.
+func (l *Lock) Acquire(ctx context.Context, path string, o LockOptions) error {
+	if !o.Wait {
+		return l.acquire(ctx, path, o)
+	}
+	select {
+	case l.waiter <- struct{}{}:
+	case <-ctx.Done():
+		return gaveUp(ctx, api.Errorf(ErrUnavailable, path, "nothing was sent"))
+	}
+	err := l.acquire(ctx, path, o)
+	<-l.waiter
+	if err != nil {
+		l.client.briefly(l.repair) // Leave the queue at once.
+	}
+	return err
+}
+
+func (l *Lock) acquire(ctx context.Context, path string, o LockOptions) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer l.afterCall()
+	for {
+		granted, err := l.request(ctx, path, o)
+		if errors.Is(err, ErrFenced) && len(l.held) == 0 && !l.client.Fenced() {
+			l.unsure = false
+			l.afterCall()
+			continue // The lease ended while nothing depended on it.
+		}
+		if granted || err != nil {
+			return err
+		}
+	}
+}
+
+// request asks for a range once. It is neither granted nor refused if another call has ended its wait.
+func (l *Lock) request(ctx context.Context, path string, o LockOptions) (granted bool, err error) {
+	if l.lease == nil {
+		l.lease, err = l.client.joinLease(ctx)
+		if err != nil {
+			return false, err
+		}
+	}
+	if len(l.held) > 0 {
+		path = ""
+		o.Seen = nil
+	} else if l.unsure {
+		// The servers may still have the owner on another file.
+		if err := l.set(ctx, nil); err != nil {
+			return false, err
+		}
+	}
+	wanted := lockranges.With(l.held, o.bytes())
+	if err := l.send(ctx, &api.Lock{Path: path, Ranges: wanted, Wait: o.Wait}, o.Seen); err != nil {
+		return false, err
+	}
+	if o.Wait {
+		lease, changes := l.lease, l.changes
+		l.mu.Unlock()
+		err := l.await(ctx, lease)
+		l.mu.Lock()
+		if l.changes != changes {
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+		l.unsure = false
+	}
+	return true, l.hold(wanted)
+}
+
+// send sends a change of the lock, and notes whether the servers are now known to agree with this client.
+func (l *Lock) send(ctx context.Context, op *api.Lock, seen *uint64) error {
+	op.Claim = l.number
+	op.Flock = l.flock
+	_, err := l.client.sendUnder(ctx, l.lease, withGuard(op.GetPath(), seen, &api.Op{Op: &api.Op_Lock{Lock: op}})...)
+	if err == nil || errors.Is(err, ErrUnknown) {
+		l.changes++
+		l.unsure = err != nil || op.GetWait()
+	}
+	return err
+}
+
+// await returns once the owner no longer waits, because it has been granted the lock or has changed it.
+func (l *Lock) await(ctx context.Context, lease *claimLease) error {
+	for {
+		state, err := l.client.askLock(ctx, &api.Request{Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number}}})
+		if errors.Is(err, ErrFenced) {
+			l.client.claims.locked(func() { l.client.claims.end(lease) })
+			return ErrLockLost
+		}
+		// A wait outlasts an outage: Config.Timeout bounds only one answer.
+		outage := api.CodeOf(err).Transient() && ctx.Err() == nil && l.client.link.ctx.Err() == nil
+		if !outage && !state.GetWaiting() {
+			return err
+		}
+	}
+}
+
+func (c *Client) askLock(ctx context.Context, request *api.Request) (*api.LockState, error) {
+	call := c.link.spare.get()
+	defer c.link.spare.put(call)
+	call.request.Request = request.GetRequest()
+	response, err := c.link.ask(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	state := response.GetLockState()
+	if state == nil {
+		return nil, errMalformed()
+	}
+	c.seen.raise(state.GetVersion())
+	return state, nil
+}
+
+// hold records what the owner holds. It cannot come to hold a lock under a lease that is known to have ended.
+func (l *Lock) hold(ranges []*LockRange) error {
+	t := &l.client.claims
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case len(ranges) > 0 && l.lease.ended:
+		return ErrLockLost
+	case len(ranges) > 0 && len(l.held) == 0:
+		l.lease.locks++
+	case len(ranges) == 0 && len(l.held) > 0:
+		l.lease.locks--
+		if l.lease.ended {
+			t.lost--
+		}
+	}
+	l.held = ranges
+	return nil
+}
+
+// set has the servers replace what the owner holds with ranges, which are all held already.
+func (l *Lock) set(ctx context.Context, ranges []*LockRange) error {
+	return l.send(ctx, &api.Lock{Ranges: ranges}, nil)
+}
+
+// afterCall runs after each call. It leaves the lease if the lock no longer needs one, or arranges a repair if it needs that.
+func (l *Lock) afterCall() {
+	switch {
+	case l.lease == nil:
+	case l.unsure:
+		l.client.claims.repairLater(l.lease, l.number, l.repair)
+	case len(l.held) == 0:
+		l.client.claims.leave(l.lease)
+		l.lease = nil
+	}
+}
+
+// repair ends a wait that nobody is interested in, and takes back a change whose outcome is unknown.
+func (l *Lock) repair(ctx context.Context) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer l.afterCall()
+	if !l.unsure || len(l.waiter) > 0 {
+		return
+	}
+	if err := l.set(ctx, l.held); errors.Is(err, ErrBusy) {
+		// The change gave up part of the lock, and another owner has that by now. Let the lease lapse, and so be fenced.
+		l.client.claims.locked(func() { l.client.claims.end(l.lease) })
+	}
+}
+
+// Release gives up a range, where a length of 0 means up to the end. If the lock was lost, it
+// fails with [ErrFenced] and gives up nothing. After any other failure, the range is released in the background.
+func (l *Lock) Release(ctx context.Context, offset, length uint64) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.held) == 0 {
+		return nil
+	}
+	defer l.afterCall()
+	return l.release(ctx, lockranges.Without(l.held, LockOptions{Offset: offset, Length: length}.bytes()))
+}
+
+func (l *Lock) release(ctx context.Context, rest []*LockRange) error {
+	err := l.set(ctx, rest)
+	if errors.Is(err, ErrFenced) || errors.Is(err, ErrOverQuota) {
+		return err
+	}
+	if err != nil {
+		l.unsure = true
+	}
+	return errors.Join(err, l.hold(rest))
+}
+
+// Close gives up all that is held, whatever it returns. It fails with [ErrFenced] if the lock had been
+// lost: then drop all that was done under the lock and is not saved yet, before calling Close.
+// [Lock.Release] finds that out without giving up. The Lock may be used again.
+func (l *Lock) Close(ctx context.Context) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.held) == 0 {
+		return nil
+	}
+	defer l.afterCall()
+	err := l.release(ctx, nil)
+	if errors.Is(err, ErrFenced) {
+		l.unsure = false
+		l.changes++
+		_ = l.hold(nil) // Holding nothing cannot fail.
+	}
+	return err
+}
+
+// Test returns another owner that is in the way of a range of the file at path, and what it holds there. Both are nil if there is none.
+func (l *Lock) Test(ctx context.Context, path string, o LockOptions) (*Holder, *LockRange, error) {
+	test := &api.TestLock{Lock: &api.Lock{Claim: l.number, Path: path, Flock: l.flock, Ranges: []*LockRange{o.bytes()}}}
+	l.mu.Lock()
+	if l.lease != nil {
+		test.Lease = l.lease.id
+	}
+	l.mu.Unlock()
+	state, err := l.client.askLock(ctx, &api.Request{Request: &api.Request_TestLock{TestLock: test}})
+	return state.GetBlocker(), state.GetBlockedBy(), err
+}

@@ -1,0 +1,10 @@
+package catalog
+
+// The tables of locks and marks, and what each is keyed by. Package claims explains them.
+var (
+	ClaimLeases = Table[*ClaimLease]{"L"} // block.WriteLease.String
+	Claims      = Table[*Claim]{"C"}      // the lease's key, a slash, and Ascending of the client's number for the claim
+	ClaimNodes  = Table[*ClaimNode]{"N"}  // ChangeKey of the row that made it
+	ClaimEdges  = Table[*ClaimEdge]{"E"}  // the parent's key, a slash, and the name
+	ClaimIndex  = Table[*Hold]{"I"}       // the node's key, a letter for the kind, a letter for the role, any ticket, a space, and the claim's key
+)

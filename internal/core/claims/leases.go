@@ -1,0 +1,106 @@
+package claims
+
+import (
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+)
+
+// claimsPerEnd bounds the work of one EndLease.
+const claimsPerEnd = 64
+
+// CheckFence refuses a fence unless its lease is live and belongs to who.
+func CheckFence(b catalog.Catalog, fence *api.Fence, who string) error {
+	lease, err := liveLease(b, fence.GetLease(), who)
+	if err != nil {
+		return err
+	}
+	if fence.GetGeneration() < lease.GetGeneration() {
+		return api.Errorf(api.Code_FENCED, "", "the client's locks have changed since it sent this write")
+	}
+	return nil
+}
+
+func liveLease(b catalog.Catalog, id *api.Lease, who string) (*catalog.ClaimLease, error) {
+	lease, err := catalog.ClaimLeases.Get(b, LeaseKey(id))
+	switch {
+	case err != nil:
+		return nil, err
+	case lease.Value == nil || lease.Value.GetEnded():
+		return nil, api.Errorf(api.Code_FENCED, "", "the client's claim lease has ended")
+	case lease.Value.GetWho() != who:
+		return nil, errForeignLease()
+	}
+	return lease.Value, nil
+}
+
+func errForeignLease() error { return api.Errorf(api.Code_DENIED, "", "the claim lease is another's") }
+
+// TakeLease grants a lease in the commit of this version.
+func (e Editor) TakeLease(op *api.TakeClaimLease, version uint64, who string) error {
+	key := LeaseKey(&api.Lease{Version: version, Nonce: op.GetNonce()})
+	taken, err := catalog.ClaimLeases.Has(e.Catalog(), key)
+	if err != nil {
+		return err
+	}
+	if taken {
+		return api.Errorf(api.Code_EXISTS, "", "the nonce is taken")
+	}
+	return e.Set(catalog.ClaimLeases.Set(key, &catalog.ClaimLease{Who: who, Machine: op.GetMachine(), Seconds: op.GetSeconds()}))
+}
+
+// EndLease fences a lease's holder, and removes some of its claims. If more are left, so is
+// the lease's row, and the call must be repeated. An empty who, which is a server's, may end any lease.
+func (e Editor) EndLease(id *api.Lease, who string) error {
+	key := LeaseKey(id)
+	lease, err := catalog.ClaimLeases.Get(e.Catalog(), key)
+	if err != nil || lease.Value == nil {
+		return err
+	}
+	if who != "" && who != lease.Value.GetWho() {
+		return errForeignLease()
+	}
+	lease.Value.Ended = true
+	if err := e.Set(catalog.ClaimLeases.Set(key, lease.Value)); err != nil {
+		return err
+	}
+	for range min(lease.Value.GetClaims(), claimsPerEnd) {
+		c, err := catalog.Claims.First(e.Catalog(), claimKey(key, 0))
+		if err != nil {
+			return err
+		}
+		if leaseOf(c.Key) != key {
+			return api.Errorf(api.Code_CORRUPT, "", "the catalog lacks a claim of lease %s", key)
+		}
+		if err := e.remove(c); err != nil {
+			return err
+		}
+	}
+	if lease.Value.GetClaims() > claimsPerEnd {
+		return nil
+	}
+	return e.Set(catalog.ClaimLeases.Delete(key))
+}
+
+// RaiseGeneration refuses, from now on, the writes that a client sent under older fences than this one.
+func (e Editor) RaiseGeneration(fence *api.Fence) error {
+	key := LeaseKey(fence.GetLease())
+	lease, err := catalog.ClaimLeases.Get(e.Catalog(), key)
+	if err != nil || fence.GetGeneration() <= lease.Value.GetGeneration() {
+		return err
+	}
+	lease.Value.Generation = fence.GetGeneration()
+	return e.Set(catalog.ClaimLeases.Set(key, lease.Value))
+}
+
+func holderOf(b catalog.Catalog, c claim) (*api.Holder, error) {
+	lease, err := catalog.ClaimLeases.Get(b, leaseOf(c.Key))
+	return &api.Holder{Who: lease.Value.GetWho(), Machine: lease.Value.GetMachine()}, err
+}
+
+// describe names a holder for people.
+func describe(h *api.Holder) string {
+	if h.GetWho() == "" {
+		return "a client on " + h.GetMachine()
+	}
+	return h.GetWho() + " on " + h.GetMachine()
+}

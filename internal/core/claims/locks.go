@@ -1,0 +1,168 @@
+package claims
+
+import (
+	"cmp"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+)
+
+func kindOf(op *api.Lock) catalog.Claim_Kind {
+	if op.GetFlock() {
+		return catalog.Claim_FLOCK
+	}
+	return catalog.Claim_RANGES
+}
+
+// Target returns the path of the file that op is about, which is empty if the file has been
+// removed or replaced. Held tells whether the owner has a claim on it already.
+func Target(b catalog.Catalog, lease *api.Lease, op *api.Lock) (path string, held bool, err error) {
+	c, err := catalog.Claims.Get(b, claimKey(LeaseKey(lease), op.GetClaim()))
+	if err != nil || c.Value == nil {
+		return op.GetPath(), false, err
+	}
+	path, err = pathOf(b, c.Value.GetNode())
+	return path, true, err
+}
+
+// Lock applies op under a lease that has passed CheckFence. If the claim is new, a file must be at its path.
+func (e Editor) Lock(lease *api.Lease, op *api.Lock) error {
+	key := claimKey(LeaseKey(lease), op.GetClaim())
+	old, err := catalog.Claims.Get(e.Catalog(), key)
+	switch {
+	case err != nil:
+		return err
+	case old.Value == nil && len(op.GetRanges()) == 0:
+		return nil
+	case old.Value != nil && old.Value.GetKind() != kindOf(op):
+		return api.Errorf(api.Code_INVALID, "", "claim %d is of another kind", op.GetClaim())
+	case len(op.GetRanges()) == 0:
+		return e.remove(old)
+	}
+
+	next := &catalog.Claim{Kind: kindOf(op), Node: old.Value.GetNode(), Held: op.GetRanges()}
+	if old.Value == nil {
+		next.Node, err = e.ensure(Locks, op.GetPath())
+		if err != nil {
+			return err
+		}
+		if err := e.count(leaseOf(key), next.GetNode(), +1); err != nil {
+			return err
+		}
+	}
+	blocker, err := findBlocker(e.Catalog(), next.GetNode(), next.GetKind(), key, op.GetRanges())
+	if err != nil {
+		return err
+	}
+	if blocker.Value != nil && !op.GetWait() {
+		holder, err := holderOf(e.Catalog(), blocker)
+		return cmp.Or(err, error(api.Errorf(api.Code_BUSY, "", "it is locked by %s", describe(holder))))
+	}
+	if blocker.Value != nil {
+		next.Held = old.Value.GetHeld()
+		next.Wanted = op.GetRanges()
+		next.Ticket = e.NewKey()
+		return e.rewrite(key, old.Value, next)
+	}
+	if err := e.rewrite(key, old.Value, next); err != nil {
+		return err
+	}
+	return e.wake(next.GetNode(), next.GetKind(), old.Value.GetHeld())
+}
+
+// findBlocker returns a claim, other than the one with the key own, that holds something in the way of wanted.
+// Waiters are in nobody's way, as on Linux: a process that has a shared lock may count on getting a second.
+func findBlocker(b catalog.Catalog, node string, kind catalog.Claim_Kind, own string, wanted []*api.LockRange) (claim, error) {
+	roles := []string{exclusive}
+	if api.AnyExclusive(wanted) {
+		roles = append(roles, shared)
+	}
+	for _, role := range roles {
+		for c, err := range inRole(b, node, kind, role) {
+			if err != nil {
+				return claim{}, err
+			}
+			if c.Key != own && api.Blocking(c.Value.GetHeld(), wanted) != nil {
+				return c, nil
+			}
+		}
+	}
+	return claim{}, nil
+}
+
+// wake grants what it can to a node's waiters, in the order of their arrival, after an owner has
+// ceased to hold freed, or part of it. A waiter that is granted gives up what it held before.
+func (e Editor) wake(node string, kind catalog.Claim_Kind, freed []*api.LockRange) error {
+	for work := [][]*api.LockRange{freed}; len(work) > 0; work = work[1:] {
+		// The catalog cannot be edited during a scan, so each grant ends one, and the next goes on from there.
+		for after := ""; len(work[0]) > 0; {
+			c, err := nextGrant(e.Catalog(), node, kind, after, work[0])
+			if err != nil {
+				return err
+			}
+			if c.Value == nil {
+				break
+			}
+			granted := &catalog.Claim{Kind: kind, Node: node, Held: c.Value.GetWanted()}
+			if err := e.rewrite(c.Key, c.Value, granted); err != nil {
+				return err
+			}
+			if excludesAll(granted.GetHeld()) {
+				return nil
+			}
+			after = c.Value.GetTicket()
+			work = append(work, c.Value.GetHeld())
+		}
+	}
+	return nil
+}
+
+// nextGrant returns the first waiter after a ticket that freed was in the way of, and nothing else is.
+func nextGrant(b catalog.Catalog, node string, kind catalog.Claim_Kind, after string, freed []*api.LockRange) (claim, error) {
+	var blocker claim // Whoever blocks one waiter is likely to block the next.
+	for c, err := range inRoleFrom(b, node, kind, waiting, after) {
+		if err != nil {
+			return claim{}, err
+		}
+		wanted := c.Value.GetWanted()
+		if api.Blocking(freed, wanted) == nil || blocker.Key != c.Key && api.Blocking(blocker.Value.GetHeld(), wanted) != nil {
+			continue
+		}
+		blocker, err = findBlocker(b, node, kind, c.Key, wanted)
+		if err != nil || blocker.Value == nil {
+			return c, err
+		}
+	}
+	return claim{}, nil
+}
+
+func excludesAll(held []*api.LockRange) bool {
+	return held[0].GetExclusive() && held[0].GetFirst() == 0 && held[0].GetLast() == api.LastByte
+}
+
+// Waiting reports whether an owner is in a queue. It fails unless the lease is live and belongs to who.
+func Waiting(b catalog.Catalog, req *api.AwaitLock, who string) (bool, error) {
+	if _, err := liveLease(b, req.GetLease(), who); err != nil {
+		return false, err
+	}
+	c, err := catalog.Claims.Get(b, claimKey(LeaseKey(req.GetLease()), req.GetClaim()))
+	return len(c.Value.GetWanted()) > 0, err
+}
+
+// Test returns who holds something in the way of a lock on the file at its path, and what. Both are nil if nobody does.
+func Test(b catalog.Catalog, req *api.TestLock) (*api.Holder, *api.LockRange, error) {
+	op := req.GetLock()
+	if err := cmp.Or(checkPath(op.GetPath()), checkRanges(op.GetRanges())); err != nil {
+		return nil, nil, err
+	}
+	node, err := Locks.Find(b, op.GetPath())
+	if err != nil || node == "" {
+		return nil, nil, err
+	}
+	blocker, err := findBlocker(b, node, kindOf(op), claimKey(LeaseKey(req.GetLease()), op.GetClaim()), op.GetRanges())
+	if err != nil || blocker.Value == nil {
+		return nil, nil, err
+	}
+	holder, err := holderOf(b, blocker)
+	return holder, api.Blocking(blocker.Value.GetHeld(), op.GetRanges()), err
+}

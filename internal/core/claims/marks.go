@@ -1,0 +1,125 @@
+package claims
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+)
+
+// maxNamed is how many files a refusal names.
+const maxNamed = 5
+
+// Mark adds a mark to the file at op's path, under a lease that has passed CheckFence.
+func (e Editor) Mark(lease *api.Lease, op *api.Mark) error {
+	key := claimKey(LeaseKey(lease), op.GetClaim())
+	taken, err := catalog.Claims.Has(e.Catalog(), key)
+	if err != nil {
+		return err
+	}
+	if taken {
+		return api.Errorf(api.Code_INVALID, "", "claim %d is in use", op.GetClaim())
+	}
+	node, err := e.ensure(Marks, op.GetPath())
+	if err != nil {
+		return err
+	}
+	if err := e.count(leaseOf(key), node, +1); err != nil {
+		return err
+	}
+	return e.rewrite(key, nil, &catalog.Claim{Kind: catalog.Claim_MARK, Node: node})
+}
+
+// Unmark removes a mark, and returns where its file is. That is empty if there
+// was no such mark, or if the file has been removed or replaced.
+func (e Editor) Unmark(lease *api.Lease, number uint64) (path string, err error) {
+	c, err := catalog.Claims.Get(e.Catalog(), claimKey(LeaseKey(lease), number))
+	if err != nil || c.Value == nil {
+		return "", err
+	}
+	if c.Value.GetKind() != catalog.Claim_MARK {
+		return "", api.Errorf(api.Code_INVALID, "", "claim %d is not a mark", number)
+	}
+	path, err = pathOf(e.Catalog(), c.Value.GetNode())
+	if err != nil {
+		return "", err
+	}
+	return path, e.remove(c)
+}
+
+// LiveMarks returns how many marks the file at a path has.
+func LiveMarks(b catalog.Catalog, path string) (uint64, error) {
+	key, err := Marks.Find(b, path)
+	if err != nil || key == "" {
+		return 0, err
+	}
+	node, err := getNode(b, key)
+	return uint64(node.GetClaims()), err
+}
+
+// Writer returns one of those who have marked the file at a path, or nil.
+func Writer(b catalog.Catalog, path string) (*api.Holder, error) {
+	node, err := Marks.Find(b, path)
+	if err != nil || node == "" {
+		return nil, err
+	}
+	return otherWriter(b, node, "")
+}
+
+// otherWriter returns the holder of a mark on a node that is not under the lease with the key own, or nil.
+func otherWriter(b catalog.Catalog, node, own string) (*api.Holder, error) {
+	for c, err := range inRole(b, node, catalog.Claim_MARK, shared) {
+		if err != nil {
+			return nil, err
+		}
+		if leaseOf(c.Key) != own {
+			return holderOf(b, c)
+		}
+	}
+	return nil, nil
+}
+
+// CheckNoWriters fails as BUSY, and names some files, if any at or beneath a path is marked under another lease than own.
+// It visits only the files that own has marked, and those that it names.
+func CheckNoWriters(b catalog.Catalog, path string, own *api.Lease) error {
+	node, err := Marks.Find(b, path)
+	if err != nil || node == "" {
+		return err
+	}
+	var named []string
+	type place struct {
+		node, path string
+		next       string // The children before this name have been visited.
+	}
+	for stack := []place{{node: node, path: path}}; len(stack) > 0 && len(named) <= maxNamed; {
+		top := &stack[len(stack)-1]
+		if top.next == "" {
+			writer, err := otherWriter(b, top.node, LeaseKey(own))
+			if err != nil {
+				return err
+			}
+			if writer != nil {
+				named = append(named, fmt.Sprintf("%s is being written by %s", top.path, describe(writer)))
+			}
+		}
+		edge, err := catalog.ClaimEdges.First(b, edgeKey(top.node, top.next))
+		if err != nil {
+			return err
+		}
+		name, isChild := strings.CutPrefix(edge.Key, edgeKey(top.node, ""))
+		if !isChild {
+			stack = stack[:len(stack)-1]
+			continue
+		}
+		top.next = name + "\x00"
+		stack = append(stack, place{node: edge.Value.GetNode(), path: api.Join(top.path, name)})
+	}
+	if len(named) == 0 {
+		return nil
+	}
+	if len(named) > maxNamed {
+		named[maxNamed] = "and there are more"
+	}
+	return api.Errorf(api.Code_BUSY, path, "%s", strings.Join(named, "; "))
+}

@@ -1,0 +1,34 @@
+package namespace
+
+import "github.com/coppicefs/coppice/api"
+
+// Writers returns how many writers have marked the file and not finished it.
+func (e *Entry) Writers() uint64 { return e.extra().Writers }
+
+// File returns the regular file at path, in the tree as it stands.
+func (e *Editor) File(path string) (*Entry, error) {
+	found, err := e.reader().Lookup(e.root, path)
+	switch {
+	case err != nil:
+		return nil, err
+	case found.IsDir():
+		return nil, refuse(api.Code_IS_DIRECTORY, path)
+	case found.Form == Symlink:
+		return nil, api.Errorf(api.Code_INVALID, path, "it is a symlink")
+	}
+	return found.Entry, nil
+}
+
+// SetWriters changes what Writers returns for the file at path.
+func (e *Editor) SetWriters(path string, writers uint64) (Effect, error) {
+	at, err := e.walkToEntry(path, 0)
+	if err != nil {
+		return Effect{}, err
+	}
+	x := at.entry.extra()
+	x.Writers = writers
+	like := &Entry{Mode: at.entry.Mode, Mtime: at.entry.Mtime}
+	like.setExtra(x)
+	e.update(at, like)
+	return Effect{Change: Change{Type: Update, Path: path, Entry: like}}, nil
+}

@@ -1,0 +1,230 @@
+package commit
+
+import (
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/claims"
+	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// displacement is what an operation does that claims must follow.
+type displacement struct {
+	path      string // Whatever is here is removed or replaced.
+	from      string // A move brings this there.
+	heedsMark bool   // The operation is refused if it would displace a file that another client is writing.
+}
+
+// displacementOf has no path if op neither moves, removes nor replaces anything.
+func displacementOf(op *api.Op) displacement {
+	switch o := op.GetOp().(type) {
+	case *api.Op_Put:
+		if o.Put.GetReplace() {
+			return displacement{path: o.Put.GetPath(), heedsMark: !o.Put.GetForce()}
+		}
+	case *api.Op_Move:
+		if o.Move.GetFrom() != o.Move.GetTo() {
+			return displacement{path: o.Move.GetTo(), from: o.Move.GetFrom(), heedsMark: !o.Move.GetForce()}
+		}
+	case *api.Op_Copy:
+		if o.Copy.GetReplace() {
+			return displacement{path: o.Copy.GetTo(), heedsMark: !o.Copy.GetForce()}
+		}
+	case *api.Op_Remove:
+		return displacement{path: o.Remove.GetPath(), heedsMark: o.Remove.GetRecursive() && !o.Remove.GetForce()}
+	}
+	return displacement{}
+}
+
+// claimed reports whether there are claims to follow d.
+func (d displacement) claimed(b catalog.Catalog) (bool, error) {
+	if d.path == "" {
+		return false, nil
+	}
+	found, err := claims.Any(b, d.path)
+	if err != nil || found || d.from == "" {
+		return found, err
+	}
+	return claims.Any(b, d.from)
+}
+
+// disturbsClaims reports whether a request may move or displace something that is claimed. Such a
+// request changes the catalog too, so it cannot be done beside others. It only reads the catalog.
+func disturbsClaims(draft *commitlog.Draft, req *Request) bool {
+	return slices.ContainsFunc(req.GetWrite().GetOps(), func(op *api.Op) bool {
+		claimed, err := displacementOf(op).claimed(draft.Catalog())
+		return claimed || err != nil
+	})
+}
+
+func (tx transaction) claims() claims.Editor {
+	return claims.Editor{Rows: tx.draft, NewKey: func() string { return catalog.ChangeKey(tx.commit.Number, len(tx.commit.Rows)) }}
+}
+
+// doWithClaims does any operation, and keeps locks and marks with their files.
+func (tx transaction) doWithClaims(index int, op *api.Op) error {
+	switch o := op.GetOp().(type) {
+	case *api.Op_TakeClaimLease:
+		return tx.claims().TakeLease(o.TakeClaimLease, tx.commit.Number, tx.GetWho())
+	case *api.Op_EndClaimLease:
+		return tx.claims().EndLease(o.EndClaimLease.GetLease(), tx.GetWho())
+	case *api.Op_Lock:
+		return tx.lock(o.Lock)
+	case *api.Op_Mark:
+		return tx.mark(o.Mark)
+	}
+	d := displacementOf(op)
+	claimed, err := d.claimed(tx.draft.Catalog())
+	if err != nil {
+		return err
+	}
+	if !claimed {
+		return tx.do(index, op)
+	}
+	return tx.displace(index, op, d)
+}
+
+// displace does an operation that claims must follow.
+//
+// A Put leaves a file's locks in place, and its sender's own marks: it is how a file is
+// rewritten, and a shell rewrites a lock file each time that it opens one with ">".
+func (tx transaction) displace(index int, op *api.Op, d displacement) error {
+	busy := claims.CheckNoWriters(tx.draft.Catalog(), d.path, tx.GetWrite().GetFence().GetLease())
+	if busy != nil && !errors.Is(busy, api.Code_BUSY) {
+		return busy
+	}
+	if busy != nil {
+		op = intoTrash(op)
+	}
+	if err := tx.do(index, op); err != nil {
+		return err // The tree's own refusals come first.
+	}
+	if busy != nil && d.heedsMark {
+		return busy
+	}
+	rewrites := op.GetPut() != nil && op.GetPut().GetTarget() == ""
+	switch {
+	case rewrites && busy == nil:
+		return tx.countLiveMarks(d.path)
+	case rewrites:
+		return tx.claims().Detach(claims.Marks, d.path)
+	}
+	for _, trie := range []claims.Trie{claims.Locks, claims.Marks} {
+		if err := tx.claims().Detach(trie, d.path); err != nil {
+			return err
+		}
+		if d.from == "" {
+			continue
+		}
+		if err := tx.claims().Move(trie, d.from, d.path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// intoTrash returns op, changed so that what it displaces goes to the trash.
+func intoTrash(op *api.Op) *api.Op {
+	op = proto.CloneOf(op)
+	switch o := op.GetOp().(type) {
+	case *api.Op_Put:
+		o.Put.Trash = true
+	case *api.Op_Move:
+		o.Move.Trash = true
+	case *api.Op_Remove:
+		o.Remove.Trash = true
+	}
+	return op
+}
+
+// fence returns the fence under which a claim changes, and voids older ones. It is checked afresh,
+// since an earlier operation of the write may have ended the lease.
+func (tx transaction) fence() (*api.Fence, error) {
+	fence := tx.GetWrite().GetFence()
+	if fence == nil {
+		return nil, api.Errorf(api.Code_INVALID, "", "the write needs the fence of a claim lease")
+	}
+	if err := claims.CheckFence(tx.draft.Catalog(), fence, tx.GetWho()); err != nil {
+		return nil, err
+	}
+	return fence, tx.claims().RaiseGeneration(fence)
+}
+
+func (tx transaction) lock(op *api.Lock) error {
+	fence, err := tx.fence()
+	if err != nil {
+		return err
+	}
+	path, held, err := claims.Target(tx.draft.Catalog(), fence.GetLease(), op)
+	if err != nil {
+		return err
+	}
+	if !held && len(op.GetRanges()) > 0 {
+		if path == "" {
+			return api.Errorf(api.Code_INVALID, "", "a new lock needs a path")
+		}
+		if _, err := tx.draft.Tree.File(path); err != nil {
+			return err
+		}
+	}
+	rights := tx.GetRights()
+	if rights != nil && path != "" && api.AnyExclusive(op.GetRanges()) && !access.MayLockExclusively(rights, path) {
+		return api.Errorf(api.Code_DENIED, "", "token %s has no write right to the file", rights.GetName())
+	}
+	return tx.claims().Lock(fence.GetLease(), op)
+}
+
+func (tx transaction) mark(op *api.Mark) error {
+	fence, err := tx.fence()
+	if err != nil {
+		return err
+	}
+	if op.GetFinish() {
+		return tx.finish(fence.GetLease(), op)
+	}
+	file, err := tx.draft.Tree.File(op.GetPath())
+	if err != nil {
+		return err
+	}
+	if err := tx.claims().Mark(fence.GetLease(), op); err != nil {
+		return err
+	}
+	if op.GetResume() {
+		return tx.countLiveMarks(op.GetPath())
+	}
+	return tx.setWriters(op.GetPath(), file.Writers()+1)
+}
+
+func (tx transaction) finish(lease *api.Lease, op *api.Mark) error {
+	path, err := tx.claims().Unmark(lease, op.GetClaim())
+	if err != nil || path == "" || op.GetAbandon() {
+		return err
+	}
+	file, err := tx.draft.Tree.File(path)
+	if err != nil {
+		return err
+	}
+	return tx.setWriters(path, max(file.Writers(), 1)-1)
+}
+
+// countLiveMarks has a file's entry count its live marks, if it has any, and no dead writers.
+func (tx transaction) countLiveMarks(path string) error {
+	live, err := claims.LiveMarks(tx.draft.Catalog(), path)
+	if err != nil || live == 0 {
+		return err
+	}
+	return tx.setWriters(path, live)
+}
+
+func (tx transaction) setWriters(path string, writers uint64) error {
+	effect, err := tx.draft.Tree.SetWriters(path, writers)
+	if err != nil {
+		return err
+	}
+	return tx.draft.Record(effect, tx.GetWho())
+}

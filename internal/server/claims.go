@@ -1,0 +1,80 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/claims"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// lockWait is how long an AwaitLock is held. The next one starts with a read index, and so finds out if this server is cut off.
+const lockWait = 2 * time.Second
+
+func (c *call) answerLock(read func(context.Context) (*api.LockState, error)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(c.session.ctx, readTimeout)
+		defer cancel()
+		state, err := read(ctx)
+		if err != nil {
+			c.fail(err)
+			return
+		}
+		c.response.Response = &api.Response_LockState{LockState: state}
+		c.finish()
+	}()
+}
+
+// awaitLock looks at each new version, until one shows that the owner no longer waits.
+func (se *session) awaitLock(ctx context.Context, req *api.AwaitLock) (*api.LockState, error) {
+	s, err := se.tree.replica.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	wait, cancel := context.WithTimeout(ctx, lockWait)
+	defer cancel()
+	for {
+		waiting, err := claims.Waiting(se.tree.log.Catalog(ctx, s), req, se.pass.Name())
+		state := &api.LockState{Version: s.Number, Waiting: waiting}
+		if err != nil || !waiting {
+			return state, err
+		}
+		s, err = se.tree.replica.AtLeast(wait, s.Number+1)
+		if err != nil {
+			return state, nil //nolint:nilerr // The wait is over, and the client will ask again.
+		}
+	}
+}
+
+func (se *session) testLock(ctx context.Context, req *api.TestLock) (*api.LockState, error) {
+	s, err := se.tree.replica.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	blocker, blockedBy, err := claims.Test(se.tree.log.Catalog(ctx, s), req)
+	return &api.LockState{Version: s.Number, Blocker: blocker, BlockedBy: blockedBy}, err
+}
+
+// resolveWithState is resolve, and for a linearizable read also returns the state that holds the version.
+func (t *core) resolveWithState(ctx context.Context, at *api.At, dir string) (*commitlog.Version, *commitlog.State, error) {
+	if at.GetWhich() != nil {
+		v, err := t.resolve(ctx, at, dir)
+		return v, nil, err
+	}
+	s, err := t.replica.Latest(ctx)
+	if err != nil {
+		return nil, nil, api.AsError(err)
+	}
+	return &s.Version, s, nil
+}
+
+// addWriter tells who is writing the entry at path, if it is unfinished and latest is not nil.
+func addWriter(src block.Source, latest *commitlog.State, path string, e *api.Entry) (err error) {
+	if latest != nil && e.GetUnfinished() {
+		e.Writer, err = claims.Writer(catalog.Open(src, latest.Catalog), path)
+	}
+	return err
+}
