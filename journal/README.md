@@ -26,6 +26,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [when-to-fold.md](when-to-fold.md): a checkpoint in every commit, or every few seconds
 - [costs.md](costs.md): what each operation costs, in blocks and bytes
 - [register.md](register.md): Raft that never resumes from a disk
+- [two-of-three.md](two-of-three.md): restarts while a member is dead or a link is cut
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
 
 **Speed**

@@ -16,7 +16,14 @@
 // check: pass -DN=3 -DBALLOTS=3
 // check: pass -DN=5 -DBALLOTS=2
 //
+// With RETIRE, one node may stop on purpose, and leave its final record with others. An operator's
+// true word for a disk needs no step here: it is the same as a node that never restarted.
+//
+// check: pass -DRETIRE -DN=3 -DBALLOTS=2
+//
 // Broken variants:
+// check: fail -DRETIRE -DKEEP_DEPOSIT            a holder keeps a final record after it has promised
+// check: fail -DRETIRE -DRECLAIM_TWICE           a holder gives a final record to a second incarnation
 // check: fail -DTRUST_OLD_DISK                   a restarted node counts like any other
 // check: fail -DRESUME_OLD_GROUP                 a restarted node serves on from its disk, as in plain Raft
 // check: fail -DSERVE_ON                         a report is no promise to leave the old group
@@ -54,6 +61,8 @@ typedef Node {
 	unsigned serves : 3 = 1;     // its group plus one, or zero
 	unsigned trusted : 1 = 1;
 	unsigned counted : 4;        // with SKIP_CONFIRM, a bit for each ballot that has its report
+	unsigned owns : 1;           // it left the final record
+	unsigned holds : 1;          // it holds that record, and has given it to nobody
 	unsigned spoiled : 1         // it lost writes and has not rejoined; only the checker knows
 }
 Node node[N];
@@ -71,6 +80,10 @@ bool sawRestarted[BALLOTS + 1];
 byte base[BALLOTS + 1]; // the writes in its first state, a bit for each
 byte acks[BALLOTS + 1];
 
+// The final record: EMPTY until a node has left one.
+byte final;
+byte asked, holding; // how many nodes have taken it, and how many still hold it
+
 // Known only to the checker.
 byte committed; // a bit for each write
 byte nSpoiled;
@@ -81,7 +94,7 @@ bool healed;
 // Nodes are interchangeable, so they are sorted after each step. That makes one
 // state of up to N! and lets five nodes be checked.
 hidden byte j, k, t;
-#define RANK(n) (n.promised | n.tip << 2 | n.stage << 6 | n.serves << 8 | n.trusted << 11 | n.spoiled << 12)
+#define RANK(n) (n.promised | n.tip << 2 | n.stage << 6 | n.serves << 8 | n.trusted << 11 | n.spoiled << 12 | n.owns << 13 | n.holds << 14)
 #define TRADE(f) t = node[k].f; node[k].f = node[k + 1].f; node[k + 1].f = t
 inline sort() {
 	for (j : 1 .. N - 1) {
@@ -89,7 +102,7 @@ inline sort() {
 			if
 			:: RANK(node[k]) > RANK(node[k + 1]) ->
 				TRADE(promised); TRADE(tip); TRADE(stage); TRADE(serves);
-				TRADE(trusted); TRADE(counted); TRADE(spoiled)
+				TRADE(trusted); TRADE(counted); TRADE(spoiled); TRADE(owns); TRADE(holds)
 			:: else
 			fi
 		}
@@ -113,7 +126,15 @@ inline report() {
 	newest[b] = (me.tip > newest[b] -> me.tip : newest[b])
 }
 
+inline dropDeposit() {
+	holding = holding - me.holds;
+	me.holds = false
+}
+
 inline promise() {
+#ifndef KEEP_DEPOSIT
+	dropDeposit();
+#endif
 	me.promised = b;
 	me.stage = PROMISED;
 #ifndef SERVE_ON
@@ -127,6 +148,7 @@ inline promise() {
 }
 
 inline restart() {
+	dropDeposit();
 	me.trusted = false;
 	me.serves = 0
 }
@@ -194,6 +216,17 @@ end:	d_step {
 	}
 }
 
+inline reclaim() {
+	me.tip = (final > me.tip -> final : me.tip);
+	me.promised = (GROUP(final) > me.promised -> GROUP(final) : me.promised);
+	me.trusted = true;
+#ifndef RECLAIM_TWICE
+	for (k : 0 .. N - 1) { node[k].holds = false }
+	holding = 0;
+#endif
+	sort()
+}
+
 #define g (me.serves - 1)
 proctype Member(byte i) {
 end:	do
@@ -212,6 +245,30 @@ end:	do
 		fi;
 		sort()
 	}
+#ifdef RETIRE
+	:: d_step { // Stop on purpose
+		me.serves > 0 && final == EMPTY ->
+		final = me.tip;
+		me.owns = true;
+		restart();
+		sort()
+	}
+	:: d_step { // Take the final record of a member of the same group
+		final != EMPTY && g == GROUP(final) && !me.holds && asked < QUORUM - 1 ->
+		asked++;
+		holding++;
+		me.holds = true;
+		sort()
+	}
+	:: d_step { // Reclaim it, in an incarnation that may have promised already
+		me.owns && !me.trusted && holding == QUORUM - 1 -> reclaim()
+	}
+	:: d_step { // Reclaim it, in a new incarnation with an empty disk
+		me.owns && holding == QUORUM - 1 ->
+		me.tip = EMPTY; me.promised = 0; me.stage = IDLE; me.serves = 0;
+		reclaim()
+	}
+#endif
 #ifdef RESUME_OLD_GROUP
 	:: d_step { // A disk from before the promise, with no write yet to repeat
 		MAY_SPOIL && me.tip == START(0) && me.promised > 0 ->

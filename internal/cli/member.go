@@ -1,13 +1,18 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/frontend/health"
+	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/server"
 )
 
 func memberCommand() *cobra.Command {
@@ -17,7 +22,7 @@ func memberCommand() *cobra.Command {
 		Long: `See or change which servers hold the register. To replace one, add the new one
 and remove the old. A new machine at the old address needs neither: just start it.`,
 		Example: "  coppice member add d:7300\n  coppice member remove a:7300",
-	}, memberListCommand(), memberAddCommand(), memberRemoveCommand())
+	}, memberListCommand(), memberAddCommand(), memberRemoveCommand(), memberVouchCommand())
 }
 
 func memberListCommand() *cobra.Command {
@@ -57,6 +62,54 @@ than three: with two, writes stop when either does; with one, a lost or old disk
 		}
 		return in.printMembers(in.client.RemoveMember(in.ctx, in.args[0], options))
 	})
+}
+
+func memberVouchCommand() *cobra.Command {
+	var (
+		keys    keyFlags
+		timeout time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "vouch ADDRESS...",
+		Short: "Give your word that the disks of members which crashed have lost nothing",
+		Long: `Give your word that the disks of these running members have lost nothing, so that
+they serve without a member that is gone. 'coppice status' says when this is needed.
+
+First make sure that the missing member is stopped, and that none of these disks was
+restored from a backup or a snapshot, or ignores fsync. If one was, acknowledged writes
+can be lost. No token can be checked without a quorum, so this takes the servers' keys.`,
+		Example: "  coppice member vouch --keys ./keys a:7300 b:7300",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, addresses []string) error {
+			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+			defer cancel()
+			return vouch(ctx, newPrinter(cmd), keys, addresses)
+		},
+	}
+	keys.add(cmd.Flags())
+	cmd.Flags().DurationVar(&timeout, "timeout", answerTimeout, "how long to wait for the members")
+	return cmd
+}
+
+func vouch(ctx context.Context, p *printer, flags keyFlags, addresses []string) error {
+	if err := checkAddresses("member vouch", addresses); err != nil {
+		return err
+	}
+	keys, err := flags.load()
+	if err != nil {
+		return err
+	}
+	for _, address := range addresses {
+		err := register.Vouch(ctx, server.Dialer(keys.DialOptions()...), address)
+		if errors.Is(err, register.ErrInvalid) {
+			return api.Errorf(api.Code_INVALID, address, "its disk is empty, so there is nothing to vouch for")
+		}
+		if err != nil {
+			return hintedError{err, "the member must be running, with the same --keys as this command"}
+		}
+		p.print(object{"vouched": address}, "%s now trusts its disk.", address)
+	}
+	return p.flush()
 }
 
 func (in *invocation) printMembers(membership *api.Membership, err error) error {

@@ -50,7 +50,9 @@ type Node struct {
 	group    *group // nil while this incarnation serves in none
 	joinedAt uint64 // the revision of the record at which it joined that group
 	trusted  bool
+	retired  bool // It has left its final record, and takes no further part.
 	forming  bool
+	deposits map[string]deposit // The final records of other members, by address.
 	links    map[string]*link
 
 	proposals map[uint64]chan error // commands in the log, by id
@@ -86,6 +88,7 @@ func Open(cfg Config) (*Node, error) {
 		dirty:       make(chan struct{}, 1),
 		turn:        make(chan struct{}, 1),
 		links:       make(map[string]*link),
+		deposits:    make(map[string]deposit),
 		proposals:   make(map[uint64]chan error),
 	}
 	if err := n.load(cfg.Dir); err != nil {
@@ -109,6 +112,7 @@ func (n *Node) Run(ctx context.Context) error {
 		n.spawn(n.keepTime)
 		n.spawn(n.keepSaving)
 		n.spawn(n.keepReconfiguring)
+		n.spawn(n.reclaim)
 	})
 	select {
 	case <-ctx.Done():
@@ -117,7 +121,7 @@ func (n *Node) Run(ctx context.Context) error {
 	return n.Close()
 }
 
-// Close stops the node. It saves nothing: to the register it is a crash.
+// Close stops the node. It saves nothing: unless Retire came first, to the register it is a crash.
 func (n *Node) Close() error { return n.closing() }
 
 func (n *Node) shutDown() error {

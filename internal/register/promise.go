@@ -23,6 +23,7 @@ func (n *Node) describe() *pb.Report {
 		Saved:       n.saving.durable >= n.joinedAt,
 		Leader:      n.group.leader(),
 		Forming:     n.forming,
+		Deadlocked:  n.group != nil && n.group.leaderless > deadlockTicks,
 		Resigned:    n.resignedFor > 0,
 	}
 	if n.saving.err != nil {
@@ -67,6 +68,10 @@ func (n *Node) promise(ctx context.Context, ballot *pb.Ballot) error {
 		if err = errors.Join(err, n.checkOwner(ballot.GetIdentity())); err != nil {
 			return
 		}
+		if n.retired {
+			err = errClosed
+			return
+		}
 		if ballot.GetNumber() <= n.record.GetPromised() {
 			err = fmt.Errorf("ballot %d is already promised", n.record.GetPromised())
 			return
@@ -75,6 +80,7 @@ func (n *Node) promise(ctx context.Context, ballot *pb.Ballot) error {
 			n.expected, n.expectedFor = n.leader, electionTicks
 		}
 		n.leave()
+		clear(n.deposits)
 		revision = n.save(ballot.GetIdentity(), ballot.GetNumber(), n.record.GetTip())
 	})
 	if err != nil {
@@ -97,7 +103,7 @@ func (n *Node) join(configuration *pb.Configuration) error {
 	n.update(func() {
 		// Joining twice would be Raft from an empty disk.
 		joined := n.record.GetTip().GetBallot() >= configuration.GetBallot()
-		if joined || n.record.GetPromised() != configuration.GetBallot() || n.alive.Err() != nil {
+		if joined || n.record.GetPromised() != configuration.GetBallot() || n.retired || n.alive.Err() != nil {
 			err = fmt.Errorf("ballot %d has been overtaken", configuration.GetBallot())
 			return
 		}

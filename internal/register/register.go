@@ -13,6 +13,8 @@
 //  3. If the answers suffice (see roll.covers), the newest log among them,
 //     uncommitted entries included, is the first state of the new group.
 //
+// A node that stopped on purpose can prove that it has forgotten nothing; see retire.go.
+//
 // The invariants:
 //
 //   - An entry is acknowledged only when the state that it leads to is on disk.

@@ -108,10 +108,12 @@ func (r roll) nextBallot() uint64 {
 }
 
 // stranded reports whether only a new group can give the register a leader:
-// none is known, none can be elected, and nobody is seeing to it.
+// none is known, none can be elected, and nobody is seeing to it. A quorum that
+// serves may still be unable to elect, if the link between its members is cut.
 func (r roll) stranded() bool {
 	serving := r.serving()
-	return len(serving) < quorum(r.newest().GetMembers()) &&
+	electing := serving.where(func(_ string, report *pb.Report) bool { return !report.GetDeadlocked() })
+	return len(electing) < quorum(r.newest().GetMembers()) &&
 		!serving.any(func(report *pb.Report) bool { return report.GetLeader() != "" }) &&
 		!r.any((*pb.Report).GetForming)
 }

@@ -77,7 +77,10 @@ func (s service) Change(ctx context.Context, request *pb.ChangeRequest) (*pb.Res
 }
 
 func (s service) Describe(context.Context, *pb.Empty) (*pb.Report, error) {
-	if s.node.alive.Err() != nil {
+	s.node.mu.Lock()
+	retired := s.node.retired
+	s.node.mu.Unlock()
+	if retired || s.node.alive.Err() != nil {
 		return nil, refusal(errClosed)
 	}
 	return s.node.describe(), nil
@@ -96,6 +99,18 @@ func (s service) Promise(ctx context.Context, ballot *pb.Ballot) (*pb.Report, er
 
 func (s service) Install(_ context.Context, configuration *pb.Configuration) (*pb.Empty, error) {
 	return &pb.Empty{}, refusal(s.node.join(configuration))
+}
+
+func (s service) Deposit(_ context.Context, final *pb.FinalRecord) (*pb.Empty, error) {
+	return &pb.Empty{}, refusal(s.node.hold(final))
+}
+
+func (s service) Reclaim(_ context.Context, request *pb.ReclaimRequest) (*pb.FinalRecord, error) {
+	return s.node.release(request), nil
+}
+
+func (s service) Vouch(context.Context, *pb.Empty) (*pb.Result, error) {
+	return resultOf(s.node.vouch()), nil
 }
 
 func (s service) Deliver(stream pb.Register_DeliverServer) error {

@@ -33,11 +33,16 @@ var machines = []string{"a", "b", "c", "d", "e"}
 
 // TestSimulation runs clients against real nodes under a seeded schedule of
 // faults, then stops the faults and demands recovery and a linearizable history.
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { simulate(t, false) }
+
+// TestSimulationWithCleanStops has most nodes leave a final record before they restart or lose their disk.
+func TestSimulationWithCleanStops(t *testing.T) { simulate(t, true) }
+
+func simulate(t *testing.T, cleanStops bool) {
 	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &simulation{seed: seed, random: rand.New(rand.NewPCG(seed, 2))}
+			s := &simulation{seed: seed, random: rand.New(rand.NewPCG(seed, 2)), cleanStops: cleanStops}
 			synctest.Test(t, s.run)
 			if err := s.history.check(); err != nil {
 				t.Error(err)
@@ -60,6 +65,8 @@ type simulation struct {
 	images   map[string][][]byte
 	spoiled  string // the machine whose disk lost writes, or is new, and has yet to vote
 	tasks    sync.WaitGroup
+
+	cleanStops bool
 }
 
 func (s *simulation) run(t *testing.T) {
@@ -163,6 +170,9 @@ func (s *simulation) fault(ctx context.Context) string {
 	for _, address := range machines {
 		s.images[address] = append(s.images[address], s.Disk(address).Image())
 	}
+	if node := s.Node(x); s.cleanStops && node != nil && dice < 34 && s.random.IntN(4) > 0 {
+		s.retire(ctx, node, x)
+	}
 	switch {
 	case dice < 8:
 		s.Crash(x)
@@ -207,6 +217,14 @@ func (s *simulation) fault(ctx context.Context) string {
 		s.bootAll()
 		return "boot all"
 	}
+}
+
+// retire stops a node on purpose. Its record may reach all of its holders, or some, or none.
+func (s *simulation) retire(ctx context.Context, node *register.Node, address string) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	s.Logger.Info("fault", "what", "retire "+address, "error", node.Retire(ctx))
+	s.Crash(address)
 }
 
 // whole returns the members, and whether another disk may be spoiled: the

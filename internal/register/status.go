@@ -3,8 +3,11 @@ package register
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+
+	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
 
 // Status is the register as it looks to one who has just asked every member.
@@ -84,7 +87,26 @@ func (r roll) obstacle() string {
 		return "too many disks are empty to be sure of the newest value: bring one back, or recover from the bucket"
 	case len(able) < quorum(tip.GetMembers()):
 		return "no quorum: waiting for " + missing
-	default:
-		return "waiting for " + missing + ", which may hold the only copy of the newest value: a node that has restarted cannot vouch for its disk"
 	}
+	waiting := "waiting for " + missing + ", which may hold the only copy of the newest value"
+	if doubted := able.doubted(); len(doubted) > 0 {
+		return waiting + "; if it is gone for good, and no other disk was restored or lost writes, run 'coppice member vouch " + strings.Join(doubted, " ") + "'"
+	}
+	return waiting
+}
+
+// doubted returns the restarted nodes, if the roll would suffice with an operator's word for their disks.
+func (r roll) doubted() []string {
+	var doubted []string
+	vouched := maps.Clone(r)
+	for _, address := range r.addresses() {
+		if report := r[address]; !report.GetTrusted() && report.GetRecord().GetTip() != nil {
+			doubted = append(doubted, address)
+			vouched[address] = &pb.Report{Record: report.GetRecord(), Trusted: true}
+		}
+	}
+	if !vouched.suffices() {
+		return nil
+	}
+	return doubted
 }

@@ -27,6 +27,8 @@ const (
 	readTicks = 3 * electionTicks
 	// A promise may wait for two writes to a slow disk.
 	promiseTicks = 8 * electionTicks
+	// A group with no leader for this long is replaced: its members may be unable to reach each other.
+	deadlockTicks = 4 * electionTicks
 	// How long a node that resigned leaves leadership to the others.
 	resignedTicks = 250
 )

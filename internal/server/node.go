@@ -32,6 +32,8 @@ const (
 	maxStrangers = 2048
 	// drainTimeout is how long a stopping server waits for its clients to leave.
 	drainTimeout = 2 * time.Second
+	// retireTimeout is how long it then tries to leave its record with other members.
+	retireTimeout = 5 * time.Second
 )
 
 // Dialer returns how servers connect to each other.
@@ -67,6 +69,7 @@ type Node struct {
 	tokens      tokens       // for the gate, which is older than the Server
 	gate        *access.Gate // nil without keys
 	runRegister func(context.Context) error
+	retire      func(context.Context) error // It is nil for a server that is not a member.
 	endFramed   func()
 }
 
@@ -94,6 +97,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 			return nil, err
 		}
 		member.Attach(n.grpc)
+		n.retire = member.Retire
 		cfg.Register, n.runRegister = member, member.Run
 	}
 	n.Server = New(cfg.Config)
@@ -131,7 +135,7 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 }
 
 // Serve runs the node until ctx ends, and then stops it dead, as a crash would.
-// For a planned stop, call Drain first.
+// For a planned stop, call Drain and Retire first.
 func (n *Node) Serve(ctx context.Context, l net.Listener) error {
 	if n.gate != nil {
 		l = lobby.Listen(l, lobby.Limits{Connections: maxStrangers})
@@ -149,6 +153,18 @@ func (n *Node) Serve(ctx context.Context, l net.Listener) error {
 	return nil
 }
 
+// Retire takes the node out of the register in a way that lets it rejoin while another member is down.
+func (n *Node) Retire(ctx context.Context) {
+	if n.retire == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, retireTimeout)
+	defer cancel()
+	if err := n.retire(ctx); err != nil {
+		n.cfg.Logger.Warn("this member left no final record, so its next start is as after a crash", "error", err)
+	}
+}
+
 // ServeUntil is Serve, with a planned stop when ctx ends.
 func (n *Node) ServeUntil(ctx context.Context, l net.Listener) error {
 	lifetime, end := context.WithCancel(context.WithoutCancel(ctx))
@@ -158,6 +174,7 @@ func (n *Node) ServeUntil(ctx context.Context, l net.Listener) error {
 		drain, cancel := context.WithTimeout(lifetime, drainTimeout)
 		defer cancel()
 		n.Drain(drain)
+		n.Retire(lifetime)
 	})()
 	return n.Serve(lifetime, l)
 }

@@ -73,7 +73,7 @@ func (c Cluster) examineRegister() Finding {
 		return Finding{
 			Grave: true, Problem: "writes and linearizable reads are refused: " + c.waiting,
 			Advice: "Start the missing members with their disks as they are, and restart no other. Nothing is lost meanwhile. " +
-				`If they are gone for good, see "A lost quorum" in docs/operations.md.`,
+				`If they are gone for good, see "A lost quorum" in docs/operations.md, and the sections after it.`,
 		}
 	case !c.any(func(s Server) bool { return s.Status.GetCommitting() || s.Err != nil }):
 		return Finding{

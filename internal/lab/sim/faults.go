@@ -32,6 +32,9 @@ func (w *world) resign(ctx context.Context, _ dice, m *machine) {
 func (w *world) drain(ctx context.Context, _ dice, m *machine) {
 	if p := m.running(); p != nil {
 		p.server.Drain(ctx)
+		if p.member != nil {
+			_ = p.member.Retire(ctx) // Other faults may have left nobody to hold its record.
+		}
 		keepDown(ctx, m)
 	}
 }

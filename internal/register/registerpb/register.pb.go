@@ -437,13 +437,137 @@ func (x *Record) GetTip() *Tip {
 	return nil
 }
 
+// FinalRecord is what a member held when it stopped on purpose.
+type FinalRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drawn at random, to tell this stop from any other.
+	Id      string  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address string  `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Record  *Record `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	// The members that were asked to keep it.
+	Holders       []string `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalRecord) Reset() {
+	*x = FinalRecord{}
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalRecord) ProtoMessage() {}
+
+func (x *FinalRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalRecord.ProtoReflect.Descriptor instead.
+func (*FinalRecord) Descriptor() ([]byte, []int) {
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FinalRecord) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *FinalRecord) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *FinalRecord) GetRecord() *Record {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *FinalRecord) GetHolders() []string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+type ReclaimRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReclaimRequest) Reset() {
+	*x = ReclaimRequest{}
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReclaimRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReclaimRequest) ProtoMessage() {}
+
+func (x *ReclaimRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReclaimRequest.ProtoReflect.Descriptor instead.
+func (*ReclaimRequest) Descriptor() ([]byte, []int) {
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReclaimRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ReclaimRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // Report is a node's account of itself.
 type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// Drawn at random when the process starts.
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// This incarnation has been in a group, so it has forgotten nothing that matters.
+	// This incarnation has forgotten nothing that matters: it has been in a group,
+	// or has reclaimed its final record, or an operator has vouched for it.
 	Trusted bool `protobuf:"varint,3,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// It is in the group of its tip's ballot now.
 	Serving bool `protobuf:"varint,4,opt,name=serving,proto3" json:"serving,omitempty"`
@@ -456,14 +580,16 @@ type Report struct {
 	// It gave up leadership a moment ago.
 	Resigned bool `protobuf:"varint,8,opt,name=resigned,proto3" json:"resigned,omitempty"`
 	// Why its disk cannot be written, if it cannot.
-	DiskError     string `protobuf:"bytes,9,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	DiskError string `protobuf:"bytes,9,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	// Its group has had time for several elections, and it still knows of no leader.
+	Deadlocked    bool `protobuf:"varint,20,opt,name=deadlocked,proto3" json:"deadlocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[6]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +601,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[6]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +614,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{6}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetRecord() *Record {
@@ -554,6 +680,13 @@ func (x *Report) GetDiskError() string {
 	return ""
 }
 
+func (x *Report) GetDeadlocked() bool {
+	if x != nil {
+		return x.Deadlocked
+	}
+	return false
+}
+
 // Ballot numbers one attempt to form a group.
 type Ballot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -567,7 +700,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[7]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +712,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[7]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +725,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{7}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ballot) GetIdentity() string {
@@ -633,7 +766,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +778,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +791,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{8}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Configuration) GetId() uint64 {
@@ -714,7 +847,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +859,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +872,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{9}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Envelope) GetGroup() uint64 {
@@ -772,7 +905,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +917,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +930,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{10}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *View) GetIdentity() string {
@@ -853,7 +986,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +998,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1011,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{11}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeRequest) GetAddress() string {
@@ -939,7 +1072,15 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\x06Record\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1a\n" +
 	"\bpromised\x18\x02 \x01(\x04R\bpromised\x12'\n" +
-	"\x03tip\x18\x03 \x01(\v2\x15.coppice.register.TipR\x03tip\"\x93\x02\n" +
+	"\x03tip\x18\x03 \x01(\v2\x15.coppice.register.TipR\x03tip\"\x83\x01\n" +
+	"\vFinalRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x120\n" +
+	"\x06record\x18\x03 \x01(\v2\x18.coppice.register.RecordR\x06record\x12\x18\n" +
+	"\aholders\x18\x04 \x03(\tR\aholders\"L\n" +
+	"\x0eReclaimRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xb3\x02\n" +
 	"\x06Report\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.coppice.register.RecordR\x06record\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -950,7 +1091,10 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aforming\x18\a \x01(\bR\aforming\x12\x1a\n" +
 	"\bresigned\x18\b \x01(\bR\bresigned\x12\x1d\n" +
 	"\n" +
-	"disk_error\x18\t \x01(\tR\tdiskError\"^\n" +
+	"disk_error\x18\t \x01(\tR\tdiskError\x12\x1e\n" +
+	"\n" +
+	"deadlocked\x18\x14 \x01(\bR\n" +
+	"deadlocked\"^\n" +
 	"\x06Ballot\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
@@ -975,7 +1119,7 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\rChangeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force2\xc5\x04\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force2\x90\x06\n" +
 	"\bRegister\x127\n" +
 	"\x04Read\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View\x12>\n" +
 	"\aPropose\x12\x19.coppice.register.Command\x1a\x18.coppice.register.Result\x12:\n" +
@@ -984,7 +1128,10 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\bDescribe\x12\x17.coppice.register.Empty\x1a\x18.coppice.register.Report\x12:\n" +
 	"\x05Found\x12\x18.coppice.register.Record\x1a\x17.coppice.register.Empty\x12=\n" +
 	"\aPromise\x12\x18.coppice.register.Ballot\x1a\x18.coppice.register.Report\x12C\n" +
-	"\aInstall\x12\x1f.coppice.register.Configuration\x1a\x17.coppice.register.Empty\x12@\n" +
+	"\aInstall\x12\x1f.coppice.register.Configuration\x1a\x17.coppice.register.Empty\x12A\n" +
+	"\aDeposit\x12\x1d.coppice.register.FinalRecord\x1a\x17.coppice.register.Empty\x12J\n" +
+	"\aReclaim\x12 .coppice.register.ReclaimRequest\x1a\x1d.coppice.register.FinalRecord\x12:\n" +
+	"\x05Vouch\x12\x17.coppice.register.Empty\x1a\x18.coppice.register.Result\x12@\n" +
 	"\aDeliver\x12\x1a.coppice.register.Envelope\x1a\x17.coppice.register.Empty(\x01B;Z9github.com/coppicefs/coppice/internal/register/registerpbb\x06proto3"
 
 var (
@@ -1000,52 +1147,61 @@ func file_internal_register_registerpb_register_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_register_registerpb_register_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_register_registerpb_register_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_register_registerpb_register_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_register_registerpb_register_proto_goTypes = []any{
-	(Result_Outcome)(0),   // 0: coppice.register.Result.Outcome
-	(*Empty)(nil),         // 1: coppice.register.Empty
-	(*State)(nil),         // 2: coppice.register.State
-	(*Command)(nil),       // 3: coppice.register.Command
-	(*Result)(nil),        // 4: coppice.register.Result
-	(*Tip)(nil),           // 5: coppice.register.Tip
-	(*Record)(nil),        // 6: coppice.register.Record
-	(*Report)(nil),        // 7: coppice.register.Report
-	(*Ballot)(nil),        // 8: coppice.register.Ballot
-	(*Configuration)(nil), // 9: coppice.register.Configuration
-	(*Envelope)(nil),      // 10: coppice.register.Envelope
-	(*View)(nil),          // 11: coppice.register.View
-	(*ChangeRequest)(nil), // 12: coppice.register.ChangeRequest
+	(Result_Outcome)(0),    // 0: coppice.register.Result.Outcome
+	(*Empty)(nil),          // 1: coppice.register.Empty
+	(*State)(nil),          // 2: coppice.register.State
+	(*Command)(nil),        // 3: coppice.register.Command
+	(*Result)(nil),         // 4: coppice.register.Result
+	(*Tip)(nil),            // 5: coppice.register.Tip
+	(*Record)(nil),         // 6: coppice.register.Record
+	(*FinalRecord)(nil),    // 7: coppice.register.FinalRecord
+	(*ReclaimRequest)(nil), // 8: coppice.register.ReclaimRequest
+	(*Report)(nil),         // 9: coppice.register.Report
+	(*Ballot)(nil),         // 10: coppice.register.Ballot
+	(*Configuration)(nil),  // 11: coppice.register.Configuration
+	(*Envelope)(nil),       // 12: coppice.register.Envelope
+	(*View)(nil),           // 13: coppice.register.View
+	(*ChangeRequest)(nil),  // 14: coppice.register.ChangeRequest
 }
 var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	0,  // 0: coppice.register.Result.outcome:type_name -> coppice.register.Result.Outcome
 	2,  // 1: coppice.register.Tip.state:type_name -> coppice.register.State
 	5,  // 2: coppice.register.Record.tip:type_name -> coppice.register.Tip
-	6,  // 3: coppice.register.Report.record:type_name -> coppice.register.Record
-	2,  // 4: coppice.register.Configuration.state:type_name -> coppice.register.State
-	2,  // 5: coppice.register.View.state:type_name -> coppice.register.State
-	1,  // 6: coppice.register.Register.Read:input_type -> coppice.register.Empty
-	3,  // 7: coppice.register.Register.Propose:input_type -> coppice.register.Command
-	1,  // 8: coppice.register.Register.Watch:input_type -> coppice.register.Empty
-	12, // 9: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
-	1,  // 10: coppice.register.Register.Describe:input_type -> coppice.register.Empty
-	6,  // 11: coppice.register.Register.Found:input_type -> coppice.register.Record
-	8,  // 12: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
-	9,  // 13: coppice.register.Register.Install:input_type -> coppice.register.Configuration
-	10, // 14: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
-	11, // 15: coppice.register.Register.Read:output_type -> coppice.register.View
-	4,  // 16: coppice.register.Register.Propose:output_type -> coppice.register.Result
-	11, // 17: coppice.register.Register.Watch:output_type -> coppice.register.View
-	4,  // 18: coppice.register.Register.Change:output_type -> coppice.register.Result
-	7,  // 19: coppice.register.Register.Describe:output_type -> coppice.register.Report
-	1,  // 20: coppice.register.Register.Found:output_type -> coppice.register.Empty
-	7,  // 21: coppice.register.Register.Promise:output_type -> coppice.register.Report
-	1,  // 22: coppice.register.Register.Install:output_type -> coppice.register.Empty
-	1,  // 23: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
-	15, // [15:24] is the sub-list for method output_type
-	6,  // [6:15] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	6,  // 3: coppice.register.FinalRecord.record:type_name -> coppice.register.Record
+	6,  // 4: coppice.register.Report.record:type_name -> coppice.register.Record
+	2,  // 5: coppice.register.Configuration.state:type_name -> coppice.register.State
+	2,  // 6: coppice.register.View.state:type_name -> coppice.register.State
+	1,  // 7: coppice.register.Register.Read:input_type -> coppice.register.Empty
+	3,  // 8: coppice.register.Register.Propose:input_type -> coppice.register.Command
+	1,  // 9: coppice.register.Register.Watch:input_type -> coppice.register.Empty
+	14, // 10: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
+	1,  // 11: coppice.register.Register.Describe:input_type -> coppice.register.Empty
+	6,  // 12: coppice.register.Register.Found:input_type -> coppice.register.Record
+	10, // 13: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
+	11, // 14: coppice.register.Register.Install:input_type -> coppice.register.Configuration
+	7,  // 15: coppice.register.Register.Deposit:input_type -> coppice.register.FinalRecord
+	8,  // 16: coppice.register.Register.Reclaim:input_type -> coppice.register.ReclaimRequest
+	1,  // 17: coppice.register.Register.Vouch:input_type -> coppice.register.Empty
+	12, // 18: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
+	13, // 19: coppice.register.Register.Read:output_type -> coppice.register.View
+	4,  // 20: coppice.register.Register.Propose:output_type -> coppice.register.Result
+	13, // 21: coppice.register.Register.Watch:output_type -> coppice.register.View
+	4,  // 22: coppice.register.Register.Change:output_type -> coppice.register.Result
+	9,  // 23: coppice.register.Register.Describe:output_type -> coppice.register.Report
+	1,  // 24: coppice.register.Register.Found:output_type -> coppice.register.Empty
+	9,  // 25: coppice.register.Register.Promise:output_type -> coppice.register.Report
+	1,  // 26: coppice.register.Register.Install:output_type -> coppice.register.Empty
+	1,  // 27: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
+	7,  // 28: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
+	4,  // 29: coppice.register.Register.Vouch:output_type -> coppice.register.Result
+	1,  // 30: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
+	19, // [19:31] is the sub-list for method output_type
+	7,  // [7:19] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_register_registerpb_register_proto_init() }
@@ -1059,7 +1215,7 @@ func file_internal_register_registerpb_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_register_registerpb_register_proto_rawDesc), len(file_internal_register_registerpb_register_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

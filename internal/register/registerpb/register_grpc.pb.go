@@ -27,6 +27,9 @@ const (
 	Register_Found_FullMethodName    = "/coppice.register.Register/Found"
 	Register_Promise_FullMethodName  = "/coppice.register.Register/Promise"
 	Register_Install_FullMethodName  = "/coppice.register.Register/Install"
+	Register_Deposit_FullMethodName  = "/coppice.register.Register/Deposit"
+	Register_Reclaim_FullMethodName  = "/coppice.register.Register/Reclaim"
+	Register_Vouch_FullMethodName    = "/coppice.register.Register/Vouch"
 	Register_Deliver_FullMethodName  = "/coppice.register.Register/Deliver"
 )
 
@@ -52,6 +55,12 @@ type RegisterClient interface {
 	Promise(ctx context.Context, in *Ballot, opts ...grpc.CallOption) (*Report, error)
 	// Install makes a node serve in the group of the ballot that it promised.
 	Install(ctx context.Context, in *Configuration, opts ...grpc.CallOption) (*Empty, error)
+	// Deposit leaves here the final record of a member that is stopping.
+	Deposit(ctx context.Context, in *FinalRecord, opts ...grpc.CallOption) (*Empty, error)
+	// Reclaim gives that record to the member's next incarnation. It is empty if there is none to give.
+	Reclaim(ctx context.Context, in *ReclaimRequest, opts ...grpc.CallOption) (*FinalRecord, error)
+	// Vouch carries an operator's word that the node's disk has lost nothing.
+	Vouch(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Result, error)
 	// Deliver carries Raft messages, one way.
 	Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, Empty], error)
 }
@@ -153,6 +162,36 @@ func (c *registerClient) Install(ctx context.Context, in *Configuration, opts ..
 	return out, nil
 }
 
+func (c *registerClient) Deposit(ctx context.Context, in *FinalRecord, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Register_Deposit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *registerClient) Reclaim(ctx context.Context, in *ReclaimRequest, opts ...grpc.CallOption) (*FinalRecord, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinalRecord)
+	err := c.cc.Invoke(ctx, Register_Reclaim_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *registerClient) Vouch(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Result, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Result)
+	err := c.cc.Invoke(ctx, Register_Vouch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *registerClient) Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, Empty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Register_ServiceDesc.Streams[1], Register_Deliver_FullMethodName, cOpts...)
@@ -188,6 +227,12 @@ type RegisterServer interface {
 	Promise(context.Context, *Ballot) (*Report, error)
 	// Install makes a node serve in the group of the ballot that it promised.
 	Install(context.Context, *Configuration) (*Empty, error)
+	// Deposit leaves here the final record of a member that is stopping.
+	Deposit(context.Context, *FinalRecord) (*Empty, error)
+	// Reclaim gives that record to the member's next incarnation. It is empty if there is none to give.
+	Reclaim(context.Context, *ReclaimRequest) (*FinalRecord, error)
+	// Vouch carries an operator's word that the node's disk has lost nothing.
+	Vouch(context.Context, *Empty) (*Result, error)
 	// Deliver carries Raft messages, one way.
 	Deliver(grpc.ClientStreamingServer[Envelope, Empty]) error
 	mustEmbedUnimplementedRegisterServer()
@@ -223,6 +268,15 @@ func (UnimplementedRegisterServer) Promise(context.Context, *Ballot) (*Report, e
 }
 func (UnimplementedRegisterServer) Install(context.Context, *Configuration) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Install not implemented")
+}
+func (UnimplementedRegisterServer) Deposit(context.Context, *FinalRecord) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Deposit not implemented")
+}
+func (UnimplementedRegisterServer) Reclaim(context.Context, *ReclaimRequest) (*FinalRecord, error) {
+	return nil, status.Error(codes.Unimplemented, "method Reclaim not implemented")
+}
+func (UnimplementedRegisterServer) Vouch(context.Context, *Empty) (*Result, error) {
+	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
 }
 func (UnimplementedRegisterServer) Deliver(grpc.ClientStreamingServer[Envelope, Empty]) error {
 	return status.Error(codes.Unimplemented, "method Deliver not implemented")
@@ -385,6 +439,60 @@ func _Register_Install_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Register_Deposit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalRecord)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegisterServer).Deposit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Register_Deposit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegisterServer).Deposit(ctx, req.(*FinalRecord))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Register_Reclaim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReclaimRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegisterServer).Reclaim(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Register_Reclaim_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegisterServer).Reclaim(ctx, req.(*ReclaimRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Register_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegisterServer).Vouch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Register_Vouch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegisterServer).Vouch(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Register_Deliver_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(RegisterServer).Deliver(&grpc.GenericServerStream[Envelope, Empty]{ServerStream: stream})
 }
@@ -426,6 +534,18 @@ var Register_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Install",
 			Handler:    _Register_Install_Handler,
+		},
+		{
+			MethodName: "Deposit",
+			Handler:    _Register_Deposit_Handler,
+		},
+		{
+			MethodName: "Reclaim",
+			Handler:    _Register_Reclaim_Handler,
+		},
+		{
+			MethodName: "Vouch",
+			Handler:    _Register_Vouch_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
