@@ -3,6 +3,7 @@
 package api
 
 import (
+	"crypto/sha256"
 	"strings"
 	"time"
 )
@@ -30,6 +31,14 @@ const (
 
 // PieceSize is how many bytes of a chunk one hash of its index covers. The last piece may be shorter.
 const PieceSize = 64 << 10
+
+// IndexSize returns the length of the index that follows a chunk's data of this size. A chunk of one piece has none.
+func IndexSize(size uint64) uint64 {
+	if size <= PieceSize {
+		return 0
+	}
+	return (size + PieceSize - 1) / PieceSize * sha256.Size
+}
 
 // Slots returns how much of MaxInFlight a request of this encoded size takes,
 // so that a session holds 8 MiB of requests at most.

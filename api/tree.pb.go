@@ -30,6 +30,7 @@ const (
 	Event_REMOVE           Event_Type = 3
 	Event_MOVE             Event_Type = 4
 	Event_COPY             Event_Type = 5
+	Event_PATCH            Event_Type = 6 // part of a file changed
 )
 
 // Enum value maps for Event_Type.
@@ -41,6 +42,7 @@ var (
 		3: "REMOVE",
 		4: "MOVE",
 		5: "COPY",
+		6: "PATCH",
 	}
 	Event_Type_value = map[string]int32{
 		"TYPE_UNSPECIFIED": 0,
@@ -49,6 +51,7 @@ var (
 		"REMOVE":           3,
 		"MOVE":             4,
 		"COPY":             5,
+		"PATCH":            6,
 	}
 )
 
@@ -76,7 +79,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_tree_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Requests is one frame. An empty one is a ping, answered with a frame.
@@ -879,7 +882,8 @@ type Content struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
 	Entry   *Entry                 `protobuf:"bytes,2,opt,name=entry" json:"entry,omitempty"`
 	Data    []byte                 `protobuf:"bytes,3,opt,name=data" json:"data,omitempty"`
-	// The first parts that overlap the range, at most MaxParts. For more, read on at this version.
+	// The first parts of the range, in order and at most MaxParts. The ends are rounded out to whole pieces.
+	// For more, read on at this version.
 	Parts         []*Part `protobuf:"bytes,4,rep,name=parts" json:"parts,omitempty"`
 	Error         *Error  `protobuf:"bytes,5,opt,name=error" json:"error,omitempty"` // not found, or not a file, at this version
 	unknownFields protoimpl.UnknownFields
@@ -951,13 +955,21 @@ func (x *Content) GetError() *Error {
 	return nil
 }
 
-// Part is what one GET fetches: a whole chunk, or a range of a Reference. A fresh one may be missing for a while.
+// Part is a run of a file's bytes. They are in data, or are fetched by get, or else are all zero.
 type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offset        uint64                 `protobuf:"varint,1,opt,name=offset" json:"offset,omitempty"` // in the file
-	Size          uint64                 `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
-	Sha256        []byte                 `protobuf:"bytes,3,opt,name=sha256" json:"sha256,omitempty"` // empty for a Reference
-	Get           *SignedRequest         `protobuf:"bytes,4,opt,name=get" json:"get,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offset uint64                 `protobuf:"varint,1,opt,name=offset" json:"offset,omitempty"` // in the file
+	Size   uint64                 `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
+	Data   []byte                 `protobuf:"bytes,5,opt,name=data" json:"data,omitempty"`
+	// This fetches a range of a chunk, or of a Reference. A fresh chunk may be missing for a while.
+	Get          *SignedRequest `protobuf:"bytes,4,opt,name=get" json:"get,omitempty"`
+	ObjectOffset uint64         `protobuf:"varint,6,opt,name=object_offset,json=objectOffset" json:"object_offset,omitempty"` // where that range starts in the object
+	Before       uint64         `protobuf:"varint,7,opt,name=before" json:"before,omitempty"`                                 // how many bytes of the range come before the part's own
+	After        uint64         `protobuf:"varint,8,opt,name=after" json:"after,omitempty"`                                   // and how many after them
+	// One of these says how to check the range, unless it is of a Reference with no ETag.
+	Sha256        []byte `protobuf:"bytes,3,opt,name=sha256" json:"sha256,omitempty"` // of all of it
+	Index         *Index `protobuf:"bytes,9,opt,name=index" json:"index,omitempty"`   // it is whole pieces of a chunk
+	Etag          string `protobuf:"bytes,10,opt,name=etag" json:"etag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,9 +1018,9 @@ func (x *Part) GetSize() uint64 {
 	return 0
 }
 
-func (x *Part) GetSha256() []byte {
+func (x *Part) GetData() []byte {
 	if x != nil {
-		return x.Sha256
+		return x.Data
 	}
 	return nil
 }
@@ -1016,6 +1028,109 @@ func (x *Part) GetSha256() []byte {
 func (x *Part) GetGet() *SignedRequest {
 	if x != nil {
 		return x.Get
+	}
+	return nil
+}
+
+func (x *Part) GetObjectOffset() uint64 {
+	if x != nil {
+		return x.ObjectOffset
+	}
+	return 0
+}
+
+func (x *Part) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *Part) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Part) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *Part) GetIndex() *Index {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+func (x *Part) GetEtag() string {
+	if x != nil {
+		return x.Etag
+	}
+	return ""
+}
+
+// Index is the hashes of a chunk's pieces.
+type Index struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Get           *SignedRequest         `protobuf:"bytes,1,opt,name=get" json:"get,omitempty"`
+	Size          uint64                 `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
+	Sha256        []byte                 `protobuf:"bytes,3,opt,name=sha256" json:"sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Index) Reset() {
+	*x = Index{}
+	mi := &file_api_tree_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Index) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Index) ProtoMessage() {}
+
+func (x *Index) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tree_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Index.ProtoReflect.Descriptor instead.
+func (*Index) Descriptor() ([]byte, []int) {
+	return file_api_tree_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Index) GetGet() *SignedRequest {
+	if x != nil {
+		return x.Get
+	}
+	return nil
+}
+
+func (x *Index) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Index) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
 	}
 	return nil
 }
@@ -1030,7 +1145,7 @@ type SignedRequest struct {
 
 func (x *SignedRequest) Reset() {
 	*x = SignedRequest{}
-	mi := &file_api_tree_proto_msgTypes[12]
+	mi := &file_api_tree_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1157,7 @@ func (x *SignedRequest) String() string {
 func (*SignedRequest) ProtoMessage() {}
 
 func (x *SignedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[12]
+	mi := &file_api_tree_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1170,7 @@ func (x *SignedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRequest.ProtoReflect.Descriptor instead.
 func (*SignedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{12}
+	return file_api_tree_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SignedRequest) GetUrl() string {
@@ -1086,7 +1201,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_tree_proto_msgTypes[13]
+	mi := &file_api_tree_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1213,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[13]
+	mi := &file_api_tree_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1226,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{13}
+	return file_api_tree_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1160,7 +1275,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_api_tree_proto_msgTypes[14]
+	mi := &file_api_tree_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1287,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[14]
+	mi := &file_api_tree_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1300,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{14}
+	return file_api_tree_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Page) GetVersion() uint64 {
@@ -1213,7 +1328,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_tree_proto_msgTypes[15]
+	mi := &file_api_tree_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1340,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[15]
+	mi := &file_api_tree_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1353,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{15}
+	return file_api_tree_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiffRequest) GetFrom() *At {
@@ -1273,7 +1388,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_api_tree_proto_msgTypes[16]
+	mi := &file_api_tree_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1400,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[16]
+	mi := &file_api_tree_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1413,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{16}
+	return file_api_tree_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Differences) GetFrom() uint64 {
@@ -1334,7 +1449,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_api_tree_proto_msgTypes[17]
+	mi := &file_api_tree_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1461,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[17]
+	mi := &file_api_tree_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1474,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{17}
+	return file_api_tree_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Difference) GetPath() string {
@@ -1393,7 +1508,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tree_proto_msgTypes[18]
+	mi := &file_api_tree_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1520,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[18]
+	mi := &file_api_tree_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1533,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{18}
+	return file_api_tree_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -1446,7 +1561,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_api_tree_proto_msgTypes[19]
+	mi := &file_api_tree_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1573,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[19]
+	mi := &file_api_tree_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1586,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{19}
+	return file_api_tree_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -1504,7 +1619,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tree_proto_msgTypes[20]
+	mi := &file_api_tree_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1631,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[20]
+	mi := &file_api_tree_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1644,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{20}
+	return file_api_tree_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -1589,7 +1704,7 @@ type ListVersionsRequest struct {
 
 func (x *ListVersionsRequest) Reset() {
 	*x = ListVersionsRequest{}
-	mi := &file_api_tree_proto_msgTypes[21]
+	mi := &file_api_tree_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1716,7 @@ func (x *ListVersionsRequest) String() string {
 func (*ListVersionsRequest) ProtoMessage() {}
 
 func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[21]
+	mi := &file_api_tree_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1729,7 @@ func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{21}
+	return file_api_tree_proto_rawDescGZIP(), []int{22}
 }
 
 type NamedVersion struct {
@@ -1629,7 +1744,7 @@ type NamedVersion struct {
 
 func (x *NamedVersion) Reset() {
 	*x = NamedVersion{}
-	mi := &file_api_tree_proto_msgTypes[22]
+	mi := &file_api_tree_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1756,7 @@ func (x *NamedVersion) String() string {
 func (*NamedVersion) ProtoMessage() {}
 
 func (x *NamedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[22]
+	mi := &file_api_tree_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1769,7 @@ func (x *NamedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVersion.ProtoReflect.Descriptor instead.
 func (*NamedVersion) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{22}
+	return file_api_tree_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NamedVersion) GetName() string {
@@ -1697,7 +1812,7 @@ type ListTrashRequest struct {
 
 func (x *ListTrashRequest) Reset() {
 	*x = ListTrashRequest{}
-	mi := &file_api_tree_proto_msgTypes[23]
+	mi := &file_api_tree_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1824,7 @@ func (x *ListTrashRequest) String() string {
 func (*ListTrashRequest) ProtoMessage() {}
 
 func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[23]
+	mi := &file_api_tree_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1837,7 @@ func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashRequest.ProtoReflect.Descriptor instead.
 func (*ListTrashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{23}
+	return file_api_tree_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListTrashRequest) GetPath() string {
@@ -1769,7 +1884,7 @@ type TrashItem struct {
 
 func (x *TrashItem) Reset() {
 	*x = TrashItem{}
-	mi := &file_api_tree_proto_msgTypes[24]
+	mi := &file_api_tree_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1896,7 @@ func (x *TrashItem) String() string {
 func (*TrashItem) ProtoMessage() {}
 
 func (x *TrashItem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[24]
+	mi := &file_api_tree_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1909,7 @@ func (x *TrashItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashItem.ProtoReflect.Descriptor instead.
 func (*TrashItem) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{24}
+	return file_api_tree_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TrashItem) GetId() string {
@@ -1856,7 +1971,7 @@ type SignUploadRequest struct {
 
 func (x *SignUploadRequest) Reset() {
 	*x = SignUploadRequest{}
-	mi := &file_api_tree_proto_msgTypes[25]
+	mi := &file_api_tree_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1983,7 @@ func (x *SignUploadRequest) String() string {
 func (*SignUploadRequest) ProtoMessage() {}
 
 func (x *SignUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[25]
+	mi := &file_api_tree_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1996,7 @@ func (x *SignUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignUploadRequest.ProtoReflect.Descriptor instead.
 func (*SignUploadRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{25}
+	return file_api_tree_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SignUploadRequest) GetWriteLease() *Lease {
@@ -1907,7 +2022,7 @@ type SignUploadResponse struct {
 
 func (x *SignUploadResponse) Reset() {
 	*x = SignUploadResponse{}
-	mi := &file_api_tree_proto_msgTypes[26]
+	mi := &file_api_tree_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2034,7 @@ func (x *SignUploadResponse) String() string {
 func (*SignUploadResponse) ProtoMessage() {}
 
 func (x *SignUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[26]
+	mi := &file_api_tree_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2047,7 @@ func (x *SignUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignUploadResponse.ProtoReflect.Descriptor instead.
 func (*SignUploadResponse) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{26}
+	return file_api_tree_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignUploadResponse) GetPuts() []*SignedRequest {
@@ -2011,12 +2126,23 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12#\n" +
 	"\x05parts\x18\x04 \x03(\v2\r.coppice.PartR\x05parts\x12$\n" +
-	"\x05error\x18\x05 \x01(\v2\x0e.coppice.ErrorR\x05error\"t\n" +
+	"\x05error\x18\x05 \x01(\v2\x0e.coppice.ErrorR\x05error\"\x95\x02\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12(\n" +
+	"\x03get\x18\x04 \x01(\v2\x16.coppice.SignedRequestR\x03get\x12#\n" +
+	"\robject_offset\x18\x06 \x01(\x04R\fobjectOffset\x12\x16\n" +
+	"\x06before\x18\a \x01(\x04R\x06before\x12\x14\n" +
+	"\x05after\x18\b \x01(\x04R\x05after\x12\x16\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12$\n" +
+	"\x05index\x18\t \x01(\v2\x0e.coppice.IndexR\x05index\x12\x12\n" +
+	"\x04etag\x18\n" +
+	" \x01(\tR\x04etag\"]\n" +
+	"\x05Index\x12(\n" +
+	"\x03get\x18\x01 \x01(\v2\x16.coppice.SignedRequestR\x03get\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12(\n" +
-	"\x03get\x18\x04 \x01(\v2\x16.coppice.SignedRequestR\x03get\"\x98\x01\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\x98\x01\n" +
 	"\rSignedRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12:\n" +
 	"\x06header\x18\x02 \x03(\v2\".coppice.SignedRequest.HeaderEntryR\x06header\x1a9\n" +
@@ -2050,7 +2176,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"J\n" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.coppice.EventR\x06events\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"\x93\x02\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"\x9e\x02\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x10\n" +
@@ -2058,7 +2184,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04type\x18\x04 \x01(\x0e2\x13.coppice.Event.TypeR\x04type\x12\x12\n" +
 	"\x04path\x18\x05 \x01(\tR\x04path\x12\x12\n" +
 	"\x04from\x18\x06 \x01(\tR\x04from\x12!\n" +
-	"\x04kind\x18\a \x01(\x0e2\r.coppice.KindR\x04kind\"Q\n" +
+	"\x04kind\x18\a \x01(\x0e2\r.coppice.KindR\x04kind\"\\\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -2067,7 +2193,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"\x06REMOVE\x10\x03\x12\b\n" +
 	"\x04MOVE\x10\x04\x12\b\n" +
-	"\x04COPY\x10\x05\"\x15\n" +
+	"\x04COPY\x10\x05\x12\t\n" +
+	"\x05PATCH\x10\x06\"\x15\n" +
 	"\x13ListVersionsRequest\"g\n" +
 	"\fNamedVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2116,7 +2243,7 @@ func file_api_tree_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tree_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tree_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_tree_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_tree_proto_goTypes = []any{
 	(Event_Type)(0),             // 0: coppice.Event.Type
 	(*Requests)(nil),            // 1: coppice.Requests
@@ -2131,92 +2258,95 @@ var file_api_tree_proto_goTypes = []any{
 	(*Read)(nil),                // 10: coppice.Read
 	(*Content)(nil),             // 11: coppice.Content
 	(*Part)(nil),                // 12: coppice.Part
-	(*SignedRequest)(nil),       // 13: coppice.SignedRequest
-	(*ListRequest)(nil),         // 14: coppice.ListRequest
-	(*Page)(nil),                // 15: coppice.Page
-	(*DiffRequest)(nil),         // 16: coppice.DiffRequest
-	(*Differences)(nil),         // 17: coppice.Differences
-	(*Difference)(nil),          // 18: coppice.Difference
-	(*WatchRequest)(nil),        // 19: coppice.WatchRequest
-	(*Events)(nil),              // 20: coppice.Events
-	(*Event)(nil),               // 21: coppice.Event
-	(*ListVersionsRequest)(nil), // 22: coppice.ListVersionsRequest
-	(*NamedVersion)(nil),        // 23: coppice.NamedVersion
-	(*ListTrashRequest)(nil),    // 24: coppice.ListTrashRequest
-	(*TrashItem)(nil),           // 25: coppice.TrashItem
-	(*SignUploadRequest)(nil),   // 26: coppice.SignUploadRequest
-	(*SignUploadResponse)(nil),  // 27: coppice.SignUploadResponse
-	nil,                         // 28: coppice.SignedRequest.HeaderEntry
-	(*Write)(nil),               // 29: coppice.Write
-	(*AwaitLock)(nil),           // 30: coppice.AwaitLock
-	(*TestLock)(nil),            // 31: coppice.TestLock
-	(*Error)(nil),               // 32: coppice.Error
-	(*Outcome)(nil),             // 33: coppice.Outcome
-	(*LockState)(nil),           // 34: coppice.LockState
-	(*At)(nil),                  // 35: coppice.At
-	(*Entry)(nil),               // 36: coppice.Entry
-	(Kind)(0),                   // 37: coppice.Kind
-	(*Lease)(nil),               // 38: coppice.Lease
-	(*Chunk)(nil),               // 39: coppice.Chunk
+	(*Index)(nil),               // 13: coppice.Index
+	(*SignedRequest)(nil),       // 14: coppice.SignedRequest
+	(*ListRequest)(nil),         // 15: coppice.ListRequest
+	(*Page)(nil),                // 16: coppice.Page
+	(*DiffRequest)(nil),         // 17: coppice.DiffRequest
+	(*Differences)(nil),         // 18: coppice.Differences
+	(*Difference)(nil),          // 19: coppice.Difference
+	(*WatchRequest)(nil),        // 20: coppice.WatchRequest
+	(*Events)(nil),              // 21: coppice.Events
+	(*Event)(nil),               // 22: coppice.Event
+	(*ListVersionsRequest)(nil), // 23: coppice.ListVersionsRequest
+	(*NamedVersion)(nil),        // 24: coppice.NamedVersion
+	(*ListTrashRequest)(nil),    // 25: coppice.ListTrashRequest
+	(*TrashItem)(nil),           // 26: coppice.TrashItem
+	(*SignUploadRequest)(nil),   // 27: coppice.SignUploadRequest
+	(*SignUploadResponse)(nil),  // 28: coppice.SignUploadResponse
+	nil,                         // 29: coppice.SignedRequest.HeaderEntry
+	(*Write)(nil),               // 30: coppice.Write
+	(*AwaitLock)(nil),           // 31: coppice.AwaitLock
+	(*TestLock)(nil),            // 32: coppice.TestLock
+	(*Error)(nil),               // 33: coppice.Error
+	(*Outcome)(nil),             // 34: coppice.Outcome
+	(*LockState)(nil),           // 35: coppice.LockState
+	(*At)(nil),                  // 36: coppice.At
+	(*Entry)(nil),               // 37: coppice.Entry
+	(Kind)(0),                   // 38: coppice.Kind
+	(*Lease)(nil),               // 39: coppice.Lease
+	(*Chunk)(nil),               // 40: coppice.Chunk
 }
 var file_api_tree_proto_depIdxs = []int32{
 	2,  // 0: coppice.Requests.requests:type_name -> coppice.Request
-	29, // 1: coppice.Request.write:type_name -> coppice.Write
+	30, // 1: coppice.Request.write:type_name -> coppice.Write
 	6,  // 2: coppice.Request.stat:type_name -> coppice.Stat
 	10, // 3: coppice.Request.read:type_name -> coppice.Read
-	30, // 4: coppice.Request.await_lock:type_name -> coppice.AwaitLock
-	31, // 5: coppice.Request.test_lock:type_name -> coppice.TestLock
+	31, // 4: coppice.Request.await_lock:type_name -> coppice.AwaitLock
+	32, // 5: coppice.Request.test_lock:type_name -> coppice.TestLock
 	5,  // 6: coppice.Responses.responses:type_name -> coppice.Response
 	4,  // 7: coppice.Responses.hello:type_name -> coppice.Hello
-	32, // 8: coppice.Response.error:type_name -> coppice.Error
-	33, // 9: coppice.Response.outcome:type_name -> coppice.Outcome
+	33, // 8: coppice.Response.error:type_name -> coppice.Error
+	34, // 9: coppice.Response.outcome:type_name -> coppice.Outcome
 	7,  // 10: coppice.Response.stats:type_name -> coppice.Stats
 	11, // 11: coppice.Response.content:type_name -> coppice.Content
-	34, // 12: coppice.Response.lock_state:type_name -> coppice.LockState
-	35, // 13: coppice.Stat.at:type_name -> coppice.At
+	35, // 12: coppice.Response.lock_state:type_name -> coppice.LockState
+	36, // 13: coppice.Stat.at:type_name -> coppice.At
 	8,  // 14: coppice.Stats.found:type_name -> coppice.Found
-	36, // 15: coppice.Found.entry:type_name -> coppice.Entry
-	32, // 16: coppice.Found.error:type_name -> coppice.Error
+	37, // 15: coppice.Found.entry:type_name -> coppice.Entry
+	33, // 16: coppice.Found.error:type_name -> coppice.Error
 	9,  // 17: coppice.Found.allowance:type_name -> coppice.Allowance
-	35, // 18: coppice.Read.at:type_name -> coppice.At
-	36, // 19: coppice.Content.entry:type_name -> coppice.Entry
+	36, // 18: coppice.Read.at:type_name -> coppice.At
+	37, // 19: coppice.Content.entry:type_name -> coppice.Entry
 	12, // 20: coppice.Content.parts:type_name -> coppice.Part
-	32, // 21: coppice.Content.error:type_name -> coppice.Error
-	13, // 22: coppice.Part.get:type_name -> coppice.SignedRequest
-	28, // 23: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
-	35, // 24: coppice.ListRequest.at:type_name -> coppice.At
-	36, // 25: coppice.Page.entries:type_name -> coppice.Entry
-	35, // 26: coppice.DiffRequest.from:type_name -> coppice.At
-	35, // 27: coppice.DiffRequest.to:type_name -> coppice.At
-	18, // 28: coppice.Differences.differences:type_name -> coppice.Difference
-	36, // 29: coppice.Difference.before:type_name -> coppice.Entry
-	36, // 30: coppice.Difference.after:type_name -> coppice.Entry
-	21, // 31: coppice.Events.events:type_name -> coppice.Event
-	0,  // 32: coppice.Event.type:type_name -> coppice.Event.Type
-	37, // 33: coppice.Event.kind:type_name -> coppice.Kind
-	36, // 34: coppice.TrashItem.entry:type_name -> coppice.Entry
-	38, // 35: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	39, // 36: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	13, // 37: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	1,  // 38: coppice.Tree.Session:input_type -> coppice.Requests
-	14, // 39: coppice.Tree.List:input_type -> coppice.ListRequest
-	16, // 40: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	19, // 41: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	22, // 42: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	24, // 43: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	26, // 44: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	3,  // 45: coppice.Tree.Session:output_type -> coppice.Responses
-	15, // 46: coppice.Tree.List:output_type -> coppice.Page
-	17, // 47: coppice.Tree.Diff:output_type -> coppice.Differences
-	20, // 48: coppice.Tree.Watch:output_type -> coppice.Events
-	23, // 49: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	25, // 50: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	27, // 51: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	45, // [45:52] is the sub-list for method output_type
-	38, // [38:45] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	33, // 21: coppice.Content.error:type_name -> coppice.Error
+	14, // 22: coppice.Part.get:type_name -> coppice.SignedRequest
+	13, // 23: coppice.Part.index:type_name -> coppice.Index
+	14, // 24: coppice.Index.get:type_name -> coppice.SignedRequest
+	29, // 25: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
+	36, // 26: coppice.ListRequest.at:type_name -> coppice.At
+	37, // 27: coppice.Page.entries:type_name -> coppice.Entry
+	36, // 28: coppice.DiffRequest.from:type_name -> coppice.At
+	36, // 29: coppice.DiffRequest.to:type_name -> coppice.At
+	19, // 30: coppice.Differences.differences:type_name -> coppice.Difference
+	37, // 31: coppice.Difference.before:type_name -> coppice.Entry
+	37, // 32: coppice.Difference.after:type_name -> coppice.Entry
+	22, // 33: coppice.Events.events:type_name -> coppice.Event
+	0,  // 34: coppice.Event.type:type_name -> coppice.Event.Type
+	38, // 35: coppice.Event.kind:type_name -> coppice.Kind
+	37, // 36: coppice.TrashItem.entry:type_name -> coppice.Entry
+	39, // 37: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	40, // 38: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	14, // 39: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	1,  // 40: coppice.Tree.Session:input_type -> coppice.Requests
+	15, // 41: coppice.Tree.List:input_type -> coppice.ListRequest
+	17, // 42: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	20, // 43: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	23, // 44: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	25, // 45: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	27, // 46: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	3,  // 47: coppice.Tree.Session:output_type -> coppice.Responses
+	16, // 48: coppice.Tree.List:output_type -> coppice.Page
+	18, // 49: coppice.Tree.Diff:output_type -> coppice.Differences
+	21, // 50: coppice.Tree.Watch:output_type -> coppice.Events
+	24, // 51: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	26, // 52: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	28, // 53: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	47, // [47:54] is the sub-list for method output_type
+	40, // [40:47] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }
@@ -2247,7 +2377,7 @@ func file_api_tree_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tree_proto_rawDesc), len(file_api_tree_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -650,8 +650,8 @@ func (x *Lease) GetNonce() uint64 {
 	return 0
 }
 
-// Chunk is an object that holds bytes of large files. The data may be followed by an index, which is the
-// SHA-256 of each PieceSize bytes of it in turn. With an index, a reader can check a piece without fetching the rest.
+// Chunk is an object that holds bytes of large files. If its data is over PieceSize bytes, an index follows:
+// the SHA-256 of each piece of that size in turn. So a reader can check one piece without fetching the rest.
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256" json:"sha256,omitempty"`                              // of the whole object

@@ -883,8 +883,11 @@ type Patch struct {
 	// The version at which the writer last saw the file, or Patched.base of its last patch. If the file
 	// has changed since, and this patch overwrites or cuts off any bytes, the former file goes to the trash.
 	// Filling a hole and appending overwrite nothing. With 0, the writer has seen nothing.
-	Base          uint64 `protobuf:"varint,5,opt,name=base" json:"base,omitempty"`
-	Trash         bool   `protobuf:"varint,6,opt,name=trash" json:"trash,omitempty"` // the former file goes to the trash if it loses any bytes, whoever wrote them
+	Base  uint64 `protobuf:"varint,5,opt,name=base" json:"base,omitempty"`
+	Trash bool   `protobuf:"varint,6,opt,name=trash" json:"trash,omitempty"` // the former file goes to the trash if it loses any bytes, whoever wrote them
+	// Patched.base_content of this writer's last patch, if base comes from there too. It then decides in place
+	// of base. A version cannot tell of a change that came later in the same version, and counts moves as changes.
+	BaseContent   uint64 `protobuf:"fixed64,7,opt,name=base_content,json=baseContent" json:"base_content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -959,6 +962,13 @@ func (x *Patch) GetTrash() bool {
 		return x.Trash
 	}
 	return false
+}
+
+func (x *Patch) GetBaseContent() uint64 {
+	if x != nil {
+		return x.BaseContent
+	}
+	return 0
 }
 
 // Edit is one step of a Patch. It either writes content, or sets the size.
@@ -1256,8 +1266,9 @@ type Patched struct {
 	// The base for this writer's next patch. It is the outcome's version, unless the file
 	// still holds changes that the writer has not seen and that are not in the trash.
 	Base          uint64 `protobuf:"varint,2,opt,name=base" json:"base,omitempty"`
-	Trashed       bool   `protobuf:"varint,3,opt,name=trashed" json:"trashed,omitempty"` // the former file went to the trash
-	Unseen        bool   `protobuf:"varint,4,opt,name=unseen" json:"unseen,omitempty"`   // the file had changed since Patch.base, so what the writer has cached of it is stale
+	Trashed       bool   `protobuf:"varint,3,opt,name=trashed" json:"trashed,omitempty"`                             // the former file went to the trash
+	Unseen        bool   `protobuf:"varint,4,opt,name=unseen" json:"unseen,omitempty"`                               // the file had changed since Patch.base, so what the writer has cached of it is stale
+	BaseContent   uint64 `protobuf:"fixed64,5,opt,name=base_content,json=baseContent" json:"base_content,omitempty"` // goes with base into the next patch: a fingerprint of the content that base stands for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1318,6 +1329,13 @@ func (x *Patched) GetUnseen() bool {
 		return x.Unseen
 	}
 	return false
+}
+
+func (x *Patched) GetBaseContent() uint64 {
+	if x != nil {
+		return x.BaseContent
+	}
+	return 0
 }
 
 type Move struct {
@@ -2121,14 +2139,15 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06Upload\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xb1\x01\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xd4\x01\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\x05edits\x18\x02 \x03(\v2\r.coppice.EditR\x05edits\x12-\n" +
 	"\bmetadata\x18\x03 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12\x16\n" +
 	"\x06create\x18\x04 \x01(\bR\x06create\x12\x12\n" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x14\n" +
-	"\x05trash\x18\x06 \x01(\bR\x05trash\"\xda\x01\n" +
+	"\x05trash\x18\x06 \x01(\bR\x05trash\x12!\n" +
+	"\fbase_content\x18\a \x01(\x06R\vbaseContent\"\xda\x01\n" +
 	"\x04Edit\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06append\x18\x02 \x01(\bR\x06append\x12\x14\n" +
@@ -2149,12 +2168,13 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x04R\x06length\"c\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\"\x86\x01\n" +
 	"\aPatched\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x18\n" +
 	"\atrashed\x18\x03 \x01(\bR\atrashed\x12\x16\n" +
-	"\x06unseen\x18\x04 \x01(\bR\x06unseen\"p\n" +
+	"\x06unseen\x18\x04 \x01(\bR\x06unseen\x12!\n" +
+	"\fbase_content\x18\x05 \x01(\x06R\vbaseContent\"p\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +

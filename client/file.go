@@ -23,7 +23,7 @@ type File struct {
 // Open opens a file for reading. The context bounds all its reads too. A large
 // file that stays open pins its version, so Close it.
 func (v View) Open(ctx context.Context, path string) (*File, error) {
-	content, err := v.read(ctx, path, 0)
+	content, err := v.read(ctx, path, 0, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (v View) Open(ctx context.Context, path string) (*File, error) {
 
 // ReadFile returns the whole of a file. If there is none, Info.Version still tells when that was so.
 func (v View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
-	content, err := v.read(ctx, path, 0)
+	content, err := v.read(ctx, path, 0, 0)
 	info := Info{Entry: content.GetEntry(), Version: content.GetVersion()}
 	if err != nil || isInline(content) {
 		return content.GetData(), info, err
@@ -46,11 +46,11 @@ func (v View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
 	return data, info, nil
 }
 
-// read asks for a file from an offset on. A refusal comes with its Content.
-func (v View) read(ctx context.Context, path string, offset int64) (*api.Content, error) {
+// read asks for a range of a file. A length of 0 means up to the end. A refusal comes with its Content.
+func (v View) read(ctx context.Context, path string, offset, length int64) (*api.Content, error) {
 	c := v.client.link.spare.get()
 	defer v.client.link.spare.put(c)
-	c.request.Request = &api.Request_Read{Read: &api.Read{Path: path, At: v.selector(), Offset: uint64(offset)}}
+	c.request.Request = &api.Request_Read{Read: &api.Read{Path: path, At: v.selector(), Offset: uint64(offset), Length: uint64(length)}}
 	response, err := v.client.link.ask(ctx, c)
 	if err != nil {
 		return nil, err
@@ -100,12 +100,12 @@ func (f *File) Close() error {
 	return nil
 }
 
-// from returns some of the bytes from offset on, which must be inside the file.
-func (f *File) from(offset int64, sequential bool) ([]byte, error) {
+// from returns some of the bytes from offset on, which must be inside the file. The caller is going to need length of them.
+func (f *File) from(offset, length int64, sequential bool) ([]byte, error) {
 	if f.pieces == nil {
 		return f.inline[offset:], nil
 	}
-	return f.pieces.from(offset, sequential)
+	return f.pieces.from(offset, length, sequential)
 }
 
 // ReadAt implements io.ReaderAt.
@@ -118,7 +118,7 @@ func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 		if offset+int64(n) >= f.Size() {
 			return n, io.EOF
 		}
-		data, err := f.from(offset+int64(n), len(p)-n > firstChunk)
+		data, err := f.from(offset+int64(n), int64(len(p)-n), len(p)-n > firstChunk)
 		if err != nil {
 			return n, err
 		}
@@ -144,7 +144,7 @@ func (f *File) Read(p []byte) (int, error) {
 func (f *File) WriteTo(w io.Writer) (int64, error) {
 	start := f.offset
 	for f.offset < f.end {
-		data, err := f.from(f.offset, true)
+		data, err := f.from(f.offset, f.end-f.offset, true)
 		if err == nil {
 			var n int
 			n, err = w.Write(data[:min(int64(len(data)), f.end-f.offset)])

@@ -51,10 +51,13 @@ type transfer struct {
 	// sign asks a server afresh, and so finds out if the version or write lease has expired.
 	sign func(context.Context) (*api.SignedRequest, error)
 
-	body   []byte // of a PUT
-	sha256 []byte // of a whole chunk; without it, a GET is of a range of a Reference
+	body, trailer []byte // A PUT sends the one after the other.
+
+	// A GET is of a range of its object. At most one of the other fields says how to check it.
 	offset int64
+	sha256 []byte
 	etag   string
+	index  func() ([]byte, error) // This waits for the index of the chunk.
 }
 
 // transfers moves bodies between the client and the store.
@@ -115,9 +118,17 @@ func (ts *transfers) attempt(ctx context.Context, t transfer) ([]byte, *Error) {
 }
 
 func (t transfer) request(ctx context.Context) (*http.Request, error) {
-	request, err := http.NewRequestWithContext(ctx, t.method, t.signed.GetUrl(), bytes.NewReader(t.body))
+	request, err := http.NewRequestWithContext(ctx, t.method, t.signed.GetUrl(), nil)
 	if err != nil {
 		return nil, err
+	}
+	if t.method == http.MethodPut {
+		open := func() io.ReadCloser {
+			return io.NopCloser(io.MultiReader(bytes.NewReader(t.body), bytes.NewReader(t.trailer)))
+		}
+		request.ContentLength = t.size
+		request.Body = open()
+		request.GetBody = func() (io.ReadCloser, error) { return open(), nil }
 	}
 	for name, value := range t.signed.GetHeader() {
 		request.Header.Set(name, value)
@@ -125,8 +136,6 @@ func (t transfer) request(ctx context.Context) (*http.Request, error) {
 	request.Host = cmp.Or(request.Header.Get("Host"), request.Host)
 	return request, nil
 }
-
-func (t transfer) ranged() bool { return t.method == http.MethodGet && len(t.sha256) == 0 }
 
 // receive judges the store's answer, and reads and checks the body of a GET.
 func (t transfer) receive(response *http.Response) ([]byte, *Error) {
@@ -141,12 +150,29 @@ func (t transfer) receive(response *http.Response) ([]byte, *Error) {
 		}
 		return nil, t.failure(ErrUnavailable, "%v", err)
 	}
-	if !t.ranged() {
-		if sum := sha256.Sum256(data); !bytes.Equal(sum[:], t.sha256) {
-			return nil, t.failure(ErrCorrupt, "its SHA-256 is %x, not %x", sum, t.sha256)
-		}
+	if failure := t.check(data); failure != nil {
+		return nil, failure
 	}
 	return data, nil
+}
+
+func (t transfer) check(data []byte) *Error {
+	if len(t.sha256) > 0 {
+		if sum := sha256.Sum256(data); !bytes.Equal(sum[:], t.sha256) {
+			return t.failure(ErrCorrupt, "its SHA-256 is %x, not %x", sum, t.sha256)
+		}
+	}
+	if t.index == nil {
+		return nil
+	}
+	index, err := t.index()
+	if err != nil {
+		return api.AsError(err)
+	}
+	if !matchesIndex(index, t.offset, data) {
+		return t.failure(ErrCorrupt, "its bytes from %d on do not match its index", t.offset)
+	}
+	return nil
 }
 
 func (t transfer) judge(response *http.Response) *Error {

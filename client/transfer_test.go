@@ -61,7 +61,7 @@ func oneObject(s *stage, entry *api.Entry, sum []byte) {
 	}
 	for offset := uint64(0); offset < entry.Size; offset += step {
 		size := min(step, entry.Size-offset)
-		parts = append(parts, &api.Part{Offset: offset, Size: size, Sha256: sum, Get: &api.SignedRequest{
+		parts = append(parts, &api.Part{Offset: offset, Size: size, Sha256: sum, ObjectOffset: offset, Etag: entry.Reference.GetEtag(), Get: &api.SignedRequest{
 			Url: "http://store/the-object?signature=secret", Header: map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)},
 		}})
 	}
@@ -174,7 +174,7 @@ func TestUploadRetriesAndKeepsItsWriteLease(t *testing.T) {
 		_, err := c.Put(t.Context(), "/f", random(17<<20), client.PutOptions{})
 		ok(t, err)
 		w := s.received()
-		if len(w) != 3 || w[1].Ops[0].GetRenewLease() == nil || len(w[2].Ops[0].GetPut().GetUpload().GetChunks()) != 3 || stored.Load() != 17<<20 {
+		if len(w) != 3 || w[1].Ops[0].GetRenewLease() == nil || len(w[2].Ops[0].GetPut().GetUpload().GetChunks()) != 3 || stored.Load() != 17<<20+int64(api.IndexSize(17<<20)) {
 			t.Fatalf("stored %d bytes, with writes %v", stored.Load(), w)
 		}
 	})

@@ -147,6 +147,11 @@ func (t *Tx) Patch(patch *api.Patch) *Tx {
 	return t.Add(&api.Op{Op: &api.Op_Patch{Patch: patch}})
 }
 
+// Range returns the edit content that names all of a chunk which was uploaded under the write lease.
+func (wl *WriteLease) Range(chunk *Chunk) *api.ChunkRange {
+	return &api.ChunkRange{WriteLease: wl.lease.id, Chunk: chunk}
+}
+
 // CommitPatch is Commit, and also tells what the transaction's last Patch did.
 func (t *Tx) CommitPatch(ctx context.Context) (uint64, *api.Patched, error) {
 	outcome, err := t.client.apply(ctx, t.ops)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash"
@@ -195,7 +194,7 @@ func readChunk(r io.Reader, size int, first bool) ([]byte, error) {
 	return buffer.Bytes(), err
 }
 
-// UploadChunk stores data as one chunk. Readers hold a whole chunk in memory.
+// UploadChunk stores data as one chunk. A sequential reader holds a whole chunk in memory.
 // Data must never be changed again: a hedged PUT may outlast the call.
 func (wl *WriteLease) UploadChunk(ctx context.Context, data []byte) (*Chunk, error) {
 	chunk := &Chunk{}
@@ -207,13 +206,13 @@ func (wl *WriteLease) UploadChunk(ctx context.Context, data []byte) (*Chunk, err
 
 // store fills in the chunk that describes data, and puts data in the store.
 func (wl *WriteLease) store(ctx context.Context, chunk *Chunk, data []byte) error {
-	sum := sha256.Sum256(data)
-	chunk.Sha256, chunk.Size = sum[:], uint64(len(data))
+	index := describeChunk(chunk, data)
 	_, err := wl.lease.client.link.transfers.run(ctx, transfer{
-		method: http.MethodPut,
-		size:   int64(len(data)),
-		body:   data,
-		sign:   func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk) },
+		method:  http.MethodPut,
+		size:    int64(len(data) + len(index)),
+		body:    data,
+		trailer: index,
+		sign:    func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk) },
 	})
 	return err
 }

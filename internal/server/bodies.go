@@ -6,6 +6,8 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -16,62 +18,129 @@ const (
 	// A referenced object is read in parts of referencePart bytes, and a reader is given partsAhead at a time.
 	referencePart = 4 << 20
 	partsAhead    = 16
+	// maxPartData is about how many bytes an answer may hold inline.
+	maxPartData = 1 << 20
 )
 
 func signed(r objstore.SignedRequest) *api.SignedRequest {
 	return &api.SignedRequest{Url: r.URL, Header: r.Header}
 }
 
-// parts says where in the store the bytes of a large file are, from start up to end.
+// parts says where the bytes of a large file are, from start up to end.
 //
-// The sizes of chunks and references are their writer's word, which a store that
-// hides new keys cannot confirm in time. So each signature is for a range within
-// that size: a file gives no more bytes than its quotas have been charged.
+// The sizes of chunks and references are their writer's word, which a store that hides new keys cannot
+// confirm in time. So each signature is for a range: just the pieces that hold the bytes asked for.
 func (s *Server) parts(ctx context.Context, r namespace.Reader, file *namespace.Entry, start, end uint64) ([]*api.Part, error) {
 	if start == end {
 		return nil, nil
 	}
-	if file.Form == namespace.Foreign {
-		return s.referenceParts(ctx, file.Reference(), start, end)
-	}
-	list, err := r.Data(file)
+	content, err := r.Content(file)
 	if err != nil {
 		return nil, err
 	}
-	chunks, err := namespace.DecodeChunks(list)
-	if err != nil {
-		return nil, api.Errorf(api.Code_CORRUPT, "", "a file's list of chunks: %v", err)
-	}
-	layout := s.tree.Load().log.BlockStore.Layout
-	var parts []*api.Part
-	var offset uint64
-	for _, chunk := range chunks {
-		if offset < end && offset+chunk.Size > start && len(parts) < api.MaxParts {
-			get, err := s.cfg.Signer.SignGet(ctx, layout.Chunk(file.Extra.WriteLease, chunk.Hash), objstore.Range{Length: int64(chunk.Size)})
-			if err != nil {
-				return nil, err
-			}
-			parts = append(parts, &api.Part{Offset: offset, Size: chunk.Size, Sha256: chunk.Hash[:], Get: signed(get)})
-		}
-		offset += chunk.Size
-	}
-	return parts, nil
-}
-
-func (s *Server) referenceParts(ctx context.Context, ref *api.Reference, start, end uint64) (parts []*api.Part, _ error) {
-	most := partsAhead
+	list := partList{signer: s.cfg.Signer, layout: s.tree.Load().log.BlockStore.Layout, start: start, end: end, references: partsAhead}
 	if start == 0 {
-		most = 1 // many who open a large file want only its head
+		list.references = 1 // many who open a large file want only its head
 	}
-	for offset := start - start%referencePart; offset < end && len(parts) < most; offset += referencePart {
-		size := min(referencePart, ref.GetSize()-offset)
-		get, err := s.cfg.Signer.SignForeignGet(ctx, ref.GetBucket(), ref.GetKey(), objstore.Range{Offset: int64(offset), Length: int64(size)})
+	// A piece is fetched whole anyway, so the first and last parts are given all that theirs hold of the same extent.
+	offset := start - min(start, api.PieceSize)
+	for x, err := range r.ExtentReader().Range(content, offset, end+api.PieceSize) {
 		if err != nil {
 			return nil, err
 		}
-		parts = append(parts, &api.Part{Offset: offset, Size: size, Get: signed(get)})
+		if offset+x.Size > start {
+			if err := list.add(ctx, x, offset); err != nil {
+				return nil, err
+			}
+		}
+		offset += x.Size
+		if offset >= end || list.full() {
+			break
+		}
 	}
-	return parts, nil
+	return list.parts, nil
+}
+
+// partList is the answer to one read, being filled.
+type partList struct {
+	signer     objstore.Signer
+	layout     block.Layout
+	start, end uint64 // This is the range of the file that was asked for.
+
+	parts      []*api.Part
+	data       int // So many bytes are held inline.
+	references int // So many more parts may be of referenced objects.
+}
+
+func (l *partList) full() bool {
+	return len(l.parts) >= api.MaxParts || l.data >= maxPartData || l.references == 0
+}
+
+// add describes an extent that starts at an offset of the file, as far as it was asked for.
+func (l *partList) add(ctx context.Context, x extent.Extent, offset uint64) error {
+	// These count from the start of the extent's object.
+	from := x.Offset + max(l.start, offset) - offset
+	to := x.Offset + min(l.end-offset, x.Size)
+	switch x.Kind {
+	case extent.Stored:
+		return l.addChunk(ctx, x, offset, from, to)
+	case extent.Foreign:
+		return l.addReference(ctx, x, offset, from, to)
+	}
+	l.parts = append(l.parts, &api.Part{Offset: offset, Size: x.Size, Data: codec.View(x.Data)})
+	l.data += len(x.Data)
+	return nil
+}
+
+// roundUp returns the first boundary between pieces at or after an offset.
+func roundUp(offset uint64) uint64 {
+	return (offset + api.PieceSize - 1) / api.PieceSize * api.PieceSize
+}
+
+func (l *partList) addChunk(ctx context.Context, x extent.Extent, offset, from, to uint64) error {
+	chunk := x.Chunk
+	key := l.layout.Chunk(chunk.Lease, chunk.Hash)
+	from -= from % api.PieceSize
+	to = min(chunk.Size, roundUp(to))
+	first := max(from, x.Offset)
+	last := min(to, x.Offset+x.Size)
+	part := &api.Part{Offset: offset + first - x.Offset, Size: last - first, ObjectOffset: from, Before: first - from}
+	if from == 0 && to == chunk.Size {
+		// One request then does, and the hash of the whole object checks it.
+		to = chunk.ObjectSize()
+		part.Sha256 = chunk.Hash[:]
+	} else {
+		size := api.IndexSize(chunk.Size)
+		get, err := l.signer.SignGet(ctx, key, objstore.Range{Offset: int64(chunk.Size), Length: int64(size)})
+		if err != nil {
+			return err
+		}
+		part.Index = &api.Index{Get: signed(get), Size: size, Sha256: chunk.Index[:]}
+	}
+	get, err := l.signer.SignGet(ctx, key, objstore.Range{Offset: int64(from), Length: int64(to - from)})
+	if err != nil {
+		return err
+	}
+	part.Get = signed(get)
+	part.After = to - last
+	l.parts = append(l.parts, part)
+	return nil
+}
+
+func (l *partList) addReference(ctx context.Context, x extent.Extent, offset, from, to uint64) error {
+	object := namespace.DecodeReference(x.Data)
+	to = min(x.Offset+x.Size, roundUp(to))
+	for from < to && !l.full() {
+		size := min(to-from, referencePart-from%referencePart)
+		get, err := l.signer.SignForeignGet(ctx, object.GetBucket(), object.GetKey(), objstore.Range{Offset: int64(from), Length: int64(size)})
+		if err != nil {
+			return err
+		}
+		l.parts = append(l.parts, &api.Part{Offset: offset + from - x.Offset, Size: size, Get: signed(get), ObjectOffset: from, Etag: object.GetEtag()})
+		l.references--
+		from += size
+	}
+	return nil
 }
 
 // SignUpload implements api.TreeServer. It signs only under a write lease that has been
@@ -98,7 +167,7 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	for _, chunk := range req.GetChunks() {
 		hash := block.Hash(chunk.GetSha256())
 		key := t.log.BlockStore.Layout.Chunk(namespace.WriteLeaseOf(req.GetWriteLease()), hash)
-		put, err := s.cfg.Signer.SignPut(ctx, key, int64(chunk.GetSize()), hash)
+		put, err := s.cfg.Signer.SignPut(ctx, key, int64(chunk.GetSize()+api.IndexSize(chunk.GetSize())), hash)
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -17,7 +18,8 @@ const externalLease = 300
 // needsExternal reports whether op takes an entry from outside the live tree. A commit
 // must be replayable on the live tree alone, so the entry has to be checkpointed first.
 func needsExternal(op *api.Op) bool {
-	return op.GetRestoreTrash() != nil || op.GetCopy().GetAt().GetWhich() != nil
+	return op.GetRestoreTrash() != nil || op.GetCopy().GetAt().GetWhich() != nil ||
+		slices.ContainsFunc(op.GetPatch().GetEdits(), func(edit *api.Edit) bool { return edit.GetFile() != nil })
 }
 
 // prepareExternals adds the external subtrees that req needs. It fails only in ways that a retry may cure.
@@ -25,8 +27,16 @@ func (t *core) prepareExternals(ctx context.Context, req *commit.Request) *api.E
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	size := 0
+	ranges := rangeCopier{core: t, extents: api.MaxEdits, bytes: api.MaxWrite}
 	for i, op := range req.GetWrite().GetOps() {
 		if !needsExternal(op) {
+			continue
+		}
+		if op.GetPatch() != nil {
+			more, err := ranges.prepare(ctx, req, i)
+			if !more {
+				return err
+			}
 			continue
 		}
 		external := &commit.ExternalSubtree{Op: uint32(i)}

@@ -71,7 +71,7 @@ func TestAServerWithAWrongSecretDoesNotServe(t *testing.T) {
 	c.Configure(2, servertest.On(t, wrong))
 	c.Restart(2)
 
-	chunk := &api.Chunk{Size: 1 << 20, Sha256: make([]byte, 32)}
+	chunk := &api.Chunk{Size: 1 << 20, Sha256: make([]byte, 32), IndexSha256: make([]byte, 32)}
 	for denied := false; !denied; time.Sleep(time.Millisecond) {
 		status := c.Status(2)
 		denied = status.GetStore().GetDenied() && status.GetReady()

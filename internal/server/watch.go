@@ -70,9 +70,9 @@ func (t *core) commitsAfter(ctx context.Context, version uint64) ([]*commitlog.C
 func eventsOf(c *commitlog.Commit, watched string) (events []*api.Event) {
 	for i := range c.Changes {
 		change := &c.Changes[i]
-		// Whatever but an update happens to an ancestor changes what the path leads to.
+		// Whatever but an update or a patch happens to an ancestor changes what the path leads to.
 		concerns := func(path string) bool {
-			return api.Within(path, watched) || change.Type != namespace.Update && api.Within(watched, path)
+			return api.Within(path, watched) || change.Type != namespace.Update && change.Type != namespace.Patch && api.Within(watched, path)
 		}
 		event := func(path string) *api.Event {
 			e := &api.Event{Version: c.Number, TimeMs: c.TimeMs, Who: change.Who, Type: change.Type, Path: path, From: change.From}

@@ -8,14 +8,13 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 )
 
-// maxReference is far beyond the largest object of any store.
-const maxReference = 1 << 50
-
 // Check refuses a tree operation that no tree could accept.
 func Check(op *api.Op) error {
 	switch op := op.GetOp().(type) {
 	case *api.Op_Put:
 		return cmp.Or(api.CheckPath(op.Put.GetPath()), checkMetadata(op.Put.GetMetadata()), checkContent(op.Put))
+	case *api.Op_Patch:
+		return checkPatch(op.Patch)
 	case *api.Op_Mkdir:
 		return cmp.Or(api.CheckPath(op.Mkdir.GetPath()), checkMetadata(op.Mkdir.GetMetadata()))
 	case *api.Op_Move:
@@ -70,7 +69,7 @@ func checkContent(op *api.Put) error {
 			CheckChunks(content.Upload.GetChunks()))
 	case *api.Put_Reference:
 		r := content.Reference
-		return require(r.GetBucket() != "" && r.GetKey() != "" && r.GetSize() <= maxReference &&
+		return require(r.GetBucket() != "" && r.GetKey() != "" && r.GetSize() <= api.MaxFile &&
 			len(r.GetBucket())+len(r.GetKey())+len(r.GetEtag()) <= api.MaxTarget,
 			path, "a reference needs a bucket and a key, of up to 4 KiB, and a possible size")
 	case *api.Put_Target:
@@ -83,9 +82,44 @@ func checkContent(op *api.Put) error {
 // CheckChunks refuses chunks that could not be in the store.
 func CheckChunks(chunks []*api.Chunk) error {
 	for _, c := range chunks {
-		if len(c.GetSha256()) != len(block.Hash{}) || c.GetSize() == 0 || c.GetSize() > api.MaxChunk {
-			return require(false, "", "a chunk needs a SHA-256, and a size from 1 byte to 5 GiB")
+		if len(c.GetSha256()) != len(block.Hash{}) || c.GetSize() == 0 || c.GetSize() > api.MaxChunk-api.IndexSize(api.MaxChunk) {
+			return require(false, "", "a chunk needs a SHA-256, and a size from 1 byte to 5 GiB with its index")
+		}
+		if api.IndexSize(c.GetSize()) > 0 && len(c.GetIndexSha256()) != len(block.Hash{}) {
+			return require(false, "", "a chunk of over 64 KiB needs the SHA-256 of its index")
 		}
 	}
 	return nil
+}
+
+func checkPatch(op *api.Patch) error {
+	if err := cmp.Or(api.CheckPath(op.GetPath()), checkMetadata(op.GetMetadata())); err != nil {
+		return err
+	}
+	for _, edit := range op.GetEdits() {
+		if err := checkEdit(edit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkEdit(edit *api.Edit) error {
+	if max(edit.GetOffset(), edit.GetHole(), edit.GetSize(), edit.GetFile().GetOffset(), edit.GetFile().GetLength()) > api.MaxFile {
+		return api.Errorf(api.Code_INVALID, "", "a file cannot be over %d bytes", api.MaxFile)
+	}
+	switch content := edit.GetContent().(type) {
+	case *api.Edit_Data:
+		return require(len(content.Data) <= api.MaxInline, "", "an edit of over 64 KiB must be uploaded")
+	case *api.Edit_Chunk:
+		r := content.Chunk
+		size := r.GetChunk().GetSize()
+		return cmp.Or(CheckChunks([]*api.Chunk{r.GetChunk()}),
+			require(r.GetOffset() < size && r.GetLength() <= size-r.GetOffset(), "", "a range must lie within its chunk"))
+	case *api.Edit_File:
+		return cmp.Or(api.CheckPath(content.File.GetPath()), require(content.File.GetLength() > 0, "", "a range of a file needs a length"))
+	case *api.Edit_Hole, *api.Edit_Size:
+		return nil
+	}
+	return require(false, "", "an edit is empty, or from a newer client")
 }

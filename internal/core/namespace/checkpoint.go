@@ -9,6 +9,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/extent"
 )
 
 const (
@@ -50,10 +51,19 @@ func (f *Checkpointer) Checkpoint(e *Entry) (checkpointed Entry, err error) {
 	switch {
 	case e.Children.Dirty():
 		checkpointed.Children, err = f.checkpointChildren(e.Children)
-	case len(e.Data) > maxLeafData && (e.Form == Small || e.Form == Chunked):
+	case e.extents != nil && !fitsLeaf(e.extents):
+		checkpointed.setExtents(extent.Checkpoint(f.nodes.Writer, e.Extents()))
+	case len(e.Data) > maxLeafData && e.Form == Small:
 		checkpointed.Data, checkpointed.Body = "", f.bodies.Add(codec.View(e.Data))
 	}
 	return checkpointed, err
+}
+
+// fitsLeaf reports whether a file's extents are so few that they stay in its entry.
+func fitsLeaf(n *extent.Node) bool {
+	const maxLeafExtents = 2
+	large := func(x extent.Extent) bool { return len(x.Data) > maxLeafData }
+	return n.Height == 0 && len(n.Extents) <= maxLeafExtents && !slices.ContainsFunc(n.Extents, large)
 }
 
 func (f *Checkpointer) checkpointChildren(t btree.Tree[*Entry]) (btree.Tree[*Entry], error) {
@@ -113,5 +123,7 @@ func (f *Checkpointer) parts(t btree.Tree[*Entry], enough int) (parts []btree.Tr
 	return append(parts, level...)
 }
 
-// Checkpointed reports whether e can be encoded as it is.
-func (e *Entry) Checkpointed() bool { return !e.Children.Dirty() }
+// Checkpointed reports whether e can be encoded as it is, in a bounded size.
+func (e *Entry) Checkpointed() bool {
+	return !e.Children.Dirty() && (e.extents == nil || e.extents.Height == 0)
+}

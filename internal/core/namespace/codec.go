@@ -7,6 +7,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/extent"
 )
 
 // Format is how directories are stored: nodes come to about 4 KiB.
@@ -48,7 +49,7 @@ func (e *Entry) Append(b []byte) []byte {
 	}
 	if x := e.Extra; x != nil {
 		b[at] |= hasExtra
-		b = codec.AppendUint(codec.AppendUint(codec.AppendString(b, x.Attrs), x.WriteLease.Number), x.WriteLease.Nonce)
+		b = codec.AppendString(b, x.Attrs)
 		b = codec.AppendUint(codec.AppendUint(b, x.QuotaBytes), x.QuotaEntries)
 		if x.Writers != 0 {
 			b[at] |= hasWriters
@@ -56,6 +57,8 @@ func (e *Entry) Append(b []byte) []byte {
 		}
 	}
 	switch {
+	case e.Form == Large:
+		b = e.Extents().Append(append(b, e.Data...))
 	case ref != nil:
 		b[at] |= hasRef
 		b = ref.Append(b)
@@ -80,12 +83,19 @@ func (e *Entry) decode(in *codec.Reader, newRef func() *block.Ref) {
 		e.Moved, e.Arrived = in.Uint32(), in.Uint32()
 	}
 	if head&hasExtra != 0 {
-		e.Extra = &Extra{in.Text(), block.WriteLease{Number: in.Uint(), Nonce: in.Uint()}, in.Uint(), in.Uint(), 0}
+		e.Extra = &Extra{Attrs: in.Text(), QuotaBytes: in.Uint(), QuotaEntries: in.Uint()}
 		if head&hasWriters != 0 {
 			e.Extra.Writers = in.Uint()
 		}
 	}
 	switch {
+	case e.Form == Large:
+		e.Data = in.Take(lineageSize)
+		t := extent.Decode(in)
+		if t.Size != e.Size {
+			in.Fail()
+		}
+		e.setExtents(t)
 	case head&hasRef != 0:
 		ref := newRef()
 		ref.Decode(in)
@@ -97,10 +107,13 @@ func (e *Entry) decode(in *codec.Reader, newRef func() *block.Ref) {
 	case !e.IsDir():
 		e.Data = in.Text()
 	}
-	if head >= flagsEnd || e.Form >= forms || e.Form == Chunked && e.Extra == nil {
+	if head >= flagsEnd || e.Form >= forms {
 		in.Fail()
 	}
 }
+
+// largeWeight is about the memory that the extents held in a Large file's entry take.
+const largeWeight = 256
 
 // decodeLeaf gives a leaf's entries one allocation, and their refs another.
 func decodeLeaf(in *codec.Reader, values []*Entry) (weight int) {
@@ -114,8 +127,11 @@ func decodeLeaf(in *codec.Reader, values []*Entry) (weight int) {
 			return &refs[i]
 		})
 		values[i] = &entries[i]
+		if entries[i].Form == Large {
+			weight += largeWeight
+		}
 	}
-	return len(entries)*int(unsafe.Sizeof(Entry{})) + len(refs)*int(unsafe.Sizeof(block.Ref{}))
+	return weight + len(entries)*int(unsafe.Sizeof(Entry{})) + len(refs)*int(unsafe.Sizeof(block.Ref{}))
 }
 
 // Append encodes c, but for Who, which a commit stores once for a run of changes.
@@ -128,6 +144,8 @@ func (c *Change) Append(b []byte) []byte {
 	switch c.Type {
 	case Put, Update:
 		b = c.Entry.Append(codec.AppendUint(b, uint64(c.Parents)))
+	case Patch:
+		b = appendEdits(c.Entry.Append(b), c.Edits)
 	case Move, Copy:
 		b = codec.AppendString(b, c.From)
 	}
@@ -142,6 +160,10 @@ func (c *Change) Decode(in *codec.Reader) {
 	case Put, Update:
 		c.Parents, c.Entry = int(in.Uint32()), new(Entry)
 		c.Entry.Decode(in)
+	case Patch:
+		c.Entry = new(Entry)
+		c.Entry.Decode(in)
+		c.Edits = decodeEdits(in)
 	case Move, Copy:
 		c.From = in.Text()
 	}
@@ -154,7 +176,7 @@ func (c *Change) Decode(in *codec.Reader) {
 func (c *Change) replayable() bool {
 	absolute := func(path string) bool { return strings.HasPrefix(path, "/") }
 	switch c.Type {
-	case Put, Update:
+	case Put, Update, Patch:
 		return absolute(c.Path) && c.Parents < len(c.Path)
 	case Copy:
 		return absolute(c.Path) && absolute(c.From)

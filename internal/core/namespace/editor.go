@@ -6,6 +6,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/btree"
+	"github.com/coppicefs/coppice/internal/core/extent"
 )
 
 // ChangeType says what a Change does.
@@ -15,6 +16,7 @@ type ChangeType = api.Event_Type
 const (
 	Put    = api.Event_PUT    // link Entry at Path, in place of whatever is there
 	Update = api.Event_UPDATE // give the entry at Path the mode, mtime and Extra of Entry
+	Patch  = api.Event_PATCH  // likewise, and apply Edits to it
 	Remove = api.Event_REMOVE
 	Move   = api.Event_MOVE
 	Copy   = api.Event_COPY
@@ -29,6 +31,7 @@ type Change struct {
 	Path    string
 	From    string
 	Entry   *Entry
+	Edits   []extent.Edit
 	Who     string
 }
 
@@ -219,10 +222,17 @@ func (e *Editor) move(from, to place) {
 	e.link(from, nil)
 }
 
-func (e *Editor) update(p place, like *Entry) {
-	c := *p.entry
-	c.Mode, c.Mtime, c.Extra, c.Changed, c.owner = like.Mode, like.Mtime, like.Extra, e.version, 0
-	e.set(p, &c)
+func (e *Editor) update(p place, like *Entry) { e.set(p, e.updated(p.entry, like)) }
+
+// updated returns a copy of entry that has the metadata of like, and is stamped as changed.
+func (e *Editor) updated(entry, like *Entry) *Entry {
+	c := *entry
+	c.Mode = like.Mode
+	c.Mtime = like.Mtime
+	c.Extra = like.Extra
+	c.Changed = e.version
+	c.owner = 0
+	return &c
 }
 
 // source returns a clone of the entry at path.
@@ -241,6 +251,8 @@ func (e *Editor) source(path string) (*Entry, error) {
 func (e *Editor) Replay(c *Change) (displaced *Entry, err error) {
 	entry, from := c.Entry, place{}
 	switch c.Type {
+	case Patch:
+		return e.replayPatch(c)
 	case Copy:
 		entry, err = e.source(c.From)
 	case Move:

@@ -22,6 +22,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/extent"
 )
 
 // Form says what an entry is, and so what its Data means.
@@ -31,7 +32,7 @@ type Form uint8
 const (
 	Directory Form = iota
 	Small          // a file; Data is its bytes
-	Chunked        // a file; Data lists its chunks, which are stored under Extra.WriteLease
+	Large          // a file that consists of Extents, of whatever size; Data is its lineage
 	Foreign        // a file; Data names the object that it refers to
 	Symlink        // Data is the target
 	forms
@@ -52,16 +53,16 @@ type Entry struct {
 	Dirs     uint64
 	Children btree.Tree[*Entry]
 	Data     string
-	Body     *block.Ref // where Data went, once a checkpoint has moved it out of the leaf
+	Body     *block.Ref // where Data, or the root of the Extents, went once a checkpoint moved it out of the leaf
 	Extra    *Extra
 
-	owner btree.Owner
+	extents *extent.Node // the root of the Extents, unless that is in Body
+	owner   btree.Owner
 }
 
 // Extra is what few entries have.
 type Extra struct {
 	Attrs        string // names and values, in order of name
-	WriteLease   block.WriteLease
 	QuotaBytes   uint64
 	QuotaEntries uint64
 	Writers      uint64 // How many writers have marked the file and not finished it, whether they are alive or dead.
@@ -141,8 +142,15 @@ func (e *Entry) Describe(name string) *api.Entry {
 
 // Reference returns the object that a Foreign entry refers to.
 func (e *Entry) Reference() *api.Reference {
-	in := codec.NewReader(e.Data)
-	return &api.Reference{Bucket: in.Text(), Key: in.Text(), Etag: in.Text(), Size: e.Size}
+	r := DecodeReference(e.Data)
+	r.Size = e.Size
+	return r
+}
+
+// DecodeReference reads the Data of a Foreign entry or extent. It leaves the size unset.
+func DecodeReference(data string) *api.Reference {
+	in := codec.NewReader(data)
+	return &api.Reference{Bucket: in.Text(), Key: in.Text(), Etag: in.Text()}
 }
 
 // SetReference makes e a file that refers to r.
@@ -150,38 +158,6 @@ func (e *Entry) SetReference(r *api.Reference) {
 	b := make([]byte, 0, len(r.GetBucket())+len(r.GetKey())+len(r.GetEtag())+4)
 	b = codec.AppendString(codec.AppendString(codec.AppendString(b, r.GetBucket()), r.GetKey()), r.GetEtag())
 	e.Form, e.Size, e.Data = Foreign, r.GetSize(), codec.Freeze(b)
-}
-
-// Chunk is one object of a Chunked file.
-type Chunk struct {
-	Hash block.Hash
-	Size uint64
-}
-
-func (e *Entry) setUpload(u *api.Upload) {
-	b := codec.AppendUint(nil, uint64(len(u.GetChunks())))
-	for _, c := range u.GetChunks() {
-		b = codec.AppendUint(append(b, c.GetSha256()...), c.GetSize())
-		e.Size += c.GetSize()
-	}
-	e.Form, e.Data = Chunked, codec.Freeze(b)
-	e.Extra = &Extra{WriteLease: WriteLeaseOf(u.GetWriteLease())}
-}
-
-// WriteLeaseOf converts a lease to the name that it has in the bucket and the catalog.
-func WriteLeaseOf(l *api.Lease) block.WriteLease {
-	return block.WriteLease{Number: l.GetVersion(), Nonce: l.GetNonce()}
-}
-
-// DecodeChunks reads the data of a Chunked file.
-func DecodeChunks(data string) ([]Chunk, error) {
-	in := codec.NewReader(data)
-	chunks := make([]Chunk, in.Count(len(block.Hash{})))
-	for i := range chunks {
-		copy(chunks[i].Hash[:], in.Take(uint64(len(block.Hash{}))))
-		chunks[i].Size = in.Uint()
-	}
-	return chunks, in.Close()
 }
 
 func decodeAttrs(s string) map[string][]byte {

@@ -25,6 +25,14 @@ func everyForm() []*api.Op {
 		put(&api.Put{Path: "/upload", Content: &api.Put_Upload{Upload: &api.Upload{
 			WriteLease: &api.Lease{Version: 1, Nonce: 2}, Chunks: []*api.Chunk{{Sha256: a[:], Size: 9}},
 		}}}),
+		{Op: &api.Op_Patch{Patch: &api.Patch{Path: "/patched", Create: true, Edits: []*api.Edit{{Offset: 1 << 20, Content: &api.Edit_Data{Data: a[:]}}}}}},
+		put(&api.Put{Path: "/patched ref", Content: &api.Put_Reference{Reference: &api.Reference{Bucket: "b", Key: "k", Size: 99}}}),
+		{Op: &api.Op_Patch{Patch: &api.Patch{Path: "/patched ref", Edits: []*api.Edit{
+			{Offset: 5, Content: &api.Edit_Hole{Hole: 7}},
+			{Append: true, Content: &api.Edit_Chunk{Chunk: &api.ChunkRange{
+				WriteLease: &api.Lease{Version: 1, Nonce: 2}, Chunk: &api.Chunk{Sha256: a[:], IndexSha256: b[:], Size: 1 << 20}, Offset: 3,
+			}}},
+		}}}},
 	}, optest.Ops("mkdir -p /d/e; put /f x; mv /f /d/f; rm /d/e; quota /d bytes=5 entries=6; cp /d/f /g")...)
 }
 
@@ -41,7 +49,7 @@ func withEveryForm(t tester, fanout int) (*history, []namespace.Change) {
 
 // If this fails, buckets written before can no longer be read: the format needs a new number.
 func TestTheFormatIsPinned(t *testing.T) {
-	const want = "ff2355d65606dd8aa7d771d1a7c8ff3e084322cae76c757878a01bef30419930"
+	const want = "d4507673adbe500c755d25d83b5e284c1b81b1b675cfd042dcb2e34df5058412"
 	h, _ := withEveryForm(t, namespace.Format.Fanout)
 	if got := h.checkpoint().Children.Ref().Hash.String(); got != want {
 		t.Errorf("the root's hash is %s, want %s", got, want)
@@ -115,7 +123,11 @@ func FuzzNode(f *testing.F) {
 				return
 			}
 			e.Describe(e.Name)
-			_, _ = namespace.DecodeChunks(e.Data)
+			for _, err := range h.ExtentReader().Range(e.Extents(), 0, e.Size) {
+				if err != nil && api.CodeOf(err) != api.Code_CORRUPT {
+					t.Error(err)
+				}
+			}
 			var again namespace.Entry
 			in := codec.NewReader(string(e.Append(nil)))
 			if again.Decode(in); in.Close() != nil || !bytes.Equal(again.Append(nil), e.Append(nil)) {

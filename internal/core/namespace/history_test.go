@@ -98,3 +98,21 @@ func (h *history) list(dir *namespace.Entry, l namespace.Listing) (all []namespa
 	}
 	return all
 }
+
+// read returns the bytes of a file that is in no object.
+func (h *history) read(e *namespace.Entry) string {
+	h.t.Helper()
+	if e.IsDir() {
+		return ""
+	}
+	content, err := h.Content(e)
+	must(h.t, err)
+	data := make([]byte, e.Size)
+	at := uint64(0)
+	for x, err := range h.ExtentReader().Range(content, 0, e.Size) {
+		must(h.t, err)
+		copy(data[at:], x.Data)
+		at += x.Size
+	}
+	return string(data)
+}

@@ -133,6 +133,8 @@ func (m *model) try(op *api.Op) (code api.Code, target string) {
 	switch op := op.GetOp().(type) {
 	case *api.Op_Put:
 		return m.put(op.Put), op.Put.GetPath()
+	case *api.Op_Patch:
+		return m.patch(op.Patch), op.Patch.GetPath()
 	case *api.Op_Mkdir:
 		return m.mkdir(op.Mkdir.GetPath(), op.Mkdir.GetParents()), op.Mkdir.GetPath()
 	case *api.Op_Move:
@@ -151,6 +153,32 @@ func (m *model) put(op *api.Put) api.Code {
 	old, exists := m.items[op.GetPath()]
 	code := first(m.room(op.GetPath()), when(exists && !op.GetReplace(), api.Code_EXISTS), when(old.dir, api.Code_IS_DIRECTORY))
 	m.set(op.GetPath(), map[string]item{"": {data: string(op.GetData()), mtime: m.now()}})
+	return code
+}
+
+func (m *model) patch(op *api.Patch) api.Code {
+	p := op.GetPath()
+	it, exists := m.items[p]
+	code := first(m.room(p), when(!exists && !op.GetCreate(), api.Code_NOT_FOUND), when(it.dir, api.Code_IS_DIRECTORY))
+	if !exists {
+		it.mtime = m.now()
+		m.set(p, map[string]item{"": it})
+	}
+	resized := func(data string, size uint64) string { return (data + string(make([]byte, size)))[:size] }
+	for _, edit := range op.GetEdits() {
+		offset, data := edit.GetOffset(), string(edit.GetData())
+		if edit.GetAppend() {
+			offset = uint64(len(it.data))
+		}
+		if data == "" {
+			it.data = resized(it.data, edit.GetSize())
+		} else {
+			it.data = resized(it.data, offset) + data + it.data[min(len(it.data), int(offset)+len(data)):]
+		}
+		it.mtime = m.now()
+	}
+	m.items[p] = it
+	m.log = append(m.log, happening{m.version, p, false})
 	return code
 }
 

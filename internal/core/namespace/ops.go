@@ -20,6 +20,7 @@ const (
 type Effect struct {
 	Change
 	Displaced *Entry
+	Patched   *api.Patched
 }
 
 // Do checks a tree operation that has passed Check against the tree as it
@@ -28,6 +29,8 @@ func (e *Editor) Do(op *api.Op) (Effect, error) {
 	switch op := op.GetOp().(type) {
 	case *api.Op_Put:
 		return e.put(op.Put)
+	case *api.Op_Patch:
+		return e.Patch(op.Patch, nil)
 	case *api.Op_Mkdir:
 		return e.mkdir(op.Mkdir)
 	case *api.Op_Move:
@@ -59,7 +62,9 @@ func (e *Editor) put(op *api.Put) (Effect, error) {
 	case *api.Put_Data:
 		file.Data, file.Size = codec.Freeze(content.Data), uint64(len(content.Data))
 	case *api.Put_Upload:
-		file.setUpload(content.Upload)
+		if err := e.reader().setUpload(file, content.Upload); err != nil {
+			return Effect{}, err
+		}
 	case *api.Put_Reference:
 		file.SetReference(content.Reference)
 	case *api.Put_Target:
@@ -77,7 +82,7 @@ func (e *Editor) insert(to place, entry *Entry, c Change) (Effect, error) {
 		return Effect{}, err
 	}
 	e.link(to, entry)
-	return Effect{c, to.entry}, nil
+	return Effect{Change: c, Displaced: to.entry}, nil
 }
 
 // checkQuota checks that dirs have room for more. One over its quota may still shrink.
@@ -143,7 +148,7 @@ func (e *Editor) rename(op *api.Move) (Effect, error) {
 		return Effect{}, err
 	}
 	e.move(from, to)
-	return Effect{Change{Type: Move, Path: op.GetTo(), From: op.GetFrom(), Trash: op.GetTrash()}, to.entry}, nil
+	return Effect{Change: Change{Type: Move, Path: op.GetTo(), From: op.GetFrom(), Trash: op.GetTrash()}, Displaced: to.entry}, nil
 }
 
 func replaceable(op *api.Move, moved, old *Entry) error {
@@ -216,7 +221,7 @@ func (e *Editor) remove(op *api.Remove) (Effect, error) {
 		return Effect{}, err
 	}
 	e.link(at, nil)
-	return Effect{Change{Type: Remove, Path: op.GetPath(), Trash: op.GetRecursive() || op.GetTrash()}, at.entry}, nil
+	return Effect{Change: Change{Type: Remove, Path: op.GetPath(), Trash: op.GetRecursive() || op.GetTrash()}, Displaced: at.entry}, nil
 }
 
 func (e *Editor) setMetadata(op *api.Update) (Effect, error) {

@@ -93,10 +93,14 @@ func drawOp(t *rapid.T, m *model) string {
 	}
 	anywhere := func() string { return pick(fresh(), old()) }
 	seen := fmt.Sprint("seen=", rapid.Uint64Range(max(m.version, 4)-3, m.version).Draw(t, "seen"))
-	words := []string{pick("put", "put", "mkdir", "mkdir", "mv", "mv", "cp", "rm", "touch", "quota", "guard")}
+	words := []string{pick("put", "put", "mkdir", "mkdir", "mv", "mv", "cp", "rm", "touch", "quota", "guard", "patch", "patch")}
 	switch words[0] {
 	case "put":
 		words = append(words, anywhere(), pick("", "x", strings.Repeat("long", 20), strings.Repeat("wide", 20)), pick("", "-replace"))
+	case "patch":
+		// Some of these make a file too long to stay Small, and some bring it back.
+		words = append(words, pick(old(), old(), fresh()), pick("", "y", strings.Repeat("more", 20)), pick("", "-create"),
+			pick("-append", "at=0", "at=30", "at=65530", "at=66000"), pick("", "", "", "size=0", "size=40", "size=67000"))
 	case "mkdir":
 		words = append(words, fresh(), pick("-p", ""))
 	case "mv":
@@ -126,8 +130,7 @@ func (h *history) check(root *namespace.Entry, m *model) *api.Page {
 	}
 	page := new(api.Page)
 	for i, e := range all {
-		data, err := h.Data(e.Entry)
-		must(h.t, err)
+		data := h.read(e.Entry)
 		described := e.Describe(e.Name)
 		if got := (item{e.IsDir(), data, e.Mtime, described.GetQuota().GetEntries()}); got != m.items[paths[i]] {
 			h.t.Fatalf("v%d: %s is %+v, want %+v", m.version, paths[i], got, m.items[paths[i]])
@@ -186,6 +189,10 @@ func (h *history) checkDiff(before, after *namespace.Entry, a, b *model) {
 	var got []string
 	for d, err := range h.Diff("/", before, after) {
 		must(h.t, err)
+		// Large files that came to the same bytes by different edits may count as different.
+		if d.Before != nil && d.After != nil && d.After.Form == namespace.Large && a.items[d.Path] == b.items[d.Path] && d.Before.Data != d.After.Data {
+			continue
+		}
 		got = append(got, d.Path)
 	}
 	if !slices.Equal(got, want) {

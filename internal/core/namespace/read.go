@@ -88,7 +88,7 @@ func Absent(err error) bool {
 
 // Data returns e.Data, from wherever it is kept.
 func (r Reader) Data(e *Entry) (string, error) {
-	if e.Body == nil {
+	if e.Body == nil || e.Form == Large {
 		return e.Data, nil
 	}
 	return block.Bytes(r.Source, e.Body)
@@ -166,7 +166,7 @@ func alike(a, b *Entry) bool {
 }
 
 func (e *Entry) dataHash() block.Hash {
-	if e.Body != nil {
+	if e.Body != nil && e.Form != Large {
 		return e.Body.Hash
 	}
 	return block.Sum(codec.View(e.Data))

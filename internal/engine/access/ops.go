@@ -11,6 +11,8 @@ func (r rights) op(op *api.Op) *api.Error {
 	switch o := op.GetOp().(type) {
 	case *api.Op_Put: // for Replace, see Pass.Write
 		return cmp.Or(r.need(write, o.Put.GetPath()), r.needReference(o.Put.GetReference()))
+	case *api.Op_Patch:
+		return r.patch(o.Patch)
 	case *api.Op_Mkdir:
 		return r.need(write, o.Mkdir.GetPath())
 	case *api.Op_Move:
@@ -42,6 +44,22 @@ func (r rights) op(op *api.Op) *api.Error {
 		return r.claim(op)
 	}
 	return r.need(admin, "/")
+}
+
+// patch needs the right to read each file that it copies from. The committer checks whose its chunks are.
+func (r rights) patch(op *api.Patch) *api.Error {
+	if err := r.need(write, op.GetPath()); err != nil {
+		return err
+	}
+	for _, edit := range op.GetEdits() {
+		if edit.GetFile() == nil {
+			continue
+		}
+		if err := r.need(read, edit.GetFile().GetPath()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // guard allows what tells no more than a write there, or a Stat, would.

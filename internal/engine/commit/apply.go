@@ -21,13 +21,13 @@ type transaction struct {
 	commit *commitlog.Commit
 }
 
-// apply checks a request against the draft, and applies all of it or none.
-func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (err error) {
+// apply checks a request against the draft, and applies all of it or none. It returns the result of its last patch, if any.
+func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (patched *api.Patched, err error) {
 	if err := checkSender(draft, req); err != nil {
-		return err
+		return nil, err
 	}
 	if req.GetAmendment() == nil && len(req.GetWrite().GetOps()) == 0 {
-		return nil // It only renews a claim lease.
+		return nil, nil // It only renews a claim lease.
 	}
 	if !oneStep(req) || disturbsClaims(draft, req) {
 		undo := draft.Mark()
@@ -39,16 +39,22 @@ func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (err error
 	}
 	tx := transaction{req, draft, c}
 	if err := tx.amend(req.GetAmendment()); err != nil {
-		return err
+		return nil, err
 	}
 	for i, op := range req.GetWrite().GetOps() {
-		if err := tx.doWithClaims(i, op); errors.Is(err, block.ErrCold) {
-			return err
-		} else if err != nil {
-			return blame(op, err)
+		if patch := op.GetPatch(); patch != nil {
+			patched, err = tx.patch(i, patch)
+		} else {
+			err = tx.doWithClaims(i, op)
+		}
+		if errors.Is(err, block.ErrCold) {
+			return nil, err
+		}
+		if err != nil {
+			return nil, blame(op, err)
 		}
 	}
-	return nil
+	return patched, nil
 }
 
 func checkSender(draft *commitlog.Draft, req *Request) error {
@@ -84,8 +90,8 @@ func oneStep(req *Request) bool {
 	return false
 }
 
-// extent returns where the operations of a oneStep request act, and the most that they add.
-func extent(ops []*api.Op) (scope namespace.Scope, growth namespace.Totals) {
+// footprint returns where the operations of a oneStep request act, and the most that they add.
+func footprint(ops []*api.Op) (scope namespace.Scope, growth namespace.Totals) {
 	last := ops[len(ops)-1]
 	_, path := Describe(last)
 	scope = namespace.ScopeOf(path)
@@ -142,12 +148,9 @@ func (tx transaction) linkIn(index int, op *api.Copy) error {
 			g = candidate
 		}
 	}
-	if refusal := g.GetRefusal(); refusal != nil {
-		return refusal
-	}
-	in, entry := codec.NewReader(codec.Freeze(g.GetEntry())), new(namespace.Entry)
-	if entry.Decode(in); in.Close() != nil {
-		return api.Errorf(api.Code_INTERNAL, "", "the server did not prepare the source")
+	entry, err := g.decode()
+	if err != nil {
+		return err
 	}
 	if err := tx.secure(g, op); err != nil {
 		return err
@@ -161,6 +164,20 @@ func (tx transaction) linkIn(index int, op *api.Copy) error {
 		rows = append(rows, catalog.Packs.Set(pack.GetId(), &catalog.Pack{Added: tx.commit.Number, Size: pack.GetSize()}))
 	}
 	return cmp.Or(tx.draft.Set(rows...), tx.draft.Record(effect, tx.GetWho()))
+}
+
+// decode returns the source that a server prepared, or the reason why there is none.
+func (g *ExternalSubtree) decode() (*namespace.Entry, error) {
+	if refusal := g.GetRefusal(); refusal != nil {
+		return nil, refusal
+	}
+	in := codec.NewReader(codec.Freeze(g.GetEntry()))
+	entry := new(namespace.Entry)
+	entry.Decode(in)
+	if in.Close() != nil {
+		return nil, api.Errorf(api.Code_INTERNAL, "", "the server did not prepare the source")
+	}
+	return entry, nil
 }
 
 // secure checks that the collector has left an external subtree's blocks alone. Only a version that

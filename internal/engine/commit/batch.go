@@ -69,7 +69,7 @@ func (b *batch) fill(requests []*pending) {
 	for i, j := range jobs {
 		if r := &results[i]; r.done {
 			_ = b.draft.Record(r.effect, j.who)
-			b.recordOutcome(j.pending, r.err)
+			b.recordOutcome(j.pending, nil, r.err)
 		} else {
 			b.add(j.pending)
 		}
@@ -171,11 +171,12 @@ func (b *batch) add(p *pending) {
 		return
 	}
 	b.source.held = p.held
-	b.recordOutcome(p, apply(b.draft, b.commit, p.Request))
+	patched, err := apply(b.draft, b.commit, p.Request)
+	b.recordOutcome(p, patched, err)
 }
 
 // recordOutcome records what applying a request returned.
-func (b *batch) recordOutcome(p *pending, err error) {
+func (b *batch) recordOutcome(p *pending, patched *api.Patched, err error) {
 	if planted.On(planted.SkipRecheck) && p.outcome != nil && p.outcome.GetError() == nil && !errors.Is(err, block.ErrCold) {
 		err = nil // it passed on the tree of a swing that was lost
 	}
@@ -188,9 +189,9 @@ func (b *batch) recordOutcome(p *pending, err error) {
 		p.fail(refusal)
 		return
 	}
-	outcome := commitlog.Outcome{Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Refusal: refusal, Who: p.who}
+	outcome := commitlog.Outcome{Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Refusal: refusal, Patched: patched, Who: p.who}
 	b.commit.Outcomes = append(b.commit.Outcomes, outcome)
-	p.outcome, p.tried, p.held = &api.Outcome{Version: b.commit.Number, Error: refusal}, true, nil
+	p.outcome, p.tried, p.held = &api.Outcome{Version: b.commit.Number, Error: refusal, Patched: patched}, true, nil
 	b.answers = append(b.answers, p)
 	if refusal != nil && planted.On(planted.RefuseEarly) {
 		p.answer(p.outcome)

@@ -17,10 +17,14 @@ func Check(w *api.Write) *api.Error {
 	case len(w.GetOps()) > api.MaxOps:
 		return api.Errorf(api.Code_INVALID, "", "a write cannot have over %d operations", api.MaxOps)
 	}
-	parents := 0
+	parents, edits := 0, 0
 	for _, op := range w.GetOps() {
 		if err := checkOp(op); err != nil {
 			return blame(op, err)
+		}
+		edits += len(op.GetPatch().GetEdits())
+		if edits > api.MaxEdits {
+			return blame(op, api.Errorf(api.Code_INVALID, "", "a write cannot have over %d edits", api.MaxEdits))
 		}
 		if parents += parentBytes(op); parents > maxParentBytes {
 			return blame(op, api.Errorf(api.Code_INVALID, "", "one write cannot make so many parents"))
@@ -87,6 +91,8 @@ func Describe(op *api.Op) (name, path string) {
 	switch o := op.GetOp().(type) {
 	case *api.Op_Put:
 		return "put", o.Put.GetPath()
+	case *api.Op_Patch:
+		return "patch", o.Patch.GetPath()
 	case *api.Op_Mkdir:
 		return "mkdir", o.Mkdir.GetPath()
 	case *api.Op_Move:

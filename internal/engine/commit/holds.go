@@ -99,14 +99,23 @@ func (tx transaction) dropLease(id *api.Lease) error {
 	return tx.draft.Set(catalog.EndLease(lease)...)
 }
 
-// useWriteLease ends a write lease whose objects the commit takes over. While it was live, nobody could delete them.
-func (tx transaction) useWriteLease(id *api.Lease) error {
+// writeLease returns the row of a write lease that is live and the sender's. Nobody can have deleted what was stored under it.
+func (tx transaction) writeLease(id *api.Lease) (catalog.Item[*catalog.Lease], error) {
 	lease, err := Lease(tx.draft.Catalog(), id, tx.GetWho())
 	if err != nil {
-		return err
+		return lease, err
 	}
 	if lease.Value.GetPinned() != 0 {
-		return api.Errorf(api.Code_INVALID, "", "that is a pin, not a write lease")
+		return lease, api.Errorf(api.Code_INVALID, "", "that is a pin, not a write lease")
+	}
+	return lease, nil
+}
+
+// useWriteLease ends a write lease whose objects the commit takes over.
+func (tx transaction) useWriteLease(id *api.Lease) error {
+	lease, err := tx.writeLease(id)
+	if err != nil {
+		return err
 	}
 	return tx.draft.Set(catalog.EndLease(lease)...)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -65,10 +66,15 @@ func (seq *sequencer) rehearse(ctx context.Context, p *pending) *api.Error {
 	if p.count > 1 {
 		seq.cfg.Log.Warm(cold, head.Root, pathsOf([]*pending{p}))
 	}
+	var spots []namespace.Spot
+	for _, op := range p.GetWrite().GetOps() {
+		spots = append(spots, namespace.SpotsOf(op.GetPatch())...)
+	}
+	commitlog.Touch(cold, head.Root, spots)
 	src := &holdingSource{Source: cold, held: p.held}
 	c := &commitlog.Commit{ID: commitlog.ID{Number: head.Number + 1}, TimeMs: head.TimeMs, Checkpoint: head.Checkpoint}
 	if draft := commitlog.NewDraft(src, head); draft.Begin(c) == nil {
-		_ = apply(draft, c, p.Request) // the loop will decide; src has what matters
+		_, _ = apply(draft, c, p.Request) // the loop will decide; src has what matters
 	}
 	switch err := api.AsError(src.err); {
 	case err == nil || err.GetCode() == api.Code_CORRUPT:

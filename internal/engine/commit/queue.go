@@ -61,7 +61,7 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 		}
 	}
 	if p.oneStep {
-		p.scope, p.growth = extent(w.GetOps())
+		p.scope, p.growth = footprint(w.GetOps())
 	}
 	for _, external := range req.GetExternals() {
 		p.size += 2 * len(external.GetEntry()) // it goes into the tree and the catalog

@@ -108,7 +108,7 @@ func (x *Request) GetRights() *api.Token {
 	return nil
 }
 
-// ExternalSubtree is the source of a Copy from another version, or of a RestoreTrash, made ready by a server.
+// ExternalSubtree is the source of a Copy from another version, of a RestoreTrash, or of a FileRange, made ready by a server.
 type ExternalSubtree struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Op    uint32                 `protobuf:"varint,1,opt,name=op" json:"op,omitempty"`      // its index in the write
@@ -122,7 +122,10 @@ type ExternalSubtree struct {
 	Packs      []*ExternalPack `protobuf:"bytes,6,rep,name=packs" json:"packs,omitempty"`
 	// Why there is no source. Only the committer may give this as the answer: the
 	// request may be a repeat of one that succeeded, and so used the source up.
-	Refusal       *api.Error `protobuf:"bytes,7,opt,name=refusal" json:"refusal,omitempty"`
+	Refusal *api.Error `protobuf:"bytes,7,opt,name=refusal" json:"refusal,omitempty"`
+	// For a Patch, the index of the edit that copies a range of a file. The entry is then
+	// a file of just that range, which refers to chunks but to no block.
+	Edit          uint32 `protobuf:"varint,8,opt,name=edit" json:"edit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +207,13 @@ func (x *ExternalSubtree) GetRefusal() *api.Error {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *ExternalSubtree) GetEdit() uint32 {
+	if x != nil {
+		return x.Edit
+	}
+	return 0
 }
 
 type ExternalPack struct {
@@ -391,7 +401,7 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\texternals\x18\x03 \x03(\v2\x1f.coppice.commit.ExternalSubtreeR\texternals\x127\n" +
 	"\tamendment\x18\x04 \x01(\v2\x19.coppice.commit.AmendmentR\tamendment\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12&\n" +
-	"\x06rights\x18\x06 \x01(\v2\x0e.coppice.TokenR\x06rights\"\xf4\x01\n" +
+	"\x06rights\x18\x06 \x01(\v2\x0e.coppice.TokenR\x06rights\"\x88\x02\n" +
 	"\x0fExternalSubtree\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x18\n" +
@@ -400,7 +410,8 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\vwrite_lease\x18\x05 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x122\n" +
 	"\x05packs\x18\x06 \x03(\v2\x1c.coppice.commit.ExternalPackR\x05packs\x12(\n" +
-	"\arefusal\x18\a \x01(\v2\x0e.coppice.ErrorR\arefusal\"2\n" +
+	"\arefusal\x18\a \x01(\v2\x0e.coppice.ErrorR\arefusal\x12\x12\n" +
+	"\x04edit\x18\b \x01(\rR\x04edit\"2\n" +
 	"\fExternalPack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"\x86\x01\n" +

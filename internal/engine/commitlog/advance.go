@@ -27,6 +27,15 @@ func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []
 		once.Do(func() { cold = append(cold, origins(commits)...) })
 		warm(d.Tree, d.quick, src, cold)
 	}
+	var onceForSpots sync.Once
+	d.fetchSpots = func(cold []namespace.Spot) {
+		onceForSpots.Do(func() {
+			for _, c := range commits[1:] {
+				cold = append(cold, spotsOf(c.Changes)...)
+			}
+		})
+		Touch(src, d.Tree.Freeze(), cold)
+	}
 	for ; len(commits) > 0; commits = commits[1:] {
 		if err := d.Replay(commits[0]); err != nil {
 			return nil, err
@@ -48,13 +57,18 @@ func (d *Draft) Replay(c *Commit) error {
 	displaced := make([]*namespace.Entry, len(c.Changes))
 	left := d.spread(c.Changes, displaced)
 	var paths []string
+	var spots []namespace.Spot
 	for _, i := range left {
+		spots = append(spots, c.Changes[i].Spots()...)
 		if paths = append(paths, c.Changes[i].Path); c.Changes[i].From != "" {
 			paths = append(paths, c.Changes[i].From)
 		}
 	}
 	if cold := d.Tree.Prepare(paths, d.quick); len(cold) > 0 && d.fetch != nil {
 		d.fetch(cold)
+	}
+	if cold := d.Tree.Lacking(spots, d.quick); len(cold) > 0 && d.fetchSpots != nil {
+		d.fetchSpots(cold)
 	}
 	for _, i := range left {
 		var err error
@@ -100,6 +114,13 @@ func (d *Draft) spread(changes []namespace.Change, displaced []*namespace.Entry)
 		left = append(left, i)
 	}
 	return left
+}
+
+func spotsOf(changes []namespace.Change) (spots []namespace.Spot) {
+	for i := range changes {
+		spots = append(spots, changes[i].Spots()...)
+	}
+	return spots
 }
 
 // origins returns the paths that commits change, each as it was before any of them moved things about.

@@ -42,9 +42,9 @@ func sampleCommit(t testing.TB) *Commit {
 	c := &Commit{ID: ID{Number: 2, Epoch: Epoch{3, 4}}, Parent: ID{Number: 1}, EpochStart: 2, TimeMs: 5000, Checkpoint: sampleCheckpoint()}
 	d := NewDraft(new(block.Memory), genesis().state())
 	err := errors.Join(d.Begin(c), d.Set(EpochRow(c), catalog.Names.Delete("old"), catalog.Externals.SetWithEntry("g", &catalog.ExternalSubtree{}, namespace.NewRoot())))
-	for i, op := range optest.Ops("mkdir -p /a/b; put /a/f data; cp /a /c; mv /a/f /f; touch /f mtime=1; rm -r /a -force") {
+	for i, op := range optest.Ops("mkdir -p /a/b; put /a/f data; patch /a/f more -append; cp /a /c; mv /a/f /f; touch /f mtime=1; rm -r /a -force") {
 		effect, doErr := d.Tree.Do(op)
-		err = errors.Join(err, doErr, d.Record(effect, []string{"", "ann", "bob"}[i/2]))
+		err = errors.Join(err, doErr, d.Record(effect, []string{"", "ann", "bob", "bob"}[i/2]))
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -54,6 +54,7 @@ func sampleCommit(t testing.TB) *Commit {
 	c.Outcomes = []Outcome{
 		{Client: ClientID{1}, Sequence: 7, Awaited: 6},
 		{Client: ClientID{2}, Sequence: 1, Awaited: 1, Who: "ann", Refusal: &api.Error{Code: api.Code_EXISTS, Op: "put", Path: "/f", Detail: "why"}},
+		{Client: ClientID{3}, Sequence: 1, Awaited: 1, Patched: &api.Patched{Size: 9, Base: 2, BaseContent: 7, Trashed: true, Unseen: true}},
 	}
 	return c
 }
@@ -64,8 +65,8 @@ func TestTheFormatIsPinned(t *testing.T) {
 	c.Seal(0)
 	root := Root{Tree: "0123456789abcdef", Epoch: Epoch{5, 6}, Head: c.ID, Store: NewLocation([]string{"https://s3.example"}, "lab", "tree")}.Encode()
 	for _, pin := range []struct{ what, got, want string }{
-		{"commit", c.Hash.String(), "2f28f0a018df95c2038f6c63f0fd121358271a3febb46a436c14eee0af3bd9a8"},
-		{"root", block.Sum(root).String(), "061b3b488c8f81c9016b8c547620f7b41ef927aeb2acd4937df79a30bbfb1a1b"},
+		{"commit", c.Hash.String(), "a55e9d424b7d496918ddea5898cabca43eb44cb00d28c8e48805a8109d027454"},
+		{"root", block.Sum(root).String(), "2220cd57eac45bd5a3cf1b05d3258544e6c6397476492212a37aec401a8f7b35"},
 		{"key", block.Layout("tree").Pack(c.Pack()), "log/tree/00000003-0000000000000004/0000000000000002"},
 	} {
 		if pin.got != pin.want {

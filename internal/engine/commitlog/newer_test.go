@@ -28,3 +28,12 @@ func TestANewerFormatIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderTreeIsNotCalledCorrupt(t *testing.T) {
+	root := Root{Tree: "tree", Head: ID{Number: 1}}.Encode()
+	root[0]--
+	_, err := DecodeRoot(root)
+	if err == nil || !strings.Contains(err.Error(), "older") || strings.Contains(err.Error(), "corrupt") {
+		t.Errorf("an older root: %v", err)
+	}
+}

@@ -16,32 +16,60 @@ type Outcome struct {
 	Sequence uint64
 	Awaited  uint64
 	Refusal  *api.Error
-	Who      string // The name of the token that sent the write.
+	Patched  *api.Patched // It is set if the write succeeded and held a patch.
+	Who      string       // The name of the token that sent the write.
 }
 
 func (o *Outcome) append(b []byte) []byte {
 	b = codec.AppendUint(append(b, o.Client[:]...), o.Sequence)
-	return appendRefusal(codec.AppendUint(b, o.Sequence-o.Awaited), o.Refusal)
+	return appendResult(codec.AppendUint(b, o.Sequence-o.Awaited), o.Refusal, o.Patched)
 }
 
 func (o *Outcome) decode(in *codec.Reader) {
 	copy(o.Client[:], in.Take(api.ClientSize))
 	o.Sequence = in.Uint()
-	o.Awaited, o.Refusal = o.Sequence-in.Uint(), decodeRefusal(in)
+	o.Awaited = o.Sequence - in.Uint()
+	o.Refusal, o.Patched = decodeResult(in)
 }
 
-func appendRefusal(b []byte, e *api.Error) []byte {
-	if b = append(b, byte(e.GetCode())); e == nil {
-		return b
+// The result of a write starts with one byte. That is an api.Code, or these bits if it was a patch that succeeded.
+const (
+	resultPatched = 1 << 7
+	resultTrashed = 1 << 0
+	resultUnseen  = 1 << 1
+)
+
+// appendResult encodes what a write came to. At most one of refusal and patched is set.
+func appendResult(b []byte, refusal *api.Error, patched *api.Patched) []byte {
+	if refusal != nil {
+		b = append(b, byte(refusal.GetCode()))
+		return codec.AppendString(codec.AppendString(codec.AppendString(b, refusal.GetOp()), refusal.GetPath()), refusal.GetDetail())
 	}
-	return codec.AppendString(codec.AppendString(codec.AppendString(b, e.GetOp()), e.GetPath()), e.GetDetail())
+	if patched == nil {
+		return append(b, byte(api.Code_OK))
+	}
+	head := byte(resultPatched)
+	if patched.GetTrashed() {
+		head |= resultTrashed
+	}
+	if patched.GetUnseen() {
+		head |= resultUnseen
+	}
+	b = codec.AppendUint(append(b, head), patched.GetSize())
+	return codec.AppendFixed(codec.AppendUint(b, patched.GetBase()), patched.GetBaseContent())
 }
 
-func decodeRefusal(in *codec.Reader) *api.Error {
-	code := api.Code(in.Byte())
-	if code == api.Code_OK {
-		return nil
+func decodeResult(in *codec.Reader) (*api.Error, *api.Patched) {
+	head := in.Byte()
+	switch {
+	case head&resultPatched != 0:
+		return nil, &api.Patched{
+			Trashed: head&resultTrashed != 0, Unseen: head&resultUnseen != 0,
+			Size: in.Uint(), Base: in.Uint(), BaseContent: in.Fixed(),
+		}
+	case api.Code(head) == api.Code_OK:
+		return nil, nil
 	}
 	// These are copies, so that a refusal in the reply cache does not keep a whole commit in memory.
-	return &api.Error{Code: code, Op: strings.Clone(in.Text()), Path: strings.Clone(in.Text()), Detail: strings.Clone(in.Text())}
+	return &api.Error{Code: api.Code(head), Op: strings.Clone(in.Text()), Path: strings.Clone(in.Text()), Detail: strings.Clone(in.Text())}, nil
 }

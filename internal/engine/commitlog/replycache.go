@@ -34,7 +34,7 @@ const (
 	// maxAnswers bounds the outcomes that one client may wait for.
 	maxAnswers = 16 * api.MaxInFlight
 	// These are about what each takes in memory, apart from its strings.
-	clientBytes, answerBytes, refusalBytes = 176, 32, 112
+	clientBytes, answerBytes, refusalBytes, patchedBytes = 176, 40, 112, 80
 )
 
 // ReplyCache holds the outcomes that clients may still ask for again. Calls of Recall may run side by side, and no others.
@@ -70,10 +70,14 @@ type client struct {
 type answer struct {
 	sequence, version uint64
 	refusal           *api.Error
+	patched           *api.Patched
 	segment           *Segment // It is nil until a checkpoint has taken the answer.
 }
 
 func (a *answer) bytes() int {
+	if a.patched != nil {
+		return answerBytes + patchedBytes
+	}
 	if a.refusal == nil {
 		return answerBytes
 	}
@@ -114,7 +118,7 @@ func (t *tokenReplies) recall(w *api.Write) *api.Outcome {
 		return nil
 	}
 	if i, ok := c.find(w.GetSequence()); ok {
-		return &api.Outcome{Version: c.answers[i].version, Error: c.answers[i].refusal}
+		return &api.Outcome{Version: c.answers[i].version, Error: c.answers[i].refusal, Patched: c.answers[i].patched}
 	}
 	if w.GetSequence() < c.awaited {
 		return &api.Outcome{Error: api.Errorf(api.Code_UNKNOWN, "", "the client said that it no longer waits for this write")}
@@ -132,7 +136,7 @@ func (r *ReplyCache) Record(commit *Commit, o Outcome) {
 	c.seenMs = commit.TimeMs
 	token.bySeen.MoveToBack(c.place)
 	r.acknowledge(c, o.Awaited)
-	r.insert(c, answer{sequence: o.Sequence, version: commit.Number, refusal: o.Refusal})
+	r.insert(c, answer{sequence: o.Sequence, version: commit.Number, refusal: o.Refusal, patched: o.Patched})
 	c.markUnsaved()
 	r.makeRoom(token)
 }

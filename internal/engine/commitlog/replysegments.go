@@ -97,7 +97,7 @@ func (c *storedClient) append(b []byte) []byte {
 	for _, a := range c.answers {
 		b = codec.AppendUint(b, a.sequence)
 		b = codec.AppendUint(b, a.version)
-		b = appendRefusal(b, a.refusal)
+		b = appendResult(b, a.refusal, a.patched)
 	}
 	return b
 }
@@ -113,7 +113,9 @@ func decodeSegment(data string) ([]storedClient, error) {
 		c.seenMs = int64(in.Uint())
 		c.answers = make([]answer, in.Count(3))
 		for i := range c.answers {
-			c.answers[i] = answer{sequence: in.Uint(), version: in.Uint(), refusal: decodeRefusal(in)}
+			a := answer{sequence: in.Uint(), version: in.Uint()}
+			a.refusal, a.patched = decodeResult(in)
+			c.answers[i] = a
 		}
 		clients = append(clients, c)
 	}

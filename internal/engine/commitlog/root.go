@@ -18,7 +18,7 @@ import (
 )
 
 // format is the number of the encodings in this package. A binary refuses any other.
-const format = 2
+const format = 3
 
 // Epoch is one committer's tenure. The nonce keeps its keys apart from those of
 // an epoch that had the same number under a register since lost.
@@ -92,8 +92,14 @@ func (r Root) Encode() []byte {
 // DecodeRoot is the inverse of Encode.
 func DecodeRoot(value []byte) (Root, error) {
 	in := codec.NewReader(string(value))
-	if got := in.Byte(); got != format {
-		return Root{}, api.Errorf(api.Code_CORRUPT, "", "the root has format %d, and this binary reads only %d", got, format)
+	switch got := in.Byte(); {
+	case got == 0:
+		return Root{}, api.Errorf(api.Code_CORRUPT, "", "the root has no format number")
+	case got < format:
+		return Root{}, api.Errorf(api.Code_INVALID, "", "the tree is in format %d, which is older than the format %d that this binary reads: "+
+			"run the release that made it, and copy its files into a new tree", got, format)
+	case got > format:
+		return Root{}, api.Errorf(api.Code_INVALID, "", "the tree is in format %d, which is newer than the format %d that this binary reads: upgrade this binary", got, format)
 	}
 	r := Root{block.Layout(in.Text()), decodeEpoch(in), decodeID(in), decodeLocation(in)}
 	if err := in.Close(); err != nil {

@@ -59,8 +59,9 @@ type Draft struct {
 	commit *Commit
 
 	// For Replay: a source that never waits, and what to do about paths on which it lacks a block.
-	quick block.Source
-	fetch func(cold []string)
+	quick      block.Source
+	fetch      func(cold []string)
+	fetchSpots func(cold []namespace.Spot)
 }
 
 // NewDraft starts from s, and reads through src.

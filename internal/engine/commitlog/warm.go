@@ -61,6 +61,18 @@ func rowsOf(s *State, commits []*Commit) (changes []catalog.Change) {
 	return changes
 }
 
+// Touch brings the blocks that patches need at these spots into the cache of src, side by side.
+// It reports no failure: whoever needs a block that failed will come to it.
+func Touch(src block.Source, root *namespace.Entry, spots []namespace.Spot) {
+	r := namespace.NewReader(src)
+	var loads errgroup.Group
+	loads.SetLimit(parallelReads)
+	for _, spot := range spots {
+		loads.Go(func() error { return r.Touch(root, spot) })
+	}
+	_ = loads.Wait()
+}
+
 // levelSource notes the blocks that it lacks, and has them the next time round.
 type levelSource struct {
 	block.Source

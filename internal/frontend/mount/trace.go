@@ -24,7 +24,7 @@ type fate struct {
 func (ft fate) after(events []*client.Event) fate {
 	for _, e := range events {
 		switch {
-		case ft.gone != nil || e.Type == api.Event_UPDATE:
+		case ft.gone != nil || e.Type == api.Event_UPDATE || e.Type == api.Event_PATCH:
 		case e.Type == api.Event_MOVE && api.Within(ft.path, e.From):
 			ft.itself = ft.itself || ft.path == e.From
 			ft.place = place{e.Path + ft.path[len(e.From):], e.Version}

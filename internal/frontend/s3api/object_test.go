@@ -126,7 +126,7 @@ func TestCopyIsAClone(t *testing.T) {
 	r.expect("ETag", *copied.CopyObjectResult.ETag, etag)
 	r.expect("metadata", must(r.head("a/to")).Metadata["lab"], "4")
 	r.expect("bytes", r.get("a/to"), body)
-	if now := must(r.cluster.Store.Usage(r.ctx(), dataPrefix(r))); stored.Bytes != int64(len(body)) || now != stored {
+	if now := must(r.cluster.Store.Usage(r.ctx(), dataPrefix(r))); stored.Bytes != int64(len(body))+int64(api.IndexSize(1<<20)) || now != stored {
 		t.Errorf("the store had %v, and has %v", stored, now)
 	}
 	onto := &s3.CopyObjectInput{Bucket: bucket, Key: new("a/to"), CopySource: new("runs/from"), IfNoneMatch: new("*")}

@@ -27,13 +27,13 @@ const (
 
 	// A part is cut into chunksPerPart chunks, so that the most parts fit one
 	// file, within these sizes. Small chunks are stored and fetched side by
-	// side. Large ones cost memory, as a reader holds a whole chunk.
+	// side. Large ones cost memory, as a sequential reader holds a whole chunk.
 	chunksPerPart = api.MaxChunks / maxParts
 	leastChunk    = 2 << 20
 	largestChunk  = 128 << 20
 
 	chunksAttr = "s3.chunks"
-	chunkBytes = sha256.Size + 4
+	chunkBytes = 2*sha256.Size + 4
 )
 
 // part is one that has been stored. It is recorded in the attributes of an
@@ -50,7 +50,10 @@ func partPath(dir string, number int32) string { return fmt.Sprintf("%s/%05d", d
 
 func encodeChunks(chunks []*client.Chunk) (data []byte) {
 	for _, chunk := range chunks {
+		var index [sha256.Size]byte
+		copy(index[:], chunk.IndexSha256)
 		data = binary.BigEndian.AppendUint32(append(data, chunk.Sha256...), uint32(chunk.Size))
+		data = append(data, index[:]...)
 	}
 	return data
 }
@@ -64,7 +67,8 @@ func partOf(info client.Info) (part, error) {
 	p := part{number: int32(number), label: labelOf(info.Entry), modified: info.ModTime().UTC()}
 	for ; len(data) > 0; data = data[chunkBytes:] {
 		size := binary.BigEndian.Uint32(data[sha256.Size:])
-		p.chunks, p.size = append(p.chunks, &client.Chunk{Sha256: data[:sha256.Size], Size: uint64(size)}), p.size+int64(size)
+		p.chunks = append(p.chunks, &client.Chunk{Sha256: data[:sha256.Size], Size: uint64(size), IndexSha256: data[sha256.Size+4 : chunkBytes]})
+		p.size += int64(size)
 	}
 	return p, nil
 }

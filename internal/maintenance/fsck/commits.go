@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -77,8 +78,13 @@ func (w *walk) commit(version uint64) (link, error) {
 	w.commits.Add(1)
 	t := w.tasks()
 	for _, change := range c.Changes {
-		if e := change.Entry; change.Type == namespace.Put && (!e.Children.Empty() || e.Body != nil || e.Form == namespace.Chunked) {
+		if e := change.Entry; change.Type == namespace.Put && (!e.Children.Empty() || e.Body != nil || e.Form == namespace.Large) {
 			t.start(func() error { return w.entry(trailOf(change.Path), e, version) })
+		}
+		for _, edit := range change.Edits {
+			t.start(func() error {
+				return w.extents(trailOf(change.Path), extent.Tree{Node: &extent.Node{Extents: edit.Extents}}, version)
+			})
 		}
 	}
 	return link{c.ID, c.Parent}, t.wait()

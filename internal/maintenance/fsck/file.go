@@ -3,28 +3,32 @@ package fsck
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-// pieceSize is how much of a chunk is in memory at a time.
-const pieceSize = 1 << 20
+// readSize is how much of a chunk is in memory at a time.
+const readSize = 16 * api.PieceSize
 
 // file checks that a file's bytes are there, and as many as it says. An object that it only refers to is not ours to check.
-func (w *walk) file(at *trail, e *namespace.Entry) (err error) {
+func (w *walk) file(at *trail, e *namespace.Entry, limit uint64) (err error) {
 	found := summary{Totals: namespace.Totals{Bytes: uint64(len(e.Data))}}
 	switch {
 	case e.Form == namespace.Foreign:
 		return nil
-	case e.Form == namespace.Chunked:
-		found, err = w.upload(at, e)
+	case e.Form == namespace.Large:
+		return w.extents(at, e.Extents(), limit)
 	case e.Body != nil:
-		found, err = w.once(w.memory.files, identity{e.Body.Pack, e.Body.Offset}, at, func() (summary, error) {
-			data, err := w.body(e)
+		found, err = w.once(w.memory.files, identity{pack: e.Body.Pack, offset: e.Body.Offset}, at, func() (summary, error) {
+			w.bodies.Add(1)
+			data, err := w.block(w.ctx, e.Body)
 			return summary{Totals: namespace.Totals{Bytes: uint64(len(data))}}, err
 		})
 	}
@@ -34,81 +38,103 @@ func (w *walk) file(at *trail, e *namespace.Entry) (err error) {
 	return err
 }
 
-func (w *walk) body(e *namespace.Entry) (string, error) {
-	if e.Body == nil {
-		return e.Data, nil
-	}
-	w.bodies.Add(1)
-	return w.block(w.ctx, e.Body)
-}
-
-// upload checks a list of chunks wherever it is stored, and the chunks themselves once.
-func (w *walk) upload(at *trail, e *namespace.Entry) (summary, error) {
-	writeLease := e.Extra.WriteLease
-	inspect := func() (summary, error) {
-		list, err := w.body(e)
-		if err != nil {
-			return summary{}, err
-		}
-		return w.once(w.memory.files, identity{pack: writeLease.Pack(0)}, at, func() (summary, error) { return w.chunkList(writeLease, list) })
-	}
-	if e.Body == nil {
-		return inspect()
-	}
-	return w.once(w.memory.files, identity{e.Body.Pack, e.Body.Offset}, at, inspect)
-}
-
-func (w *walk) chunkList(writeLease block.WriteLease, list string) (sum summary, err error) {
-	chunks, err := namespace.DecodeChunks(list)
-	if err != nil {
-		return sum, damaged("its list of chunks: %v", err)
-	}
-	if row, err := catalog.Uploads.Get(w.catalog(), writeLease.String()); err != nil {
-		return sum, err
-	} else if row.Value == nil {
-		return sum, damaged("the catalog does not keep its upload, %s", writeLease)
-	}
+// extents checks a file's extents, and each block and chunk among them once. Limit is the highest pack number that they may refer to.
+func (w *walk) extents(at *trail, tree extent.Tree, limit uint64) error {
 	t := w.tasks()
-	for _, chunk := range chunks {
-		sum.Bytes += chunk.Size
-		t.start(func() error { return w.chunk(w.Layout.Chunk(writeLease, chunk.Hash), chunk) })
+	once := func(id identity, inspect func() error) {
+		t.start(func() error {
+			_, err := w.once(w.memory.files, id, at, func() (summary, error) { return summary{}, inspect() })
+			return err
+		})
 	}
-	return sum, t.wait()
+	tree.Walk(func(x extent.Extent) {
+		if x.Kind == extent.Stored {
+			once(identity{pack: x.Chunk.Lease.Pack(0), chunk: x.Chunk.Hash}, func() error { return w.chunk(x.Chunk) })
+		}
+	}, func(stored extent.Tree) {
+		once(identity{pack: stored.Ref.Pack, offset: stored.Ref.Offset}, func() error { return w.extentNode(at, stored, limit) })
+	})
+	return t.wait()
 }
 
-func (w *walk) chunk(key string, chunk namespace.Chunk) error {
+func (w *walk) extentNode(at *trail, tree extent.Tree, limit uint64) error {
+	if tree.Ref.Pack.Number > limit {
+		return damaged("its extents refer to a pack that is newer than their own")
+	}
+	w.nodes.Add(1)
+	n, err := extent.Reader{Source: source{w.check, w.ctx}}.Root(tree)
+	if err != nil {
+		return err
+	}
+	return w.extents(at, n.Tree(), tree.Ref.Pack.Number)
+}
+
+func (w *walk) chunk(chunk *extent.Chunk) error {
+	if row, err := catalog.Uploads.Get(w.catalog(), chunk.Lease.String()); err != nil {
+		return err
+	} else if row.Value == nil {
+		return damaged("the catalog does not keep its upload, %s", chunk.Lease)
+	}
+	key := w.Layout.Chunk(chunk.Lease, chunk.Hash)
 	w.chunks.Add(1)
 	err := w.insist(w.ctx, key, w.start, func(ctx context.Context) error {
 		object, err := w.Store.Head(ctx, key)
-		if err == nil && uint64(object.Size) != chunk.Size {
-			err = damaged("%s has %d bytes, not %d", key, object.Size, chunk.Size)
+		if err == nil && uint64(object.Size) != chunk.ObjectSize() {
+			err = damaged("%s has %d bytes, not %d", key, object.Size, chunk.ObjectSize())
 		}
 		return err
 	})
 	if err != nil || !w.data {
 		return err
 	}
-	for range retry.MaxDamaged {
-		if hash, err := w.hash(key, int64(chunk.Size)); err != nil || hash == chunk.Hash {
-			return err
-		}
-	}
-	return damaged("the bytes of %s do not match their hash", key)
+	return retry.WhileDamaged(func() error { return w.chunkData(key, chunk) })
 }
 
-func (w *walk) hash(key string, size int64) (block.Hash, error) {
-	h := sha256.New()
-	for offset := int64(0); offset < size; offset += pieceSize {
+// chunkData reads a chunk, and checks it as a reader of all of it would, and as readers of its pieces would.
+func (w *walk) chunkData(key string, chunk *extent.Chunk) error {
+	whole := sha256.New()
+	pieces := sha256.New() // This hashes the index that the data calls for.
+	stored := sha256.New() // This hashes the index that is there.
+	err := w.readObject(key, 0, chunk.Size, func(data []byte) {
+		whole.Write(data)
+		for piece := range slices.Chunk(data, api.PieceSize) {
+			sum := sha256.Sum256(piece)
+			pieces.Write(sum[:])
+		}
+	})
+	if err != nil {
+		return err
+	}
+	err = w.readObject(key, chunk.Size, chunk.ObjectSize(), func(data []byte) {
+		whole.Write(data)
+		stored.Write(data)
+	})
+	if err != nil {
+		return err
+	}
+	if block.Hash(whole.Sum(nil)) != chunk.Hash {
+		return damaged("the bytes of %s do not match their hash", key)
+	}
+	if api.IndexSize(chunk.Size) > 0 && (block.Hash(pieces.Sum(nil)) != chunk.Index || block.Hash(stored.Sum(nil)) != chunk.Index) {
+		return damaged("the index of %s does not match its bytes", key)
+	}
+	return nil
+}
+
+// readObject passes the bytes of an object from start up to end to use, a few at a time.
+func (w *walk) readObject(key string, start, end uint64, use func([]byte)) error {
+	for offset := start; offset < end; offset += readSize {
 		err := w.insist(w.ctx, key, w.start, func(ctx context.Context) error {
-			piece, err := w.get(ctx, key, objstore.Range{Offset: offset, Length: min(pieceSize, size-offset)})
-			if err == nil {
-				h.Write(piece)
+			data, err := w.get(ctx, key, objstore.Range{Offset: int64(offset), Length: int64(min(readSize, end-offset))})
+			if err != nil {
+				return err
 			}
-			return err
+			use(data)
+			return nil
 		})
 		if err != nil {
-			return block.Hash{}, err
+			return err
 		}
 	}
-	return block.Hash(h.Sum(nil)), nil
+	return nil
 }

@@ -129,7 +129,7 @@ func TestATreeThatContradictsItself(t *testing.T) {
 			w.SendRequest(&commit.Request{Write: WriteOf(op), Externals: []*commit.ExternalSubtree{{Entry: forged.Append(nil)}}}).Outcome()
 		}
 		_, err := w.commit(t.Context(), &commit.Amendment{Change: commit.RowsOf(
-			catalog.Packs.Delete(w.entry("/dropped/000").Body.Pack.String()), catalog.Uploads.Delete(w.entry("/upload").Extra.WriteLease.String()))})
+			catalog.Packs.Delete(w.entry("/dropped/000").Body.Pack.String()), catalog.Uploads.Delete(w.entry("/upload").Extents().Node.Extents[0].Chunk.Lease.String()))})
 		w.must(err)
 		r := w.check(nil)
 		r.damage = slices.DeleteFunc(r.damage, func(d string) bool { return !strings.Contains(d, "live tree") })

@@ -26,10 +26,11 @@ type memory struct {
 	nodes, files, landmarks *otter.Cache[identity, summary]
 }
 
-// identity is a block's place, or an upload's write lease. Equal blocks in two places are two things to check.
+// identity is a block's place, or a chunk's write lease and hash. Equal blocks in two places are two things to check.
 type identity struct {
 	pack   block.PackID
 	offset uint32
+	chunk  block.Hash
 }
 
 // summary is what a parent needs to know of a subtree.
@@ -52,7 +53,7 @@ func newMemory(req *api.CheckRequest) *memory {
 	m := &memory{bounded(maxRemembered), bounded(maxRemembered), bounded(MaxLandmarks)}
 	for _, l := range req.GetPassed() {
 		if pack, ok := block.ParsePackID(l.GetPack()); ok && (l.GetData() || !req.GetData()) {
-			m.landmarks.Set(identity{pack, l.GetOffset()}, summary{
+			m.landmarks.Set(identity{pack: pack, offset: l.GetOffset()}, summary{
 				Totals:  namespace.Totals{Bytes: l.GetBytes(), Files: l.GetFiles(), Dirs: l.GetDirectories()},
 				changed: l.GetChanged(), height: uint8(l.GetHeight()),
 			})

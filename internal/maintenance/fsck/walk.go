@@ -104,7 +104,7 @@ func (w *walk) entry(at *trail, e *namespace.Entry, limit uint64) error {
 		return w.complain(at, "it refers to a pack that is newer than its own")
 	}
 	if !e.IsDir() {
-		return w.file(at, e)
+		return w.file(at, e, limit)
 	}
 	var s summary
 	if ref := e.Children.Ref(); ref != nil {
@@ -158,7 +158,7 @@ func (s span) holds(keys []btree.Key) bool {
 }
 
 func (w *walk) node(dir *trail, ref *block.Ref, names span) (summary, error) {
-	id := identity{ref.Pack, ref.Offset}
+	id := identity{pack: ref.Pack, offset: ref.Offset}
 	if s, ok := w.memory.landmarks.GetIfPresent(id); ok {
 		return s, nil
 	}
@@ -219,7 +219,7 @@ func (w *walk) leaf(dir *trail, ref *block.Ref, n btree.Node[*namespace.Entry]) 
 			}
 			return w.entry(dir.child(n.Keys[i].Text), e, ref.Pack.Number)
 		}
-		if e.Children.Empty() && e.Body == nil && e.Form != namespace.Chunked {
+		if e.Children.Empty() && e.Body == nil && e.Form != namespace.Large {
 			_ = t.fail(inspect()) // there is nothing to wait for
 		} else {
 			t.start(inspect)

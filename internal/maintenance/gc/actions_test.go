@@ -140,9 +140,9 @@ func (w *world) read(src block.Source, root *namespace.Entry, deep bool) (conten
 			return children.Err()
 		}
 		data, err := r.Data(e)
-		if all[path] = block.Sum([]byte(data)); err == nil && deep && e.Form == namespace.Chunked {
-			chunks, _ := namespace.DecodeChunks(data)
-			_, err = w.store.Head(w.ctx, w.log.BlockStore.Layout.Chunk(e.Extra.WriteLease, chunks[0].Hash))
+		all[path] = block.Sum([]byte(data))
+		if err == nil && deep {
+			err = w.findChunks(r, e)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
@@ -150,6 +150,19 @@ func (w *world) read(src block.Source, root *namespace.Entry, deep bool) (conten
 		return nil
 	}
 	return all, visit("", root)
+}
+
+// findChunks fails unless the store has every chunk of a file.
+func (w *world) findChunks(r namespace.Reader, file *namespace.Entry) error {
+	for x, err := range r.ExtentReader().Range(file.Extents(), 0, file.Size) {
+		if x.Chunk != nil {
+			_, err = w.store.Head(w.ctx, w.log.BlockStore.Layout.Chunk(x.Chunk.Lease, x.Chunk.Hash))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // snapshot is what a version held when it was the newest.

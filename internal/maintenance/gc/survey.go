@@ -7,6 +7,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
+	filemap "github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
@@ -20,8 +21,9 @@ func (r *references) note(e *namespace.Entry, descend func(*block.Ref)) {
 	if ref := e.Children.Ref(); ref != nil {
 		descend(ref)
 	}
-	if e.Form == namespace.Chunked {
-		r.uploads = append(r.uploads, e.Extra.WriteLease)
+	if e.Form == namespace.Large {
+		r.noteExtents(e.Extents(), descend)
+		return
 	}
 	if body := e.Body; body != nil {
 		if r.bodies == nil {
@@ -29,6 +31,14 @@ func (r *references) note(e *namespace.Entry, descend func(*block.Ref)) {
 		}
 		r.bodies[body.Pack] = r.bodies[body.Pack].add(extentOf(body))
 	}
+}
+
+func (r *references) noteExtents(t filemap.Tree, descend func(*block.Ref)) {
+	t.Walk(func(x filemap.Extent) {
+		if x.Kind == filemap.Stored {
+			r.uploads = append(r.uploads, x.Chunk.Lease)
+		}
+	}, func(stored filemap.Tree) { descend(stored.Ref) })
 }
 
 // survey is what some nodes of one pack lead to. It shares nothing with
@@ -82,31 +92,60 @@ func (s *survey) visit(ctx context.Context, stack []block.Ref) error {
 		if _, seen := s.visited[ref.Offset]; seen || s.earlier.covers(ref.Offset) {
 			continue
 		}
-		node, err := s.open(ctx, &ref)
+		data, err := s.open(ctx, &ref)
 		if err != nil {
 			return err
 		}
 		s.visited[ref.Offset] = extentOf(&ref)
 		s.bytes += uint64(ref.Length)
-		for _, child := range node.Children {
-			descend(child.Ref())
-		}
-		for _, e := range node.Values {
-			s.note(e, descend)
+		if err := s.noteNode(&ref, data, descend); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// open decodes a node, and fetches the pack again if it came damaged.
-func (s *survey) open(ctx context.Context, ref *block.Ref) (btree.Node[*namespace.Entry], error) {
-	for damage := retry.Damage(0); ; {
-		node, err := namespace.NewReader(s.source).Root(btree.At[*namespace.Entry](ref))
-		if !damage.Doubt(err) {
-			return node, err
+// noteNode notes all that a node of a directory, or of a file's extents, refers to.
+func (r *references) noteNode(ref *block.Ref, data string, descend func(*block.Ref)) error {
+	if filemap.IsNode(data) {
+		value, err := ref.Parse(data, filemap.DecodeBlock)
+		if node, ok := value.(*filemap.Node); ok {
+			r.noteExtents(node.Tree(), descend)
 		}
-		if s.source, err = s.fetch(ctx, s.pack); err != nil {
-			return node, err
+		return err
+	}
+	node, err := namespace.NewReader(loaded(data)).Root(btree.At[*namespace.Entry](ref))
+	if err != nil {
+		return err
+	}
+	for _, child := range node.Children {
+		descend(child.Ref())
+	}
+	for _, e := range node.Values {
+		r.note(e, descend)
+	}
+	return nil
+}
+
+// loaded is a block.Source of one block, which has been checked already.
+type loaded string
+
+func (l loaded) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	return ref.Parse(string(l), decode)
+}
+
+func (loaded) Prefetch([]*block.Ref, block.Decoder) {}
+
+// open returns the bytes of a node, and fetches the pack again if it came damaged.
+func (s *survey) open(ctx context.Context, ref *block.Ref) (string, error) {
+	for damage := retry.Damage(0); ; {
+		data, err := block.Bytes(s.source, ref)
+		if !damage.Doubt(err) {
+			return data, err
+		}
+		s.source, err = s.fetch(ctx, s.pack)
+		if err != nil {
+			return "", err
 		}
 	}
 }

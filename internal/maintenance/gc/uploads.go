@@ -54,7 +54,11 @@ func (c *collection) uploadsToJudge(k *kept, from uint64) (all uploads, err erro
 			c.setCursor(cursor, row.Key)
 			break
 		}
-		if ok && !k.replays(row.Value.GetAdded()) {
+		open, err := catalog.Leases.Has(c.catalog, row.Key)
+		if err != nil {
+			return nil, err
+		}
+		if ok && !open && !k.replaysAny(writeLease.Number+1, row.Value.GetAdded()) {
 			all = append(all, upload{writeLease: writeLease, size: row.Value.GetSize()})
 		}
 	}

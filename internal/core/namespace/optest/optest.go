@@ -15,6 +15,7 @@ import (
 //	mkdir PATH [-p]
 //	put PATH [DATA] [-replace] [-trash] [-force]
 //	mv FROM TO [-replace] [-trash] [-force]
+//	patch PATH [DATA] [at=N | -append] [size=N] [base=V] [-create] [-trash]
 //	cp FROM TO [-replace] [-force] [seen=V]
 //	rm PATH [-r] [-force] [-trash] [seen=V]
 //	touch PATH mtime=N
@@ -31,6 +32,8 @@ func Parse(text string) *api.Op {
 		return &api.Op{Op: &api.Op_Put{Put: &api.Put{
 			Path: a, Content: &api.Put_Data{Data: []byte(b)}, Replace: l.has("-replace"), Trash: l.has("-trash"), Force: l.has("-force"),
 		}}}
+	case "patch":
+		return &api.Op{Op: &api.Op_Patch{Patch: l.patch()}}
 	case "mv":
 		return &api.Op{Op: &api.Op_Move{Move: &api.Move{From: a, To: b, Replace: l.has("-replace"), Trash: l.has("-trash"), Force: l.has("-force")}}}
 	case "cp":
@@ -66,6 +69,18 @@ func Ops(format string, args ...any) (ops []*api.Op) {
 type line []string
 
 func (l line) has(flag string) bool { return slices.Contains(l, flag) }
+
+// patch writes its data, if there is any, and then sets the size, if that is given.
+func (l line) patch() *api.Patch {
+	patch := &api.Patch{Path: l.arg(1), Create: l.has("-create"), Trash: l.has("-trash"), Base: l.number("base")}
+	if data := l.arg(2); data != "" {
+		patch.Edits = append(patch.Edits, &api.Edit{Offset: l.number("at"), Append: l.has("-append"), Content: &api.Edit_Data{Data: []byte(data)}})
+	}
+	if l.has("size=0") || l.number("size") != 0 {
+		patch.Edits = append(patch.Edits, &api.Edit{Content: &api.Edit_Size{Size: l.number("size")}})
+	}
+	return patch
+}
 
 // arg returns the i-th word that is not an option.
 func (l line) arg(i int) string {

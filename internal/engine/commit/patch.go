@@ -1,0 +1,98 @@
+package commit
+
+import (
+	"errors"
+	"sort"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/extent"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+// patch applies a Patch, if the collector cannot have taken any chunk that it names. Each must be
+// under a write lease that is still live, or come from a version that is still kept.
+func (tx transaction) patch(index int, op *api.Patch) (*api.Patched, error) {
+	if err := tx.checkChunks(op); err != nil {
+		return nil, err
+	}
+	copied, err := tx.copyRanges(index, op)
+	if err != nil {
+		return nil, err
+	}
+	effect, err := tx.draft.Tree.Patch(op, copied)
+	if err != nil {
+		return nil, err
+	}
+	return effect.Patched, tx.draft.Record(effect, tx.GetWho())
+}
+
+// checkChunks checks that the sender holds the write lease of each chunk that a patch names.
+func (tx transaction) checkChunks(op *api.Patch) error {
+	checked := map[block.WriteLease]bool{}
+	for _, edit := range op.GetEdits() {
+		id := edit.GetChunk().GetWriteLease()
+		if edit.GetChunk() == nil || checked[namespace.WriteLeaseOf(id)] {
+			continue
+		}
+		lease, err := tx.writeLease(id)
+		if err != nil {
+			return err
+		}
+		if err := tx.draft.Set(catalog.Uploads.Set(lease.Key, &catalog.Upload{Added: tx.commit.Number})); err != nil {
+			return err
+		}
+		checked[namespace.WriteLeaseOf(id)] = true
+	}
+	return nil
+}
+
+// copyRanges returns the extents of the ranges that a patch copies from files, by the index of the edit.
+// The live tree may have let go of their chunks, so a row tells the collector of them from now on.
+func (tx transaction) copyRanges(index int, op *api.Patch) (map[int][]extent.Extent, error) {
+	copied := map[int][]extent.Extent{}
+	var chunks []extent.Extent
+	for _, g := range tx.externalsOf(index) {
+		file, err := g.decode()
+		if err != nil {
+			return nil, err
+		}
+		edit := int(g.GetEdit())
+		if err := tx.secureRange(g, op.GetEdits()[edit].GetFile().GetAt()); err != nil {
+			return nil, err
+		}
+		file.Extents().Walk(func(x extent.Extent) {
+			copied[edit] = append(copied[edit], x)
+			if x.Kind == extent.Stored {
+				chunks = append(chunks, x)
+			}
+		}, func(extent.Tree) {})
+	}
+	if len(chunks) == 0 {
+		return copied, nil
+	}
+	key := catalog.ChangeKey(tx.commit.Number, len(tx.commit.Changes))
+	return copied, tx.draft.Set(catalog.Externals.SetWithEntry(key, &catalog.ExternalSubtree{}, namespace.FileOf(chunks)))
+}
+
+// externalsOf returns the sources that were prepared for one operation. They are in order of operation.
+func (tx transaction) externalsOf(index int) []*ExternalSubtree {
+	all := tx.GetExternals()
+	first := sort.Search(len(all), func(i int) bool { return int(all[i].GetOp()) >= index })
+	end := sort.Search(len(all), func(i int) bool { return int(all[i].GetOp()) > index })
+	return all[first:end]
+}
+
+// secureRange checks that the version from which a range was taken is still kept.
+// If the server chose that version, a retry chooses afresh.
+func (tx transaction) secureRange(g *ExternalSubtree, at *api.At) error {
+	if err := tx.checkName(at.GetName(), g.GetVersion()); err != nil {
+		return err
+	}
+	err := tx.draft.Catalog().CheckKept(g.GetVersion())
+	if errors.Is(err, api.Code_EXPIRED) && (at.GetWhich() == nil || at.GetAtLeast() != 0) {
+		return api.Errorf(api.Code_UNAVAILABLE, "", "the collector overtook the preparation of the source")
+	}
+	return err
+}
