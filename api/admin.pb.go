@@ -78,6 +78,7 @@ type ServerStatus struct {
 	CollectionOff bool              `protobuf:"varint,15,opt,name=collection_off,json=collectionOff" json:"collection_off,omitempty"`
 	ClockAheadMs  int64             `protobuf:"zigzag64,24,opt,name=clock_ahead_ms,json=clockAheadMs" json:"clock_ahead_ms,omitempty"` // of its own clock, against the time that the members and the store agree on
 	Checkpoints   *CheckpointStatus `protobuf:"bytes,22,opt,name=checkpoints" json:"checkpoints,omitempty"`
+	Upkeep        []*Upkeep         `protobuf:"bytes,30,rep,name=upkeep" json:"upkeep,omitempty"`
 	Damage        []*DamagedBlock   `protobuf:"bytes,23,rep,name=damage" json:"damage,omitempty"` // Reads on this server have met these in the last day. There are 16 at most.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -228,6 +229,13 @@ func (x *ServerStatus) GetClockAheadMs() int64 {
 func (x *ServerStatus) GetCheckpoints() *CheckpointStatus {
 	if x != nil {
 		return x.Checkpoints
+	}
+	return nil
+}
+
+func (x *ServerStatus) GetUpkeep() []*Upkeep {
+	if x != nil {
+		return x.Upkeep
 	}
 	return nil
 }
@@ -562,6 +570,67 @@ func (x *Traffic) GetErrors() uint64 {
 	return 0
 }
 
+// Upkeep is how one of the collector's routine tasks is going.
+type Upkeep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          string                 `protobuf:"bytes,1,opt,name=task" json:"task,omitempty"`                    // "collection", "expiry" (of the trash) or "names" (giving named versions their own trees)
+	LateMs        uint64                 `protobuf:"varint,2,opt,name=late_ms,json=lateMs" json:"late_ms,omitempty"` // how long ago its work should have been done, by whichever server; 0 if it keeps up
+	Failure       string                 `protobuf:"bytes,3,opt,name=failure" json:"failure,omitempty"`              // why it keeps failing on this server; empty if it does not
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upkeep) Reset() {
+	*x = Upkeep{}
+	mi := &file_api_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upkeep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upkeep) ProtoMessage() {}
+
+func (x *Upkeep) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upkeep.ProtoReflect.Descriptor instead.
+func (*Upkeep) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Upkeep) GetTask() string {
+	if x != nil {
+		return x.Task
+	}
+	return ""
+}
+
+func (x *Upkeep) GetLateMs() uint64 {
+	if x != nil {
+		return x.LateMs
+	}
+	return 0
+}
+
+func (x *Upkeep) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 type CollectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DryRun        bool                   `protobuf:"varint,1,opt,name=dry_run,json=dryRun" json:"dry_run,omitempty"`
@@ -571,7 +640,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +652,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +665,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CollectRequest) GetDryRun() bool {
@@ -630,7 +699,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +711,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +724,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Collection) GetStep() string {
@@ -772,7 +841,7 @@ type SwitchCollectionRequest struct {
 
 func (x *SwitchCollectionRequest) Reset() {
 	*x = SwitchCollectionRequest{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +853,7 @@ func (x *SwitchCollectionRequest) String() string {
 func (*SwitchCollectionRequest) ProtoMessage() {}
 
 func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +866,7 @@ func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionRequest.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SwitchCollectionRequest) GetOn() bool {
@@ -815,7 +884,7 @@ type SwitchCollectionResponse struct {
 
 func (x *SwitchCollectionResponse) Reset() {
 	*x = SwitchCollectionResponse{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +896,7 @@ func (x *SwitchCollectionResponse) String() string {
 func (*SwitchCollectionResponse) ProtoMessage() {}
 
 func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +909,7 @@ func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionResponse.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 var File_api_admin_proto protoreflect.FileDescriptor
@@ -848,7 +917,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\xef\x05\n" +
+	"\rStatusRequest\"\x98\x06\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -869,7 +938,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bdraining\x18\x0e \x01(\bR\bdraining\x12%\n" +
 	"\x0ecollection_off\x18\x0f \x01(\bR\rcollectionOff\x12$\n" +
 	"\x0eclock_ahead_ms\x18\x18 \x01(\x12R\fclockAheadMs\x12;\n" +
-	"\vcheckpoints\x18\x16 \x01(\v2\x19.coppice.CheckpointStatusR\vcheckpoints\x12-\n" +
+	"\vcheckpoints\x18\x16 \x01(\v2\x19.coppice.CheckpointStatusR\vcheckpoints\x12'\n" +
+	"\x06upkeep\x18\x1e \x03(\v2\x0f.coppice.UpkeepR\x06upkeep\x12-\n" +
 	"\x06damage\x18\x17 \x03(\v2\x15.coppice.DamagedBlockR\x06damage\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -900,7 +970,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x01(\x04R\brequests\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
 	"\amissing\x18\x03 \x01(\x04R\amissing\x12\x16\n" +
-	"\x06errors\x18\x04 \x01(\x04R\x06errors\")\n" +
+	"\x06errors\x18\x04 \x01(\x04R\x06errors\"O\n" +
+	"\x06Upkeep\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\tR\x04task\x12\x17\n" +
+	"\alate_ms\x18\x02 \x01(\x04R\x06lateMs\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\")\n" +
 	"\x0eCollectRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\xf6\x03\n" +
 	"\n" +
@@ -943,7 +1017,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),            // 0: coppice.StatusRequest
 	(*ServerStatus)(nil),             // 1: coppice.ServerStatus
@@ -952,33 +1026,35 @@ var file_api_admin_proto_goTypes = []any{
 	(*Latency)(nil),                  // 4: coppice.Latency
 	(*StoreStatus)(nil),              // 5: coppice.StoreStatus
 	(*Traffic)(nil),                  // 6: coppice.Traffic
-	(*CollectRequest)(nil),           // 7: coppice.CollectRequest
-	(*Collection)(nil),               // 8: coppice.Collection
-	(*SwitchCollectionRequest)(nil),  // 9: coppice.SwitchCollectionRequest
-	(*SwitchCollectionResponse)(nil), // 10: coppice.SwitchCollectionResponse
-	nil,                              // 11: coppice.ServerStatus.CountersEntry
-	nil,                              // 12: coppice.StoreStatus.ByVerbEntry
+	(*Upkeep)(nil),                   // 7: coppice.Upkeep
+	(*CollectRequest)(nil),           // 8: coppice.CollectRequest
+	(*Collection)(nil),               // 9: coppice.Collection
+	(*SwitchCollectionRequest)(nil),  // 10: coppice.SwitchCollectionRequest
+	(*SwitchCollectionResponse)(nil), // 11: coppice.SwitchCollectionResponse
+	nil,                              // 12: coppice.ServerStatus.CountersEntry
+	nil,                              // 13: coppice.StoreStatus.ByVerbEntry
 }
 var file_api_admin_proto_depIdxs = []int32{
-	11, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
+	12, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
 	4,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
 	4,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
 	5,  // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
 	2,  // 4: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
-	3,  // 5: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
-	12, // 6: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
-	6,  // 7: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
-	0,  // 8: coppice.Admin.Status:input_type -> coppice.StatusRequest
-	7,  // 9: coppice.Admin.Collect:input_type -> coppice.CollectRequest
-	9,  // 10: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
-	1,  // 11: coppice.Admin.Status:output_type -> coppice.ServerStatus
-	8,  // 12: coppice.Admin.Collect:output_type -> coppice.Collection
-	10, // 13: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 5: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
+	3,  // 6: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
+	13, // 7: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
+	6,  // 8: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
+	0,  // 9: coppice.Admin.Status:input_type -> coppice.StatusRequest
+	8,  // 10: coppice.Admin.Collect:input_type -> coppice.CollectRequest
+	10, // 11: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
+	1,  // 12: coppice.Admin.Status:output_type -> coppice.ServerStatus
+	9,  // 13: coppice.Admin.Collect:output_type -> coppice.Collection
+	11, // 14: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -992,7 +1068,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1806,6 +1806,7 @@ type ListTrashRequest struct {
 	After         string                 `protobuf:"bytes,2,opt,name=after" json:"after,omitempty"` // the id of an item to resume after, which need not exist
 	NewestFirst   bool                   `protobuf:"varint,3,opt,name=newest_first,json=newestFirst" json:"newest_first,omitempty"`
 	SinceMs       int64                  `protobuf:"varint,4,opt,name=since_ms,json=sinceMs" json:"since_ms,omitempty"` // only what was removed at or after this time
+	Id            string                 `protobuf:"bytes,5,opt,name=id" json:"id,omitempty"`                           // only this item, if set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1866,6 +1867,13 @@ func (x *ListTrashRequest) GetSinceMs() int64 {
 		return x.SinceMs
 	}
 	return 0
+}
+
+func (x *ListTrashRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
 }
 
 // TrashItem is one item or, if it has no path, only a sign of how far a listing has looked: it can resume after that id.
@@ -2200,12 +2208,13 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x10\n" +
-	"\x03who\x18\x04 \x01(\tR\x03who\"z\n" +
+	"\x03who\x18\x04 \x01(\tR\x03who\"\x8a\x01\n" +
 	"\x10ListTrashRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12!\n" +
 	"\fnewest_first\x18\x03 \x01(\bR\vnewestFirst\x12\x19\n" +
-	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\"\xb6\x01\n" +
+	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\tR\x02id\"\xb6\x01\n" +
 	"\tTrashItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +

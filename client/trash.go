@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 )
@@ -31,11 +32,16 @@ func (c *Client) Trash(ctx context.Context) iter.Seq2[*TrashItem, error] {
 // ListTrash yields some of the trash. If a server fails it goes on at another, so it is not of one instant:
 // it has each item that was there throughout, once, and may or may not have one that came or went meanwhile.
 func (c *Client) ListTrash(ctx context.Context, o TrashOptions) iter.Seq2[*TrashItem, error] {
+	request := &api.ListTrashRequest{Path: o.Path, After: o.After, NewestFirst: o.NewestFirst}
+	if !o.Since.IsZero() {
+		request.SinceMs = o.Since.UnixMilli()
+	}
+	return c.listTrash(ctx, request)
+}
+
+func (c *Client) listTrash(ctx context.Context, start *api.ListTrashRequest) iter.Seq2[*TrashItem, error] {
 	return func(yield func(*TrashItem, error) bool) {
-		request := &api.ListTrashRequest{Path: o.Path, After: o.After, NewestFirst: o.NewestFirst}
-		if !o.Since.IsZero() {
-			request.SinceMs = o.Since.UnixMilli()
-		}
+		request := proto.CloneOf(start)
 		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[TrashItem], error) {
 			return tree.ListTrash(ctx, request)
 		}

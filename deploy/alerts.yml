@@ -96,6 +96,20 @@ groups:
         annotations:
           summary: Collections fail, so the bucket only grows.
           description: Run 'coppice gc' to see the error, and then 'coppice fsck'.
+      - alert: CoppiceUpkeepLate
+        expr: max by (task) (coppice_upkeep_late_seconds) > 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: The routine task "{{ $labels.task }}" has fallen behind or is blocked, so the bucket grows.
+          description: See "Routine work" in docs/operations.md.
+      - alert: CoppiceUpkeepFailing
+        expr: max by (task) (coppice_upkeep_failing) == 1
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: The routine task "{{ $labels.task }}" keeps failing.
+          description: Run 'coppice status' to see the error, and then 'coppice fsck'.
       - alert: CoppiceCollectionOff
         expr: max(coppice_collection_off) == 1
         for: 24h

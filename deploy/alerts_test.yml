@@ -23,6 +23,19 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 8m
         exp_samples: [{labels: '{alertname="CoppiceCheckpointsBehind"}', value: 1}]
+  - name: a routine task that stays late or keeps failing is reported, and one that catches up is not
+    interval: 1m
+    input_series:
+      - {series: 'coppice_committing{instance="a"}', values: 1x10}
+      - {series: 'coppice_upkeep_late_seconds{instance="a",task="expiry"}', values: 0+60x10}
+      - {series: 'coppice_upkeep_late_seconds{instance="a",task="collection"}', values: 0x6 30 0x3}
+      - {series: 'coppice_upkeep_failing{instance="b",task="names"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, task) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="CoppiceUpkeepLate", task="expiry"}', value: 1}
+          - {labels: '{alertname="CoppiceUpkeepFailing", task="names"}', value: 1}
   - name: a server that is stuck lags, and one that was scraped earlier does not
     interval: 15s
     input_series:

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -19,41 +20,74 @@ func trashCommand() *cobra.Command {
 	}, trashListCommand(), trashRestoreCommand(), trashEmptyCommand())
 }
 
+// sinceFlag adds --since, and returns the means to read it as a time, which is zero if it was not given.
+func sinceFlag(cmd *cobra.Command, usage string) func() time.Time {
+	ago := cmd.Flags().Duration("since", 0, usage)
+	return func() time.Time {
+		if *ago <= 0 {
+			return time.Time{}
+		}
+		return time.Now().Add(-*ago)
+	}
+}
+
 func trashListCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
-		Use:     "list",
-		Short:   "List what can still be restored",
-		Example: "  coppice trash list",
-		Args:    cobra.NoArgs,
-	}, func(in *invocation) error {
+	cmd := &cobra.Command{
+		Use:     "list [PATH]",
+		Short:   "List what can still be restored, or what of that was at or beneath a path",
+		Example: "  coppice trash list\n  coppice trash list --newest-first --limit 20 /runs/42",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	since := sinceFlag(cmd, "only what was removed within this `DURATION`")
+	limit := cmd.Flags().Uint64("limit", 0, "stop after `N` items")
+	after := cmd.Flags().String("after", "", "start after this `ID`, such as the last of the previous page")
+	newestFirst := cmd.Flags().Bool("newest-first", false, "start with what was removed last")
+	return clientCommand(cmd, func(in *invocation) error {
 		defer in.table("ID\tREMOVED\tBY\tSIZE\tPATH")()
-		for item, err := range in.client.Trash(in.ctx) {
+		var listed uint64
+		for item, err := range in.client.ListTrash(in.ctx, client.TrashOptions{Path: in.arg(0, ""), Since: since(), After: *after, NewestFirst: *newestFirst}) {
 			if err != nil {
 				return err
 			}
 			when, entry := time.UnixMilli(item.TimeMs), item.Entry
 			in.print(object{
 				"id": item.Id, "path": item.Path, "version": item.Version, "time": when.UTC(), "who": item.Who,
-				"kind": word(entry.GetKind()), "size": entry.GetSize(), "files": entry.GetFiles(),
+				"kind": word(entry.GetKind()), "size": entry.GetSize(), "files": entry.GetFiles(), "replaced": item.Replaced,
 			}, "%s\t%s\t%s\t%s\t%s", item.Id, clock(when), cmp.Or(item.Who, "-"), in.size(entry.GetSize()), in.name(item.Path))
+			listed++
+			if listed == *limit {
+				break
+			}
 		}
 		return nil
-	})
+	}, treePath)
 }
 
 func trashRestoreCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
-		Use:     "restore ID|PATH [NEW-PATH]",
-		Short:   "Bring back an item, or what was last removed from a path",
-		Example: "  coppice trash restore /runs/42\n  coppice trash restore /runs/42 /scratch/42",
+	cmd := &cobra.Command{
+		Use:   "restore ID|PATH [NEW-PATH]",
+		Short: "Bring back an item, or what was last removed at or beneath a path",
+		Long: `Bring back an item, or what was last removed at or beneath a path. Missing parents are made, and nothing is replaced.
+
+An 'rm -rf' on a mount, or a delete by prefix through S3, leaves an item for each file. They all come back:
+the newest beneath PATH, and those that the same token removed before it with no pause of a minute or more.`,
+		Example: "  coppice trash restore /runs/42\n  coppice trash restore /runs/42 /scratch/42\n  coppice trash restore --since 2h /runs",
 		Args:    cobra.RangeArgs(1, 2),
-	}, func(in *invocation) error {
-		id, err := in.trashID(in.args[0])
-		if err != nil {
-			return err
+	}
+	since := sinceFlag(cmd, "bring back all that anybody has removed from PATH within this `DURATION`")
+	return clientCommand(cmd, func(in *invocation) error {
+		const elsewhere = "give a NEW-PATH to restore it somewhere else"
+		what, to := in.args[0], in.arg(1, "")
+		if !strings.HasPrefix(what, "/") {
+			version, err := in.client.RestoreWithParents(in.ctx, what, to)
+			return in.wrote(object{"id": what, "restored": 1}, version, hint(err, client.ErrExists, elsewhere))
 		}
-		version, err := in.client.RestoreTrash(in.ctx, id, in.arg(1, ""))
-		return in.wrote(object{"id": id}, version, hint(err, client.ErrExists, "give a NEW-PATH to restore it somewhere else"))
+		from := cmp.Or(strings.TrimSuffix(what, "/"), "/")
+		done, err := in.client.RestorePath(in.ctx, from, client.RestoreOptions{To: to, Since: since()})
+		if err != nil && done.Items > 0 && len(done.Occupied) == 0 {
+			return fmt.Errorf("after %d items came back (--since finds the rest): %w", done.Items, err)
+		}
+		return in.wrote(object{"id": done.ID, "restored": done.Items}, done.Version, hint(err, client.ErrExists, elsewhere))
 	}, otherWord, treePath)
 }
 

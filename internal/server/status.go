@@ -46,6 +46,7 @@ func (s *Server) Describe() *api.ServerStatus {
 		status.Horizon, _ = resident.Horizon()
 		off, _ := catalog.Settings.Get(resident, catalog.CollectionOffKey)
 		status.CollectionOff = off.Value != nil
+		status.Upkeep = t.collector.Describe()
 	}
 	return status
 }
@@ -110,7 +111,7 @@ func (s *Server) Counters() map[string]uint64 {
 		"block_reads": &d.BlockReads, "peer_reads": &d.PeerReads,
 		"collections": &g.Collections, "collections_full": &g.Full, "collections_failed": &g.Failed,
 		"gc_traced_blocks": &g.TracedBlocks, "gc_traced_bytes": &g.TracedBytes, "gc_copied_bytes": &g.CopiedBytes,
-		"gc_deleted_objects": &g.DeletedObjects, "gc_deleted_bytes": &g.DeletedBytes,
+		"gc_deleted_objects": &g.DeletedObjects, "gc_deleted_bytes": &g.DeletedBytes, "trash_expired": &g.ExpiredTrash,
 	} {
 		counters[name] = counter.Load()
 	}

@@ -67,14 +67,18 @@ func (t *core) trashReader(ctx context.Context) trash.Reader {
 // trashRange returns the items that come after a listing's cursor.
 func trashRange(req *api.ListTrashRequest) (trash.Range, error) {
 	want := trash.Range{To: trash.Newest, NewestFirst: req.GetNewestFirst()}
+	if req.GetId() != "" {
+		want.From = trash.IDOf(req.GetId())
+		want.To = want.From.Next()
+	}
 	after, ok := trash.ParseID(req.GetAfter())
 	switch {
 	case req.GetAfter() == "":
 	case !ok:
 		return want, api.Errorf(api.Code_INVALID, "", "the cursor is not the id of an item")
-	case want.NewestFirst:
+	case want.NewestFirst && after.Before(want.To):
 		want.To = after
-	default:
+	case !want.NewestFirst && !after.Before(want.From):
 		want.From = after.Next()
 	}
 	return want, nil

@@ -82,6 +82,119 @@ func (x *Name) GetWho() string {
 	return ""
 }
 
+// NamedTree is a named version, written out so that it needs no checkpoint and no commits.
+type NamedTree struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          []byte                 `protobuf:"bytes,1,opt,name=root" json:"root,omitempty"`                    // a namespace.Entry
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"` // of the version
+	Written       uint64                 `protobuf:"varint,3,opt,name=written" json:"written,omitempty"`             // the number of the packs that were written for it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedTree) Reset() {
+	*x = NamedTree{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedTree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedTree) ProtoMessage() {}
+
+func (x *NamedTree) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedTree.ProtoReflect.Descriptor instead.
+func (*NamedTree) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NamedTree) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *NamedTree) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *NamedTree) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
+type NewName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"` // when the version was last named
+	Named         uint64                 `protobuf:"varint,2,opt,name=named" json:"named,omitempty"`                 // the version that did so
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewName) Reset() {
+	*x = NewName{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewName) ProtoMessage() {}
+
+func (x *NewName) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewName.ProtoReflect.Descriptor instead.
+func (*NewName) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NewName) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *NewName) GetNamed() uint64 {
+	if x != nil {
+		return x.Named
+	}
+	return 0
+}
+
 // Lease is a write lease or a pin. It lives until a commit removes it; the time only says when one may.
 type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -94,7 +207,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[1]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +219,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[1]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +232,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lease) GetExpiresMs() int64 {
@@ -151,7 +264,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[2]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +276,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[2]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +289,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 type ExternalSubtree struct {
@@ -187,7 +300,7 @@ type ExternalSubtree struct {
 
 func (x *ExternalSubtree) Reset() {
 	*x = ExternalSubtree{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +312,7 @@ func (x *ExternalSubtree) String() string {
 func (*ExternalSubtree) ProtoMessage() {}
 
 func (x *ExternalSubtree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +325,7 @@ func (x *ExternalSubtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExternalSubtree.ProtoReflect.Descriptor instead.
 func (*ExternalSubtree) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 type Upload struct {
@@ -225,7 +338,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +350,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +363,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Upload) GetAdded() uint64 {
@@ -278,7 +391,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +403,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +416,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pack) GetAdded() uint64 {
@@ -341,7 +454,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +466,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +479,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Forward) GetTarget() string {
@@ -406,7 +519,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +531,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +544,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Checkpoint) GetRecord() []byte {
@@ -451,7 +564,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +576,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +589,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -502,7 +615,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +627,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +640,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Setting) GetValue() uint64 {
@@ -559,7 +672,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +684,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +697,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Schedule) GetGenerations() []*Generation {
@@ -669,7 +782,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +794,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +807,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Generation) GetFrom() uint64 {
@@ -729,7 +842,7 @@ type TraceProgress struct {
 
 func (x *TraceProgress) Reset() {
 	*x = TraceProgress{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +854,7 @@ func (x *TraceProgress) String() string {
 func (*TraceProgress) ProtoMessage() {}
 
 func (x *TraceProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +867,7 @@ func (x *TraceProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceProgress.ProtoReflect.Descriptor instead.
 func (*TraceProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TraceProgress) GetFrom() uint64 {
@@ -783,7 +896,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +908,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +921,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Import) GetSource() string {
@@ -840,7 +953,14 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\x04Name\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x10\n" +
-	"\x03who\x18\x03 \x01(\tR\x03who\"P\n" +
+	"\x03who\x18\x03 \x01(\tR\x03who\"R\n" +
+	"\tNamedTree\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x18\n" +
+	"\awritten\x18\x03 \x01(\x04R\awritten\"8\n" +
+	"\aNewName\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
+	"\x05named\x18\x02 \x01(\x04R\x05named\"P\n" +
 	"\x05Lease\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x01 \x01(\x03R\texpiresMs\x12\x10\n" +
@@ -905,25 +1025,27 @@ func file_internal_core_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_core_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Name)(nil),            // 0: coppice.catalog.Name
-	(*Lease)(nil),           // 1: coppice.catalog.Lease
-	(*Hold)(nil),            // 2: coppice.catalog.Hold
-	(*ExternalSubtree)(nil), // 3: coppice.catalog.ExternalSubtree
-	(*Upload)(nil),          // 4: coppice.catalog.Upload
-	(*Pack)(nil),            // 5: coppice.catalog.Pack
-	(*Forward)(nil),         // 6: coppice.catalog.Forward
-	(*Checkpoint)(nil),      // 7: coppice.catalog.Checkpoint
-	(*Epoch)(nil),           // 8: coppice.catalog.Epoch
-	(*Setting)(nil),         // 9: coppice.catalog.Setting
-	(*Schedule)(nil),        // 10: coppice.catalog.Schedule
-	(*Generation)(nil),      // 11: coppice.catalog.Generation
-	(*TraceProgress)(nil),   // 12: coppice.catalog.TraceProgress
-	(*Import)(nil),          // 13: coppice.catalog.Import
+	(*NamedTree)(nil),       // 1: coppice.catalog.NamedTree
+	(*NewName)(nil),         // 2: coppice.catalog.NewName
+	(*Lease)(nil),           // 3: coppice.catalog.Lease
+	(*Hold)(nil),            // 4: coppice.catalog.Hold
+	(*ExternalSubtree)(nil), // 5: coppice.catalog.ExternalSubtree
+	(*Upload)(nil),          // 6: coppice.catalog.Upload
+	(*Pack)(nil),            // 7: coppice.catalog.Pack
+	(*Forward)(nil),         // 8: coppice.catalog.Forward
+	(*Checkpoint)(nil),      // 9: coppice.catalog.Checkpoint
+	(*Epoch)(nil),           // 10: coppice.catalog.Epoch
+	(*Setting)(nil),         // 11: coppice.catalog.Setting
+	(*Schedule)(nil),        // 12: coppice.catalog.Schedule
+	(*Generation)(nil),      // 13: coppice.catalog.Generation
+	(*TraceProgress)(nil),   // 14: coppice.catalog.TraceProgress
+	(*Import)(nil),          // 15: coppice.catalog.Import
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
-	11, // 0: coppice.catalog.Schedule.generations:type_name -> coppice.catalog.Generation
+	13, // 0: coppice.catalog.Schedule.generations:type_name -> coppice.catalog.Generation
 	1,  // [1:1] is the sub-list for method output_type
 	1,  // [1:1] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
@@ -942,7 +1064,7 @@ func file_internal_core_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_catalog_proto_rawDesc), len(file_internal_core_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,9 @@ var (
 	Revoked     = Table[*Hold]{"r"}            // the token's name: an index, which spares each write the decoding of its token
 	Settings    = Table[*Setting]{"s"}         // the constants below
 
+	NamedTrees = Table[*NamedTree]{"v"} // Ascending, of a version that was named
+	NewNames   = Table[*NewName]{"o"}   // Ascending, of a named version that has yet to get a row in NamedTrees
+
 	Imports          = Table[*Import]{"i"}        // the path imported to, a NUL, and the end of the span
 	Schedules        = Table[*Schedule]{"c"}      // the empty string
 	UnfinishedTraces = Table[*TraceProgress]{"q"} // the empty string
@@ -92,11 +95,21 @@ func (b Catalog) CheckBase(version, base uint64) error {
 	if err := b.CheckKept(version); err != nil {
 		return err
 	}
-	checkpoint, err := Checkpoints.First(b, Descending(version))
-	if err != nil || checkpoint.Key == Descending(base) {
+	traced, err := b.tracedBase(version)
+	if err != nil || traced == base {
 		return err
 	}
 	return api.Errorf(api.Code_UNAVAILABLE, "", "version %d must be opened again, from a newer checkpoint", version)
+}
+
+// tracedBase returns the number of the tree that the collector keeps for a held version: its own, or else its checkpoint's.
+func (b Catalog) tracedBase(version uint64) (uint64, error) {
+	own, err := NamedTrees.Has(b, Ascending(version))
+	if err != nil || own {
+		return version, err
+	}
+	checkpoint, err := Checkpoints.First(b, Descending(version))
+	return ^Number(checkpoint.Key), err
 }
 
 // Locate returns the pack that holds a block now, and the block's offset there.

@@ -35,7 +35,10 @@ func (tx transaction) name(op *api.NameVersion) error {
 	if err != nil {
 		return err
 	}
-	return tx.draft.Set(catalog.Names.Set(name, &catalog.Name{Version: version, TimeMs: tx.commit.TimeMs, Who: tx.GetWho()}))
+	return tx.draft.Set(
+		catalog.Names.Set(name, &catalog.Name{Version: version, TimeMs: tx.commit.TimeMs, Who: tx.GetWho()}),
+		catalog.NewNames.Set(catalog.Ascending(version), &catalog.NewName{TimeMs: tx.commit.TimeMs, Named: tx.commit.Number}),
+	)
 }
 
 func (tx transaction) release(name string) error {

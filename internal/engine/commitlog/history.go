@@ -7,6 +7,8 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
@@ -57,9 +59,27 @@ func (l Log) Between(ctx context.Context, s *State, after, last uint64) ([]*Comm
 	return l.Ancestry(ctx, after, c)
 }
 
+// DecodeNamedTree reads a row of catalog.NamedTrees. The version is its own base.
+func DecodeNamedTree(row catalog.Item[*catalog.NamedTree]) (*Version, error) {
+	number := catalog.Number(row.Key)
+	in, root := codec.NewReader(codec.Freeze(row.Value.GetRoot())), new(namespace.Entry)
+	root.Decode(in)
+	if in.Close() != nil || !root.IsDir() {
+		return nil, api.Errorf(api.Code_CORRUPT, "", "the catalog's tree for version %d is malformed", number)
+	}
+	return &Version{Number: number, TimeMs: row.Value.GetTimeMs(), Root: root, Base: number}, nil
+}
+
 // Open rebuilds a version that s keeps. Near, if not nil, is a version at or before it that may save work.
 // The caller will read only at and beneath dir, so the result may be Partial.
 func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, dir string) (*Version, error) {
+	named, err := catalog.NamedTrees.Get(l.Catalog(ctx, s), catalog.Ascending(number))
+	if err != nil {
+		return nil, err
+	}
+	if named.Value != nil {
+		return DecodeNamedTree(named)
+	}
 	checkpoint, err := CheckpointAt(l.Catalog(ctx, s), number)
 	if err != nil {
 		return nil, err

@@ -120,12 +120,12 @@ func releaseVersion(v *visit) error {
 }
 
 func trash(v *visit) error {
-	return newest(v, "trash", v.client.Trash(v.ctx), (*client.TrashItem).GetPath)
+	return newest(v, "trash", v.client.ListTrash(v.ctx, client.TrashOptions{NewestFirst: true}), (*client.TrashItem).GetPath)
 }
 
 func restoreTrash(v *visit) error {
 	to := v.r.PostFormValue("to")
-	if _, err := v.client.RestoreTrash(v.ctx, v.query.Get("id"), to); err != nil {
+	if _, err := v.client.RestoreWithParents(v.ctx, v.query.Get("id"), to); err != nil {
 		return err
 	}
 	to = cmp.Or(to, v.path())

@@ -37,6 +37,7 @@ func (c Cluster) examine() []Finding {
 	for _, s := range c.Servers {
 		all = append(all, c.examineServer(s), c.examineStore(s), examineClock(s), examineCheckpoints(s), examineDamage(s))
 	}
+	all = append(all, c.examineUpkeep()...)
 	var grave, other []Finding
 	for _, f := range append(all, c.examineCollection()) {
 		if f.Grave {

@@ -59,6 +59,13 @@ func TestJudge(t *testing.T) {
 		{"b found block y damaged in the store, and 2 more", false, true, func(s *scene) {
 			s.reports[1].Status.Damage = []*api.DamagedBlock{{Block: "block x", Spared: true}, {Block: "block y"}, {Block: "block z", Spared: true}}
 		}},
+		{"the expiry of the trash is 1m30s behind", false, true, func(s *scene) {
+			s.reports[2].Status.Upkeep = []*api.Upkeep{{Task: "collection"}, {Task: "expiry", LateMs: 90_000}}
+		}},
+		{"collection keeps failing on b: a pack is lost", false, true, func(s *scene) {
+			s.reports[0].Status.Upkeep = []*api.Upkeep{{Task: "collection", LateMs: 1}}
+			s.reports[1].Status.Upkeep = []*api.Upkeep{{Task: "collection", Failure: "a pack is lost"}}
+		}},
 		{"no tree", true, false, func(s *scene) {
 			s.membership, s.reports = nil, []client.Report{{Address: "a", Status: new(api.ServerStatus)}}
 		}},

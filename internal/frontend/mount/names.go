@@ -104,9 +104,9 @@ func (f *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) f
 	return f.status(f.remove(f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_FILE, Trash: true}))
 }
 
-// Rmdir removes a directory that is empty when the commit is made.
+// Rmdir removes a directory that is empty when the commit is made. It goes to the trash, so that an rm -rf can be undone whole.
 func (f *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return f.status(f.remove(f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_DIRECTORY}))
+	return f.status(f.remove(f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_DIRECTORY, Trash: true}))
 }
 
 func (f *fileSystem) remove(dir *node, name string, o client.RemoveOptions) (err error) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -93,6 +94,46 @@ func TestDamageInWhatIsOnlyHeld(t *testing.T) {
 		w.wantDamage(w.check(nil),
 			" in the catalog: block", fmt.Sprintf(" in version %d: log/...is missing", head.Number),
 			"/named/000 in the name v:", fmt.Sprintf("/old/000 in version %d:", versions[3]), "/pinned/000 in the pin", "/trashed/000 in the trash")
+	})
+}
+
+func TestDamageInTheTrashsOwnTree(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		w.fill("/d", 200)
+		Checkpoint()
+		last := w.entry("/d/199").Body
+		for i := range 200 {
+			w.Do("rm /d/%03d -trash", i)
+		}
+		Checkpoint()
+		root, err := w.Reader().Root(btree.At[*namespace.Entry](w.Latest().Checkpoint.Trash.Runs[0].Root))
+		w.must(err)
+		awaitStore()
+		w.Flip(root.Children[1].Ref())
+		w.Flip(last)
+		awaitStore()
+		w.wantDamage(w.check(nil), " in the trash: block", "/d/199 in the trash")
+	})
+}
+
+func TestDamageInANamesOwnTree(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		w.fill("/d", 1)
+		named := w.Do("name v")
+		w.Do("rm /d/000")
+		ctx, stop := context.WithCancel(t.Context())
+		go w.collector().Run(ctx)
+		Pass(2 * time.Minute)
+		stop()
+		awaitStore()
+		w.wantDamage(w.check(nil))
+		v, err := w.Log.Open(t.Context(), w.Latest(), named, nil, "/")
+		w.must(err)
+		found, err := w.Reader().Lookup(v.Root, "/d/000")
+		w.must(err)
+		w.Flip(found.Body)
+		awaitStore()
+		w.wantDamage(w.check(nil), "/d/000 in the name v:")
 	})
 }
 

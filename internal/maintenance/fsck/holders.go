@@ -138,21 +138,27 @@ func (c *check) checkHolds(ctx context.Context) error {
 	})
 }
 
-// held checks the version that the row with this key holds: its checkpoint, and the commits since.
+// held checks the version that the row with this key holds: its own tree, or else its checkpoint and the commits since.
 func (w *walk) held(version uint64, key string) error {
 	b := w.catalog()
 	indexed, err := hasRow(catalog.Holds.Key(catalog.HoldKey(version, key)))(b)
 	checkpoint, checkpointErr := commitlog.CheckpointAt(b, version)
 	horizon, horizonErr := b.Horizon()
-	switch err = errors.Join(err, checkpointErr, horizonErr); {
+	own, ownErr := catalog.NamedTrees.Get(b, catalog.Ascending(version))
+	switch err = errors.Join(err, checkpointErr, horizonErr, ownErr); {
 	case err != nil || version > w.state.Number: // it is newer than the check
 		return err
+	case indexed && own.Value != nil:
+		return w.namedTree(own)
 	case !indexed || checkpoint == nil:
 		return w.judge("", damaged("the catalog does not hold version %d for it", version))
 	}
-	// A version near the head may get a newer checkpoint, and then it no longer keeps this one.
+	// A version may get a tree of its own or, near the head, a newer checkpoint. Then it no longer keeps this one.
 	holds := w.holds
 	w.holds = func(b catalog.Catalog) (bool, error) {
+		if written, err := catalog.NamedTrees.Has(b, catalog.Ascending(version)); err != nil || written {
+			return false, err
+		}
 		if now, err := commitlog.CheckpointAt(b, version); err != nil || now != nil && now.Number > checkpoint.Number {
 			return false, err
 		}
@@ -162,6 +168,17 @@ func (w *walk) held(version uint64, key string) error {
 		return err
 	}
 	return w.commitsBetween(checkpoint.Number, version)
+}
+
+func (w *walk) namedTree(row catalog.Item[*catalog.NamedTree]) error {
+	v, err := commitlog.DecodeNamedTree(row)
+	if err != nil {
+		return w.judge("", err)
+	}
+	if v.Root.Changed > v.Number {
+		return w.complain(nil, "it is stamped with version %d, in version %d", v.Root.Changed, v.Number)
+	}
+	return w.entry(nil, v.Root, row.Value.GetWritten())
 }
 
 // checkHistory checks every version from the horizon on, which is to say their checkpoints and commits.

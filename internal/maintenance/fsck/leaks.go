@@ -69,11 +69,7 @@ func replayed(b catalog.Catalog, commit block.PackID) (bool, error) {
 		return false, err
 	}
 	if commit.Number <= horizon {
-		hold, err := catalog.Holds.First(b, catalog.Ascending(commit.Number))
-		if err != nil || hold.Value == nil {
-			return false, err
-		}
-		if checkpoint, err := commitlog.CheckpointAt(b, catalog.Number(hold.Key)); err != nil || checkpoint == nil || checkpoint.Number >= commit.Number {
+		if held, err := inHeldTail(b, commit.Number); err != nil || !held {
 			return false, err
 		}
 	}
@@ -82,4 +78,23 @@ func replayed(b catalog.Catalog, commit block.PackID) (bool, error) {
 		return false, nil
 	}
 	return id.Pack() == commit, err
+}
+
+// inHeldTail reports whether a commit lies between a held version that has no tree of its own and that version's checkpoint.
+func inHeldTail(b catalog.Catalog, commit uint64) (bool, error) {
+	for hold, err := range catalog.Holds.Scan(b, catalog.Ascending(commit)) {
+		if err != nil {
+			return false, err
+		}
+		version := catalog.Number(hold.Key)
+		written, err := catalog.NamedTrees.Has(b, catalog.Ascending(version))
+		if err != nil {
+			return false, err
+		}
+		if !written {
+			checkpoint, err := commitlog.CheckpointAt(b, version)
+			return checkpoint != nil && checkpoint.Number < commit, err
+		}
+	}
+	return false, nil
 }

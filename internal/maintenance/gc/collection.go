@@ -34,15 +34,12 @@ var errOff = api.Errorf(api.Code_CONFLICT, "", "collection is turned off")
 func (c *collection) run(ctx context.Context) error {
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
-	if err := c.look(ctx); err != nil {
-		return err
-	}
-	switch off, err := catalog.Settings.Get(c.catalog, catalog.CollectionOffKey); {
+	switch on, err := c.lookIfOn(ctx); {
 	case err != nil:
 		return err
-	case off.Value != nil && c.Routine:
+	case !on && c.Routine:
 		return nil
-	case off.Value != nil && !c.DryRun:
+	case !on && !c.DryRun:
 		return errOff
 	}
 	limit := c.horizonLimit()
@@ -110,7 +107,7 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 		return err
 	}
 	c.cfg.AtPoint(ctx, BeforeFinish)
-	return c.writeLease.finish(ctx, catalog.Schedules.Set("", sched.after(p.remaining, c.writeLease.version())))
+	return c.writeLease.finish(ctx, changing(catalog.Schedules.Set("", sched.after(p.remaining, c.writeLease.version()))))
 }
 
 // step tells whoever is watching how far the collection has come.
@@ -132,9 +129,20 @@ func (c *collection) look(ctx context.Context) error {
 	}
 	if err == nil {
 		c.state, c.catalog = s, catalog.Open(c.cfg.Log.BlockStore.Scan(ctx, catalogTimeout), s.Catalog)
+		c.clockMu.Lock()
+		defer c.clockMu.Unlock()
 		c.clock.See(s.TimeMs)
 	}
 	return err
+}
+
+// lookIfOn takes a new snapshot, and reports whether collection is turned on there.
+func (c *collection) lookIfOn(ctx context.Context) (bool, error) {
+	if err := c.look(ctx); err != nil {
+		return false, err
+	}
+	off, err := catalog.Settings.Has(c.catalog, catalog.CollectionOffKey)
+	return !off, err
 }
 
 // nowMs is the committer's time once there is a write lease: it set the times that are compared with it.
@@ -142,6 +150,8 @@ func (c *collection) nowMs() int64 {
 	if c.writeLease != nil {
 		return c.state.TimeMs
 	}
+	c.clockMu.Lock()
+	defer c.clockMu.Unlock()
 	return c.clock.Ms(c.cfg.Now())
 }
 

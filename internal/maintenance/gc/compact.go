@@ -99,7 +99,6 @@ func (c *collection) compact(ctx context.Context, sparse []*candidate) error {
 
 // copyAll returns once the store shows every new pack: no peer has them in memory, so readers would have to wait.
 func (c *collection) copyAll(ctx context.Context, round []*merge) error {
-	store := c.cfg.Log.BlockStore.Bulk
 	g, copying := errgroup.WithContext(ctx)
 	g.SetLimit(parallelMerges)
 	for _, m := range round {
@@ -110,11 +109,7 @@ func (c *collection) copyAll(ctx context.Context, round []*merge) error {
 		return err
 	}
 	for _, m := range round {
-		err := c.untilShown(ctx, m.id, func(key string) error {
-			_, err := store.Head(ctx, key)
-			return err
-		})
-		if err != nil {
+		if err := c.awaitPack(ctx, m.id); err != nil {
 			return err
 		}
 	}

@@ -18,12 +18,16 @@
 //
 // To condemn an object is to remove its row. If the collector dies before the
 // delete, the object is an orphan like any other, and a later sweep finds it.
+//
+// Two smaller tasks run beside collections, so that a long one does not hold them up:
+// the trash expires (trash.go), and named versions are given trees of their own (names.go).
 package gc
 
 import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +58,9 @@ const (
 	BeforeFinish  Point = "before-finish"
 )
 
+// BeforeNamedTree is no part of a collection. The trees of some named versions are stored and readable, and no row names them.
+const BeforeNamedTree Point = "before-named-tree"
+
 // DefaultRate is the bytes a second that a collection may move. Tracing that many takes about a core.
 const DefaultRate = 128 << 20
 
@@ -79,8 +86,13 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// usualEvery is the default time between routine collections.
+func (c Config) usualEvery() time.Duration {
+	return min(max(min(c.History, c.Trash)/2, 500*time.Millisecond), time.Hour)
+}
+
 func (c Config) withDefaults() Config {
-	c.Every = cmp.Or(c.Every, min(max(min(c.History, c.Trash)/2, 500*time.Millisecond), time.Hour))
+	c.Every = cmp.Or(c.Every, c.usualEvery())
 	c.Rate = cmp.Or(c.Rate, DefaultRate)
 	if c.Now == nil {
 		c.Now = time.Now
@@ -112,9 +124,13 @@ type Collector struct {
 	renewEvery     time.Duration
 	saveEvery      time.Duration
 
-	turn    chan struct{} // held for the length of a collection; it guards what follows
-	nonce   uint64        // of its last write lease
+	upkeep upkeep
+
+	clockMu sync.Mutex
 	clock   commitlog.Clock
+
+	turn    chan struct{}         // held for the length of a collection; it guards what follows
+	nonce   uint64                // of its last write lease
 	horizon *commitlog.Checkpoint // that of its last collection
 	cursors map[string]string
 	deleted recentKeys
@@ -131,28 +147,6 @@ func New(cfg Config) *Collector {
 		saveEvery:  time.Minute,
 		turn:       make(chan struct{}, 1),
 		cursors:    map[string]string{},
-	}
-}
-
-// Run makes routine collections until ctx ends.
-func (g *Collector) Run(ctx context.Context) {
-	if g.cfg.Every < 0 {
-		return
-	}
-	tick := time.NewTicker(g.cfg.Every)
-	defer tick.Stop()
-	for {
-		select {
-		case <-tick.C:
-		case <-ctx.Done():
-			return
-		}
-		if !g.cfg.OnDuty(ctx) {
-			continue
-		}
-		if _, err := g.Collect(ctx, Request{Routine: true}); err != nil && ctx.Err() == nil {
-			g.cfg.Logger.Warn("a collection was abandoned", "error", err)
-		}
 	}
 }
 

@@ -15,8 +15,9 @@ import (
 // kept is the versions that must stay readable: those from the horizon on, and those held before it.
 type kept struct {
 	horizon *commitlog.Checkpoint
-	tails   []tail       // in order
-	trash   trash.Stored // that of the newest checkpoint
+	tails   []tail               // in order
+	named   []*commitlog.Version // those held before the horizon that have trees of their own, in order
+	trash   trash.Stored         // that of the newest checkpoint
 }
 
 // tail is a checkpoint before the horizon, and its commits up to the last held version that is built on it.
@@ -27,12 +28,20 @@ type tail struct {
 
 func (c *collection) keptFrom(horizon *commitlog.Checkpoint) (*kept, error) {
 	k := &kept{horizon: horizon, trash: c.state.Checkpoint.Trash}
+	trees, err := namedTreesBefore(c.catalog, horizon.Number)
+	if err != nil {
+		return nil, err
+	}
 	for hold, err := range catalog.Holds.Scan(c.catalog, "") {
 		version := catalog.Number(hold.Key)
 		if err != nil || version >= horizon.Number {
 			return k, err
 		}
 		if planted.On(planted.IgnorePins) && strings.HasPrefix(hold.Key, catalog.HoldKey(version, catalog.Leases.Key(""))) {
+			continue
+		}
+		if tree := trees[version]; tree != nil {
+			k.named = append(k.named, tree)
 			continue
 		}
 		checkpoint, err := c.checkpointAt(version)
@@ -46,6 +55,26 @@ func (c *collection) keptFrom(horizon *commitlog.Checkpoint) (*kept, error) {
 		}
 	}
 	return k, nil
+}
+
+func namedTreesBefore(b catalog.Catalog, version uint64) (map[uint64]*commitlog.Version, error) {
+	trees := map[uint64]*commitlog.Version{}
+	for row, err := range catalog.NamedTrees.Scan(b, "") {
+		if err != nil || catalog.Number(row.Key) >= version {
+			return trees, err
+		}
+		tree, err := commitlog.DecodeNamedTree(row)
+		if err != nil {
+			return nil, err
+		}
+		trees[tree.Number] = tree
+	}
+	return trees, nil
+}
+
+func (k *kept) needsNamedTree(version uint64) bool {
+	_, held := slices.BinarySearchFunc(k.named, version, func(v *commitlog.Version, number uint64) int { return cmp.Compare(v.Number, number) })
+	return held || version >= k.horizon.Number
 }
 
 // tailFrom returns the first tail that ends at or after a version, or nil.
@@ -79,6 +108,9 @@ func (k *kept) roots(b catalog.Catalog, items trash.Reader, visit func(*namespac
 	for _, t := range k.tails {
 		visit(t.checkpoint.Root)
 	}
+	for _, v := range k.named {
+		visit(v.Root)
+	}
 	for external, err := range catalog.Externals.Scan(b, "") {
 		if err != nil {
 			return err
@@ -98,6 +130,14 @@ func (k *kept) spentRows(b catalog.Catalog) (edits []edit, err error) {
 		}
 		if !k.needsCheckpoint(^catalog.Number(checkpoint.Key)) {
 			edits = append(edits, changing(catalog.Checkpoints.Delete(checkpoint.Key)))
+		}
+	}
+	for tree, err := range catalog.NamedTrees.Scan(b, "") {
+		if err != nil {
+			return nil, err
+		}
+		if !k.needsNamedTree(catalog.Number(tree.Key)) {
+			edits = append(edits, changing(catalog.NamedTrees.Delete(tree.Key)))
 		}
 	}
 	last := ^uint64(0) // of the epoch; they come newest first

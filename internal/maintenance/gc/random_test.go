@@ -83,7 +83,7 @@ func (c *churn) step() (err error) {
 	if kept := c.kept(); len(kept) > 0 {
 		old = kept[c.rand.IntN(1+c.rand.IntN(len(kept)))] // the oldest are the most at risk
 	}
-	switch c.rand.IntN(14) {
+	switch c.rand.IntN(16) {
 	case 0, 1, 2:
 		c.fill(1+c.rand.IntN(1+c.rand.IntN(150)), dir, other)
 	case 3:
@@ -113,6 +113,10 @@ func (c *churn) step() (err error) {
 		err = c.useTrash(other)
 	case 13:
 		c.depose()
+	case 14:
+		err = c.newCollector(nil).writeNames(c.ctx)
+	case 15:
+		err = c.newCollector(nil).tendTrash(c.ctx)
 	}
 	return err
 }

@@ -35,6 +35,14 @@ func (c *collection) untilShown(ctx context.Context, id block.PackID, request fu
 	return api.Errorf(api.Code_UNAVAILABLE, "", "the store does not show %s", key)
 }
 
+// awaitPack returns once the store shows a pack that has just been stored.
+func (c *collection) awaitPack(ctx context.Context, id block.PackID) error {
+	return c.untilShown(ctx, id, func(key string) error {
+		_, err := c.cfg.Log.BlockStore.Bulk.Head(ctx, key)
+		return err
+	})
+}
+
 // pace waits until the rate allows so many bytes.
 func (c *collection) pace(ctx context.Context, bytes int) error {
 	for ; bytes > 0; bytes -= c.bytes.Burst() {

@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -42,9 +43,17 @@ func (k *kept) census() census {
 	c := census{entries: tree.Files + tree.Dirs + trashed.Entries, bytes: tree.Bytes + trashed.Bytes}
 	roots := codec.AppendUint(codec.AppendUint(nil, k.horizon.Root.Changed), c.entries)
 	roots = codec.AppendUint(roots, k.trash.Discarded.Items)
+	count := func(root *namespace.Entry, base, version uint64) {
+		t := root.Totals()
+		c.entries = max(c.entries, t.Files+t.Dirs)
+		c.bytes = max(c.bytes, t.Bytes)
+		roots = codec.AppendUint(codec.AppendUint(roots, base), version)
+	}
 	for _, held := range k.tails {
-		t := held.checkpoint.Root.Totals()
-		c.entries, c.bytes, roots = max(c.entries, t.Files+t.Dirs), max(c.bytes, t.Bytes), codec.AppendUint(roots, held.last)
+		count(held.checkpoint.Root, held.checkpoint.Number, held.last)
+	}
+	for _, v := range k.named {
+		count(v.Root, v.Base, v.Number)
 	}
 	hash := fnv.New64a()
 	hash.Write(roots)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -19,6 +20,27 @@ func (c Config) trashOverdue(s *commitlog.State, nowMs int64) time.Duration {
 		return -1
 	}
 	return time.Duration(nowMs-s.Trash.Floor.TimeMs)*time.Millisecond - c.Trash
+}
+
+// tendTrash is the routine expiry of the trash. It commits nothing unless something is overdue.
+func (g *Collector) tendTrash(ctx context.Context) error {
+	c := &collection{Collector: g, report: new(api.Collection)}
+	if on, err := c.lookIfOn(ctx); err != nil || !on {
+		return err
+	}
+	if c.cfg.trashOverdue(c.state, c.nowMs()) < 0 {
+		return nil
+	}
+	if c.cfg.trashOverdue(c.state, c.state.TimeMs) < 0 {
+		// Only this server's clock says so. An empty commit tells the committer's time.
+		if _, err := c.cfg.Commit(ctx, new(commit.Amendment)); err != nil {
+			return err
+		}
+		if err := c.look(ctx); err != nil {
+			return err
+		}
+	}
+	return c.expireTrash(ctx)
 }
 
 // expireTrash ends, in one small commit, all the items that were overdue at the snapshot. It goes by the

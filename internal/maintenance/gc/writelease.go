@@ -73,12 +73,17 @@ func (c *collection) takeWriteLease(ctx context.Context) error {
 		return err
 	}
 	c.nonce = commitlog.Nonce()
-	take := &api.TakeLease{Nonce: c.nonce, Seconds: uint32(c.cfg.writeLeaseLifetime().Seconds())}
-	changes := []catalog.Change{catalog.Settings.Set(catalog.CollectorKey, &catalog.Setting{Value: take.GetNonce()})}
+	changes := []catalog.Change{catalog.Settings.Set(catalog.CollectorKey, &catalog.Setting{Value: c.nonce})}
 	if old.Value != nil {
 		changes = append(changes, catalog.EndLease(old)...)
 	}
-	begin := &commit.Amendment{Expect: commit.RowsOf(row, expectOn), Change: commit.RowsOf(changes...)}
+	return c.lease(ctx, c.nonce, edit{expect: []catalog.Change{row}, change: changes})
+}
+
+// lease takes a write lease, in the same commit as an edit.
+func (c *collection) lease(ctx context.Context, nonce uint64, e edit) error {
+	take := &api.TakeLease{Nonce: nonce, Seconds: uint32(c.cfg.writeLeaseLifetime().Seconds())}
+	begin := &commit.Amendment{Expect: commit.RowsOf(append(e.expect, expectOn)...), Change: commit.RowsOf(e.change...)}
 	version, err := c.cfg.Commit(ctx, begin, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})
 	taken := time.Now() // before reading the catalog, which may be slow: every renewal would be that much short
 	if err == nil {
@@ -119,11 +124,12 @@ func (l *writeLease) commit(ctx context.Context, e edit) error {
 	return err
 }
 
-// finish makes the last change, and gives the write lease up.
-func (l *writeLease) finish(ctx context.Context, change catalog.Change) error {
+// finish makes the last edit, and gives the write lease up.
+func (l *writeLease) finish(ctx context.Context, e edit) error {
 	defer l.lock()()
 	defer func() { l.lease = nil }()
-	return l.send(ctx, changing(change, catalog.Leases.Delete(l.String())))
+	e.change = append(e.change, catalog.Leases.Delete(l.String()))
+	return l.send(ctx, e)
 }
 
 func (l *writeLease) send(ctx context.Context, e edit) error {

@@ -25,6 +25,7 @@ var totals = map[string]string{
 	"collections":         "Collections that freed data.",
 	"collections_full":    "Full collections.",
 	"collections_failed":  "Collections that were given up.",
+	"trash_expired":       "Items of the trash that this server has expired.",
 	"gc_traced_blocks":    "Blocks that collections have traced.",
 	"gc_traced_bytes":     "Bytes that collections have traced.",
 	"gc_copied_bytes":     "Bytes that collections have copied out of sparse packs.",
@@ -60,6 +61,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out.latency("write", s.GetWriteLatency())
 	out.latency("read", s.GetReadLatency())
 	out.store(s.GetStore())
+	out.upkeep(s.GetUpkeep())
 }
 
 type sink chan<- prometheus.Metric
@@ -108,4 +110,18 @@ func (out sink) store(s *api.StoreStatus) {
 	out.gauge("store_put_seconds", "A moving average of the time that a PUT takes.", float64(s.GetPutUs())/1e6)
 	out.gauge("store_get_seconds", "A moving average of the time that a GET takes.", float64(s.GetGetUs())/1e6)
 	out.gauge("store_failing_seconds", "For how long every request to the store has failed.", float64(s.GetFailingMs())/1e3)
+}
+
+func (out sink) upkeep(tasks []*api.Upkeep) {
+	for _, t := range tasks {
+		labels := prometheus.Labels{"task": t.GetTask()}
+		late := describe("upkeep_late_seconds", "How long ago a routine task should have done its work; 0 if it keeps up.", labels)
+		out <- prometheus.MustNewConstMetric(late, prometheus.GaugeValue, float64(t.GetLateMs())/1000)
+		var value float64
+		if t.GetFailure() != "" {
+			value = 1
+		}
+		failing := describe("upkeep_failing", "1 if a routine task keeps failing on this server.", labels)
+		out <- prometheus.MustNewConstMetric(failing, prometheus.GaugeValue, value)
+	}
 }

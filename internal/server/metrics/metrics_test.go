@@ -51,7 +51,7 @@ func TestScrape(t *testing.T) {
 }
 
 func TestDeployNamesOnlyMetricsThatExist(t *testing.T) {
-	_, text := get(t, fixed{status: new(api.ServerStatus)}, "/metrics")
+	_, text := get(t, fixed{status: &api.ServerStatus{Upkeep: []*api.Upkeep{{Task: "expiry"}}}}, "/metrics")
 	for _, file := range []string{"alerts.yml", "dashboard.json"} {
 		content, err := os.ReadFile("../../../deploy/" + file)
 		if err != nil {

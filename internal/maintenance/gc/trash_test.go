@@ -1,0 +1,212 @@
+package gc
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+// trashFiles puts so many files in the trash, each an item of its own.
+func (w *world) trashFiles(files int) {
+	for ; files > 0; files -= 1000 {
+		var ops []*api.Op
+		for range min(files, 1000) {
+			unlink := &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: "/f", Trash: true}}}
+			ops = append(ops, w.put("/f"), unlink)
+		}
+		w.do(ops...)
+	}
+}
+
+func (w *world) countTrash() (items int) {
+	for _, err := range w.trashed() {
+		w.must(err)
+		items++
+	}
+	return items
+}
+
+func (w *world) upkeep(g *Collector, task string) *api.Upkeep {
+	all := g.Describe()
+	return all[slices.IndexFunc(all, func(u *api.Upkeep) bool { return u.GetTask() == task })]
+}
+
+func TestExpiryIsOneSmallCommitThatARestartReplaysUnread(t *testing.T) {
+	inWorld(t, func(w *world) {
+		items := sized(10_000, 1_000_000)
+		w.trashFiles(items)
+		time.Sleep(trashLifetime / 2)
+		w.trashFiles(100)
+		time.Sleep(trashLifetime/2 + time.Second)
+		before, peak := w.latest().Number, w.fake.Usage("").Bytes
+		w.must(w.gc.tendTrash(w.ctx))
+		s, size := w.latest(), 0
+		for _, c := range s.Since(before) {
+			size += c.Size
+		}
+		if expired := w.gc.ExpiredTrash.Load(); expired != uint64(items) || size > 2000 {
+			t.Errorf("%d items expired, in %d bytes of commits", expired, size)
+		}
+
+		start, restarted := time.Now(), w.newLog(nil)
+		_, err := restarted.StateAt(w.ctx, nil, s.Head)
+		w.must(err)
+		t.Logf("a server with no peers loaded the tree in %v", time.Since(start))
+		if reads := restarted.BlockStore.BlockReads.Load(); reads > 30 {
+			t.Errorf("the restart read %d blocks", reads)
+		}
+
+		start = time.Now()
+		w.collect(Request{Routine: true})
+		left := w.fake.Usage("").Bytes
+		t.Logf("a routine collection took the bucket from %d bytes to %d in %v", peak, left, time.Since(start))
+		if left > peak/20 || w.countTrash() != 100 {
+			t.Errorf("%d bytes are left of %d, and %d items", left, peak, w.countTrash())
+		}
+		w.readsBack()
+	})
+}
+
+func TestRoutineCollectionsDoNotTraceTheOldTrash(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.trashFiles(10_000)
+		w.age()
+		full := w.collect(Request{}).GetTracedBlocks()
+		w.trashFiles(10)
+		w.age()
+		if routine := w.collect(Request{Routine: true}).GetTracedBlocks(); full < 10_000/64 || routine > 10 {
+			t.Errorf("a full collection traced %d blocks, and a routine one %d", full, routine)
+		}
+		w.readsBack()
+	})
+}
+
+func TestTheTrashChangesAtEachStepOfACollection(t *testing.T) {
+	for _, p := range points {
+		t.Run(string(p), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.trashFiles(100)
+				time.Sleep(trashLifetime / 2)
+				w.fill(20, "/restored")
+				id := catalog.ChangeKey(w.do(remove("/restored")), 0)
+				w.trashFiles(100)
+				w.age()
+				w.litter()
+				s := w.stopAt(p)
+				w.must(w.untrash(id, "/back"))
+				w.trashFiles(10)
+				time.Sleep(trashLifetime/2 - time.Minute)
+				w.must(w.gc.tendTrash(w.ctx))
+				w.age()
+				w.must(s.wake())
+				w.trashFiles(10) // The next checkpoint must find the end of the trash.
+				w.readsBack(w.snapshot())
+				if items := w.countTrash(); items != 120 {
+					t.Errorf("the trash has %d items", items)
+				}
+			})
+		})
+	}
+}
+
+func TestExpiryGoesOnBesideABlockedCollectionWhichIsReported(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.gc.cfg.AtPoint = func(ctx context.Context, p Point) {
+			if p == BeforeTrace {
+				<-ctx.Done()
+			}
+		}
+		w.running()
+		w.trashFiles(10)
+		held := w.nameBetweenCheckpoints()
+		if late := w.upkeep(w.gc, "collection").GetLateMs(); late > 0 {
+			t.Errorf("collection is %d ms late already", late)
+		}
+		time.Sleep(time.Hour)
+		if w.countTrash() > 0 || !w.hasOwnTree(held.version) {
+			t.Error("the trash has not expired, or the name has no tree")
+		}
+		for _, u := range w.gc.Describe() {
+			if late := u.GetLateMs() > 0; late != (u.GetTask() == "collection") {
+				t.Errorf("the status is %v", u)
+			}
+		}
+	})
+}
+
+func TestEveryServerReportsWorkThatNoneDoes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		watcher := w.newCollector(nil)
+		watcher.cfg.Every = -1
+		go watcher.Run(w.ctx)
+		wantLate := func(want bool) {
+			t.Helper()
+			time.Sleep(time.Hour)
+			for _, u := range watcher.Describe() {
+				if late := u.GetLateMs() > 0; late != want || u.GetFailure() != "" {
+					t.Errorf("the status is %v", u)
+				}
+			}
+		}
+		wantLate(false)
+		w.trashFiles(10)
+		w.nameBetweenCheckpoints()
+		wantLate(true)
+		w.running()
+		wantLate(false)
+	})
+}
+
+func TestACollectionThatKeepsFailingIsReported(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, "/a")
+		w.must(err)
+		key := w.log.BlockStore.Layout.Pack(found.Children.Ref().Pack)
+		w.must(w.store.Delete(w.ctx, key))
+		w.age()
+		w.running()
+		time.Sleep(15 * time.Minute)
+		if u := w.upkeep(w.gc, "collection"); !strings.Contains(u.GetFailure(), key) {
+			t.Errorf("the status is %v", u)
+		}
+	})
+}
+
+func TestACollectorWithAFastClockExpiresNothingEarly(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.trashFiles(10)
+		w.gc.cfg.Now = func() time.Time { return time.Now().Add(365 * 24 * time.Hour) }
+		w.must(w.gc.tendTrash(w.ctx))
+		w.collect(Request{})
+		if items := w.countTrash(); items != 10 {
+			t.Errorf("the trash has %d items", items)
+		}
+	})
+}
+
+// The tree is never quiet, so only the count of what was discarded can call for the old packs to be traced.
+func TestABusyTreeFreesWhatWasDiscarded(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fill(3000, "/run")
+		w.age()
+		w.collect(Request{})
+		peak := w.fake.Usage("").Bytes
+		w.destroy("/run")
+		for i := range 3 {
+			w.do(mkdir(fmt.Sprint("/", i)))
+			w.age()
+			w.collect(Request{Routine: true})
+		}
+		if left := w.fake.Usage("").Bytes; left > peak/10 {
+			t.Errorf("%d bytes are left of %d", left, peak)
+		}
+	})
+}

@@ -1,0 +1,177 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+)
+
+// A task is one of the things that a Collector does by itself.
+type task int
+
+const (
+	collecting task = iota
+	expiring
+	writingNames
+	tasks
+)
+
+// taskNames are the labels of the tasks in the status and the metrics.
+var taskNames = [tasks]string{collecting: "collection", expiring: "expiry", writingNames: "names"}
+
+const (
+	// smallTaskEvery is the longest pause between expiries of the trash, and between looks for new names.
+	smallTaskEvery = time.Minute
+	// watchEvery is how often every server judges whether the tasks keep up, whoever has them to do.
+	watchEvery = 30 * time.Second
+	// grace is how long work may wait beyond its schedule before its task counts as late.
+	grace = 10 * time.Minute
+	// A failover fails a task once or twice. It counts as failing after so many tries, and so long.
+	failingTries = 3
+	failingFor   = time.Minute
+)
+
+// Run does the routine work whenever it falls to this server, and watches that it is done, until ctx ends.
+func (g *Collector) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	if every := g.cfg.Every; every > 0 {
+		loops.Go(func() { g.repeat(ctx, collecting, every, g.collectRoutinely) })
+		loops.Go(func() { g.repeat(ctx, expiring, min(every, smallTaskEvery), g.tendTrash) })
+		loops.Go(func() { g.repeat(ctx, writingNames, min(every, smallTaskEvery), g.writeNames) })
+	}
+	for retry.Sleep(ctx, watchEvery) {
+		_ = g.watch(ctx) // What it last found goes on ageing.
+	}
+}
+
+func (g *Collector) collectRoutinely(ctx context.Context) error {
+	_, err := g.Collect(ctx, Request{Routine: true})
+	return err
+}
+
+func (g *Collector) repeat(ctx context.Context, t task, every time.Duration, do func(context.Context) error) {
+	tick := time.NewTicker(every)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return
+		}
+		if !g.cfg.OnDuty(ctx) {
+			g.upkeep.note(t, nil) // Its failures are past, and another server has the task now.
+			continue
+		}
+		err := do(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		g.upkeep.note(t, err)
+		if err != nil {
+			g.cfg.Logger.Warn("routine work was abandoned", "task", taskNames[t], "error", err)
+		}
+	}
+}
+
+// upkeep is what one server knows of how the tasks are going.
+type upkeep struct {
+	mu    sync.Mutex
+	tasks [tasks]taskState
+	ended uint64 // This is Schedule.Ended as last seen. It changes when a collection finishes, on any server.
+}
+
+type taskState struct {
+	deadline time.Time // From then on the task is late. It is zero if no work is waiting.
+	failure  error
+	tries    int // This many in a row have failed, the first of them at since.
+	since    time.Time
+}
+
+// note records how a try at a task has ended.
+func (u *upkeep) note(t task, err error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	s := &u.tasks[t]
+	s.failure = err
+	if err == nil {
+		s.tries = 0
+		return
+	}
+	if s.tries == 0 {
+		s.since = time.Now()
+	}
+	s.tries++
+}
+
+// watch finds out from the catalog what work is waiting. So it notices a task that hangs, or that no server does.
+func (g *Collector) watch(ctx context.Context) error {
+	c := &collection{Collector: g}
+	on, err := c.lookIfOn(ctx)
+	if err != nil {
+		return err
+	}
+	last, err := c.lastSchedule()
+	if err != nil {
+		return err
+	}
+	horizon, next, err := c.nextHorizon(c.horizonLimit())
+	if err != nil {
+		return err
+	}
+	name, err := catalog.NewNames.First(c.catalog, "")
+	if err != nil {
+		return err
+	}
+	owed := horizon.Number > max(1, last.GetHorizon()) || (&kept{horizon: next}).changedSince(last)
+	now, nowMs := time.Now(), c.nowMs()
+
+	u := &g.upkeep
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	collection := &u.tasks[collecting]
+	if last.GetEnded() != u.ended {
+		u.ended = last.GetEnded()
+		*collection = taskState{}
+	}
+	if !on || !owed {
+		collection.deadline = time.Time{}
+	} else if collection.deadline.IsZero() {
+		collection.deadline = now.Add(3*max(g.cfg.Every, g.cfg.usualEvery()) + grace)
+	}
+	u.tasks[expiring].deadline = time.Time{}
+	if overdue := g.cfg.trashOverdue(c.state, nowMs); on && overdue >= 0 {
+		u.tasks[expiring].deadline = now.Add(grace - overdue)
+	}
+	u.tasks[writingNames].deadline = time.Time{}
+	if on && name.Value != nil {
+		waited := time.Duration(nowMs-name.Value.GetTimeMs()) * time.Millisecond
+		u.tasks[writingNames].deadline = now.Add(g.cfg.nameDelay() + grace - waited)
+	}
+	return nil
+}
+
+// Describe says how each task is going. It answers from memory.
+func (g *Collector) Describe() []*api.Upkeep {
+	u := &g.upkeep
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	var all []*api.Upkeep
+	for t, s := range u.tasks {
+		status := &api.Upkeep{Task: taskNames[t]}
+		if !s.deadline.IsZero() {
+			status.LateMs = uint64(max(0, time.Since(s.deadline).Milliseconds()))
+		}
+		if errors.Is(s.failure, api.Code_CORRUPT) || s.tries >= failingTries && time.Since(s.since) >= failingFor {
+			status.Failure = strings.ToValidUTF8(s.failure.Error(), "?")
+		}
+		all = append(all, status)
+	}
+	return all
+}
