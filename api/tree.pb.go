@@ -1972,7 +1972,8 @@ func (x *TrashItem) GetReplaced() bool {
 type SignUploadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WriteLease    *Lease                 `protobuf:"bytes,1,opt,name=write_lease,json=writeLease" json:"write_lease,omitempty"`
-	Chunks        []*Chunk               `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"` // up to MaxParts
+	Chunks        []*Chunk               `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"`                      // up to MaxParts
+	ReadBack      bool                   `protobuf:"varint,5,opt,name=read_back,json=readBack" json:"read_back,omitempty"` // sign a GET of each whole object instead, for a writer who no longer has its bytes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2021,9 +2022,17 @@ func (x *SignUploadRequest) GetChunks() []*Chunk {
 	return nil
 }
 
+func (x *SignUploadRequest) GetReadBack() bool {
+	if x != nil {
+		return x.ReadBack
+	}
+	return false
+}
+
 type SignUploadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Puts          []*SignedRequest       `protobuf:"bytes,1,rep,name=puts" json:"puts,omitempty"`
+	Gets          []*SignedRequest       `protobuf:"bytes,5,rep,name=gets" json:"gets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2061,6 +2070,13 @@ func (*SignUploadResponse) Descriptor() ([]byte, []int) {
 func (x *SignUploadResponse) GetPuts() []*SignedRequest {
 	if x != nil {
 		return x.Puts
+	}
+	return nil
+}
+
+func (x *SignUploadResponse) GetGets() []*SignedRequest {
+	if x != nil {
+		return x.Gets
 	}
 	return nil
 }
@@ -2222,13 +2238,15 @@ const file_api_tree_proto_rawDesc = "" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x10\n" +
 	"\x03who\x18\x05 \x01(\tR\x03who\x12$\n" +
 	"\x05entry\x18\x06 \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x1a\n" +
-	"\breplaced\x18\a \x01(\bR\breplaced\"l\n" +
+	"\breplaced\x18\a \x01(\bR\breplaced\"\x89\x01\n" +
 	"\x11SignUploadRequest\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"@\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\x12\x1b\n" +
+	"\tread_back\x18\x05 \x01(\bR\breadBack\"l\n" +
 	"\x12SignUploadResponse\x12*\n" +
-	"\x04puts\x18\x01 \x03(\v2\x16.coppice.SignedRequestR\x04puts2\xa0\x03\n" +
+	"\x04puts\x18\x01 \x03(\v2\x16.coppice.SignedRequestR\x04puts\x12*\n" +
+	"\x04gets\x18\x05 \x03(\v2\x16.coppice.SignedRequestR\x04gets2\xa0\x03\n" +
 	"\x04Tree\x124\n" +
 	"\aSession\x12\x11.coppice.Requests\x1a\x12.coppice.Responses(\x010\x01\x12-\n" +
 	"\x04List\x12\x14.coppice.ListRequest\x1a\r.coppice.Page0\x01\x124\n" +
@@ -2337,25 +2355,26 @@ var file_api_tree_proto_depIdxs = []int32{
 	39, // 37: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
 	40, // 38: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
 	14, // 39: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	1,  // 40: coppice.Tree.Session:input_type -> coppice.Requests
-	15, // 41: coppice.Tree.List:input_type -> coppice.ListRequest
-	17, // 42: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	20, // 43: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	23, // 44: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	25, // 45: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	27, // 46: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	3,  // 47: coppice.Tree.Session:output_type -> coppice.Responses
-	16, // 48: coppice.Tree.List:output_type -> coppice.Page
-	18, // 49: coppice.Tree.Diff:output_type -> coppice.Differences
-	21, // 50: coppice.Tree.Watch:output_type -> coppice.Events
-	24, // 51: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	26, // 52: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	28, // 53: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	47, // [47:54] is the sub-list for method output_type
-	40, // [40:47] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	14, // 40: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
+	1,  // 41: coppice.Tree.Session:input_type -> coppice.Requests
+	15, // 42: coppice.Tree.List:input_type -> coppice.ListRequest
+	17, // 43: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	20, // 44: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	23, // 45: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	25, // 46: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	27, // 47: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	3,  // 48: coppice.Tree.Session:output_type -> coppice.Responses
+	16, // 49: coppice.Tree.List:output_type -> coppice.Page
+	18, // 50: coppice.Tree.Diff:output_type -> coppice.Differences
+	21, // 51: coppice.Tree.Watch:output_type -> coppice.Events
+	24, // 52: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	26, // 53: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	28, // 54: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	48, // [48:55] is the sub-list for method output_type
+	41, // [41:48] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }

@@ -68,7 +68,7 @@ func needsFence(op *api.Op) bool {
 }
 
 // applyFenced is Apply, for a client that may have a claim lease.
-func (c *Client) applyFenced(ctx context.Context, ops []*api.Op) (*api.Outcome, error) {
+func (c *Client) applyFenced(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
 	for {
 		c.claims.mu.Lock()
 		lease, lost := c.claims.lease, c.claims.lost > 0
@@ -78,9 +78,9 @@ func (c *Client) applyFenced(ctx context.Context, ops []*api.Op) (*api.Outcome, 
 		case lost:
 			return nil, ErrLockLost
 		case lease == nil:
-			return c.send(ctx, nil, ops...)
+			return send(ctx, nil, ops...)
 		}
-		outcome, err := c.sendUnder(ctx, lease, ops...)
+		outcome, err := c.sendUnderBy(ctx, send, lease, ops)
 		if locking || !errors.Is(err, ErrFenced) {
 			return outcome, err
 		}
@@ -89,12 +89,16 @@ func (c *Client) applyFenced(ctx context.Context, ops []*api.Op) (*api.Outcome, 
 
 // sendUnder makes a write under a lease. It fails with ErrFenced only if the lease has ended.
 func (c *Client) sendUnder(ctx context.Context, lease *claimLease, ops ...*api.Op) (*api.Outcome, error) {
+	return c.sendUnderBy(ctx, c.send, lease, ops)
+}
+
+func (c *Client) sendUnderBy(ctx context.Context, send sender, lease *claimLease, ops []*api.Op) (*api.Outcome, error) {
 	for {
 		fence := c.claims.fence(lease)
 		if fence == nil {
 			return nil, ErrLockLost
 		}
-		outcome, err := c.send(ctx, fence, ops...)
+		outcome, err := send(ctx, fence, ops...)
 		if errors.Is(err, ErrUnknown) && len(ops) > 0 {
 			c.claims.locked(func() { lease.generation++ })
 		}

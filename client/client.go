@@ -50,11 +50,12 @@ type (
 type Client struct {
 	View // of the newest version: linearizable
 
-	link      *link
-	id        [api.ClientSize]byte
-	sequences sequences
-	seen      watermark
-	claims    claimTable
+	link       *link
+	id         [api.ClientSize]byte
+	sequences  sequences
+	seen       watermark
+	identities spareIdentities
+	claims     claimTable
 }
 
 // Dial connects to one of the servers, and keeps trying until the context

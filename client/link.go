@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -42,6 +43,8 @@ type link struct {
 	prober    prober
 	transfers transfers
 	spare     spareCalls
+	budget    *Budget
+	recent    recentUploads
 
 	mu          sync.Mutex
 	servers     []string      // in the order in which they are tried
@@ -54,6 +57,7 @@ type link struct {
 func newLink(config Config) *link {
 	l := &link{config: config, done: make(chan struct{}), changed: make(chan struct{})}
 	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.budget = cmp.Or(config.Budget, NewBudget(DefaultBudget))
 	l.transfers.http = config.HTTPClient
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {
@@ -71,6 +75,7 @@ func newLink(config Config) *link {
 func (l *link) close() {
 	l.stop()
 	<-l.done
+	l.recent.clear()
 }
 
 // session returns a session that has had its hello, and waits if there is none.

@@ -213,6 +213,9 @@ func (ps *pieces) fetch(part *api.Part) *piece {
 
 // download fetches and checks the bytes of a part. If that takes an index, the two are fetched side by side.
 func (ps *pieces) download(part *api.Part) ([]byte, error) {
+	if data, ok := ps.view.client.link.recent.readPart(part); ok {
+		return data, nil
+	}
 	ctx, cancel := context.WithCancel(ps.ctx)
 	defer cancel()
 	transfers := &ps.view.client.link.transfers

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
@@ -26,9 +23,8 @@ const (
 	lastChunk     = 128 << 20
 	chunksPerStep = 5000
 
-	// One upload has at most this many chunks, and bytes, under way.
-	uploadChunks = 8
-	uploadBytes  = 2 * lastChunk
+	// copyBytes is how much is read from a stream at a time.
+	copyBytes = 256 << 10
 )
 
 // Put makes a file of any size. Up to api.MaxInline bytes, that is one request.
@@ -52,25 +48,37 @@ func (c *Client) PutFrom(ctx context.Context, path string, r io.Reader, o PutOpt
 	return c.upload(ctx, path, io.MultiReader(bytes.NewReader(head), r), o)
 }
 
-func (c *Client) upload(ctx context.Context, path string, r io.Reader, o PutOptions) (version uint64, err error) {
+func (c *Client) upload(ctx context.Context, path string, r io.Reader, o PutOptions) (uint64, error) {
 	if err := api.CheckPath(path); err != nil {
 		return 0, err
 	}
+	var version uint64
+	err := c.Stage(ctx, r, nil, func(writeLease *WriteLease, chunks []*Chunk) (err error) {
+		version, err = c.PutChunks(ctx, path, writeLease, chunks, o)
+		return err
+	})
+	return version, err
+}
+
+// Stage uploads all that r holds, and then calls commit, which should make a file of
+// it with [Tx.PutChunks]. If that fails, the chunks are collected. A hash, if there is one, is given all the bytes.
+func (c *Client) Stage(ctx context.Context, r io.Reader, h hash.Hash, commit func(*WriteLease, []*Chunk) error) error {
 	writeLease, err := c.NewWriteLease(ctx, leaseDuration)
 	if err != nil {
-		return 0, err
+		return err
 	}
+	writeLease.Hash = h
 	stop := writeLease.Keep()
 	chunks, err := writeLease.Upload(ctx, r)
 	if err == nil {
-		version, err = c.PutChunks(ctx, path, writeLease, chunks, o)
+		err = commit(writeLease, chunks)
 	}
 	stop()
 	if err != nil {
 		// Safe after ErrUnknown too: the Put either used the write lease up, or now cannot.
 		writeLease.lease.abandon(ctx)
 	}
-	return version, err
+	return err
 }
 
 // WriteLease is the right to upload the chunks of one file. What was uploaded
@@ -118,81 +126,60 @@ func (wl *WriteLease) Drop(ctx context.Context) error { return wl.lease.drop(ctx
 
 // Upload stores all that r holds, several chunks at a time, and returns them in order.
 func (wl *WriteLease) Upload(ctx context.Context, r io.Reader) ([]*Chunk, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
-	chunks, err := wl.feed(ctx, group, r)
-	if err != nil && ctx.Err() == nil {
-		cancel()
-		_ = group.Wait() // they fail because of err
+	w := wl.lease.client.NewWriter(ctx, "", 0, 0, WriterOptions{})
+	defer w.Close()
+	w.chunkSize = int64(wl.ChunkSize)
+	w.uploader.writeLease = wl
+	w.uploader.oneTry = true
+	if err := w.stream(r, wl.Hash); err != nil {
 		return nil, err
 	}
-	if failure := group.Wait(); failure != nil {
-		return nil, failure
+	w.uploadDirty(false)
+	if err := w.uploader.wait(); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return nil, gaveUp(ctx, api.Errorf(ErrUnavailable, "", "the upload was cut short"))
+	var chunks []*Chunk
+	for _, u := range w.uploader.uploads {
+		chunks = append(chunks, u.chunk)
 	}
 	return chunks, nil
 }
 
-// feed cuts r into chunks, and starts the upload of each as there is room.
-func (wl *WriteLease) feed(ctx context.Context, group *errgroup.Group, r io.Reader) ([]*Chunk, error) {
-	var chunks []*Chunk
-	room, hashed := semaphore.NewWeighted(uploadBytes), func() {}
-	for {
-		size := cmp.Or(wl.ChunkSize, chunkSize(len(chunks)))
-		weight := int64(min(max(size, uploadBytes/uploadChunks), uploadBytes))
-		if err := room.Acquire(ctx, weight); err != nil {
-			return nil, err
+// stream appends all that r holds, never saves, and stops at the first upload that fails.
+// Each block is hashed while the next is read.
+func (w *Writer) stream(r io.Reader, h hash.Hash) error {
+	var hashing sync.WaitGroup
+	defer hashing.Wait()
+	var blocks [2]bytes.Buffer
+	for i := 0; ; i++ {
+		block := &blocks[i%2]
+		block.Reset()
+		block.Grow(copyBytes + bytes.MinRead)
+		_, err := io.CopyN(block, r, copyBytes)
+		switch {
+		case err != nil && !errors.Is(err, io.EOF):
+			return err
+		case w.uploader.failed.Load():
+			return w.uploader.wait()
+		case block.Len() > 0 && len(w.uploader.uploads) >= api.MaxChunks:
+			return api.Errorf(ErrInvalid, "", "the file is over %d chunks", api.MaxChunks)
+		case block.Len() == 0:
+			return nil
 		}
-		data, err := readChunk(r, size, len(chunks) == 0 && wl.ChunkSize == 0)
-		if err != nil || len(data) == 0 {
-			return chunks, err
+		hashing.Wait()
+		if h != nil {
+			hashing.Go(func() { h.Write(block.Bytes()) })
 		}
-		if len(chunks) == api.MaxChunks {
-			return nil, api.Errorf(ErrInvalid, "", "the file is over %d chunks", api.MaxChunks)
+		if err := w.write(&w.appended, block.Bytes(), w.appended.end()); err != nil {
+			return err
 		}
-		chunk := &Chunk{}
-		chunks = append(chunks, chunk)
-		wait := wl.hashAfter(hashed, data)
-		hashed = wait
-		group.Go(func() error {
-			defer room.Release(weight)
-			defer wait()
-			return wl.store(ctx, chunk, data)
-		})
-		if len(data) < size {
-			return chunks, nil
+		if block.Len() < copyBytes {
+			return nil
 		}
 	}
 }
 
-// hashAfter gives data to t.Hash in the background, once the chunk before it is done.
-func (wl *WriteLease) hashAfter(before func(), data []byte) (wait func()) {
-	var done sync.WaitGroup
-	if wl.Hash != nil {
-		done.Go(func() { before(); wl.Hash.Write(data) })
-	}
-	return done.Wait
-}
-
-func chunkSize(index int) int { return min(firstChunk<<(index/chunksPerStep), lastChunk) }
-
-// readChunk reads size bytes, or up to the end. Most files are far smaller
-// than a chunk, so the first one's buffer grows as it fills. Buffers are not
-// reused: a hedged PUT may still be reading one after its twin has won.
-func readChunk(r io.Reader, size int, first bool) ([]byte, error) {
-	var buffer bytes.Buffer
-	if !first {
-		buffer.Grow(size + bytes.MinRead)
-	}
-	_, err := io.CopyN(&buffer, r, int64(size))
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return buffer.Bytes(), err
-}
+func chunkSize(index int) int { return min(firstChunk<<min(index/chunksPerStep, 8), lastChunk) }
 
 // UploadChunk stores data as one chunk. A sequential reader holds a whole chunk in memory.
 // Data must never be changed again: a hedged PUT may outlast the call.
@@ -212,23 +199,38 @@ func (wl *WriteLease) store(ctx context.Context, chunk *Chunk, data []byte) erro
 		size:    int64(len(data) + len(index)),
 		body:    data,
 		trailer: index,
-		sign:    func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk) },
+		sign:    func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk, false) },
 	})
 	return err
 }
 
-func (wl *WriteLease) sign(ctx context.Context, chunk *Chunk) (put *api.SignedRequest, err error) {
-	request := &api.SignUploadRequest{WriteLease: wl.lease.id, Chunks: []*Chunk{chunk}}
+// fetch reads back a chunk that no file has yet.
+func (wl *WriteLease) fetch(ctx context.Context, chunk *Chunk) ([]byte, error) {
+	return wl.lease.client.link.transfers.run(ctx, transfer{
+		method: http.MethodGet,
+		size:   int64(chunk.Size + api.IndexSize(chunk.Size)),
+		sha256: chunk.Sha256,
+		sign:   func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk, true) },
+	})
+}
+
+// sign returns the request that stores a chunk, or that reads it back.
+func (wl *WriteLease) sign(ctx context.Context, chunk *Chunk, readBack bool) (signed *api.SignedRequest, err error) {
+	request := &api.SignUploadRequest{WriteLease: wl.lease.id, Chunks: []*Chunk{chunk}, ReadBack: readBack}
 	err = wl.lease.client.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		response, err := api.NewTreeClient(conn).SignUpload(ctx, request)
 		if err != nil {
 			return err
 		}
-		if len(response.Puts) != 1 {
+		all := response.Puts
+		if readBack {
+			all = response.Gets
+		}
+		if len(all) != 1 {
 			return errMalformed()
 		}
-		put = response.Puts[0]
+		signed = all[0]
 		return nil
 	})
-	return put, err
+	return signed, err
 }

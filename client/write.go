@@ -17,16 +17,34 @@ func (c *Client) Apply(ctx context.Context, ops ...*api.Op) (uint64, error) {
 
 // apply returns the outcome of a transaction, or nil if none is known.
 func (c *Client) apply(ctx context.Context, ops []*api.Op) (*api.Outcome, error) {
-	if !c.claims.used.Load() || !slices.ContainsFunc(ops, needsFence) {
-		return c.send(ctx, nil, ops...)
-	}
-	return c.applyFenced(ctx, ops)
+	return c.applyBy(ctx, c.send, ops)
 }
 
-// send makes one write, under a fence unless that is nil.
+// A sender makes one write, under a fence unless that is nil.
+type sender func(ctx context.Context, fence *api.Fence, ops ...*api.Op) (*api.Outcome, error)
+
+// applyBy gives a transaction the fence that it needs.
+func (c *Client) applyBy(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
+	if !c.claims.used.Load() || !slices.ContainsFunc(ops, needsFence) {
+		return send(ctx, nil, ops...)
+	}
+	return c.applyFenced(ctx, send, ops)
+}
+
+// send is the sender that uses the client's own identity.
 func (c *Client) send(ctx context.Context, fence *api.Fence, ops ...*api.Op) (*api.Outcome, error) {
-	w := write{client: c, call: c.link.spare.get()}
-	w.message = &api.Write{Client: c.id[:], Ops: ops, Fence: fence}
+	w := c.newWrite(fence, ops)
+	return w.run(ctx)
+}
+
+func (c *Client) newWrite(fence *api.Fence, ops []*api.Op) write {
+	return write{client: c, sequences: &c.sequences, message: &api.Write{Client: c.id[:], Ops: ops, Fence: fence}}
+}
+
+// run sends the write until it has an outcome, or no further attempt could tell more.
+func (w *write) run(ctx context.Context) (*api.Outcome, error) {
+	c := w.client
+	w.call = c.link.spare.get()
 	w.call.request.Request = &api.Request_Write{Write: w.message}
 	defer c.link.spare.put(w.call)
 	defer w.forget()
@@ -45,19 +63,28 @@ func (c *Client) send(ctx context.Context, fence *api.Fence, ops ...*api.Op) (*a
 
 // write is the state of one transaction over all of its attempts.
 type write struct {
-	client  *Client
-	call    *call
-	message *api.Write
+	client    *Client
+	call      *call
+	message   *api.Write
+	sequences *sequences // of the client that message names
+	// numbered, if set, is called when the write has got its sequence, before it is sent.
+	numbered func() error
 
-	final   *api.Outcome
-	inDoubt bool   // some attempt may have been applied
-	last    *Error // the latest attempt's failure
+	final     *api.Outcome
+	inDoubt   bool   // some attempt may have been applied
+	forgotten bool   // the servers no longer know whether it was
+	last      *Error // the latest attempt's failure
 }
 
 func (w *write) attempt(ctx context.Context, s *session) *Error {
 	if w.message.Sequence == 0 {
 		w.message.Since = s.link.newest.Load()
-		w.message.Sequence, w.message.Awaited = w.client.sequences.open()
+		w.message.Sequence, w.message.Awaited = w.sequences.open()
+		if w.numbered != nil {
+			if err := w.numbered(); err != nil {
+				return api.Errorf(ErrInternal, "", "%v", err)
+			}
+		}
 	}
 	response, failure := s.exchange(ctx, w.call)
 	if failure != nil {
@@ -80,7 +107,8 @@ func (w *write) judge(response *api.Response) *Error {
 	}
 	switch {
 	case outcome.GetStale() && w.inDoubt:
-		return nil // the earlier attempt's outcome is forgotten
+		w.forgotten = true
+		return nil
 	case outcome.GetStale():
 		w.forget() // nothing was applied: start again as a new write
 		w.last = api.Errorf(ErrUnavailable, "", "the server is too far behind")
@@ -93,7 +121,7 @@ func (w *write) judge(response *api.Response) *Error {
 }
 
 func (w *write) forget() {
-	w.client.sequences.close(w.message.Sequence)
+	w.sequences.close(w.message.Sequence)
 	w.message.Sequence = 0
 }
 

@@ -19,7 +19,7 @@ import (
 func commands() []*cobra.Command {
 	return slices.Concat(
 		under(files, mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
-			mvCommand(), cpCommand(), lnCommand(), rmCommand(), importCommand(), mountCommand()),
+			mvCommand(), cpCommand(), lnCommand(), rmCommand(), importCommand(), mountCommand(), resaveCommand()),
 		under(history, versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand()),
 		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), quotaCommand(),
 			gcCommand(), fsckCommand(), recoverCommand(), relocateCommand()),

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/client"
 )
 
 // mountFlags are what `coppice mount` is told beside --at.
@@ -23,8 +25,8 @@ func mountCommand() *cobra.Command {
 		Long: `Show the tree as a file system on DIR, until it is interrupted or DIR is unmounted.
 
 A file is saved when its close or fsync returns. If that fails, its bytes are
-kept under the spool's directory, and a line of the log says where. With --at,
-the version is pinned and the mount is read-only.`,
+kept under the spool's directory, and a line of the log says where; see 'resave'.
+With --at, the version is pinned and the mount is read-only.`,
 		Example: "  coppice mount /mnt/lab &\n  coppice mount --at paper-2027 /mnt/paper &",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -43,4 +45,30 @@ the version is pinned and the mount is read-only.`,
 	}, localPath)
 	cmd.Flag("timeout").Usage = "fail a system call when a request has had no answer for this long (default " + answerTimeout.String() + ")"
 	return cmd
+}
+
+func resaveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "resave KEPT [PATH]",
+		Short: "Finish a save that failed in a mount",
+		Long: `Finish a save that failed in a mount. KEPT is the local file that the mount's log names.
+
+The changes go where they were meant for, or to PATH, and KEPT is then removed. What they
+overwrite goes to the trash. Lines are never appended twice, however often this is tried.
+Use the mount's token. The part of a large file that is in the store already is kept for five days.`,
+		Example: "  coppice resave ~/.cache/coppice/kept/sorted.bam.2816\n  coppice resave ~/.cache/coppice/kept/sorted.bam.2816 /rescued/sorted.bam",
+		Args:    cobra.RangeArgs(1, 2),
+	}
+	return clientCommand(cmd, func(in *invocation) error {
+		var path string
+		if len(in.args) > 1 {
+			path = in.args[1]
+		}
+		saved, err := in.client.Resave(in.ctx, in.args[0], path)
+		if err != nil {
+			return hint(err, client.ErrNotFound, "if the file or its directory has gone, restore it from the trash or give another PATH")
+		}
+		in.print(object{"path": saved.Path, "version": saved.Version}, "saved %s in version %d", saved.Path, saved.Version)
+		return nil
+	}, localPath, treePath)
 }

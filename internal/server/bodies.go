@@ -167,7 +167,16 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	for _, chunk := range req.GetChunks() {
 		hash := block.Hash(chunk.GetSha256())
 		key := t.log.BlockStore.Layout.Chunk(namespace.WriteLeaseOf(req.GetWriteLease()), hash)
-		put, err := s.cfg.Signer.SignPut(ctx, key, int64(chunk.GetSize()+api.IndexSize(chunk.GetSize())), hash)
+		size := int64(chunk.GetSize() + api.IndexSize(chunk.GetSize()))
+		if req.GetReadBack() {
+			get, err := s.cfg.Signer.SignGet(ctx, key, objstore.Range{Length: size})
+			if err != nil {
+				return nil, err
+			}
+			response.Gets = append(response.Gets, signed(get))
+			continue
+		}
+		put, err := s.cfg.Signer.SignPut(ctx, key, size, hash)
 		if err != nil {
 			return nil, err
 		}

@@ -84,6 +84,29 @@ func (a attrs) metadata(mounter fuse.Owner) client.Metadata {
 	return m
 }
 
+// changesFrom returns the metadata that turns old into a, and leaves alone what others may have changed.
+func (a attrs) changesFrom(old attrs) client.Metadata {
+	m := client.Metadata{ModTime: time.Unix(0, a.mtime)}
+	if a.mode != old.mode {
+		m.Mode = new(a.mode & permissions)
+	}
+	if a.owner != old.owner {
+		m.Attrs = map[string][]byte{uidAttr: decimal(a.owner.Uid), gidAttr: decimal(a.owner.Gid)}
+	}
+	return m
+}
+
+// over returns a, which is a change of old, as the same change of latest.
+func (a attrs) over(old, latest attrs) attrs {
+	if a.mode == old.mode {
+		a.mode = latest.mode
+	}
+	if a.owner == old.owner {
+		a.owner = latest.owner
+	}
+	return a
+}
+
 func decimal(n uint32) []byte { return strconv.AppendUint(nil, uint64(n), 10) }
 
 // newAttrs describes what a caller is about to make in dir.

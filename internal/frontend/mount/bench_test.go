@@ -87,7 +87,7 @@ func BenchmarkLargeFile(b *testing.B) {
 	defer hedged.Close()
 	store := objstore.Retry(hedged)
 
-	b.ReportMetric(mib*r.inParallel(uploadBytes/chunkSize, chunks, func(i int) error {
+	b.ReportMetric(mib*r.inParallel(16, chunks, func(i int) error {
 		return store.Put(ctx, fmt.Sprint("straight/", i), data)
 	}), "store-put-MiB/s")
 	data = slices.Clone(data) // a hedged PUT may still be reading it

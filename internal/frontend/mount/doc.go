@@ -8,15 +8,19 @@
 // Invariants:
 //   - A request acts on the entry that its node stands for, or fails. It never
 //     acts on whatever has since come to lie at the same path.
-//   - A file's node changes content only by this mount's own writes. A file
-//     replaced from elsewhere is a new node, so the page cache cannot be stale.
-//   - Writes gather in a spool. A close or fsync saves them in one commit, or
-//     fails and keeps a copy of the bytes.
+//   - A file that has changed from elsewhere is a new node at the next lookup, so
+//     the page cache cannot be stale, and a reader keeps the version that it opened.
+//   - The exception is a file that is open for writing here. Its node catches up
+//     and is called shared, and each handle opened on it from then on bypasses the
+//     kernel's pages and its idea of the size. So no read depends on a notification,
+//     which can make Linux drop the answer that tells it the size.
+//   - Writes gather in a client.Writer. A close or fsync saves what has changed in
+//     one commit, or fails and keeps the bytes on this machine.
 //   - Whatever is unlinked or overwritten goes to the trash.
 //
-// To follow one file: Lookup (names.go) finds no such name, Create (file.go)
-// makes a pending node, Write (write.go) fills its spool and sends whole chunks
-// ahead (upload.go), and Flush commits it (save.go).
+// To follow one file: Lookup (names.go) finds no such name, Create (file.go) checks
+// the rights and the quota (allowance.go) and makes a pending node, Write (write.go)
+// hands the bytes to its Writer, and Flush commits them (save.go).
 //
 // Locks are taken in this order: a node's mu, then the table's.
 package mount

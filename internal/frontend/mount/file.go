@@ -5,6 +5,7 @@ package mount
 import (
 	"errors"
 	"io"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -23,13 +24,23 @@ const (
 // content is where a file's bytes are. It is under the node's mu.
 type content struct {
 	handles int
-	cached  bool         // the kernel may have pages of it
-	stored  *client.File // while the file is open, unless there is a spool
-	spool   *spool       // all the bytes, from the first write until some time after the last close
-	upload  *upload      // what has been sent of the spool since it was last saved
-	ours    bool         // the entry in the tree was saved since the file was last opened
-	failed  bool         // the last save did, and nothing has been written since
-	kept    string       // where the bytes of a failed save are
+	readers int  // The handles that may read.
+	cached  bool // The kernel may have pages of it.
+
+	stored *storedFile // It serves reads while there is nothing to save.
+	writer *client.Writer
+	split  *splitAppend
+
+	replaces bool // It was opened with O_TRUNC, so its next save puts a new file in place of any other.
+	ours     bool // What the file held when it was last opened is in the trash, or was nothing.
+	scratch  bool // It was unlinked while a handle could read it back, so its bytes are not meant to last.
+	failed   bool // The last save failed, and nothing has been written since.
+}
+
+// storedFile is one version of a file, and the reads of it that are under way.
+type storedFile struct {
+	*client.File
+	reads sync.WaitGroup
 }
 
 // Create commits only if it is exclusive. Any other new file waits for its
@@ -48,10 +59,9 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 		f.nodes.forget(n.id, 1)
 		return f.status(errOverwritten)
 	}
-	f.opened(n, in.Flags|syscall.O_TRUNC, &out.OpenOut) // even one made to be read has to be saved
-	if n.spool == nil {
-		n.spool = &spool{dir: f.Spool}
-	}
+	f.opened(n, in.Flags, true, &out.OpenOut) // even one made to be read has to be saved
+	f.writerOf(n)
+	n.replaces = in.Flags&syscall.O_TRUNC != 0 && f.nodes.stateOf(n).pending()
 	return f.answerEntry(n, nil, &out.EntryOut)
 }
 
@@ -80,93 +90,150 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	n := f.nodes.get(in.NodeId)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	err := f.recheck(n)
-	if err == nil && in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY {
-		err = f.permit(n, intent{})
-	}
-	switch {
-	case err != nil:
-	case in.Flags&syscall.O_TRUNC != 0:
-		err = f.resize(n, 0)
-	default:
-		err = f.openStored(n)
-	}
-	if err != nil {
+	if err := f.recheck(n, in.Pid); err != nil {
 		return f.status(err)
 	}
-	f.opened(n, in.Flags, out)
+	writing := in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY || in.Flags&syscall.O_TRUNC != 0
+	if writing {
+		if err := f.permit(n, intent{}); err != nil {
+			return f.status(err)
+		}
+		n.ours = false
+	}
+	switch {
+	case in.Flags&syscall.O_TRUNC != 0:
+		if err := f.resize(n, 0); err != nil {
+			return f.status(err)
+		}
+		n.replaces = n.replaces || f.nodes.stateOf(n).allowance.delete
+	case mayRead(in.Flags) && f.nodes.stateOf(n).unsaved == nil:
+		if err := f.openStored(n); err != nil {
+			return f.status(err)
+		}
+	}
+	f.opened(n, in.Flags, writing, out)
 	return fuse.OK
 }
 
+func mayRead(flags uint32) bool { return flags&syscall.O_ACCMODE != syscall.O_WRONLY }
+
 // recheck keeps files close-to-open when the kernel caches lookups: on ESTALE it looks again.
-func (f *fileSystem) recheck(n *node) error {
+// It does so only once, so what that lookup finds is taken, even if the file has changed again.
+func (f *fileSystem) recheck(n *node, thread uint32) error {
 	at := f.nodes.stateOf(n)
-	if at.unsaved != nil && n.spool == nil {
+	if at.unsaved != nil && n.writer == nil {
 		return at.gone // its bytes were given up after the lookup
 	}
-	if f.Cache == 0 || f.Pin != nil || at.pending() || at.parent == nil || at.gone == errUnlinked {
+	if f.Cache == 0 || f.Pin != nil {
+		return nil
+	}
+	found, _ := f.lookingAgain.LoadAndDelete(thread)
+	if found == n || at.pending() || at.parent == nil || at.gone == errUnlinked {
 		return nil
 	}
 	s, err := f.statChild(at.parent, at.name)
 	if err != nil {
 		return err
 	}
-	err = errOverwritten
+	current := false
 	f.nodes.locked(func() {
-		if n.is(s) {
+		current = n.is(s) && !n.state.shared
+		if current {
 			n.confirm(s)
-			err = nil
 		}
 	})
-	return err
-}
-
-func (f *fileSystem) openStored(n *node) (err error) {
-	if n.spool != nil || n.stored != nil {
+	if current {
 		return nil
 	}
-	at := f.nodes.stateOf(n)
-	n.stored, err = f.Client.At(at.seen).Open(f.ctx, at.path)
+	f.lookingAgain.Store(thread, nil)
+	return errOverwritten
+}
+
+func (f *fileSystem) openStored(n *node) error {
+	if n.stored != nil {
+		return nil
+	}
+	body := f.nodes.stateOf(n).body
+	file, err := f.Client.At(body.seen).Open(f.ctx, body.path)
 	if client.Absent(err) {
 		return errRemoved // in the version that made it
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	n.stored = &storedFile{File: file}
+	return nil
 }
 
-// opened makes a handle. A file that has only ever been opened to be written
-// bypasses the page cache, where a second copy of the spool costs a third of the time.
-func (f *fileSystem) opened(n *node, flags uint32, out *fuse.OpenOut) {
-	switch access := flags & syscall.O_ACCMODE; {
-	case access == syscall.O_RDONLY && flags&syscall.O_TRUNC == 0:
-		out.Fh, out.OpenFlags, n.cached = forReading, fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_NOFLUSH, true
-	case access == syscall.O_WRONLY && !n.cached:
-		out.Fh, out.OpenFlags = forWritingPastCache, fuse.FOPEN_DIRECT_IO
-	default:
-		out.Fh, out.OpenFlags, n.cached = forWriting, fuse.FOPEN_KEEP_CACHE, true
+// dropStored closes the stored file once its reads are done.
+func (c *content) dropStored() {
+	if stored := c.stored; stored != nil {
+		c.stored = nil
+		go func() {
+			stored.reads.Wait()
+			stored.Close()
+		}()
 	}
-	if n.handles++; out.Fh != forReading {
-		n.ours = false
+}
+
+// opened makes a handle, which bypasses the page cache in three cases:
+//   - The node is shared, so neither the kernel's pages nor its size can be trusted.
+//   - The handle appends. The kernel would cut its writes at pages, and cache them at the wrong offset.
+//   - The file has only ever been opened to be written. A second copy costs a third of the time.
+func (f *fileSystem) opened(n *node, flags uint32, writing bool, out *fuse.OpenOut) {
+	shared := f.nodes.stateOf(n).shared
+	direct := shared || writing && (flags&syscall.O_APPEND != 0 || !mayRead(flags) && !n.cached)
+	switch {
+	case !writing:
+		out.Fh = forReading
+		out.OpenFlags = fuse.FOPEN_NOFLUSH
+	case direct:
+		out.Fh = forWritingPastCache
+	default:
+		out.Fh = forWriting
+	}
+	if direct {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if !shared {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	}
+	n.handles++
+	if mayRead(flags) {
+		n.readers++
+		n.cached = true // Even a handle that bypasses the cache can be mapped.
+	}
+	if writing {
 		f.nodes.countWriter(n, +1)
 	}
 }
 
-// Read waits for the store with the node unlocked, so that reads run in parallel.
+// Read gives a file's bytes, with this mount's unsaved writes.
 func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	n := f.nodes.get(in.NodeId)
-	n.mu.Lock()
-	var from io.ReaderAt = n.stored
-	if n.spool != nil {
-		from = n.spool
-		defer n.mu.Unlock()
-	} else {
-		n.mu.Unlock()
-	}
-	count, err := from.ReadAt(buf[:in.Size], int64(in.Offset))
+	count, err := f.read(f.nodes.get(in.NodeId), buf[:in.Size], int64(in.Offset))
 	if err != nil && !errors.Is(err, io.EOF) {
 		// With a result beside it, the library would drop the error, and the kernel take that for the end of the file.
 		return nil, f.status(err)
 	}
 	return fuse.ReadResultData(buf[:count]), fuse.OK
+}
+
+// read waits for a file that has nothing to save with the node unlocked, so that such reads run in parallel.
+func (f *fileSystem) read(n *node, data []byte, offset int64) (int, error) {
+	n.mu.Lock()
+	if f.nodes.stateOf(n).unsaved != nil {
+		defer n.mu.Unlock()
+		return n.writer.ReadAt(data, offset)
+	}
+	if err := f.openStored(n); err != nil {
+		n.mu.Unlock()
+		return 0, err
+	}
+	stored := n.stored
+	stored.reads.Add(1)
+	defer stored.reads.Done()
+	n.mu.Unlock()
+	return stored.ReadAt(data, offset)
 }
 
 // Flush is close, of any one descriptor: the kernel does not say which is the last.
@@ -176,7 +243,7 @@ func (f *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		return fuse.OK
 	}
 	n := f.nodes.get(in.NodeId)
-	n.mu.Lock()
+	n.lockToSave(in.Pid)
 	defer n.mu.Unlock()
 	if at := f.nodes.stateOf(n); at.unsaved != nil && at.unsaved.size == 0 && redirected(in.Pid, n.ino) {
 		return fuse.OK
@@ -191,7 +258,7 @@ func (f *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 // Fsync saves the file.
 func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	n := f.nodes.get(in.NodeId)
-	n.mu.Lock()
+	n.lockToSave(in.Pid)
 	defer n.mu.Unlock()
 	return f.status(f.save(n))
 }
@@ -201,49 +268,41 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	n := f.nodes.get(in.NodeId)
 	n.mu.Lock()
+	n.handles--
+	if mayRead(in.Flags) {
+		n.readers--
+	}
 	if in.Fh != forReading && f.nodes.countWriter(n, -1) == 0 {
 		if !n.failed {
 			_ = f.save(n) // logged, and the bytes kept
 		}
 		f.endWriting(n)
 	}
-	n.handles--
 	f.unlockIdle(n)
 }
 
 // endWriting takes a file that could not be saved out of sight: the tree has other bytes, or none.
 func (f *fileSystem) endWriting(n *node) {
-	n.dropUpload()
 	f.nodes.locked(func() {
 		if n.state.unsaved != nil {
 			n.end(errRemoved)
 		}
 	})
+	if n.readers > 0 && f.nodes.stateOf(n).unsaved == nil {
+		_ = f.openStored(n) // That pins the version for readers who stay. If it fails, their next read says so.
+	}
 }
 
 // unlockIdle unlocks n, and lets go of what only an open file needs if it is not one.
 func (f *fileSystem) unlockIdle(n *node) {
-	var stored *client.File
-	var size int64
+	var writer *client.Writer
 	if n.handles == 0 {
-		stored, n.stored = n.stored, nil
-		if n.spool.large() && f.nodes.stateOf(n).gone == nil {
-			size = n.spool.size
-		} else {
-			n.dropSpool()
-		}
+		n.dropStored()
+		writer = n.writer
+		n.writer = nil
 	}
 	n.mu.Unlock()
-	if stored != nil {
-		stored.Close()
+	if writer != nil {
+		writer.Close()
 	}
-	if size > 0 {
-		f.recent.add(n, size)
-	}
-}
-
-func (c *content) dropSpool() {
-	c.dropUpload()
-	c.spool.close()
-	c.spool = nil
 }

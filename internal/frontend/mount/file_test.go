@@ -102,15 +102,10 @@ func TestWritesAndTruncatesMatchALocalFile(t *testing.T) {
 	}
 }
 
-func TestAChunkThatWasSentIsSentAgainWhenItChanges(t *testing.T) {
+func TestAChunkThatWasSentCanBeWrittenOver(t *testing.T) {
 	r := newRig(t)
 	m, text := r.mount(Config{}), noise(2*chunkSize+1)
 	file := r.open(m.at("f"), os.O_CREATE, text)
-	n := m.fs.nodes.beingWritten()[0]
-	n.mu.Lock()
-	first := n.upload.chunks[0]
-	n.mu.Unlock()
-	<-first.done
 	_, err := file.WriteAt([]byte("header"), 0)
 	r.ok(err)
 	r.ok(file.Close())
@@ -171,33 +166,21 @@ func TestAWriteTakesTheSetIDBitsOff(t *testing.T) {
 	}
 }
 
-func TestAWriteThatFailsLateIsReportedAndNotLost(t *testing.T) {
+func TestAWriteThatCannotBeSpooledFailsAndLosesNothing(t *testing.T) {
 	r := newRig(t)
-	m, text := r.mount(Config{}), noise(2*leastLate)
-	file, err := os.OpenFile(m.at("f"), os.O_CREATE|os.O_WRONLY, 0o644)
+	config := r.cluster.Config("")
+	config.Budget = client.NewBudget(0)
+	c, err := client.Dial(t.Context(), config)
 	r.ok(err)
-	defer file.Close()
-	_, err = file.WriteString(text[:leastLate])
-	r.ok(errors.Join(err, file.Sync()))
-
-	n := m.fs.nodes.beingWritten()[0]
-	swap := func(disk *os.File) *os.File {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		disk, n.spool.file = n.spool.file, disk
-		return disk
-	}
-	full, err := os.OpenFile("/dev/full", os.O_RDWR, 0)
-	r.ok(err)
-	defer full.Close()
-	roomy := swap(full)
-	_, err = file.WriteString(text[leastLate:])
-	r.ok(err)
-	_, err = file.WriteString("more")
-	r.fails(err, syscall.ENOSPC)
-	r.fails(file.Sync(), syscall.ENOSPC)
-	swap(roomy)
-	r.ok(file.Close())
+	defer c.Close()
+	m, text := r.mount(Config{Client: c}), noise(256<<10)
+	file := r.open(m.at("f"), os.O_CREATE|os.O_APPEND, text[:100])
+	r.ok(os.Remove(m.spool))
+	_, err = file.WriteString(text[100:])
+	r.fails(err, syscall.ENOENT)
+	r.ok(os.Mkdir(m.spool, 0o700))
+	_, err = file.WriteString(text[100:])
+	r.ok(errors.Join(err, file.Close()))
 	r.holds("/f", text)
 }
 

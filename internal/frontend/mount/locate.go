@@ -82,7 +82,7 @@ func (f *fileSystem) seek(at state) (s sighting, found bool, err error) {
 	if err != nil && f.nodes.stateOf(at.parent).gone != nil {
 		return s, false, nil // it may have got out in time
 	}
-	return s, err == nil && s.attached == at.attached, err
+	return s, err == nil && at.sameEntry(s), err
 }
 
 // follow takes n one step from a place where it no longer is.
@@ -109,14 +109,20 @@ func (f *fileSystem) follow(n *node, from place) error {
 // commit applies what build adds to a transaction, given n's path, and only
 // while n is there. It returns that path with the version of the commit.
 func (f *fileSystem) commit(n *node, build func(tx *client.Tx, path string)) (place, error) {
+	return f.guarded(n, func(tx *client.Tx, path string) (uint64, error) {
+		build(tx, path)
+		return tx.Commit(f.ctx)
+	})
+}
+
+// guarded is commit for a caller who commits the transaction itself.
+func (f *fileSystem) guarded(n *node, commit func(tx *client.Tx, path string) (uint64, error)) (place, error) {
 	for range maxMoves {
 		at := f.nodes.stateOf(n)
 		if at.gone != nil {
 			return place{}, at.gone
 		}
-		tx := f.Client.Begin().IfSame(at.path, at.seen)
-		build(tx, at.path)
-		version, err := tx.Commit(f.ctx)
+		version, err := commit(f.Client.Begin().IfSame(at.path, at.seen), at.path)
 		if !misplaced(err) {
 			return place{at.path, version}, err
 		}
@@ -127,7 +133,7 @@ func (f *fileSystem) commit(n *node, build func(tx *client.Tx, path string)) (pl
 	return place{}, errLost
 }
 
-// keepTrack locates where an open file will be saved, and learns how much room is left there.
+// keepTrack locates where an open file will be saved, and learns what others have written and how much room is left.
 // If that fails, the save will say so.
 func (f *fileSystem) keepTrack(n *node) {
 	if !n.mu.TryLock() {
@@ -135,6 +141,11 @@ func (f *fileSystem) keepTrack(n *node) {
 	}
 	defer n.mu.Unlock()
 	at := f.nodes.stateOf(n)
+	if !at.pending() {
+		if s, err := f.locate(n); err == nil {
+			f.catchUp(n, s)
+		}
+	}
 	if at.parent != nil {
 		_, _ = f.locate(at.parent)
 	}

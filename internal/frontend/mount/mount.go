@@ -14,14 +14,13 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
 const (
-	// tendEvery is how often open files are located and recent ones let go.
+	// tendEvery is how often open files are located.
 	tendEvery = 5 * time.Second
 	// pinnedCache is how long the kernel may remember a version that cannot change.
 	pinnedCache = time.Hour
@@ -60,10 +59,9 @@ type fileSystem struct {
 	view     client.View
 	owner    fuse.Owner // of entries that name none
 	nodes    *table
-	recent   recent
 	listings sync.Map // by handle
-	// uploading bounds the bytes that all files together have on their way to the store.
-	uploading *semaphore.Weighted
+	// lookingAgain has the threads whose open was told to look the file up again, and the last node that each has found since.
+	lookingAgain sync.Map
 }
 
 // Start mounts the tree on dir, and returns once it can be used. The context bounds only that.
@@ -114,7 +112,6 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 		Config:        config,
 		view:          config.Client.View,
 		owner:         *fuse.CurrentOwner(),
-		uploading:     semaphore.NewWeighted(uploadBytes),
 	}
 	f.Logger = cmp.Or(f.Logger, slog.Default())
 	if f.Pin != nil {
@@ -145,10 +142,12 @@ func (f *fileSystem) options() *fuse.MountOptions {
 		FsName: "coppice", Name: "coppice",
 		DirectMount: true, AllowOther: f.AllowOther,
 		MaxWrite: maxRequest, MaxBackground: 256,
-		DisableSplice: true, DisableXAttrs: true, DisableReadDirPlus: true, ExplicitDataCacheControl: true,
-		// Without it, opening to overwrite would first save an empty file.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
-		Logger:            slog.NewLogLogger(f.Logger.Handler(), slog.LevelWarn),
+		DisableSplice: true, DisableXAttrs: true, DisableReadDirPlus: true,
+		// Without the first, opening to overwrite would save an empty file. The second lets any handle be mapped.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		// The kernel then drops a file's pages when it learns of another size, and does not ask before every read.
+		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
+		Logger:               slog.NewLogLogger(f.Logger.Handler(), slog.LevelWarn),
 	}
 	if f.AllowOther {
 		o.Options = append(o.Options, "default_permissions")
@@ -169,8 +168,7 @@ func (f *fileSystem) tend() {
 		select {
 		case <-f.ctx.Done():
 			return
-		case now := <-ticker.C:
-			f.recent.trim(now)
+		case <-ticker.C:
 			for _, n := range f.nodes.beingWritten() {
 				f.keepTrack(n)
 			}
@@ -182,12 +180,12 @@ func (f *fileSystem) tend() {
 func (f *fileSystem) abandon() {
 	for _, n := range f.nodes.beingWritten() {
 		n.mu.Lock()
-		if at := f.nodes.stateOf(n); at.unsaved != nil && at.gone != errUnlinked {
+		if at := f.nodes.stateOf(n); at.unsaved != nil && (at.gone != errUnlinked || n.wouldBeLost()) {
 			f.keep(n, api.Errorf(api.Code_UNAVAILABLE, "", "the mount ended while the file was open"))
 		}
-		n.mu.Unlock()
+		n.handles = 0
+		f.unlockIdle(n)
 	}
-	f.recent.trim(time.Now().Add(recentFor))
 }
 
 // StatFs reports the root's totals, against its quota if it has one.

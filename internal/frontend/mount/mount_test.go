@@ -18,6 +18,9 @@ import (
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
+// chunkSize is that of the SDK.
+const chunkSize = 8 << 20
+
 // rig is a cluster, and a client of it that stands for everyone elsewhere.
 type rig struct {
 	testing.TB
@@ -163,8 +166,8 @@ func (r *rig) trash() map[string][]uint64 {
 func (r *rig) kept(m mounted, want string) {
 	r.Helper()
 	copies, _ := filepath.Glob(filepath.Join(m.spool, "kept", "*"))
-	if len(copies) != 1 {
-		r.Fatalf("kept %q, want one file", copies)
+	if len(copies) != 2 || copies[1] != copies[0]+client.RecordSuffix {
+		r.Fatalf("kept %q, want one file and its record", copies)
 	}
 	r.shows(copies[0], want)
 }

@@ -15,6 +15,13 @@ import (
 // Lookup is linearizable, unless Cache lets the kernel remember its answer.
 func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	n, err := f.lookup(f.nodes.get(in.NodeId), name)
+	if _, again := f.lookingAgain.Load(in.Pid); again {
+		if err != nil {
+			f.lookingAgain.Delete(in.Pid)
+		} else {
+			f.lookingAgain.Store(in.Pid, n)
+		}
+	}
 	return f.answerEntry(n, err, out)
 }
 
@@ -34,6 +41,10 @@ func (f *fileSystem) lookup(dir *node, name string) (*node, error) {
 		// The difference may be this mount's own commit, whose answer is still on its way.
 		rival.mu.Lock()
 		defer rival.mu.Unlock()
+		// A file that is open for writing keeps its node, so that this machine's processes go on seeing each other's writes.
+		if at := f.nodes.stateOf(rival); at.writers > 0 && at.gone == nil && at.sameEntry(s) && s.seen >= at.attached {
+			f.catchUp(rival, s)
+		}
 	}
 	if n == nil {
 		n = f.nodes.adopt(dir, name, s)
@@ -64,7 +75,7 @@ func (f *fileSystem) commitNew(dir *node, name string, a attrs) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f.nodes.adopt(dir, name, sighting{place: p.child(name), attached: p.seen, saved: a}), nil
+	return f.nodes.adopt(dir, name, sighting{place: p.child(name), attached: p.seen, changed: p.seen, saved: a}), nil
 }
 
 // Mkdir commits before it returns, as do all the requests in this file.
@@ -119,12 +130,22 @@ func (f *fileSystem) remove(dir *node, name string, o client.RemoveOptions) (err
 		_, err = f.commit(dir, func(tx *client.Tx, path string) { tx.Remove(api.Join(path, name), o) })
 	}
 	if err == nil && n != nil {
-		f.nodes.locked(func() { n.end(errUnlinked) })
+		f.unlinked(n)
 	}
 	return err
 }
 
+// unlinked records that n, whose mu is held, has lost its name through this mount.
+func (f *fileSystem) unlinked(n *node) {
+	f.nodes.locked(func() { n.end(errUnlinked) })
+	n.scratch = n.readers > 0
+	if n.writer != nil {
+		n.writer.Detach()
+	}
+}
+
 // lockVictim keeps what is about to lose its name, if the kernel knows it, from being saved meanwhile.
+// A program's output is saved first, so that it goes to the trash with its bytes.
 func (f *fileSystem) lockVictim(dir *node, name string) (n *node, unlock func(), err error) {
 	if n = f.nodes.child(dir, name); n == nil {
 		return nil, func() {}, nil
@@ -133,6 +154,9 @@ func (f *fileSystem) lockVictim(dir *node, name string) (n *node, unlock func(),
 		return nil, nil, syscall.ENOTEMPTY
 	}
 	n.mu.Lock()
+	if n.readers == 0 && n.wouldBeLost() {
+		_ = f.save(n) // If that fails, it is logged and the bytes are kept.
+	}
 	return n, n.mu.Unlock, nil
 }
 
@@ -181,10 +205,11 @@ func (f *fileSystem) move(n, dir *node, name string, o client.MoveOptions) error
 	if err != nil {
 		return err
 	}
+	if victim != nil {
+		f.unlinked(victim)
+	}
 	f.nodes.locked(func() {
-		if victim != nil {
-			victim.end(errUnlinked)
-		}
+		n.state.changed = version
 		n.state.place, n.state.attached = place{path, version}, version
 		n.link(dir, name)
 	})

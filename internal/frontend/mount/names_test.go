@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -79,7 +80,7 @@ func TestRefusals(t *testing.T) {
 	r.fails(syscall.Setxattr(m.at("f"), "user.x", nil, 0), syscall.EOPNOTSUPP)
 	r.fails(syscall.Access(m.at("f"), unix.X_OK), syscall.EACCES)
 	r.fails(os.Mkdir(m.at(strings.Repeat("n", 256)), 0o755), syscall.ENAMETOOLONG)
-	r.fails(os.Truncate(m.at("f"), maxFile+1), syscall.EFBIG)
+	r.fails(os.Truncate(m.at("f"), api.MaxFile+1), syscall.EFBIG)
 	r.ok(rename("f", "h", unix.RENAME_NOREPLACE))
 	r.lists(m.dir, "d", "g", "h")
 }

@@ -23,12 +23,16 @@ func (p place) child(name string) place { return place{api.Join(p.path, name), p
 type sighting struct {
 	place
 	attached uint64 // the version that put it under its name
+	changed  uint64 // the version that last changed it
 	saved    attrs
 	allowed  allowance // Only statChild fills this in.
 }
 
 func (f *fileSystem) sighting(path string, info client.Info) sighting {
-	return sighting{place: place{path, info.Version}, attached: info.GetAttached(), saved: attrsOf(info.Entry, f.owner), allowed: allowanceOf(info)}
+	return sighting{
+		place: place{path, info.Version}, attached: info.GetAttached(), changed: info.GetChanged(),
+		saved: attrsOf(info.Entry, f.owner), allowed: allowanceOf(info),
+	}
 }
 
 // state is all that the table knows of a node.
@@ -38,6 +42,12 @@ type state struct {
 	name    string
 	unsaved *attrs // of a file with writes to save; never changed in place
 	gone    error  // why it is no longer in the tree
+	// body is where a version has the content that saved describes. The entry may have changed since.
+	body place
+	// writers counts the handles that are open for writing.
+	writers int
+	// shared means that the content has changed from elsewhere under this node, so what the kernel has of it is stale.
+	shared bool
 	// allowance is the latest known. That of a directory is for a new file in it.
 	allowance allowance
 }
@@ -73,21 +83,41 @@ func inodeNumber(path string, attached uint64) uint64 {
 	return h.Sum64()>>1 | 2
 }
 
-// confirm records a later sighting of n.
-func (n *node) confirm(s sighting) {
-	if s.seen < n.state.seen {
-		return
+// sameEntry reports whether t, found under the same name, is the same entry. Its content may have changed.
+func (s state) sameEntry(t sighting) bool {
+	if s.saved.isFile() && t.saved.isFile() {
+		return t.attached <= s.seen
 	}
-	if was := n.state.saved; !was.isDir() && !was.mayShareContent(s.saved) {
-		s.saved = was // the next lookup will tell them apart
-	}
-	n.state.sighting = s
+	return t.attached == s.attached && s.saved.mayShareContent(t.saved)
 }
 
-// is reports whether s, found under n's name, is n. If s is the older of the two, n is the better answer anyway.
+// sameContent reports whether t, a later sighting of the same entry, has the same bytes.
+func (s state) sameContent(t sighting) bool {
+	return s.saved.mayShareContent(t.saved) && (!s.saved.isFile() || t.changed <= s.changed)
+}
+
+// confirm records a later sighting of n. A file that has changed keeps its old
+// content here, and the next lookup tells the two apart.
+func (n *node) confirm(s sighting) {
+	at := &n.state
+	if s.seen < at.seen {
+		return
+	}
+	at.place = s.place
+	at.attached = s.attached
+	if at.saved.isDir() || at.sameContent(s) {
+		at.saved = s.saved
+		at.body = s.place
+	}
+}
+
+// is reports whether n can stand for s, found under n's name. If s is the older of the two, n is the better answer anyway.
 func (n *node) is(s sighting) bool {
 	at := n.state
-	return at.pending() || s.seen < at.seen || s.attached == at.attached && at.saved.mayShareContent(s.saved)
+	if at.pending() || s.seen < max(at.body.seen, at.attached) {
+		return true
+	}
+	return at.sameEntry(s) && at.sameContent(s) && (!at.shared || at.writers > 0)
 }
 
 // link makes n the child of dir by that name, in place of any other.

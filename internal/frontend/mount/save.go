@@ -3,8 +3,7 @@
 package mount
 
 import (
-	"errors"
-	"os"
+	"path/filepath"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -12,107 +11,148 @@ import (
 
 // All in this file runs under the node's mu.
 
-// save commits what has been written to n, or keeps a copy of it. Like any
-// file system, it drops what is written to a file that its own user has unlinked.
+// save commits what has been written to n, or keeps it on this machine. It may be called at any time.
 func (f *fileSystem) save(n *node) error {
+	err := f.trySave(n)
+	n.failed = err != nil
+	if n.failed {
+		f.keep(n, err)
+	}
+	return err
+}
+
+// trySave is save for a caller who will try again, or whose request fails with no effect.
+func (f *fileSystem) trySave(n *node) error {
 	at := f.nodes.stateOf(n)
-	if at.unsaved == nil || at.gone == errUnlinked {
+	switch {
+	case at.unsaved == nil:
+		return nil
+	case at.gone == errUnlinked && n.wouldBeLost():
+		return errRemoved
+	case at.gone == errUnlinked:
 		return nil
 	}
-	begun := n.upload != nil
-	err := f.put(n, *at.unsaved)
-	if begun && (errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrUnavailable)) {
-		err = f.put(n, *at.unsaved) // the trouble may be as old as the file
+	whole := at.unsaved.metadata(f.owner)
+	if at.pending() {
+		return f.saveUnderName(n, client.SaveOptions{Create: true, Replace: n.replaces, Trash: true, Metadata: whole})
 	}
-	if n.failed = err != nil; n.failed {
-		f.keep(n, err)
-	} else if n.kept != "" {
-		_ = os.Remove(n.kept) // at worst, a copy of what is saved
-		n.kept = ""
+	o := client.SaveOptions{Trash: !n.ours, Metadata: at.unsaved.changesFrom(at.saved)}
+	if n.replaces && at.saved.size+at.unsaved.size > 0 {
+		o = client.SaveOptions{Replace: true, Trash: true, Metadata: whole}
 	}
-	return err
-}
-
-// put is one attempt at a save.
-func (f *fileSystem) put(n *node, a attrs) error {
-	defer n.dropUpload()
-	add, err := f.body(n)
-	if err != nil {
+	err := f.saveInPlace(n, o)
+	if err != errOverwritten || f.nodes.stateOf(n).parent == nil {
 		return err
 	}
-	o := client.PutOptions{Replace: true, Trash: true, Metadata: a.metadata(f.owner)}
-	if f.nodes.stateOf(n).pending() {
-		return f.putNew(n, a, add, o)
+	// Another file has taken the name. Appends go to that one. Otherwise the last to save wins.
+	o.Create = true
+	if !n.writer.OnlyAppended() {
+		o = client.SaveOptions{Replace: true, Trash: true, Metadata: whole}
 	}
-	err = f.putOver(n, a, add, o)
-	if err == errOverwritten && f.nodes.stateOf(n).parent != nil {
-		return f.putNew(n, a, add, o) // the last close wins
-	}
-	return err
+	return f.saveUnderName(n, o)
 }
 
-// putNew puts n under its name, wherever its directory is now.
-func (f *fileSystem) putNew(n *node, a attrs, add addPut, o client.PutOptions) error {
-	at := f.nodes.stateOf(n)
-	p, err := f.commit(at.parent, func(tx *client.Tx, dir string) { add(tx, api.Join(dir, at.name), o) })
-	if err == nil {
-		f.nodes.locked(func() {
-			n.savedAs(p.child(at.name), a)
-			n.link(at.parent, at.name)
-		})
-	}
-	return err
+// wouldBeLost reports whether n has unsaved bytes that no program means to read back after an unlink.
+func (c *content) wouldBeLost() bool {
+	return !c.scratch && c.writer != nil && c.writer.Dirty() && c.writer.Size() > 0
 }
 
-// putOver replaces n's own entry, wherever that is now. The trash is spared
-// an empty file, and the earlier saves of one that is still open.
-func (f *fileSystem) putOver(n *node, a attrs, add addPut, o client.PutOptions) error {
-	was := f.nodes.stateOf(n).saved
-	s, err := f.locate(n)
-	if err != nil {
-		return err
-	}
-	o.Trash = !s.saved.mayShareContent(was) || s.saved.size > 0 && !n.ours
-	p, err := f.commit(n, func(tx *client.Tx, path string) { add(tx, path, o) })
-	if err == nil {
-		f.nodes.locked(func() { n.savedAs(p, a) })
-	}
-	return err
-}
-
-// savedAs needs the table's lock too.
-func (n *node) savedAs(p place, a attrs) {
-	n.ours = true
-	n.state.sighting, n.state.unsaved, n.state.gone = sighting{place: p, attached: p.seen, saved: a}, nil, nil
-}
-
-// addPut adds to a transaction the put of a body that is ready.
-type addPut func(tx *client.Tx, path string, o client.PutOptions)
-
-func (f *fileSystem) body(n *node) (addPut, error) {
-	if n.spool.size <= api.MaxInline {
-		n.dropUpload()
-		data := make([]byte, n.spool.size)
-		if _, err := n.spool.ReadAt(data, 0); err != nil && len(data) > 0 {
-			return nil, err
+// saveInPlace changes n's own entry, wherever that is now.
+func (f *fileSystem) saveInPlace(n *node, o client.SaveOptions) error {
+	var saved client.Saved
+	_, err := f.guarded(n, func(tx *client.Tx, path string) (version uint64, err error) {
+		attempt := o
+		if at := f.nodes.stateOf(n); o.Replace && at.saved.size == 0 && at.body == at.place {
+			tx.IfUnchanged(at.path, at.seen)
+			attempt.Trash = false // The trash is spared an empty file.
 		}
-		return func(tx *client.Tx, path string, o client.PutOptions) { tx.Put(path, data, o) }, nil
+		saved, err = n.writer.SaveTo(tx, path, attempt)
+		return saved.Version, err
+	})
+	if err != nil {
+		return err
 	}
-	writeLease, chunks, err := f.uploadAll(n)
-	return func(tx *client.Tx, path string, o client.PutOptions) { tx.PutChunks(path, writeLease, chunks, o) }, err
+	f.recordSave(n, saved, o.Replace)
+	return nil
 }
 
-// keep copies the bytes that could not be saved to a local file, and logs where.
-func (f *fileSystem) keep(n *node, why error) {
-	path := f.nodes.stateOf(n).path
-	kept, err := n.spool.keep(path)
+// saveUnderName saves n under its name, wherever its directory is now.
+func (f *fileSystem) saveUnderName(n *node, o client.SaveOptions) error {
+	at := f.nodes.stateOf(n)
+	var saved client.Saved
+	_, err := f.guarded(at.parent, func(tx *client.Tx, dir string) (version uint64, err error) {
+		saved, err = n.writer.SaveTo(tx, api.Join(dir, at.name), o)
+		return saved.Version, err
+	})
 	if err != nil {
-		f.Logger.Error("a file could not be saved, nor its bytes kept", "path", path, "error", why, "keeping", err)
+		return err
+	}
+	f.recordSave(n, saved, true)
+	f.nodes.locked(func() { n.link(at.parent, at.name) })
+	return nil
+}
+
+// recordSave makes n stand for what a save has left in the tree, which may be a new entry.
+func (f *fileSystem) recordSave(n *node, saved client.Saved, newEntry bool) {
+	n.dropStored()
+	n.replaces = false
+	f.nodes.locked(func() {
+		at := &n.state
+		n.ours = n.ours || newEntry || saved.Trashed || at.saved.size == 0
+		at.body = place{saved.Path, saved.Version}
+		if saved.Version >= at.seen {
+			at.place = at.body
+		}
+		if newEntry {
+			at.attached = saved.Version
+			at.gone = nil
+		}
+		at.changed = saved.Version
+		at.saved = *at.unsaved
+		at.saved.size = uint64(saved.Size)
+		at.unsaved = nil
+		at.shared = at.shared || saved.Merged
+	})
+}
+
+// catchUp makes n, which is open, show a later sighting of its own entry, beneath any unsaved writes.
+func (f *fileSystem) catchUp(n *node, s sighting) {
+	at := f.nodes.stateOf(n)
+	if s.seen <= at.body.seen {
 		return
 	}
-	if n.kept != "" {
-		_ = os.Remove(n.kept) // an older copy
+	if n.writer != nil {
+		n.writer.Rebase(s.path, s.seen, int64(s.saved.size))
 	}
-	n.kept = kept
-	f.Logger.Error("a file could not be saved", "path", path, "error", why, "kept", kept)
+	changed := !at.sameContent(s)
+	if changed {
+		n.dropStored()
+	}
+	f.nodes.locked(func() {
+		if at.unsaved != nil {
+			a := at.unsaved.over(at.saved, s.saved)
+			a.size = uint64(n.writer.Size())
+			n.state.unsaved = &a
+		}
+		n.state.saved = s.saved
+		n.state.changed = s.changed
+		n.state.body = s.place
+		n.state.shared = n.state.shared || changed
+		n.confirm(s)
+	})
+}
+
+// keep leaves what could not be saved in a local file, and logs where.
+func (f *fileSystem) keep(n *node, why error) {
+	at := f.nodes.stateOf(n)
+	m := at.unsaved.changesFrom(at.saved)
+	if at.pending() || n.replaces {
+		m = at.unsaved.metadata(f.owner)
+	}
+	kept, err := n.writer.Keep(filepath.Join(f.Spool, "kept"), at.path, m)
+	if err != nil {
+		f.Logger.Error("a file could not be saved, nor its bytes kept", "path", at.path, "error", why, "keeping", err)
+		return
+	}
+	f.Logger.Error("a file could not be saved; coppice resave tries again", "path", at.path, "error", why, "kept", kept)
 }

@@ -21,7 +21,9 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 
 func (f *fileSystem) setAttr(n *node, in *fuse.SetAttrIn) error {
 	size, resized := in.GetSize()
+	_, open := in.GetFh()
 	if resized {
+		n.ours = n.ours && open
 		if err := f.resize(n, size); err != nil {
 			return err
 		}
@@ -32,13 +34,12 @@ func (f *fileSystem) setAttr(n *node, in *fuse.SetAttrIn) error {
 		return f.update(n, a, change)
 	}
 	f.nodes.locked(func() { n.state.unsaved = &a })
-	if _, open := in.GetFh(); open || !resized {
+	if open || !resized {
 		return nil
 	}
 	// No close follows a truncate by name.
-	n.ours = false
 	err := f.save(n)
-	if !f.nodes.hasWriters(n) {
+	if f.nodes.stateOf(n).writers == 0 {
 		f.endWriting(n)
 	}
 	return err

@@ -18,12 +18,12 @@ type table struct {
 	mu      sync.Mutex
 	nodes   map[uint64]*node
 	lastID  uint64
-	writers map[*node]int // handles open for writing
+	writing map[*node]bool // the nodes that are open for writing
 }
 
 func newTable(root sighting) *table {
 	n := &node{id: fuse.FUSE_ROOT_ID, ino: fuse.FUSE_ROOT_ID, lookups: 1, state: state{sighting: root}}
-	return &table{nodes: map[uint64]*node{n.id: n}, lastID: n.id, writers: map[*node]int{}}
+	return &table{nodes: map[uint64]*node{n.id: n}, lastID: n.id, writing: map[*node]bool{}}
 }
 
 // locked runs change under the table's lock.
@@ -69,13 +69,18 @@ func (t *table) recognise(dir *node, name string, s sighting) (n, rival *node) {
 func (t *table) adopt(dir *node, name string, s sighting) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	var rival *node
 	n := dir.children[name]
 	if n != nil && !n.is(s) {
-		n.unlink()
+		rival = n
+		rival.unlink()
 		n = nil
 	}
 	if n == nil && s.saved.mode != 0 {
 		n = t.add(dir, name, s)
+		if rival != nil && rival.state.sameEntry(s) {
+			n.ino = rival.ino
+		}
 	}
 	if n != nil {
 		n.lookups++
@@ -101,7 +106,7 @@ func (t *table) pendingIn(dir *node) map[string]*node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	pending := map[string]*node{}
-	for n := range t.writers {
+	for n := range t.writing {
 		if n.state.pending() && dir.children[n.state.name] == n {
 			pending[n.state.name] = n
 		}
@@ -113,19 +118,16 @@ func (t *table) pendingIn(dir *node) map[string]*node {
 func (t *table) countWriter(n *node, delta int) (writers int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.writers[n] += delta; t.writers[n] == 0 {
-		delete(t.writers, n)
+	n.state.writers += delta
+	t.writing[n] = true
+	if n.state.writers == 0 {
+		delete(t.writing, n)
 	}
-	return t.writers[n]
-}
-
-func (t *table) hasWriters(n *node) (yes bool) {
-	t.locked(func() { yes = t.writers[n] > 0 })
-	return yes
+	return n.state.writers
 }
 
 func (t *table) beingWritten() (nodes []*node) {
-	t.locked(func() { nodes = slices.Collect(maps.Keys(t.writers)) })
+	t.locked(func() { nodes = slices.Collect(maps.Keys(t.writing)) })
 	return nodes
 }
 
@@ -140,7 +142,7 @@ func (t *table) addPending(dir *node, name string, a attrs) *node {
 
 func (t *table) add(dir *node, name string, s sighting) *node {
 	t.lastID++
-	n := &node{id: t.lastID, ino: inodeNumber(s.path, s.attached), state: state{sighting: s}}
+	n := &node{id: t.lastID, ino: inodeNumber(s.path, s.attached), state: state{sighting: s, body: s.place}}
 	t.nodes[n.id] = n
 	n.link(dir, name)
 	return n

@@ -3,95 +3,198 @@
 package mount
 
 import (
-	"io"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
 )
 
-// Write goes to the spool.
+const (
+	// splitWait bounds the wait for the rest of an append that the kernel may have cut in two.
+	splitWait = 250 * time.Millisecond
+	// A shorter range is not worth a commit and an extent of its own, so the kernel is left to copy it.
+	leastShared = maxRequest
+	// maxShared keeps the length of one copy within what its answer can say.
+	maxShared = 1 << 31
+)
+
+// Write goes to the file's Writer. The kernel's offset for an append is only where it thinks that the file ends.
 func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	n := f.nodes.get(in.NodeId)
-	if in.Fh == forWritingPastCache {
-		f.dropPages(n, in)       // one that a mapping has changed must not be written back over this
-		defer f.dropPages(n, in) // and a reader may have fetched one meanwhile
+	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
+	offset := int64(in.Offset)
+	pastCache := in.Fh == forWritingPastCache && in.WriteFlags&fuse.WRITE_CACHE == 0
+	if pastCache {
+		f.dropPages(n, offset, len(data)) // One that a mapping has changed must not be written back over this.
 	}
 	n.mu.Lock()
-	defer n.mu.Unlock()
-	if err := f.write(n, data, int64(in.Offset)); err != nil {
-		return 0, f.status(err)
-	}
-	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+	offset, err := f.write(n, data, offset, appending)
+	if err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		f.dropPrivileges(n)
+	}
+	n.noteSplit(in.Pid, appending && maxRequest-blockSize < len(data) && len(data) < maxRequest)
+	n.mu.Unlock()
+	if pastCache {
+		f.dropPages(n, offset, len(data)) // A reader may have fetched one meanwhile.
+	}
+	if err != nil {
+		return 0, f.status(err)
 	}
 	return uint32(len(data)), fuse.OK
 }
 
 // dropPages empties the page cache under a write that bypasses it, which not
 // every kernel does. That waits for reads under way, so n must be unlocked.
-func (f *fileSystem) dropPages(n *node, in *fuse.WriteIn) {
+func (f *fileSystem) dropPages(n *node, offset int64, length int) {
 	n.mu.Lock()
 	cached := n.cached
 	n.mu.Unlock()
 	if cached {
-		f.kernel.InodeNotify(n.id, int64(in.Offset), int64(in.Size))
+		f.kernel.InodeNotify(n.id, offset, int64(length))
 	}
+}
+
+// splitAppend is an append that may be the first part of a system call. A request
+// holds 256 pages, so 1 MiB from a buffer that starts inside a page takes two.
+type splitAppend struct {
+	thread uint32
+	done   chan struct{}
+}
+
+// noteSplit ends the wait for the write before, and starts one for this write if it may be split.
+func (c *content) noteSplit(thread uint32, split bool) {
+	if c.split != nil {
+		close(c.split.done)
+		c.split = nil
+	}
+	if split {
+		c.split = &splitAppend{thread, make(chan struct{})}
+	}
+}
+
+// lockToSave takes n's mu at a moment when no other thread is halfway through an append.
+func (n *node) lockToSave(thread uint32) {
+	n.mu.Lock()
+	for split := n.split; split != nil; split = n.split {
+		if split.thread != thread {
+			n.mu.Unlock()
+			select {
+			case <-split.done:
+			case <-time.After(splitWait):
+			}
+			n.mu.Lock()
+		}
+		if n.split == split {
+			n.noteSplit(thread, false)
+		}
+	}
+}
+
+// CopyFileRange shares the source's chunks. On EOPNOTSUPP the kernel reads and writes instead.
+func (f *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	body, size, ok := f.savedSource(f.nodes.get(in.NodeId))
+	length := min(in.Len, size-min(in.OffIn, size), maxShared)
+	if !ok || length < leastShared {
+		return 0, fuse.ENOTSUP
+	}
+	n := f.nodes.get(in.NodeIdOut)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if f.nodes.stateOf(n).gone != nil {
+		return 0, fuse.ENOTSUP
+	}
+	if err := f.permitSize(n, in.OffOut+length); err != nil {
+		return 0, f.status(err)
+	}
+	w := f.writerOf(n)
+	if err := w.CopyRange(int64(in.OffOut), f.Client.At(body.seen), body.path, int64(in.OffIn), int64(length)); err != nil {
+		return 0, f.status(err)
+	}
+	return uint32(length), fuse.OK
+}
+
+// savedSource returns where a version has the bytes that n shows, unless it has writes to save.
+func (f *fileSystem) savedSource(n *node) (body place, size uint64, ok bool) {
+	at := f.nodes.stateOf(n)
+	return at.body, at.saved.size, at.unsaved == nil
 }
 
 // The rest of this file runs under the node's mu.
 
-func (f *fileSystem) write(n *node, data []byte, offset int64) error {
-	end := offset + int64(len(data))
-	if end > maxFile {
+// writerOf returns n's Writer, which it has from the first change until the last handle is released.
+func (f *fileSystem) writerOf(n *node) *client.Writer {
+	if n.writer != nil {
+		return n.writer
+	}
+	at := f.nodes.stateOf(n)
+	o := client.WriterOptions{Spool: f.Spool, KeepRecent: true}
+	o.Save = func() error {
+		f.modified(n)
+		return f.trySave(n)
+	}
+	n.writer = f.Client.NewWriter(f.ctx, at.body.path, at.body.seen, int64(at.saved.size), o)
+	if at.gone == errUnlinked {
+		n.writer.Detach()
+	}
+	return n.writer
+}
+
+// write returns the offset at which this mount shows the data.
+func (f *fileSystem) write(n *node, data []byte, offset int64, appending bool) (int64, error) {
+	w := f.writerOf(n)
+	if appending {
+		offset = w.Size()
+	}
+	err := f.permitSize(n, uint64(offset)+uint64(len(data)))
+	if err != nil {
+		return offset, err
+	}
+	defer f.modified(n) // A write that fails may be half done.
+	if appending {
+		return w.Append(data)
+	}
+	_, err = w.WriteAt(data, offset)
+	return offset, err
+}
+
+// permitSize refuses a change that reaches up to end, if it is known that the change could not be saved.
+func (f *fileSystem) permitSize(n *node, end uint64) error {
+	at := f.nodes.stateOf(n)
+	switch {
+	case at.gone == errRemoved || at.gone == errLost:
+		return at.gone
+	case end > api.MaxFile:
 		return syscall.EFBIG
-	}
-	if uint64(end) > f.nodes.stateOf(n).attrs().size {
-		if err := f.permit(n, intent{size: uint64(end)}); err != nil {
-			return err
-		}
-	}
-	if err := f.fillSpool(n, maxFile); err != nil {
-		return err
-	}
-	defer f.modified(n) // a write that fails may be half done
-	was := n.spool.size
-	n.upload.spoil(min(offset, was), end)
-	if err := n.spool.writeAt(data, offset); err != nil {
-		return err
-	}
-	if offset == n.spool.frontier || offset == was {
-		n.spool.frontier = end
-		f.uploadAhead(n, offset, end)
+	case end > at.attrs().size:
+		return f.permit(n, intent{size: end})
 	}
 	return nil
 }
 
 func (f *fileSystem) resize(n *node, size uint64) error {
-	if size > maxFile {
-		return syscall.EFBIG
-	}
-	at := f.nodes.stateOf(n)
-	change := intent{discard: size == 0 && at.saved.size > 0}
-	if size > at.attrs().size {
-		change.size = size
-	}
-	if err := f.permit(n, change); err != nil {
+	if err := f.permitSize(n, size); err != nil {
 		return err
 	}
-	if err := f.fillSpool(n, int64(size)); err != nil {
+	discard := size == 0 && f.nodes.stateOf(n).saved.size > 0 && !n.ours
+	if err := f.permit(n, intent{discard: discard}); err != nil {
 		return err
 	}
-	defer f.modified(n)
-	n.upload.spoil(min(int64(size), n.spool.size), maxFile)
-	return n.spool.truncate(int64(size))
+	if err := f.writerOf(n).Truncate(int64(size)); err != nil {
+		return err
+	}
+	f.modified(n)
+	return nil
 }
 
 func (f *fileSystem) modified(n *node) {
 	n.failed = false
 	f.nodes.locked(func() {
 		a := n.state.attrs()
-		a.size, a.mtime = uint64(n.spool.size), time.Now().UnixNano()
+		a.size = uint64(n.writer.Size())
+		a.mtime = time.Now().UnixNano()
 		n.state.unsaved = &a
 	})
 }
@@ -101,29 +204,10 @@ func (f *fileSystem) modified(n *node) {
 func (f *fileSystem) dropPrivileges(n *node) {
 	f.nodes.locked(func() {
 		a := n.state.attrs()
-		if a.mode &^= syscall.S_ISUID; a.mode&syscall.S_IXGRP != 0 {
+		a.mode &^= syscall.S_ISUID
+		if a.mode&syscall.S_IXGRP != 0 {
 			a.mode &^= syscall.S_ISGID
 		}
 		n.state.unsaved = &a
 	})
-}
-
-// fillSpool gives n a spool, if it has none, with up to limit of the stored bytes.
-func (f *fileSystem) fillSpool(n *node, limit int64) error {
-	if n.spool != nil {
-		return nil
-	}
-	s := &spool{dir: f.Spool}
-	if limit > 0 {
-		err := f.openStored(n)
-		if err == nil {
-			err = s.fill(io.NewSectionReader(n.stored, 0, min(limit, n.stored.Size())))
-		}
-		if err != nil {
-			s.close()
-			return err
-		}
-	}
-	n.spool = s
-	return nil
 }

@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"bytes"
-	"context"
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
@@ -18,12 +17,11 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
 )
 
 const (
 	unknownLength = -1
-	// clientTimeout is how long a client may keep a body, and its share of the memory, waiting.
+	// clientTimeout is how long a client may keep a body waiting.
 	clientTimeout = time.Minute
 )
 
@@ -85,7 +83,7 @@ func (b *body) Read(p []byte) (n int, err error) {
 	return n, b.err
 }
 
-// inline returns the whole of a body that can travel with its commit. Any other is left for store.
+// inline returns the whole of a body that can travel with its commit. Any other is left for whole.
 func (b *body) inline() (data []byte, ok bool, err error) {
 	b.head, err = io.ReadAll(io.LimitReader(b, api.MaxInline+1))
 	if err != nil || len(b.head) > api.MaxInline {
@@ -95,11 +93,8 @@ func (b *body) inline() (data []byte, ok bool, err error) {
 	return b.head, true, nil
 }
 
-// store uploads the body. Its MD5, which is slow, is taken while the chunks are on their way.
-func (b *body) store(ctx context.Context, writeLease *client.WriteLease) ([]*client.Chunk, error) {
-	writeLease.Hash = b.md5
-	return writeLease.Upload(ctx, io.MultiReader(bytes.NewReader(b.head), b))
-}
+// whole reads the body from its start, also after inline. Whoever uploads it gives the bytes to b.md5, which is slow, on the side.
+func (b *body) whole() io.Reader { return io.MultiReader(bytes.NewReader(b.head), b) }
 
 // describe records what is known of a body that has ended.
 func (b *body) describe(l label) {

@@ -18,7 +18,7 @@ const (
 	transferBytes = 128 << 20
 )
 
-// budget bounds the memory that all bodies hold together.
+// budget bounds the memory that all downloads hold together.
 type budget struct {
 	room  *semaphore.Weighted
 	total int64

@@ -48,7 +48,7 @@ type Config struct {
 	Listen string // host:port; port 0 is any free one
 	Keys   Keyring
 	Region string // that requests are signed for
-	// Memory bounds the bytes of all bodies under way. A transfer waits for its share.
+	// Memory bounds the bytes of all downloads under way, each of which waits for its share. Uploads are bounded by the clients' Budget.
 	Memory int64
 	// CertFile and KeyFile turn on TLS.
 	CertFile, KeyFile string

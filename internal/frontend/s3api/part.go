@@ -149,13 +149,9 @@ func (c *call) storePart(ctx context.Context, u upload, number int32, b *body) (
 			return nil, err
 		}
 	}
-	release, err := c.memory.reserve(ctx, b.length)
-	if err != nil {
-		return nil, err
-	}
 	u.writeLease.ChunkSize = int(min(max((b.length+chunksPerPart-1)/chunksPerPart, leastChunk), largestChunk))
-	chunks, err := b.store(ctx, u.writeLease)
-	release()
+	u.writeLease.Hash = b.md5
+	chunks, err := u.writeLease.Upload(ctx, b.whole())
 	l := label{}
 	if err == nil {
 		b.describe(l)

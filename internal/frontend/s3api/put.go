@@ -3,16 +3,12 @@ package s3api
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/coppicefs/coppice/client"
 )
-
-// putLeaseDuration is how long the write lease of a single put outlives an endpoint that dies.
-const putLeaseDuration = 2 * time.Minute
 
 func (c *call) putObject(ctx context.Context, in *s3response.PutObjectInput) (out s3response.PutObjectOutput, err error) {
 	p, err := address{bucket: *in.Bucket, key: *in.Key}.live()
@@ -57,7 +53,9 @@ func (c *call) write(ctx context.Context, p place, when conditions, b *body, l l
 	if err := c.rehearse(ctx, p, when); err != nil && !errors.Is(err, client.ErrDenied) {
 		return err
 	}
-	return c.stage(ctx, b, commit)
+	return c.client.Stage(ctx, b.whole(), b.md5, func(writeLease *client.WriteLease, chunks []*client.Chunk) error {
+		return commit(content{writeLease: writeLease, chunks: chunks})
+	})
 }
 
 // putUnseen is for a caller who may write a place, but not read it.
@@ -82,23 +80,4 @@ func (c *call) rehearse(ctx context.Context, p place, when conditions) error {
 		_, err = when.check(s, c.client.Begin())
 	}
 	return err
-}
-
-// stage stores a large body under a write lease, which lives until commit has returned.
-func (c *call) stage(ctx context.Context, b *body, commit func(content) error) error {
-	release, err := c.memory.reserve(ctx, b.length)
-	if err != nil {
-		return err
-	}
-	defer release()
-	writeLease, err := c.client.NewWriteLease(ctx, putLeaseDuration)
-	if err != nil {
-		return err
-	}
-	defer writeLease.Keep()()
-	chunks, err := b.store(ctx, writeLease)
-	if err != nil {
-		return err
-	}
-	return commit(content{writeLease: writeLease, chunks: chunks})
 }

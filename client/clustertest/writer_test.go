@@ -1,0 +1,315 @@
+package clustertest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+const chunkSize = 8 << 20
+
+func dialWith(t *testing.T, cluster *servertest.Cluster, change func(*client.Config)) *client.Client {
+	config := cluster.Config(cluster.Admin)
+	change(&config)
+	c, err := client.Dial(t.Context(), config)
+	ok(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func openWriter(t *testing.T, c *client.Client, path string) *client.Writer {
+	t.Helper()
+	w, err := c.OpenWriter(t.Context(), path, client.WriterOptions{Create: true, Spool: t.TempDir()})
+	ok(t, err)
+	t.Cleanup(func() { w.Close() })
+	return w
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func wantFile(t *testing.T, c *client.Client, path string, want []byte) {
+	t.Helper()
+	got, _, err := c.ReadFile(t.Context(), path)
+	if err != nil || !bytes.Equal(got, want) {
+		t.Fatalf("%s has %d bytes, %.40q, and %v; want %d bytes, %.40q", path, len(got), got, err, len(want), want)
+	}
+}
+
+// storedData returns the bytes of all distinct chunks in the bucket.
+func storedData(t *testing.T, cluster *servertest.Cluster) int64 {
+	usage, err := cluster.Store.Usage(t.Context(), cluster.Store.Config.Prefix+"data/")
+	ok(t, err)
+	return usage.Bytes
+}
+
+func TestAWriterAgreesWithASlice(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	c := dialWith(t, cluster, func(c *client.Config) { c.Budget = client.NewBudget(1 << 20) })
+	source := random(1 << 20)
+	version, err := c.Put(t.Context(), "/source", source, client.PutOptions{})
+	ok(t, err)
+	rng := rand.New(rand.NewPCG(3, 4))
+	some := func() int { return rng.IntN(1 << (4 * (1 + rng.IntN(5)))) }
+	for _, detached := range []bool{false, true} {
+		want, _, _ := c.ReadFile(t.Context(), "/f")
+		resize := func(size int) { want = append(want, make([]byte, max(size-len(want), 0))...)[:size] }
+		overwrite := func(data []byte, offset int) {
+			resize(max(len(want), offset+len(data)))
+			copy(want[offset:], data)
+		}
+		w := openWriter(t, c, "/f")
+		if detached {
+			w.Detach()
+		}
+		for step := range 200 {
+			offset := some()
+			length := min(1+some()/2, len(source))
+			from := rng.IntN(len(source) - length + 1)
+			data := source[from : from+length]
+			switch op := rng.IntN(12); {
+			case op < 5:
+				ok(t, second(w.WriteAt(data, int64(offset))))
+				overwrite(data, offset)
+			case op < 8:
+				ok(t, second(w.Append(data)))
+				overwrite(data, len(want))
+			case op < 10:
+				ok(t, w.Truncate(int64(offset)))
+				resize(offset)
+			case detached:
+			case op < 11:
+				ok(t, w.CopyRange(int64(offset), c.At(version), "/source", int64(from), int64(length)))
+				overwrite(data, offset)
+			default:
+				ok(t, second(w.Sync()))
+				wantFile(t, c, "/f", want)
+			}
+			offset = rng.IntN(len(want) + 1)
+			got, err := io.ReadAll(io.NewSectionReader(w, int64(offset), 1<<30))
+			if err != nil || !bytes.Equal(got, want[offset:]) {
+				t.Fatalf("step %d: read %d of %d bytes from %d: %v", step, len(got), len(want), offset, err)
+			}
+		}
+		ok(t, second(w.Sync()))
+		wantFile(t, c, "/f", want)
+	}
+}
+
+func TestASaveStoresOnlyWhatChanged(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	c := cluster.Client()
+	want := random(chunkSize + 1<<20)
+	w := openWriter(t, c, "/f")
+	for offset := 0; offset < len(want); offset += 3 << 20 {
+		ok(t, second(w.WriteAt(want[offset:offset+3<<20], int64(offset))))
+		ok(t, second(w.Sync()))
+	}
+	before := storedData(t, cluster)
+	if before < int64(len(want)) || before > int64(len(want))*101/100 {
+		t.Fatalf("%d bytes are stored for %d", before, len(want))
+	}
+	w = openWriter(t, c, "/f")
+	ok(t, second(w.WriteAt([]byte("middle"), 5<<20)))
+	ok(t, second(w.Append([]byte("end"))))
+	ok(t, second(w.Sync()))
+	copy(want[5<<20:], "middle")
+	wantFile(t, c, "/f", append(want, "end"...))
+	ok(t, w.Truncate(1<<40))
+	ok(t, w.CopyRange(1<<39, c.View, "/f", 0, chunkSize))
+	if after := storedData(t, cluster); after != before {
+		t.Fatalf("%d more bytes are stored", after-before)
+	}
+}
+
+// The budget admits one upload at a time, so the first has left the spool when the second starts.
+func TestChunksThatHaveLeftTheSpoolAreReadBackAndKept(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	c := dialWith(t, cluster, func(c *client.Config) { c.Budget = client.NewBudget(1 << 20) })
+	want := random(2*chunkSize + 5)
+	w := openWriter(t, c, "/gone/f")
+	ok(t, second(w.WriteAt(want, 0)))
+	got := make([]byte, 100)
+	if _, err := w.ReadAt(got, chunkSize-50); err != nil || !bytes.Equal(got, want[chunkSize-50:][:100]) {
+		t.Fatal("the wrong bytes were read back:", err)
+	}
+	wantCode(t, second(w.Sync()), client.ErrNotFound)
+	kept, err := w.Keep(t.TempDir(), "/gone/f", client.Metadata{})
+	ok(t, err)
+	if info, err := os.Stat(kept); err != nil || info.Size() != 5 {
+		t.Fatal("the spool held more than the last bytes:", info, err)
+	}
+	if second(c.Resave(t.Context(), kept, "/f")) == nil {
+		t.Fatal("it was saved by hand while its Writer could still save it")
+	}
+	ok(t, w.Close())
+	ok(t, second(c.Resave(t.Context(), kept, "/f")))
+	wantFile(t, c, "/f", want)
+	if _, err := os.Stat(kept); !errors.Is(err, os.ErrNotExist) {
+		t.Fatal("the kept file is still there:", err)
+	}
+}
+
+func TestAStalledUploadHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	c := dialWith(t, cluster, func(c *client.Config) { c.Budget = client.NewBudget(1 << 20) })
+	data := random(2 << 20)
+	out, in := io.Pipe()
+	stalled := make(chan error)
+	go func() { stalled <- second(c.PutFrom(t.Context(), "/slow", out, client.PutOptions{})) }()
+	ok(t, second(in.Write(data)))
+	ok(t, second(c.Put(within(t, 5*time.Minute), "/quick", data, client.PutOptions{})))
+	ok(t, errors.Join(in.Close(), <-stalled))
+	wantFile(t, c, "/slow", data)
+}
+
+// saboteur makes one write end in ErrUnknown, by losing either the write or its answer.
+type saboteur struct {
+	mu        sync.Mutex
+	answers   []api.Code // These take the place of the next outcomes.
+	loseWrite bool
+	lost      *api.Write
+}
+
+func (s *saboteur) arm(loseWrite bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answers = []api.Code{client.ErrUnknown, client.ErrDenied}
+	s.loseWrite = loseWrite
+}
+
+func (s *saboteur) use(c *client.Config) {
+	c.DialOptions = append(c.DialOptions, grpc.WithStreamInterceptor(func(
+		ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
+	) (grpc.ClientStream, error) {
+		stream, err := open(ctx, desc, conn, method, o...)
+		return sabotagedStream{stream, s}, err
+	}))
+}
+
+type sabotagedStream struct {
+	grpc.ClientStream
+	*saboteur
+}
+
+func (s sabotagedStream) SendMsg(m any) error {
+	frame, isFrame := m.(*api.Requests)
+	s.mu.Lock()
+	if isFrame && s.loseWrite && len(s.answers) > 0 {
+		encoded, _ := proto.Marshal(frame) // The SDK hands over its requests already encoded.
+		frame = new(api.Requests)
+		_ = proto.Unmarshal(encoded, frame)
+		for _, request := range frame.GetRequests() {
+			s.lost = request.GetWrite()
+			request.Request = &api.Request_Write{Write: &api.Write{}}
+		}
+		m = frame
+	}
+	s.mu.Unlock()
+	return s.ClientStream.SendMsg(m)
+}
+
+func (s sabotagedStream) RecvMsg(m any) error {
+	err := s.ClientStream.RecvMsg(m)
+	frame, _ := m.(*api.Responses)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, response := range frame.GetResponses() {
+		if response.GetOutcome() != nil && len(s.answers) > 0 {
+			response.Response = &api.Response_Outcome{Outcome: &api.Outcome{Error: &api.Error{Code: s.answers[0]}}}
+			s.answers = s.answers[1:]
+		}
+	}
+	return err
+}
+
+// deliver sends the write that was lost, as a server that wakes from a pause would.
+func (s *saboteur) deliver(t *testing.T, cluster *servertest.Cluster) {
+	conn, err := cluster.Config(cluster.Admin).Connect(cluster.Addresses[0])
+	ok(t, err)
+	defer conn.Close()
+	session, err := api.NewTreeClient(conn).Session(t.Context())
+	ok(t, err)
+	ok(t, session.Send(&api.Requests{Requests: []*api.Request{{Id: 1, Request: &api.Request_Write{Write: s.lost}}}}))
+	for answered := false; !answered; {
+		frame, err := session.Recv()
+		ok(t, err)
+		answered = len(frame.GetResponses()) > 0
+	}
+}
+
+func TestAnAppendInDoubtIsMadeOnce(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	other := cluster.Client()
+	for path, story := range map[string]struct{ loseWrite, byHand bool }{
+		"/answer":         {},
+		"/write":          {loseWrite: true},
+		"/answer by hand": {byHand: true},
+		"/write by hand":  {loseWrite: true, byHand: true},
+	} {
+		var s saboteur
+		c := dialWith(t, cluster, s.use)
+		ok(t, second(other.Put(t.Context(), path, []byte("-"), client.PutOptions{})))
+		w := openWriter(t, c, path)
+		ok(t, second(w.Append([]byte("x"))))
+		s.arm(story.loseWrite)
+		wantCode(t, second(w.Sync()), client.ErrUnknown)
+		put(t, c, path+" meanwhile")
+		rival := openWriter(t, c, path)
+		ok(t, second(rival.Append([]byte("r"))))
+		ok(t, second(rival.Sync()))
+
+		if story.byHand {
+			kept, err := w.Keep(t.TempDir(), path, client.Metadata{})
+			ok(t, errors.Join(err, w.Close()))
+			if story.loseWrite { // The first try by hand ends in doubt too.
+				s.arm(false)
+				wantCode(t, second(c.Resave(t.Context(), kept, "")), client.ErrUnknown)
+			}
+			ok(t, second(other.Resave(t.Context(), kept, "")))
+		} else {
+			ok(t, second(w.Sync()))
+		}
+		want := "-xr"
+		if story.loseWrite {
+			want = "-rx"
+			s.deliver(t, cluster)
+		}
+		wantFile(t, other, path, []byte(want))
+	}
+}
+
+// Under another token the reply cache cannot be asked, as when it has forgotten.
+func TestAnAppendThatMayHaveBeenMadeIsNotResaved(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	credential, err := cluster.Client().CreateToken(t.Context(), "other", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Admin: true}}})
+	ok(t, err)
+	other := dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
+	var s saboteur
+	w := openWriter(t, dialWith(t, cluster, s.use), "/f")
+	ok(t, second(w.Append([]byte("x"))))
+	s.arm(false)
+	wantCode(t, second(w.Sync()), client.ErrUnknown)
+	kept, err := w.Keep(t.TempDir(), "/f", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+	wantCode(t, second(other.Resave(t.Context(), kept, "")), client.ErrUnknown)
+	wantFile(t, other, "/f", []byte("x"))
+}

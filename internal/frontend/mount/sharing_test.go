@@ -1,0 +1,260 @@
+//go:build linux
+
+package mount
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+func appendTo(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Close())
+}
+
+func TestAppendsFromManyMountsAllArrive(t *testing.T) {
+	const mounts, lines = 4, 20
+	r := newRig(t)
+	var want []string
+	var all sync.WaitGroup
+	for i := range mounts {
+		m := r.mount(Config{Cache: time.Duration(i%2) * time.Hour})
+		var own []string
+		for j := range lines {
+			own = append(own, fmt.Sprintln(i, j, strings.Repeat("x", 300*j)))
+		}
+		want = append(want, own...)
+		all.Go(func() {
+			for _, line := range own {
+				if err := appendTo(m.at("log"), []byte(line)); err != nil {
+					t.Error(err)
+				}
+				if data, err := os.ReadFile(m.at("log")); err != nil || !bytes.Contains(data, []byte(line)) || bytes.IndexByte(data, 0) >= 0 {
+					t.Errorf("after %.8q, %d bytes were read: %v", line, len(data), err)
+				}
+			}
+		})
+	}
+	all.Wait()
+	data, _, err := r.other.ReadFile(t.Context(), "/log")
+	r.ok(err)
+	slices.Sort(want)
+	if got := slices.Sorted(strings.Lines(string(data))); !slices.Equal(got, want) {
+		t.Fatalf("%d lines, want %d", len(got), len(want))
+	}
+	if trash := r.trash(); len(trash) > 0 {
+		t.Fatal("the trash has", trash)
+	}
+}
+
+// The buffer starts inside a page, so the kernel sends each write as two requests, while another thread keeps saving.
+func TestAnAppendOfAMebibyteArrivesWhole(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "")
+	buffer := bytes.Repeat([]byte("x"), maxRequest+1)[1:]
+	written := make(chan error, 1)
+	go func() {
+		var err error
+		for range 4 {
+			_, failure := file.Write(buffer)
+			err = errors.Join(err, failure)
+		}
+		written <- err
+	}()
+	for len(written) == 0 {
+		r.ok(appendTo(m.at("log"), nil))
+		info, err := r.other.Stat(t.Context(), "/log")
+		if err != nil || info.Size%maxRequest != 0 {
+			t.Fatal(info, err)
+		}
+	}
+	r.ok(errors.Join(<-written, file.Close()))
+	r.holds("/log", strings.Repeat("x", 4*maxRequest))
+}
+
+func TestTwoMountsWriteTwoHalves(t *testing.T) {
+	r := newRig(t)
+	a, b, text := r.mount(Config{}), r.mount(Config{}), noise(1<<20)
+	first := r.open(a.at("f"), os.O_CREATE, text[:len(text)/2])
+	second := r.open(b.at("f"), os.O_CREATE, "")
+	_, err := second.WriteAt([]byte(text[len(text)/2:]), int64(len(text)/2))
+	r.ok(errors.Join(err, second.Sync(), first.Sync()))
+	r.holds("/f", text)
+	r.shows(a.at("f"), text) // Both still have it open.
+	r.shows(b.at("f"), text)
+	if trash := r.trash(); len(trash) > 0 {
+		t.Fatal("the trash has", trash)
+	}
+}
+
+func TestOfTwoWritesToOneRangeTheLoserIsInTheTrash(t *testing.T) {
+	r := newRig(t)
+	a, b := r.mount(Config{}), r.mount(Config{})
+	winner := r.open(a.at("f"), os.O_CREATE, "1234")
+	r.ok(winner.Sync())
+	r.ok(r.open(b.at("f"), 0, "loser").Close())
+	_, err := winner.WriteAt([]byte("won"), 0)
+	r.ok(err)
+	r.shows(a.at("f"), "woner")
+	r.ok(winner.Close())
+	r.holds("/f", "woner")
+	if got := r.trash()["/f"]; !slices.Contains(got, uint64(len("loser"))) {
+		t.Fatal("the trash has", got)
+	}
+}
+
+func TestAFileIsReplacedUnderItsWriters(t *testing.T) {
+	r := newRig(t)
+	m, text := r.mount(Config{}), noise(200_000)
+	for _, name := range []string{"patched", "log"} {
+		r.write(m.at(name), text)
+	}
+	patched := r.open(m.at("patched"), 0, "header")
+	log := r.open(m.at("log"), os.O_APPEND, "line")
+	for _, path := range []string{"/patched", "/log"} {
+		r.committed(r.other.Put(t.Context(), path, []byte("new"), client.PutOptions{Replace: true}))
+	}
+	r.ok(errors.Join(patched.Close(), log.Close()))
+	r.holds("/patched", "header"+text[6:])
+	r.holds("/log", "newline")
+	if got := r.trash()["/patched"]; !slices.Contains(got, uint64(len("new"))) {
+		t.Fatal("the trash has", got)
+	}
+}
+
+func TestOutputThatIsUnlinkedIsNotSwallowed(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file, err := os.Create(m.at("scratch"))
+	r.ok(errors.Join(err, os.Remove(m.at("scratch")), file.Close()))
+	file, err = os.OpenFile(m.at("out"), os.O_WRONLY|os.O_CREATE, 0o644)
+	r.ok(err)
+	_, err = file.WriteString("before")
+	r.ok(errors.Join(err, os.Remove(m.at("out"))))
+	_, err = file.WriteString("after")
+	r.ok(err)
+	r.fails(file.Close(), syscall.ESTALE)
+	r.kept(m, "after")
+	if got := r.trash(); len(got) != 1 || !slices.Equal(got["/out"], []uint64{uint64(len("before"))}) {
+		t.Fatal("the trash has", got)
+	}
+}
+
+func TestCreatingAFileNeedsNoRightToDelete(t *testing.T) {
+	r := newRig(t, servertest.WithKeys(t))
+	m, text := r.mountAs("writer", &client.Grant{Path: "/", Read: true, Write: true}), noise(200_000)
+	for i, flags := range []int{0, os.O_EXCL, os.O_TRUNC, os.O_APPEND} {
+		name := fmt.Sprint("/", i)
+		file := r.open(m.at(name), os.O_CREATE|flags, "")
+		r.ok(file.Sync())
+		_, err := file.WriteString(text)
+		r.ok(errors.Join(err, file.Close()))
+		r.holds(name, text)
+	}
+}
+
+func TestHolesAndCopiesUploadNothing(t *testing.T) {
+	r := newRig(t)
+	m, text := r.mount(Config{}), noise(2*leastShared)
+	r.write(m.at("source"), text)
+	stored := func() int64 {
+		usage, err := r.cluster.Store.Usage(t.Context(), r.cluster.Store.Config.Prefix+"data/")
+		r.ok(err)
+		return usage.Bytes
+	}
+	before := stored()
+	source, target := r.open(m.at("source"), 0, ""), r.open(m.at("target"), os.O_CREATE, "head")
+	n, err := unix.CopyFileRange(int(source.Fd()), new(int64(5)), int(target.Fd()), nil, 1<<30, 0)
+	if err != nil || n != len(text)-5 {
+		t.Fatal(n, err)
+	}
+	r.ok(target.Close())
+	r.holds("/target", "head"+text[5:])
+	r.ok(os.Truncate(m.at("target"), 1<<40))
+	if after := stored(); before == 0 || after != before {
+		t.Fatalf("%d bytes were stored, and now %d are", before, after)
+	}
+}
+
+// This is the method of fsx. Each mount keeps a handle open throughout, so that its node has to catch up.
+func TestRandomChangesFromTwoMountsInTurnMatchALocalFile(t *testing.T) {
+	for _, config := range []struct {
+		cache    time.Duration
+		stayOpen bool
+	}{{0, false}, {0, true}, {time.Hour, false}, {time.Hour, true}} {
+		t.Run(fmt.Sprint(config), func(t *testing.T) {
+			r := newRig(t)
+			mounts := []mounted{r.mount(Config{Cache: config.cache}), r.mount(Config{Cache: config.cache})}
+			localPath := t.TempDir() + "/f"
+			r.write(localPath, "")
+			r.write(mounts[0].at("f"), "")
+			if config.stayOpen {
+				r.open(mounts[0].at("f"), 0, "")
+				r.open(mounts[1].at("f"), 0, "")
+			}
+			rng, data := rand.New(rand.NewPCG(5, 6)), []byte(noise(1<<18))
+			for turn := range *turns {
+				flags := []int{0, 0, 0, 0, os.O_APPEND, os.O_TRUNC}[rng.IntN(6)]
+				if config.stayOpen && flags == os.O_TRUNC {
+					flags = 0
+				}
+				files := [2]*os.File{r.open(localPath, flags, ""), r.open(mounts[rng.IntN(2)].at("f"), flags, "")}
+				for step := range 10 {
+					change := randomChange(rng, data)
+					var seen [2][]byte
+					for i, file := range files {
+						r.ok(change(file))
+						info, err := file.Stat()
+						r.ok(err)
+						seen[i], err = io.ReadAll(io.NewSectionReader(file, 0, info.Size()+1))
+						r.ok(err)
+					}
+					r.same(fmt.Sprint("turn ", turn, ", step ", step), seen[1], nil, string(seen[0]))
+				}
+				r.ok(errors.Join(files[0].Close(), files[1].Close()))
+				want, err := os.ReadFile(localPath)
+				r.ok(err)
+				r.holds("/f", string(want))
+			}
+		})
+	}
+}
+
+func randomChange(rng *rand.Rand, data []byte) func(*os.File) error {
+	some := func() int { return rng.IntN(1 << (3 * (1 + rng.IntN(6)))) }
+	offset := int64(some())
+	part := data[len(data)-some():]
+	switch rng.IntN(8) {
+	case 0:
+		return (*os.File).Sync
+	case 1, 2:
+		return func(file *os.File) error { return file.Truncate(offset) }
+	}
+	return func(file *os.File) error {
+		_, err := unix.Pwrite(int(file.Fd()), part, offset) // With O_APPEND, Linux ignores the offset.
+		return err
+	}
+}
+
+var turns = flag.Int("turns", 20, "how often the randomized test opens its file")
