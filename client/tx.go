@@ -44,6 +44,11 @@ func (t *Tx) PutChunks(path string, writeLease *WriteLease, chunks []*Chunk, o P
 	return t.put(&api.Put{Path: path, Content: &api.Put_Upload{Upload: &api.Upload{WriteLease: writeLease.lease.id, Chunks: chunks}}}, o)
 }
 
+// DropWriteLease gives a write lease up, after the operations before it have used its chunks.
+func (t *Tx) DropWriteLease(writeLease *WriteLease) *Tx {
+	return t.Add(&api.Op{Op: &api.Op_DropLease{DropLease: &api.DropLease{Lease: writeLease.lease.id}}})
+}
+
 // PutReference makes a file that refers to an existing object.
 func (t *Tx) PutReference(path string, object *Reference, o PutOptions) *Tx {
 	return t.put(&api.Put{Path: path, Content: &api.Put_Reference{Reference: object}}, o)

@@ -1,12 +1,14 @@
 package s3api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -15,6 +17,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -49,6 +52,19 @@ func (c *call) complete(ctx context.Context, in *s3.CompleteMultipartUploadInput
 	if err != nil {
 		return nil, err
 	}
+	l, err = c.join(ctx, u, in, etag)
+	if !errors.Is(err, client.ErrInvalid) {
+		return l, err
+	}
+	// The shared parts may have more extents than one transaction can copy.
+	unshared, failure := c.unshare(ctx, u)
+	if !unshared {
+		return nil, cmp.Or(failure, err)
+	}
+	return c.join(ctx, u, in, etag)
+}
+
+func (c *call) join(ctx context.Context, u upload, in *s3.CompleteMultipartUploadInput, etag string) (l label, err error) {
 	err = c.endUpload(ctx, u.dir, u.target, func(stored []part, s sight, tx *client.Tx) error {
 		parts, err := choose(u.id, stored, in.MultipartUpload.Parts)
 		if err != nil {
@@ -64,9 +80,33 @@ func (c *call) complete(ctx context.Context, in *s3.CompleteMultipartUploadInput
 		if in.MpuObjectSize != nil && *in.MpuObjectSize != size {
 			return s3err.GetIncorrectMpObjectSizeErr(size, *in.MpuObjectSize)
 		}
-		return whole.put(s, tx, conditions{in.IfMatch, in.IfNoneMatch}, l.seal(size))
+		when := conditions{in.IfMatch, in.IfNoneMatch}
+		m := l.seal(size)
+		if !slices.ContainsFunc(parts, func(p part) bool { return p.shared }) {
+			return whole.put(s, tx, when, m)
+		}
+		if err := (content{}).put(s, tx, when, m); err != nil {
+			return err
+		}
+		u.appendParts(tx, s, parts, m.ModTime)
+		return nil
 	})
 	return l, err
+}
+
+// appendParts adds the parts to an empty file, and gives up the write lease.
+func (u upload) appendParts(tx *client.Tx, s sight, parts []part, modified time.Time) {
+	patch := &api.Patch{Path: s.path, Metadata: &api.Metadata{MtimeNs: new(modified.UnixNano())}}
+	for _, p := range parts {
+		if p.shared {
+			source := &api.FileRange{Path: partPath(u.dir, p.number), At: &api.At{Which: &api.At_Number{Number: s.seen}}, Length: uint64(p.size)}
+			patch.Edits = append(patch.Edits, &api.Edit{Append: true, Content: &api.Edit_File{File: source}})
+		}
+		for _, chunk := range p.chunks {
+			patch.Edits = append(patch.Edits, &api.Edit{Append: true, Content: &api.Edit_Chunk{Chunk: u.writeLease.Range(chunk)}})
+		}
+	}
+	tx.Patch(patch).DropWriteLease(u.writeLease)
 }
 
 // describe returns the label of the object that the parts make, if it has the checksum claimed.

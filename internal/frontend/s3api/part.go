@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -36,12 +37,13 @@ const (
 	chunkBytes = 2*sha256.Size + 4
 )
 
-// part is one that has been stored. It is recorded in the attributes of an
-// empty file, so that one listing of the upload's directory tells all.
+// part is one that has been stored. It is recorded in the attributes of a file, so that one
+// listing of the upload's directory tells all. The file is empty, unless the part is shared.
 type part struct {
 	number   int32
 	label    label
 	chunks   []*client.Chunk
+	shared   bool // It has no chunks of its own: its file is a copy of a range of another.
 	size     int64
 	modified time.Time
 }
@@ -64,7 +66,7 @@ func partOf(info client.Info) (part, error) {
 	if err != nil || len(data)%chunkBytes != 0 || info.Attrs[labelAttr] == nil {
 		return part{}, api.Errorf(client.ErrCorrupt, info.Name, "it is in an upload's directory, but is not a part")
 	}
-	p := part{number: int32(number), label: labelOf(info.Entry), modified: info.ModTime().UTC()}
+	p := part{number: int32(number), label: labelOf(info.Entry), modified: info.ModTime().UTC(), shared: info.Size > 0, size: int64(info.Size)}
 	for ; len(data) > 0; data = data[chunkBytes:] {
 		size := binary.BigEndian.Uint32(data[sha256.Size:])
 		p.chunks = append(p.chunks, &client.Chunk{Sha256: data[:sha256.Size], Size: uint64(size), IndexSha256: data[sha256.Size+4 : chunkBytes]})
@@ -112,7 +114,7 @@ func (c *call) uploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.Uplo
 	return out, nil
 }
 
-// copyPart moves the bytes through the endpoint, since chunks are never shared between write leases.
+// copyPart shares the source's chunks if it can. A checksum needs the bytes, so then they pass through the endpoint.
 func (c *call) copyPart(ctx context.Context, in *s3.UploadPartCopyInput) (out s3response.CopyPartResult, err error) {
 	u, err := c.findUpload(ctx, in.Bucket, in.Key, in.UploadId)
 	if err != nil {
@@ -128,15 +130,67 @@ func (c *call) copyPart(ctx context.Context, in *s3.UploadPartCopyInput) (out s3
 	if from.offset, from.length, err = protocol.ParseCopySourceRange(from.length, aws.ToString(in.CopySourceRange)); err != nil {
 		return out, err
 	}
-	source, err := c.open(ctx, from)
-	if err != nil {
-		return out, err
+	l, err := c.sharePart(ctx, u, *in.PartNumber, from)
+	if errors.Is(err, client.ErrInvalid) {
+		l, err = c.copyBytes(ctx, u, *in.PartNumber, from)
 	}
-	defer source.Close()
-	l, err := c.storePart(ctx, u, *in.PartNumber, newBody(source, from.length))
 	l.checksum().putIn(&out)
 	out.ETag, out.LastModified = new(l.md5()), time.Now().UTC()
 	return out, err
+}
+
+// sharePart fails with ErrInvalid if the bytes have to be copied instead.
+// It does not read them, so the part's ETag only looks like their MD5.
+func (c *call) sharePart(ctx context.Context, u upload, number int32, from excerpt) (label, error) {
+	if from.length <= api.MaxInline || from.length > maxPartSize || u.label.checksum().algorithm != "" {
+		return nil, client.ErrInvalid
+	}
+	source := &api.FileRange{
+		Path: from.path, At: &api.At{Which: &api.At_Number{Number: from.seen}}, Offset: uint64(from.offset), Length: uint64(from.length),
+	}
+	l := label{fieldETag: fmt.Sprintf("%x", md5.Sum(fmt.Append(nil, from.path, " ", from.seen, from.offset, from.length)))}
+	return l, c.recordPart(ctx, u, number, l, nil, source)
+}
+
+func (c *call) copyBytes(ctx context.Context, u upload, number int32, from excerpt) (label, error) {
+	source, err := c.open(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	return c.storePart(ctx, u, number, newBody(source, from.length))
+}
+
+// unshare gives each shared part chunks of its own, and reports whether there was any. The parts keep their ETags.
+func (c *call) unshare(ctx context.Context, u upload) (found bool, err error) {
+	parts, err := c.parts(ctx, u.seen, u.dir)
+	if err != nil {
+		return false, err
+	}
+	for _, p := range parts {
+		if !p.shared {
+			continue
+		}
+		file, err := c.client.At(u.seen).Open(ctx, partPath(u.dir, p.number))
+		if err != nil {
+			return false, err
+		}
+		u.writeLease.ChunkSize = chunkSizeOf(p.size)
+		chunks, err := u.writeLease.Upload(ctx, file)
+		file.Close()
+		if err != nil {
+			return false, err
+		}
+		if err := c.recordPart(ctx, u, p.number, p.label, chunks, nil); err != nil {
+			return false, err
+		}
+		found = true
+	}
+	return found, nil
+}
+
+func chunkSizeOf(partSize int64) int {
+	return int(min(max((partSize+chunksPerPart-1)/chunksPerPart, leastChunk), largestChunk))
 }
 
 // storePart records a part only once all its chunks are stored: a recorded one can be made part of a file.
@@ -149,29 +203,37 @@ func (c *call) storePart(ctx context.Context, u upload, number int32, b *body) (
 			return nil, err
 		}
 	}
-	u.writeLease.ChunkSize = int(min(max((b.length+chunksPerPart-1)/chunksPerPart, leastChunk), largestChunk))
+	u.writeLease.ChunkSize = chunkSizeOf(b.length)
 	u.writeLease.Hash = b.md5
 	chunks, err := u.writeLease.Upload(ctx, b.whole())
+	if errors.Is(err, client.ErrExpired) {
+		return nil, errNoSuchUpload
+	}
+	if err != nil {
+		return nil, err
+	}
 	l := label{}
-	if err == nil {
-		b.describe(l)
-		err = c.recordPart(ctx, partPath(u.dir, number), l, chunks)
-	}
-	if client.Absent(err) || errors.Is(err, client.ErrExpired) {
-		err = errNoSuchUpload
-	}
-	return l, err
+	b.describe(l)
+	return l, c.recordPart(ctx, u, number, l, chunks, nil)
 }
 
-// recordPart is the reverse of partOf.
-func (c *call) recordPart(ctx context.Context, path string, l label, chunks []*client.Chunk) error {
-	record := client.Metadata{Attrs: map[string][]byte{labelAttr: l.encode(), chunksAttr: encodeChunks(chunks)}}
-	_, err := c.client.Put(ctx, path, nil, client.PutOptions{Metadata: record})
-	if errors.Is(err, client.ErrExists) {
-		record.ModTime = time.Now()
-		_, err = c.client.Update(ctx, path, record) // to replace it would take the right to delete
+// recordPart is the reverse of partOf. It patches, because to replace an earlier part would take the right to delete.
+func (c *call) recordPart(ctx context.Context, u upload, number int32, l label, chunks []*client.Chunk, shared *api.FileRange) error {
+	patch := emptyPart(u.dir, number, u.seen)
+	patch.Create = true
+	patch.Metadata = &api.Metadata{Attrs: map[string][]byte{labelAttr: l.encode(), chunksAttr: encodeChunks(chunks)}}
+	if shared != nil {
+		patch.Edits = append(patch.Edits, &api.Edit{Content: &api.Edit_File{File: shared}})
+	}
+	_, err := c.client.Begin().Patch(patch).Commit(ctx)
+	if client.Absent(err) {
+		return errNoSuchUpload
 	}
 	return err
+}
+
+func emptyPart(dir string, number int32, seen uint64) *api.Patch {
+	return &api.Patch{Path: partPath(dir, number), Base: seen, Edits: []*api.Edit{{Content: &api.Edit_Size{}}}}
 }
 
 func (c *call) listParts(ctx context.Context, in *s3.ListPartsInput) (out s3response.ListPartsResult, err error) {

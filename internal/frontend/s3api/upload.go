@@ -133,13 +133,13 @@ func (c *call) abortUpload(ctx context.Context, in *s3.AbortMultipartUploadInput
 // no part is put meanwhile. A caller who may not delete takes its label off
 // instead, and leaves the rest to the sweep of one who may.
 func (c *call) endUpload(ctx context.Context, dir string, p place, plan func([]part, sight, *client.Tx) error) (err error) {
-	for _, end := range []func(*client.Tx, string, []part){removeUpload, unlabelUpload} {
+	for _, end := range []func(*client.Tx, string, uint64, []part){removeUpload, unlabelUpload} {
 		_, err = c.change(ctx, p, func(s sight, tx *client.Tx) error {
 			parts, err := c.parts(ctx, s.seen, dir)
 			if err != nil {
 				return err
 			}
-			end(tx.IfUnchanged(dir, s.seen), dir, parts)
+			end(tx.IfUnchanged(dir, s.seen), dir, s.seen, parts)
 			return plan(parts, s, tx)
 		})
 		if !errors.Is(err, client.ErrDenied) {
@@ -150,7 +150,7 @@ func (c *call) endUpload(ctx context.Context, dir string, p place, plan func([]p
 }
 
 // removeUpload spares the trash, unless the parts are more than a transaction can name.
-func removeUpload(tx *client.Tx, dir string, parts []part) {
+func removeUpload(tx *client.Tx, dir string, _ uint64, parts []part) {
 	if len(parts) > api.MaxOps-maxKey {
 		tx.RemoveAll(dir, client.Guarded{Force: true})
 		return
@@ -161,6 +161,12 @@ func removeUpload(tx *client.Tx, dir string, parts []part) {
 	tx.Remove(dir, client.RemoveOptions{})
 }
 
-func unlabelUpload(tx *client.Tx, dir string, _ []part) {
+// unlabelUpload also empties as many shared parts as a transaction can name, since they count against quotas.
+func unlabelUpload(tx *client.Tx, dir string, seen uint64, parts []part) {
+	for _, p := range parts {
+		if p.shared && tx.Len() < api.MaxOps-maxKey {
+			tx.Patch(emptyPart(dir, p.number, seen))
+		}
+	}
 	tx.Update(dir, client.Metadata{Attrs: map[string][]byte{labelAttr: nil}})
 }

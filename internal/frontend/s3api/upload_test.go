@@ -6,11 +6,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/coppicefs/coppice/api"
 )
 
 var largeKey = new("a/large")
@@ -107,4 +110,47 @@ func TestAnUploadsChecksumIsOfItsParts(t *testing.T) {
 	r.expect("the right one", code(r.CompleteMultipartUpload(r.ctx(), in)), "")
 	head := must(r.HeadObject(r.ctx(), &s3.HeadObjectInput{Bucket: bucket, Key: largeKey, ChecksumMode: types.ChecksumModeEnabled}))
 	r.expect("kept", *head.ChecksumCRC32, *in.ChecksumCRC32)
+}
+
+func TestACopiedPartSharesItsSourcesChunks(t *testing.T) {
+	r := newRig(t)
+	text := noise(minPartSize + 100)
+	must(r.put("source", text))
+	stored := func() int64 { return must(r.cluster.Store.Usage(r.ctx(), r.cluster.Store.Config.Prefix+"data/")).Bytes }
+	before := stored()
+	id := r.begin()
+	copied := must(r.UploadPartCopy(r.ctx(), &s3.UploadPartCopyInput{
+		Bucket: bucket, Key: largeKey, UploadId: id, PartNumber: new(int32(1)),
+		CopySource: new("runs/source"), CopySourceRange: new(fmt.Sprint("bytes=7-", len(text)-1)),
+	}))
+	must(r.put("source", "another"))
+	etag := *must(r.complete(id, types.CompletedPart{PartNumber: new(int32(1)), ETag: copied.CopyPartResult.ETag}, must(r.part(id, 2, "last")))).ETag
+	r.expect("bytes", r.get(*largeKey), text[7:]+"last")
+	r.expect("the ETag", *must(r.head(*largeKey)).ETag, etag)
+	r.expect("the tree", r.paths(), "a a/large source")
+	r.expect("what was stored", fmt.Sprint(stored()-before), fmt.Sprint(len("last")))
+}
+
+func TestPartsWithTooManyExtentsToShareAreCopied(t *testing.T) {
+	r := newRig(t)
+	// Inline data counts against the size of a write, so two parts of these 3 MiB are too many for one.
+	const pieces, piece = 48, api.MaxInline
+	text := noise(pieces * piece)
+	source := &api.Patch{Path: "/runs/source", Create: true}
+	for data := range slices.Chunk([]byte(text), piece) {
+		source.Edits = append(source.Edits, &api.Edit{Append: true, Content: &api.Edit_Data{Data: data}})
+	}
+	source.Edits = append(source.Edits, &api.Edit{Content: &api.Edit_Size{Size: minPartSize}})
+	text += string(make([]byte, minPartSize-len(text)))
+	must(r.tree.Begin().Patch(source).Commit(r.ctx()))
+	id := r.begin()
+	var parts []types.CompletedPart
+	for _, number := range []int32{1, 2} {
+		copied := must(r.UploadPartCopy(r.ctx(), &s3.UploadPartCopyInput{
+			Bucket: bucket, Key: largeKey, UploadId: id, PartNumber: &number, CopySource: new("runs/source"),
+		}))
+		parts = append(parts, types.CompletedPart{PartNumber: &number, ETag: copied.CopyPartResult.ETag})
+	}
+	must(r.complete(id, parts...))
+	r.expect("bytes", r.get(*largeKey), text+text)
 }

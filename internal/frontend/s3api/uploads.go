@@ -47,7 +47,7 @@ func (c *call) sweep(ctx context.Context, home string) {
 		}
 		if parts, err := c.parts(ctx, dir.Version, path); err == nil {
 			tx := c.client.Begin().IfUnchanged(path, dir.Version)
-			removeUpload(tx, path, parts)
+			removeUpload(tx, path, dir.Version, parts)
 			_, _ = tx.Commit(ctx)
 		}
 	})
