@@ -83,6 +83,20 @@ groups:
         annotations:
           summary: The committer refuses writes as overloaded.
           description: See "Sizing" in docs/operations.md.
+      - alert: CoppiceStoreDenies
+        expr: coppice_store_denied == 1
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: The store denies {{ $labels.instance }}, which therefore takes no clients.
+          description: Run 'coppice status', which names the setting to check.
+      - alert: CoppiceClockWrong
+        expr: abs(coppice_clock_ahead_seconds) > 30
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: The clock of {{ $labels.instance }} is wrong.
+          description: One wrong clock is outvoted. Set it before a second one goes wrong.
       - alert: CoppiceStoreErrors
         expr: sum(rate(coppice_store_errors_total[5m])) / sum(rate(coppice_store_requests_total[5m])) > 0.05
         for: 10m

@@ -27,6 +27,8 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [costs.md](costs.md): what each operation costs, in blocks and bytes
 - [register.md](register.md): Raft that never resumes from a disk
 - [two-of-three.md](two-of-three.md): restarts while a member is dead or a link is cut
+- [store-identity.md](store-identity.md): a server with the wrong store, or the wrong secret
+- [agreed-time.md](agreed-time.md): dating commits when one clock is wrong
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
 
 **Speed**
@@ -52,6 +54,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [mount.md](mount.md): the tree as a file system
 - [s3.md](s3.md): the tree as buckets and keys
 - [access.md](access.md): tokens, rights and TLS
+- [strangers.md](strangers.md): what a connection without a token may cost
 - [console.md](console.md): the web console, the metrics, and rolling restarts
 
 **Evidence**

@@ -105,6 +105,17 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | Three stats of 10,000 paths, each a file with 1,300 attributes, took 4.4 GB before they were refused as too large. | An answer is measured as it grows, and a stat takes a session's slots by its paths: 0.17 GB. | `access.TestAStatIsBoundedByTheMemoryOfItsAnswer` |
 | A diff of two like directories, each cloned into itself 45 times, sent nothing and waited for nothing. So it kept a core for good, after its caller had gone and its token was revoked. | It sends an empty page now and then, which fails once either has happened. | `access.TestADiffThatFindsNothingEndsWithItsToken` |
 
+## Found by mistyping a setting, a guard or a clock, and by connecting without a token
+
+| what happened | the fix | test |
+|---|---|---|
+| A member that was restarted with a typo in `--store` acknowledged uploads that nobody could read, and stored commits in the wrong place. | The root names the store, and the member exits ([store-identity.md](store-identity.md)). | `server.TestAServerWithAnotherStoreExits` |
+| A server with a wrong secret passed `status` and `/readyz`, and signed uploads. | It tries the store first, and every 5 s. | `server.TestAServerWithAWrongSecretDoesNotServe`, `TestAnIdleLeaderThatIsDeniedHandsOverAndComesBack` |
+| `init` made an empty tree, without a word, in a place that had one. | It has the members look. | `server.TestInitRefusesAPlaceWithATree` |
+| In the SDK, `Guarded{Seen: 0}` meant "look again". A zero `IfUnchanged` or `Seen` in the options of a put, copy or remove meant no guard at all. | Looking is asked for by `LookFirst`. The optional guards are pointers, and version 0 is an error. | `clustertest.TestAnUnsetGuardIsAnError` |
+| One write under a clock that was a year ahead emptied the trash. A clock that was behind dated new trash as old. | A median of clocks dates commits ([agreed-time.md](agreed-time.md)). | `server.TestOneClockCannotEmptyTheTrash` |
+| Without a token, unfinished headers held 10 MB a connection, and idle connections stayed for ever, on all three ports. | A limit on connections that have shown no token ([strangers.md](strangers.md)). | `access.TestAStrangerIsNotReadForEver`, `s3api.TestSilentStrangersMakeRoomForOthers` |
+
 ## Found by the second independent check
 
 | what happened | the fix | test |

@@ -47,6 +47,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out.flag("committing", "1 if this server is the committer.", s.GetCommitting())
 	out.flag("has_committer", "1 if this server knows where to send writes.", s.GetCommitter() != "")
 	out.flag("collection_off", "1 if collection is paused.", s.GetCollectionOff())
+	out.flag("store_denied", "1 if the store refuses this server's credentials or bucket.", s.GetStore().GetDenied())
+	out.gauge("clock_ahead_seconds", "How far this server's clock is ahead of the time that dates commits.", float64(s.GetClockAheadMs())/1e3)
 	out.gauge("version", "The newest version that this server has.", float64(s.GetVersion()))
 	out.gauge("checkpointed_version", "The version of the newest checkpoint.", float64(s.GetCheckpointed()))
 	out.gauge("checkpoint_overdue_seconds", "On the committer, for how long a checkpoint has been due.", float64(s.GetCheckpoints().GetOverdueMs())/1e3)
