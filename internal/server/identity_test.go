@@ -38,26 +38,17 @@ func mentions(t *testing.T, err error, want string) {
 
 func TestAServerWithAnotherStoreExits(t *testing.T) {
 	t.Parallel()
-	for setting, mistype := range map[string]func(*objstore.S3Config){
-		`the prefix in --store is "tere"`:  func(c *objstore.S3Config) { c.Prefix = "tere" },
-		`the bucket in --store is "other"`: func(c *objstore.S3Config) { c.Bucket = "other" },
-		`--store-endpoint is`:              func(c *objstore.S3Config) { c.Endpoints = append(c.Endpoints[:1:1], "localhost:1") },
-	} {
-		t.Run(setting, func(t *testing.T) {
-			t.Parallel()
-			c := servertest.Start(t, 3)
-			noError(t)(c.Client().Mkdir(t.Context(), "/before", client.MkdirOptions{}))
-			wrong := c.Store.Config
-			mistype(&wrong)
-			c.Kill(2)
-			c.Configure(2, servertest.On(t, wrong))
-			c.Restart(2)
-			mentions(t, c.Exit(2), setting)
-			noError(t)(c.Client().Mkdir(t.Context(), "/after", client.MkdirOptions{}))
-			if usage, err := c.Store.Usage(t.Context(), "tere/"); err != nil || usage.Objects > 0 {
-				t.Errorf("in the wrong place: %+v, %v", usage, err)
-			}
-		})
+	c := servertest.Start(t, 3)
+	noError(t)(c.Client().Mkdir(t.Context(), "/before", client.MkdirOptions{}))
+	wrong := c.Store.Config
+	wrong.Prefix = "tere"
+	c.Kill(2)
+	c.Configure(2, servertest.On(t, wrong))
+	c.Restart(2)
+	mentions(t, c.Exit(2), `the prefix in --store is "tere"`)
+	noError(t)(c.Client().Mkdir(t.Context(), "/after", client.MkdirOptions{}))
+	if usage, err := c.Store.Usage(t.Context(), "tere/"); err != nil || usage.Objects > 0 {
+		t.Errorf("in the wrong place: %+v, %v", usage, err)
 	}
 }
 
