@@ -19,3 +19,6 @@ The store tells the time only to the second, so a server's own clock stands for 
 one member, a clock that gained a second at each vote would have dragged the time along without limit, as the time so far was a witness too. Now another witness must be close as well.
 
 A majority is followed at once and without a limit on the step, so that a machine that was suspended does not stay behind. If most clocks are wrong together, things still expire early.
+
+**On real processes,** the only member of `coppice dev` was restarted with its clock a year ahead, and given one write and a collection. At 534ab77 the trash was
+empty and the new directory was dated next year. Now the trash kept its item, the date was right, and `status` named the clock.
