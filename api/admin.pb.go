@@ -70,18 +70,19 @@ type ServerStatus struct {
 	Servers      []string               `protobuf:"bytes,9,rep,name=servers" json:"servers,omitempty"`
 	// Totals since the process started, and gauges: "swings", "commits", "writes",
 	// "reads", "collections" (that freed data), "block_reads", "cpu_us", "rss_bytes" and more.
-	Counters      map[string]uint64 `protobuf:"bytes,10,rep,name=counters" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	WriteLatency  *Latency          `protobuf:"bytes,11,opt,name=write_latency,json=writeLatency" json:"write_latency,omitempty"`
-	ReadLatency   *Latency          `protobuf:"bytes,12,opt,name=read_latency,json=readLatency" json:"read_latency,omitempty"`
-	Store         *StoreStatus      `protobuf:"bytes,13,opt,name=store" json:"store,omitempty"`
-	Draining      bool              `protobuf:"varint,14,opt,name=draining" json:"draining,omitempty"` // it is making a planned stop
-	CollectionOff bool              `protobuf:"varint,15,opt,name=collection_off,json=collectionOff" json:"collection_off,omitempty"`
-	ClockAheadMs  int64             `protobuf:"zigzag64,24,opt,name=clock_ahead_ms,json=clockAheadMs" json:"clock_ahead_ms,omitempty"` // of its own clock, against the time that the members and the store agree on
-	Checkpoints   *CheckpointStatus `protobuf:"bytes,22,opt,name=checkpoints" json:"checkpoints,omitempty"`
-	Upkeep        []*Upkeep         `protobuf:"bytes,30,rep,name=upkeep" json:"upkeep,omitempty"`
-	Damage        []*DamagedBlock   `protobuf:"bytes,23,rep,name=damage" json:"damage,omitempty"` // Reads on this server have met these in the last day. There are 16 at most.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Counters          map[string]uint64 `protobuf:"bytes,10,rep,name=counters" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	WriteLatency      *Latency          `protobuf:"bytes,11,opt,name=write_latency,json=writeLatency" json:"write_latency,omitempty"`
+	ReadLatency       *Latency          `protobuf:"bytes,12,opt,name=read_latency,json=readLatency" json:"read_latency,omitempty"`
+	Store             *StoreStatus      `protobuf:"bytes,13,opt,name=store" json:"store,omitempty"`
+	Draining          bool              `protobuf:"varint,14,opt,name=draining" json:"draining,omitempty"` // it is making a planned stop
+	CollectionOff     bool              `protobuf:"varint,15,opt,name=collection_off,json=collectionOff" json:"collection_off,omitempty"`
+	ClockAheadMs      int64             `protobuf:"zigzag64,24,opt,name=clock_ahead_ms,json=clockAheadMs" json:"clock_ahead_ms,omitempty"` // of its own clock, against the time that the members and the store agree on
+	Checkpoints       *CheckpointStatus `protobuf:"bytes,22,opt,name=checkpoints" json:"checkpoints,omitempty"`
+	Upkeep            []*Upkeep         `protobuf:"bytes,30,rep,name=upkeep" json:"upkeep,omitempty"`
+	Damage            []*DamagedBlock   `protobuf:"bytes,23,rep,name=damage" json:"damage,omitempty"`                                                   // Reads on this server have met these in the last day. There are 16 at most.
+	StoppedByRecovery bool              `protobuf:"varint,37,opt,name=stopped_by_recovery,json=stoppedByRecovery" json:"stopped_by_recovery,omitempty"` // It has seen the marker that `coppice recover` leaves, and serves no more.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ServerStatus) Reset() {
@@ -245,6 +246,13 @@ func (x *ServerStatus) GetDamage() []*DamagedBlock {
 		return x.Damage
 	}
 	return nil
+}
+
+func (x *ServerStatus) GetStoppedByRecovery() bool {
+	if x != nil {
+		return x.StoppedByRecovery
+	}
+	return false
 }
 
 // CheckpointStatus says whether checkpoints keep up.
@@ -917,7 +925,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\x98\x06\n" +
+	"\rStatusRequest\"\xc8\x06\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -940,7 +948,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0eclock_ahead_ms\x18\x18 \x01(\x12R\fclockAheadMs\x12;\n" +
 	"\vcheckpoints\x18\x16 \x01(\v2\x19.coppice.CheckpointStatusR\vcheckpoints\x12'\n" +
 	"\x06upkeep\x18\x1e \x03(\v2\x0f.coppice.UpkeepR\x06upkeep\x12-\n" +
-	"\x06damage\x18\x17 \x03(\v2\x15.coppice.DamagedBlockR\x06damage\x1a;\n" +
+	"\x06damage\x18\x17 \x03(\v2\x15.coppice.DamagedBlockR\x06damage\x12.\n" +
+	"\x13stopped_by_recovery\x18% \x01(\bR\x11stoppedByRecovery\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"h\n" +

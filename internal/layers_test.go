@@ -23,12 +23,13 @@ var effects = []string{"net", "os", "time"}
 // ordered lists, from the bottom up, the packages of each folder that may use one another.
 // Each may import only those before it, and a package that is not listed imports none of its neighbours.
 var ordered = map[string][][]string{
-	"core":     {{"codec"}, {"block"}, {"btree", "extent"}, {"namespace"}, {"catalog", "trash"}, {"claims"}},
-	"register": {{"registerpb"}, {""}},
-	"storage":  {{"objstore"}, {"diskcache"}, {"blockstore"}},
-	"engine":   {{"commitlog"}, {"replica", "access"}, {"commit"}},
-	"server":   {{"metrics", "peer"}, {""}},
-	"frontend": {{"health"}, {"mount", "s3api", "console", "mirror"}},
+	"core":        {{"codec"}, {"block"}, {"btree", "extent"}, {"namespace"}, {"catalog", "trash"}, {"claims"}},
+	"register":    {{"registerpb"}, {""}},
+	"storage":     {{"objstore"}, {"diskcache"}, {"blockstore"}},
+	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker"}, {"commit"}},
+	"maintenance": {{"fsck"}, {"recovery"}},
+	"server":      {{"metrics", "peer"}, {""}},
+	"frontend":    {{"health"}, {"mount", "s3api", "console", "mirror"}},
 }
 
 // scaffolding may import anything, and only scaffolding may import it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,6 @@ type recoverFlags struct {
 	store   storeFlags
 	keys    keyFlags
 	members []string
-	dryRun  bool
 	timeout time.Duration
 }
 
@@ -33,18 +33,25 @@ func recoverCommand() *cobra.Command {
 		Long: `Rebuild the root from the bucket, when the register's disks are lost for good.
 Every acknowledged write comes back. So may some whose outcome was unknown.
 
-  1. Stop every server of the tree, followers too, and make sure that none can
-     come back with its old disk: two registers on one bucket destroy the tree.
+  1. Stop every server of the tree, followers too. If one is out of reach,
+     revoke the store's credentials that it has, and give the members new ones.
   2. Start the members with empty --data directories.
-  3. Run this command. It waits until the bucket's listing has settled.
+  3. Run this command.
   4. Run 'coppice fsck', and look at the tree.
-  5. Run 'coppice gc --resume'. Until then nothing is collected.`,
+  5. Run 'coppice gc --resume'. Until then nothing is collected.
+
+It leaves a marker in the bucket, which STOPS THE OLD SERVERS FOR GOOD, also
+those that are only paused or come back later. That rests on their clocks and
+on the store's delay: only revoking their credentials is certain.
+
+It then waits until the log stands still, finds its end, and checks the tree.
+If something is missing it names that, and exits with code 10.`,
 		Example: `  coppice recover --store s3://lab/tree --dry-run
   coppice recover --store s3://lab/tree --peers a:7300,b:7300,c:7300`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if len(f.members) == 0 && !f.dryRun || f.Settle <= 0 {
-				return usagef("recover needs --peers or --dry-run, and some time to --settle")
+			if len(f.members) == 0 && !f.DryRun || f.Settle <= 0 || f.CheckFor <= 0 {
+				return usagef("recover needs --peers or --dry-run, and some time to --settle and to --check-for")
 			}
 			p := newPrinter(cmd)
 			if p.json == nil {
@@ -58,10 +65,11 @@ Every acknowledged write comes back. So may some whose outcome was unknown.
 	f.keys.add(flags)
 	flags.StringSliceVar(&f.members, "peers", nil, "the `ADDRESS`es of the new register's members, running and blank")
 	flags.StringVar((*string)(&f.Tree), "tree", "", "the tree's `ID`, if the bucket holds several")
-	flags.DurationVar(&f.Settle, "settle", recovery.DefaultSettle, "how long the listing must stay the same; longer than the store's listings lag")
-	flags.BoolVar(&f.AcceptLoss, "accept-loss", false, "go on even if acknowledged commits are missing from the bucket")
-	flags.BoolVar(&f.dryRun, "dry-run", false, "say which version would come back, and change nothing")
-	flags.DurationVar(&f.timeout, "timeout", 2*time.Minute, "how long to wait for the store and the members, once the version is found")
+	flags.DurationVar(&f.Settle, "settle", recovery.DefaultSettle, "how long the log must stand still; well over the time that the store hides a new object")
+	flags.DurationVar(&f.CheckFor, "check-for", recovery.DefaultCheckFor, "the most time to spend on checking the recovered tree")
+	flags.BoolVar(&f.AcceptLoss, "accept-loss", false, "go on even if acknowledged writes are missing from the bucket")
+	flags.BoolVar(&f.DryRun, "dry-run", false, "say which version would come back, and change nothing")
+	flags.DurationVar(&f.timeout, "timeout", 2*time.Minute, "how long to wait for the members, and for the store once the version is found")
 	return cmd
 }
 
@@ -73,42 +81,57 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 		return err
 	}
 	dial := server.Dialer(keys.DialOptions()...)
-	if !f.dryRun && hasLeader(ctx, dial, f.members) {
-		return errNotBlank
+	if !f.DryRun {
+		err = f.awaitMembers(ctx, dial)
+		if err != nil {
+			return err
+		}
 	}
 	s3, err := f.store.open(ctx)
 	if err != nil {
 		return err
 	}
 	defer s3.Close()
-	f.Store = objstore.Retry(s3)
+	hedged := objstore.Hedge(s3, objstore.HedgeConfig{})
+	defer hedged.Close()
+	f.Store = objstore.Retry(hedged)
+	f.Damage = func(d *api.Damage) { p.printFinding(&api.CheckReport{Report: &api.CheckReport_Damage{Damage: d}}) }
 	plan, err := recovery.Survey(ctx, f.Config)
 	if errors.Is(err, recovery.ErrLoss) {
 		return hintedError{err, "put the missing objects back if you can; a longer --settle may show them; or else --accept-loss"}
 	}
-	if err == nil && !f.dryRun {
+	if err == nil && !f.DryRun {
 		err = f.found(ctx, dial, plan)
 	}
 	if err != nil {
 		return err
 	}
 	next := "collection is off: check with 'coppice fsck', and then run 'coppice gc --resume'"
-	if f.dryRun {
+	next += "\nthe old servers stop when they see the marker; to be certain, revoke their credentials for the store"
+	if f.DryRun {
 		next = "a dry run: nothing was changed"
 	}
-	p.print(object{"tree": plan.Tree, "version": plan.Head.Number, "time_ms": plan.TimeMs, "stranded": plan.Stranded, "dry_run": f.dryRun},
-		"tree %s goes on from version %d, of %s\n%d later commits lie beyond a gap, and are left out\n%s",
-		plan.Tree, plan.Head.Number, clock(time.UnixMilli(plan.TimeMs)), plan.Stranded, next)
+	checked := "the check was complete"
+	if len(plan.Unchecked) > 0 {
+		checked = "the check ran out of time, and did not cover all of: " + strings.Join(plan.Unchecked, ", ")
+	}
+	p.print(object{
+		"tree": plan.Tree, "version": plan.Head.Number, "time_ms": plan.TimeMs, "stranded": plan.Stranded,
+		"damaged": plan.Damaged, "unchecked": append([]string{}, plan.Unchecked...), "dry_run": f.DryRun,
+	}, "tree %s goes on from version %d, of %s\n%d later commits lie beyond a gap, and are left out\n%d things are missing or damaged; %s\n%s",
+		plan.Tree, plan.Head.Number, clock(time.UnixMilli(plan.TimeMs)), plan.Stranded, plan.Damaged, checked, next)
 	return nil
 }
 
-// hasLeader only saves the operator a wait: register.Init refuses such members anyway.
-func hasLeader(ctx context.Context, dial register.Dial, members []string) bool {
-	ctx, cancel := context.WithTimeout(ctx, statusWait)
+// awaitMembers comes before the marker, which cannot be taken back.
+func (f *recoverFlags) awaitMembers(ctx context.Context, dial register.Dial) error {
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	remote := register.NewRemote(register.RemoteConfig{Peers: members, Dial: dial})
-	defer remote.Close()
-	return remote.Status(ctx).Leader != ""
+	err := register.AwaitBlank(ctx, dial, f.members)
+	if errors.Is(err, register.ErrExists) {
+		return errNotBlank
+	}
+	return err
 }
 
 func (f *recoverFlags) found(ctx context.Context, dial register.Dial, plan *recovery.Plan) error {

@@ -16,11 +16,9 @@ import (
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-func TestRecoverAndThenFsck(t *testing.T) {
-	t.Parallel()
-	c := servertest.Start(t, 3, servertest.RealTick, func(_ int, cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery = 50 * time.Millisecond })
-	servers, store := strings.Join(c.Addresses, ","), c.Store.Config
-	run := func(code int, want string, args ...string) {
+// runner returns a function that runs a command against these servers, and checks its exit code and output.
+func runner(t *testing.T, servers string) func(code int, want string, args ...string) {
+	return func(code int, want string, args ...string) {
 		t.Helper()
 		cmd := exec.CommandContext(t.Context(), "coppice", args...)
 		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+servers, "GORACE=atexit_sleep_ms=0")
@@ -30,10 +28,40 @@ func TestRecoverAndThenFsck(t *testing.T) {
 			t.Fatalf("coppice %s: %v, want exit code %d and %q:\n%s", args[0], err, code, want, out)
 		}
 	}
-	rebuild := []string{
-		"recover", "--peers", servers, "--settle", "10ms", "--store", "s3://" + store.Bucket + "/" + store.Prefix,
+}
+
+func recoverArgs(c *servertest.Cluster, members string) []string {
+	store := c.Store.Config
+	return []string{
+		"recover", "--peers", members, "--settle", "10ms", "--store", "s3://" + store.Bucket + "/" + store.Prefix,
 		"--store-endpoint", store.Endpoints[0], "--store-access-key", store.AccessKey, "--store-secret-key", store.SecretKey,
 	}
+}
+
+func TestRecoverStopsAClusterThatStillRuns(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 1)
+	blank := c.AddServer()
+	onOld, onNew := runner(t, c.Addresses[0]), runner(t, c.Addresses[blank])
+	onOld(0, "", "put", "-", "/reads")
+	onNew(0, "revoke", recoverArgs(c, c.Addresses[blank])...)
+	c.Await(blank, (*api.ServerStatus).GetReady)
+	onNew(0, "", "mkdir", "/new")
+	onNew(0, "ACGT", "cat", "/reads")
+	for range 2 {
+		c.Await(0, (*api.ServerStatus).GetStoppedByRecovery)
+		onOld(7, "stopped for good", "status")
+		onOld(7, "", "mkdir", "--timeout", "200ms", "/old")
+		onOld(7, "", "cat", "--timeout", "200ms", "/reads")
+		c.Restart(0)
+	}
+}
+
+func TestRecoverAndThenFsck(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3, servertest.RealTick, func(_ int, cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery = 50 * time.Millisecond })
+	servers, store := strings.Join(c.Addresses, ","), c.Store.Config
+	run, rebuild := runner(t, servers), recoverArgs(c, servers)
 	run(0, "", "put", "-", "/reads")
 	run(4, "empty disks", rebuild...)
 	for i := range 3 {

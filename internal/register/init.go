@@ -50,6 +50,25 @@ func Init(ctx context.Context, dial Dial, addresses []string, value []byte) erro
 	}
 }
 
+// AwaitBlank waits until every node at these addresses answers. It returns ErrExists if one has a register.
+func AwaitBlank(ctx context.Context, dial Dial, addresses []string) error {
+	p := newPeers(dial, newClock(0))
+	defer p.close()
+	members := union(addresses)
+	for {
+		r := p.describe(ctx, members)
+		if r.any(func(report *pb.Report) bool { return report.GetRecord().GetIdentity() != "" }) {
+			return ErrExists
+		}
+		if len(r) == len(members) {
+			return nil
+		}
+		if !p.clock.sleep(ctx, 1) {
+			return fmt.Errorf("no answer from %v: %w", without(members, r.addresses()...), ctx.Err())
+		}
+	}
+}
+
 func explain(r roll, err error) string {
 	if err != nil {
 		return err.Error()

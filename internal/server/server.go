@@ -16,11 +16,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/replica"
+	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server/metrics"
@@ -101,6 +101,7 @@ type core struct {
 	committer *commit.Committer
 	collector *gc.Collector
 	peers     *peer.Peers
+	marker    *stopmarker.Watcher
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.
@@ -139,6 +140,9 @@ var errStarting = api.Errorf(api.Code_UNAVAILABLE, "", "this server has not load
 
 // ready returns the tree once there is a version to answer from.
 func (s *Server) ready() (*core, error) {
+	if s.stopped() {
+		return nil, stopmarker.ErrStopped
+	}
 	t := s.tree.Load()
 	if t == nil || t.replica.Current() == nil {
 		return nil, errStarting
@@ -158,15 +162,14 @@ func (s *Server) Run(ctx context.Context) error {
 	defer urgent.Close()
 	bulk := objstore.Hedge(s.meter, objstore.HedgeConfig{PutQuantile: 0.95})
 	defer bulk.Close()
-	t := s.assemble(ctx, root.Tree, objstore.Retry(urgent), objstore.Retry(bulk))
+	t := s.assemble(ctx, root, objstore.Retry(urgent), objstore.Retry(bulk))
 	s.tree.Store(t)
 	s.cfg.Logger.Info("serving", "tree", root.Tree, "address", s.cfg.Address)
 
 	var wg sync.WaitGroup
 	wg.Go(func() { t.replica.Run(ctx) })
 	wg.Go(func() { s.checkStore(ctx, t, objstore.Retry(urgent)) })
-	wg.Go(func() { s.commitWhileFit(ctx, t.committer) })
-	wg.Go(func() { t.collector.Run(ctx) })
+	wg.Go(func() { s.writeUntilStopped(ctx, t) })
 	wg.Go(func() { t.peers.Run(ctx, t.log.BlockStore.Receive) })
 	wg.Go(func() { s.cfg.DiskCache.Run(ctx) })
 	wg.Go(func() { s.trackMembers(ctx) })
@@ -177,22 +180,43 @@ func (s *Server) Run(ctx context.Context) error {
 	return err
 }
 
-func (s *Server) assemble(ctx context.Context, id block.Layout, urgent, bulk objstore.Store) *core {
-	cfg, t := s.cfg, new(core)
+// writeUntilStopped commits and collects until a recovery leaves its marker. The server then stays up, only to say so.
+func (s *Server) writeUntilStopped(ctx context.Context, t *core) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wg.Go(func() { s.commitWhileFit(ctx, t.committer) })
+	wg.Go(func() { t.collector.Run(ctx) })
+	if t.marker.Run(ctx) {
+		s.cfg.Logger.Error("refusing all requests from now on", "error", stopmarker.ErrStopped)
+		s.drain()
+	}
+}
+
+// stopped reports whether a recovery has replaced this server's register.
+func (s *Server) stopped() bool {
+	t := s.tree.Load()
+	return t != nil && t.marker.Stopped()
+}
+
+func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk objstore.Store) *core {
+	cfg, id, t := s.cfg, root.Tree, new(core)
+	t.marker = stopmarker.NewWatcher(cfg.Store, id.StopMarker(root.Epoch.Era()))
 	cfg.Commit.Now = s.clock.Now
 	t.peers = peer.New(peer.Config{
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,
 		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },
 	})
 	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{
-		Layout: id, Store: urgent, Bulk: bulk, Peers: t.peers, Disk: cfg.DiskCache,
+		Layout: id, Store: urgent, Bulk: t.marker.GuardDeletes(bulk), Peers: t.peers, Disk: cfg.DiskCache,
 		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2, FreshBytes: cmp.Or(cfg.FreshBytes, freshBytes),
 	})
-	t.replica = replica.New(t.log, cfg.Register, cfg.Logger)
+	t.replica = replica.New(t.log, t.marker.GuardReads(cfg.Register), cfg.Logger)
 	t.replica.IndexRequestGap = s.serverList.Gap
 	t.committer = commit.New(commit.Config{
 		Options: cfg.Commit, Log: t.log, Register: cfg.Register, Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,
-		Store: cfg.Location,
+		Store: cfg.Location, AllowPublish: t.marker.AllowPublish,
 	})
 	t.collector = s.newCollector(t)
 	return t

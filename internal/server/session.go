@@ -13,6 +13,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/sendqueue"
 	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/server/metrics"
 )
 
@@ -131,6 +132,10 @@ func (se *session) receive(stream api.Tree_SessionServer) error {
 }
 
 func (c *call) dispatch(req *api.Request, size int) {
+	if c.session.tree.marker.Stopped() {
+		c.fail(stopmarker.ErrStopped)
+		return
+	}
 	if denial := c.session.pass.Request(c.session.ctx, req); denial != nil {
 		c.fail(denial)
 		return

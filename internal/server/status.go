@@ -25,6 +25,7 @@ func (s *Server) Describe() *api.ServerStatus {
 		Address: s.cfg.Address, Committer: view.Leader, Servers: s.allServers(), Draining: s.draining.Err() != nil,
 		Counters: s.Counters(), Store: describeStore(s.meter.Stats()),
 		WriteLatency: s.latency.write.Describe(), ReadLatency: s.latency.read.Describe(),
+		StoppedByRecovery: s.stopped(),
 	}
 	status.ClockAheadMs = s.clock.aheadMs()
 	fitness := s.fitness.Load()
@@ -68,7 +69,7 @@ func describeStore(stats objstore.MeterStats) *api.StoreStatus {
 // Check returns nil if a client should be sent here: the server could answer a linearizable read just now,
 // and the store accepts it.
 func (s *Server) Check(ctx context.Context) error {
-	if s.draining.Err() != nil {
+	if s.draining.Err() != nil && !s.stopped() {
 		return api.Errorf(api.Code_UNAVAILABLE, "", "this server is stopping")
 	}
 	if err := s.fitness.Load().refusal(); err != nil {

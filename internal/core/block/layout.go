@@ -9,6 +9,8 @@ import (
 // Layout is a tree's id, and names the tree's objects in the bucket:
 //
 //	log/TREE/EPOCH/NUMBER    one commit
+//	log/TREE/EPOCH-record    an epoch's record
+//	log/TREE/stop-ERA        the marker that a recovery leaves
 //	packs/TREE/SHARD/PACK    blocks
 //	data/TREE/LEASE/HASH     a chunk of a large file
 //
@@ -26,6 +28,25 @@ func (l Layout) PackPrefix() string { return "packs/" + string(l) + "/" }
 
 // DataPrefix starts the key of every chunk.
 func (l Layout) DataPrefix() string { return "data/" + string(l) + "/" }
+
+// EpochRecord is the key of an epoch's record. It sorts just after the epoch's commits.
+func (l Layout) EpochRecord(epoch uint32) string {
+	return fmt.Sprintf("%s%08x-record", l.LogPrefix(), epoch)
+}
+
+// ParseEpochRecord is the inverse of EpochRecord.
+func (l Layout) ParseEpochRecord(key string) (epoch uint32, ok bool) {
+	_, err := fmt.Sscanf(path.Base(key), "%8x", &epoch)
+	return epoch, err == nil && l.EpochRecord(epoch) == key
+}
+
+// StopMarkerPrefix starts the key of every stop marker. They sort after all commits.
+func (l Layout) StopMarkerPrefix() string { return l.LogPrefix() + "stop-" }
+
+// StopMarker is the key of the object that stops the servers of an era.
+func (l Layout) StopMarker(era uint32) string {
+	return fmt.Sprintf("%s%04x", l.StopMarkerPrefix(), era)
+}
 
 // Pack is a pack's key.
 func (l Layout) Pack(id PackID) string {

@@ -89,7 +89,9 @@ type Config struct {
 	Replica  *replica.Replica
 	Store    commitlog.Location          // of Log's objects; no root that names another is taken over
 	Resign   func(context.Context) error // asks the register for another leader; may be nil
-	Logger   *slog.Logger
+	// AllowPublish must agree before each swing that publishes commits. It may be nil.
+	AllowPublish func(context.Context) error
+	Logger       *slog.Logger
 }
 
 // Counters are totals since a Committer was made.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -43,11 +45,22 @@ func (seq *sequencer) store(ctx context.Context, f *flight, canonical []byte, ba
 	defer cancel()
 	fresh := blockstore.Fresh{ID: f.id.Pack(), Pack: commitlog.PackCommit(f.id.Hash, canonical), BaseBlocks: baseBlocks}
 	seq.cfg.Log.BlockStore.Send(fresh)
-	if err := seq.cfg.Log.BlockStore.Put(ctx, fresh.ID, fresh.Pack); err != nil {
+	var record errgroup.Group
+	if f.id.Number == seq.root.Head.Number+1 {
+		record.Go(func() error { return seq.storeEpochRecord(ctx, f.id) })
+	}
+	err := seq.cfg.Log.BlockStore.Put(ctx, fresh.ID, fresh.Pack)
+	err = errors.Join(err, record.Wait())
+	if err != nil {
 		seq.end(fmt.Errorf("%w: %w", errNoStore, err))
 		return
 	}
 	close(f.stored)
+}
+
+func (seq *sequencer) storeEpochRecord(ctx context.Context, first commitlog.ID) error {
+	blocks, record := seq.cfg.Log.BlockStore, commitlog.EpochRecord{Epoch: first.Epoch, First: first.Number}
+	return blocks.Store.Put(ctx, blocks.Layout.EpochRecord(first.Epoch.Number), record.Encode())
 }
 
 // publish swings the root along the flights, in order, each time as far as they
@@ -97,6 +110,9 @@ func (seq *sequencer) publishUpTo(ctx context.Context, root *commitlog.Root, fli
 		}
 	}
 	seq.cfg.AtPoint(ctx, BeforeSwing)
+	if err := seq.allowPublish(ctx); err != nil {
+		return fmt.Errorf("%w: %w", errNoStore, err)
+	}
 	next := *root
 	next.Head = flights[len(flights)-1].id
 	if err := seq.swing(ctx, root.Encode(), next.Encode()); err != nil {
@@ -110,6 +126,15 @@ func (seq *sequencer) publishUpTo(ctx context.Context, root *commitlog.Root, fli
 		seq.tasks.Go(f.answer)
 	}
 	return nil
+}
+
+func (seq *sequencer) allowPublish(ctx context.Context) error {
+	if seq.cfg.AllowPublish == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 3*seq.cfg.StoreTimeout) // It may need several tries, each as slow as a PUT.
+	defer cancel()
+	return seq.cfg.AllowPublish(ctx)
 }
 
 func (f *flight) answer() {

@@ -33,6 +33,13 @@ func (c Cluster) examine() []Finding {
 	if !c.any(func(s Server) bool { return s.Err == nil }) {
 		return []Finding{c.examineSilence()}
 	}
+	if c.any(func(s Server) bool { return s.Status.GetStoppedByRecovery() }) {
+		return []Finding{{
+			Grave: true, Problem: "this cluster has stopped for good, because 'coppice recover' was run on its bucket",
+			Advice: "Send clients to the recovered cluster, shut the stopped servers down, and revoke their credentials for the store. " +
+				`If there is no such cluster, see "A lost register" in docs/operations.md.`,
+		}}
+	}
 	all := []Finding{c.examineRegister()}
 	for _, s := range c.Servers {
 		all = append(all, c.examineServer(s), c.examineStore(s), examineClock(s), examineCheckpoints(s), examineDamage(s))

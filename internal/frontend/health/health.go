@@ -114,6 +114,8 @@ func (s Server) State() string {
 		return "denies access"
 	case s.Err != nil:
 		return "down"
+	case s.Status.GetStoppedByRecovery():
+		return "stopped for good"
 	case s.Status.GetDraining():
 		return "stopping"
 	case s.Status.GetStore().GetDenied():

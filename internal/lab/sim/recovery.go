@@ -128,7 +128,9 @@ func (w *world) collectGarbage(ctx context.Context) error {
 			return fmt.Errorf("%w; still there: %v", err, left)
 		}
 		left = slices.DeleteFunc(left, func(key string) bool { return w.store.Usage(key).Objects == 0 })
-		retry.Sleep(ctx, w.history)
+		if len(left) > 0 && !retry.Sleep(ctx, w.history) {
+			return fmt.Errorf("%w; still there: %v", ctx.Err(), left)
+		}
 	}
 	return err
 }

@@ -17,7 +17,11 @@ const commitsAtOnce = 64
 // link is what is remembered of a commit, to compare with its neighbours. It is zero if the commit could not be read.
 type link struct{ id, parent commitlog.ID }
 
-func (c *check) commitsOfHistory(ctx context.Context, horizon uint64) error {
+func (c *check) checkCommits(ctx context.Context) error {
+	horizon, err := c.catalog().Horizon()
+	if err != nil {
+		return err
+	}
 	return c.commitLog(horizon, c.state.Number, c.state.Head, func(version uint64) *walk { return c.history(ctx, version, version-1) })
 }
 

@@ -24,7 +24,6 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
-	"github.com/coppicefs/coppice/internal/engine/replica"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -37,11 +36,17 @@ const (
 	pinLifetime   = time.Minute
 )
 
+// Replica yields the newest state of the tree, as replica.Replica does.
+type Replica interface {
+	Current() *commitlog.State
+	Latest(context.Context) (*commitlog.State, error)
+}
+
 // Config is what a check needs of its server.
 type Config struct {
 	Layout  block.Layout
 	Store   objstore.Store
-	Replica *replica.Replica
+	Replica Replica
 	Rate    int // bytes a second that it may read
 	// Catalog yields the blocks of the newest catalog and trash, which say what to check. It may be a cache.
 	Catalog block.Source
@@ -69,10 +74,8 @@ type check struct {
 	report func(*api.CheckReport)
 }
 
-// Check reports what it finds, one call at a time, and last the totals. Damage is
-// not an error: an error means that the check could not be finished.
-func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) error {
-	c := &check{
+func newCheck(cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) *check {
+	return &check{
 		Config: cfg, data: req.GetData(), report: report, slots: make(chan struct{}, parallel), memory: newMemory(req),
 		pace:    rate.NewLimiter(rate.Limit(cfg.Rate), block.PackSize),
 		pages:   pages{held: map[page]*reading{}},
@@ -80,6 +83,12 @@ func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*
 		turn:    make(chan struct{}, 1),
 		timeout: cmp.Or(time.Duration(req.GetTimeoutMs())*time.Millisecond, DefaultTimeout),
 	}
+}
+
+// Check reports what it finds, one call at a time, and last the totals. Damage is
+// not an error: an error means that the check could not be finished.
+func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) error {
+	c := newCheck(cfg, req, report)
 	if err := c.awaitCheckpoint(ctx); err != nil {
 		return err
 	}

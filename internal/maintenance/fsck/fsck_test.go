@@ -198,6 +198,7 @@ func TestLeaksAreWhatTheCollectorSweeps(t *testing.T) {
 		if slices.Sort(r.leaks); !slices.Equal(r.leaks, orphans) || r.GetLeakedBytes() != 15 {
 			t.Errorf("got leaks %v, want %v", r.leaks, orphans)
 		}
+		awaitStore() // The sweep can find the commits of that check's pin only once they are listed.
 		w.collect()
 		awaitStore()
 		if r = w.check(nil); len(r.leaks)+len(r.damage) > 0 {

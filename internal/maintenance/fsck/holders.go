@@ -183,11 +183,18 @@ func (w *walk) namedTree(row catalog.Item[*catalog.NamedTree]) error {
 
 // checkHistory checks every version from the horizon on, which is to say their checkpoints and commits.
 func (c *check) checkHistory(ctx context.Context) error {
+	if err := c.checkCheckpoints(ctx); err != nil {
+		return err
+	}
+	return c.checkCommits(ctx)
+}
+
+func (c *check) checkCheckpoints(ctx context.Context) error {
 	horizon, err := c.catalog().Horizon()
 	if err != nil {
 		return err
 	}
-	err = each(c, catalog.Checkpoints, catalog.Descending(c.state.Number), func(row catalog.Item[*catalog.Checkpoint]) error {
+	return each(c, catalog.Checkpoints, catalog.Descending(c.state.Number), func(row catalog.Item[*catalog.Checkpoint]) error {
 		number := ^catalog.Number(row.Key)
 		w := c.history(ctx, number, number)
 		checkpoint, err := commitlog.DecodeCheckpoint(row.Value)
@@ -199,10 +206,6 @@ func (c *check) checkHistory(ctx context.Context) error {
 		}
 		return unlessReleased(w.checkpoint(checkpoint))
 	})
-	if err != nil {
-		return err
-	}
-	return c.commitsOfHistory(ctx, horizon)
 }
 
 // history returns a walk of a version that is needed until the horizon has passed another.

@@ -36,6 +36,13 @@ func (c *check) findLeaks(ctx context.Context) error {
 // wanted reports whether s keeps an object, or is too old to say.
 func (c *check) wanted(s *commitlog.State, key string) (bool, error) {
 	b := catalog.Open(c.Catalog, s.Catalog)
+	if strings.HasPrefix(key, c.Layout.StopMarkerPrefix()) {
+		return true, nil
+	}
+	if epoch, ok := c.Layout.ParseEpochRecord(key); ok {
+		passed, err := commitlog.EpochPassed(b, epoch)
+		return !passed, err
+	}
 	if strings.HasPrefix(key, c.Layout.DataPrefix()) {
 		writeLease, ok := block.ParseWriteLease(path.Base(path.Dir(key)))
 		if !ok || writeLease.Number > s.Number {

@@ -103,6 +103,13 @@ func (c *collection) setCursor(scan, key string) {
 // judgeCommit relies on the order of the log's keys, by epoch and then by number,
 // to list little but garbage. A lost epoch's commits go when the horizon nears them.
 func (c *collection) judgeCommit(k *kept, key string) (verdict, error) {
+	if epoch, ok := c.cfg.Log.BlockStore.Layout.ParseEpochRecord(key); ok {
+		passed, err := commitlog.EpochPassed(c.catalog, epoch)
+		if !passed {
+			return keep, err
+		}
+		return drop, nil
+	}
 	pack, ok := c.cfg.Log.BlockStore.Layout.ParsePack(key)
 	if !ok || pack.Number > c.state.Number {
 		return keep, nil

@@ -1,85 +1,222 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
-	"reflect"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-// maxListings is how often the bucket may change before it is clear that someone is writing to it.
-const maxListings = 6
+const (
+	// keysPerEpoch is how many of an epoch's commits are listed before the rest are skipped.
+	keysPerEpoch = 500
+	// Records are read for this many epochs before the highest that is known, and this many after it.
+	// An epoch that stored nothing has no record, so one that is missing is not the end.
+	epochsBehind, epochsAhead = 64, 1024
+	parallelProbes            = 256
+	// maxProbeRounds ends the pursuit of a log that is still growing. The next outline will differ.
+	maxProbeRounds = 64
+)
 
-// listing is the commits that the bucket shows of one tree. There may be millions, in a few long runs.
-type listing struct {
-	tree   block.Layout
-	epochs []commitlog.Epoch // in order
-	runs   map[commitlog.Epoch][]run
+// epoch is what is known of the commits of one epoch.
+type epoch struct {
+	commitlog.Epoch
+	first     uint64 // No commit before this one is known.
+	last      uint64 // The last commit that is known to be stored, or first-1.
+	published uint64 // A version that was published before the epoch began.
 }
 
-type run struct{ first, last uint64 }
-
-func (l *listing) has(id commitlog.ID) bool {
-	return slices.ContainsFunc(l.runs[id.Epoch], func(r run) bool { return r.first <= id.Number && id.Number <= r.last })
+// bucketLog finds a tree's commits. There may be millions, so it takes only samples of the
+// listing. The listing may lag, so beyond its end it asks for each key by name.
+type bucketLog struct {
+	store objstore.Store
+	tree  block.Layout
 }
 
-// add relies on the order of the log's keys: by epoch, and then by number.
-func (l *listing) add(id commitlog.ID) {
-	runs := l.runs[id.Epoch]
-	if len(runs) == 0 {
-		l.epochs = append(l.epochs, id.Epoch)
-	} else if last := &runs[len(runs)-1]; last.last+1 == id.Number {
-		last.last++
-		return
-	}
-	l.runs[id.Epoch] = append(runs, run{id.Number, id.Number})
+func (l bucketLog) key(e commitlog.Epoch, number uint64) string {
+	return l.tree.Pack(commitlog.ID{Number: number, Epoch: e}.Pack())
 }
 
-// settled returns a listing that was the same when it was taken again, cfg.Settle later.
-func settled(ctx context.Context, cfg Config) (*listing, error) {
-	var last *listing
-	for range maxListings {
-		cfg.Progress("listing the bucket")
-		now, err := list(ctx, cfg)
-		switch same := reflect.DeepEqual(now, last); {
-		case err != nil:
-			return nil, err
-		case same && len(now.epochs) == 0:
-			return nil, api.Errorf(api.Code_NOT_FOUND, "", "the bucket has no commits")
-		case same:
-			return now, nil
+// listEpochs returns the epochs that have a commit in the listing, and the number of the highest
+// that a committer made. The first epoch of an era is that of a recovery, which may have come to nothing.
+func (l bucketLog) listEpochs(ctx context.Context) (epochs map[commitlog.Epoch]*epoch, highest uint32, err error) {
+	epochs = map[commitlog.Epoch]*epoch{}
+	for after, more := "", true; more; {
+		more = false
+		for object, err := range l.store.List(ctx, l.tree.LogPrefix(), after) {
+			if err != nil {
+				return nil, 0, err
+			}
+			if number, ok := l.tree.ParseEpochRecord(object.Key); ok {
+				highest = number
+			}
+			pack, ok := l.tree.ParsePack(object.Key)
+			if !ok {
+				continue
+			}
+			id := commitlog.IDOf(pack)
+			if id.Epoch.Number%commitlog.EraEpochs != 0 {
+				highest = id.Epoch.Number
+			}
+			e := cmp.Or(epochs[id.Epoch], &epoch{Epoch: id.Epoch, first: id.Number})
+			e.last = id.Number
+			epochs[id.Epoch] = e
+			if e.last-e.first >= keysPerEpoch {
+				after = path.Dir(object.Key) + "/~"
+				more = true
+				break
+			}
 		}
-		cfg.Progress("waiting " + cfg.Settle.String() + " to see whether the listing has settled")
-		if !retry.Sleep(ctx, cfg.Settle) {
-			return nil, ctx.Err()
-		}
-		last = now
 	}
-	return nil, api.Errorf(api.Code_CONFLICT, "", "the bucket keeps changing: stop every server of the old register first")
+	return epochs, highest, nil
 }
 
-func list(ctx context.Context, cfg Config) (l *listing, err error) {
-	l = &listing{tree: cfg.Tree, runs: map[commitlog.Epoch][]run{}}
-	if l.tree == "" {
-		if l.tree, err = onlyTree(ctx, cfg.Store); err != nil || l.tree == "" {
-			return l, err
+// epochs returns the epochs of the eras up to lastEra, whether listed or not, the highest first.
+func (l bucketLog) epochs(ctx context.Context, lastEra uint32) ([]*epoch, error) {
+	epochs, highest, err := l.listEpochs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for era := highest / commitlog.EraEpochs; era <= lastEra; era++ {
+		known := max(highest, era*commitlog.EraEpochs)
+		for next := known - min(known, epochsBehind); next < known+epochsAhead; {
+			records, err := l.readRecords(ctx, next, known+epochsAhead)
+			if err != nil {
+				return nil, err
+			}
+			next = known + epochsAhead
+			for _, r := range records {
+				e := cmp.Or(epochs[r.Epoch], &epoch{Epoch: r.Epoch, last: r.First - 1})
+				e.first = r.First
+				e.published = r.First - 1
+				epochs[r.Epoch] = e
+				known = max(known, r.Epoch.Number)
+			}
 		}
 	}
-	for object, err := range cfg.Store.List(ctx, l.tree.LogPrefix(), "") {
+	return slices.SortedFunc(maps.Values(epochs), func(a, b *epoch) int {
+		return cmp.Or(cmp.Compare(b.Number, a.Number), cmp.Compare(b.Nonce, a.Nonce))
+	}), nil
+}
+
+// readRecords returns the records of the epochs from one number up to, but not including, another.
+func (l bucketLog) readRecords(ctx context.Context, from, to uint32) ([]commitlog.EpochRecord, error) {
+	records := make([]commitlog.EpochRecord, to-from)
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(parallelProbes)
+	for i := range records {
+		g.Go(func() error {
+			key := l.tree.EpochRecord(from + uint32(i))
+			err := retry.WhileDamaged(func() error {
+				data, err := l.store.Get(ctx, key, objstore.Range{})
+				if err != nil {
+					return err
+				}
+				records[i], err = commitlog.DecodeEpochRecord(data)
+				return err
+			})
+			if err != nil && !errors.Is(err, objstore.ErrMissing) {
+				return fmt.Errorf("%s: %w", key, err)
+			}
+			return nil
+		})
+	}
+	err := g.Wait()
+	return slices.DeleteFunc(records, func(r commitlog.EpochRecord) bool { return r.First == 0 }), err
+}
+
+// findEnd moves e.last to the epoch's last stored commit.
+func (l bucketLog) findEnd(ctx context.Context, e *epoch) (err error) {
+	e.last, err = gallop(e.last, func(number uint64) (bool, error) {
+		key, err := l.listedFrom(ctx, e.Epoch, number)
+		return key != "", err
+	})
+	if err != nil {
+		return err
+	}
+	for range maxProbeRounds {
+		e.last, err = gallop(e.last, func(number uint64) (bool, error) { return exists(ctx, l.store, l.key(e.Epoch, number)) })
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if pack, ok := l.tree.ParsePack(object.Key); ok {
-			l.add(commitlog.IDOf(pack))
+		beyond, err := l.lastBeyondGap(ctx, e)
+		if err != nil || beyond == 0 {
+			return err
+		}
+		e.last = beyond
+	}
+	return nil
+}
+
+// gallop returns a number, from or later, whose successor fails the test. Unless it is from, it passes the test itself.
+func gallop(from uint64, test func(uint64) (bool, error)) (uint64, error) {
+	step, growing := uint64(1), true
+	for {
+		passed, err := test(from + step)
+		if err != nil {
+			return 0, err
+		}
+		if passed {
+			from += step
+		}
+		growing = growing && passed
+		switch {
+		case growing:
+			step *= 2
+		case step == 1:
+			return from, nil
+		default:
+			step /= 2
 		}
 	}
-	return l, nil
+}
+
+// lastBeyondGap returns the last of the commits that could have been in flight together with the one after e.last, or 0.
+func (l bucketLog) lastBeyondGap(ctx context.Context, e *epoch) (uint64, error) {
+	found := make([]uint64, commit.MaxUnpublished+1)
+	g, ctx := errgroup.WithContext(ctx)
+	for i := range found {
+		g.Go(func() error {
+			number := e.last + 1 + uint64(i)
+			stored, err := exists(ctx, l.store, l.key(e.Epoch, number))
+			if stored {
+				found[i] = number
+			}
+			return err
+		})
+	}
+	err := g.Wait()
+	return slices.Max(found), err
+}
+
+// listedFrom returns the key of the epoch's first listed commit from this number on, or "".
+func (l bucketLog) listedFrom(ctx context.Context, e commitlog.Epoch, number uint64) (string, error) {
+	before := l.key(e, number-1)
+	for object, err := range l.store.List(ctx, path.Dir(before)+"/", before) {
+		return object.Key, err
+	}
+	return "", nil
+}
+
+func exists(ctx context.Context, store objstore.Store, key string) (bool, error) {
+	_, err := store.Head(ctx, key)
+	if errors.Is(err, objstore.ErrMissing) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // onlyTree returns the tree that has commits in the bucket, if any has.

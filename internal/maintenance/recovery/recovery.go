@@ -4,43 +4,75 @@
 // that it took over. So the longest unbroken log of the highest epoch has every
 // acknowledged write, and beyond them only writes whose outcome was unknown.
 //
-// This is the one place where Coppice trusts a listing, which is why it waits for
-// the listing to settle, and why the root that it returns has collection turned off:
-// if a commit was missed, nothing is deleted until someone has looked.
+//	leave the marker ─▶ wait until the log stands still ─▶ find its end ─▶ check ─▶ a new root
+//
+// The marker stops the old servers, if any are left: see package stopmarker.
+//
+// This is the one place where Coppice takes a missing object to be absent, which is why it waits,
+// and why the root that it returns has collection turned off: if a commit was missed,
+// nothing is deleted until someone has looked. docs/guarantees.md says what it assumes.
 package recovery
 
 import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-// DefaultSettle is how long listings must stay the same. It should outlast the store's lag.
-const DefaultSettle = time.Minute
+// Defaults for Config.
+const (
+	DefaultSettle   = time.Minute
+	DefaultCheckFor = time.Minute
+)
 
-// epochGap puts the new epoch beyond any that the lost register gave out
-// without a trace, and whose commits might still be on their way to the store.
-const epochGap = 1 << 20
+const (
+	// maxOutlines is how often the log may change before it is clear that someone is writing to it.
+	maxOutlines = 6
+	// watchedEpochs is how many of the highest epochs must stand still.
+	watchedEpochs = 8
+)
 
 // ErrLoss means that the bucket lacks more than a crash can explain.
-var ErrLoss = api.Errorf(api.Code_CORRUPT, "", "acknowledged commits are missing or damaged")
+var ErrLoss = api.Errorf(api.Code_CORRUPT, "", "acknowledged writes are missing or damaged")
 
 // Config describes a recovery.
 type Config struct {
-	Store  objstore.Store
-	Tree   block.Layout // may be empty if the bucket holds only one
+	Store objstore.Store
+	Tree  block.Layout // It may be empty if the bucket holds only one.
+	// Settle is how long the log must stand still. It should outlast the store's delays.
 	Settle time.Duration
-	// AcceptLoss goes on even if the bucket shows that acknowledged commits are missing.
+	// CheckFor limits the check of the recovered tree.
+	CheckFor time.Duration
+	// AcceptLoss goes on even if the bucket shows that acknowledged writes are missing.
 	AcceptLoss bool
-	Progress   func(step string) // may be nil
+	// DryRun leaves no marker, and so stops nobody. Its Plan is only good for showing.
+	DryRun   bool
+	Progress func(step string) // It may be nil.
+	Damage   func(*api.Damage) // It is told of each thing that is lost, and may be nil.
+}
+
+func (c Config) withDefaults() Config {
+	c.Settle = cmp.Or(c.Settle, DefaultSettle)
+	c.CheckFor = cmp.Or(c.CheckFor, DefaultCheckFor)
+	if c.Progress == nil {
+		c.Progress = func(string) {}
+	}
+	if c.Damage == nil {
+		c.Damage = func(*api.Damage) {}
+	}
+	return c
 }
 
 // Plan is where a tree would carry on from.
@@ -48,52 +80,163 @@ type Plan struct {
 	Tree   block.Layout
 	Head   commitlog.ID
 	TimeMs int64 // of Head
-	// Stranded counts the later commits, which cannot be used since one before them is missing.
+	// Stranded counts the later commits, which cannot be used since something before them is missing.
 	// A crash leaves a few, none of them acknowledged.
 	Stranded int
+	// Damaged counts the calls of Config.Damage.
+	Damaged int
+	// Unchecked names the parts of the tree whose check ran out of time.
+	Unchecked []string
 
 	checkpoint *commitlog.Checkpoint
 	epoch      commitlog.Epoch
 }
 
-// Survey finds the newest version that the bucket can rebuild. It writes nothing.
+// Survey stops the old servers, finds the newest version that the bucket can rebuild, and checks it.
 func Survey(ctx context.Context, cfg Config) (*Plan, error) {
-	if cfg.Settle = cmp.Or(cfg.Settle, DefaultSettle); cfg.Progress == nil {
-		cfg.Progress = func(string) {}
-	}
-	log, err := settled(ctx, cfg)
+	cfg = cfg.withDefaults()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	log, err := findTree(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}
+	era, err := log.currentEra(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var stopping time.Duration
+	if !cfg.DryRun {
+		cfg.Progress("leaving the marker that stops the old servers")
+		stopping, err = log.stopEras(ctx, era)
+		if err != nil {
+			return nil, err
+		}
+	}
+	epochs, err := settled(ctx, cfg, log, era, stopping)
+	if err != nil {
+		return nil, err
+	}
+	_, err = findTree(ctx, cfg) // By now the listing may show a second one.
+	if err != nil {
+		return nil, err
+	}
+	if epochs[0].Era() > era && epochs[0].Number%commitlog.EraEpochs != 0 {
+		return nil, api.Errorf(api.Code_CONFLICT, "", "epoch %d has appeared, whose servers have not been stopped: try again", epochs[0].Number)
+	}
+
 	cfg.Progress("reading the newest commits")
-	s := &search{store: cfg.Store, log: log, timeout: cfg.Settle, headers: map[block.PackID]*header{}}
-	head, err := s.newest(ctx)
+	s := newSearch(ctx, cfg, log)
+	state, err := s.newest(ctx, epochs)
 	if err != nil {
 		return nil, err
 	}
-	if s.confirmed > head.Number && !cfg.AcceptLoss {
-		return nil, fmt.Errorf("%w: the tree may have reached version %d, and %d is the newest that can be rebuilt", ErrLoss, s.confirmed, head.Number)
+	plan := &Plan{
+		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint,
+		epoch: commitlog.Epoch{Number: (era + 1) * commitlog.EraEpochs, Nonce: commitlog.Nonce()},
 	}
-	highest := log.epochs[len(log.epochs)-1].Number
-	if highest > math.MaxUint32-2*epochGap {
-		return nil, api.Errorf(api.Code_CORRUPT, "", "the bucket has epoch %d, and there is no room above it", highest)
+	report := func(d *api.Damage) {
+		plan.Damaged++
+		cfg.Damage(d)
 	}
-	return &Plan{
-		Tree: log.tree, Head: head.ID, TimeMs: head.timeMs, Stranded: s.stranded,
-		checkpoint: head.checkpoint, epoch: commitlog.Epoch{Number: highest + epochGap, Nonce: commitlog.Nonce()},
-	}, nil
+	if s.confirmed > state.Number {
+		report(&api.Damage{
+			Holder: fmt.Sprintf("versions %d to %d", state.Number+1, s.confirmed),
+			Detail: cmp.Or(s.obstacle, log.key(state.Head.Epoch, state.Number+1)+" is missing"),
+		})
+	}
+
+	cfg.Progress(fmt.Sprintf("checking version %d, for at most %v", state.Number, cfg.CheckFor))
+	plan.Unchecked, err = fsck.CheckOffline(ctx, cfg.Store, s.loader, state, cfg.CheckFor, report)
+	if err != nil {
+		return nil, err
+	}
+	if plan.Damaged > 0 && !cfg.AcceptLoss {
+		return nil, fmt.Errorf("%w: version %d is the newest that can be rebuilt", ErrLoss, state.Number)
+	}
+	return plan, nil
+}
+
+var errNoCommits = api.Errorf(api.Code_NOT_FOUND, "", "the bucket has no commits")
+
+// findTree waits once for the listing, if that shows no tree.
+func findTree(ctx context.Context, cfg Config) (bucketLog, error) {
+	if cfg.Tree != "" {
+		return bucketLog{cfg.Store, cfg.Tree}, nil
+	}
+	for _, wait := range []time.Duration{0, cfg.Settle} {
+		if !retry.Sleep(ctx, wait) {
+			return bucketLog{}, ctx.Err()
+		}
+		cfg.Progress("listing the bucket")
+		tree, err := onlyTree(ctx, cfg.Store)
+		if err != nil || tree != "" {
+			return bucketLog{cfg.Store, tree}, err
+		}
+	}
+	return bucketLog{}, errNoCommits
+}
+
+// settled returns the epochs, the highest first, once the highest few have stayed the same
+// for cfg.Settle. The first wait lasts at least as long as the old servers need to stop.
+func settled(ctx context.Context, cfg Config, log bucketLog, era uint32, stopping time.Duration) ([]*epoch, error) {
+	var before []commitlog.ID
+	wait := max(cfg.Settle, stopping)
+	for round := range maxOutlines {
+		epochs, ends, err := outline(ctx, log, era)
+		switch same := round > 0 && slices.Equal(ends, before); {
+		case err != nil:
+			return nil, err
+		case same && len(epochs) == 0:
+			return nil, errNoCommits
+		case same:
+			return epochs, nil
+		}
+		cfg.Progress(fmt.Sprintf("waiting %v to see whether the log stands still", wait.Round(time.Millisecond)))
+		if !retry.Sleep(ctx, wait) {
+			return nil, ctx.Err()
+		}
+		before = ends
+		wait = cfg.Settle
+	}
+	return nil, api.Errorf(api.Code_CONFLICT, "", "the bucket keeps changing: stop every server of the old register first")
+}
+
+// outline returns the epochs, and where each of the highest few ends.
+func outline(ctx context.Context, log bucketLog, era uint32) ([]*epoch, []commitlog.ID, error) {
+	epochs, err := log.epochs(ctx, era)
+	if err != nil {
+		return nil, nil, err
+	}
+	ends := make([]commitlog.ID, min(len(epochs), watchedEpochs))
+	g, ctx := errgroup.WithContext(ctx)
+	for i, e := range epochs[:len(ends)] {
+		g.Go(func() error {
+			err := log.findEnd(ctx, e)
+			ends[i] = commitlog.ID{Number: e.last, Epoch: e.Epoch}
+			return err
+		})
+	}
+	return epochs, ends, g.Wait()
 }
 
 // Root stores one more commit, which turns collection off, and returns the root for
 // a new register once the store shows it. If no register takes it, it is an orphan like any other.
 func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, error) {
+	marked, err := exists(ctx, store, p.Tree.StopMarker(p.epoch.Era()))
+	if err != nil {
+		return commitlog.Root{}, err
+	}
+	if marked {
+		return commitlog.Root{}, api.Errorf(api.Code_CONFLICT, "", "another recovery of this tree has begun meanwhile")
+	}
 	c := &commitlog.Commit{
 		ID: commitlog.ID{Number: p.Head.Number + 1, Epoch: p.epoch}, Parent: p.Head, EpochStart: p.Head.Number + 1,
 		TimeMs: p.TimeMs, Checkpoint: p.checkpoint,
 	}
 	c.Rows = []catalog.Change{commitlog.EpochRow(c), catalog.Settings.Set(catalog.CollectionOffKey, &catalog.Setting{Value: 1})}
 	canonical, key := c.Seal(0), p.Tree.Pack(c.Pack())
-	err := store.Put(ctx, key, commitlog.PackCommit(c.Hash, canonical))
+	err = store.Put(ctx, key, commitlog.PackCommit(c.Hash, canonical))
 	if err == nil {
 		_, err = getShown(ctx, store, key)
 	}

@@ -165,6 +165,10 @@ func TestCollectedCommitsAreNoGap(t *testing.T) {
 		old := c.Register.Root()
 		Checkpoint()
 		n.Do("put /2")
+		horizon := catalog.Settings.Set(catalog.HorizonKey, &catalog.Setting{Value: n.Latest().Checkpoint.Number})
+		if code := n.SendRequest(&commit.Request{Write: WriteOf(), Amendment: &commit.Amendment{Change: commit.RowsOf(horizon)}}).Code(); code != api.Code_OK {
+			t.Fatal(code)
+		}
 		n.Kill()
 		must(t, c.Store.Delete(t.Context(), old.Tree.Pack(old.Head.Pack())))
 		_, n, _ = rebuild(t, recovery.Config{Store: c.Store})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,13 +13,15 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 const (
 	// readAhead is how many commits are read at a time.
-	readAhead = 32
-	showPause = 250 * time.Millisecond
+	readAhead  = 64
+	showPause  = 250 * time.Millisecond
+	cacheBytes = 256 << 20
 )
 
 // header is what the search needs of a commit.
@@ -28,61 +29,117 @@ type header struct {
 	commitlog.ID
 	parent     commitlog.ID
 	epochStart uint64
-	timeMs     int64
-	checkpoint *commitlog.Checkpoint
+	checkpoint uint64
 	recovery   bool
+
+	// If one of these is set, nothing else is.
+	missing, damaged bool
+	hidden           error // The commit is listed, but did not come.
 }
 
-// search goes down the listing from its newest commit.
+// search goes down the log from its newest commit.
 type search struct {
-	store   objstore.Store
-	log     *listing
-	timeout time.Duration
-	headers map[block.PackID]*header // nil for a damaged commit
+	log        bucketLog
+	loader     commitlog.Log
+	timeout    time.Duration
+	headers    map[block.PackID]*header
+	unloadable map[uint64]bool // The checkpoints that lack something.
 
 	stranded  int
-	confirmed uint64 // a version that the stranded commits prove to have been published
+	confirmed uint64 // A version that the bucket shows to have been published, or does not show otherwise.
+	obstacle  string // What stood in the way of the last commit that was passed over.
 }
 
-// newest returns the last commit of the highest epoch that is linked, without a gap, to the checkpoint that it names.
-func (s *search) newest(ctx context.Context) (*header, error) {
-	for _, epoch := range slices.Backward(s.log.epochs) {
-		for _, r := range slices.Backward(s.log.runs[epoch]) {
-			for number := r.last; number >= max(r.first, 1); number-- {
-				if h, err := s.try(ctx, commitlog.ID{Number: number, Epoch: epoch}); h != nil || err != nil {
-					return h, err
-				}
+func newSearch(ctx context.Context, cfg Config, log bucketLog) *search {
+	store := settledStore{cfg.Store}
+	blocks := blockstore.New(ctx, blockstore.Config{Layout: log.tree, Store: store, Bulk: store, CacheBytes: cacheBytes})
+	return &search{
+		log: log, loader: commitlog.Log{BlockStore: blocks}, timeout: max(cfg.Settle, DefaultSettle),
+		headers: map[block.PackID]*header{}, unloadable: map[uint64]bool{},
+	}
+}
+
+// settledStore has had its time to show every object, so nobody should wait for one that is missing.
+type settledStore struct{ objstore.Store }
+
+func (s settledStore) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	data, err := s.Store.Get(ctx, key, r)
+	if errors.Is(err, objstore.ErrMissing) {
+		return nil, errors.New("it is missing")
+	}
+	return data, err
+}
+
+// newest returns the state of the last commit, of the highest epoch, from which a server could start.
+func (s *search) newest(ctx context.Context, epochs []*epoch) (*commitlog.State, error) {
+	for i, e := range epochs {
+		if i >= watchedEpochs {
+			err := s.log.findEnd(ctx, e)
+			if err != nil {
+				return nil, err
+			}
+		}
+		s.confirmed = max(s.confirmed, e.published)
+		for number := e.last; number >= max(e.first, 1); number-- {
+			state, err := s.try(ctx, commitlog.ID{Number: number, Epoch: e.Epoch}, e.first)
+			if state != nil || err != nil {
+				return state, err
 			}
 		}
 	}
-	return nil, api.Errorf(api.Code_CORRUPT, "", "no version can be rebuilt from the %d commits in the bucket", s.stranded)
+	return nil, api.Errorf(api.Code_CORRUPT, "", "no version can be rebuilt from the %d commits in the bucket: %s", s.stranded, s.obstacle)
 }
 
-// try returns the header of id if a tree can carry on from there.
-func (s *search) try(ctx context.Context, id commitlog.ID) (*header, error) {
-	h, err := s.header(ctx, id)
-	if err != nil || h != nil && h.recovery {
+// try returns the state at id if a tree can carry on from there.
+func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commitlog.State, error) {
+	h, err := s.header(ctx, id, first)
+	switch {
+	case err != nil || h.missing:
+		return nil, err
+	case h.recovery:
 		// It may be from an attempt that failed, while the tree went on in a lower
 		// epoch. If it did become the root, it has no write and any successor is found first.
-		return nil, err
-	}
-	if h == nil {
-		// Nothing says that this one was not acknowledged.
-		s.stranded, s.confirmed = s.stranded+1, max(s.confirmed, id.Number)
+		return nil, nil
+	case h.damaged:
+		s.passOver(id.Number) // Nothing says that this one was not acknowledged.
 		return nil, nil
 	}
-	if ok, err := s.unbroken(ctx, h); ok || err != nil {
-		return h, err
+
+	linked, err := s.linked(ctx, h)
+	if err != nil {
+		return nil, err
 	}
-	s.stranded++
-	s.confirmed = max(s.confirmed, h.epochStart-1, h.Number-min(h.Number, commit.MaxUnpublished))
+	if !linked {
+		s.passOver(max(h.checkpoint, h.epochStart-1, h.Number-min(h.Number, commit.MaxUnpublished)))
+		return nil, nil
+	}
+
+	if !s.unloadable[h.checkpoint] {
+		state, err := s.loader.StateAt(ctx, nil, h.ID)
+		if err == nil {
+			s.loader.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
+			return state, nil
+		}
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		s.unloadable[h.checkpoint] = true
+		s.obstacle = api.AsError(err).GetDetail()
+	}
+	s.passOver(h.Number)
 	return nil, nil
 }
 
-func (s *search) unbroken(ctx context.Context, head *header) (bool, error) {
-	for h := head; h.parent.Number > head.checkpoint.Number; {
-		parent, err := s.header(ctx, h.parent)
-		if err != nil || parent == nil || parent.ID != h.parent {
+func (s *search) passOver(confirmed uint64) {
+	s.stranded++
+	s.confirmed = max(s.confirmed, confirmed)
+}
+
+// linked reports whether parent hashes lead, without a gap, from head to the checkpoint that it names.
+func (s *search) linked(ctx context.Context, head *header) (bool, error) {
+	for h := head; h.parent.Number > head.checkpoint; {
+		parent, err := s.header(ctx, h.parent, head.checkpoint+1)
+		if err != nil || parent.ID != h.parent {
 			return false, err
 		}
 		h = parent
@@ -90,45 +147,69 @@ func (s *search) unbroken(ctx context.Context, head *header) (bool, error) {
 	return true, nil
 }
 
-// header returns nil for a commit that is not listed, or is damaged.
-func (s *search) header(ctx context.Context, id commitlog.ID) (*header, error) {
-	if h, ok := s.headers[id.Pack()]; ok || !s.log.has(id) {
-		return h, nil
+// header returns that of one commit. It reads those before it too, but none before first.
+func (s *search) header(ctx context.Context, id commitlog.ID, first uint64) (*header, error) {
+	if s.headers[id.Pack()] == nil {
+		err := s.readDownFrom(ctx, id, min(readAhead, id.Number+1-first))
+		if err != nil {
+			return nil, err
+		}
 	}
-	var ids []commitlog.ID
-	for next := commitlog.IDOf(id.Pack()); len(ids) < readAhead && s.log.has(next); next.Number-- {
-		ids = append(ids, next)
+	h, key := s.headers[id.Pack()], s.log.key(id.Epoch, id.Number)
+	switch {
+	case h.missing:
+		s.obstacle = key + " is missing"
+	case h.damaged:
+		s.obstacle = key + " is damaged"
 	}
-	headers := make([]*header, len(ids))
+	return h, h.hidden
+}
+
+func (s *search) readDownFrom(ctx context.Context, last commitlog.ID, count uint64) error {
+	idOf := func(i int) commitlog.ID { return commitlog.ID{Number: last.Number - uint64(i), Epoch: last.Epoch} }
+	headers := make([]*header, count)
 	g, ctx := errgroup.WithContext(ctx)
-	for i, id := range ids {
+	for i := range headers {
 		g.Go(func() (err error) {
-			headers[i], err = s.read(ctx, id)
+			headers[i], err = s.read(ctx, idOf(i))
 			return err
 		})
 	}
 	if err := g.Wait(); err != nil {
-		return nil, err
+		return err
 	}
-	for i, id := range ids {
-		s.headers[id.Pack()] = headers[i]
+	for i, h := range headers {
+		s.headers[idOf(i).Pack()] = h
 	}
-	return headers[0], nil
+	return nil
 }
 
 func (s *search) read(ctx context.Context, id commitlog.ID) (*header, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(s.timeout, DefaultSettle))
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
+	key := s.log.key(id.Epoch, id.Number)
 	for range retry.MaxDamaged {
-		pack, err := getShown(ctx, s.store, s.log.tree.Pack(id.Pack()))
+		pack, err := s.log.store.Get(ctx, key, objstore.Range{})
+		if errors.Is(err, objstore.ErrMissing) {
+			var listed string
+			listed, err = s.log.listedFrom(ctx, id.Epoch, id.Number)
+			if err != nil || listed != key {
+				return &header{missing: true}, err
+			}
+			pack, err = getShown(ctx, s.log.store, key)
+			if err != nil {
+				return &header{hidden: err}, nil // It may be a collected one that nobody needs.
+			}
+		}
 		if err != nil {
 			return nil, err
 		}
-		if c, err := commitlog.OpenCommit(id, pack); err == nil {
-			return &header{c.ID, c.Parent, c.EpochStart, c.TimeMs, c.Checkpoint, madeByRecovery(c)}, nil
+		c, err := commitlog.OpenCommit(id, pack)
+		if err == nil {
+			return &header{ID: c.ID, parent: c.Parent, epochStart: c.EpochStart, checkpoint: c.Checkpoint.Number, recovery: madeByRecovery(c)}, nil
 		}
 	}
-	return nil, nil
+	return &header{damaged: true}, nil
 }
 
 // getShown reads an object that is known to have been stored.

@@ -15,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/replica"
+	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -28,6 +29,8 @@ type Cluster struct {
 	Store      objstore.Store // of the nodes started from now on
 	CacheBytes int64          // likewise
 	Logger     *slog.Logger   // likewise
+	// WatchMarker makes the nodes started from now on obey the marker of a recovery, as servers do.
+	WatchMarker bool
 
 	t     *testing.T
 	mu    sync.Mutex
@@ -68,9 +71,20 @@ func (c *Cluster) Start(name string, options commit.Options) *Node {
 		CacheBytes: c.CacheBytes, RecentBytes: c.CacheBytes,
 	})
 	n.Replica = replica.New(n.Log, reg, logger)
-	n.Committer = commit.New(commit.Config{Options: options, Log: n.Log, Register: reg, Replica: n.Replica, Logger: logger})
+	cfg := commit.Config{Options: options, Log: n.Log, Register: reg, Replica: n.Replica, Logger: logger}
 
 	var running sync.WaitGroup
+	if c.WatchMarker {
+		root := c.Register.Root()
+		marker := stopmarker.NewWatcher(c.Store, root.Tree.StopMarker(root.Epoch.Era()))
+		cfg.AllowPublish = marker.AllowPublish
+		running.Go(func() {
+			if marker.Run(ctx) {
+				cancel()
+			}
+		})
+	}
+	n.Committer = commit.New(cfg)
 	running.Go(func() { n.Replica.Run(ctx) })
 	running.Go(func() { n.Committer.Run(ctx) })
 	n.Kill = func() {

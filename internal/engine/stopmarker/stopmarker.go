@@ -1,0 +1,179 @@
+// Package stopmarker keeps two registers from sharing one tree.
+//
+// A recovery makes a new register, and cannot reach the old one, whose servers may
+// only be paused or cut off. All that the two have in common is the bucket. So the
+// recovery leaves a marker there, and servers stop for good when they see it. There is a
+// marker for each era of epochs, and the new register starts in an era that has none.
+//
+//	recovery    PUT marker ── the store hides it ──┬── Lease ──┬── the store hides them ── read the log
+//	old server  the last look that finds nothing ──┘           └── the last commits that it may publish
+//
+// Invariants:
+//   - A commit is published only if it was stored within Lease of the start of a look
+//     that found no marker. So a recovery that waits long enough finds every published commit.
+//   - Each delete follows a look of its own.
+//   - A look that is too old is replaced by a new one, which counts however long it takes.
+//     So a pause or a slow store costs only time.
+//   - A marker is never deleted, so a restart finds it again.
+//
+// This rests on the store's delay and on the servers' clocks, unlike all else in
+// Coppice. Only revoking the old servers' credentials is certain.
+package stopmarker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+const (
+	// lookEvery is the time between routine looks, and the limit on each.
+	lookEvery = 2 * time.Second
+	// Lease is how long a look vouches for commits. It outlasts one routine look that fails.
+	Lease = 3 * lookEvery
+	// readWait is how long reads wait for a look after a pause.
+	readWait = time.Second
+)
+
+// Content is what a marker holds. Only its existence counts.
+const Content = "coppice recover has replaced a register of this tree. Do not delete this object.\n"
+
+// ErrStopped is the answer of a server that has seen its marker.
+var ErrStopped = api.Errorf(api.Code_UNAVAILABLE, "", "this cluster has stopped for good, because 'coppice recover' was run on its bucket")
+
+// Watcher looks for one marker on behalf of one server.
+type Watcher struct {
+	store   objstore.Store
+	key     string
+	stopped chan struct{}
+	stop    func()
+
+	mu       sync.Mutex
+	absentAt time.Time // The start of the newest look that found no marker.
+	triedAt  time.Time // The start of the newest look that has ended, in whatever way.
+}
+
+// NewWatcher returns a Watcher of the marker with this key.
+func NewWatcher(store objstore.Store, key string) *Watcher {
+	stopped := make(chan struct{})
+	return &Watcher{store: objstore.Retry(store), key: key, stopped: stopped, stop: sync.OnceFunc(func() { close(stopped) })}
+}
+
+// Run makes routine looks until it has found the marker, and then returns true, or until ctx ends.
+func (w *Watcher) Run(ctx context.Context) bool {
+	for ctx.Err() == nil && !w.Stopped() {
+		round, cancel := context.WithTimeout(ctx, lookEvery)
+		_ = w.look(round) // Whoever depends on a look that failed will make another.
+		select {
+		case <-round.Done():
+		case <-w.stopped:
+		}
+		cancel()
+	}
+	return w.Stopped()
+}
+
+// Stopped reports whether the marker has been seen.
+func (w *Watcher) Stopped() bool {
+	select {
+	case <-w.stopped:
+		return true
+	default:
+		return false
+	}
+}
+
+// look returns nil if the store says that there is no marker, and has never said otherwise.
+func (w *Watcher) look(ctx context.Context) error {
+	began := time.Now()
+	_, err := w.store.Head(ctx, w.key)
+	if err == nil {
+		w.stop()
+	}
+	absent := errors.Is(err, objstore.ErrMissing)
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if began.After(w.triedAt) {
+		w.triedAt = began
+	}
+	if absent && began.After(w.absentAt) {
+		w.absentAt = began
+	}
+	switch {
+	case w.Stopped():
+		return ErrStopped
+	case absent:
+		return nil
+	}
+	return fmt.Errorf("looking for %s: %w", w.key, err)
+}
+
+// recent reports whether the last look that found nothing, and the last look of all, began within Lease.
+func (w *Watcher) recent() (absent, tried bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return withinLease(w.absentAt), withinLease(w.triedAt)
+}
+
+// withinLease asks both clocks. The monotonic one stands still while a machine is suspended, and the other may be set back.
+func withinLease(t time.Time) bool {
+	return time.Since(t) <= Lease && time.Since(t.Round(0)) <= Lease
+}
+
+// AllowPublish returns nil if the commits that are stored by now may be published. Normally it makes no request.
+func (w *Watcher) AllowPublish(ctx context.Context) error {
+	if w.Stopped() {
+		return ErrStopped
+	}
+	if absent, _ := w.recent(); absent {
+		return nil
+	}
+	return w.look(ctx)
+}
+
+// GuardDeletes returns a store that looks for the marker before each Delete.
+func (w *Watcher) GuardDeletes(store objstore.Store) objstore.Store { return guardedStore{store, w} }
+
+type guardedStore struct {
+	objstore.Store
+	watcher *Watcher
+}
+
+func (s guardedStore) Delete(ctx context.Context, keys ...string) error {
+	if err := s.watcher.look(ctx); err != nil {
+		return err
+	}
+	return s.Store.Delete(ctx, keys...)
+}
+
+// GuardReads returns a register that cannot be read once the marker has been seen. After
+// a start or a pause it looks first. It does not insist on an answer, so that reads go on while the store is down.
+func (w *Watcher) GuardReads(reg register.Register) register.Register { return guardedRegister{reg, w} }
+
+type guardedRegister struct {
+	register.Register
+	watcher *Watcher
+}
+
+func (r guardedRegister) Read(ctx context.Context) ([]byte, error) {
+	value, err := r.Register.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, tried := r.watcher.recent(); !tried {
+		ctx, cancel := context.WithTimeout(ctx, readWait)
+		defer cancel()
+		_ = r.watcher.look(ctx)
+	}
+	if r.watcher.Stopped() {
+		return nil, ErrStopped
+	}
+	return value, nil
+}

@@ -1,0 +1,85 @@
+package fsck
+
+import (
+	"context"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// offlineRate is the bytes a second that a check may read when it has no clients to disturb.
+const offlineRate = 1 << 30
+
+// CheckOffline checks a state that no server is changing, and whose objects the store has had
+// time to show. It takes no longer than limit, which its parts share, and returns those that ran out of time.
+//
+// A bucket that was copied while in use lacks what was written or moved during the
+// copy. So besides what Check does, this looks for every pack, and it starts with the newest commits.
+func CheckOffline(
+	ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State, limit time.Duration, found func(*api.Damage),
+) (unfinished []string, err error) {
+	blocks := log.BlockStore
+	cfg := Config{Layout: blocks.Layout, Store: store, Replica: unchanging{s}, Rate: offlineRate, Catalog: blocks.Scan(ctx, DefaultTimeout)}
+	c := newCheck(cfg, &api.CheckRequest{TimeoutMs: 1000}, func(r *api.CheckReport) {
+		if r.GetDamage() != nil {
+			found(r.GetDamage())
+		}
+	})
+	c.state = s
+	c.start = time.Now()
+	parts := []struct {
+		name string
+		run  func(context.Context) error
+	}{
+		{"packs", c.checkPacks}, {"catalog", c.checkCatalog}, {"commits", c.checkCommits}, {"live tree", c.checkLive},
+		{"names and pins", c.checkHolds}, {"trash", c.checkTrash}, {"older checkpoints", c.checkCheckpoints},
+	}
+	for i, part := range parts {
+		// A part may take two shares of what is left, since most need far less than one.
+		left := limit - time.Since(c.start)
+		share, cancel := context.WithTimeout(ctx, 2*left/time.Duration(len(parts)-i+1))
+		err := part.run(share)
+		late := share.Err() != nil
+		cancel()
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case err != nil && late:
+			unfinished = append(unfinished, part.name)
+		case err != nil:
+			found(&api.Damage{Holder: "the " + part.name, Detail: "the check cannot go on: " + err.Error()})
+		}
+	}
+	return unfinished, nil
+}
+
+// checkPacks looks for each pack that the catalog keeps, without reading it.
+func (c *check) checkPacks(ctx context.Context) error {
+	return each(c, catalog.Packs, "", func(row catalog.Item[*catalog.Pack]) error {
+		w := &walk{c, ctx, "the packs", hasRow(catalog.Packs.Key(row.Key))}
+		id, ok := block.ParsePackID(row.Key)
+		if !ok {
+			return w.judge("", damaged("%q does not name a pack", row.Key))
+		}
+		key := c.Layout.Pack(id)
+		err := c.insist(ctx, key, c.start, func(ctx context.Context) error {
+			object, err := c.Store.Head(ctx, key)
+			if err == nil && uint64(object.Size) != row.Value.GetSize() {
+				return damaged("%s has %d bytes, not %d", key, object.Size, row.Value.GetSize())
+			}
+			return err
+		})
+		return w.judge("", err)
+	})
+}
+
+// unchanging is a Replica that stays at one state.
+type unchanging struct{ state *commitlog.State }
+
+func (u unchanging) Current() *commitlog.State { return u.state }
+
+func (u unchanging) Latest(context.Context) (*commitlog.State, error) { return u.state, nil }
