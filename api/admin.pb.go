@@ -694,9 +694,9 @@ type Collection struct {
 	ExpiredTrash   uint64                 `protobuf:"varint,6,opt,name=expired_trash,json=expiredTrash" json:"expired_trash,omitempty"`
 	TracedBlocks   uint64                 `protobuf:"varint,7,opt,name=traced_blocks,json=tracedBlocks" json:"traced_blocks,omitempty"`
 	TracedBytes    uint64                 `protobuf:"varint,8,opt,name=traced_bytes,json=tracedBytes" json:"traced_bytes,omitempty"`
-	LiveBytes      uint64                 `protobuf:"varint,9,opt,name=live_bytes,json=liveBytes" json:"live_bytes,omitempty"` // in the packs and uploads that were judged
+	LiveBytes      uint64                 `protobuf:"varint,9,opt,name=live_bytes,json=liveBytes" json:"live_bytes,omitempty"` // in the packs and chunks that were judged
 	DeadPacks      uint64                 `protobuf:"varint,10,opt,name=dead_packs,json=deadPacks" json:"dead_packs,omitempty"`
-	DeadUploads    uint64                 `protobuf:"varint,11,opt,name=dead_uploads,json=deadUploads" json:"dead_uploads,omitempty"`
+	DeadChunks     uint64                 `protobuf:"varint,11,opt,name=dead_chunks,json=deadChunks" json:"dead_chunks,omitempty"`
 	CompactedPacks uint64                 `protobuf:"varint,12,opt,name=compacted_packs,json=compactedPacks" json:"compacted_packs,omitempty"`
 	CopiedBytes    uint64                 `protobuf:"varint,13,opt,name=copied_bytes,json=copiedBytes" json:"copied_bytes,omitempty"`
 	DeletedObjects uint64                 `protobuf:"varint,14,opt,name=deleted_objects,json=deletedObjects" json:"deleted_objects,omitempty"` // commits and orphans too
@@ -805,9 +805,9 @@ func (x *Collection) GetDeadPacks() uint64 {
 	return 0
 }
 
-func (x *Collection) GetDeadUploads() uint64 {
+func (x *Collection) GetDeadChunks() uint64 {
 	if x != nil {
-		return x.DeadUploads
+		return x.DeadChunks
 	}
 	return 0
 }
@@ -985,7 +985,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\alate_ms\x18\x02 \x01(\x04R\x06lateMs\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\")\n" +
 	"\x0eCollectRequest\x12\x17\n" +
-	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\xf6\x03\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\xf4\x03\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x17\n" +
@@ -1000,8 +1000,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"live_bytes\x18\t \x01(\x04R\tliveBytes\x12\x1d\n" +
 	"\n" +
 	"dead_packs\x18\n" +
-	" \x01(\x04R\tdeadPacks\x12!\n" +
-	"\fdead_uploads\x18\v \x01(\x04R\vdeadUploads\x12'\n" +
+	" \x01(\x04R\tdeadPacks\x12\x1f\n" +
+	"\vdead_chunks\x18\v \x01(\x04R\n" +
+	"deadChunks\x12'\n" +
 	"\x0fcompacted_packs\x18\f \x01(\x04R\x0ecompactedPacks\x12!\n" +
 	"\fcopied_bytes\x18\r \x01(\x04R\vcopiedBytes\x12'\n" +
 	"\x0fdeleted_objects\x18\x0e \x01(\x04R\x0edeletedObjects\x12#\n" +

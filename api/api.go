@@ -4,6 +4,7 @@ package api
 
 import (
 	"crypto/sha256"
+	"slices"
 	"strings"
 	"time"
 )
@@ -121,4 +122,9 @@ func Join(dir, name string) string {
 		return dir + name
 	}
 	return dir + "/" + name
+}
+
+// CopiesRanges reports whether any edit of the patch takes its content from a file.
+func (x *Patch) CopiesRanges() bool {
+	return slices.ContainsFunc(x.GetEdits(), func(edit *Edit) bool { return edit.GetFile() != nil })
 }

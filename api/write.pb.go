@@ -1810,11 +1810,13 @@ func (x *ReleaseVersion) GetName() string {
 
 // TakeLease grants the lease {Outcome.version, nonce}: a write lease to upload under, or a pin on a version.
 type TakeLease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce" json:"nonce,omitempty"`
-	Seconds       uint32                 `protobuf:"varint,2,opt,name=seconds" json:"seconds,omitempty"` // up to MaxLease
-	Pin           bool                   `protobuf:"varint,3,opt,name=pin" json:"pin,omitempty"`
-	Version       uint64                 `protobuf:"varint,4,opt,name=version" json:"version,omitempty"` // to pin; 0 for the version that this write makes
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce" json:"nonce,omitempty"`
+	// Up to MaxLease. A write lease taken for that long lasts as long as trash
+	// does, if that is longer, so that a save which failed can still be made.
+	Seconds       uint32 `protobuf:"varint,2,opt,name=seconds" json:"seconds,omitempty"`
+	Pin           bool   `protobuf:"varint,3,opt,name=pin" json:"pin,omitempty"`
+	Version       uint64 `protobuf:"varint,4,opt,name=version" json:"version,omitempty"` // to pin; 0 for the version that this write makes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -69,9 +69,9 @@ func (p *printer) printCollection(c *api.Collection) {
 expire   %d leases, %d items of trash
 keep     %s, found by tracing %d blocks
 compact  %d packs, into %s
-drop     %d packs, %d uploads
+drop     %d packs, %d chunks
 delete   %d objects, %s, with old commits and orphans`,
 		would, c.GetHorizon(), c.GetExpiredLeases(), c.GetExpiredTrash(), humanize.IBytes(c.GetLiveBytes()), c.GetTracedBlocks(),
-		c.GetCompactedPacks(), humanize.IBytes(c.GetCopiedBytes()), c.GetDeadPacks(), c.GetDeadUploads(),
+		c.GetCompactedPacks(), humanize.IBytes(c.GetCopiedBytes()), c.GetDeadPacks(), c.GetDeadChunks(),
 		c.GetDeletedObjects(), humanize.IBytes(c.GetDeletedBytes()))
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -18,8 +17,7 @@ const externalLease = 300
 // needsExternal reports whether op takes an entry from outside the live tree. A commit
 // must be replayable on the live tree alone, so the entry has to be checkpointed first.
 func needsExternal(op *api.Op) bool {
-	return op.GetRestoreTrash() != nil || op.GetCopy().GetAt().GetWhich() != nil ||
-		slices.ContainsFunc(op.GetPatch().GetEdits(), func(edit *api.Edit) bool { return edit.GetFile() != nil })
+	return op.GetRestoreTrash() != nil || op.GetCopy().GetAt().GetWhich() != nil || op.GetPatch().CopiesRanges()
 }
 
 // prepareExternals adds the external subtrees that req needs. It fails only in ways that a retry may cure.

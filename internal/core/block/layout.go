@@ -1,6 +1,7 @@
 package block
 
 import (
+	"encoding/hex"
 	"fmt"
 	"path"
 	"strings"
@@ -69,11 +70,26 @@ func (l Layout) ParsePack(key string) (id PackID, ok bool) {
 	return id, ok && l.Pack(id) == key
 }
 
-// Upload starts the key of every chunk stored under a write lease.
-func (l Layout) Upload(t WriteLease) string { return l.DataPrefix() + t.String() + "/" }
-
 // Chunk is a chunk's key. The hash in it means that a key has only one possible content.
-func (l Layout) Chunk(t WriteLease, hash Hash) string { return l.Upload(t) + hash.String() }
+func (l Layout) Chunk(t WriteLease, hash Hash) string {
+	return l.DataPrefix() + t.String() + "/" + hash.String()
+}
+
+// ParseChunk is the inverse of Chunk.
+func (l Layout) ParseChunk(key string) (t WriteLease, hash Hash, ok bool) {
+	t, ok = ParseWriteLease(path.Base(path.Dir(key)))
+	digest, err := hex.DecodeString(path.Base(key))
+	copy(hash[:], digest)
+	if !ok || err != nil || l.Chunk(t, hash) != key {
+		return WriteLease{}, Hash{}, false
+	}
+	return t, hash, true
+}
+
+// BeforeChunks sorts just before the keys of the chunks whose write leases have at least this number.
+func (l Layout) BeforeChunks(number uint64) string {
+	return fmt.Sprintf("%s%016x", l.DataPrefix(), number)
+}
 
 // WriteLease names a lease. Whoever writes to the bucket, other than the committer,
 // does so under one, and the catalog says whether it is still live.

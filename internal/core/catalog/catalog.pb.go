@@ -7,12 +7,11 @@
 package catalog
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -200,7 +199,8 @@ type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ExpiresMs     int64                  `protobuf:"varint,1,opt,name=expires_ms,json=expiresMs" json:"expires_ms,omitempty"`
 	Who           string                 `protobuf:"bytes,2,opt,name=who" json:"who,omitempty"`
-	Pinned        uint64                 `protobuf:"varint,3,opt,name=pinned" json:"pinned,omitempty"` // 0 for a write lease
+	Pinned        uint64                 `protobuf:"varint,3,opt,name=pinned" json:"pinned,omitempty"`   // 0 for a write lease
+	Lasting       bool                   `protobuf:"varint,8,opt,name=lasting" json:"lasting,omitempty"` // a write lease that is kept as long as trash is, if that is longer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +254,13 @@ func (x *Lease) GetPinned() uint64 {
 		return x.Pinned
 	}
 	return 0
+}
+
+func (x *Lease) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
 }
 
 type Hold struct {
@@ -328,58 +335,6 @@ func (*ExternalSubtree) Descriptor() ([]byte, []int) {
 	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{5}
 }
 
-type Upload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Added         uint64                 `protobuf:"varint,1,opt,name=added" json:"added,omitempty"` // the version that made it a file
-	Size          uint64                 `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Upload) Reset() {
-	*x = Upload{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Upload) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Upload) ProtoMessage() {}
-
-func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Upload.ProtoReflect.Descriptor instead.
-func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Upload) GetAdded() uint64 {
-	if x != nil {
-		return x.Added
-	}
-	return 0
-}
-
-func (x *Upload) GetSize() uint64 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
 type Pack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Added         uint64                 `protobuf:"varint,1,opt,name=added" json:"added,omitempty"` // the first version that may use it
@@ -391,7 +346,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +358,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +371,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pack) GetAdded() uint64 {
@@ -454,7 +409,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +421,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +434,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Forward) GetTarget() string {
@@ -519,7 +474,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +486,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +499,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Checkpoint) GetRecord() []byte {
@@ -564,7 +519,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +531,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +544,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -615,7 +570,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +582,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +595,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Setting) GetValue() uint64 {
@@ -657,6 +612,8 @@ type Schedule struct {
 	Horizon      uint64                 `protobuf:"varint,2,opt,name=horizon" json:"horizon,omitempty"`                               // the last one that was collected up to
 	CatalogSince uint64                 `protobuf:"varint,3,opt,name=catalog_since,json=catalogSince" json:"catalog_since,omitempty"` // no catalog pack before this is left
 	Ended        uint64                 `protobuf:"varint,4,opt,name=ended" json:"ended,omitempty"`                                   // about the version of its last commit
+	Spared       []string               `protobuf:"bytes,30,rep,name=spared" json:"spared,omitempty"`                                 // some write leases that were live when their chunks were last listed
+	PackCursor   string                 `protobuf:"bytes,31,opt,name=pack_cursor,json=packCursor" json:"pack_cursor,omitempty"`       // the key after which the routine sweep of packs goes on
 	// The most that was kept at any horizon since the last full trace.
 	PeakEntries uint64 `protobuf:"varint,5,opt,name=peak_entries,json=peakEntries" json:"peak_entries,omitempty"`
 	PeakBytes   uint64 `protobuf:"varint,6,opt,name=peak_bytes,json=peakBytes" json:"peak_bytes,omitempty"`
@@ -672,7 +629,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +641,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +654,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Schedule) GetGenerations() []*Generation {
@@ -726,6 +683,20 @@ func (x *Schedule) GetEnded() uint64 {
 		return x.Ended
 	}
 	return 0
+}
+
+func (x *Schedule) GetSpared() []string {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
+func (x *Schedule) GetPackCursor() string {
+	if x != nil {
+		return x.PackCursor
+	}
+	return ""
 }
 
 func (x *Schedule) GetPeakEntries() uint64 {
@@ -782,7 +753,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +765,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +778,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Generation) GetFrom() uint64 {
@@ -842,7 +813,7 @@ type TraceProgress struct {
 
 func (x *TraceProgress) Reset() {
 	*x = TraceProgress{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +825,7 @@ func (x *TraceProgress) String() string {
 func (*TraceProgress) ProtoMessage() {}
 
 func (x *TraceProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +838,7 @@ func (x *TraceProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceProgress.ProtoReflect.Descriptor instead.
 func (*TraceProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TraceProgress) GetFrom() uint64 {
@@ -882,6 +853,59 @@ func (x *TraceProgress) GetBlocks() [][]byte {
 		return x.Blocks
 	}
 	return nil
+}
+
+// ChunkSweep is how far a long sweep of chunks had come, in the numbers of their write leases.
+type ChunkSweep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from" json:"from,omitempty"`
+	Next          uint64                 `protobuf:"varint,2,opt,name=next" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkSweep) Reset() {
+	*x = ChunkSweep{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkSweep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkSweep) ProtoMessage() {}
+
+func (x *ChunkSweep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkSweep.ProtoReflect.Descriptor instead.
+func (*ChunkSweep) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ChunkSweep) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ChunkSweep) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
 }
 
 // Import is a span of keys that an import has yet to commit. The row's key ends with the last of them.
@@ -960,17 +984,15 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\awritten\x18\x03 \x01(\x04R\awritten\"8\n" +
 	"\aNewName\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05named\x18\x02 \x01(\x04R\x05named\"P\n" +
+	"\x05named\x18\x02 \x01(\x04R\x05named\"j\n" +
 	"\x05Lease\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x01 \x01(\x03R\texpiresMs\x12\x10\n" +
 	"\x03who\x18\x02 \x01(\tR\x03who\x12\x16\n" +
-	"\x06pinned\x18\x03 \x01(\x04R\x06pinned\"\x06\n" +
+	"\x06pinned\x18\x03 \x01(\x04R\x06pinned\x12\x18\n" +
+	"\alasting\x18\b \x01(\bR\alasting\"\x06\n" +
 	"\x04Hold\"\x11\n" +
-	"\x0fExternalSubtree\"2\n" +
-	"\x06Upload\x12\x14\n" +
-	"\x05added\x18\x01 \x01(\x04R\x05added\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"H\n" +
+	"\x0fExternalSubtree\"H\n" +
 	"\x04Pack\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -987,12 +1009,15 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x1f\n" +
 	"\aSetting\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\x8c\x03\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\xc5\x03\n" +
 	"\bSchedule\x12=\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x1b.coppice.catalog.GenerationR\vgenerations\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12#\n" +
 	"\rcatalog_since\x18\x03 \x01(\x04R\fcatalogSince\x12\x14\n" +
-	"\x05ended\x18\x04 \x01(\x04R\x05ended\x12!\n" +
+	"\x05ended\x18\x04 \x01(\x04R\x05ended\x12\x16\n" +
+	"\x06spared\x18\x1e \x03(\tR\x06spared\x12\x1f\n" +
+	"\vpack_cursor\x18\x1f \x01(\tR\n" +
+	"packCursor\x12!\n" +
 	"\fpeak_entries\x18\x05 \x01(\x04R\vpeakEntries\x12\x1d\n" +
 	"\n" +
 	"peak_bytes\x18\x06 \x01(\x04R\tpeakBytes\x12\x17\n" +
@@ -1007,7 +1032,11 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\rwritten_since\x18\x03 \x01(\x04R\fwrittenSince\";\n" +
 	"\rTraceProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
-	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"J\n" +
+	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"4\n" +
+	"\n" +
+	"ChunkSweep\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"J\n" +
 	"\x06Import\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x12\n" +
@@ -1033,19 +1062,19 @@ var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Lease)(nil),           // 3: coppice.catalog.Lease
 	(*Hold)(nil),            // 4: coppice.catalog.Hold
 	(*ExternalSubtree)(nil), // 5: coppice.catalog.ExternalSubtree
-	(*Upload)(nil),          // 6: coppice.catalog.Upload
-	(*Pack)(nil),            // 7: coppice.catalog.Pack
-	(*Forward)(nil),         // 8: coppice.catalog.Forward
-	(*Checkpoint)(nil),      // 9: coppice.catalog.Checkpoint
-	(*Epoch)(nil),           // 10: coppice.catalog.Epoch
-	(*Setting)(nil),         // 11: coppice.catalog.Setting
-	(*Schedule)(nil),        // 12: coppice.catalog.Schedule
-	(*Generation)(nil),      // 13: coppice.catalog.Generation
-	(*TraceProgress)(nil),   // 14: coppice.catalog.TraceProgress
+	(*Pack)(nil),            // 6: coppice.catalog.Pack
+	(*Forward)(nil),         // 7: coppice.catalog.Forward
+	(*Checkpoint)(nil),      // 8: coppice.catalog.Checkpoint
+	(*Epoch)(nil),           // 9: coppice.catalog.Epoch
+	(*Setting)(nil),         // 10: coppice.catalog.Setting
+	(*Schedule)(nil),        // 11: coppice.catalog.Schedule
+	(*Generation)(nil),      // 12: coppice.catalog.Generation
+	(*TraceProgress)(nil),   // 13: coppice.catalog.TraceProgress
+	(*ChunkSweep)(nil),      // 14: coppice.catalog.ChunkSweep
 	(*Import)(nil),          // 15: coppice.catalog.Import
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
-	13, // 0: coppice.catalog.Schedule.generations:type_name -> coppice.catalog.Generation
+	12, // 0: coppice.catalog.Schedule.generations:type_name -> coppice.catalog.Generation
 	1,  // [1:1] is the sub-list for method output_type
 	1,  // [1:1] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name

@@ -16,7 +16,6 @@ var (
 	Leases      = Table[*Lease]{"l"}           // block.WriteLease.String
 	Holds       = Table[*Hold]{"h"}            // HoldKey: an index, by version, of the names and pins
 	Externals   = Table[*ExternalSubtree]{"g"} // ChangeKey of the change that linked in the row's entry from outside the tree
-	Uploads     = Table[*Upload]{"u"}          // block.WriteLease.String of the write lease that a file used up
 	Packs       = Table[*Pack]{"p"}            // block.PackID.String
 	Forwards    = Table[*Forward]{"w"}         // block.PackID.String of a pack that was compacted
 	Checkpoints = Table[*Checkpoint]{"f"}      // Descending, of the version checkpointed
@@ -30,6 +29,7 @@ var (
 
 	Imports          = Table[*Import]{"i"}        // the path imported to, a NUL, and the end of the span
 	Schedules        = Table[*Schedule]{"c"}      // the empty string
+	ChunkSweeps      = Table[*ChunkSweep]{"u"}    // the empty string
 	UnfinishedTraces = Table[*TraceProgress]{"q"} // the empty string
 )
 

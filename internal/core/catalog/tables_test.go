@@ -7,7 +7,7 @@ import (
 
 func TestNoTwoTablesShareTheirKeys(t *testing.T) {
 	prefixes := []string{
-		Names.prefix, Leases.prefix, Holds.prefix, Externals.prefix, Uploads.prefix, Packs.prefix, Forwards.prefix,
+		Names.prefix, Leases.prefix, Holds.prefix, Externals.prefix, ChunkSweeps.prefix, Packs.prefix, Forwards.prefix,
 		NamedTrees.prefix, NewNames.prefix,
 		Checkpoints.prefix, Epochs.prefix, Tokens.prefix, Revoked.prefix, Settings.prefix, Imports.prefix, Schedules.prefix, UnfinishedTraces.prefix,
 	}

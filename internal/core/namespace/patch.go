@@ -162,6 +162,18 @@ func SpotsOf(op *api.Patch) (spots []Spot) {
 	return slices.Compact(spots)
 }
 
+// patchGrowth returns the most that a patch can add to the size of its file.
+func patchGrowth(op *api.Patch) uint64 {
+	var end, appended uint64
+	for _, edit := range op.GetEdits() {
+		if edit.GetAppend() {
+			appended = min(appended+lengthOf(edit), api.MaxFile)
+		}
+		end = max(end, edit.GetOffset()+lengthOf(edit), edit.GetSize())
+	}
+	return end + appended
+}
+
 // lengthOf returns how many bytes an edit writes.
 func lengthOf(edit *api.Edit) uint64 {
 	if r := edit.GetChunk(); r != nil {

@@ -54,6 +54,9 @@ func Growth(op *api.Op) Totals {
 	if mkdir := op.GetMkdir(); mkdir != nil {
 		return Totals{Dirs: uint64(strings.Count(mkdir.GetPath(), "/"))}
 	}
+	if patch := op.GetPatch(); patch != nil {
+		return Totals{Bytes: patchGrowth(patch), Files: 1}
+	}
 	put := op.GetPut()
 	bytes := uint64(len(put.GetData())+len(put.GetTarget())) + put.GetReference().GetSize()
 	for _, chunk := range put.GetUpload().GetChunks() {

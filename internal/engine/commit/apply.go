@@ -82,6 +82,8 @@ func oneStep(req *Request) bool {
 	switch o := ops[0].GetOp().(type) {
 	case *api.Op_Put:
 		return o.Put.GetUpload() == nil
+	case *api.Op_Patch:
+		return !o.Patch.CopiesRanges()
 	case *api.Op_Remove:
 		return !o.Remove.GetRecursive()
 	case *api.Op_Move, *api.Op_Mkdir, *api.Op_Update, *api.Op_Guard:
@@ -127,7 +129,7 @@ func (tx transaction) do(index int, op *api.Op) error {
 		}
 	case *api.Op_Put:
 		if upload := o.Put.GetUpload(); upload != nil {
-			if err := tx.keepUpload(upload); err != nil {
+			if err := tx.useWriteLease(upload.GetWriteLease()); err != nil {
 				return err
 			}
 		}

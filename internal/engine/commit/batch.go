@@ -69,7 +69,7 @@ func (b *batch) fill(requests []*pending) {
 	for i, j := range jobs {
 		if r := &results[i]; r.done {
 			_ = b.draft.Record(r.effect, j.who)
-			b.recordOutcome(j.pending, nil, r.err)
+			b.recordOutcome(j.pending, r.effect.Patched, r.err)
 		} else {
 			b.add(j.pending)
 		}
@@ -143,6 +143,9 @@ func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
 		return r
 	}
 	for _, op := range p.GetWrite().GetOps() {
+		if patch := op.GetPatch(); patch != nil && (transaction{p.Request, b.draft, b.commit}).checkChunks(patch) != nil {
+			return result{}
+		}
 		if r.effect, r.err = e.Do(op); errors.Is(r.err, block.ErrCold) {
 			return result{}
 		} else if r.err != nil {

@@ -64,6 +64,7 @@ func (tx transaction) takeLease(op *api.TakeLease) error {
 		return api.Errorf(api.Code_EXISTS, "", "the nonce is taken")
 	}
 	lease := &catalog.Lease{ExpiresMs: tx.expiry(op.GetSeconds()), Who: tx.GetWho()}
+	lease.Lasting = !op.GetPin() && float64(op.GetSeconds()) == api.MaxLease.Seconds()
 	if op.GetPin() {
 		if lease.Pinned, err = tx.hold(op.GetVersion(), catalog.Leases.Key(key)); err != nil {
 			return err
@@ -121,15 +122,4 @@ func (tx transaction) useWriteLease(id *api.Lease) error {
 		return err
 	}
 	return tx.draft.Set(catalog.EndLease(lease)...)
-}
-
-func (tx transaction) keepUpload(upload *api.Upload) error {
-	if err := tx.useWriteLease(upload.GetWriteLease()); err != nil {
-		return err
-	}
-	row := &catalog.Upload{Added: tx.commit.Number}
-	for _, chunk := range upload.GetChunks() {
-		row.Size += chunk.GetSize()
-	}
-	return tx.draft.Set(catalog.Uploads.Set(namespace.WriteLeaseOf(upload.GetWriteLease()).String(), row))
 }

@@ -36,11 +36,7 @@ func (tx transaction) checkChunks(op *api.Patch) error {
 		if edit.GetChunk() == nil || checked[namespace.WriteLeaseOf(id)] {
 			continue
 		}
-		lease, err := tx.writeLease(id)
-		if err != nil {
-			return err
-		}
-		if err := tx.draft.Set(catalog.Uploads.Set(lease.Key, &catalog.Upload{Added: tx.commit.Number})); err != nil {
+		if _, err := tx.writeLease(id); err != nil {
 			return err
 		}
 		checked[namespace.WriteLeaseOf(id)] = true

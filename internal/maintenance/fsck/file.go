@@ -8,7 +8,6 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
-	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -70,11 +69,6 @@ func (w *walk) extentNode(at *trail, tree extent.Tree, limit uint64) error {
 }
 
 func (w *walk) chunk(chunk *extent.Chunk) error {
-	if row, err := catalog.Uploads.Get(w.catalog(), chunk.Lease.String()); err != nil {
-		return err
-	} else if row.Value == nil {
-		return damaged("the catalog does not keep its upload, %s", chunk.Lease)
-	}
 	key := w.Layout.Chunk(chunk.Lease, chunk.Hash)
 	w.chunks.Add(1)
 	err := w.insist(w.ctx, key, w.start, func(ctx context.Context) error {
@@ -82,7 +76,7 @@ func (w *walk) chunk(chunk *extent.Chunk) error {
 		if err == nil && uint64(object.Size) != chunk.ObjectSize() {
 			err = damaged("%s has %d bytes, not %d", key, object.Size, chunk.ObjectSize())
 		}
-		return err
+		return w.unlessLetGo(err)
 	})
 	if err != nil || !w.data {
 		return err

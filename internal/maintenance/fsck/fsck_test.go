@@ -170,12 +170,12 @@ func TestATreeThatContradictsItself(t *testing.T) {
 			w.SendRequest(&commit.Request{Write: WriteOf(op), Externals: []*commit.ExternalSubtree{{Entry: forged.Append(nil)}}}).Outcome()
 		}
 		_, err := w.commit(t.Context(), &commit.Amendment{Change: commit.RowsOf(
-			catalog.Packs.Delete(w.entry("/dropped/000").Body.Pack.String()), catalog.Uploads.Delete(w.entry("/upload").Extents().Node.Extents[0].Chunk.Lease.String()))})
+			catalog.Packs.Delete(w.entry("/dropped/000").Body.Pack.String()))})
 		w.must(err)
 		r := w.check(nil)
 		r.damage = slices.DeleteFunc(r.damage, func(d string) bool { return !strings.Contains(d, "live tree") })
 		w.wantDamage(r, "/count in the live tree: its totals", "/dropped/000 in the live tree: ...does not keep its pack",
-			"/size in the live tree: its size", "/upload in the live tree: the catalog does not keep")
+			"/size in the live tree: its size")
 	})
 }
 
@@ -185,7 +185,6 @@ func TestLeaksAreWhatTheCollectorSweeps(t *testing.T) {
 		w.upload("/upload", 1)
 		writeLease := block.WriteLease{Number: w.DoOps(&api.Op{Op: &api.Op_TakeLease{TakeLease: &api.TakeLease{Nonce: 1, Seconds: 3600}}}), Nonce: 1}
 		orphans := []string{
-			w.layout.Chunk(block.WriteLease{Number: 2, Nonce: 9}, block.Hash{}),
 			w.layout.Pack(block.PackID{Number: 2, Nonce: 9, Kind: block.Commit}),
 			w.layout.Pack(block.PackID{Number: 2, Nonce: 9, Kind: block.Nodes}),
 		}
@@ -195,7 +194,7 @@ func TestLeaksAreWhatTheCollectorSweeps(t *testing.T) {
 		}
 		awaitStore()
 		r := w.check(nil)
-		if slices.Sort(r.leaks); !slices.Equal(r.leaks, orphans) || r.GetLeakedBytes() != 15 {
+		if slices.Sort(r.leaks); !slices.Equal(r.leaks, orphans) || r.GetLeakedBytes() != 10 {
 			t.Errorf("got leaks %v, want %v", r.leaks, orphans)
 		}
 		awaitStore() // The sweep can find the commits of that check's pin only once they are listed.

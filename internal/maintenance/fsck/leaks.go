@@ -2,7 +2,6 @@ package fsck
 
 import (
 	"context"
-	"path"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -11,10 +10,11 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-// findLeaks lists the bucket for objects that the catalog neither keeps nor awaits.
+// findLeaks lists the bucket for packs and commits that the catalog neither keeps nor awaits.
+// The catalog knows nothing of chunks: only a collection can tell which are dead.
 // Listings lag, so some of them may have been deleted already.
 func (c *check) findLeaks(ctx context.Context) error {
-	for _, prefix := range []string{c.Layout.LogPrefix(), c.Layout.PackPrefix(), c.Layout.DataPrefix()} {
+	for _, prefix := range []string{c.Layout.LogPrefix(), c.Layout.PackPrefix()} {
 		for object, err := range c.Store.List(ctx, prefix, "") {
 			if err != nil {
 				return err
@@ -42,13 +42,6 @@ func (c *check) wanted(s *commitlog.State, key string) (bool, error) {
 	if epoch, ok := c.Layout.ParseEpochRecord(key); ok {
 		passed, err := commitlog.EpochPassed(b, epoch)
 		return !passed, err
-	}
-	if strings.HasPrefix(key, c.Layout.DataPrefix()) {
-		writeLease, ok := block.ParseWriteLease(path.Base(path.Dir(key)))
-		if !ok || writeLease.Number > s.Number {
-			return ok, nil
-		}
-		return hasEither(b, catalog.Uploads.Key(writeLease.String()), catalog.Leases.Key(writeLease.String()))
 	}
 	switch id, ok := c.Layout.ParsePack(key); {
 	case !ok || id.Number > s.Number:

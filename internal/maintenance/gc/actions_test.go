@@ -156,13 +156,52 @@ func (w *world) read(src block.Source, root *namespace.Entry, deep bool) (conten
 func (w *world) findChunks(r namespace.Reader, file *namespace.Entry) error {
 	for x, err := range r.ExtentReader().Range(file.Extents(), 0, file.Size) {
 		if x.Chunk != nil {
-			_, err = w.store.Head(w.ctx, w.log.BlockStore.Layout.Chunk(x.Chunk.Lease, x.Chunk.Hash))
+			key := w.log.BlockStore.Layout.Chunk(x.Chunk.Lease, x.Chunk.Hash)
+			w.found.Store(key, true)
+			_, err = w.store.Head(w.ctx, key)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// neededChunks returns the keys of the chunks in the newest version, the trash, and each version that is replayed on the way to a held one.
+func (w *world) neededChunks() map[string]bool {
+	w.found.Clear()
+	s, src := w.latest(), w.log.BlockStore.Source(w.ctx)
+	b := w.log.Catalog(w.ctx, s)
+	roots := []*namespace.Entry{s.Root}
+	for item, err := range w.trashed() {
+		w.must(err)
+		roots = append(roots, item.Entry)
+	}
+	for hold, err := range catalog.Holds.Scan(b, "") {
+		w.must(err)
+		var near *commitlog.Version
+		last := catalog.Number(hold.Key)
+		held, err := w.log.Open(w.ctx, s, last, nil, "/")
+		w.must(err)
+		for version := held.Base; version < last; version++ {
+			if written, _ := catalog.NamedTrees.Has(b, catalog.Ascending(last)); written {
+				break
+			}
+			near, err = w.log.Open(w.ctx, s, version, near, "/")
+			w.must(err)
+			roots = append(roots, near.Root)
+		}
+		roots = append(roots, held.Root)
+	}
+	for _, root := range roots {
+		_, err := w.read(src, root, true)
+		w.must(err)
+	}
+	needed := map[string]bool{}
+	for key := range w.found.Range {
+		needed[fmt.Sprint(key)] = true
+	}
+	return needed
 }
 
 // snapshot is what a version held when it was the newest.
@@ -212,7 +251,7 @@ func (w *world) stored(key string) bool {
 }
 
 // leaksNothing collects until time has nothing more to do, and then requires
-// that the bucket's packs and chunks are exactly those that the catalog names.
+// that the bucket's packs are exactly those that the catalog names, and its chunks those that kept versions need.
 func (w *world) leaksNothing() {
 	w.t.Helper()
 	time.Sleep(time.Hour) // a refused external subtree leaves its write lease live, and its packs are no leak until that ends
@@ -242,11 +281,15 @@ func (w *world) leaksNothing() {
 	for key := range named {
 		w.t.Errorf("%s is in the catalog and not in the store", key)
 	}
-	var uploads int64
-	for range catalog.Uploads.Scan(b, "") {
-		uploads++
+	needed := w.neededChunks()
+	for o, err := range w.store.List(w.ctx, layout.DataPrefix(), "") {
+		w.must(err)
+		if !needed[o.Key] {
+			w.t.Errorf("%s is left behind", o.Key)
+		}
+		delete(needed, o.Key)
 	}
-	if chunks := w.fake.Usage(layout.DataPrefix()).Objects; chunks != uploads {
-		w.t.Errorf("%d chunks are stored for %d uploads", chunks, uploads)
+	for key := range needed {
+		w.t.Errorf("%s is needed and not in the store", key)
 	}
 }

@@ -47,7 +47,7 @@ func (c *collection) run(ctx context.Context) error {
 		if busy, err := c.anotherIsAtWork(); busy || err != nil {
 			return err
 		}
-		if due, err := c.due(limit); err != nil {
+		if due, err := c.due(ctx, limit); err != nil {
 			return err
 		} else if !due {
 			return c.sweep(ctx) // which commits nothing, so that an idle tree stays idle
@@ -99,6 +99,10 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 		return err
 	}
 	c.step("sweeping")
+	if err := c.sweepChunks(ctx, k, sched, p.chunks); err != nil {
+		return err
+	}
+	c.packCursor = cmp.Or(c.packCursor, sched.next.GetPackCursor()) // This server may be new to the work.
 	if err := c.sweep(ctx); err != nil {
 		return err
 	}
@@ -107,7 +111,8 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 		return err
 	}
 	c.cfg.AtPoint(ctx, BeforeFinish)
-	return c.writeLease.finish(ctx, changing(catalog.Schedules.Set("", sched.after(p.remaining, c.writeLease.version()))))
+	sched.next.PackCursor = c.packCursor
+	return c.writeLease.finish(ctx, changing(catalog.ChunkSweeps.Delete(""), catalog.Schedules.Set("", sched.after(p.remaining, c.writeLease.version()))))
 }
 
 // step tells whoever is watching how far the collection has come.

@@ -117,7 +117,7 @@ func TestDryRunChangesNothingAndForetellsTheCollection(t *testing.T) {
 			t.Error("the dry run changed something")
 		}
 		done := w.collect(Request{})
-		if plan.DryRun = false; plan.String() != done.String() || done.GetDeadUploads() != 1 || done.GetExpiredLeases() != 1 {
+		if plan.DryRun = false; plan.String() != done.String() || done.GetDeadChunks() != 1 || done.GetExpiredLeases() != 1 {
 			t.Errorf("planned %v\nand did %v", plan, done)
 		}
 	})

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
@@ -54,11 +56,6 @@ func (c *collection) condemn(ctx context.Context, p *plan) error {
 			return err
 		}
 	}
-	for dead := range slices.Chunk(p.uploads, condemnBatch) {
-		if err := c.condemnUploads(ctx, dead); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 
@@ -72,23 +69,6 @@ func (c *collection) condemnPacks(ctx context.Context, dead []*candidate) error 
 	}
 	c.report.DeadPacks += uint64(len(dead))
 	c.doom(dead)
-	return c.deleteDoomed(ctx, BeforeDelete)
-}
-
-func (c *collection) condemnUploads(ctx context.Context, dead []upload) error {
-	var edits []edit
-	for _, u := range dead {
-		edits = append(edits, changing(catalog.Uploads.Delete(u.writeLease.String())))
-	}
-	chunks, err := c.chunksOf(ctx, dead)
-	if err == nil {
-		err = c.amend(ctx, edits...)
-	}
-	if err != nil {
-		return err
-	}
-	c.report.DeadUploads += uint64(len(dead))
-	c.doomed = append(c.doomed, chunks...)
 	return c.deleteDoomed(ctx, BeforeDelete)
 }
 
@@ -107,22 +87,29 @@ func (c *collection) deleteDoomed(ctx context.Context, at Point) error {
 
 func (c *collection) delete(ctx context.Context, objects []object) error {
 	for batch := range slices.Chunk(objects, deleteBatch) {
-		if err := c.deleteBatch(ctx, batch); err != nil {
+		if err := c.deleteBatch(ctx, c.deletes, batch); err != nil {
 			return err
 		}
-		for _, o := range batch {
-			if !c.gone().has(o.key) {
-				c.report.DeletedObjects++
-				c.report.DeletedBytes += o.size
-			}
-			c.gone().add(o.key, c.cfg.Now())
-		}
-		c.step(c.report.GetStep())
+		c.countDeleted(batch)
 	}
 	return nil
 }
 
-func (c *collection) deleteBatch(ctx context.Context, batch []object) error {
+// countDeleted reports objects as deleted, and returns how many of them had not been already.
+func (c *collection) countDeleted(objects []object) (count uint64) {
+	for _, o := range objects {
+		if !c.gone().has(o.key) {
+			count++
+			c.report.DeletedBytes += o.size
+		}
+		c.gone().add(o.key, c.cfg.Now())
+	}
+	c.report.DeletedObjects += count
+	c.step(c.report.GetStep())
+	return count
+}
+
+func (c *collection) deleteBatch(ctx context.Context, limiter *rate.Limiter, batch []object) error {
 	if c.DryRun {
 		return nil
 	}
@@ -130,7 +117,7 @@ func (c *collection) deleteBatch(ctx context.Context, batch []object) error {
 	for i, o := range batch {
 		keys[i] = o.key
 	}
-	if err := c.deletes.WaitN(ctx, len(keys)); err != nil {
+	if err := limiter.WaitN(ctx, len(keys)); err != nil {
 		return err
 	}
 	return c.cfg.Log.BlockStore.Bulk.Delete(ctx, keys...)

@@ -14,7 +14,7 @@
 //
 // A collection goes in this order, and may be abandoned anywhere:
 //
-//	lease ─▶ expire ─▶ horizon ─▶ trace ─▶ plan ─▶ condemn, delete ─▶ sweep ─▶ copy, commit, delete
+//	lease ─▶ expire ─▶ horizon ─▶ trace ─▶ plan ─▶ condemn, delete ─▶ chunks ─▶ sweep ─▶ copy, commit, delete
 //
 // To condemn an object is to remove its row. If the collector dies before the
 // delete, the object is an orphan like any other, and a later sweep finds it.
@@ -45,17 +45,19 @@ type Point string
 
 // The points of a collection, in order.
 const (
-	BeforeExpiry  Point = "before-expiry" // it has its write lease, and has seen which leases are overdue
-	BeforeHorizon Point = "before-horizon"
-	BeforeTrace   Point = "before-trace"   // it has its snapshot of the catalog
-	AfterProgress Point = "after-progress" // only in a long trace
-	BeforeCondemn Point = "before-condemn"
-	BeforeDelete  Point = "before-delete"
-	BeforeSweep   Point = "before-sweep"
-	BeforeCopy    Point = "before-copy"
-	BeforeForward Point = "before-forward" // copies are stored and readable, and no row names them
-	AfterForward  Point = "after-forward"  // and their sources are not deleted yet
-	BeforeFinish  Point = "before-finish"
+	BeforeExpiry       Point = "before-expiry" // it has its write lease, and has seen which leases are overdue
+	BeforeHorizon      Point = "before-horizon"
+	BeforeTrace        Point = "before-trace"   // it has its snapshot of the catalog
+	AfterProgress      Point = "after-progress" // only in a long trace
+	BeforeCondemn      Point = "before-condemn"
+	BeforeDelete       Point = "before-delete"
+	BeforeChunks       Point = "before-chunks"        // a trace has marked the chunks of a window, and they are not listed yet
+	AfterChunkProgress Point = "after-chunk-progress" // only in a long sweep of chunks
+	BeforeSweep        Point = "before-sweep"
+	BeforeCopy         Point = "before-copy"
+	BeforeForward      Point = "before-forward" // copies are stored and readable, and no row names them
+	AfterForward       Point = "after-forward"  // and their sources are not deleted yet
+	BeforeFinish       Point = "before-finish"
 )
 
 // BeforeNamedTree is no part of a collection. The trees of some named versions are stored and readable, and no row names them.
@@ -121,6 +123,8 @@ type Collector struct {
 	Counters
 	cfg            Config
 	bytes, deletes *rate.Limiter
+	chunkDeletes   *rate.Limiter
+	maxMarks       int
 	renewEvery     time.Duration
 	saveEvery      time.Duration
 
@@ -129,24 +133,27 @@ type Collector struct {
 	clockMu sync.Mutex
 	clock   commitlog.Clock
 
-	turn    chan struct{}         // held for the length of a collection; it guards what follows
-	nonce   uint64                // of its last write lease
-	horizon *commitlog.Checkpoint // that of its last collection
-	cursors map[string]string
-	deleted recentKeys
+	turn          chan struct{}         // held for the length of a collection; it guards what follows
+	nonce         uint64                // of its last write lease
+	horizon       *commitlog.Checkpoint // that of its last collection
+	packCursor    string                // The routine sweep of packs goes on after this key.
+	chunkCursor   string                // The search for late chunks goes on after this key.
+	newestChunkMs int64                 // By this time, listings showed all the chunks that the search has met.
+	deleted       recentKeys
 }
 
 // New returns a Collector that does nothing until it is Run, or asked to Collect.
 func New(cfg Config) *Collector {
 	cfg = cfg.withDefaults()
 	return &Collector{
-		cfg:        cfg,
-		bytes:      rate.NewLimiter(rate.Limit(cfg.Rate), 2*block.PackSize),
-		deletes:    rate.NewLimiter(deletesPerSecond, deleteBatch),
-		renewEvery: cfg.writeLeaseLifetime() / 3,
-		saveEvery:  time.Minute,
-		turn:       make(chan struct{}, 1),
-		cursors:    map[string]string{},
+		cfg:          cfg,
+		bytes:        rate.NewLimiter(rate.Limit(cfg.Rate), 2*block.PackSize),
+		deletes:      rate.NewLimiter(deletesPerSecond, deleteBatch),
+		chunkDeletes: rate.NewLimiter(chunkDeletesPerSecond, deleteBatch),
+		maxMarks:     maxMarks,
+		renewEvery:   cfg.writeLeaseLifetime() / 3,
+		saveEvery:    time.Minute,
+		turn:         make(chan struct{}, 1),
 	}
 }
 

@@ -24,12 +24,20 @@ func (c *collection) overdue(from string) (leases []edit, rest string, err error
 		if len(leases) == maxExpiries {
 			return leases, lease.Key, nil
 		}
-		if lease.Value.GetExpiresMs() <= now {
+		if c.cfg.leaseEndMs(lease.Value) <= now {
 			unrenewed := []catalog.Change{catalog.Leases.Set(lease.Key, lease.Value)}
 			leases = append(leases, edit{expect: unrenewed, change: catalog.EndLease(lease)})
 		}
 	}
 	return leases, "", nil
+}
+
+// leaseEndMs returns the time from which a lease may be ended.
+func (c Config) leaseEndMs(lease *catalog.Lease) int64 {
+	if lease.GetLasting() {
+		return lease.GetExpiresMs() + max(0, c.Trash-api.MaxLease).Milliseconds()
+	}
+	return lease.GetExpiresMs()
 }
 
 // expire ends all the leases, and all the trash, whose time is up.

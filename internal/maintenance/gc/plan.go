@@ -21,7 +21,7 @@ const (
 type plan struct {
 	dead      []*candidate
 	sparse    []*candidate // oldest first
-	uploads   []upload     // the dead ones
+	chunks    chunkMarks
 	spent     []edit
 	remaining uint64 // bytes, of the tree's packs that were judged
 }
@@ -54,7 +54,7 @@ func (o *candidate) house(id block.PackID, live extents, forward *catalog.Forwar
 }
 
 func (c *collection) plan(ctx context.Context, k *kept, sched *schedule) (*plan, error) {
-	t, err := c.trace(ctx, k, sched.from)
+	t, err := c.trace(ctx, k, sched)
 	if err != nil {
 		return nil, err
 	}
@@ -62,18 +62,11 @@ func (c *collection) plan(ctx context.Context, k *kept, sched *schedule) (*plan,
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{}
+	p := &plan{chunks: t.chunks}
 	quiet := k.horizon.Root.Changed == c.state.Root.Changed
 	for _, o := range candidates {
 		p.judge(o, c.Routine && !quiet && o.oldest() >= sched.nursery)
 		c.report.LiveBytes += o.live
-	}
-	for _, u := range t.uploads {
-		if u.live {
-			c.report.LiveBytes += u.size
-		} else {
-			p.uploads = append(p.uploads, u)
-		}
 	}
 	outworn, err := outwornCatalog(c.catalog, k)
 	if err != nil {

@@ -17,11 +17,12 @@ import (
 // A later collection may go on from a progress record whatever its own horizon: it adds
 // its roots to the old frontier, and can only keep too much. The frontier's blocks
 // are still there, since every collection drops the progress record before it condemns.
-func (c *collection) trace(ctx context.Context, k *kept, from uint64) (*tracer, error) {
+func (c *collection) trace(ctx context.Context, k *kept, sched *schedule) (*tracer, error) {
+	from := sched.from
 	t, err := c.resume(ctx, from)
 	if err == nil && t == nil {
 		t = newTracer(from, c.fetchPack)
-		t.uploads, err = c.uploadsToJudge(k, from)
+		t.chunks = c.newMarks(k, max(from, sched.chunks.GetNext()))
 	}
 	if err == nil {
 		err = k.roots(c.catalog, c.trashReader(ctx), t.root)
@@ -80,6 +81,7 @@ func (c *collection) resume(ctx context.Context, from uint64) (*tracer, error) {
 		return nil, err
 	}
 	t := newTracer(from, c.fetchPack)
+	t.chunks.limit = c.maxMarks
 	data, err := c.readParts(ctx, row.Value.GetBlocks())
 	if err == nil {
 		err = t.decode(data)
@@ -115,7 +117,7 @@ func (c *collection) readParts(ctx context.Context, refs [][]byte) (string, erro
 	return all.String(), nil
 }
 
-// encode writes the marks, the frontier, and the uploads that have not been met.
+// encode writes the marks of packs, the frontier, and the marks of chunks.
 func (t *tracer) encode() []byte {
 	b := codec.AppendUint(nil, uint64(len(t.live)))
 	for id, live := range t.live {
@@ -130,12 +132,7 @@ func (t *tracer) encode() []byte {
 			b = ref.Append(b)
 		}
 	}
-	unmet := slices.DeleteFunc(slices.Clone(t.uploads), func(u upload) bool { return u.live })
-	b = codec.AppendUint(b, uint64(len(unmet)))
-	for _, u := range unmet {
-		b = codec.AppendUint(codec.AppendFixed(codec.AppendUint(b, u.writeLease.Number), u.writeLease.Nonce), u.size)
-	}
-	return b
+	return t.chunks.append(b)
 }
 
 func (t *tracer) decode(data string) error {
@@ -153,9 +150,6 @@ func (t *tracer) decode(data string) error {
 		ref.Decode(in)
 		t.queue(&ref)
 	}
-	t.uploads = make(uploads, in.Count(10))
-	for i := range t.uploads {
-		t.uploads[i] = upload{writeLease: block.WriteLease{Number: in.Uint(), Nonce: in.Fixed()}, size: in.Uint()}
-	}
+	t.chunks.decode(in)
 	return in.Close()
 }

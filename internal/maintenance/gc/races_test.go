@@ -20,7 +20,7 @@ import (
 
 var points = []Point{
 	BeforeExpiry, BeforeHorizon, BeforeTrace, AfterProgress, BeforeCondemn, BeforeDelete,
-	BeforeSweep, BeforeCopy, BeforeForward, AfterForward, BeforeFinish,
+	BeforeChunks, BeforeSweep, BeforeCopy, BeforeForward, AfterForward, BeforeFinish,
 }
 
 // litter leaves every kind of work for a collection: dead packs, sparse ones, a dead upload and an abandoned one.
@@ -253,6 +253,8 @@ func TestUploaderSleepsPastItsWriteLease(t *testing.T) {
 		w.collect(Request{})
 		_, err := w.try(put)
 		w.refused(err, api.Code_EXPIRED)
+		w.age() // The end of the lease must fall out of history.
+		w.collect(Request{})
 		if w.stored(chunk) {
 			t.Error("the abandoned chunk is still stored")
 		}

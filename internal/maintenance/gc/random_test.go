@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 )
 
 var seeds = flag.Uint64("seeds", 4, "how many random histories to collect")
@@ -18,6 +19,7 @@ type churn struct {
 	*world
 	versions []snapshot
 	names    []string
+	saving   *api.Lease // Patches upload under this, until it is dropped or expires.
 }
 
 func TestEveryKeptVersionReadsBack(t *testing.T) {
@@ -46,6 +48,7 @@ func (c *churn) collectAmidSteps() {
 	defer kill()
 	quiet := c.gc.cfg.AtPoint
 	defer func() { c.gc.cfg.AtPoint = quiet }()
+	c.gc.maxMarks = 4 << c.rand.IntN(6)
 	c.gc.saveEvery = time.Duration(c.rand.IntN(4)) * 50 * time.Millisecond
 	c.gc.cfg.AtPoint = func(context.Context, Point) {
 		if c.steps(c.rand.IntN(3)); c.rand.IntN(30) == 0 {
@@ -83,7 +86,7 @@ func (c *churn) step() (err error) {
 	if kept := c.kept(); len(kept) > 0 {
 		old = kept[c.rand.IntN(1+c.rand.IntN(len(kept)))] // the oldest are the most at risk
 	}
-	switch c.rand.IntN(16) {
+	switch c.rand.IntN(21) {
 	case 0, 1, 2:
 		c.fill(1+c.rand.IntN(1+c.rand.IntN(150)), dir, other)
 	case 3:
@@ -117,6 +120,38 @@ func (c *churn) step() (err error) {
 		err = c.newCollector(nil).writeNames(c.ctx)
 	case 15:
 		err = c.newCollector(nil).tendTrash(c.ctx)
+	case 16, 17, 18:
+		err = c.save(c.sharedPath())
+	case 19, 20:
+		if from := c.sharedPath(); old.contents[from] != (block.Hash{}) {
+			err = c.copyRange(old.version, from, c.sharedPath())()
+		}
+	}
+	return err
+}
+
+func (c *churn) sharedPath() string { return fmt.Sprintf("/%d/patched", c.rand.IntN(2)) }
+
+// save patches a file with a few chunks, under a lease that may have served other saves.
+func (c *churn) save(path string) error {
+	if c.saving == nil {
+		c.saving = c.lease(&api.TakeLease{Seconds: 1 + c.rand.Uint32N(60)})
+	}
+	var edits []*api.Edit
+	offset := c.rand.Uint64N(4 * chunkSize)
+	for i := range 1 + c.rand.Uint64N(4) {
+		_, edit := c.chunkAt(c.saving, offset+i*chunkSize)
+		edits = append(edits, edit)
+	}
+	ops := []*api.Op{patch(path, edits...)}
+	ops[0].GetPatch().Trash = c.rand.IntN(4) == 0
+	last := c.rand.IntN(3) == 0
+	if last {
+		ops = append(ops, dropLease(c.saving))
+	}
+	_, err := c.try(ops...)
+	if last || err != nil {
+		c.saving = nil
 	}
 	return err
 }
@@ -126,6 +161,9 @@ func (c *churn) useTrash(to string) error {
 	restore := c.rand.IntN(2) == 0
 	for item, err := range c.trashed() {
 		if c.must(err); restore {
+			if !item.Entry.IsDir() {
+				to = c.sharedPath()
+			}
 			return c.untrash(item.ID.String(), to)
 		}
 		c.do(&api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: item.ID.String()}}})

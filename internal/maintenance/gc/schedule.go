@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"context"
 	"hash/fnv"
 
 	"golang.org/x/time/rate"
@@ -29,6 +30,7 @@ const (
 type schedule struct {
 	from    uint64 // packs with a lower number are neither traced nor judged
 	nursery uint64 // no collection has judged the packs from here on
+	chunks  *catalog.ChunkSweep
 	next    *catalog.Schedule
 }
 
@@ -76,28 +78,34 @@ func (k *kept) changedSince(last *catalog.Schedule) bool {
 
 // fullIsDue reports whether to trace everything: at once if the census has fallen by
 // a quarter, and for lesser losses when the tree is quiet, so that all garbage goes in the end.
-func (c *collection) fullIsDue(k *kept, last *catalog.Schedule, now census) bool {
+func (c *collection) fullIsDue(k *kept, last *catalog.Schedule, now census) (bool, error) {
 	fallen := func(n, peak uint64) bool { return n < peak-peak/4 }
 	if fallen(now.entries, last.GetPeakEntries()) || fallen(now.bytes, last.GetPeakBytes()) {
-		return true
+		return true, nil
 	}
 	// The census cannot see what was discarded from the middle of the trash. History has let go of it once the horizon has passed that.
 	discarded := k.horizon.Trash.Discarded
 	if discarded.Entries-last.GetFullDiscardedEntries() > now.entries/4 || discarded.Bytes-last.GetFullDiscardedBytes() > now.bytes/4 {
-		return true
+		return true, nil
 	}
-	if k.changedSince(last) || last.GetFullMs() == 0 || now.fingerprint == last.GetFullFingerprint() {
-		return false
+	if k.changedSince(last) || last.GetFullMs() == 0 {
+		return false, nil
 	}
 	var size uint64
 	for _, g := range last.GetGenerations() {
 		size += g.GetSize()
 	}
-	return c.nowMs()-last.GetFullMs() >= int64(size/quietBytesPerMs)
+	if c.nowMs()-last.GetFullMs() < int64(size/quietBytesPerMs) {
+		return false, nil
+	}
+	if now.fingerprint != last.GetFullFingerprint() || c.newestChunkMs > last.GetFullMs() {
+		return true, nil
+	}
+	return c.sparedHaveSettled(k, last)
 }
 
 // due reports whether a routine collection has anything to gain.
-func (c *collection) due(limit uint64) (bool, error) {
+func (c *collection) due(ctx context.Context, limit uint64) (bool, error) {
 	if c.cfg.trashOverdue(c.state, c.nowMs()) >= 0 {
 		return true, nil
 	}
@@ -105,6 +113,9 @@ func (c *collection) due(limit uint64) (bool, error) {
 		return true, err
 	}
 	if unfinished, err := catalog.UnfinishedTraces.Get(c.catalog, ""); err != nil || unfinished.Value != nil {
+		return true, err
+	}
+	if unfinished, err := catalog.ChunkSweeps.Has(c.catalog, ""); err != nil || unfinished {
 		return true, err
 	}
 	last, err := c.lastSchedule()
@@ -119,7 +130,13 @@ func (c *collection) due(limit uint64) (bool, error) {
 	if err != nil || k.changedSince(last) || next.Number > last.GetEnded()+idleCommits {
 		return true, err
 	}
-	return c.fullIsDue(k, last, k.census()), nil
+	if err := c.lookForLateChunks(ctx, k); err != nil {
+		return false, err
+	}
+	if full, err := c.fullIsDue(k, last, k.census()); err != nil || full {
+		return true, err
+	}
+	return c.hasNewChunks(ctx, k, last)
 }
 
 func (c *collection) schedule(k *kept) (*schedule, error) {
@@ -129,7 +146,11 @@ func (c *collection) schedule(k *kept) (*schedule, error) {
 	}
 	now := k.census()
 	sched := &schedule{from: s.GetHorizon() + 1, nursery: s.GetHorizon() + 1, next: s}
-	if !c.Routine || c.fullIsDue(k, s, now) {
+	full, err := c.fullIsDue(k, s, now)
+	if err != nil {
+		return nil, err
+	}
+	if !c.Routine || full {
 		s.Generations = nil
 	} else if err := sched.includeOlder(c.catalog, k); err != nil {
 		return nil, err
@@ -141,7 +162,7 @@ func (c *collection) schedule(k *kept) (*schedule, error) {
 	}
 	s.Horizon, s.CatalogSince = k.horizon.Number, k.horizon.CatalogSince
 	s.PeakEntries, s.PeakBytes = max(s.GetPeakEntries(), now.entries), max(s.GetPeakBytes(), now.bytes)
-	return sched, nil
+	return sched, c.scheduleChunks(sched)
 }
 
 // includeOlder takes in the oldest generation that is due, or that an unfinished trace began from, and all after it.

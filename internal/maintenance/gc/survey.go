@@ -13,8 +13,8 @@ import (
 
 // references are what some entries keep, other than nodes.
 type references struct {
-	bodies  map[block.PackID]extents
-	uploads []block.WriteLease
+	bodies map[block.PackID]extents
+	chunks []chunkID
 }
 
 func (r *references) note(e *namespace.Entry, descend func(*block.Ref)) {
@@ -36,7 +36,7 @@ func (r *references) note(e *namespace.Entry, descend func(*block.Ref)) {
 func (r *references) noteExtents(t filemap.Tree, descend func(*block.Ref)) {
 	t.Walk(func(x filemap.Extent) {
 		if x.Kind == filemap.Stored {
-			r.uploads = append(r.uploads, x.Chunk.Lease)
+			r.chunks = append(r.chunks, chunkID{x.Chunk.Lease, x.Chunk.Hash})
 		}
 	}, func(stored filemap.Tree) { descend(stored.Ref) })
 }

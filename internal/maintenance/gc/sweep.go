@@ -2,14 +2,13 @@ package gc
 
 import (
 	"context"
-	"path"
 
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-// routineSweep is how many packs, and how many chunks, a routine collection lists. The next goes on from there.
+// routineSweep is how many packs a routine collection lists. The next goes on from there.
 const routineSweep = 2000
 
 // verdict is what the catalog says of a listed object.
@@ -48,18 +47,15 @@ func (c *collection) sweep(ctx context.Context) error {
 	if err := c.sweepUnder(ctx, layout.LogPrefix(), -1, func(key string) (verdict, error) { return c.judgeCommit(k, key) }); err != nil {
 		return err
 	}
-	if err := c.sweepUnder(ctx, layout.PackPrefix(), budget, c.judgePack); err != nil {
-		return err
-	}
-	return c.sweepUnder(ctx, layout.DataPrefix(), budget, c.judgeChunk)
+	return c.sweepUnder(ctx, layout.PackPrefix(), budget, c.judgePack)
 }
 
 // sweepUnder judges up to budget keys from where the last sweep stopped, or all keys if budget is negative.
 func (c *collection) sweepUnder(ctx context.Context, prefix string, budget int, judge func(string) (verdict, error)) error {
 	var after string
 	if budget > 0 {
-		after = c.cursors[prefix]
-		c.setCursor(prefix, "")
+		after = c.packCursor
+		c.setCursor("")
 	}
 	var dead []object
 	for o, err := range c.cfg.Log.BlockStore.Bulk.List(ctx, prefix, after) {
@@ -80,7 +76,7 @@ func (c *collection) sweepUnder(ctx context.Context, prefix string, budget int, 
 			dead = nil
 		}
 		if budget--; budget == 0 {
-			c.setCursor(prefix, o.Key)
+			c.setCursor(o.Key)
 		}
 		if budget == 0 || v == keepRest {
 			break
@@ -89,14 +85,10 @@ func (c *collection) sweepUnder(ctx context.Context, prefix string, budget int, 
 	return c.delete(ctx, dead)
 }
 
-// setCursor notes where the next collection takes up a scan that is too long for one.
-func (c *collection) setCursor(scan, key string) {
-	switch {
-	case c.DryRun:
-	case key == "":
-		delete(c.cursors, scan)
-	default:
-		c.cursors[scan] = key
+// setCursor notes where the next collection takes up the sweep of packs.
+func (c *collection) setCursor(key string) {
+	if !c.DryRun {
+		c.packCursor = key
 	}
 }
 
@@ -138,17 +130,6 @@ func (c *collection) judgePack(key string) (verdict, error) {
 		return keep, err
 	}
 	return c.judgeWriteLease(block.WriteLease{Number: id.Number, Nonce: id.Nonce})
-}
-
-func (c *collection) judgeChunk(key string) (verdict, error) {
-	writeLease, ok := block.ParseWriteLease(path.Base(path.Dir(key)))
-	if !ok || writeLease.Number > c.state.Number {
-		return keep, nil
-	}
-	if row, err := catalog.Uploads.Get(c.catalog, writeLease.String()); err != nil || row.Value != nil {
-		return keep, err
-	}
-	return c.judgeWriteLease(writeLease)
 }
 
 func (c *collection) judgeWriteLease(t block.WriteLease) (verdict, error) {

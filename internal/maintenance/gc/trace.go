@@ -33,7 +33,7 @@ type tracer struct {
 	limit int // of the frontier
 	fetch func(context.Context, block.PackID) (block.Source, error)
 
-	uploads  uploads
+	chunks   chunkMarks
 	live     map[block.PackID]extents // for nodes, exact and merged: they double as the visited set
 	frontier map[block.PackID]map[uint32]block.Ref
 	order    []block.PackID // the frontier's packs, oldest first
@@ -62,8 +62,8 @@ func (t *tracer) root(e *namespace.Entry) {
 }
 
 func (t *tracer) mark(found references) {
-	for _, writeLease := range found.uploads {
-		t.uploads.mark(writeLease)
+	for _, chunk := range found.chunks {
+		t.chunks.add(chunk)
 	}
 	for pack, bodies := range found.bodies {
 		if pack.Number < t.from {

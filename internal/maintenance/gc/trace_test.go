@@ -146,7 +146,9 @@ func FuzzExtents(f *testing.F) {
 
 func FuzzProgress(f *testing.F) {
 	t := newTracer(0, nil)
-	t.live[block.PackID{Number: 3}], t.uploads = extents{{15, 90}}, uploads{{size: 7}}
+	t.live[block.PackID{Number: 3}] = extents{{15, 90}}
+	t.chunks = newChunkMarks(2, 9, 77, maxMarks)
+	t.chunks.add(chunkID{lease: block.WriteLease{Number: 5}})
 	t.queue(&block.Ref{Offset: 15, Length: 9})
 	f.Add(t.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -43,6 +43,7 @@ type world struct {
 	node    *committest.Node
 	gc      *Collector
 	skew    atomic.Int64 // of the committer's clock
+	found   sync.Map     // It holds the keys of the chunks that reads have come to.
 }
 
 type options struct {
