@@ -79,7 +79,7 @@ type ServerStatus struct {
 	ClockAheadMs      int64             `protobuf:"zigzag64,24,opt,name=clock_ahead_ms,json=clockAheadMs" json:"clock_ahead_ms,omitempty"` // of its own clock, against the time that the members and the store agree on
 	Checkpoints       *CheckpointStatus `protobuf:"bytes,22,opt,name=checkpoints" json:"checkpoints,omitempty"`
 	Upkeep            []*Upkeep         `protobuf:"bytes,30,rep,name=upkeep" json:"upkeep,omitempty"`
-	Damage            []*DamagedBlock   `protobuf:"bytes,23,rep,name=damage" json:"damage,omitempty"`                                                   // Reads on this server have met these in the last day. There are 16 at most.
+	Damage            []*DamagedBlock   `protobuf:"bytes,23,rep,name=damage" json:"damage,omitempty"`                                                   // Reads on this server have met these in the last hour. There are 16 at most.
 	StoppedByRecovery bool              `protobuf:"varint,37,opt,name=stopped_by_recovery,json=stoppedByRecovery" json:"stopped_by_recovery,omitempty"` // It has seen the marker that `coppice recover` leaves, and serves no more.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -639,6 +639,205 @@ func (x *Upkeep) GetFailure() string {
 	return ""
 }
 
+type DiscardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	DryRun        bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardRequest) Reset() {
+	*x = DiscardRequest{}
+	mi := &file_api_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardRequest) ProtoMessage() {}
+
+func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardRequest.ProtoReflect.Descriptor instead.
+func (*DiscardRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DiscardRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *DiscardRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+// Discarded is what the damaged blocks of a directory held.
+type Discarded struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // This replaced the directory. It is 0 if nothing was changed.
+	Blocks  uint64                 `protobuf:"varint,2,opt,name=blocks" json:"blocks,omitempty"`
+	Losses  []*Loss                `protobuf:"bytes,3,rep,name=losses" json:"losses,omitempty"` // These are the first 1,000 of the blocks.
+	// These count all that is lost, at any depth.
+	Files         uint64 `protobuf:"varint,4,opt,name=files" json:"files,omitempty"`
+	Directories   uint64 `protobuf:"varint,5,opt,name=directories" json:"directories,omitempty"`
+	Bytes         uint64 `protobuf:"varint,6,opt,name=bytes" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Discarded) Reset() {
+	*x = Discarded{}
+	mi := &file_api_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Discarded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Discarded) ProtoMessage() {}
+
+func (x *Discarded) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Discarded.ProtoReflect.Descriptor instead.
+func (*Discarded) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Discarded) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Discarded) GetBlocks() uint64 {
+	if x != nil {
+		return x.Blocks
+	}
+	return 0
+}
+
+func (x *Discarded) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *Discarded) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Discarded) GetDirectories() uint64 {
+	if x != nil {
+		return x.Directories
+	}
+	return 0
+}
+
+func (x *Discarded) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// Loss is a damaged block of a directory, and the range in which its names were. An empty bound is none.
+type Loss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Block         string                 `protobuf:"bytes,1,opt,name=block" json:"block,omitempty"`
+	From          string                 `protobuf:"bytes,2,opt,name=from" json:"from,omitempty"`
+	Before        string                 `protobuf:"bytes,3,opt,name=before" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_api_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Loss) GetBlock() string {
+	if x != nil {
+		return x.Block
+	}
+	return ""
+}
+
+func (x *Loss) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Loss) GetBefore() string {
+	if x != nil {
+		return x.Before
+	}
+	return ""
+}
+
 type CollectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DryRun        bool                   `protobuf:"varint,1,opt,name=dry_run,json=dryRun" json:"dry_run,omitempty"`
@@ -648,7 +847,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +859,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +872,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CollectRequest) GetDryRun() bool {
@@ -707,7 +906,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +918,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +931,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Collection) GetStep() string {
@@ -849,7 +1048,7 @@ type SwitchCollectionRequest struct {
 
 func (x *SwitchCollectionRequest) Reset() {
 	*x = SwitchCollectionRequest{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1060,7 @@ func (x *SwitchCollectionRequest) String() string {
 func (*SwitchCollectionRequest) ProtoMessage() {}
 
 func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1073,7 @@ func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionRequest.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SwitchCollectionRequest) GetOn() bool {
@@ -892,7 +1091,7 @@ type SwitchCollectionResponse struct {
 
 func (x *SwitchCollectionResponse) Reset() {
 	*x = SwitchCollectionResponse{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1103,7 @@ func (x *SwitchCollectionResponse) String() string {
 func (*SwitchCollectionResponse) ProtoMessage() {}
 
 func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1116,7 @@ func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionResponse.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 var File_api_admin_proto protoreflect.FileDescriptor
@@ -983,7 +1182,21 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Upkeep\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x17\n" +
 	"\alate_ms\x18\x02 \x01(\x04R\x06lateMs\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\")\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"D\n" +
+	"\x0eDiscardRequest\x12\x19\n" +
+	"\x04path\x18\x01 \x01(\tB\x05\xaa\x01\x02 \x03R\x04path\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xb2\x01\n" +
+	"\tDiscarded\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06blocks\x18\x02 \x01(\x04R\x06blocks\x12%\n" +
+	"\x06losses\x18\x03 \x03(\v2\r.coppice.LossR\x06losses\x12\x14\n" +
+	"\x05files\x18\x04 \x01(\x04R\x05files\x12 \n" +
+	"\vdirectories\x18\x05 \x01(\x04R\vdirectories\x12\x14\n" +
+	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\"V\n" +
+	"\x04Loss\x12\x14\n" +
+	"\x05block\x18\x01 \x01(\tR\x05block\x12\x19\n" +
+	"\x04from\x18\x02 \x01(\tB\x05\xaa\x01\x02 \x03R\x04from\x12\x1d\n" +
+	"\x06before\x18\x03 \x01(\tB\x05\xaa\x01\x02 \x03R\x06before\")\n" +
 	"\x0eCollectRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\xf4\x03\n" +
 	"\n" +
@@ -1009,11 +1222,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rdeleted_bytes\x18\x0f \x01(\x04R\fdeletedBytes\")\n" +
 	"\x17SwitchCollectionRequest\x12\x0e\n" +
 	"\x02on\x18\x01 \x01(\bR\x02on\"\x1a\n" +
-	"\x18SwitchCollectionResponse2\xd4\x01\n" +
+	"\x18SwitchCollectionResponse2\x8c\x02\n" +
 	"\x05Admin\x127\n" +
 	"\x06Status\x12\x16.coppice.StatusRequest\x1a\x15.coppice.ServerStatus\x129\n" +
 	"\aCollect\x12\x17.coppice.CollectRequest\x1a\x13.coppice.Collection0\x01\x12W\n" +
-	"\x10SwitchCollection\x12 .coppice.SwitchCollectionRequest\x1a!.coppice.SwitchCollectionResponseB'Z github.com/coppicefs/coppice/api\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"\x10SwitchCollection\x12 .coppice.SwitchCollectionRequest\x1a!.coppice.SwitchCollectionResponse\x126\n" +
+	"\aDiscard\x12\x17.coppice.DiscardRequest\x1a\x12.coppice.DiscardedB'Z github.com/coppicefs/coppice/api\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -1027,7 +1241,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),            // 0: coppice.StatusRequest
 	(*ServerStatus)(nil),             // 1: coppice.ServerStatus
@@ -1037,34 +1251,40 @@ var file_api_admin_proto_goTypes = []any{
 	(*StoreStatus)(nil),              // 5: coppice.StoreStatus
 	(*Traffic)(nil),                  // 6: coppice.Traffic
 	(*Upkeep)(nil),                   // 7: coppice.Upkeep
-	(*CollectRequest)(nil),           // 8: coppice.CollectRequest
-	(*Collection)(nil),               // 9: coppice.Collection
-	(*SwitchCollectionRequest)(nil),  // 10: coppice.SwitchCollectionRequest
-	(*SwitchCollectionResponse)(nil), // 11: coppice.SwitchCollectionResponse
-	nil,                              // 12: coppice.ServerStatus.CountersEntry
-	nil,                              // 13: coppice.StoreStatus.ByVerbEntry
+	(*DiscardRequest)(nil),           // 8: coppice.DiscardRequest
+	(*Discarded)(nil),                // 9: coppice.Discarded
+	(*Loss)(nil),                     // 10: coppice.Loss
+	(*CollectRequest)(nil),           // 11: coppice.CollectRequest
+	(*Collection)(nil),               // 12: coppice.Collection
+	(*SwitchCollectionRequest)(nil),  // 13: coppice.SwitchCollectionRequest
+	(*SwitchCollectionResponse)(nil), // 14: coppice.SwitchCollectionResponse
+	nil,                              // 15: coppice.ServerStatus.CountersEntry
+	nil,                              // 16: coppice.StoreStatus.ByVerbEntry
 }
 var file_api_admin_proto_depIdxs = []int32{
-	12, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
+	15, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
 	4,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
 	4,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
 	5,  // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
 	2,  // 4: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
 	7,  // 5: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
 	3,  // 6: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
-	13, // 7: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
-	6,  // 8: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
-	0,  // 9: coppice.Admin.Status:input_type -> coppice.StatusRequest
-	8,  // 10: coppice.Admin.Collect:input_type -> coppice.CollectRequest
-	10, // 11: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
-	1,  // 12: coppice.Admin.Status:output_type -> coppice.ServerStatus
-	9,  // 13: coppice.Admin.Collect:output_type -> coppice.Collection
-	11, // 14: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 7: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
+	10, // 8: coppice.Discarded.losses:type_name -> coppice.Loss
+	6,  // 9: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
+	0,  // 10: coppice.Admin.Status:input_type -> coppice.StatusRequest
+	11, // 11: coppice.Admin.Collect:input_type -> coppice.CollectRequest
+	13, // 12: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
+	8,  // 13: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
+	1,  // 14: coppice.Admin.Status:output_type -> coppice.ServerStatus
+	12, // 15: coppice.Admin.Collect:output_type -> coppice.Collection
+	14, // 16: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
+	9,  // 17: coppice.Admin.Discard:output_type -> coppice.Discarded
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1078,7 +1298,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

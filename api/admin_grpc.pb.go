@@ -22,6 +22,7 @@ const (
 	Admin_Status_FullMethodName           = "/coppice.Admin/Status"
 	Admin_Collect_FullMethodName          = "/coppice.Admin/Collect"
 	Admin_SwitchCollection_FullMethodName = "/coppice.Admin/SwitchCollection"
+	Admin_Discard_FullMethodName          = "/coppice.Admin/Discard"
 )
 
 // AdminClient is the client API for Admin service.
@@ -36,6 +37,8 @@ type AdminClient interface {
 	Collect(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Collection], error)
 	// SwitchCollection turns all collection off, or on again.
 	SwitchCollection(ctx context.Context, in *SwitchCollectionRequest, opts ...grpc.CallOption) (*SwitchCollectionResponse, error)
+	// Discard replaces a directory by one without its damaged blocks. The old one goes to the trash.
+	Discard(ctx context.Context, in *DiscardRequest, opts ...grpc.CallOption) (*Discarded, error)
 }
 
 type adminClient struct {
@@ -85,6 +88,16 @@ func (c *adminClient) SwitchCollection(ctx context.Context, in *SwitchCollection
 	return out, nil
 }
 
+func (c *adminClient) Discard(ctx context.Context, in *DiscardRequest, opts ...grpc.CallOption) (*Discarded, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Discarded)
+	err := c.cc.Invoke(ctx, Admin_Discard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -97,6 +110,8 @@ type AdminServer interface {
 	Collect(*CollectRequest, grpc.ServerStreamingServer[Collection]) error
 	// SwitchCollection turns all collection off, or on again.
 	SwitchCollection(context.Context, *SwitchCollectionRequest) (*SwitchCollectionResponse, error)
+	// Discard replaces a directory by one without its damaged blocks. The old one goes to the trash.
+	Discard(context.Context, *DiscardRequest) (*Discarded, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -115,6 +130,9 @@ func (UnimplementedAdminServer) Collect(*CollectRequest, grpc.ServerStreamingSer
 }
 func (UnimplementedAdminServer) SwitchCollection(context.Context, *SwitchCollectionRequest) (*SwitchCollectionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SwitchCollection not implemented")
+}
+func (UnimplementedAdminServer) Discard(context.Context, *DiscardRequest) (*Discarded, error) {
+	return nil, status.Error(codes.Unimplemented, "method Discard not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -184,6 +202,24 @@ func _Admin_SwitchCollection_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Discard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DiscardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Discard(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Discard_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Discard(ctx, req.(*DiscardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -198,6 +234,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SwitchCollection",
 			Handler:    _Admin_SwitchCollection_Handler,
+		},
+		{
+			MethodName: "Discard",
+			Handler:    _Admin_Discard_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

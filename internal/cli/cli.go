@@ -22,7 +22,7 @@ func commands() []*cobra.Command {
 			mvCommand(), cpCommand(), lnCommand(), rmCommand(), importCommand(), mountCommand(), resaveCommand()),
 		under(history, versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand()),
 		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), quotaCommand(),
-			gcCommand(), fsckCommand(), recoverCommand(), relocateCommand()),
+			gcCommand(), fsckCommand(), discardCommand(), recoverCommand(), relocateCommand()),
 	)
 }
 

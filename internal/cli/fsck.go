@@ -123,7 +123,7 @@ leaked   %d objects, %s
 damaged  %d`,
 		t.GetVersion(), t.GetNodes(), t.GetBodies(), t.GetChunks(), t.GetCommits(), t.GetLeakedObjects(), humanize.IBytes(t.GetLeakedBytes()), t.GetDamaged())
 	if t.GetDamaged() > 0 {
-		return hintedError{api.Errorf(api.Code_CORRUPT, "", "the tree is damaged"), "put the objects back from a copy of the bucket, or remove the damaged paths"}
+		return hintedError{api.Errorf(api.Code_CORRUPT, "", "the tree is damaged"), "put the objects back from a copy of the bucket, or remove the damaged files, and use 'coppice discard' on the damaged directories"}
 	}
 	return nil
 }

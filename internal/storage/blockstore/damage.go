@@ -18,7 +18,7 @@ const (
 	// maxDamage bounds the damaged blocks that a Store remembers. Fsck finds them all.
 	maxDamage = 16
 	// damageMemory is how long a damaged block is reported after it was last read.
-	damageMemory = 24 * time.Hour
+	damageMemory = time.Hour
 )
 
 // Damage is a block whose bytes in the store do not match its hash.
