@@ -46,6 +46,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 **Size**
 
 - [a-billion.md](a-billion.md): collecting and checking a billion entries, in 4 GiB
+- [bounded-checkpoints.md](bounded-checkpoints.md): a catalog, a reply cache and a tail that are never handled whole; damage
 - [import.md](import.md): a billion entries, node size and compression
 - [cold-reads.md](cold-reads.md), [scale-out.md](scale-out.md): trees beyond memory, and more servers
 

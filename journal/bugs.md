@@ -132,3 +132,13 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | Schedule 299049, one of 100,000: a read of a large file outlasted the faults by 10 s. Its GET was one of the store's slow ones, in a brownout, and its twin failed in an outage. The SDK then waited for the slow one alone, for up to 30 s. | A twin that fails is replaced. | `client.TestATwinThatFailsIsReplacedWhileTheFirstTryHangs` |
 | Schedule 915819 with `-fanout 4`: a server stayed behind for over 10 s after the faults. While it was cut off it had tried again and again to reach one old root, whose blocks were collected, with twice the patience each time. It sat the last attempt out, though it had heard of a newer root. | A repeated attempt at the same root ends when the root moves. That seed failed 21 times in about 2,000 before, and never after. | `replica.TestAFollowerThatWasCutOffDoesNotWaitOutAnOldRoot` |
 | Torture, seed 9203: the checker's search gave up on a round with ten writes of unknown outcome, which counts as a failure. One was a `chmod` of a directory, whose stamp a later create had overwritten, so its only hint was too late. The system had done nothing wrong: with the fix, the saved history is explained whole. | A third guess ignores the hints of updates. As before, a guess can only find an order that the model accepts. | `history.TestAHintThatIsTooLateDoesNotExhaustTheSearch` |
+
+## Found by aging a tree
+
+| what happened | the fix | test |
+|---|---|---|
+| A checkpoint that rewrote a large catalog ran out of time, again and again, and `status` said nothing. | Each renews a range (95dc3e1), and `status` says when they are late. | `commitlog.TestALargeCatalogIsRenewedALittleAtATime`, `health.TestJudge` |
+| The tail then grew until no server could load it in the minute that it had. | The tail has a bound, and a start keeps its progress. | `commit.TestTheClusterComesBackAfterCheckpointsWereLongRefused`, `TestAStartKeepsItsProgress` |
+| Replay read the catalog one request at a time. | It reads a level at a time. | `commit.TestReplayReadsTheCatalogSideBySide` |
+| One token's refused writes, under new ids, slowed everybody and stopped takeovers. | The reply cache is in segments, with a bound for each token. | `commit.TestAFloodOfNewClientsDoesNotHinderATakeover` |
+| One flipped bit in the catalog failed every checkpoint, or every start. | Its blocks have spare copies, and renewal stops at one that it cannot read. | `commit.TestAnyOneBlockOfTheCatalogMayBeDamaged`, `TestALostPartOfTheCatalogFailsOnlyWhatNeedsIt` |
