@@ -23,16 +23,20 @@ func mkdirCommand() *cobra.Command {
 	}, treePath)
 }
 
+const forceHint = "wait for the writer to finish; --force goes ahead, and sends what it has written to the trash"
+
 func mvCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "mv [--replace] SRC DST",
+		Use:     "mv [--replace [--force]] SRC DST",
 		Short:   "Move a file or a directory to a new full path",
 		Example: "  coppice mv /runs/42 /archive/2027/42",
 		Args:    cobra.ExactArgs(2),
 	}
 	replace := cmd.Flags().Bool("replace", false, "replace a file with a file, or an empty directory with a directory")
+	force := cmd.Flags().Bool("force", false, "replace a file even if it is being written; it goes to the trash")
 	return clientCommand(cmd, func(in *invocation) error {
-		version, err := in.client.Move(in.ctx, in.args[0], in.args[1], client.MoveOptions{Replace: *replace})
+		version, err := in.client.Move(in.ctx, in.args[0], in.args[1], client.MoveOptions{Replace: *replace, Force: *force})
+		err = hint(err, client.ErrBusy, forceHint)
 		err = hint(err, client.ErrExists, "DST is the full new path, not a directory to move into; --replace replaces a file")
 		return in.wrote(object{"from": in.args[0], "path": in.args[1]}, version, err)
 	}, treePath)
@@ -97,6 +101,7 @@ asks on a terminal and refuses elsewhere.`,
 			}
 			version, err = in.client.Remove(in.ctx, path, o)
 		}
+		err = hint(err, client.ErrBusy, forceHint)
 		return in.wrote(object{"path": path}, version, hint(err, client.ErrNotEmpty, "-r sends it to the trash with all that is in it"))
 	}, treePath)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,6 +27,8 @@ type entryJSON struct {
 	Attrs       map[string]string `json:"attrs,omitempty"`
 	Quota       *api.Quota        `json:"quota,omitempty"`
 	Reference   *api.Reference    `json:"reference,omitempty"`
+	Unfinished  bool              `json:"unfinished,omitempty"`
+	Writer      *client.Holder    `json:"writer,omitempty"`
 	Version     uint64            `json:"version,omitempty"` // at which it was seen
 	Changed     uint64            `json:"changed"`
 	Attached    uint64            `json:"attached"`
@@ -40,6 +43,7 @@ func describe(path string, info client.Info) *entryJSON {
 		Mode: fmt.Sprintf("%04o", info.Mode), ModTime: info.ModTime().UTC(), Target: info.Target,
 		Attrs: map[string]string{}, Quota: info.Quota, Reference: info.Reference,
 		Version: info.Version, Changed: info.Changed, Attached: info.Attached,
+		Unfinished: info.Unfinished, Writer: info.Writer,
 	}
 	if info.IsDir() {
 		e.Files, e.Directories = &info.Files, &info.Directories
@@ -85,6 +89,11 @@ func (p *printer) printDetails(path string, info client.Info) {
 	if info.IsDir() {
 		field("files", info.Files)
 		field("directories", info.Directories)
+	}
+	if w := info.Writer; w != nil {
+		field("state", "being written by "+p.name(cmp.Or(w.Who, "a client"))+" on "+p.name(w.Machine))
+	} else if info.Unfinished {
+		field("state", "unfinished")
 	}
 	if info.Target != "" {
 		field("target", p.name(info.Target))

@@ -16,7 +16,7 @@ const catPiece = 1 << 20
 
 func putCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "put [-r] [--replace] LOCAL|- PATH",
+		Use:   "put [-r] [--replace [--force]] LOCAL|- PATH",
 		Short: "Copy a local file, standard input, or a directory into the tree",
 		Long: `Copy a local file, standard input, or a directory into the tree. PATH is the full new path.
 
@@ -26,6 +26,7 @@ to publish them all at once, put them somewhere else and then 'mv' the directory
 	}
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "copy a directory with all that is in it")
 	replace := cmd.Flags().Bool("replace", false, "replace files that exist")
+	force := cmd.Flags().Bool("force", false, "replace a file even if it is being written; it goes to the trash")
 	cmd.Args = cobra.MatchAll(cobra.ExactArgs(2), func(_ *cobra.Command, args []string) error {
 		if *recursive && args[0] == "-" {
 			return errors.New("-r needs a directory, not standard input")
@@ -38,7 +39,7 @@ to publish them all at once, put them somewhere else and then 'mv' the directory
 	return clientCommand(cmd, func(in *invocation) error {
 		local, path := in.args[0], in.args[1]
 		err := in.withProgress(path, func(progress *mirror.Progress) error {
-			putter := mirror.Putter{Client: in.client, Replace: *replace, Progress: progress}
+			putter := mirror.Putter{Client: in.client, Replace: *replace, Force: *force, Progress: progress}
 			switch {
 			case local == "-":
 				return putter.Stream(in.ctx, cmd.InOrStdin(), path)
@@ -48,6 +49,7 @@ to publish them all at once, put them somewhere else and then 'mv' the directory
 			return putter.File(in.ctx, local, path)
 		})
 		err = hint(err, client.ErrNotFound, "'coppice mkdir -p' makes the missing parents")
+		err = hint(err, client.ErrBusy, forceHint)
 		err = hint(err, client.ErrExists, "PATH is the full new path; --replace replaces a file")
 		return hint(err, client.ErrIsDirectory, "PATH is the full new path; -r copies a directory")
 	}, localPath, treePath)

@@ -28,6 +28,7 @@ const (
 type Putter struct {
 	Client   *client.Client
 	Replace  bool // files that exist already
+	Force    bool // even those that another client is writing
 	Progress *Progress
 }
 
@@ -44,7 +45,7 @@ func (p Putter) Stream(ctx context.Context, r io.Reader, to string) error {
 		in.CloseWithError(err)
 	}()
 	defer context.AfterFunc(ctx, func() { in.CloseWithError(ctx.Err()) })()
-	return p.stream(ctx, out, to, client.PutOptions{Replace: p.Replace})
+	return p.stream(ctx, out, to, client.PutOptions{Replace: p.Replace, Force: p.Force})
 }
 
 // foresee fails now if the commit at the end of a long upload would, as things stand.
@@ -97,7 +98,7 @@ func (p Putter) file(ctx context.Context, local, to string, o client.PutOptions)
 }
 
 func (p Putter) options(info fs.FileInfo) client.PutOptions {
-	o := client.PutOptions{Replace: p.Replace}
+	o := client.PutOptions{Replace: p.Replace, Force: p.Force}
 	if info.Mode().IsRegular() {
 		o.Mode, o.ModTime = new(uint32(info.Mode().Perm())), info.ModTime()
 	}
