@@ -21,6 +21,7 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
+// tracks play races at random. One more plays only those with locks.
 const tracks = 4
 
 // Mount is a mounted tree, and its spool.
@@ -37,8 +38,9 @@ type Load struct {
 	Trash  time.Duration
 	Report func(violation string)
 
-	Checked   atomic.Uint64 // races that kept their promise
-	Undecided atomic.Uint64 // that a fault left with nothing to check
+	Checked      atomic.Uint64 // races that kept their promise
+	CheckedLocks atomic.Uint64 // those of them that took locks
+	Undecided    atomic.Uint64 // that a fault left with nothing to check
 }
 
 // errUndecided ends a race whose evidence may have expired.
@@ -47,7 +49,7 @@ var errUndecided = errors.New("undecided")
 // Run starts races until stop is closed, and returns when all have been checked.
 func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 	var running sync.WaitGroup
-	for track := range uint64(tracks) {
+	for track := range uint64(tracks + 1) {
 		running.Go(func() {
 			random := rand.New(rand.NewPCG(l.Seed, track))
 			for n := 0; ctx.Err() == nil; n++ {
@@ -55,7 +57,7 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 				case <-stop:
 					return
 				default:
-					l.play(&race{l, ctx, random, fmt.Sprintf("/mounts/%d/%d/%d", l.Seed, track, n)})
+					l.play(&race{l, ctx, random, fmt.Sprintf("/mounts/%d/%d/%d", l.Seed, track, n)}, track == tracks)
 				}
 			}
 		})
@@ -63,8 +65,11 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 	running.Wait()
 }
 
-func (l *Load) play(r *race) {
+func (l *Load) play(r *race, locks bool) {
 	races := []func() error{r.closeAgainstMove, r.removeAgainstMove, r.crossingRenames}
+	if locks {
+		races = []func() error{r.countUnderLock}
+	}
 	err := os.MkdirAll(l.Worker.at(r.dir), 0o755)
 	if err == nil {
 		err = races[r.random.IntN(len(races))]()
@@ -72,6 +77,9 @@ func (l *Load) play(r *race) {
 	switch {
 	case err == nil:
 		l.Checked.Add(1)
+		if locks {
+			l.CheckedLocks.Add(1)
+		}
 	case excused(err):
 		l.Undecided.Add(1)
 	default:

@@ -36,6 +36,7 @@ func (r *run) raceMounts(ctx context.Context, c *client.Client, trash time.Durat
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.MountRaces, r.report.MountRacesUndecided = load.Checked.Load(), load.Undecided.Load()
+	r.report.MountLockRaces = load.CheckedLocks.Load()
 }
 
 // mount runs `coppice mount`, and returns once it has said that it is ready.
