@@ -30,11 +30,11 @@ type Lock struct {
 	number uint64
 	waiter chan struct{} // It holds a token while a call waits. The servers keep one wait for each owner.
 
-	mu      sync.Mutex  // It is held during a write, but not during a wait.
-	lease   *claimLease // It is nil unless the servers may know of the lock.
-	held    []*LockRange
-	changes uint64 // How many changes have been sent. Each ends the wait that the one before began.
-	unsure  bool   // The servers may have something other than held, or a wait.
+	mu      sync.Mutex   // It is held during a write, but not during a wait.
+	lease   *claimLease  // It is nil unless the servers may know of the lock.
+	held    []*LockRange // Changing it takes the mutex of the client's claims as well.
+	changes uint64       // How many changes have been sent. Each ends the wait that the one before began.
+	unsure  bool         // The servers may have something other than held, or a wait.
 }
 
 // LockKind says which locks a lock excludes. Those of different kinds ignore each other, as on Linux.
@@ -62,7 +62,8 @@ type LockOptions struct {
 	Seen *uint64
 }
 
-func (o LockOptions) bytes() *LockRange {
+// Range returns the bytes that the options name, and their mode.
+func (o LockOptions) Range() *LockRange {
 	r := &LockRange{First: o.Offset, Last: api.LastByte, Exclusive: !o.Shared}
 	if o.Length != 0 && o.Length <= api.LastByte-o.Offset {
 		r.Last = o.Offset + o.Length - 1
@@ -71,9 +72,10 @@ func (o LockOptions) bytes() *LockRange {
 }
 
 // Held returns the ranges that the owner has been granted and has not given up. They must not be changed.
+// It never waits for a server.
 func (l *Lock) Held() []*LockRange {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.client.claims.mu.Lock()
+	defer l.client.claims.mu.Unlock()
 	return l.held
 }
 
@@ -131,7 +133,7 @@ func (l *Lock) request(ctx context.Context, path string, o LockOptions) (granted
 			return false, err
 		}
 	}
-	wanted := lockranges.With(l.held, o.bytes())
+	wanted := lockranges.With(l.held, o.Range())
 	if err := l.send(ctx, &api.Lock{Path: path, Ranges: wanted, Wait: o.Wait}, o.Seen); err != nil {
 		return false, err
 	}
@@ -255,7 +257,7 @@ func (l *Lock) Release(ctx context.Context, offset, length uint64) error {
 		return nil
 	}
 	defer l.afterCall()
-	return l.release(ctx, lockranges.Without(l.held, LockOptions{Offset: offset, Length: length}.bytes()))
+	return l.release(ctx, lockranges.Without(l.held, LockOptions{Offset: offset, Length: length}.Range()))
 }
 
 func (l *Lock) release(ctx context.Context, rest []*LockRange) error {
@@ -290,7 +292,7 @@ func (l *Lock) Close(ctx context.Context) error {
 
 // Test returns another owner that is in the way of a range of the file at path, and what it holds there. Both are nil if there is none.
 func (l *Lock) Test(ctx context.Context, path string, o LockOptions) (*Holder, *LockRange, error) {
-	test := &api.TestLock{Lock: &api.Lock{Claim: l.number, Path: path, Flock: l.flock, Ranges: []*LockRange{o.bytes()}}}
+	test := &api.TestLock{Lock: &api.Lock{Claim: l.number, Path: path, Flock: l.flock, Ranges: []*LockRange{o.Range()}}}
 	l.mu.Lock()
 	if l.lease != nil {
 		test.Lease = l.lease.id

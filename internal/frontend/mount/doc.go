@@ -13,7 +13,8 @@
 //   - The exception is a file that is open for writing here. Its node catches up
 //     and is called shared, and each handle opened on it from then on bypasses the
 //     kernel's pages and its idea of the size. So no read depends on a notification,
-//     which can make Linux drop the answer that tells it the size.
+//     which can make Linux drop the answer that tells it the size. A lock also makes
+//     a node catch up, and has to reach the older handles too (refresh.go).
 //   - Writes gather in a client.Writer. A close or fsync saves what has changed in
 //     one commit, or fails and keeps the bytes on this machine.
 //   - Whatever is unlinked or overwritten goes to the trash.
@@ -22,5 +23,5 @@
 // the rights and the quota (allowance.go) and makes a pending node, Write (write.go)
 // hands the bytes to its Writer, and Flush commits them (save.go).
 //
-// Locks are taken in this order: a node's mu, then the table's.
+// Mutexes are taken in this order: a node's mu, then the table's.
 package mount

@@ -18,6 +18,7 @@ var (
 	errUnlinked    = fmt.Errorf("it was removed through this mount: %w", syscall.ENOENT)
 	errRemoved     = fmt.Errorf("it, or a directory above it, was removed: %w", syscall.ESTALE)
 	errOverwritten = fmt.Errorf("something else was put in its place: %w", syscall.ESTALE)
+	errDropped     = fmt.Errorf("its writes could not be saved before a lock ended: %w", syscall.EIO)
 	errLost        = fmt.Errorf("it has moved, and the history does not tell where: %w", syscall.ESTALE)
 )
 

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"sync"
@@ -19,13 +20,20 @@ const (
 	forReading = iota + 1
 	forWriting
 	forWritingPastCache
+
+	useBits = 2
 )
+
+// useOf returns which of the above a handle is. Its other bits make it unique, for the locks that belong to it.
+func useOf(handle uint64) uint64 { return handle & (1<<useBits - 1) }
 
 // content is where a file's bytes are. It is under the node's mu.
 type content struct {
 	handles int
 	readers int  // The handles that may read.
 	cached  bool // The kernel may have pages of it.
+	// refreshed is the last change of the file for which a lock has had the kernel drop its pages.
+	refreshed uint64
 
 	stored *storedFile // It serves reads while there is nothing to save.
 	writer *client.Writer
@@ -68,6 +76,9 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 func (f *fileSystem) create(dir *node, name string, a attrs, exclusive bool) (n *node, err error) {
 	if gone := f.nodes.stateOf(dir).gone; gone != nil {
 		return nil, gone
+	}
+	if f.Client.Fenced() {
+		return nil, client.ErrLockLost
 	}
 	allowed, err := f.permitNew(dir, name)
 	if err != nil {
@@ -186,12 +197,12 @@ func (f *fileSystem) opened(n *node, flags uint32, writing bool, out *fuse.OpenO
 	switch {
 	case !writing:
 		out.Fh = forReading
-		out.OpenFlags = fuse.FOPEN_NOFLUSH
 	case direct:
 		out.Fh = forWritingPastCache
 	default:
 		out.Fh = forWriting
 	}
+	out.Fh |= f.lastHandle.Add(1) << useBits
 	if direct {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
@@ -239,10 +250,15 @@ func (f *fileSystem) read(n *node, data []byte, offset int64) (int, error) {
 // Flush is close, of any one descriptor: the kernel does not say which is the last.
 // It puts off saving an empty file if it can tell that another close will follow.
 func (f *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if in.Fh == forReading {
-		return fuse.OK
-	}
 	n := f.nodes.get(in.NodeId)
+	status := fuse.OK
+	if useOf(in.Fh) != forReading {
+		status = f.flush(n, in)
+	}
+	return cmp.Or(status, f.status(f.unlockAtClose(n, in.LockOwner)))
+}
+
+func (f *fileSystem) flush(n *node, in *fuse.FlushIn) fuse.Status {
 	n.lockToSave(in.Pid)
 	defer n.mu.Unlock()
 	if at := f.nodes.stateOf(n); at.unsaved != nil && at.unsaved.size == 0 && redirected(in.Pid, n.ino) {
@@ -267,12 +283,13 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 // hears its answer, so it does not try again what a close has reported as failed.
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	n := f.nodes.get(in.NodeId)
+	f.unlockHandle(n, in.Fh)
 	n.mu.Lock()
 	n.handles--
 	if mayRead(in.Flags) {
 		n.readers--
 	}
-	if in.Fh != forReading && f.nodes.countWriter(n, -1) == 0 {
+	if useOf(in.Fh) != forReading && f.nodes.countWriter(n, -1) == 0 {
 		if !n.failed {
 			_ = f.save(n) // logged, and the bytes kept
 		}

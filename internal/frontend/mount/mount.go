@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -48,18 +49,20 @@ type Mount struct {
 	done chan struct{}
 }
 
-// fileSystem answers the kernel. It ignores interrupts: a write that has been
+// fileSystem answers the kernel. It ignores interrupts, but of a wait for a lock: a write that has been
 // sent cannot be called back, and the client's Timeout bounds every wait.
 type fileSystem struct {
 	fuse.RawFileSystem // ENOSYS, for all that is not supported
 	Config
 
-	ctx      context.Context // ends with the mount
-	kernel   *fuse.Server
-	view     client.View
-	owner    fuse.Owner // of entries that name none
-	nodes    *table
-	listings sync.Map // by handle
+	ctx        context.Context // ends with the mount
+	kernel     *fuse.Server
+	view       client.View
+	owner      fuse.Owner // of entries that name none
+	nodes      *table
+	locks      lockTable
+	lastHandle atomic.Uint64
+	listings   sync.Map // by handle
 	// lookingAgain has the threads whose open was told to look the file up again, and the last node that each has found since.
 	lookingAgain sync.Map
 }
@@ -110,6 +113,7 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		Config:        config,
+		locks:         lockTable{files: map[uint64]*lockedFile{}},
 		view:          config.Client.View,
 		owner:         *fuse.CurrentOwner(),
 	}
@@ -141,7 +145,8 @@ func (f *fileSystem) options() *fuse.MountOptions {
 	o := &fuse.MountOptions{
 		FsName: "coppice", Name: "coppice",
 		DirectMount: true, AllowOther: f.AllowOther,
-		MaxWrite: maxRequest, MaxBackground: 256,
+		EnableLocks: f.Pin == nil, // The kernel keeps the locks of a version, which nobody can change.
+		MaxWrite:    maxRequest, MaxBackground: 256,
 		DisableSplice: true, DisableXAttrs: true, DisableReadDirPlus: true,
 		// Without the first, opening to overwrite would save an empty file. The second lets any handle be mapped.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP,

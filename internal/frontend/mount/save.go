@@ -13,6 +13,9 @@ import (
 
 // save commits what has been written to n, or keeps it on this machine. It may be called at any time.
 func (f *fileSystem) save(n *node) error {
+	if f.nodes.stateOf(n).gone == errDropped {
+		return errDropped // Its bytes are kept already.
+	}
 	err := f.trySave(n)
 	n.failed = err != nil
 	if n.failed {
@@ -27,6 +30,8 @@ func (f *fileSystem) trySave(n *node) error {
 	switch {
 	case at.unsaved == nil:
 		return nil
+	case at.gone == errDropped:
+		return errDropped
 	case at.gone == errUnlinked && n.wouldBeLost():
 		return errRemoved
 	case at.gone == errUnlinked:

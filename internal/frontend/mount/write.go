@@ -26,7 +26,7 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 	n := f.nodes.get(in.NodeId)
 	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
 	offset := int64(in.Offset)
-	pastCache := in.Fh == forWritingPastCache && in.WriteFlags&fuse.WRITE_CACHE == 0
+	pastCache := useOf(in.Fh) == forWritingPastCache && in.WriteFlags&fuse.WRITE_CACHE == 0
 	if pastCache {
 		f.dropPages(n, offset, len(data)) // One that a mapping has changed must not be written back over this.
 	}
@@ -164,8 +164,10 @@ func (f *fileSystem) write(n *node, data []byte, offset int64, appending bool) (
 func (f *fileSystem) permitSize(n *node, end uint64) error {
 	at := f.nodes.stateOf(n)
 	switch {
-	case at.gone == errRemoved || at.gone == errLost:
+	case at.gone == errRemoved || at.gone == errLost || at.gone == errDropped:
 		return at.gone
+	case f.Client.Fenced():
+		return client.ErrLockLost
 	case end > api.MaxFile:
 		return syscall.EFBIG
 	case end > at.attrs().size:

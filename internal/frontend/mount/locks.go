@@ -1,0 +1,231 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"math"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/lockranges"
+)
+
+// This file answers flock(2) and fcntl(2). Each owner of each file has a client.Lock, so
+// the committer decides between the processes of one mount as it does between mounts.
+//
+// Invariants:
+//   - When a lock is granted, the file shows all that was saved before the grant (refresh.go).
+//   - When a lock is released, what was written to the file is saved first, or else never.
+//   - A lost lock is given up only after all the mount's unsaved writes have been dropped. Until
+//     then the SDK refuses every write, so nothing that was done under the lock lands after it.
+//   - No mutex is held while a request waits for a lock, or while the kernel is notified.
+
+// SetLk takes or releases a lock, and never waits for another owner.
+func (f *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return f.lockStatus(f.setLock(f.ctx, in, false))
+}
+
+// SetLkw is the one request that a signal interrupts.
+func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-interrupt:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	err := f.setLock(ctx, in, true)
+	if errors.Is(err, context.Canceled) {
+		return fuse.EINTR
+	}
+	return f.lockStatus(err)
+}
+
+func (f *fileSystem) lockStatus(err error) fuse.Status {
+	switch {
+	case errors.Is(err, client.ErrBusy):
+		return fuse.EAGAIN
+	case errors.Is(err, client.ErrOverQuota) && api.AsError(err).GetOp() == "lock":
+		return fuse.Status(syscall.ENOLCK)
+	}
+	return f.status(err)
+}
+
+func lockOptions(lk fuse.FileLock) client.LockOptions {
+	o := client.LockOptions{Shared: lk.Typ == syscall.F_RDLCK, Offset: lk.Start}
+	if lk.End < math.MaxInt64 {
+		o.Length = lk.End - lk.Start + 1
+	}
+	return o
+}
+
+// GetLk gives the process id 0 for the owner that is in the way, as NFS may.
+func (f *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	n := f.nodes.get(in.NodeId)
+	o := f.locks.use(f.Client, n, in, false)
+	defer f.locks.done(o)
+	blocker := f.locks.blockerHere(o, lockOptions(in.Lk).Range())
+	if blocker == nil && !f.nodes.stateOf(n).pending() {
+		n.mu.Lock()
+		s, err := f.locateToLock(n)
+		n.mu.Unlock()
+		if err == nil {
+			_, blocker, err = o.lock.Test(f.ctx, s.path, lockOptions(in.Lk))
+		}
+		if err != nil && err != errNameless {
+			return f.status(err)
+		}
+	}
+	out.Lk = fuse.FileLock{Start: blocker.GetFirst(), End: min(blocker.GetLast(), math.MaxInt64), Typ: syscall.F_RDLCK}
+	if blocker == nil {
+		out.Lk.Typ = syscall.F_UNLCK
+	} else if blocker.GetExclusive() {
+		out.Lk.Typ = syscall.F_WRLCK
+	}
+	return fuse.OK
+}
+
+func (f *fileSystem) setLock(ctx context.Context, in *fuse.LkIn, wait bool) error {
+	n := f.nodes.get(in.NodeId)
+	o := f.locks.use(f.Client, n, in, in.Lk.Typ != syscall.F_UNLCK)
+	defer f.locks.done(o)
+	want := lockOptions(in.Lk)
+	if in.Lk.Typ == syscall.F_UNLCK {
+		return f.unlock(n, o, want)
+	}
+	held := o.lock.Held()
+	if o.flock && len(held) > 0 && held[0].GetExclusive() == want.Shared {
+		// As on Linux, a flock is released before it changes mode. Otherwise two that upgrade would wait for each other.
+		if err := f.unlock(n, o, want); err != nil {
+			return err
+		}
+		held = nil
+	}
+	want.Wait = wait
+	for {
+		closes := f.locks.closesDone(o)
+		err := f.lock(ctx, n, o, want, len(held) > 0)
+		// The kernel does not wait for the release at a last close, so the process that closed may have started this one.
+		if !errors.Is(err, client.ErrBusy) || !f.locks.awaitCloses(o, closes) {
+			return err
+		}
+	}
+}
+
+// lock takes a range for o, and then shows the file's newest contents.
+func (f *fileSystem) lock(ctx context.Context, n *node, o *owner, want client.LockOptions, holding bool) error {
+	// A change of mode may let others in, and a new file needs a place in the tree.
+	if err := f.saveNow(n); err != nil {
+		return err
+	}
+	err := f.acquire(ctx, n, o, want)
+	if err == errNameless {
+		return f.locks.lockHere(ctx, o, want)
+	}
+	if err != nil {
+		return err
+	}
+	err = f.refresh(n, f.locks.owners(o) > 1)
+	if err != nil && !holding {
+		_ = f.unlock(n, o, client.LockOptions{}) // err says more.
+	}
+	return err
+}
+
+// acquire takes a range, wherever the file is now.
+func (f *fileSystem) acquire(ctx context.Context, n *node, o *owner, want client.LockOptions) error {
+	for range maxMoves {
+		if at := f.nodes.stateOf(n); at.gone == nil || len(o.lock.Held()) > 0 {
+			want.Seen = &at.seen
+			if err := o.lock.Acquire(ctx, at.path, want); !misplaced(err) {
+				return err
+			}
+		}
+		n.mu.Lock()
+		_, err := f.locateToLock(n)
+		n.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return errLost
+}
+
+func (f *fileSystem) saveNow(n *node) error {
+	n.lockToSave(0)
+	defer n.mu.Unlock()
+	return f.save(n)
+}
+
+// unlock releases a range, whatever it returns. If it fails, what was written under the lock may not have been saved.
+func (f *fileSystem) unlock(n *node, o *owner, bytes client.LockOptions) error {
+	defer f.locks.unlockHere(o, bytes.Range())
+	if len(o.lock.Held()) == 0 {
+		return nil
+	}
+	unsaved := f.saveNow(n)
+	if unsaved != nil {
+		f.drop(n, unsaved)
+	}
+	err := o.lock.Release(f.ctx, bytes.Offset, bytes.Length)
+	if !errors.Is(err, client.ErrFenced) {
+		if api.CodeOf(err).Transient() {
+			err = nil // The SDK goes on trying.
+		}
+		return errors.Join(unsaved, err)
+	}
+	for _, written := range f.nodes.beingWritten() {
+		f.drop(written, err)
+	}
+	// An owner that gives up only a part still counts on the rest, so the mount stays fenced.
+	if len(lockranges.Without(o.lock.Held(), bytes.Range())) == 0 {
+		_ = o.lock.Close(f.ctx) // It fails as Release did.
+	}
+	return err
+}
+
+// drop sees to it that n's unsaved writes, if it has any, are never saved. They are kept on this machine.
+func (f *fileSystem) drop(n *node, why error) {
+	f.kernel.InodeNotify(n.id, 0, 0) // That writes back, or discards, what a mapping has changed.
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	at := f.nodes.stateOf(n)
+	if at.unsaved == nil || at.gone == errDropped || at.gone == errUnlinked {
+		return
+	}
+	if !n.failed {
+		f.keep(n, why)
+	}
+	n.failed = true
+	f.nodes.locked(func() {
+		n.unlink()
+		n.state.gone = errDropped
+	})
+}
+
+// unlockAtClose releases a process's fcntl locks on a file, as POSIX has it do at the close of any descriptor.
+func (f *fileSystem) unlockAtClose(n *node, process uint64) error {
+	o := f.locks.useProcess(n, process)
+	if o == nil {
+		return nil
+	}
+	defer f.locks.done(o)
+	return f.unlock(n, o, client.LockOptions{})
+}
+
+// unlockHandle releases the locks that belong to an open file, and not to a process: those of flock(2) and F_OFD_SETLK.
+func (f *fileSystem) unlockHandle(n *node, handle uint64) {
+	for _, o := range f.locks.beginClose(n, handle) {
+		if err := f.unlock(n, o, client.LockOptions{}); err != nil {
+			f.Logger.Warn("a lock ended badly at a close", "path", f.nodes.stateOf(n).path, "error", err)
+		}
+		f.locks.endClose(o)
+	}
+}

@@ -1,0 +1,221 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/lockranges"
+)
+
+// lockTable holds the owners that have locks, or a request about one under way. Files are
+// known by their inode numbers, since one that has changed from elsewhere has several nodes.
+type lockTable struct {
+	mu    sync.Mutex
+	files map[uint64]*lockedFile
+}
+
+// lockedFile is under the table's mutex.
+type lockedFile struct {
+	ino     uint64
+	owners  map[ownerID]*owner
+	changed chan struct{} // It is closed, and replaced, at each release.
+	// These count the releases at a last close.
+	closesBegun, closesDone uint64
+}
+
+// ownerID is a process or an open file. The kernel may give an open file's number to
+// another before the first one's release has arrived, so the handle tells the two apart.
+type ownerID struct {
+	id    uint64
+	flock bool
+	// openFile is the handle of an owner that is known to be an open file. That of
+	// F_OFD_SETLK looks like a process until its release.
+	openFile uint64
+}
+
+type owner struct {
+	ownerID
+	file *lockedFile
+	lock *client.Lock
+
+	// The rest is under the table's mutex.
+	users  int
+	handle uint64 // It is the last through which a lock was taken.
+	// here is what it has locked of a file that has no name any more. Such a lock holds on this mount alone.
+	here []*client.LockRange
+}
+
+// use returns the owner that makes a request, and notes the handle if it is for a lock. Call done afterwards.
+func (t *lockTable) use(c *client.Client, n *node, in *fuse.LkIn, locking bool) *owner {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	file := t.files[n.ino]
+	if file == nil {
+		file = &lockedFile{ino: n.ino, owners: map[ownerID]*owner{}, changed: make(chan struct{})}
+		t.files[n.ino] = file
+	}
+	id, kind := ownerID{id: in.Owner}, client.Fcntl
+	if in.LkFlags&fuse.LK_FLOCK != 0 {
+		id = ownerID{flock: true, openFile: in.Fh}
+		kind = client.Flock
+	}
+	o := file.owners[id]
+	if o == nil {
+		o = &owner{ownerID: id, file: file, lock: c.NewLock(kind)}
+		file.owners[id] = o
+	}
+	o.users++
+	if locking {
+		o.handle = in.Fh
+	}
+	return o
+}
+
+// useProcess is use, for a process that may have no lock on n. Then it returns nil.
+func (t *lockTable) useProcess(n *node, process uint64) *owner {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	file := t.files[n.ino]
+	if file == nil {
+		return nil
+	}
+	o := file.owners[ownerID{id: process}]
+	if o != nil {
+		o.users++
+	}
+	return o
+}
+
+// done forgets an owner that is no longer in use, and holds nothing.
+func (t *lockTable) done(o *owner) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	o.users--
+	if o.users > 0 || len(o.here) > 0 || len(o.lock.Held()) > 0 {
+		return
+	}
+	delete(o.file.owners, o.ownerID)
+	if len(o.file.owners) == 0 {
+		delete(t.files, o.file.ino)
+	}
+}
+
+// owners returns how many owners o's file has on this mount.
+func (t *lockTable) owners(o *owner) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(o.file.owners)
+}
+
+func (file *lockedFile) announce() {
+	close(file.changed)
+	file.changed = make(chan struct{})
+}
+
+// beginClose returns the owners whose locks end with a handle. Call endClose for each.
+func (t *lockTable) beginClose(n *node, handle uint64) (owners []*owner) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	file := t.files[n.ino]
+	if file == nil {
+		return nil
+	}
+	for _, o := range file.owners {
+		if o.handle == handle {
+			owners = append(owners, o)
+		}
+	}
+	for _, o := range owners {
+		delete(file.owners, o.ownerID)
+		o.openFile = handle
+		file.owners[o.ownerID] = o
+		o.users++
+		file.closesBegun++
+	}
+	return owners
+}
+
+func (t *lockTable) endClose(o *owner) {
+	t.mu.Lock()
+	o.file.closesDone++
+	o.file.announce()
+	t.mu.Unlock()
+	t.done(o)
+}
+
+func (t *lockTable) closesDone(o *owner) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return o.file.closesDone
+}
+
+// awaitCloses waits for the releases at a last close that are under way, and reports whether any has ended since closesDone returned before.
+func (t *lockTable) awaitCloses(o *owner, before uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for begun := o.file.closesBegun; o.file.closesDone < begun; {
+		changed := o.file.changed
+		t.mu.Unlock()
+		<-changed
+		t.mu.Lock()
+	}
+	return o.file.closesDone > before
+}
+
+// blockerHere returns what another owner on this mount holds in the way of a range, or nil.
+func (t *lockTable) blockerHere(o *owner, r *client.LockRange) *client.LockRange {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return o.blocker(r)
+}
+
+func (o *owner) blocker(r *client.LockRange) *client.LockRange {
+	for _, other := range o.file.owners {
+		if other == o || other.flock != o.flock {
+			continue
+		}
+		for _, held := range [][]*client.LockRange{other.here, other.lock.Held()} {
+			if blocker := api.Blocking(held, []*client.LockRange{r}); blocker != nil {
+				return blocker
+			}
+		}
+	}
+	return nil
+}
+
+// lockHere locks a file that has no name any more, against the other owners on this mount.
+func (t *lockTable) lockHere(ctx context.Context, o *owner, want client.LockOptions) error {
+	for {
+		t.mu.Lock()
+		changed := o.file.changed
+		if o.blocker(want.Range()) == nil {
+			o.here = lockranges.With(o.here, want.Range())
+			o.file.announce() // A change of mode may let others in.
+			t.mu.Unlock()
+			return nil
+		}
+		t.mu.Unlock()
+		if !want.Wait {
+			return client.ErrBusy
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// unlockHere takes a range out of what lockHere granted, and has those who wait there look again.
+func (t *lockTable) unlockHere(o *owner, r *client.LockRange) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	o.here = lockranges.Without(o.here, r)
+	o.file.announce()
+}
