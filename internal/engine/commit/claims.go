@@ -9,6 +9,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/claims"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -91,8 +92,8 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 
 // displace does an operation that claims must follow.
 //
-// A Put leaves a file's locks in place, and its sender's own marks: it is how a file is
-// rewritten, and a shell rewrites a lock file each time that it opens one with ">".
+// A Put or Copy of a file over a file leaves the locks in place, and its sender's own marks: that
+// is how a file is rewritten, and a shell rewrites a lock file each time that it opens one with ">".
 func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	busy := claims.CheckNoWriters(tx.draft.Catalog(), d.path, tx.GetWrite().GetFence().GetLease())
 	if busy != nil && !errors.Is(busy, api.Code_BUSY) {
@@ -101,13 +102,21 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	if busy != nil {
 		op = intoTrash(op)
 	}
+	wasFile, err := tx.isFile(d.path)
+	if err != nil {
+		return err
+	}
 	if err := tx.do(index, op); err != nil {
 		return err // The tree's own refusals come first.
 	}
 	if busy != nil && d.heedsMark {
 		return busy
 	}
-	rewrites := op.GetPut() != nil && op.GetPut().GetTarget() == ""
+	isFile, err := tx.isFile(d.path)
+	if err != nil {
+		return err
+	}
+	rewrites := wasFile && isFile && d.from == ""
 	switch {
 	case rewrites && busy == nil:
 		return tx.countLiveMarks(d.path)
@@ -126,6 +135,14 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 		}
 	}
 	return nil
+}
+
+func (tx transaction) isFile(path string) (bool, error) {
+	_, err := tx.draft.Tree.File(path)
+	if namespace.Absent(err) || errors.Is(err, api.Code_IS_DIRECTORY) || errors.Is(err, api.Code_INVALID) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // intoTrash returns op, changed so that what it displaces goes to the trash.

@@ -15,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -120,6 +121,7 @@ func TestLocksFollowTheirFiles(t *testing.T) {
 			{"mv /z/b/f /g", "/g", api.Code_BUSY},
 			{"cp /g /copy", "/copy", api.Code_OK},
 			{"put /g rewritten -replace", "/g", api.Code_BUSY},
+			{"cp /copy /g -replace", "/g", api.Code_BUSY},
 			{"mv /other /g -replace", "/g", api.Code_OK},
 		} {
 			n.Do("%s", step.ops)
@@ -294,6 +296,8 @@ func TestAFileThatIsBeingWrittenIsNotSwallowed(t *testing.T) {
 
 		writer.want(api.Code_OK, optest.Ops("put /run/h more -replace")...)
 		wantUnfinished(t, n, "/run/h", true)
+		writer.want(api.Code_OK, &api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: "/run/h", Edits: []*api.Edit{{Append: true, Content: &api.Edit_Data{Data: []byte("x")}}}}}})
+		wantUnfinished(t, n, "/run/h", true)
 		n.Do("cp /run /copy")
 		writer.want(api.Code_OK, mark(&api.Mark{Claim: 2, Finish: true}))
 		wantUnfinished(t, n, "/run/h", false)
@@ -302,6 +306,17 @@ func TestAFileThatIsBeingWrittenIsNotSwallowed(t *testing.T) {
 		n.Do("put /run/out/g -replace -force")
 		wantUnfinished(t, n, "/run/out/g", false)
 		n.Do("rm /run -r -force; mkdir -p /run/out; put /run/out/f")
+		var trashed []string
+		for item, err := range n.Log.TrashReader(t.Context()).Scan(n.Latest().Trash, trash.Range{To: trash.Newest}) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			trashed = append(trashed, item.Path)
+		}
+		slices.Sort(trashed)
+		if !slices.Equal(trashed, []string{"/run", "/run/out/g"}) {
+			t.Errorf("the trash holds %v", trashed)
+		}
 		writer.want(api.Code_OK, mark(&api.Mark{Claim: 0, Finish: true}), mark(&api.Mark{Claim: 1, Finish: true}))
 		writer.end()
 		wantNoClaims(t, n)
