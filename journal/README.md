@@ -29,6 +29,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [two-of-three.md](two-of-three.md): restarts while a member is dead or a link is cut
 - [store-identity.md](store-identity.md): a server with the wrong store, or the wrong secret
 - [agreed-time.md](agreed-time.md): dating commits when one clock is wrong
+- [locks.md](locks.md): locks across mounts, fences, and marks of files that are being written
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
 
 **Speed**

@@ -142,3 +142,9 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | Replay read the catalog one request at a time. | It reads a level at a time. | `commit.TestReplayReadsTheCatalogSideBySide` |
 | One token's refused writes, under new ids, slowed everybody and stopped takeovers. | The reply cache is in segments, with a bound for each token. | `commit.TestAFloodOfNewClientsDoesNotHinderATakeover` |
 | One flipped bit in the catalog failed every checkpoint, or every start. | Its blocks have spare copies, and renewal stops at one that it cannot read. | `commit.TestAnyOneBlockOfTheCatalogMayBeDamaged`, `TestALostPartOfTheCatalogFailsOnlyWhatNeedsIt` |
+## Found while locks were built
+
+| what happened | the fix | test |
+|---|---|---|
+| `flock -n` succeeded on two mounts at once, and sqlite lost inserts that it had reported. | Locks are rows of the catalog, under a lease with a fence: see [locks.md](locks.md). | `mount.TestFlockHoldsAcrossMounts`, `TestALockShowsWhatTheLastHolderWrote` |
+| Of 30 runs of `flock -n FILE true`, two failed with "invalid argument". The kernel had given the new open file the number of the last, whose release was still under way, and could have ended the new lock. | An owner that is an open file is known by its handle. | `mount.TestALateReleaseLeavesTheNextOwnerItsLock` |
