@@ -40,6 +40,36 @@ audited in part by its totals, and the report says how many.
 And one the other way: `cold` warms up for 20 s, not 5. The store hides what was just
 loaded for up to 10 s, which is not true of a cold tree.
 
+## What a server could leave out
+
+We took work out of the server to see whether `bench lab` would notice. Three shortcuts passed: storing nothing, skipping the check that a name is
+free, and skipping the check for a cycle. They are now planted bugs, and `.ci/planted` expects `bench` to fail on each (5c6ebd4).
+
+**Storing nothing.** The audit went through a new server, which we took to be enough. But that server fetched what it needed from the memory of
+the others. Now every server is killed before any is started again. With the bug, the tree does not come back, and `bench` fails after two minutes.
+We also considered having the auditor ask no peers (only argued). That would trust a switch in the program under test, and would not try the register's disks.
+`bench` cannot reach the processes of a cluster that it did not start. There it takes a `--restart-command`, or else says that no server was killed.
+
+**Skipped checks.** Workers never reuse a name or close a cycle. Having them do so would have changed the workload, and every earlier figure with it.
+So eight probes, which are in no figure, run before the load, a quarter of the way through it, and after the audit. Two of them are pairs of writes that race.
+Probing every second would have doubled the writes of the lightest runs, which measure what one write costs.
+
+**"Sustained".** A run could be said to hold with no collection at all. `holds` still speaks of latency and right answers, and `sustained` is a second verdict.
+The fake store knows its size but not what is garbage, and asking the collector would believe the thing that is checked. So the verdict compares the bucket's mean size
+in the last two thirds of the run, and allows for the growth in the number of live files and 5% more. A leak slower than that passes.
+Peaks were not used, because one late collection moves them.
+
+TENMINUTES
+
+**A real store.** A fifth of the files refer to objects that only the fake store computes, and the audit waited for ever for them. Giving up on them after a time
+would also have excused a broken read. So `bench` decides beforehand: if it cannot reach a fake store's controls, it compares the bucket and key of those files, and reports how many.
+On radosgw 16.2.15, [set up as before](store-client.md#a-real-server), with three servers under TLS and `--history 30s --trash 30s`:
+
+    coppice bench lab --rate 2000 --workers 400 --entries 100000 --duration 70s --restart-command 'sh restart.sh'
+
+It answered all 2,000 a second with two collections, audited 158,694 files in 11 s, restart included, and found nothing wrong. It did not hold:
+the write p99 was 1.4 s, on a machine that other work overloaded.
+
 ## What the load itself costs
 
 On a machine that other work kept fully busy, so these are upper bounds:

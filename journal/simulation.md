@@ -4,7 +4,7 @@
 orders of events need far more. `internal/lab/sim` runs the real register, servers, collector, fsck and
 SDK in one `testing/synctest` bubble, where waiting is free, under the load and checker that torture uses.
 
-    go test ./internal/lab/sim                                                    # 250 seeds
+    go test ./internal/lab/sim                                                    # 300 seeds
     go test ./internal/lab/sim -run TestSchedules -v -schedules 3000              # CI
     go test ./internal/lab/sim -run TestSchedules -v -schedules 100000 -timeout 0
     go test ./internal/lab/sim -run TestSeed -v -seed 7                           # one, with its log

@@ -1,0 +1,27 @@
+# Four commits that eased the fault tests
+
+Each of these made a fault test smaller or more patient, in passing. They were reviewed by someone who had not written them.
+The rule is that a test gets its strictness back unless it was wrong.
+
+| commit | what it eased | verdict |
+|---|---|---|
+| 320ed34 | 250 schedules for 300, and 25 for 30 under `-race`. | A plain loss. Restored (be2c29b). |
+| 320ed34 | After the power cut, `fsck` moved from after the first new write to before it. | It gained one view and lost another. It now runs at both times, within the same time limit (be2c29b). |
+| f6da9bc | Rounds of 60 actions a client, for 100. | A loss: a round's directory has less history. Restored (be2c29b). |
+| f6da9bc | Clients share a round's actions, and the next round does not wait for one that is stuck. | No loss. Every call is still checked, and a round that cannot finish is still a violation. More is sent during a fault than before. |
+| f6da9bc | Torture's time limit became a flag. | No loss. The default is the old two minutes, and the only test that sets it shortens it. |
+| f6da9bc | The planted "skip the re-check" was replaced by a coarser bug, after torture had missed it. | A loss: it made the checker look better. The subtle one is back beside it, as `drop-preconditions` (4a39dcc). 5 of 191 schedules caught it, and `.ci/planted` demands a catch. |
+| f6da9bc | The planted "take a 404 for empty" returns its code in an `api.Error`. | No loss. It is the same wrong answer. |
+| ef8b1e7 | A schedule removes at most one member, once. | Too broad; see below. |
+| 8fc7176 | `torture attach` gives `fsck` 30 s to see an object, not 5. | No loss; see below. |
+
+**Removing members.** The failure behind ef8b1e7 was the test's own: it removed two members of three and then emptied the last disk, which no register
+survives. But the cure also ruled out five members going to three, two changes at once, and a lone member whose disk is sound.
+Now any number may be removed, except that a schedule which spoils a disk keeps two (be2c29b). Two removals in one schedule are rare, so we raised that fault's weight
+from 2 to 60 for one run: 1,000 schedules with 1,675 removals attempted, up to 14 in one, all passed.
+
+**The wait of `fsck`.** The hostile store may hide a new object for 10 s, and `attach` cannot calm it. So 5 s accused a correct system. An object that is
+really lost is still reported, 25 s later. What passes now is an object that appears after 5 to 30 s, and Coppice promises nothing about that.
+Torture on its own cluster calms the store first, and has kept its 5 s.
+
+TORTURE
