@@ -24,4 +24,5 @@ from 2 to 60 for one run: 1,000 schedules with 1,675 removals attempted, up to 1
 really lost is still reported, 25 s later. What passes now is an object that appears after 5 to 30 s, and Coppice promises nothing about that.
 Torture on its own cluster calms the store first, and has kept its 5 s.
 
-TORTURE
+**With all this back,** the default 300 schedules passed. So did `coppice torture --duration 60s --rate 300 --tracks 8 --mounts=false` on seeds 1, 2, 3 and 7
+(c689b7c, 209,780 operations), so the longer rounds did not exhaust the checker's search there.

@@ -5,7 +5,7 @@ commits that were not stored failed one simulated schedule of 250. Fault runs se
 since the kernel still has it.
 
 So we took out each hash check, each sync and each wait for the store, one at a time, and ran the tests of its package. Where they passed we wrote a
-scripted test. To repeat one, edit the line and run the test named. The tree was that of c689b7c. A star marks a test that is new.
+scripted test. To repeat one, edit the line and run the test named. All were last tried on top of 23e9cb4. A star marks a test that is new.
 
 ## Hashes and lengths
 
@@ -22,8 +22,10 @@ scripted test. To repeat one, edit the line and run the test named. The tree was
 | the link to the parent, in fetching; in replay | `commitlog/log.go`; `advance.go` | `TestACommitThatIsNotTheParentIsCorrupt`* |
 | the same, in `recover` | `recovery/search.go` | `TestACommitWhoseParentWasReplacedIsNotRecovered`* |
 | a chunk's hash, in the SDK | `client/transfer.go` | `TestReadOutlastsTheStore` |
+| the hash of a 64 KiB piece; of the index of pieces | `client/transfer.go`; `pieces.go` | `TestARangedReadIsSmallAndChecked` |
 | a referenced object's ETag | `client/transfer.go` | `TestReferenceIsReadInRangesWithItsETagChecked` |
 | a chunk's hash, in `fsck` | `fsck/file.go` | `TestDamageIsReportedByPath` |
+| its index against the data; against the stored index | `fsck/file.go` | `TestAChunkWhoseIndexIsWrongIsFound`* |
 | a chunk's length, in `fsck` | `fsck/file.go` | `TestAChunkOfTheWrongLengthIsFoundWithoutReadingIt`* |
 | the checksum of the register's record | `register/disk.go` | `TestDamageCostsAtMostWhatItTouches` |
 
@@ -40,7 +42,7 @@ scripted test. To repeat one, edit the line and run the test named. The tree was
 | the fake store's sync of an object; of its name; of a delete | `fakestore/disk.go`, `engine.go` | `TestWhatIsAcknowledgedSurvivesAPowerCut`* |
 
 These syncs go through package `durable`. In a test, `durabletest` notes what each file and directory held when it was synced, and builds the tree that the worst
-power cut would leave. That the package itself calls the kernel is shown on a pipe, which the kernel refuses to sync. It found [two bugs](bugs.md#found-by-taking-checks-out).
+power cut would leave. That the package itself calls the kernel is shown on a pipe, which the kernel refuses to sync. Moving the syncs there showed [two bugs](bugs.md#found-by-taking-checks-out).
 
 The other options were only argued. `strace` needs a tool that `go test` may not have, and shows that a call was made, not that it was enough. A device that drops
 unsynced writes is the real thing, but needs root; the runs on [separate machines](separate-machines.md) do that by hand.
@@ -56,5 +58,5 @@ unsynced writes is the real thing, but needs root; the runs on [separate machine
 | the wait for a checkpoint's commit to be published | `commit/checkpoints.go` | `TestACheckpointIsNotAnnouncedUntilItsCommitIsPublished`* |
 | the PUT itself | `blockstore/fetch.go` | `TestASwingStopsAtTheFirstCommitThatIsNotStored`*, and others |
 
-We had expected only the three known holes. Seven more mutations passed their packages' tests: the three links to a parent, the length in `fsck`, the promise,
+We had expected only the three known holes. Nine more mutations passed their packages' tests: the three links to a parent, the length and the two checks of the index in `fsck`, the promise,
 the failed PUT, and the checkpoint's commit.
