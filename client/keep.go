@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/durable"
 )
 
 // RecordSuffix is added to the name of a file that Keep made, for the record that says where its bytes belong.
@@ -58,7 +59,7 @@ type keptFile struct {
 // A later Keep, or a save that succeeds, removes both. Once the Writer is closed, [Client.Resave] can finish the save.
 func (w *Writer) Keep(dir, treePath string, m Metadata) (name string, err error) {
 	const longest = 200
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
 	prefix := path.Base(treePath)
@@ -85,7 +86,7 @@ func (w *Writer) fill(kept *keptFile) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := kept.file.Sync(); err != nil {
+	if err := durable.Sync(kept.file); err != nil {
 		return err
 	}
 	return kept.record.write(kept.file.Name())
@@ -163,18 +164,14 @@ func (r *keptRecord) write(name string) error {
 		return err
 	}
 	err = json.NewEncoder(file).Encode(r)
-	err = errors.Join(err, file.Sync(), file.Close())
+	err = errors.Join(err, durable.Sync(file), file.Close())
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	if err := os.Rename(file.Name(), name+RecordSuffix); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(name))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncDir(filepath.Dir(name))
 }
 
 // Resave saves what [Writer.Keep] left in a local file, and then removes that.

@@ -59,7 +59,14 @@ The fake store knows its size but not what is garbage, and asking the collector 
 in the last two thirds of the run, and allows for the growth in the number of live files and 5% more. A leak slower than that passes.
 Peaks were not used, because one late collection moves them.
 
-TENMINUTES
+Two runs of `coppice bench lab --duration 10m`, with tokens on, on 32 cores that other work kept at a load of 20 to 85. The first had the change of 5c6ebd4 on an earlier base, and the second is of c689b7c.
+
+| offered | write p99 | read p99 | collections | the bucket, in the last third | wrong | sustained |
+|---|---|---|---|---|---|---|
+| 20,000, seed 1 | 733 ms | 569 ms | 37 | +1.7% | 0 | no: it did not hold |
+| 10,000, seed 2 | 121 ms | 38 ms | 37 | +1.6% | 0 | yes |
+
+The first had a write p99 over 250 ms in 51 of its seconds, 41 of them in the last third, when the machine was busiest. Higher rates need an idle one.
 
 **A real store.** A fifth of the files refer to objects that only the fake store computes, and the audit waited for ever for them. Giving up on them after a time
 would also have excused a broken read. So `bench` decides beforehand: if it cannot reach a fake store's controls, it compares the bucket and key of those files, and reports how many.

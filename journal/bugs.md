@@ -155,4 +155,4 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | `bench lab` passed, audit included, on a server that stored nothing, and on one without the exists check or the cycle check. | Every server is killed before the audit, and probes try what must be refused (5c6ebd4). | `TestBenchCatchesEachShortcut` in `.ci/planted`, `workload.TestProbesCatchEachSkippedCheck` |
 | On a real S3 server the audit of `bench` did not end: it read objects that only the fake store has. | There it compares their names (5c6ebd4). | `workload.TestWithoutTheArchiveReferencesAreCheckedByName` |
 | `init --keys` synced its files but not their directory, so a power cut could lose the keys of a tree that was already in use. | It syncs the directory, and those that it made (4a39dcc). | `access.TestSavedKeysSurviveAPowerCut` |
-| The register synced one parent of its directory. If `--data` made more levels than one, or ended in a slash, a power cut could lose the whole record. The fake store synced none. | `durable.MkdirAll` syncs each (4a39dcc). | `register.TestASavedRecordSurvivesAPowerCut`, `fakestore.TestWhatIsAcknowledgedSurvivesAPowerCut` |
+| The register synced one parent of its directory. If `--data` made more levels than one, or ended in a slash, a power cut could lose the whole record. The fake store synced none, and nor did the SDK for the directory in which it keeps a failed save. | `durable.MkdirAll` syncs each (4a39dcc). | `register.TestASavedRecordSurvivesAPowerCut`, `fakestore.TestWhatIsAcknowledgedSurvivesAPowerCut`, `clustertest.TestKeptBytesSurviveAPowerCut` |

@@ -5,7 +5,7 @@ commits that were not stored failed one simulated schedule of 250. Fault runs se
 since the kernel still has it.
 
 So we took out each hash check, each sync and each wait for the store, one at a time, and ran the tests of its package. Where they passed we wrote a
-scripted test. To repeat one, edit the line and run the test named. All were last tried on top of 23e9cb4. A star marks a test that is new.
+scripted test. To repeat one, edit the line and run the test named. All were tried on top of 23e9cb4 or later. A star marks a test that is new.
 
 ## Hashes and lengths
 
@@ -39,6 +39,7 @@ scripted test. To repeat one, edit the line and run the test named. All were las
 | the same, before a promise | `register/save.go` | `TestAPromiseWaitsForTheDisk`* |
 | the system calls `fsync`; `fdatasync` | `base/durable` | `TestSyncsReachTheKernel`* |
 | the sync of a key file; of its directory | `access/keys.go` | `TestSavedKeysSurviveAPowerCut`* |
+| the sync of bytes kept after a failed save; of their record; of its name; of the directory's | `client/keep.go` | `TestKeptBytesSurviveAPowerCut`* |
 | the fake store's sync of an object; of its name; of a delete | `fakestore/disk.go`, `engine.go` | `TestWhatIsAcknowledgedSurvivesAPowerCut`* |
 
 These syncs go through package `durable`. In a test, `durabletest` notes what each file and directory held when it was synced, and builds the tree that the worst
