@@ -6,6 +6,8 @@ import (
 	"iter"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/readahead"
 	"github.com/coppicefs/coppice/internal/core/catalog"
@@ -129,11 +131,14 @@ func (s *Server) Diff(req *api.DiffRequest, stream api.Tree_DiffServer) error {
 		return err
 	}
 	ctx := stream.Context()
-	from, err := t.resolve(ctx, req.GetFrom(), path)
-	if err != nil {
+	var from *commitlog.Version
+	var resolving errgroup.Group
+	resolving.Go(func() (err error) {
+		from, err = t.resolve(ctx, req.GetFrom(), path)
 		return err
-	}
+	})
 	to, err := t.resolve(ctx, req.GetTo(), path)
+	err = cmp.Or(resolving.Wait(), err)
 	if err != nil {
 		return err
 	}

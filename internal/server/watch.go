@@ -9,12 +9,8 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-const (
-	// watchStride is how many commits a watcher that is behind reads at a time.
-	watchStride = 64
-	// watchQuiet is how many versions may pass before a watcher is told where to resume, events or none.
-	watchQuiet = 64
-)
+// watchQuiet is how many versions may pass before a watcher is told where to resume, events or none.
+const watchQuiet = 64
 
 // Watch implements api.TreeServer.
 func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error {
@@ -33,38 +29,34 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 	if at > state.Number {
 		return api.Errorf(api.Code_INVALID, "", "there is no version %d yet; the newest is %d", at, state.Number)
 	}
+	err = stream.Send(&api.Events{Through: at})
+	if err != nil {
+		return api.AsError(err)
+	}
 	told := at
-	for err = stream.Send(&api.Events{Through: at}); err == nil; {
-		var commits []*commitlog.Commit
-		if commits, err = t.commitsAfter(ctx, at); err != nil {
-			break
+	tell := func(events []*api.Event, through uint64) error {
+		if len(events) == 0 && through < told+watchQuiet {
+			return nil
+		}
+		told = through
+		return stream.Send(&api.Events{Events: events, Through: through})
+	}
+	for feed := t.replica.Feed(req.GetPath(), at); ; {
+		commits, through, err := feed.Next(ctx)
+		if err != nil {
+			return api.AsError(err)
 		}
 		for _, c := range commits {
-			if events := eventsOf(c, req.GetPath()); err == nil && (len(events) > 0 || c.Number >= told+watchQuiet) {
-				told, err = c.Number, stream.Send(&api.Events{Events: events, Through: c.Number})
+			err = tell(eventsOf(c, req.GetPath()), c.Number)
+			if err != nil {
+				return api.AsError(err)
 			}
-			at = c.Number
+		}
+		err = tell(nil, through)
+		if err != nil {
+			return api.AsError(err)
 		}
 	}
-	return api.AsError(err)
-}
-
-// commitsAfter waits for the commit after a version, and returns it and some that follow.
-func (t *core) commitsAfter(ctx context.Context, version uint64) ([]*commitlog.Commit, error) {
-	state, err := t.replica.AtLeast(ctx, version+1)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	horizon, err := t.log.Catalog(ctx, state).Horizon()
-	if err != nil {
-		return nil, err
-	}
-	if version < horizon {
-		return nil, api.Errorf(api.Code_EXPIRED, "", "the changes after version %d are gone; history starts at %d", version, horizon)
-	}
-	return t.log.Between(ctx, state, version, min(state.Number, version+watchStride))
 }
 
 func eventsOf(c *commitlog.Commit, watched string) (events []*api.Event) {

@@ -1,6 +1,10 @@
 package btree
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/coppicefs/coppice/internal/core/block"
+)
 
 // Pair is one key as two trees have it. A side that lacks it has the zero value.
 type Pair[V any] struct {
@@ -94,7 +98,32 @@ func (d *Differ[V]) open(sides ...*frontier[V]) (err error) {
 	for i := 0; i < len(sides) && err == nil; i++ {
 		sides[i].push(nodes[i])
 	}
+	if err == nil && slices.ContainsFunc(nodes, func(n *node[V]) bool { return n.height > 0 }) {
+		d.prefetch(nodes)
+	}
 	return err
+}
+
+// prefetch announces the children of nodes that were just opened, but for those that both sides have ahead of them.
+func (d *Differ[V]) prefetch(nodes []*node[V]) {
+	const left, right = 1, 2
+	sides := map[block.Hash]int{}
+	for side, f := range map[int]frontier[V]{left: d.before, right: d.after} {
+		for _, next := range f {
+			if ref := next.tree.ref; ref != nil {
+				sides[ref.Hash] |= side
+			}
+		}
+	}
+	var differing []Tree[V]
+	for _, n := range nodes {
+		for _, child := range n.children {
+			if child.ref != nil && sides[child.ref.Hash] != left|right {
+				differing = append(differing, child)
+			}
+		}
+	}
+	d.reader.Prefetch(differing)
 }
 
 // gather replaces uncompacted leaf parents with their keys, in order. Leaves that two of them share are left out.

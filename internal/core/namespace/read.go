@@ -1,13 +1,11 @@
 package namespace
 
 import (
-	"iter"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
-	"github.com/coppicefs/coppice/internal/core/codec"
 )
 
 // Reader reads versions of the tree. Paths given to it must be valid.
@@ -94,80 +92,20 @@ func (r Reader) Data(e *Entry) (string, error) {
 	return block.Bytes(r.Source, e.Body)
 }
 
-// Difference is one path at which two versions differ. A side that lacks it is nil.
-type Difference struct {
-	Path          string
-	Before, After *Entry
-}
-
-// Pulse reports whether d is no difference, but only a sign that Diff is still looking.
-func (d Difference) Pulse() bool { return d.Path == "" }
-
-// pulseEvery is how many entries Diff compares between pulses. Clones can make
-// two trees of a few blocks, all in memory, that take for ever to be found alike.
-const pulseEvery = 1 << 18
-
-// Diff yields how after differs from before, two entries at path, either of
-// which may be nil. It does not enter a directory that only one side has.
-// Now and then it yields a Pulse, so that its caller can stop it.
-func (r Reader) Diff(path string, before, after *Entry) iter.Seq2[Difference, error] {
-	type openPair struct {
-		differ *btree.Differ[*Entry]
-		prefix int
-	}
-	return func(yield func(Difference, error) bool) {
-		var open []openPair
-		at, compared := []byte(path), 0
-		visit := func(a, b *Entry) bool {
-			if a != nil && b != nil && a.IsDir() && b.IsDir() {
-				open = append(open, openPair{r.Reader.Diff(a.Children, b.Children), len(at)})
-			}
-			if !alike(a, b) {
-				return yield(Difference{string(at), a, b}, nil)
-			}
-			compared++
-			return compared%pulseEvery != 0 || yield(Difference{}, nil)
+// LastChange returns a version after which, up to that of root, nothing happened at or beneath
+// path, nor did path come to lead elsewhere. If path exists, something did happen in that version.
+func (r Reader) LastChange(root *Entry, path string) (uint64, error) {
+	e, attached := root, root.Attached
+	for name := range strings.FieldsFuncSeq(path, func(c rune) bool { return c == '/' }) {
+		child, ok, err := r.Get(e.Children, name)
+		if err != nil {
+			return 0, err
 		}
-		for more := visit(before, after); more && len(open) > 0; {
-			top := open[len(open)-1]
-			pair, ok, err := top.differ.Next()
-			switch {
-			case err != nil:
-				yield(Difference{}, err)
-				return
-			case !ok:
-				open = open[:len(open)-1]
-			default:
-				if at = at[:top.prefix]; len(at) > 1 {
-					at = append(at, '/')
-				}
-				at = append(at, pair.Key...)
-				more = visit(pair.Before, pair.After)
-			}
+		if !ok {
+			break // Whatever came and went at path has stamped e.
 		}
+		e = child
+		attached = max(attached, e.Attached)
 	}
-}
-
-// alike compares what a user can set. A directory's mtime follows its entries, so it does not count.
-func alike(a, b *Entry) bool {
-	switch {
-	case a == b:
-		return true
-	case a == nil || b == nil || a.Form != b.Form || a.Mode != b.Mode || a.extra() != b.extra():
-		return false
-	case a.IsDir():
-		return true
-	case a.Size != b.Size || a.Mtime != b.Mtime:
-		return false
-	case a.Body == nil && b.Body == nil:
-		return a.Data == b.Data
-	}
-	return a.dataHash() == b.dataHash()
-}
-
-func (e *Entry) dataHash() block.Hash {
-	if e.Body != nil && e.Form != Large {
-		return e.Body.Hash
-	}
-	return block.Sum(codec.View(e.Data))
+	return max(attached, e.Changed), nil
 }
