@@ -1,7 +1,8 @@
 // Garbage collection against everything that can race with it.
 //
 // There is one block, which the live tree held in an old version and has since
-// let go of, and one upload. Each d_step on the catalog is a commit. Nothing is
+// let go of, and one pack that is being written under a write lease. (For chunks, see chunks.pml.)
+// Each d_step on the catalog is a commit. Nothing is
 // timed: any process may stop anywhere, for ever (a crash) or for a while (a
 // pause), and a lease may be expired at any moment. Two collectors run at once;
 // a sweeper judges any key, by a catalog of any age; a PUT may land again after its delete.
@@ -17,11 +18,11 @@
 // check: fail -DDELETE_FIRST      the source is deleted before the forwarding is committed
 // check: fail -DSWEEP_LIVE        the sweep takes no notice of write leases
 // check: fail -DSWEEP_UNBORN      it judges keys whose write lease is newer than its catalog
-// check: fail -DUSE_EXPIRED       a file can be made from a write lease that has expired
+// check: fail -DUSE_EXPIRED       a pack can be committed under a write lease that has expired
 
 // Objects. Each but the first is written under the write lease of the same number.
 #define SOURCE 0
-#define CHUNK 3
+#define FRESH 3
 #define OBJECTS 4
 #define BIT(i) (1 << (i))
 
@@ -29,7 +30,7 @@
 bool passed;            // the horizon is past the old version
 bool held, linked;      // a name holds the old version; a restore has linked the block back in
 byte home = SOURCE;     // where the block is forwarded to
-byte rows = BIT(SOURCE);// Packs and Uploads
+byte rows = BIT(SOURCE);// Packs
 byte leases, granted;   // write leases that are live; that have ever been
 
 byte stored = BIT(SOURCE), written = BIT(SOURCE);
@@ -105,14 +106,14 @@ end:	do
 	od
 }
 
-proctype uploader() {
-	d_step { leases = leases | BIT(CHUNK); granted = granted | BIT(CHUNK) }
-	put(CHUNK);
+proctype packer() {
+	d_step { leases = leases | BIT(FRESH); granted = granted | BIT(FRESH) }
+	put(FRESH);
 end:	d_step {
 #ifndef USE_EXPIRED
-		leases & BIT(CHUNK) ->
+		leases & BIT(FRESH) ->
 #endif
-		leases = leases & ~BIT(CHUNK); rows = rows | BIT(CHUNK)
+		leases = leases & ~BIT(FRESH); rows = rows | BIT(FRESH)
 	}
 }
 
@@ -121,7 +122,7 @@ proctype fate() {
 end:	do
 	:: leases = leases & ~BIT(1)
 	:: leases = leases & ~BIT(2)
-	:: leases = leases & ~BIT(CHUNK)
+	:: leases = leases & ~BIT(FRESH)
 	:: stored = written
 	od
 }
@@ -146,7 +147,7 @@ end:	do
 #define SAFE ((stored & rows) == rows && (!(KEPT || linked) || rows & BIT(home)))
 
 // Only the row of the block's home is left among its copies, or something has leaked for good.
-#define NO_LEAK ((rows & ~BIT(CHUNK) & ~BIT(home)) == 0)
+#define NO_LEAK ((rows & ~BIT(FRESH) & ~BIT(home)) == 0)
 
 proctype invariant() {
 end:	atomic { !(SAFE && NO_LEAK) -> assert(false) }
@@ -154,7 +155,7 @@ end:	atomic { !(SAFE && NO_LEAK) -> assert(false) }
 
 init {
 	atomic {
-		run collector(1); run collector(2); run analyst(); run uploader();
+		run collector(1); run collector(2); run analyst(); run packer();
 		run fate(); run sweeper(); run invariant()
 	}
 }

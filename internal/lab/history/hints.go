@@ -13,7 +13,7 @@ type guess int
 const (
 	allWereSeen guess = iota
 	someWereNotSeen
-	// An update leaves only Changed, which whatever happens beneath a directory overwrites.
+	// An update or a patch leaves only Changed, which whatever happens beneath a directory overwrites.
 	updatesLeftNoStamp
 )
 
@@ -44,16 +44,16 @@ func narrow(steps []*step, records []*Record, g guess) []*step {
 	return narrowed
 }
 
-func isUpdate(op *api.Op) bool { return op.GetUpdate() != nil }
+func isUpdate(op *api.Op) bool { return op.GetUpdate() != nil || op.GetPatch() != nil }
 
 // hintsOf returns the stamps of the entries that were seen with a name or a tag that u gives, or nil if it gives none.
 func hintsOf(u *Record, records []*Record) map[uint64]bool {
 	names, tags, versions := map[string]bool{}, map[int64]bool{}, map[uint64]bool{}
 	for _, op := range u.Ops {
-		if made := op.GetPut().GetPath() + op.GetMkdir().GetPath() + op.GetMove().GetTo() + op.GetCopy().GetTo() + op.GetUpdate().GetPath(); made != "" {
+		if made := op.GetPut().GetPath() + op.GetPatch().GetPath() + op.GetMkdir().GetPath() + op.GetMove().GetTo() + op.GetCopy().GetTo() + op.GetUpdate().GetPath(); made != "" {
 			names[path.Base(made)] = true
 		}
-		if tag := op.GetPut().GetMetadata().GetMtimeNs(); tag != 0 {
+		if tag := op.GetPut().GetMetadata().GetMtimeNs() + op.GetPatch().GetMetadata().GetMtimeNs(); tag != 0 {
 			tags[tag] = true
 		}
 	}

@@ -58,6 +58,7 @@ type Entry struct {
 	Tag               int64 // a file's mtime, from which its bytes follow: see Body
 	Note              string
 	Changed, Attached uint64
+	Sum               uint32 // in the answer to a read of a file that IsPatched, the checksum of its bytes
 }
 
 // NoteAttr is the one attribute that is checked.
@@ -73,6 +74,9 @@ func entryOf(e *api.Entry) Entry {
 	}
 	return entry
 }
+
+// IsPatched reports whether a tag is that of a patch. The bytes of such a file follow from all that was done to it, and not from its tag.
+func IsPatched(tag int64) bool { return tag < 0 }
 
 // Body returns the bytes that a file with this tag must be given. So a read can
 // be checked against its own entry, and no history has to keep what was read.

@@ -82,6 +82,8 @@ func (e *edit) do(op *api.Op) api.Code {
 		return e.mkdir(op.Mkdir.GetPath(), op.Mkdir.GetParents())
 	case *api.Op_Put:
 		return e.put(op.Put)
+	case *api.Op_Patch:
+		return e.patch(op.Patch)
 	case *api.Op_Move:
 		return e.move(op.Move)
 	case *api.Op_Copy:
@@ -128,7 +130,7 @@ func (e *edit) place(event Event, n *node, trash bool) api.Code {
 	if trash && code == ok {
 		e.discard(event.Path, before[len(before)-1])
 	}
-	if n != nil && event.Type != api.Event_UPDATE {
+	if n != nil && event.Type != api.Event_UPDATE && event.Type != api.Event_PATCH {
 		n = new(*n)
 		n.Attached, n.Changed = e.version, e.version
 	}

@@ -12,6 +12,8 @@ import (
 type node struct {
 	Entry
 	quota    uint64  // of entries
+	patched  []byte  // the bytes of a file that IsPatched
+	sum      uint32  // their checksum
 	children []*node // in order of name
 	hash     uint64  // of all the above
 }
@@ -22,7 +24,7 @@ func hashOf[T comparable](v T) uint64 { return maphash.Comparable(hashSeed, v) }
 
 // sealed works out a node's totals and hash afresh.
 func (n node) sealed() *node {
-	below := n.quota
+	below := n.quota + uint64(n.sum)<<32
 	if n.isDir() {
 		n.Size, n.Files, n.Dirs = 0, 0, 0
 	}
@@ -119,6 +121,10 @@ func (n *node) answer(r *Record) ([]Entry, api.Code) {
 		return nil, api.Code_IS_DIRECTORY
 	case r.Verb == Read && found.Kind == api.Kind_SYMLINK:
 		return nil, api.Code_INVALID
+	case r.Verb == Read:
+		read := found.Entry
+		read.Sum = found.sum
+		return []Entry{read}, code
 	case r.Verb != List:
 		return []Entry{found.Entry}, code
 	case !found.isDir():

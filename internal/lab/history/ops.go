@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"hash/crc32"
 	gopath "path"
 	"strings"
 
@@ -40,6 +41,59 @@ func (e *edit) put(op *api.Put) api.Code {
 		file.Kind, file.Mode, file.Size = api.Kind_SYMLINK, 0o777, uint64(len(target))
 	}
 	return e.place(Event{Type: api.Event_PUT, Path: op.GetPath()}, &node{Entry: file}, op.GetTrash())
+}
+
+// patch knows nothing of the trash, so the patch must have a base that is never stale. It must also give a tag.
+func (e *edit) patch(op *api.Patch) api.Code {
+	old, code := e.occupant(op.GetPath())
+	event := Event{Type: api.Event_PATCH, Path: op.GetPath()}
+	switch {
+	case code != ok:
+		return code
+	case old == nil && !op.GetCreate():
+		return api.Code_NOT_FOUND
+	case old == nil:
+		old = &node{Entry: Entry{Kind: api.Kind_FILE, Mode: 0o644}}
+		event.Type = api.Event_PUT
+	case old.isDir():
+		return api.Code_IS_DIRECTORY
+	case old.Kind == api.Kind_SYMLINK:
+		return api.Code_INVALID
+	}
+	n := *old
+	n.Changed = e.version
+	n.Tag = op.GetMetadata().GetMtimeNs()
+	if !IsPatched(old.Tag) {
+		n.patched = Body(old.Tag, int(old.Size))
+	}
+	for _, edit := range op.GetEdits() {
+		n.patched = edited(n.patched, edit, n.Tag)
+	}
+	n.Size = uint64(len(n.patched))
+	n.sum = crc32.ChecksumIEEE(n.patched)
+	return e.place(event, &n, false)
+}
+
+// edited returns a copy of a file after one edit of a patch. A chunk holds the Body of the patch's tag.
+func edited(file []byte, edit *api.Edit, tag int64) []byte {
+	offset, data := int(edit.GetOffset()), edit.GetData()
+	if edit.GetAppend() {
+		offset = len(file)
+	}
+	end := len(file)
+	switch content := edit.GetContent().(type) {
+	case *api.Edit_Size:
+		offset = int(content.Size)
+		end = offset
+	case *api.Edit_Hole:
+		data = make([]byte, content.Hole)
+	case *api.Edit_Chunk:
+		data = Body(tag, int(content.Chunk.GetChunk().GetSize()))[content.Chunk.GetOffset():]
+	}
+	after := make([]byte, max(end, offset+len(data)))
+	copy(after, file)
+	copy(after[offset:], data)
+	return after
 }
 
 func (e *edit) move(op *api.Move) api.Code {

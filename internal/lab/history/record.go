@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -130,7 +131,9 @@ func (c *Client) Read(ctx context.Context, at At, path string) *Record {
 			return err
 		}
 		r.Entries = []Entry{entryOf(info.Entry)}
-		if !bytes.Equal(data, Body(info.GetMtimeNs(), int(info.GetSize()))) {
+		if IsPatched(info.GetMtimeNs()) {
+			r.Entries[0].Sum = crc32.ChecksumIEEE(data)
+		} else if !bytes.Equal(data, Body(info.GetMtimeNs(), int(info.GetSize()))) {
 			r.Flaw = "these are not the bytes that were written"
 		}
 		return nil

@@ -3,6 +3,7 @@ package race
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ var (
 		{5, (*racer).lookThenRemove}, {5, (*racer).guarded}, {4, (*racer).cross}, {6, (*racer).transact}, {1, (*racer).upload},
 		{14, (*racer).survey}, {4, (*racer).list}, {8, (*racer).stat}, {8, (*racer).read},
 	}
-	fullMix = slices.Concat(plainMix, mix{{4, writing((*racer).restore)}, {2, (*racer).salvage}})
+	fullMix = slices.Concat(plainMix, mix{{4, writing((*racer).restore)}, {2, (*racer).salvage}, {8, (*racer).patch}})
 	wideMix = mix{
 		{110, (*racer).produce}, {6, (*racer).extend}, {12, (*racer).publish}, {6, writing((*racer).replace)},
 		{6, writing((*racer).remove)}, {2, writing((*racer).move)}, {4, writing((*racer).update)}, {2, (*racer).guarded},
@@ -154,11 +155,11 @@ func (c *racer) upload(ctx context.Context) {
 	op.GetPut().Content = &api.Put_Upload{Upload: upload}
 	brief, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	writeLease, err := c.SDK.ResumeWriteLease(fmt.Sprintf("%d-%016x", lease.GetVersion(), lease.GetNonce()), time.Hour)
+	var err error
 	for data := range slices.Chunk(history.Body(op.GetPut().GetMetadata().GetMtimeNs(), 5000+c.IntN(3000)), 4096) {
 		if err == nil {
 			var chunk *api.Chunk
-			chunk, err = writeLease.UploadChunk(brief, data)
+			chunk, err = c.uploadChunk(brief, lease, data)
 			upload.Chunks = append(upload.Chunks, chunk)
 		}
 	}
@@ -167,6 +168,56 @@ func (c *racer) upload(ctx context.Context) {
 	} else if r := c.write(ctx, op); r.Code != api.Code_OK && r.Code != api.Code_UNKNOWN {
 		c.write(ctx, drop(lease))
 	}
+}
+
+// patch changes parts of a file, and reads it back. Some edits make it too long to stay inline, and some add a chunk.
+func (c *racer) patch(ctx context.Context) {
+	tag := -c.round.tags.Add(1)
+	patch := &api.Patch{Path: c.file(), Create: c.chance(2), Metadata: &api.Metadata{MtimeNs: &tag}, Base: math.MaxUint64}
+	for range 1 + c.IntN(3) {
+		patch.Edits = append(patch.Edits, c.edit(tag))
+	}
+	var lease *api.Lease
+	if c.round.cfg.Uploads && c.chance(6) {
+		lease = c.lease(ctx, &api.TakeLease{})
+	}
+	if lease != nil {
+		defer c.write(ctx, drop(lease))
+		chunk, err := c.uploadChunk(ctx, lease, history.Body(tag, 1000+c.IntN(3000)))
+		if err != nil {
+			return
+		}
+		stored := &api.ChunkRange{WriteLease: lease, Chunk: chunk, Offset: c.Uint64N(1000)}
+		patch.Edits = append(patch.Edits, &api.Edit{Offset: c.Uint64N(3000), Content: &api.Edit_Chunk{Chunk: stored}})
+	}
+	c.write(ctx, &api.Op{Op: &api.Op_Patch{Patch: patch}})
+	c.look(ctx, func(ctx context.Context, at history.At) *history.Record { return c.Read(ctx, at, patch.GetPath()) })
+}
+
+func (c *racer) edit(tag int64) *api.Edit {
+	edit := &api.Edit{Offset: c.Uint64N(2000), Append: c.chance(2)}
+	if c.chance(4) {
+		edit.Offset += api.MaxInline
+	}
+	switch c.IntN(6) {
+	case 0:
+		return &api.Edit{Content: &api.Edit_Size{Size: edit.GetOffset()}}
+	case 1:
+		edit.Content = &api.Edit_Hole{Hole: 1 + c.Uint64N(500)}
+	default:
+		edit.Content = &api.Edit_Data{Data: history.Body(tag, 1+c.IntN(200))}
+	}
+	return edit
+}
+
+func (c *racer) uploadChunk(ctx context.Context, lease *api.Lease, data []byte) (*api.Chunk, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	writeLease, err := c.SDK.ResumeWriteLease(fmt.Sprintf("%d-%016x", lease.GetVersion(), lease.GetNonce()), time.Hour)
+	if err != nil {
+		return nil, err
+	}
+	return writeLease.UploadChunk(ctx, data)
 }
 
 // salvage restores or empties an item of the trash. The checker knows an item
