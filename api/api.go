@@ -18,6 +18,7 @@ const (
 	MaxInline   = 64 << 10 // bytes in a body that travels with its Put
 	MaxChunk    = 5 << 30  // bytes in a chunk
 	MaxChunks   = 80_000   // chunks in a file
+	MaxPatches  = 1000     // patches in a Write
 	MaxEdits    = 40_000   // edits in all the patches of a Write
 	MaxFile     = 1 << 50  // bytes in a file
 	MaxParts    = 256      // chunks signed at a time

@@ -86,15 +86,21 @@ func (r Reader) edit(file *Entry, edits []extent.Edit) (lost bool, err error) {
 }
 
 // flatten returns the bytes of t, if they fit a Small file and are in no object.
+// Large holes stay holes, or a few bytes of a request could make many of a commit.
 func (r Reader) flatten(t extent.Tree) (data string, ok bool, err error) {
 	if t.Size > api.MaxInline {
 		return "", false, nil
 	}
+	const maxFilled = 4 << 10
 	b := make([]byte, t.Size)
-	var at uint64
+	var at, filled uint64
 	for x, err := range r.ExtentReader().Range(t, 0, t.Size) {
 		if err != nil || x.Kind == extent.Stored || x.Kind == extent.Foreign {
 			return "", false, err
+		}
+		filled += x.Size - uint64(len(x.Data))
+		if filled > maxFilled {
+			return "", false, nil
 		}
 		copy(b[at:], x.Data)
 		at += x.Size

@@ -65,6 +65,7 @@ func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, e
 		result.BaseContent = op.GetBaseContent()
 	}
 	e.set(at, file)
+	like.Size = uint64(len(file.Data)) // See Change.Weight.
 	change := Change{Type: Patch, Path: path, Entry: like, Edits: edits, Trash: result.GetTrashed()}
 	return Effect{Change: change, Displaced: former, Patched: result}, nil
 }
@@ -142,6 +143,16 @@ func (e *Editor) replayPatch(c *Change) (*Entry, error) {
 	}
 	e.set(at, file)
 	return at.entry, nil
+}
+
+// Weight returns about how much memory applying c takes, beyond c itself and the path to its entry.
+// A patch copies a small file whole, and of a large one the nodes that lead to each edit.
+func (c *Change) Weight() int {
+	const perEdit = 2 << 10
+	if c.Type != Patch {
+		return 0
+	}
+	return int(min(c.Entry.Size, api.MaxInline)) + perEdit*len(c.Edits)
 }
 
 // Spot is a byte of a file that a patch is going to need the extents of. One past the end means the last.

@@ -1,6 +1,7 @@
 package namespace_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -101,5 +102,20 @@ func TestAPatchKeepsToQuotasAndLimits(t *testing.T) {
 		if _, err := h.apply(optest.Parse(text)); api.CodeOf(err) != want {
 			t.Errorf("%s: got %v, want %v", text, err, want)
 		}
+	}
+}
+
+func TestAShortPatchCannotMakeALongChange(t *testing.T) {
+	h := newHistory(t, 4)
+	effect, err := h.apply(optest.Parse(fmt.Sprintf("patch /f -create size=%d", api.MaxInline)))
+	must(t, err)
+	if size := len(effect.Append(nil)); size > 100 {
+		t.Errorf("the change takes %d bytes", size)
+	}
+	h.do("put /g %s", strings.Repeat("x", 60_000))
+	effect, err = h.apply(optest.Parse("patch /g y -append"))
+	must(t, err)
+	if effect.Weight() < 60_000 {
+		t.Errorf("a copy of the file weighs only %d", effect.Weight())
 	}
 }

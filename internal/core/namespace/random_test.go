@@ -190,7 +190,8 @@ func (h *history) checkDiff(before, after *namespace.Entry, a, b *model) {
 	for d, err := range h.Diff("/", before, after) {
 		must(h.t, err)
 		// Large files that came to the same bytes by different edits may count as different.
-		if d.Before != nil && d.After != nil && d.After.Form == namespace.Large && a.items[d.Path] == b.items[d.Path] && d.Before.Data != d.After.Data {
+		large := d.Before != nil && d.After != nil && (d.Before.Form == namespace.Large || d.After.Form == namespace.Large)
+		if large && a.items[d.Path] == b.items[d.Path] && d.Before.Data != d.After.Data {
 			continue
 		}
 		got = append(got, d.Path)

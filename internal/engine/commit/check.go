@@ -17,14 +17,17 @@ func Check(w *api.Write) *api.Error {
 	case len(w.GetOps()) > api.MaxOps:
 		return api.Errorf(api.Code_INVALID, "", "a write cannot have over %d operations", api.MaxOps)
 	}
-	parents, edits := 0, 0
+	var parents, patches, edits int
 	for _, op := range w.GetOps() {
 		if err := checkOp(op); err != nil {
 			return blame(op, err)
 		}
-		edits += len(op.GetPatch().GetEdits())
-		if edits > api.MaxEdits {
-			return blame(op, api.Errorf(api.Code_INVALID, "", "a write cannot have over %d edits", api.MaxEdits))
+		if patch := op.GetPatch(); patch != nil {
+			patches++
+			edits += len(patch.GetEdits())
+		}
+		if patches > api.MaxPatches || edits > api.MaxEdits {
+			return blame(op, api.Errorf(api.Code_INVALID, "", "a write cannot have over %d patches, or %d edits", api.MaxPatches, api.MaxEdits))
 		}
 		if parents += parentBytes(op); parents > maxParentBytes {
 			return blame(op, api.Errorf(api.Code_INVALID, "", "one write cannot make so many parents"))

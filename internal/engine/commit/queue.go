@@ -47,7 +47,8 @@ type writeID struct {
 }
 
 func newPending(req *Request, done func(*api.Outcome)) *pending {
-	const perOp = 128 // about what a path and an entry come to
+	const perOp = 128        // about what a path and an entry come to
+	const perPatch = 2 << 10 // A patch may copy a small file whole, so a batch must not hold too many.
 	w := req.GetWrite()
 	p := &pending{
 		Request: req, done: done, size: perOp, oneStep: oneStep(req), count: max(1, len(w.GetOps())),
@@ -58,6 +59,9 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 			p.size += perOp + len(put.GetPath()) + len(put.GetData()) // the usual case, and cheaper
 		} else {
 			p.size += perOp + proto.Size(op) + parentBytes(op)
+		}
+		if op.GetPatch() != nil {
+			p.size += perPatch
 		}
 	}
 	if p.oneStep {

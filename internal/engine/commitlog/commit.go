@@ -33,7 +33,11 @@ func (c *Commit) Idle() bool { return len(c.Changes)+len(c.Rows)+len(c.Outcomes)
 // Weight returns about how much memory c takes as part of a tail, with the nodes that it makes dirty.
 func (c *Commit) Weight() int {
 	const perChange = 256
-	return c.Size + perChange*(len(c.Changes)+len(c.Rows)+len(c.Outcomes))
+	weight := c.Size + perChange*(len(c.Changes)+len(c.Rows)+len(c.Outcomes))
+	for i := range c.Changes {
+		weight += c.Changes[i].Weight()
+	}
+	return weight
 }
 
 // Seal sets c.Hash, and returns the canonical form. SizeHint saves growing it.

@@ -65,8 +65,8 @@ func TestTheFormatIsPinned(t *testing.T) {
 	c.Seal(0)
 	root := Root{Tree: "0123456789abcdef", Epoch: Epoch{5, 6}, Head: c.ID, Store: NewLocation([]string{"https://s3.example"}, "lab", "tree")}.Encode()
 	for _, pin := range []struct{ what, got, want string }{
-		{"commit", c.Hash.String(), "a55e9d424b7d496918ddea5898cabca43eb44cb00d28c8e48805a8109d027454"},
-		{"root", block.Sum(root).String(), "2220cd57eac45bd5a3cf1b05d3258544e6c6397476492212a37aec401a8f7b35"},
+		{"commit", c.Hash.String(), "14a02e774c46b22a033f190686544cdce7ecc25cd9ef5c958d2d26aac0e1b120"},
+		{"root", block.Sum(root).String(), "437236d027542bf13f0ff9f56fd85efa5d0f0b00545670789103a41f664c34bc"},
 		{"key", block.Layout("tree").Pack(c.Pack()), "log/tree/00000003-0000000000000004/0000000000000002"},
 	} {
 		if pin.got != pin.want {
