@@ -30,6 +30,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [store-identity.md](store-identity.md): a server with the wrong store, or the wrong secret
 - [agreed-time.md](agreed-time.md): dating commits when one clock is wrong
 - [locks.md](locks.md): locks across mounts, fences, and marks of files that are being written
+- [extents.md](extents.md): large files as trees of extents, and collecting chunks that have no rows
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
 
 **Speed**

@@ -148,6 +148,14 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 |---|---|---|
 | `flock -n` succeeded on two mounts at once, and sqlite lost inserts that it had reported. | Locks are rows of the catalog, under a lease with a fence: see [locks.md](locks.md). | `mount.TestFlockHoldsAcrossMounts`, `TestALockShowsWhatTheLastHolderWrote` |
 | Of 30 runs of `flock -n FILE true`, two failed with "invalid argument". The kernel had given the new open file the number of the last, whose release was still under way, and could have ended the new lock. | An owner that is an open file is known by its handle. | `mount.TestALateReleaseLeavesTheNextOwnerItsLock` |
+## Found while extents were built
+
+| what happened | the fix | test |
+|---|---|---|
+| By reading: a patch of 30 bytes that made a file of 64 KiB of zeros put all of those in its commit, and a write could hold 10,000 such patches. | Holes of over 4 KiB stay holes. A write holds 1,000 patches at most, and the copy of a small file counts towards the tail's bound. | `namespace.TestAShortPatchCannotMakeALongChange` |
+| By reading: with a version as its base, a writer would miss another's change that came after its own within that version, and overwrite it without the trash. | The outcome gives a fingerprint of the content, which the next patch carries. | `namespace.TestOnlyOverwritingAnothersBytesFillsTheTrash` |
+| In the first collector without rows for chunks, a PUT that landed after its key was deleted stayed for good on a quiet tree. | A quiet tree lists a thousand chunks at each turn, and one that is newer than the last full trace calls for another. | `gc.TestHedgedPutLandsAfterItsKeyWasDeleted` |
+
 ## Found by taking checks out
 
 | what happened | the fix | test |

@@ -33,8 +33,8 @@ versions, the trash and history. A server reads them from the store, past its
 caches, while writes and collections go on. Nothing is repaired.
 
 Damage is reported by path, and makes the exit code 10. What several paths or
-versions share is reported once. A leak is an object that nothing keeps: it is
-harmless, and 'coppice gc' deletes it.
+versions share is reported once. A leak is a pack or commit that nothing keeps:
+it is harmless, and 'coppice gc' deletes it. Only gc can tell which chunks are dead.
 
 With --resume a long check notes its progress in a file. If it is cut short, the
 same command goes on from there, on any server, and reports all damage again.`,

@@ -17,8 +17,8 @@ type Kind byte
 
 // The kinds of pack.
 const (
-	Nodes   Kind = 'n' // directories
-	Bodies  Kind = 'b' // small files, and the chunk lists of large ones
+	Nodes   Kind = 'n' // directories, and the extents of large files
+	Bodies  Kind = 'b' // small files
 	Catalog Kind = 'k' // never moved by compaction, since it says where the others went
 	Commit  Kind = 'c' // one commit; the pack's Part and Nonce are its epoch's
 )

@@ -27,7 +27,7 @@ import (
 
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
-	filemap "github.com/coppicefs/coppice/internal/core/extent"
+	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -158,8 +158,8 @@ func (c *collection) markCommits(ctx context.Context, after, last uint64, marks 
 	if err != nil {
 		return err
 	}
-	mark := func(x filemap.Extent) {
-		if x.Kind == filemap.Stored {
+	mark := func(x extent.Extent) {
+		if x.Kind == extent.Stored {
 			marks.add(chunkID{x.Chunk.Lease, x.Chunk.Hash})
 		}
 	}
@@ -167,7 +167,7 @@ func (c *collection) markCommits(ctx context.Context, after, last uint64, marks 
 		for _, change := range commit.Changes {
 			if change.Entry != nil {
 				// Extents that are in blocks came from another version, and are among the roots as an external subtree.
-				change.Entry.Extents().Walk(mark, func(filemap.Tree) {})
+				change.Entry.Extents().Walk(mark, func(extent.Tree) {})
 			}
 			for _, edit := range change.Edits {
 				for _, x := range edit.Extents {

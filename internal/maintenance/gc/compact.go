@@ -16,7 +16,7 @@ import (
 
 const (
 	// A merge ends at a pack's size, or at so many pieces or sources: its rows go in one commit.
-	maxMergePieces  = 8 * maxExtents
+	maxMergePieces  = 8 * maxSpans
 	maxMergeSources = 128
 	// parallelMerges is how many new packs are in memory at a time, each reading parallelSources.
 	parallelMerges  = 4

@@ -45,8 +45,8 @@ func (o *candidate) compacted() bool { return o.row.GetOldest() != 0 }
 // oldest is the lowest number of any pack that has blocks in o.
 func (o *candidate) oldest() uint64 { return cmp.Or(o.row.GetOldest(), o.id.Number) }
 
-func (o *candidate) house(id block.PackID, live extents, forward *catalog.Forward) {
-	t := tenant{id, live.merge().coarsen(maxExtents).pieces(forward)}
+func (o *candidate) house(id block.PackID, live spans, forward *catalog.Forward) {
+	t := tenant{id, live.merge().coarsen(maxSpans).pieces(forward)}
 	for _, p := range t.pieces {
 		o.live += uint64(p.length())
 	}
@@ -93,7 +93,7 @@ func (p *plan) judge(o *candidate, young bool) {
 }
 
 // candidates returns the objects of which the trace has seen every user, oldest first.
-func (c *collection) candidates(k *kept, from uint64, live map[block.PackID]extents) ([]*candidate, error) {
+func (c *collection) candidates(k *kept, from uint64, live map[block.PackID]spans) ([]*candidate, error) {
 	var all []*candidate
 	compacted := map[block.PackID]*candidate{}
 	for row, err := range catalog.Packs.Scan(c.catalog, catalog.Ascending(from)) {

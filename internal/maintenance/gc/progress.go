@@ -138,7 +138,7 @@ func (t *tracer) encode() []byte {
 func (t *tracer) decode(data string) error {
 	in := codec.NewReader(data)
 	for range in.Count(12) {
-		id, live := block.DecodePackID(in), make(extents, in.Count(2))
+		id, live := block.DecodePackID(in), make(spans, in.Count(2))
 		for i := range live {
 			live[i].start = in.Uint32()
 			live[i].end = live[i].start + in.Uint32()

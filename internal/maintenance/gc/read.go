@@ -86,16 +86,16 @@ func (c *collection) fetchPack(ctx context.Context, id block.PackID) (block.Sour
 	if err != nil {
 		return nil, err
 	}
-	src, span := &packSource{forward: row.Value}, objstore.Range{}
+	src, part := &packSource{forward: row.Value}, objstore.Range{}
 	if f := row.Value; f != nil {
 		if id, err = target(row); err != nil {
 			return nil, err
 		}
 		last := len(f.GetTo()) - 1
 		src.start = f.GetTo()[0]
-		span = objstore.Range{Offset: int64(src.start), Length: int64(f.GetTo()[last] + f.GetLength()[last] - src.start)}
+		part = objstore.Range{Offset: int64(src.start), Length: int64(f.GetTo()[last] + f.GetLength()[last] - src.start)}
 	}
-	src.data, err = c.get(ctx, id, span)
+	src.data, err = c.get(ctx, id, part)
 	return src, err
 }
 

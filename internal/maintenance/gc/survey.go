@@ -7,13 +7,13 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
-	filemap "github.com/coppicefs/coppice/internal/core/extent"
+	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
 // references are what some entries keep, other than nodes.
 type references struct {
-	bodies map[block.PackID]extents
+	bodies map[block.PackID]spans
 	chunks []chunkID
 }
 
@@ -27,25 +27,25 @@ func (r *references) note(e *namespace.Entry, descend func(*block.Ref)) {
 	}
 	if body := e.Body; body != nil {
 		if r.bodies == nil {
-			r.bodies = map[block.PackID]extents{}
+			r.bodies = map[block.PackID]spans{}
 		}
-		r.bodies[body.Pack] = r.bodies[body.Pack].add(extentOf(body))
+		r.bodies[body.Pack] = r.bodies[body.Pack].add(spanOf(body))
 	}
 }
 
-func (r *references) noteExtents(t filemap.Tree, descend func(*block.Ref)) {
-	t.Walk(func(x filemap.Extent) {
-		if x.Kind == filemap.Stored {
+func (r *references) noteExtents(t extent.Tree, descend func(*block.Ref)) {
+	t.Walk(func(x extent.Extent) {
+		if x.Kind == extent.Stored {
 			r.chunks = append(r.chunks, chunkID{x.Chunk.Lease, x.Chunk.Hash})
 		}
-	}, func(stored filemap.Tree) { descend(stored.Ref) })
+	}, func(stored extent.Tree) { descend(stored.Ref) })
 }
 
 // survey is what some nodes of one pack lead to. It shares nothing with
 // its tracer, so many can be made at once, and a progress record ignores them.
 type survey struct {
 	pack    block.PackID
-	earlier extents // traced before it began
+	earlier spans // traced before it began
 	fetch   func(context.Context, block.PackID) (block.Source, error)
 
 	begun  chan struct{} // closed when begin returns; it guards what follows
@@ -53,13 +53,13 @@ type survey struct {
 	source block.Source
 
 	references
-	visited   map[uint32]extent
+	visited   map[uint32]span
 	elsewhere []block.Ref // nodes in other packs
 	bytes     uint64
 }
 
-func newSurvey(pack block.PackID, earlier extents, fetch func(context.Context, block.PackID) (block.Source, error)) *survey {
-	return &survey{pack: pack, earlier: slices.Clone(earlier), fetch: fetch, begun: make(chan struct{}), visited: map[uint32]extent{}}
+func newSurvey(pack block.PackID, earlier spans, fetch func(context.Context, block.PackID) (block.Source, error)) *survey {
+	return &survey{pack: pack, earlier: slices.Clone(earlier), fetch: fetch, begun: make(chan struct{}), visited: map[uint32]span{}}
 }
 
 // begin reads the pack, and visits the nodes that are wanted so far.
@@ -96,7 +96,7 @@ func (s *survey) visit(ctx context.Context, stack []block.Ref) error {
 		if err != nil {
 			return err
 		}
-		s.visited[ref.Offset] = extentOf(&ref)
+		s.visited[ref.Offset] = spanOf(&ref)
 		s.bytes += uint64(ref.Length)
 		if err := s.noteNode(&ref, data, descend); err != nil {
 			return err
@@ -107,9 +107,9 @@ func (s *survey) visit(ctx context.Context, stack []block.Ref) error {
 
 // noteNode notes all that a node of a directory, or of a file's extents, refers to.
 func (r *references) noteNode(ref *block.Ref, data string, descend func(*block.Ref)) error {
-	if filemap.IsNode(data) {
-		value, err := ref.Parse(data, filemap.DecodeBlock)
-		if node, ok := value.(*filemap.Node); ok {
+	if extent.IsNode(data) {
+		value, err := ref.Parse(data, extent.DecodeBlock)
+		if node, ok := value.(*extent.Node); ok {
 			r.noteExtents(node.Tree(), descend)
 		}
 		return err

@@ -18,7 +18,7 @@ const (
 	maxFrontier = 2 << 20
 )
 
-// tracer finds the live extents of packs.
+// tracer finds the live spans of packs.
 //
 // It goes pack by pack, not node by node: a request costs as much as megabytes
 // do, and the server's cache is left alone. A parent is written after its
@@ -34,7 +34,7 @@ type tracer struct {
 	fetch func(context.Context, block.PackID) (block.Source, error)
 
 	chunks   chunkMarks
-	live     map[block.PackID]extents // for nodes, exact and merged: they double as the visited set
+	live     map[block.PackID]spans // for nodes, exact and merged: they double as the visited set
 	frontier map[block.PackID]map[uint32]block.Ref
 	order    []block.PackID // the frontier's packs, oldest first
 	waiting  int            // the frontier's nodes
@@ -46,7 +46,7 @@ type tracer struct {
 func newTracer(from uint64, read func(context.Context, block.PackID) (block.Source, error)) *tracer {
 	return &tracer{
 		from: from, limit: maxFrontier, fetch: read,
-		live: map[block.PackID]extents{}, frontier: map[block.PackID]map[uint32]block.Ref{}, surveys: map[block.PackID]*survey{},
+		live: map[block.PackID]spans{}, frontier: map[block.PackID]map[uint32]block.Ref{}, surveys: map[block.PackID]*survey{},
 	}
 }
 
@@ -70,8 +70,8 @@ func (t *tracer) mark(found references) {
 			continue
 		}
 		x := append(t.live[pack], bodies...)
-		if len(x) >= 2*maxExtents {
-			x = slices.Clone(x.merge().coarsen(maxExtents))
+		if len(x) >= 2*maxSpans {
+			x = slices.Clone(x.merge().coarsen(maxSpans))
 		}
 		t.live[pack] = x
 	}

@@ -107,10 +107,10 @@ func TestFullFrontierCostsOnlyReads(t *testing.T) {
 	}
 }
 
-// extentsOf reads pairs of bytes as a start and a length.
-func extentsOf(data []byte) (x extents) {
+// spansOf reads pairs of bytes as a start and a length.
+func spansOf(data []byte) (x spans) {
 	for ; len(data) >= 2; data = data[2:] {
-		x = x.add(extent{uint32(data[0]), uint32(data[0]) + 1 + uint32(data[1]%8)})
+		x = x.add(span{uint32(data[0]), uint32(data[0]) + 1 + uint32(data[1]%8)})
 	}
 	return x
 }
@@ -119,9 +119,9 @@ func extentsOf(data []byte) (x extents) {
 func FuzzExtents(f *testing.F) {
 	f.Add([]byte{9, 1, 0, 3, 20, 2, 30, 0, 4, 1, 40, 7}, []byte{0, 7, 8, 3, 21, 7, 42, 1}, uint8(2))
 	f.Fuzz(func(t *testing.T, marked, forwarded []byte, limit uint8) {
-		x, present := extentsOf(marked).merge().coarsen(1+int(limit)), extentsOf(forwarded).merge()
+		x, present := spansOf(marked).merge().coarsen(1+int(limit)), spansOf(forwarded).merge()
 		if len(x) > 1+int(limit) {
-			t.Fatalf("%d extents are left", len(x))
+			t.Fatalf("%d spans are left", len(x))
 		}
 		forward, place := new(catalog.Forward), map[uint32]uint32{}
 		for _, e := range present {
@@ -132,7 +132,7 @@ func FuzzExtents(f *testing.F) {
 			}
 		}
 		pieces := x.pieces(forward)
-		for _, e := range extentsOf(marked) {
+		for _, e := range spansOf(marked) {
 			for b := e.start; b < e.end; b++ {
 				want, there := place[b]
 				i := slices.IndexFunc(pieces, func(p piece) bool { return p.start <= b && b < p.end })
@@ -146,7 +146,7 @@ func FuzzExtents(f *testing.F) {
 
 func FuzzProgress(f *testing.F) {
 	t := newTracer(0, nil)
-	t.live[block.PackID{Number: 3}] = extents{{15, 90}}
+	t.live[block.PackID{Number: 3}] = spans{{15, 90}}
 	t.chunks = newChunkMarks(2, 9, 77, maxMarks)
 	t.chunks.add(chunkID{lease: block.WriteLease{Number: 5}})
 	t.queue(&block.Ref{Offset: 15, Length: 9})

@@ -8,19 +8,19 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
-// maxExtents bounds what is remembered of one pack, in a trace and in its forwarding.
-const maxExtents = 1024
+// maxSpans bounds what is remembered of one pack, in a trace and in its forwarding.
+const maxSpans = 1024
 
-// extent is the bytes of a pack from start up to end.
-type extent struct{ start, end uint32 }
+// span is the bytes of a pack from start up to end.
+type span struct{ start, end uint32 }
 
-func extentOf(ref *block.Ref) extent { return extent{ref.Offset, ref.Offset + ref.Length} }
+func spanOf(ref *block.Ref) span { return span{ref.Offset, ref.Offset + ref.Length} }
 
-// extents are merged when they are in order and do not touch.
-type extents []extent
+// spans are merged when they are in order and do not touch.
+type spans []span
 
 // add appends e, and may leave x unmerged. Checkpoints write depth first, so e often continues the last.
-func (x extents) add(e extent) extents {
+func (x spans) add(e span) spans {
 	if n := len(x); n > 0 && x[n-1].end == e.start {
 		x[n-1].end = e.end
 		return x
@@ -28,8 +28,8 @@ func (x extents) add(e extent) extents {
 	return append(x, e)
 }
 
-func (x extents) merge() extents {
-	slices.SortFunc(x, func(a, b extent) int { return cmp.Compare(a.start, b.start) })
+func (x spans) merge() spans {
+	slices.SortFunc(x, func(a, b span) int { return cmp.Compare(a.start, b.start) })
 	out := x[:0]
 	for _, e := range x {
 		if n := len(out); n > 0 && e.start <= out[n-1].end {
@@ -41,9 +41,9 @@ func (x extents) merge() extents {
 	return out
 }
 
-// coarsen closes the narrowest gaps of merged extents until at most limit are
+// coarsen closes the narrowest gaps of merged spans until at most limit are
 // left. That keeps some dead bytes, which is always safe.
-func (x extents) coarsen(limit int) extents {
+func (x spans) coarsen(limit int) spans {
 	excess := len(x) - limit
 	if excess <= 0 {
 		return x
@@ -70,23 +70,23 @@ func (x extents) coarsen(limit int) extents {
 	return out
 }
 
-// covers reports whether merged extents hold the byte at offset.
-func (x extents) covers(offset uint32) bool {
-	i, exact := slices.BinarySearchFunc(x, offset, func(e extent, o uint32) int { return cmp.Compare(e.start, o) })
+// covers reports whether merged spans hold the byte at offset.
+func (x spans) covers(offset uint32) bool {
+	i, exact := slices.BinarySearchFunc(x, offset, func(e span, o uint32) int { return cmp.Compare(e.start, o) })
 	return exact || i > 0 && offset < x[i-1].end
 }
 
-// piece is an extent of a pack, and where it lies in the object that holds it now.
+// piece is a span of a pack, and where it lies in the object that holds it now.
 type piece struct {
-	extent
+	span
 	at uint32
 }
 
 func (p piece) length() uint32 { return p.end - p.start }
 
-// pieces locates merged extents. Forward is nil for a pack that is still its own
+// pieces locates merged spans. Forward is nil for a pack that is still its own
 // object; otherwise whatever it leaves out is gone already, and is dropped.
-func (x extents) pieces(forward *catalog.Forward) (pieces []piece) {
+func (x spans) pieces(forward *catalog.Forward) (pieces []piece) {
 	if forward == nil {
 		for _, e := range x {
 			pieces = append(pieces, piece{e, e.start})
@@ -96,7 +96,7 @@ func (x extents) pieces(forward *catalog.Forward) (pieces []piece) {
 	for i := 0; i < len(forward.GetFrom()) && len(x) > 0; {
 		from := forward.GetFrom()[i]
 		end := from + forward.GetLength()[i]
-		if both := (extent{max(from, x[0].start), min(end, x[0].end)}); both.start < both.end {
+		if both := (span{max(from, x[0].start), min(end, x[0].end)}); both.start < both.end {
 			pieces = append(pieces, piece{both, forward.GetTo()[i] + both.start - from})
 		}
 		if end <= x[0].end {
