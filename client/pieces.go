@@ -16,7 +16,7 @@ const (
 	aheadPieces = 16
 	// Beside what is ahead, an open file keeps this much of what was read last.
 	keptBytes  = 2 * aheadBytes
-	keptPieces = 2 * aheadPieces
+	keptPieces = keptBytes / api.PieceSize
 	leastKept  = 3
 	// A reader that has gone straight on for streamAfter bytes since it last jumped counts as sequential.
 	streamAfter = 1 << 20
