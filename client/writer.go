@@ -371,7 +371,9 @@ func (w *Writer) readBase(data []byte, offset int64) (err error) {
 // has this path and size there. Call it now and then on a Writer that stays open
 // for longer than the history is kept.
 func (w *Writer) Rebase(path string, version uint64, size int64) {
-	if w.doubt == nil && version > w.base.version {
+	// The size may differ at the very version of the last save, if another's patch followed it there.
+	newer := version > w.base.version || version == w.base.version && size != w.base.size
+	if w.doubt == nil && newer {
 		w.setBase(base{path: path, version: version, size: size})
 	}
 }

@@ -164,3 +164,13 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | On a real S3 server the audit of `bench` did not end: it read objects that only the fake store has. | There it compares their names (5c6ebd4). | `workload.TestWithoutTheArchiveReferencesAreCheckedByName` |
 | `init --keys` synced its files but not their directory, so a power cut could lose the keys of a tree that was already in use. | It syncs the directory, and those that it made (4a39dcc). | `access.TestSavedKeysSurviveAPowerCut` |
 | The register synced one parent of its directory. If `--data` made more levels than one, or ended in a slash, a power cut could lose the whole record. The fake store synced none, and nor did the SDK for the directory in which it keeps a failed save. | `durable.MkdirAll` syncs each (4a39dcc). | `register.TestASavedRecordSurvivesAPowerCut`, `fakestore.TestWhatIsAcknowledgedSurvivesAPowerCut`, `clustertest.TestKeptBytesSurviveAPowerCut` |
+
+## Writing through the mount
+
+| what happened | the fix | test |
+|---|---|---|
+| Over a quota, or without the right to write, only `close` failed. Most programs do not look, and exited 0 with an empty file. | Lookups tell the rights and the room left, and `open` and `write` refuse (b8ca055). | `mount.TestMissingRightsFailTheOpen`, `TestAFullQuotaFailsTheOpenOrTheWrite` |
+| A token that could write but not delete could not `cp` or `>` a new file: its second save replaced its first. | A save is a patch (6d644cf). | `mount.TestCreatingAFileNeedsNoRightToDelete` |
+| Appends from two mounts lost about half of the lines, and of two halves of a file one was lost. Every call succeeded. | The same. An append has no offset until it commits. | `mount.TestAppendsFromManyMountsAllArrive`, `TestTwoMountsWriteTwoHalves` |
+| A program's open output was dropped without a word if it was unlinked on the same mount. | It goes to the trash, and later writes are kept and fail the `close`. | `mount.TestOutputThatIsUnlinkedIsNotSwallowed` |
+| Bytes that were kept from a new file opened with `O_TRUNC` were saved by hand over the start of a longer file, not in its place. | The record has the truncation. | `mount.TestAKeptFileReplacesWhatItWasOpenedToReplace` |

@@ -37,7 +37,6 @@ type content struct {
 
 	stored *storedFile // It serves reads while there is nothing to save.
 	writer *client.Writer
-	split  *splitAppend
 
 	replaces bool // It was opened with O_TRUNC, so its next save puts a new file in place of any other.
 	ours     bool // What the file held when it was last opened is in the trash, or was nothing.
@@ -68,8 +67,11 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 		return f.status(errOverwritten)
 	}
 	f.opened(n, in.Flags, true, &out.OpenOut) // even one made to be read has to be saved
-	f.writerOf(n)
+	w := f.writerOf(n)
 	n.replaces = in.Flags&syscall.O_TRUNC != 0 && f.nodes.stateOf(n).pending()
+	if n.replaces {
+		_ = w.Truncate(0) // A new Writer cannot fail this. If its bytes are kept, they then replace a file too.
+	}
 	return f.answerEntry(n, nil, &out.EntryOut)
 }
 

@@ -71,6 +71,8 @@ type node struct {
 	lookups  uint64
 	children map[string]*node
 
+	split splitAppend
+
 	// mu orders the requests that change the node. It is held while they wait for a server.
 	mu sync.Mutex
 	content

@@ -11,7 +11,8 @@ import (
 
 // All in this file runs under the node's mu.
 
-// save commits what has been written to n, or keeps it on this machine. It may be called at any time.
+// save commits what has been written to n, or keeps it on this machine. It may be called at any time,
+// but only after lockToSave is it sure not to cut an append in two.
 func (f *fileSystem) save(n *node) error {
 	if f.nodes.stateOf(n).gone == errDropped {
 		return errDropped // Its bytes are kept already.
@@ -123,7 +124,7 @@ func (f *fileSystem) recordSave(n *node, saved client.Saved, newEntry bool) {
 // catchUp makes n, which is open, show a later sighting of its own entry, beneath any unsaved writes.
 func (f *fileSystem) catchUp(n *node, s sighting) {
 	at := f.nodes.stateOf(n)
-	if s.seen <= at.body.seen {
+	if s.seen < at.body.seen {
 		return
 	}
 	if n.writer != nil {

@@ -10,6 +10,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -67,30 +69,36 @@ func TestAppendsFromManyMountsAllArrive(t *testing.T) {
 	}
 }
 
-// The buffer starts inside a page, so the kernel sends each write as two requests, while another thread keeps saving.
+// The buffer starts inside a page, so the kernel sends each write as two requests. Meanwhile
+// another thread keeps taking the lock that a save takes, and looks at what that would commit.
 func TestAnAppendOfAMebibyteArrivesWhole(t *testing.T) {
+	const writes = 7
 	r := newRig(t)
 	m := r.mount(Config{})
 	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "")
+	n := m.fs.nodes.beingWritten()[0]
 	buffer := bytes.Repeat([]byte("x"), maxRequest+1)[1:]
 	written := make(chan error, 1)
 	go func() {
 		var err error
-		for range 4 {
+		for range writes {
 			_, failure := file.Write(buffer)
 			err = errors.Join(err, failure)
 		}
 		written <- err
 	}()
+	var torn int64
 	for len(written) == 0 {
-		r.ok(appendTo(m.at("log"), nil))
-		info, err := r.other.Stat(t.Context(), "/log")
-		if err != nil || info.Size%maxRequest != 0 {
-			t.Fatal(info, err)
-		}
+		n.lockToSave(0)
+		torn = max(torn, n.writer.Size()%maxRequest)
+		n.mu.Unlock()
+		runtime.Gosched()
 	}
 	r.ok(errors.Join(<-written, file.Close()))
-	r.holds("/log", strings.Repeat("x", 4*maxRequest))
+	if torn != 0 {
+		t.Fatalf("a save could have ended %d bytes into a write", torn)
+	}
+	r.holds("/log", strings.Repeat("x", writes*maxRequest))
 }
 
 func TestTwoMountsWriteTwoHalves(t *testing.T) {
@@ -258,3 +266,23 @@ func randomChange(rng *rand.Rand, data []byte) func(*os.File) error {
 }
 
 var turns = flag.Int("turns", 20, "how often the randomized test opens its file")
+
+func TestAKeptFileReplacesWhatItWasOpenedToReplace(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("run"), 0o755))
+	file := r.open(m.at("run/f"), os.O_CREATE|os.O_TRUNC, "short")
+	r.committed(r.other.Begin().RemoveAll("/run", client.Guarded{Force: true}).
+		Put("/run/f", []byte("a longer file"), client.PutOptions{Parents: true}).Commit(t.Context()))
+	r.fails(file.Close(), syscall.ESTALE)
+	kept, err := filepath.Glob(m.spool + "/kept/*" + client.RecordSuffix)
+	r.ok(err)
+	for { // The mount holds the file until its release, which follows the close.
+		if _, err = r.other.Resave(t.Context(), kept[0], ""); !errors.Is(err, syscall.EWOULDBLOCK) {
+			break
+		}
+		runtime.Gosched()
+	}
+	r.ok(err)
+	r.holds("/run/f", "short")
+}

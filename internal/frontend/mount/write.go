@@ -3,6 +3,8 @@
 package mount
 
 import (
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -14,7 +16,7 @@ import (
 
 const (
 	// splitWait bounds the wait for the rest of an append that the kernel may have cut in two.
-	splitWait = 250 * time.Millisecond
+	splitWait = 5 * time.Second
 	// A shorter range is not worth a commit and an extent of its own, so the kernel is left to copy it.
 	leastShared = maxRequest
 	// maxShared keeps the length of one copy within what its answer can say.
@@ -30,13 +32,21 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 	if pastCache {
 		f.dropPages(n, offset, len(data)) // One that a mapping has changed must not be written back over this.
 	}
+	maybeSplit := appending && maxRequest-blockSize < len(data) && len(data) < maxRequest
+	if maybeSplit {
+		n.split.begin()
+	}
 	n.mu.Lock()
 	offset, err := f.write(n, data, offset, appending)
 	if err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		f.dropPrivileges(n)
 	}
-	n.noteSplit(in.Pid, appending && maxRequest-blockSize < len(data) && len(data) < maxRequest)
 	n.mu.Unlock()
+	if maybeSplit {
+		n.split.await(in.Pid)
+	} else {
+		n.split.end()
+	}
 	if pastCache {
 		f.dropPages(n, offset, len(data)) // A reader may have fetched one meanwhile.
 	}
@@ -57,40 +67,44 @@ func (f *fileSystem) dropPages(n *node, offset int64, length int) {
 	}
 }
 
-// splitAppend is an append that may be the first part of a system call. A request
-// holds 256 pages, so 1 MiB from a buffer that starts inside a page takes two.
+// splitAppend holds saves back between the two parts of one append. A request holds 256 pages, so
+// 1 MiB from a buffer that starts inside a page takes two. Linux lets no other write to the file come between them.
 type splitAppend struct {
-	thread uint32
-	done   chan struct{}
+	gate    sync.Mutex // It is held from a request that may be a first part until the next, and taken before the node's mu.
+	waiting atomic.Pointer[firstPart]
 }
 
-// noteSplit ends the wait for the write before, and starts one for this write if it may be split.
-func (c *content) noteSplit(thread uint32, split bool) {
-	if c.split != nil {
-		close(c.split.done)
-		c.split = nil
-	}
-	if split {
-		c.split = &splitAppend{thread, make(chan struct{})}
+type firstPart struct {
+	thread uint32
+	open   func() // This unlocks the gate, once.
+}
+
+func (s *splitAppend) begin() {
+	s.end()
+	s.gate.Lock()
+}
+
+// await keeps the gate locked for the second part, which never comes if the write just had that size.
+func (s *splitAppend) await(thread uint32) {
+	open := sync.OnceFunc(s.gate.Unlock)
+	time.AfterFunc(splitWait, open)
+	s.waiting.Store(&firstPart{thread, open})
+}
+
+func (s *splitAppend) end() {
+	if first := s.waiting.Swap(nil); first != nil {
+		first.open()
 	}
 }
 
 // lockToSave takes n's mu at a moment when no other thread is halfway through an append.
 func (n *node) lockToSave(thread uint32) {
-	n.mu.Lock()
-	for split := n.split; split != nil; split = n.split {
-		if split.thread != thread {
-			n.mu.Unlock()
-			select {
-			case <-split.done:
-			case <-time.After(splitWait):
-			}
-			n.mu.Lock()
-		}
-		if n.split == split {
-			n.noteSplit(thread, false)
-		}
+	if first := n.split.waiting.Load(); first != nil && first.thread == thread {
+		first.open()
 	}
+	n.split.gate.Lock()
+	defer n.split.gate.Unlock()
+	n.mu.Lock()
 }
 
 // CopyFileRange shares the source's chunks. On EOPNOTSUPP the kernel reads and writes instead.
