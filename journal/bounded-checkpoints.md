@@ -36,6 +36,10 @@ and every server is killed, the first write took 660 round trips to the store at
 One floor for everybody would let a flood turn other clients' repeats into "unknown". So each token has its own floor and share, and a commit
 now records the token of each outcome.
 
+A wrong guess was that a new committer need wait for no segment at all. The writes that a failover cuts off are just those that need one, and each lost its turn in
+a batch. In schedule 479 of the simulation two committers keep outrunning each other, and 211 runs of 300 did not finish in time. Merging the segments that were in memory
+left 39 of 300. The first commit now waits up to 100 ms for the first eight, and none of 200 failed.
+
 On `coppice dev`, a read-only token sent a million refused writes under new ids, in 20 s. Eight other writers had a median of 47 ms before, 52 ms during
 and 48 ms after, and a p99 of 106, 113 and 101 ms. The cache took 51 MB. With every server then killed, a write succeeded after 9.0 s, which is about as long as the store hides new commits.
 

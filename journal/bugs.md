@@ -141,6 +141,7 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | The tail then grew until no server could load it in the minute that it had. | The tail has a bound, and a start keeps its progress. | `commit.TestTheClusterComesBackAfterCheckpointsWereLongRefused`, `TestAStartKeepsItsProgress` |
 | Replay read the catalog one request at a time. | It reads a level at a time. | `commit.TestReplayReadsTheCatalogSideBySide` |
 | One token's refused writes, under new ids, slowed everybody and stopped takeovers. | The reply cache is in segments, with a bound for each token. | `commit.TestAFloodOfNewClientsDoesNotHinderATakeover` |
+| Schedule 479: in very short epochs, writes were set aside for the reply cache's segments again and again. | The first commit of an epoch waits briefly for them. | `commit.TestARepeatAtATakeoverKeepsItsTurn` |
 | One flipped bit in the catalog failed every checkpoint, or every start. | Its blocks have spare copies, and renewal stops at one that it cannot read. | `commit.TestAnyOneBlockOfTheCatalogMayBeDamaged`, `TestALostPartOfTheCatalogFailsOnlyWhatNeedsIt` |
 ## Found while locks were built
 

@@ -187,7 +187,7 @@ func TestAStartKeepsItsProgress(t *testing.T) {
 // slow answers every GET after the same delay, however many there are.
 type slow struct{ objstore.Store }
 
-const slowDelay = 100 * time.Millisecond
+const slowDelay = 30 * time.Millisecond
 
 func (s slow) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
 	retry.Sleep(ctx, slowDelay)
@@ -327,4 +327,21 @@ func TestOnlyARepeatThatNeedsASegmentWaitsForIt(t *testing.T) {
 			wantPaths(t, b, "/g")
 		})
 	}
+}
+
+// Such repeats were once parked at every takeover, so that a run of short epochs could starve them.
+func TestARepeatAtATakeoverKeepsItsTurn(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		a, old := c.Lead("a", commit.Options{}), Write("put /f")
+		wantCode(t, a.Send(old), api.Code_OK)
+		Checkpoint()
+		a.Kill()
+
+		c.Store = slow{c.Store}
+		b := c.Lead("b", commit.Options{})
+		wantCode(t, b.Send(old), api.Code_OK)
+		if parked := b.Committer.Parked.Load(); parked > 0 {
+			t.Errorf("it was parked %d times", parked)
+		}
+	})
 }

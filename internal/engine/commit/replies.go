@@ -11,8 +11,30 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-// parallelSegments is how many segments of the reply cache are read at a time.
-const parallelSegments = 16
+const (
+	// parallelSegments is how many segments of the reply cache are read at a time.
+	parallelSegments = 16
+	// An epoch's first commit waits for firstSegments of them, but no longer than firstSegmentsTimeout.
+	firstSegments        = 8
+	firstSegmentsTimeout = 100 * time.Millisecond
+)
+
+// startLoadingReplies sets the segments loading, and gives the first few a moment to come. The writes that a failover
+// has cut off need those. If they were parked instead, each would lose its turn, and a short epoch might commit none of them.
+func (seq *sequencer) startLoadingReplies(ctx context.Context) {
+	segments := seq.replyCache.Unloaded()
+	seq.tasks.Go(func() { seq.loadReplies(ctx, segments) })
+	bounded, cancel := context.WithTimeout(ctx, firstSegmentsTimeout)
+	defer cancel()
+	for range min(len(segments), firstSegments) {
+		select {
+		case loaded := <-seq.loadedReplies:
+			seq.mergeReplies(loaded)
+		case <-bounded.Done():
+			return
+		}
+	}
+}
 
 // loadReplies reads the segments of the reply cache beside the loop, and hands each to it.
 func (seq *sequencer) loadReplies(ctx context.Context, segments []*commitlog.Segment) {

@@ -50,9 +50,8 @@ func (seq *sequencer) run(ctx context.Context, end context.CancelCauseFunc) {
 
 	var unpublished []*pending
 	seq.tasks.Go(func() { unpublished = seq.publish(ctx) })
-	segments := seq.replyCache.Unloaded()
-	seq.tasks.Go(func() { seq.loadReplies(ctx, segments) })
 	seq.tasks.Go(func() { seq.expireClaimLeases(ctx) })
+	seq.startLoadingReplies(ctx)
 	end(seq.loop(ctx))
 	close(seq.flights)
 	seq.tasks.Wait()
