@@ -175,3 +175,13 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | Appends from two mounts lost about half of the lines, and of two halves of a file one was lost. Every call succeeded. | The same. An append has no offset until it commits. | `mount.TestAppendsFromManyMountsAllArrive`, `TestTwoMountsWriteTwoHalves` |
 | A program's open output was dropped without a word if it was unlinked on the same mount. | It goes to the trash, and later writes are kept and fail the `close`. | `mount.TestOutputThatIsUnlinkedIsNotSwallowed` |
 | Bytes that were kept from a new file opened with `O_TRUNC` were saved by hand over the start of a longer file, not in its place. | The record has the truncation. | `mount.TestAKeptFileReplacesWhatItWasOpenedToReplace` |
+
+## Found by recovering beside an old cluster, and from a bad copy
+
+| what happened | the fix | test |
+|---|---|---|
+| Old servers that were only paused during `recover` woke and acknowledged writes, as did the new ones. | A [stop marker](stop-marker.md) (1095185). | `recovery.TestAPausedClusterAcknowledgesNothingAfterARecovery`, `cli.TestRecoverStopsAClusterThatStillRuns` |
+| If listings lagged beyond `--settle`, `recover` left acknowledged writes out and exited 0. | It asks for later commits and epochs by name. | `recovery.TestCommitsAndEpochsThatAreNotListedComeBack` |
+| A bucket that was copied while in use was recovered without a word. | `recover` loads the tree and checks it. | `recovery.TestABucketThatWasCopiedInUseDoesNotPass` |
+| The simulation's last step could loop without pause once its time was up, if a leak remained. One run took 87 GB. The leak was false: an epoch record's key was a prefix of its commits' keys, and the step looks keys up by prefix. | The loop ends with its context, and the key has a suffix. | none; schedule 172 showed it in 2 runs of 16 |
+| `fsck.TestLeaksAreWhatTheCollectorSweeps` collected 20 s after two commits, on a store whose listings lag by up to 30 s. It passed by the luck of its seed, until one more PUT moved the dice. | It waits for the listing. | itself |

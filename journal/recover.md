@@ -22,3 +22,5 @@ go back to it. So such a commit is never taken as the head (`TestARecoveryThatCa
 and four more writers noting each acknowledgement, all three servers were killed and their disks deleted.
 `recover` took 130 s: two waits of a minute, since the first listing lagged. All 2,844 noted writes were
 there, `fsck` found no damage in 1.1 million files, and `gc` refused to run.
+
+This entry describes the first design, which trusted the listing and the operator. [stop-marker.md](stop-marker.md) says what changed.
