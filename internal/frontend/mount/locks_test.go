@@ -139,6 +139,49 @@ func TestALockShowsWhatTheLastHolderWrote(t *testing.T) {
 	r.holds("/f", string(want))
 }
 
+// Several threads of one mount take shared locks at once, while the file grows. Each one's
+// notification to the kernel can meet another's request for the size.
+func TestReadersOnOneMountAllSeeTheWholeFile(t *testing.T) {
+	const readers, rounds = 8, 20
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.write(m.at("f"), "")
+	var files []*os.File
+	for range readers {
+		files = append(files, r.openToRead(m.at("f")))
+	}
+	w, err := r.other.OpenWriter(t.Context(), "/f", client.WriterOptions{})
+	r.ok(err)
+	defer w.Close()
+	want := ""
+	for round := range rounds {
+		more := noise(1 + 150*round)
+		want += more
+		_, err := w.Append([]byte(more))
+		r.ok(err)
+		_, err = w.Sync()
+		r.ok(err)
+		var group errgroup.Group
+		for _, file := range files {
+			group.Go(func() error {
+				if err := flock(file, unix.LOCK_SH); err != nil {
+					return err
+				}
+				got := make([]byte, len(want)+1)
+				count, err := unix.Pread(int(file.Fd()), got, 0) // A second call would ask for the size again.
+				if err != nil {
+					return err
+				}
+				if string(got[:count]) != want {
+					return fmt.Errorf("read %d bytes of %d", count, len(want))
+				}
+				return flock(file, unix.LOCK_UN)
+			})
+		}
+		r.ok(group.Wait())
+	}
+}
+
 func TestASignalEndsAWaitForALock(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
