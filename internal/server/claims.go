@@ -28,8 +28,10 @@ func (c *call) answerLock(read func(context.Context) (*api.LockState, error)) {
 	}()
 }
 
-// awaitLock looks at each new version, until one shows that the owner no longer waits.
+// awaitLock looks again at each change of the owner's row, until it no longer waits.
 func (se *session) awaitLock(ctx context.Context, req *api.AwaitLock) (*api.LockState, error) {
+	changed, remove := se.tree.lockWaiters.add(se.tree.replica, claims.RowKey(req.GetLease(), req.GetClaim()))
+	defer remove()
 	s, err := se.tree.replica.Latest(ctx)
 	if err != nil {
 		return nil, err
@@ -42,9 +44,11 @@ func (se *session) awaitLock(ctx context.Context, req *api.AwaitLock) (*api.Lock
 		if err != nil || !waiting {
 			return state, err
 		}
-		s, err = se.tree.replica.AtLeast(wait, s.Number+1)
-		if err != nil {
-			return state, nil //nolint:nilerr // The wait is over, and the client will ask again.
+		select {
+		case <-changed:
+			s = se.tree.replica.Current()
+		case <-wait.Done():
+			return state, nil // The client will ask again.
 		}
 	}
 }

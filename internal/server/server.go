@@ -102,6 +102,8 @@ type core struct {
 	collector *gc.Collector
 	peers     *peer.Peers
 	marker    *stopmarker.Watcher
+
+	lockWaiters rowWaiters
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.

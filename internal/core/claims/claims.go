@@ -56,6 +56,11 @@ func LeaseKey(id *api.Lease) string { return namespace.WriteLeaseOf(id).String()
 
 func claimKey(lease string, number uint64) string { return lease + "/" + catalog.Ascending(number) }
 
+// RowKey returns the key in the catalog of a claim's row.
+func RowKey(lease *api.Lease, number uint64) string {
+	return catalog.Claims.Key(claimKey(LeaseKey(lease), number))
+}
+
 func leaseOf(claimKey string) string {
 	lease, _, _ := strings.Cut(claimKey, "/")
 	return lease
