@@ -25,8 +25,9 @@ raises a count in the entry, and only its writer lowers it. Expiry then changes 
 Instead the committer counts silence in its own ticks, and a renewal counts when it arrives, whether or not it can be committed.
 
 **Waiting.** Retrying with a backoff is unfair, and with eight contenders most commits would be refusals. A waiter joins a queue in the catalog, the
-commit that releases the lock grants it to the next, and the waiter learns of that from a read that its server holds for up to 2 s. That server looks at one
-row for each waiter after each commit, which has not been measured with thousands of waiters.
+commit that releases the lock grants it to the next, and the waiter learns of that from a read that its server holds for up to 2 s. At first each such read looked at
+its row after every commit (85e5fb3). With 4,000 clients waiting, three servers then used 3.5 cores. Now one goroutine reads each commit's rows and wakes those concerned,
+and the same load takes 0.85 cores, renewals included.
 
 **An operation states all that its owner is to hold,** instead of a range to add or remove. So one whose outcome is unknown is put right by sending the
 wanted state again, and only clients split and merge ranges.
@@ -39,6 +40,7 @@ wanted state again, and only clients split and merge ranges.
 - The mount first knew an owner by the kernel's number alone. See [bugs.md](bugs.md).
 - Linux drops the answer to a GETATTR if a notification for the inode arrives meanwhile, and a read then ends at the old size. So a lock notifies only if the
   file has changed since the last notification, and before it returns. If the file has other handles or owners, it first gives the kernel the last byte, which sets the size.
+  That last step rests on reading Linux's rule: with it taken out, 15 runs of `TestReadersOnOneMountAllSeeTheWholeFile` did not meet the race.
 
 ## Figures
 
@@ -48,5 +50,8 @@ On `coppice dev` with the `hostile` store and default flags, one run each, on a 
 |---|---|
 | `flock -n` while another mount holds the lock | refused; `flock -w 1` gives up after 1.01 s |
 | `kill -9` of the holder's mount | the waiter is granted after 7.7 s |
+| Eight mounts, each keeping one file open, append 1,000 lines each under `flock` | 8,000 whole, distinct lines in 738 s; all eight finished within a second of each other |
+| `flock -n FILE true` 30 times in a row, on two mounts in turn | Of 90 calls in three such runs, one was refused, since the kernel does not wait for a release at the last close. |
+| 4,000 SDK clients wait for a shared lock | All are granted 0.2 s after the release. When all die, an exclusive lock is granted after 8.3 s. |
 | sqlite with its rollback journal, one insert in each transaction, from four mounts for 200 s. A mount, where possible one with its journal open, was paused for 13 s six times and killed three times. The committer was killed three times and paused for 10 s twice. | 159 inserts reported, and those 159 present; `integrity_check` passes; 8 others failed with an I/O error |
-| `coppice torture --duration 40s --seed 1` | 14 races under locks, no violation. With the mount's locks switched off, the first such race fails. |
+| `coppice torture --duration 40s`, seeds 1 to 4 | 63 races under locks, no violation. With the mount's locks switched off, the first such race fails. |
