@@ -41,17 +41,13 @@ func (c Checkpointer) Checkpoint(t Trash) (Stored, error) {
 		}
 	}
 	if len(runs) > 0 && t.Floor.ID != t.base.Floor.ID {
-		if err := unlessDamaged(e.DeleteBefore(&runs[0].tree, t.Floor.ID.prefix())); err != nil {
-			return Stored{}, err
-		}
+		// If the path cannot be read, the floor still hides what has expired, and the next expiry tries again.
+		_ = e.DeleteBefore(&runs[0].tree, t.Floor.ID.prefix())
 	}
 	if err := r.applyRemovals(&e, t, runs); err != nil {
 		return Stored{}, err
 	}
-	runs, err := r.appendRecent(&e, t, runs)
-	if err != nil {
-		return Stored{}, err
-	}
+	runs = r.appendRecent(&e, t, runs)
 
 	writer := btree.Checkpointer[*namespace.Entry]{Reader: NewReader(c.Resident).nodes, Writer: c.Nodes, Append: c.Entries.Append}
 	stored := Stored{Summary: t.Summary}
@@ -108,8 +104,8 @@ func (r Reader) applyRemovals(e *btree.Editor[*namespace.Entry], t Trash, runs [
 	return nil
 }
 
-// appendRecent adds the new items to the last of runs, or to a new one if the end of that is damaged.
-func (r Reader) appendRecent(e *btree.Editor[*namespace.Entry], t Trash, runs []editedRun) ([]editedRun, error) {
+// appendRecent adds the new items to the last of runs, or to a new one if the end of that cannot be read.
+func (r Reader) appendRecent(e *btree.Editor[*namespace.Entry], t Trash, runs []editedRun) []editedRun {
 	recent := r.nodes.Seek(t.recent, t.Floor.ID.prefix())
 	for key, entry, ok := recent.Next(); ok; key, entry, ok = recent.Next() {
 		if r.isRemoved(t, decodeID(codec.NewReader(key))) {
@@ -118,15 +114,11 @@ func (r Reader) appendRecent(e *btree.Editor[*namespace.Entry], t Trash, runs []
 		if len(runs) == 0 {
 			runs = append(runs, editedRun{})
 		}
-		err := e.Put(&runs[len(runs)-1].tree, key, entry)
-		if errors.Is(err, api.Code_CORRUPT) {
+		if err := e.Put(&runs[len(runs)-1].tree, key, entry); err != nil {
 			runs = append(runs, editedRun{})
-			err = e.Put(&runs[len(runs)-1].tree, key, entry)
-		}
-		if err != nil {
-			return nil, err
+			_ = e.Put(&runs[len(runs)-1].tree, key, entry) // An empty tree needs no block.
 		}
 		runs[len(runs)-1].end = t.End
 	}
-	return runs, nil
+	return runs
 }

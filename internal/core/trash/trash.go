@@ -34,7 +34,7 @@ type Summary struct {
 // Empty reports whether every item has expired. One that was restored or discarded counts until it would have.
 func (s Summary) Empty() bool { return !s.Floor.ID.Before(s.End.ID) }
 
-// Run is one stored tree. There is at most one, unless damage has made it impossible to append to the last.
+// Run is one stored tree. There is at most one, unless a checkpoint could not read the end of the last, to append to it.
 type Run struct {
 	Root *block.Ref
 	End  Position
