@@ -31,6 +31,8 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [agreed-time.md](agreed-time.md): dating commits when one clock is wrong
 - [locks.md](locks.md): locks across mounts, fences, and marks of files that are being written
 - [extents.md](extents.md): large files as trees of extents, and collecting chunks that have no rows
+- [trash.md](trash.md): a trash that expires in one step, and undoing `rm -rf`
+- [named-trees.md](named-trees.md): named versions that let go of the log, and reporting late routine work
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
 - [stop-marker.md](stop-marker.md): a recovery that stops the old cluster, and trusts neither the listing nor the bucket
 - [reading-history.md](reading-history.md): a diff that reads ahead, and a watch that skips

@@ -185,3 +185,12 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | A bucket that was copied while in use was recovered without a word. | `recover` loads the tree and checks it. | `recovery.TestABucketThatWasCopiedInUseDoesNotPass` |
 | The simulation's last step could loop without pause once its time was up, if a leak remained. One run took 87 GB. The leak was false: an epoch record's key was a prefix of its commits' keys, and the step looks keys up by prefix. | The loop ends with its context, and the key has a suffix. | none; schedule 172 showed it in 2 runs of 16 |
 | `fsck.TestLeaksAreWhatTheCollectorSweeps` collected 20 s after two commits, on a store whose listings lag by up to 30 s. It passed by the luck of its seed, until one more PUT moved the dice. | It waits for the listing. | itself |
+## Found by ageing the trash and the names
+
+| what happened | the fix | test |
+|---|---|---|
+| The trash expired at most 25 million items a day, and a restart replayed each expiry from a cold block. | It is [a tree of its own](trash.md), and expiry moves its floor (88f18ee). | `gc.TestExpiryIsOneSmallCommitThatARestartReplaysUnread` |
+| One damaged leaf of old trash failed every checkpoint. | A checkpoint goes round it, and it expires in its turn (88f18ee). | `trash.TestDamageStopsNeitherCheckpointsNorExpiry` |
+| Nothing expired during a long or blocked collection, and `status` said that all was well. | Expiry runs beside it, and every server reports late work (12e91e1). | `gc.TestExpiryGoesOnBesideABlockedCollectionWhichIsReported` |
+| Eleven names on a 1 MB tree kept 429 MB of commits. | A name gets [a tree of its own](named-trees.md) (12e91e1). | `gc.TestANameLetsGoOfTheLog` |
+| An `rm -rf` on a mount could not be undone, and empty directories were lost for good. | `trash restore` gathers its items and makes parents (12e91e1). | `mount.TestARecursiveRemovalCanBeUndoneWhole` |

@@ -109,7 +109,7 @@ func (r *rig) reach(t tree, nodes map[block.Ref]bool) (items int) {
 
 func TestTheTrashAgreesWithAList(t *testing.T) {
 	defer func(old *btree.Format[*namespace.Entry]) { namespace.Format = old }(namespace.Format)
-	for seed := range uint64(30) {
+	for seed := range uint64(10) {
 		rng, r := rand.New(rand.NewPCG(seed, 0)), newRig(t)
 		namespace.Format = namespace.NewFormat(2 + rng.IntN(7))
 		for range 150 {

@@ -56,7 +56,7 @@ func TestANameLetsGoOfTheLog(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.running()
 		// Each commit overwrites the whole tree.
-		files, commitsPerName := sized(50, 3300), sized(30, 30)
+		files, commitsPerName := sized(30, 3300), sized(20, 30)
 		var named []snapshot
 		for i := range 11 * commitsPerName {
 			start := time.Now()

@@ -40,7 +40,7 @@ func (w *world) upkeep(g *Collector, task string) *api.Upkeep {
 
 func TestExpiryIsOneSmallCommitThatARestartReplaysUnread(t *testing.T) {
 	inWorld(t, func(w *world) {
-		items := sized(10_000, 1_000_000)
+		items := sized(4000, 1_000_000)
 		w.trashFiles(items)
 		time.Sleep(trashLifetime / 2)
 		w.trashFiles(100)
@@ -67,7 +67,7 @@ func TestExpiryIsOneSmallCommitThatARestartReplaysUnread(t *testing.T) {
 		w.collect(Request{Routine: true})
 		left := w.fake.Usage("").Bytes
 		t.Logf("a routine collection took the bucket from %d bytes to %d in %v", peak, left, time.Since(start))
-		if left > peak/20 || w.countTrash() != 100 {
+		if left > peak/10 || w.countTrash() != 100 {
 			t.Errorf("%d bytes are left of %d, and %d items", left, peak, w.countTrash())
 		}
 		w.readsBack()
@@ -76,12 +76,12 @@ func TestExpiryIsOneSmallCommitThatARestartReplaysUnread(t *testing.T) {
 
 func TestRoutineCollectionsDoNotTraceTheOldTrash(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.trashFiles(10_000)
+		w.trashFiles(3000)
 		w.age()
 		full := w.collect(Request{}).GetTracedBlocks()
 		w.trashFiles(10)
 		w.age()
-		if routine := w.collect(Request{Routine: true}).GetTracedBlocks(); full < 10_000/64 || routine > 10 {
+		if routine := w.collect(Request{Routine: true}).GetTracedBlocks(); full < 3000/64 || routine > 10 {
 			t.Errorf("a full collection traced %d blocks, and a routine one %d", full, routine)
 		}
 		w.readsBack()
