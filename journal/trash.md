@@ -22,7 +22,7 @@ checkpoint applies them. Expiry commits one position, the floor. Each key carrie
 - *Keep the rows, and delete ranges of them.* The catalog's packs cannot be compacted, so every item would be copied at each renewal.
 - *Put items straight into the stored tree.* Then a write can wait for a block, a replay reads one path for each discard, and one damaged leaf stops all deletes.
 - *Trace the horizon's trash, as the horizon's tree is.* It is simpler, but emptying the trash would free nothing for a day. The collector instead traces
-  the newest checkpoint's, cut at the horizon along one path. A collection waits up to 15 s for a checkpoint that has dropped what has expired.
+  the newest checkpoint's, cut at the horizon along one path. `coppice gc` waits up to 15 s for a checkpoint that has dropped what has expired.
 - *A directory for each checkpoint, with exact totals.* It needs a second level and still cannot skip a damaged leaf. Running totals ignore
   what was taken from the middle, so discards are counted apart; that only steers when a full trace is made.
 - *An index by path.* It would cost a random insert for every delete. A listing by path scans instead, newest first for a restore, and `--since` bounds it.

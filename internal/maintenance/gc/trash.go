@@ -73,10 +73,11 @@ func (c *collection) expireTrash(ctx context.Context) error {
 	return c.look(ctx)
 }
 
-// awaitTrashCheckpoint lets a collection free what has just expired or been discarded: it traces the newest checkpoint's trash.
+// awaitTrashCheckpoint lets a collection that a person asked for free what has just expired or been
+// discarded, since it traces the newest checkpoint's trash. A routine one leaves that to the next.
 func (c *collection) awaitTrashCheckpoint(ctx context.Context) error {
 	stored, now := c.state.Checkpoint.Trash, c.state.Trash
-	if c.DryRun || stored.Floor.Earlier == now.Floor.Earlier && stored.Discarded == now.Discarded {
+	if c.Routine || c.DryRun || stored.Floor.Earlier == now.Floor.Earlier && stored.Discarded == now.Discarded {
 		return nil
 	}
 	version := c.state.Number
@@ -87,7 +88,7 @@ func (c *collection) awaitTrashCheckpoint(ctx context.Context) error {
 		if err := c.look(ctx); err != nil {
 			return err
 		}
-		if c.state.Checkpoint.Trash.Floor == now.Floor && c.state.Checkpoint.Trash.Discarded == now.Discarded {
+		if stored := c.state.Checkpoint.Trash; stored.Floor == now.Floor && stored.Discarded == now.Discarded {
 			break
 		}
 	}

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // trashFiles puts so many files in the trash, each an item of its own.
@@ -38,6 +40,19 @@ func (w *world) upkeep(g *Collector, task string) *api.Upkeep {
 	return all[slices.IndexFunc(all, func(u *api.Upkeep) bool { return u.GetTask() == task })]
 }
 
+// noNodes fails the test if a pack of directories, or of the trash, is read.
+type noNodes struct {
+	objstore.Store
+	w *world
+}
+
+func (s noNodes) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	if id, _ := s.w.log.BlockStore.Layout.ParsePack(key); id.Kind == block.Nodes {
+		s.w.t.Errorf("%s was read", key)
+	}
+	return s.Store.Get(ctx, key, r)
+}
+
 func TestExpiryIsOneSmallCommitThatARestartReplaysUnread(t *testing.T) {
 	inWorld(t, func(w *world) {
 		items := sized(4000, 1_000_000)
@@ -56,13 +71,13 @@ func TestExpiryIsOneSmallCommitThatARestartReplaysUnread(t *testing.T) {
 		}
 
 		start, restarted := time.Now(), w.newLog(nil)
+		restarted.BlockStore.Store = noNodes{w.store, w}
+		restarted.BlockStore.Bulk = noNodes{w.store, w}
 		_, err := restarted.StateAt(w.ctx, nil, s.Head)
 		w.must(err)
 		t.Logf("a server with no peers loaded the tree in %v", time.Since(start))
-		if reads := restarted.BlockStore.BlockReads.Load(); reads > 30 {
-			t.Errorf("the restart read %d blocks", reads)
-		}
 
+		time.Sleep(2 * checkpointEvery)
 		start = time.Now()
 		w.collect(Request{Routine: true})
 		left := w.fake.Usage("").Bytes
@@ -129,7 +144,7 @@ func TestExpiryGoesOnBesideABlockedCollectionWhichIsReported(t *testing.T) {
 		if late := w.upkeep(w.gc, "collection").GetLateMs(); late > 0 {
 			t.Errorf("collection is %d ms late already", late)
 		}
-		time.Sleep(time.Hour)
+		time.Sleep(grace + 5*time.Minute)
 		if w.countTrash() > 0 || !w.hasOwnTree(held.version) {
 			t.Error("the trash has not expired, or the name has no tree")
 		}
