@@ -26,8 +26,10 @@ const (
 var taskNames = [tasks]string{collecting: "collection", expiring: "expiry", writingNames: "names"}
 
 const (
-	// smallTaskEvery is the longest pause between expiries of the trash, and between looks for new names.
-	smallTaskEvery = time.Minute
+	// The pause between expiries of the trash, and between looks for new names, is that between collections, within these bounds.
+	// Their commits share batches with clients' writes, and neither gains anything by being made more often.
+	minSmallPause = 4 * time.Second
+	maxSmallPause = time.Minute
 	// watchEvery is how often every server judges whether the tasks keep up, whoever has them to do.
 	watchEvery = 30 * time.Second
 	// grace is how long work may wait beyond its schedule before its task counts as late.
@@ -43,8 +45,8 @@ func (g *Collector) Run(ctx context.Context) {
 	defer loops.Wait()
 	if every := g.cfg.Every; every > 0 {
 		loops.Go(func() { g.repeat(ctx, collecting, every, g.collectRoutinely) })
-		loops.Go(func() { g.repeat(ctx, expiring, min(every, smallTaskEvery), g.tendTrash) })
-		loops.Go(func() { g.repeat(ctx, writingNames, min(every, smallTaskEvery), g.writeNames) })
+		loops.Go(func() { g.repeat(ctx, expiring, min(max(every, minSmallPause), maxSmallPause), g.tendTrash) })
+		loops.Go(func() { g.repeat(ctx, writingNames, min(max(every, minSmallPause), maxSmallPause), g.writeNames) })
 	}
 	for retry.Sleep(ctx, watchEvery) {
 		_ = g.watch(ctx) // What it last found goes on ageing.
