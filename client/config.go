@@ -53,8 +53,10 @@ type Config struct {
 	// included. It does not bound a whole transfer. Zero leaves it to the context.
 	Timeout time.Duration
 
-	// Budget bounds the memory of writes. By default a client and its forks have one of DefaultBudget bytes.
+	// Budget bounds the memory of reads and writes. By default a client and its forks have one of DefaultBudget bytes.
 	Budget *Budget
+	// DiskCache, if set, keeps what is read of large files on a local disk.
+	DiskCache *DiskCache
 
 	DialOptions []grpc.DialOption // applied after the SDK's own
 	HTTPClient  *http.Client      // carries large bodies to and from the store

@@ -14,7 +14,7 @@ import (
 type File struct {
 	info    Info
 	inline  []byte
-	pieces  *pieces // nil if the body is inline
+	body    *body // nil if the body is inline
 	release func()
 	offset  int64
 	end     int64 // where Read and WriteTo stop
@@ -23,7 +23,7 @@ type File struct {
 // Open opens a file for reading. The context bounds all its reads too. A large
 // file that stays open pins its version, so Close it.
 func (v View) Open(ctx context.Context, path string) (*File, error) {
-	content, err := v.read(ctx, path, 0, 0)
+	content, err := v.read(ctx, path, 0, jumpBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (v View) Open(ctx context.Context, path string) (*File, error) {
 
 // ReadFile returns the whole of a file. If there is none, Info.Version still tells when that was so.
 func (v View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
-	content, err := v.read(ctx, path, 0, 0)
+	content, err := v.read(ctx, path, 0, jumpBytes)
 	info := Info{Entry: content.GetEntry(), Version: content.GetVersion()}
 	if err != nil || isInline(content) {
 		return content.GetData(), info, err
@@ -71,8 +71,12 @@ func (c *Client) newFile(ctx context.Context, path string, content *api.Content)
 	if !isInline(content) {
 		ctx, cancel := context.WithCancel(ctx)
 		unpin := c.pinLater(content.Version)
-		f.pieces = &pieces{ctx: ctx, view: c.At(content.Version), path: path, entry: content.Entry, parts: content.Parts}
-		f.release = func() { cancel(); unpin() }
+		f.body = &body{ctx: ctx, view: c.At(content.Version), path: path, size: f.Size(), pool: c.link.budget.reading, head: content.Parts}
+		f.release = func() {
+			cancel()
+			f.body.close()
+			unpin()
+		}
 	}
 	return f
 }
@@ -89,8 +93,8 @@ func (f *File) Size() int64 { return int64(f.info.Size) }
 func (f *File) Narrow(offset, length int64) {
 	f.offset = min(max(offset, 0), f.Size())
 	f.end = f.offset + min(max(length, 0), f.Size()-f.offset)
-	if f.pieces != nil {
-		f.pieces.wanted = f.end
+	if f.body != nil {
+		f.body.narrowed = f.end
 	}
 }
 
@@ -100,12 +104,13 @@ func (f *File) Close() error {
 	return nil
 }
 
-// from returns some of the bytes from offset on, which must be inside the file. The caller is going to need length of them.
-func (f *File) from(offset, length int64, sequential bool) ([]byte, error) {
-	if f.pieces == nil {
-		return f.inline[offset:], nil
+// from returns some of the bytes from offset on, which must be inside the file, and none from until on.
+func (f *File) from(offset, until int64) ([]byte, error) {
+	until = min(until, f.Size())
+	if f.body == nil {
+		return f.inline[offset:until], nil
 	}
-	return f.pieces.from(offset, length, sequential)
+	return f.body.from(offset, until)
 }
 
 // ReadAt implements io.ReaderAt.
@@ -118,7 +123,7 @@ func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 		if offset+int64(n) >= f.Size() {
 			return n, io.EOF
 		}
-		data, err := f.from(offset+int64(n), int64(len(p)-n), len(p)-n > firstChunk)
+		data, err := f.from(offset+int64(n), offset+int64(len(p)))
 		if err != nil {
 			return n, err
 		}
@@ -144,10 +149,10 @@ func (f *File) Read(p []byte) (int, error) {
 func (f *File) WriteTo(w io.Writer) (int64, error) {
 	start := f.offset
 	for f.offset < f.end {
-		data, err := f.from(f.offset, f.end-f.offset, true)
+		data, err := f.from(f.offset, f.end)
 		if err == nil {
 			var n int
-			n, err = w.Write(data[:min(int64(len(data)), f.end-f.offset)])
+			n, err = w.Write(data)
 			f.offset += int64(n)
 		}
 		if err != nil {

@@ -21,16 +21,19 @@ const (
 // are open. Half is for bytes that wait for their chunk to fill, and what does
 // not fit there goes to a file. Half is for chunks on their way to the store,
 // and a writer waits for room in that. So a writer that stalls holds up no other.
+//
+// Reads of large files may take as many bytes again, for all open files together.
 type Budget struct {
 	waiting *semaphore.Weighted
 	sending *semaphore.Weighted
 	half    int64
+	reading *readPool
 }
 
 // NewBudget returns a budget that any number of clients may share through their Config.
 func NewBudget(bytes int64) *Budget {
 	half := max(bytes/2, 1)
-	return &Budget{waiting: semaphore.NewWeighted(half), sending: semaphore.NewWeighted(half), half: half}
+	return &Budget{waiting: semaphore.NewWeighted(half), sending: semaphore.NewWeighted(half), half: half, reading: newReadPool(bytes)}
 }
 
 var spareSpoolPages = sync.Pool{New: func() any { return new([spoolPageSize]byte) }}

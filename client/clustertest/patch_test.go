@@ -171,6 +171,9 @@ func TestARangedReadIsSmallAndChecked(t *testing.T) {
 	data := random(4 << 20)
 	must(t)(c.Put(ctx, "/f", data, client.PutOptions{}))
 	read := func() error {
+		c, err := client.Dial(ctx, config) // A client remembers the indexes that it has checked.
+		ok(t, err)
+		defer c.Close()
 		f, err := c.Open(ctx, "/f")
 		ok(t, err)
 		defer f.Close()

@@ -1,14 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/diskring"
 )
 
 // mountFlags are what `coppice mount` is told beside --at.
@@ -16,6 +20,8 @@ type mountFlags struct {
 	cache      time.Duration
 	allowOther bool
 	spool      string
+	diskCache  sizeValue
+	cacheDir   string
 }
 
 func mountCommand() *cobra.Command {
@@ -26,7 +32,10 @@ func mountCommand() *cobra.Command {
 
 A file is saved when its close or fsync returns. If that fails, its bytes are
 kept under the spool's directory, and a line of the log says where; see 'resave'.
-With --at, the version is pinned and the mount is read-only.`,
+With --at, the version is pinned and the mount is read-only.
+
+What is read of large files is cached on the local disk, in one file that all of
+this user's mounts share. Give them the same --disk-cache, or each its own --cache-dir.`,
 		Example: "  coppice mount /mnt/lab &\n  coppice mount --at paper-2027 /mnt/paper &",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -34,6 +43,8 @@ With --at, the version is pinned and the mount is read-only.`,
 	cmd.Flags().DurationVar(&flags.cache, "cache", 0, "let lookups be this stale; opening a file still is not")
 	cmd.Flags().BoolVar(&flags.allowOther, "allow-other", false, "let all users in, subject to owners and modes")
 	cmd.Flags().StringVar(&flags.spool, "spool", "", "local `DIR` for files being written (default: coppice in the user's cache)")
+	cmd.Flags().Var(&flags.diskCache, "disk-cache", "room for the cache of files' bytes; 0 for none (default: a tenth of its disk, up to 32GiB)")
+	cmd.Flags().StringVar(&flags.cacheDir, "cache-dir", "", "local `DIR` for that cache (default: as --spool)")
 	timedCommand(withAt(cmd), func(in *invocation) error {
 		if timeout, _ := cmd.Flags().GetDuration("timeout"); timeout > 0 {
 			in.ctx, in.config.Timeout = cmd.Context(), timeout
@@ -41,10 +52,42 @@ With --at, the version is pinned and the mount is read-only.`,
 		if _, err := os.Stat(in.args[0]); errors.Is(err, fs.ErrNotExist) {
 			return hintedError{err, "DIR is a local directory, which must exist"}
 		}
+		if 0 < flags.diskCache && flags.diskCache < diskring.MinSize {
+			return usagef("--disk-cache is 0, or at least 1MiB")
+		}
+		if flags.diskCache > 0 || !cmd.Flags().Changed("disk-cache") {
+			cache, err := flags.openDiskCache()
+			if err != nil {
+				newLogger(cmd).Warn("going without a disk cache", "error", err)
+			} else {
+				defer cache.Close()
+				in.config.DiskCache = cache
+			}
+		}
 		return in.connected(func(in *invocation) error { return runMount(in, flags) })
 	}, localPath)
 	cmd.Flag("timeout").Usage = "fail a system call when a request has had no answer for this long (default " + answerTimeout.String() + ")"
 	return cmd
+}
+
+// openDiskCache opens the cache where the flags say, or else in the user's cache directory.
+func (f mountFlags) openDiskCache() (*client.DiskCache, error) {
+	const maxDefault = 32 << 30
+	dir := cmp.Or(f.cacheDir, f.spool)
+	if dir == "" {
+		home, err := os.UserCacheDir()
+		if err != nil {
+			return nil, err
+		}
+		dir = filepath.Join(home, "coppice")
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, fmt.Sprint("cache-", os.Getuid())) // Users may share a spool, but never a cache.
+	_, total, _ := diskring.Space(dir)
+	size := cmp.Or(int64(f.diskCache), min(total/10>>20<<20, maxDefault))
+	return client.OpenDiskCache(path, size)
 }
 
 func resaveCommand() *cobra.Command {

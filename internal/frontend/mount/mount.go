@@ -92,7 +92,6 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 		_ = m.Stop() // err says more
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
-	widenReadAhead(dir)
 	return m, nil
 }
 

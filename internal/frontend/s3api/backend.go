@@ -21,7 +21,6 @@ type backend struct {
 
 	lifetime context.Context
 	keys     Keyring
-	memory   budget
 }
 
 // call is one request whose signature is good.
@@ -29,7 +28,6 @@ type call struct {
 	client    *client.Client
 	accessKey string
 	http      *fasthttp.RequestCtx
-	memory    budget
 	release   func() // of the client. A response's body takes it over.
 }
 
@@ -46,7 +44,7 @@ func serve[In, Out any](ctx context.Context, b *backend, in In, action func(*cal
 		return out, translate(err)
 	}
 	lobby.Admit(request.LocalAddr())
-	c := &call{tree, account.Access, request, b.memory, release}
+	c := &call{tree, account.Access, request, release}
 	defer func() { c.release() }()
 	out, err = action(c, b.lifetime, in)
 	return out, translate(err)

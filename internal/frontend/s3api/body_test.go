@@ -17,6 +17,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
 
+// usualChunk is the size of the chunks that the SDK makes.
+const usualChunk = 8 << 20
+
 // sendRaw signs a PUT that announces length bytes, sends body, hangs up, and returns the answer.
 func (r *rig) sendRaw(header http.Header, length int, body string) string {
 	request := must(http.NewRequest(http.MethodPut, *r.Options().BaseEndpoint+"/runs/raw", nil))

@@ -74,7 +74,7 @@ that token. It keeps no state, so run as many as you like behind one name.`,
 	flags := cmd.Flags()
 	flags.StringVar(&o.Listen, "listen", "127.0.0.1:9000", "host:port to serve on (port 0: any free one)")
 	flags.StringVar(&o.Region, "region", DefaultRegion, "the region that clients sign for")
-	flags.Int64Var(&o.memoryMiB, "memory", DefaultMemory>>20, "MiB for the downloads under way; uploads take up to half as much again")
+	flags.Int64Var(&o.memoryMiB, "memory", 1024, "MiB for the bodies under way: half for downloads, and half for uploads")
 	flags.StringVar(&o.CertFile, "tls-cert", "", "serve HTTPS with this certificate")
 	flags.StringVar(&o.KeyFile, "tls-key", "", "the certificate's key")
 	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "how long to wait for each answer of the servers")
@@ -92,8 +92,8 @@ func (o *options) run(cmd *cobra.Command, _ []string) error {
 	o.parsed = true
 	config := client.FromEnv()
 	config.Timeout = o.timeout
-	uploadMemory := o.memoryMiB << 20 / 2
-	config.Budget = client.NewBudget(uploadMemory)
+	memory := o.memoryMiB << 20
+	config.Budget = client.NewBudget(memory / 2)
 	c, err := client.Dial(cmd.Context(), config)
 	if err != nil {
 		return err
@@ -102,8 +102,8 @@ func (o *options) run(cmd *cobra.Command, _ []string) error {
 	if o.Keys, err = keyring(cmd.Context(), config, c); err != nil {
 		return err
 	}
-	o.Memory, o.Ready = o.memoryMiB<<20, o.announce
-	debug.SetMemoryLimit((o.Memory+uploadMemory)*3/2 + otherMemory) // or garbage would double what the bodies hold
+	o.Ready = o.announce
+	debug.SetMemoryLimit(memory*3/2 + otherMemory) // or garbage would double what the bodies hold
 	return Serve(cmd.Context(), o.Config)
 }
 

@@ -32,11 +32,8 @@ import (
 	"github.com/coppicefs/coppice/internal/base/lobby"
 )
 
-// Defaults of a Config.
-const (
-	DefaultRegion = "us-east-1"
-	DefaultMemory = 1 << 30
-)
+// DefaultRegion is the region of a Config that names none.
+const DefaultRegion = "us-east-1"
 
 const (
 	maxConnections = 16 << 10
@@ -48,8 +45,6 @@ type Config struct {
 	Listen string // host:port; port 0 is any free one
 	Keys   Keyring
 	Region string // that requests are signed for
-	// Memory bounds the bytes of all downloads under way, each of which waits for its share. Uploads are bounded by the clients' Budget.
-	Memory int64
 	// CertFile and KeyFile turn on TLS.
 	CertFile, KeyFile string
 	// Ready, if set, is called with the address once it takes connections.
@@ -135,7 +130,7 @@ func newGateway(lifetime context.Context, config Config) (*gateway.S3ApiServer, 
 	utils.SetBucketNameValidationStrict(false)
 	// The gateway insists on an account that passes every check, so it gets one that nobody knows.
 	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
-	b := &backend{lifetime: lifetime, keys: config.Keys, memory: newBudget(cmp.Or(config.Memory, DefaultMemory))}
+	b := &backend{lifetime: lifetime, keys: config.Keys}
 	iam := accounts{lifetime: lifetime, keys: config.Keys}
 	return gateway.New(b, root, cmp.Or(config.Region, DefaultRegion), iam, nil, nil, nil, nil, options...)
 }

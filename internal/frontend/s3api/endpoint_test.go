@@ -39,14 +39,14 @@ func newRig(t *testing.T, options ...servertest.Option) *rig {
 
 // another returns a rig on a new endpoint of the same tree.
 func (r rig) another() *rig {
-	r.Client = dial(start(r.t, OneKey{"id", "secret", r.cluster.Client()}, 16<<20), "id", "secret")
+	r.Client = dial(start(r.t, OneKey{"id", "secret", r.cluster.Client()}), "id", "secret")
 	return &r
 }
 
-func start(t testing.TB, keys Keyring, memory int64) (url string) {
+func start(t testing.TB, keys Keyring) (url string) {
 	ready, done := make(chan string, 1), make(chan error, 1)
 	go func() {
-		done <- Serve(t.Context(), Config{Listen: "127.0.0.1:0", Keys: keys, Memory: memory, Ready: func(a string) { ready <- a }})
+		done <- Serve(t.Context(), Config{Listen: "127.0.0.1:0", Keys: keys, Ready: func(a string) { ready <- a }})
 	}()
 	select {
 	case err := <-done:
@@ -62,7 +62,7 @@ func TestAConnectionThatIsNeverUsedDoesNotFailTheShutdown(t *testing.T) {
 	tree := servertest.Start(t, 1).Client()
 	var unused net.Conn
 	t.Cleanup(func() { _ = unused.Close() }) // after the endpoint's
-	url := start(t, OneKey{"id", "secret", tree}, 16<<20)
+	url := start(t, OneKey{"id", "secret", tree})
 	unused = must(net.Dial("tcp", strings.TrimPrefix(url, "http://")))
 	must(dial(url, "id", "secret").ListBuckets(t.Context(), nil)) // by now it has been accepted
 }

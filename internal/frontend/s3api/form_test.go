@@ -11,7 +11,7 @@ import (
 
 // The HTTP server would spool a form of any size to a temporary file before anyone looked at its signature.
 func TestAStrangersFormIsRefusedUnread(t *testing.T) {
-	conn := must(net.Dial("tcp", strings.TrimPrefix(start(t, OneKey{AccessKey: "id", SecretKey: "secret"}, 0), "http://"))).(*net.TCPConn)
+	conn := must(net.Dial("tcp", strings.TrimPrefix(start(t, OneKey{AccessKey: "id", SecretKey: "secret"}), "http://"))).(*net.TCPConn)
 	defer conn.Close()
 	must(fmt.Fprintf(conn, "PUT /bucket/key HTTP/1.1\r\nHost: s3\r\nContent-Type: multipart/form-data; boundary=x\r\nContent-Length: %d\r\n\r\n"+
 		"--x\r\nContent-Disposition: form-data; name=a; filename=a\r\n\r\n%s", 1<<40, strings.Repeat("x", 8<<10)))

@@ -140,16 +140,11 @@ func (c *call) send(ctx context.Context, e excerpt) (io.ReadCloser, error) {
 	if e.length == 0 {
 		return c.open(ctx, e)
 	}
-	release, err := c.memory.reserve(ctx, min(e.object.size(), max(e.length, usualChunk)))
-	if err != nil {
-		return nil, err
-	}
 	source, err := c.open(ctx, e)
 	if err != nil {
-		release()
 		return nil, err
 	}
-	d := &download{Reader: bufio.NewReaderSize(source, 1), source: source, conn: c.http.Conn(), memory: release, client: c.release}
+	d := &download{Reader: bufio.NewReaderSize(source, 1), source: source, conn: c.http.Conn(), client: c.release}
 	c.release = func() {}
 	if _, err := d.Peek(1); err != nil {
 		_ = d.Close() // err says more
@@ -163,8 +158,7 @@ type download struct {
 	*bufio.Reader
 	source io.Closer
 	conn   net.Conn
-	// What it gives back then.
-	memory, client func()
+	client func() // This gives the client back.
 }
 
 // Read also gives the client a while to take the bytes.
@@ -181,7 +175,6 @@ func (d *download) WriteTo(w io.Writer) (int64, error) {
 
 func (d *download) Close() error {
 	defer d.client()
-	defer d.memory()
 	_ = d.conn.SetWriteDeadline(time.Time{})
 	return d.source.Close()
 }

@@ -42,7 +42,7 @@ func BenchmarkLargeFile(b *testing.B) {
 	tree, store := cluster.Client(), cluster.Store.Config
 	must(tree.Mkdir(b.Context(), "/runs", client.MkdirOptions{}))
 	direct := retrying(dial(store.Endpoints[0], store.AccessKey, store.SecretKey))
-	endpoint := retrying(dial(start(b, OneKey{"id", "secret", cluster.Client()}, DefaultMemory), "id", "secret"))
+	endpoint := retrying(dial(start(b, OneKey{"id", "secret", cluster.Client()}), "id", "secret"))
 	routes := []route{
 		straight(direct, store.Bucket, data, 8<<20), bySDK(tree, data), byEndpoint(endpoint, data, 8<<20),
 		straight(direct, store.Bucket, data, 16<<20), byEndpoint(endpoint, data, 16<<20),

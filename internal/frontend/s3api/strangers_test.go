@@ -12,7 +12,7 @@ import (
 
 func TestSilentStrangersMakeRoomForOthers(t *testing.T) {
 	r := newRig(t)
-	url := start(t, OneKey{"id", "secret", r.tree}, 0)
+	url := start(t, OneKey{"id", "secret", r.tree})
 	var strangers []net.Conn
 	for range 1024 {
 		conn := must(net.Dial("tcp", strings.TrimPrefix(url, "http://")))

@@ -22,7 +22,7 @@ func newGuarded(t *testing.T) guarded {
 	tokens := NewTokens(r.cluster.Config(r.cluster.Admin), r.tree)
 	tokens.limit = 1 // so that callers push each other out
 	t.Cleanup(tokens.Close)
-	return guarded{r, tokens, start(t, tokens, DefaultMemory)}
+	return guarded{r, tokens, start(t, tokens)}
 }
 
 // as returns a rig that calls with a new token.
@@ -95,7 +95,7 @@ func TestAnEndpointWithoutTheAdminRightServesItsOwnTokenAlone(t *testing.T) {
 	tree := must(client.Dial(g.ctx(), config))
 	tokens := NewTokens(config, tree)
 	t.Cleanup(func() { tokens.Close(); _ = tree.Close() })
-	g.url = start(t, tokens, DefaultMemory)
+	g.url = start(t, tokens)
 	g.expect("another", g.as("other", &client.Grant{Path: "/", Read: true}).get("file"), "InvalidAccessKeyId")
 	g.Client = dial(g.url, own.Token.Id, own.Secret)
 	g.expect("its own", g.get("file"), "results")

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/coppicefs/coppice/internal/base/diskring"
 	"github.com/coppicefs/coppice/internal/core/block"
 )
 
@@ -64,14 +65,14 @@ func live(t *testing.T, f File, wanted []string) (hits int) {
 func TestBlocksOutlastARestartButNotAResize(t *testing.T) {
 	path, some := filepath.Join(t.TempDir(), "cache"), blocks(1, 300)
 	for _, run := range []struct{ size, hits int }{{MinSize, 0}, {MinSize, len(some)}, {2 * MinSize, 0}} {
-		c, err := Open(path, int64(run.size))
+		file, err := diskring.OpenFile(path, int64(run.size))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if hits := live(t, c.file, some); hits != run.hits {
+		if hits := live(t, file, some); hits != run.hits {
 			t.Errorf("%d hits, want %d", hits, run.hits)
 		}
-		c.Close()
+		file.Close()
 		if info, err := os.Stat(path); err != nil || info.Size() != int64(run.size) {
 			t.Errorf("the file is not of %d bytes: %v", run.size, err)
 		}
@@ -102,6 +103,7 @@ func TestAFullDiskCostsOnlyHits(t *testing.T) {
 
 // Whatever is done to the file, no wrong block comes out of it, and it mends itself.
 func FuzzDamage(f *testing.F) {
+	const tableStart, tableShare = 128, 32
 	ring := uint32(tableStart + MinSize/tableShare)
 	f.Add(uint32(0), uint16(8), []byte{0xff})
 	f.Add(uint32(0), uint16(8), []byte{0})

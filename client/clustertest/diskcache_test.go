@@ -1,0 +1,110 @@
+package clustertest
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// closableStore counts GETs, and refuses them once it is closed.
+type closableStore struct {
+	gets   atomic.Int64
+	closed bool
+}
+
+func (s *closableStore) RoundTrip(r *http.Request) (*http.Response, error) {
+	s.gets.Add(1)
+	if s.closed {
+		return &http.Response{StatusCode: http.StatusForbidden, Body: http.NoBody}, nil
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestTheDiskCacheOutlastsClientsAndMovesAndIsNotTrusted(t *testing.T) {
+	ctx, cluster := t.Context(), servertest.Start(t, 1)
+	path := filepath.Join(t.TempDir(), "cache")
+	// withCache runs a client as a new process would, and returns how many GETs it made.
+	withCache := func(store *closableStore, use func(*client.Client)) int64 {
+		cache, err := client.OpenDiskCache(path, 32<<20)
+		ok(t, err)
+		defer cache.Close()
+		use(dialWith(t, cluster, func(c *client.Config) {
+			c.DiskCache = cache
+			c.HTTPClient = &http.Client{Transport: store}
+		}))
+		return store.gets.Load()
+	}
+	writer := dialWith(t, cluster, func(*client.Config) {})
+	data := random(chunkSize + api.PieceSize + 1)
+	must(t)(writer.Put(ctx, "/a/f", data, client.PutOptions{Parents: true}))
+	withCache(&closableStore{}, func(c *client.Client) { wantFile(t, c, "/a/f", data) })
+
+	must(t)(writer.Move(ctx, "/a", "/b", client.MoveOptions{}))
+	whole := func(c *client.Client) { wantFile(t, c, "/b/f", data) }
+	inRanges := func(c *client.Client) {
+		f, err := c.Open(ctx, "/b/f")
+		ok(t, err)
+		defer f.Close()
+		for _, offset := range []int{3<<20 + 5, chunkSize - 10, len(data) - 1000, 0} {
+			got := make([]byte, 1000)
+			_, err := f.ReadAt(got, int64(offset))
+			if err != nil || !bytes.HasPrefix(data[offset:], got) {
+				t.Errorf("the bytes at %d are wrong: %v", offset, err)
+			}
+		}
+	}
+	withCache(&closableStore{closed: true}, whole)
+	withCache(&closableStore{closed: true}, inRanges)
+
+	for _, read := range []func(*client.Client){inRanges, whole} {
+		stored, err := os.ReadFile(path)
+		ok(t, err)
+		stored[bytes.LastIndex(stored, data[3<<20:][:100])]++
+		ok(t, os.WriteFile(path, stored, 0o600))
+		if withCache(&closableStore{}, read) == 0 {
+			t.Error("a damaged piece was not fetched again")
+		}
+	}
+	withCache(&closableStore{closed: true}, whole)
+}
+
+// A server cannot tell whether a chunk was uploaded, so anybody who knows a hash can make a file that claims it.
+func TestKnowingAHashGetsNothingFromTheDiskCache(t *testing.T) {
+	ctx, cluster := t.Context(), servertest.Start(t, 1)
+	path := filepath.Join(t.TempDir(), "cache")
+	cache, err := client.OpenDiskCache(path, 8<<20)
+	ok(t, err)
+	secret := random(2 * api.PieceSize)
+	writer := dialWith(t, cluster, func(*client.Config) {})
+	must(t)(writer.Put(ctx, "/secret", secret, client.PutOptions{}))
+	wantFile(t, dialWith(t, cluster, func(c *client.Config) { c.DiskCache = cache }), "/secret", secret)
+	ok(t, cache.Close())
+
+	first, last := sha256.Sum256(secret[:api.PieceSize]), sha256.Sum256(secret[api.PieceSize:])
+	index := slices.Concat(first[:], last[:])
+	indexHash, hash := sha256.Sum256(index), sha256.Sum256(slices.Concat(secret, index))
+	writeLease, err := writer.NewWriteLease(ctx, api.MaxLease)
+	ok(t, err)
+	claimed := &client.Chunk{Sha256: hash[:], IndexSha256: indexHash[:], Size: uint64(len(secret))}
+	must(t)(writer.PutChunks(ctx, "/forged", writeLease, []*client.Chunk{claimed}, client.PutOptions{}))
+
+	cache, err = client.OpenDiskCache(path, 8<<20)
+	ok(t, err)
+	defer cache.Close()
+	thief := dialWith(t, cluster, func(c *client.Config) {
+		c.DiskCache = cache
+		c.HTTPClient = &http.Client{Transport: &closableStore{closed: true}}
+	})
+	wantFile(t, thief, "/secret", secret)
+	_, _, err = thief.ReadFile(ctx, "/forged")
+	wantCode(t, err, client.ErrDenied)
+}

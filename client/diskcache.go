@@ -1,0 +1,174 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/diskring"
+)
+
+const (
+	// maxBacklog bytes may wait for the disk. A fetch waits backlogTimeout for
+	// room among them, and is then not cached. So a slow disk slows reads only so far.
+	maxBacklog     = 64 << 20
+	backlogTimeout = 250 * time.Millisecond
+	// The cache leaves leastFree bytes of its disk to others, such as the spool.
+	leastFree = 1 << 30
+
+	bytesPerSlot = api.PieceSize / 16
+	checksumSize = 8
+	// indexNumber stands for a chunk's index among the numbers of its pieces.
+	indexNumber = -1
+)
+
+// DiskCache keeps the pieces of large files that have been read, in one local
+// file of fixed size. Any number of clients and processes may share that file.
+//
+// A piece is filed under its object's name, which holds the chunk's hash, and
+// not under any path. It is looked up only for a request that a server has just
+// signed, so a token gets nothing from the cache that it could not get from the
+// store. What is found is checked as the store's answer would be, and any failure is a miss.
+//
+// A nil DiskCache holds nothing.
+type DiskCache struct {
+	ring    *diskring.Ring
+	path    string
+	backlog *semaphore.Weighted
+}
+
+// OpenDiskCache returns the cache in a file, which only this user can read. It
+// makes the file if need be, or anew if its size differs. The size is at least 1 MiB.
+func OpenDiskCache(path string, size int64) (*DiskCache, error) {
+	if size < diskring.MinSize {
+		return nil, api.Errorf(ErrInvalid, "", "a disk cache needs at least 1 MiB")
+	}
+	file, err := diskring.OpenFile(path, size)
+	if err != nil {
+		return nil, err
+	}
+	return &DiskCache{ring: diskring.New(file, size, bytesPerSlot), path: path, backlog: semaphore.NewWeighted(maxBacklog)}, nil
+}
+
+// Close finishes the writes that are under way. From then on every piece is a miss.
+func (c *DiskCache) Close() error {
+	_ = c.backlog.Acquire(context.Background(), maxBacklog) // This context never ends.
+	defer c.backlog.Release(maxBacklog)
+	return c.ring.Close()
+}
+
+// record is one piece or index, and its key in the cache.
+type record struct {
+	key  diskring.Key
+	data []byte
+}
+
+// checksum guards the pieces of referenced objects, which have no hash to be checked against.
+func (r record) checksum() []byte {
+	return binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(r.data)^xxhash.Sum64(r.key[:]))
+}
+
+// cacheable reports whether a part's range starts at a piece, of an object whose content is known not to change.
+func cacheable(part *api.Part) bool {
+	return part.ObjectOffset%api.PieceSize == 0 && (len(part.Sha256) > 0 || part.Index != nil || part.Etag != "")
+}
+
+// recordsOf cuts the range that a part names, and the index that checks it, into records. They share the memory given.
+func recordsOf(part *api.Part, data, index []byte) []record {
+	if len(part.Sha256) > 0 && len(data) > api.PieceSize {
+		// The range is a whole chunk, with its index at the end.
+		const withHash = api.PieceSize + sha256.Size
+		end := len(data) - (len(data)+withHash-1)/withHash*sha256.Size
+		index = data[end:]
+		data = data[:end]
+	}
+	object, _, _ := strings.Cut(part.Get.GetUrl(), "?")
+	name := []byte(object + "?" + part.Etag)
+	key := func(number int64) diskring.Key {
+		return sha256.Sum256(binary.LittleEndian.AppendUint64(name, uint64(number)))
+	}
+	var records []record
+	if len(index) > 0 {
+		records = append(records, record{key(indexNumber), index})
+	}
+	number := int64(part.ObjectOffset / api.PieceSize)
+	for piece := range slices.Chunk(data, api.PieceSize) {
+		records = append(records, record{key(number), piece})
+		number++
+	}
+	return records
+}
+
+// get returns the checked range that a part names, if all of it is here.
+func (c *DiskCache) get(part *api.Part) ([]byte, bool) {
+	if c == nil || !cacheable(part) {
+		return nil, false
+	}
+	data := make([]byte, part.Before+part.Size+part.After)
+	index := make([]byte, part.Index.GetSize())
+	var stored []byte
+	anyOld := false
+	for _, r := range recordsOf(part, data, index) {
+		var old bool
+		stored, old = c.ring.Get(r.key, stored)
+		if len(stored) != len(r.data)+checksumSize {
+			return nil, false
+		}
+		copy(r.data, stored)
+		if !bytes.Equal(r.checksum(), stored[len(r.data):]) {
+			return nil, false
+		}
+		anyOld = anyOld || old
+	}
+	if !hashesTo(data, part.Sha256) || !hashesTo(index, part.Index.GetSha256()) {
+		return nil, false
+	}
+	if part.Index != nil && !matchesIndex(index, int64(part.ObjectOffset), data) {
+		return nil, false
+	}
+	if anyOld {
+		c.put(part, data, index)
+	}
+	return data, true
+}
+
+// hashesTo reports whether data has a hash, if one is given.
+func hashesTo(data, hash []byte) bool {
+	if len(hash) == 0 {
+		return true
+	}
+	sum := sha256.Sum256(data)
+	return bytes.Equal(sum[:], hash)
+}
+
+// put adds the range that a part names, in the background. Neither slice may change afterwards.
+func (c *DiskCache) put(part *api.Part, data, index []byte) {
+	if c == nil || !cacheable(part) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), backlogTimeout)
+	defer cancel()
+	weight := min(int64(max(len(data), api.PieceSize)), maxBacklog)
+	if c.backlog.Acquire(ctx, weight) != nil {
+		return
+	}
+	go func() {
+		defer c.backlog.Release(weight)
+		if free, _, ok := diskring.Space(c.path); ok && free < leastFree {
+			return
+		}
+		var batch []diskring.Record
+		for _, r := range recordsOf(part, data, index) {
+			batch = append(batch, diskring.Record{Key: r.key, Data: r.data, Trailer: r.checksum()})
+		}
+		_ = c.ring.Put(batch...) // What is not written is a miss later.
+	}()
+}
