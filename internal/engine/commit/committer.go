@@ -44,7 +44,7 @@ const (
 
 // Options tune a Committer. No answer depends on them, and zero means the default.
 type Options struct {
-	Cadence         time.Duration // between commits
+	Cadence         time.Duration // between commits, unless one client is writing alone
 	CheckpointEvery time.Duration // the longest that a change waits for a checkpoint
 	MaxBatch        int           // operations in a commit
 	MaxQueue        int           // bytes of requests waiting for a commit

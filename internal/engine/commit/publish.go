@@ -120,6 +120,7 @@ func (seq *sequencer) publishUpTo(ctx context.Context, root *commitlog.Root, fli
 	}
 	*root = next
 	seq.Swings.Add(1)
+	seq.published.Store(next.Head.Number)
 	seq.cfg.Replica.Learn(next.Head)
 	seq.cfg.AtPoint(ctx, BeforeAnswer)
 	for _, f := range flights {

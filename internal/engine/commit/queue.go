@@ -153,6 +153,13 @@ func (q *queue) giveBack(taken ...*pending) {
 	}
 }
 
+// holdsOneWriteOf reports whether all that waits is one small write, from that client.
+func (q *queue) holdsOneWriteOf(client commitlog.ClientID) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.small.items) == 1 && len(q.bulk.items) == 0 && q.small.items[0].id.client == client
+}
+
 // take returns the next batch, of about maxOps operations at most. Bulk loads
 // always get a turn, but only a quarter of the batch while others are waiting.
 func (q *queue) take(maxOps int) []*pending {

@@ -9,15 +9,17 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-// sequencer runs one epoch of one committer. All but head and flights belong to the batch loop.
+// sequencer runs one epoch of one committer. All but head, published and flights belong to the batch loop.
 type sequencer struct {
 	*Committer
 	root        commitlog.Root // as the takeover left it
 	epoch       commitlog.Epoch
 	head        atomic.Pointer[commitlog.State] // the newest, published or not
+	published   atomic.Uint64                   // This is the number of the last commit that this epoch has published.
 	replyCache  *commitlog.ReplyCache
 	checkpoints checkpoints
 	lastCommit  time.Time
+	loneWriter  commitlog.ClientID // It sent the only write of the last commit; zero if that had none or several.
 
 	loadedReplies chan *commitlog.LoadedSegment
 	repliesMerged chan struct{} // It is closed, and replaced, when a segment has been merged.
@@ -103,10 +105,12 @@ func (seq *sequencer) loop(ctx context.Context) error {
 // commit waits for its turn, makes one commit of whatever is queued by then,
 // and sends it on its way. It announces checkpoint, unless that is nil.
 func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *commitlog.Checkpoint) error {
-	select {
-	case <-pace.C:
-	case <-ctx.Done():
-		return nil
+	if !seq.nobodyToWaitFor() {
+		select {
+		case <-pace.C:
+		case <-ctx.Done():
+			return nil
+		}
 	}
 	pace.Reset(seq.cfg.Cadence)
 	head := seq.head.Load()
@@ -130,12 +134,22 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	f := &flight{id: c.ID, answers: b.answers, stored: make(chan struct{})}
 	seq.tasks.Go(func() { seq.store(ctx, f, canonical, b.baseBlocks.Blocks()) })
 	seq.lastSize = c.Size
+	seq.loneWriter = commitlog.ClientID{}
+	if len(b.answers) == 1 {
+		seq.loneWriter = b.answers[0].id.client
+	}
 	seq.Commits.Add(1)
 	seq.lastCommit = time.Now()
 	seq.checkpoints.count(c, seq.lastCommit)
 	seq.setHead(b.draft.Freeze())
 	seq.flights <- f // waits while too many are unpublished; the publisher drains it even when the epoch ends
 	return nil
+}
+
+// nobodyToWaitFor reports whether one client is writing alone, and waits for each answer. The cadence
+// would gather nothing for it. Such commits come one at a time, so the store's latency bounds their rate.
+func (seq *sequencer) nobodyToWaitFor() bool {
+	return seq.published.Load() == seq.head.Load().Number && seq.queue.holdsOneWriteOf(seq.loneWriter)
 }
 
 func (seq *sequencer) setHead(s *commitlog.State) {

@@ -1,0 +1,53 @@
+package commit_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+)
+
+func TestOnlyAClientThatWritesAloneSkipsTheCadence(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		const cadence = time.Second
+		a := c.Lead("a", commit.Options{Cadence: cadence, CheckpointEvery: time.Hour})
+		first := Write("put /0")
+		next := func(sequence uint64) *Call {
+			w := Write("put /%d", sequence)
+			w.Client, w.Sequence = first.Client, sequence
+			return a.Send(w)
+		}
+		wantCode(t, a.Send(first), api.Code_OK)
+
+		began := time.Now()
+		for sequence := range uint64(10) {
+			wantCode(t, next(sequence+2), api.Code_OK)
+		}
+		if took := time.Since(began); took >= cadence {
+			t.Errorf("ten writes of one client, one after another, took %v", took)
+		}
+
+		stop := a.StopAt(commit.BeforeSwing)
+		inFlight := next(12)
+		stop.Await()
+		commits := a.Committer.Commits.Load()
+		overlapping := next(13)
+		synctest.Wait()
+		if a.Committer.Commits.Load() != commits {
+			t.Error("a write skipped the cadence while another was in flight")
+		}
+		stop.Release()
+		wantCode(t, inFlight, api.Code_OK)
+		wantCode(t, overlapping, api.Code_OK)
+
+		began = time.Now()
+		a.Do("put /of-a-second-client")
+		a.Do("put /of-a-third")
+		if took := time.Since(began); took < cadence {
+			t.Errorf("two more clients each had a commit within %v", took)
+		}
+	})
+}
