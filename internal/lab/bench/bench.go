@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,7 @@ type Options struct {
 	workload.Config
 	Rate        int
 	Connections int // at most; further workers share them
+	Frontends   int // This many mounts or S3 endpoints are started, if the workers use those.
 	WarmUp      time.Duration
 	Duration    time.Duration
 	StartAt     time.Time // of the warm-up, so that several runs can share a cluster; zero for at once
@@ -36,6 +38,8 @@ type Options struct {
 	Each func(Second)
 }
 
+func (o Options) viaFrontends() bool { return o.Via == workload.ViaMount || o.Via == workload.ViaS3 }
+
 func (o Options) validate(t *Target) error {
 	var problem string
 	switch {
@@ -45,8 +49,12 @@ func (o Options) validate(t *Target) error {
 		problem = "the duration must be at least a second, and the warm-up cannot be negative"
 	case t != nil && !t.own && o.Fault != "":
 		problem = "only a cluster that the benchmark started can be harmed: unset COPPICE_SERVER"
+	case !slices.Contains([]workload.Via{"", workload.ViaSDK, workload.ViaMount, workload.ViaS3}, o.Via):
+		problem = "--via takes sdk, mount or s3"
+	case o.viaFrontends() && o.Frontends < 1:
+		problem = "there must be at least one mount or S3 endpoint"
 	default:
-		_, err := workload.New(o.Workload, workload.Config{})
+		_, err := workload.New(o.Workload, workload.Config{Via: o.Via})
 		return err
 	}
 	return api.Errorf(api.Code_INVALID, "", "%s", problem)
@@ -103,14 +111,26 @@ func (r *run) prepare(ctx context.Context) error {
 // offer runs the workers, and beside them the analysts, the gauges, the probes and any fault.
 func (r *run) offer(ctx context.Context) error {
 	connections := min(r.Workers, r.Connections)
+	if r.viaFrontends() {
+		connections = r.Frontends
+	}
 	p, err := dialPool(ctx, r.target.client, connections)
 	if err != nil {
 		return err
 	}
 	defer p.close()
+	f, err := r.startFrontends(ctx)
+	if err != nil {
+		return err
+	}
+	defer f.stop()
 	workers := make([]load.Worker, r.Workers)
 	for i := range workers {
-		workers[i] = r.workload.Worker(i, p.client(i))
+		if r.viaFrontends() {
+			workers[i] = r.workload.FrontendWorker(i, f.all[i%len(f.all)])
+		} else {
+			workers[i] = r.workload.Worker(i, p.client(i))
+		}
 	}
 	g := newGauges(ctx, r.target, r.workload.Root(), p.client(0))
 	defer g.close()
@@ -135,7 +155,7 @@ func (r *run) offer(ctx context.Context) error {
 	r.report.Tokens = r.target.needsToken(ctx)
 	r.report.measure(r.Duration, result, g)
 	r.report.Analysts, r.report.AnalystMaxMS = r.analysts.summary()
-	return errors.Join(ctx.Err(), faultErr)
+	return errors.Join(ctx.Err(), faultErr, f.crashed())
 }
 
 // probeUnderLoad probes once more, since a committer applies large batches by other code than small ones.

@@ -49,6 +49,11 @@ const help = `Measure a cluster under a seeded workload, check every answer, and
   cold     lookups and creates spread evenly over 10 million entries, 10 times the caches
   moves    moves of directories, some of them crossing
 
+With --via mount, workers make system calls on several mounts, and with --via s3, requests
+to several coppice-s3 endpoints. Each is a process with default flags. Analysts keep to the SDK.
+On a mount, each level of a new directory is an operation. Through S3 a rename is a put, and
+since a put makes its directories, analysts move and delete only runs that workers have left.
+
 The loop is open: latency runs from when an operation was due, and one that gets
 no answer counts as having taken a minute. The warm-up is checked but not measured.
 
@@ -97,6 +102,8 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.IntVar(&f.Rate, "rate", 20_000, "operations offered a second")
 	set.IntVar(&f.Workers, "workers", 4000, "clients, each of which waits for its answers")
 	set.IntVar(&f.Connections, "connections", MaxConnections, "the most connections; further workers share them")
+	set.StringVar((*string)(&f.Via), "via", string(workload.ViaSDK), "how the workers of lab and lookups reach the tree: sdk, mount or s3")
+	set.IntVar(&f.Frontends, "frontends", 16, "how many mounts, or S3 endpoints, the workers share")
 	set.DurationVar(&f.Duration, "duration", time.Minute, "the measured time")
 	set.DurationVar(&f.WarmUp, "warmup", 5*time.Second, "load before the measured time; 20s for cold")
 	set.Uint64Var(&f.Seed, "seed", 0, "seed of the workload and of the store's faults (default: a new one)")

@@ -15,8 +15,8 @@ func (r *Report) String() string {
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(&b, "%-10s "+format+"\n", append([]any{label}, args...)...)
 	}
-	line(r.Workload, "seed %d, %s store, %d servers, %d workers on %d connections; %.0f s measured, after %.0f s of warm-up",
-		r.Seed, r.Store, r.Servers, r.Workers, r.Connections, r.DurationS, r.WarmUpS)
+	line(r.Workload, "seed %d, %s store, %d servers, %d workers via %s on %d connections; %.0f s measured, after %.0f s of warm-up",
+		r.Seed, r.Store, r.Servers, r.Workers, r.Via, r.Connections, r.DurationS, r.WarmUpS)
 	line("answered", "%.0f operations/s of %d offered; %.0f writes/s, of which %.1f%% changed the tree",
 		r.OpsPerS, r.Rate, r.WritesPerS, 100*r.ChangedShare)
 	line("writes", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms; longest gap %.0f ms",

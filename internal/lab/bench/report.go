@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -16,6 +17,7 @@ const minChanged = 0.95
 // due during the measured time. Those of servers and store include whatever else they did meanwhile.
 type Report struct {
 	Workload    string   `json:"workload"`
+	Via         string   `json:"via"` // sdk, mount or s3
 	Seed        uint64   `json:"seed"`
 	Rate        int      `json:"rate"`
 	Workers     int      `json:"workers"`
@@ -119,6 +121,7 @@ func (r *run) second(s load.Second, g *gauges) Second {
 }
 
 func (r *Report) describe(o Options, connections int) {
+	r.Via = string(cmp.Or(o.Via, workload.ViaSDK))
 	r.Workload, r.Seed, r.Rate, r.Workers, r.Connections = o.Workload, o.Seed, o.Rate, o.Workers, connections
 	r.WarmUpS, r.DurationS, r.Fault = o.WarmUp.Seconds(), o.Duration.Seconds(), o.Fault
 }

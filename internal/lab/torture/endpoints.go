@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,23 +14,16 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/objects"
 )
 
-const (
-	endpointProgram = "coppice-s3"
-	// endpointLifetime is the longest that an endpoint runs before it is killed, while there are faults.
-	endpointLifetime = 20 * time.Second
-)
-
-var endpointURL = regexp.MustCompile(`serving S3 at (\S+)\n?`)
+// endpointLifetime is the longest that an endpoint runs before it is killed, while there are faults.
+const endpointLifetime = 20 * time.Second
 
 // raceEndpoints plays the races of package objects on two S3 endpoints, if
 // their program is beside this one or on the PATH. This one does not link it.
 func (r *run) raceEndpoints(ctx context.Context, c *client.Client) {
-	program, err := exec.LookPath(filepath.Join(filepath.Dir(r.cluster.Store().Argv[0]), endpointProgram))
+	program, err := cluster.FindEndpointProgram(r.cluster.Store().Argv[0])
 	if err != nil {
-		if program, err = exec.LookPath(endpointProgram); err != nil {
-			r.log("no S3 endpoints: %v", err)
-			return
-		}
+		r.log("no S3 endpoints: %v", err)
+		return
 	}
 	var urls [2]atomic.Value
 	var keepers sync.WaitGroup
@@ -76,19 +67,12 @@ func (r *run) keepEndpoint(ctx context.Context, program string, number int, url 
 
 // awaitEndpoint reports whether it serves. One that cannot reach a server gives up.
 func (r *run) awaitEndpoint(ctx context.Context, p *cluster.Process, url *atomic.Value) bool {
-	for {
-		if match := endpointURL.FindStringSubmatch(p.LogTail()); match != nil {
-			url.Store(match[1])
-			return true
-		}
-		select {
-		case <-time.After(10 * time.Millisecond):
-		case <-p.Exited():
-			return false
-		case <-ctx.Done():
-			return false
-		}
+	address, err := p.AwaitLog(ctx, cluster.EndpointReady)
+	if err != nil {
+		return false
 	}
+	url.Store(address)
+	return true
 }
 
 // outlive returns when it is time to kill an endpoint.

@@ -2,10 +2,7 @@ package torture
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/coppicefs/coppice/client"
@@ -45,21 +42,5 @@ func (r *run) mount(ctx context.Context, m syscalls.Mount) (*cluster.Process, er
 		Name: m.Dir, Log: m.Dir + ".log", Env: r.cluster.Env(),
 		Argv: []string{r.cluster.Store().Argv[0], "mount", "--timeout", r.config.Timeout.String(), "--spool", m.Spool, m.Dir},
 	}
-	if err := os.Mkdir(m.Dir, 0o700); err != nil {
-		return nil, err
-	}
-	if err := p.Start(); err != nil {
-		return nil, err
-	}
-	for !strings.Contains(p.LogTail(), "mounted on") {
-		select {
-		case <-time.After(10 * time.Millisecond):
-		case <-p.Exited():
-			return nil, fmt.Errorf("%s ended: %s", p.Name, p.LogTail())
-		case <-ctx.Done():
-			p.Stop()
-			return nil, ctx.Err()
-		}
-	}
-	return p, nil
+	return p, cluster.StartMount(ctx, p, m.Dir)
 }

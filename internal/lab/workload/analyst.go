@@ -31,6 +31,7 @@ type namedVersion struct {
 	version uint64
 	run     *run
 	path    string
+	asked   event
 }
 
 func (l *lab) analysts(dial func() session, note func(Action)) []Analyst {
@@ -61,6 +62,8 @@ func (l *lab) releaseNames(ctx context.Context, s session) (int, error) {
 
 func busy(r *run) bool { return r.project.open == r }
 
+func anyRun(*run) bool { return true }
+
 // claim takes a wanted run from the project numbered first, or from the next that has one.
 func (a *analyst) claim(first uint64, wanted func(*run) bool) *run {
 	for i := range uint64(projects) {
@@ -73,14 +76,14 @@ func (a *analyst) claim(first uint64, wanted func(*run) bool) *run {
 
 // withRun does f to a run of a project chosen by Zipf. Half the time it is the
 // busy one. If there is a big run, it gets one turn in bigOdds.
-func (a *analyst) withRun(bigOdds int, f func(*run)) {
+func (a *analyst) withRun(bigOdds int, allowed func(*run) bool, f func(*run)) {
 	wanted := func(r *run) bool { return r.source != a.lab.bigRun }
 	if a.lab.bigRun != nil && a.rng.IntN(bigOdds) == 0 {
 		wanted = func(r *run) bool { return r == a.lab.bigRun }
 	} else if a.rng.IntN(2) == 0 {
 		wanted = busy
 	}
-	if r := a.claim(a.projects.Uint64(), wanted); r != nil {
+	if r := a.claim(a.projects.Uint64(), func(r *run) bool { return wanted(r) && allowed(r) }); r != nil {
 		defer r.release()
 		f(r)
 	}
@@ -94,15 +97,15 @@ func (a *analyst) act(ctx context.Context, name string, r *run, op *api.Op) answ
 	return ans
 }
 
-func (a *analyst) list(ctx context.Context, r *run, path, at string) answer {
+func (a *analyst) list(ctx context.Context, r *run, path, at string, asked event) answer {
 	start := time.Now()
-	counted, ans := a.listRun(ctx, r, path, at, nil)
+	counted, ans := a.listRun(ctx, r, path, at, asked, nil)
 	a.note(Action{Name: "list", Files: int64(counted.files), Took: time.Since(start), Outcome: ans.ofRead()})
 	return ans
 }
 
 func (a *analyst) listLive(ctx context.Context) {
-	a.withRun(30, func(r *run) { a.list(ctx, r, r.place.Load().path, "") })
+	a.withRun(30, anyRun, func(r *run) { a.list(ctx, r, r.place.Load().path, "", moment()) })
 }
 
 // newPath makes an unused path in any project.
@@ -115,7 +118,7 @@ func (a *analyst) newPath(prefix string) string {
 }
 
 func (a *analyst) moveRun(ctx context.Context) {
-	a.withRun(3, func(r *run) {
+	a.withRun(3, (*run).mayLeave, func(r *run) {
 		from, to := r.place.Load(), a.newPath("moved")
 		ans := a.leave(from, func() answer { return a.act(ctx, "move", r, move(from.path, to)) })
 		a.expect(ans, api.Code_OK)
@@ -128,24 +131,26 @@ func (a *analyst) moveRun(ctx context.Context) {
 }
 
 func (a *analyst) cloneRun(ctx context.Context) {
-	a.withRun(3, func(r *run) {
+	a.withRun(3, anyRun, func(r *run) {
 		to := a.newPath("clone")
+		asked := moment()
 		ans := a.act(ctx, "clone", r, &api.Op{Op: &api.Op_Copy{Copy: &api.Copy{From: r.place.Load().path, To: to}}})
 		a.expect(ans, api.Code_OK)
 		if ans.event() != never {
-			r.addClone(to, ans.event())
+			r.addClone(to, asked, ans.event())
 		}
 	})
 }
 
 // rotateNames names a version, and releases the oldest name.
 func (a *analyst) rotateNames(ctx context.Context) {
-	a.withRun(30, func(r *run) {
+	a.withRun(30, anyRun, func(r *run) {
 		name := fmt.Sprintf("review-%016x", a.rng.Uint64())
+		asked := moment()
 		ans := a.act(ctx, "name", r, nameVersion(name))
 		a.expect(ans, api.Code_OK)
 		if ans.ok() {
-			a.lab.names = append(a.lab.names, namedVersion{name, ans.version, r, r.place.Load().path})
+			a.lab.names = append(a.lab.names, namedVersion{name, ans.version, r, r.place.Load().path, asked})
 		}
 	})
 	if len(a.lab.names) > namesKept {
@@ -157,7 +162,7 @@ func (a *analyst) rotateNames(ctx context.Context) {
 func (a *analyst) releaseOldest(ctx context.Context) {
 	n := a.lab.names[0]
 	a.lab.names = a.lab.names[1:]
-	if ans := a.list(ctx, n.run, n.path, n.name); ans.ok() && ans.version != n.version {
+	if ans := a.list(ctx, n.run, n.path, n.name, n.asked); ans.ok() && ans.version != n.version {
 		a.wrong(n.path, "%s was given to version %d, but lists version %d", n.name, n.version, ans.version)
 	}
 	a.expect(a.act(ctx, "release", n.run, releaseVersion(n.name)), api.Code_OK)
@@ -170,7 +175,7 @@ func (a *analyst) deleteBusy(ctx context.Context) {
 	if force {
 		project = a.rng.Uint64N(projects)
 	}
-	if r := a.claim(project, busy); r != nil {
+	if r := a.claim(project, func(r *run) bool { return busy(r) && r.mayLeave() }); r != nil {
 		a.delete(ctx, r, force)
 	}
 }
@@ -180,7 +185,7 @@ func (a *analyst) deleteExpired(ctx context.Context) {
 	var deleting sync.WaitGroup
 	var expired []*run
 	for len(expired) < deletesAtOnce {
-		r := a.claim(a.rng.Uint64N(projects), func(r *run) bool { return !r.expires.IsZero() && r.expires.Before(now) })
+		r := a.claim(a.rng.Uint64N(projects), func(r *run) bool { return !r.expires.IsZero() && r.expires.Before(now) && r.mayLeave() })
 		if r == nil {
 			break
 		}
@@ -215,6 +220,7 @@ func (a *analyst) delete(ctx context.Context, r *run, force bool) {
 		r.forget()
 	case ans.event() == inDoubt:
 		r.doubt("")
+	case ans.code == api.Code_BUSY && !force && r.project.via == ViaMount: // A worker has a file open in it.
 	case ans.code != api.Code_CONFLICT || force || !r.mayHaveChanged(remove.Seen, ans.version):
 		a.expect(ans, api.Code_OK)
 	}

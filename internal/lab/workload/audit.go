@@ -54,7 +54,7 @@ func (w *Workload) Audit(ctx context.Context, c Client) (Audited, error) {
 	if w.ballast != nil {
 		parts = append(parts, w.ballast.parts()...)
 	}
-	a := newAudit(session{c, &w.checker}, parts)
+	a := newAudit(session{client: c, checker: &w.checker}, parts)
 	var root *api.Entry
 	ans := persist(ctx, func() (ans answer) {
 		root, ans = a.stat(ctx, w.root)

@@ -51,6 +51,8 @@ type answer struct {
 	version uint64
 	code    api.Code
 	err     error
+	// acknowledged is set in the answer of a Frontend, whose version is only a lower bound.
+	acknowledged event
 }
 
 func (a answer) ok() bool { return a.err == nil }
@@ -81,7 +83,8 @@ func (a answer) ofWrite() load.Outcome {
 
 // session is a client whose every answer is checked for staleness.
 type session struct {
-	client Client
+	client   Client
+	frontend Frontend // A worker may have this instead of a client.
 	*checker
 }
 
@@ -122,6 +125,9 @@ func (s session) write(ctx context.Context, path string, ops ...*api.Op) answer 
 }
 
 func (s session) create(ctx context.Context, path string, b body) answer {
+	if s.frontend != nil {
+		return s.writeToFrontend(path, func() error { return s.frontend.Create(ctx, path, b.bytes()) })
+	}
 	if b.kind != uploaded {
 		return s.write(ctx, path, b.put(path))
 	}
@@ -130,8 +136,19 @@ func (s session) create(ctx context.Context, path string, b body) answer {
 	return s.wrote(path, newest, version, err)
 }
 
+func (s session) rename(ctx context.Context, from, to string) answer {
+	if s.frontend != nil {
+		return s.writeToFrontend(from, func() error { return s.frontend.Rename(ctx, from, to) })
+	}
+	return s.write(ctx, from, move(from, to))
+}
+
 func (s session) stat(ctx context.Context, path string) (*api.Entry, answer) {
 	newest := s.newest.Load()
+	if s.frontend != nil {
+		entry, err := s.frontend.Stat(ctx, path)
+		return entry, unversionedAnswer(path, newest, err)
+	}
 	entry, version, err := s.client.Stat(ctx, path)
 	return entry, s.answered(path, newest, version, err)
 }
@@ -139,31 +156,51 @@ func (s session) stat(ctx context.Context, path string) (*api.Entry, answer) {
 // statFile looks up a file, and checks it if it is there.
 func (s session) statFile(ctx context.Context, path string, b body, attached event) answer {
 	entry, a := s.stat(ctx, path)
-	if a.ok() {
+	switch {
+	case !a.ok():
+	case s.frontend != nil:
+		s.checkSize(path, entry, b)
+	default:
 		s.checkFile(path, entry, b, attached)
 	}
 	return a
 }
 
+func (s session) read(ctx context.Context, path, at string, length int) ([]byte, answer) {
+	floor := s.floor(at)
+	if s.frontend != nil {
+		data, err := s.frontend.Read(ctx, path)
+		return data, unversionedAnswer(path, floor, err)
+	}
+	data, version, err := s.client.Read(ctx, path, at, length)
+	return data, s.answered(path, floor, version, err)
+}
+
 // readFile reads a file, and checks its bytes if it is there.
 func (s session) readFile(ctx context.Context, path, at string, b body) answer {
-	floor := s.floor(at)
-	data, version, err := s.client.Read(ctx, path, at, b.readLength())
-	a := s.answered(path, floor, version, err)
+	data, a := s.read(ctx, path, at, b.readLength())
 	if a.ok() && !bytes.Equal(data, b.bytes()) {
-		s.wrong(path, "the %d bytes read at version %d are not those written", len(data), version)
+		s.wrong(path, "the %d bytes read at version %d are not those written", len(data), a.version)
 	}
 	return a
+}
+
+// checkSize reports whether an entry is a file of the body's size, and counts it as wrong if not.
+func (c *checker) checkSize(path string, e *api.Entry, b body) bool {
+	right := e.GetKind() == api.Kind_FILE && e.GetSize() == b.size()
+	if !right {
+		c.wrong(path, "a %v of %d bytes, where a file of %d was written", e.GetKind(), e.GetSize(), b.size())
+	}
+	return right
 }
 
 // checkFile compares an entry with the body that it was given and, if that is known, with when.
 func (c *checker) checkFile(path string, e *api.Entry, b body, attached event) {
 	switch {
-	case e.GetKind() != api.Kind_FILE || e.GetSize() != b.size():
-		c.wrong(path, "a %v of %d bytes, where a file of %d was written", e.GetKind(), e.GetSize(), b.size())
+	case !c.checkSize(path, e, b):
 	case (e.GetReference() != nil) != (b.kind == referred):
 		c.wrong(path, "its reference is %v, which is not how it was written", e.GetReference())
-	case attached != inDoubt && attached != never && e.GetAttached() != uint64(attached):
+	case attached != inDoubt && attached != never && !attached.isUnversioned() && e.GetAttached() != uint64(attached):
 		c.wrong(path, "put there at version %d, but acknowledged at %d", e.GetAttached(), attached)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-// event is the version at which a write took effect, or one of these.
+// event is the version at which a write took effect, a moment (via.go), or one of these.
 type event uint64
 
 const (
@@ -17,6 +17,8 @@ const (
 
 func (a answer) event() event {
 	switch {
+	case a.ok() && a.acknowledged != never:
+		return a.acknowledged
 	case a.ok():
 		return event(a.version)
 	case a.code == api.Code_UNKNOWN:
@@ -41,13 +43,21 @@ func (r *record) track(write func() answer) answer {
 
 // view is what a listing shows: all writes up to one version, and none after
 // another. They differ only for a clone, which is made midway through a version.
-type view struct{ all, some uint64 }
+type view struct {
+	all, some uint64
+	asked     event // It shows all unversioned writes that were acknowledged before this moment, and may show any other.
+}
 
-func viewAt(version uint64) view { return view{version, version} }
+func (v view) mustShow(e event) bool {
+	if e.isUnversioned() {
+		return e < v.asked
+	}
+	return e != never && uint64(e) <= v.all
+}
 
-func (v view) mustShow(e event) bool { return e != never && uint64(e) <= v.all }
-
-func (v view) mayShow(e event) bool { return e == inDoubt || e != never && uint64(e) <= v.some }
+func (v view) mayShow(e event) bool {
+	return e == inDoubt || e.isUnversioned() || e != never && uint64(e) <= v.some
+}
 
 // allows reports whether it is right for the effect of e to be shown, or not to be.
 func (v view) allows(e event, shown bool) bool {

@@ -33,7 +33,7 @@ func (h *held) readBack(ctx context.Context, s session) (int, error) {
 		}
 	}
 	for r, path := range h.paths {
-		if _, a := s.listRun(ctx, r, path, h.name, keep); a.failed() {
+		if _, a := s.listRun(ctx, r, path, h.name, never, keep); a.failed() {
 			return 0, fmt.Errorf("audit: %w", a.err)
 		}
 	}

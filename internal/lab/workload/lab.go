@@ -42,6 +42,7 @@ func newLab(root string, key uint64, c Config, writeShare float64) *lab {
 		l.projects[i] = &project{
 			dir:     fmt.Sprintf("%s/projects/P%04X-%d/runs", root, key>>48, i),
 			key:     key,
+			via:     c.Via,
 			runSize: max(c.LargeRun/(i+1), smallestRun),
 		}
 	}
@@ -85,6 +86,8 @@ func fillRuns(ctx context.Context, s session, runs []*run) error {
 		for r.founded = true; r.room > 0; {
 			t := r.addTask()
 			t.preloaded = true
+			t.via = ViaSDK
+			r.workers.Add(-1)
 			r.files.Add(uint64(len(t.files)))
 			tasks = append(tasks, t)
 		}
@@ -144,6 +147,6 @@ func (r *run) part() part {
 		if r.source == nil {
 			return a.walk(ctx, path, "", func(*api.Entry, int) {})
 		}
-		return a.listRun(ctx, r, path, "", a.samples.offer)
+		return a.listRun(ctx, r, path, "", moment(), a.samples.offer)
 	}}
 }

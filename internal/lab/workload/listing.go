@@ -101,6 +101,7 @@ type runListing struct {
 	*checker
 	run    *run
 	root   string
+	asked  event
 	sample func(path string, b body) // may be nil
 	tasks  []*task
 	shown  map[*task]*shown
@@ -108,15 +109,19 @@ type runListing struct {
 }
 
 // listRun lists a run that is at root, and checks that it holds exactly what it should.
-func (s session) listRun(ctx context.Context, r *run, root, at string, sample func(string, body)) (totals, answer) {
-	l := runListing{checker: s.checker, run: r, root: root, sample: sample, shown: map[*task]*shown{}}
+// The listing, or the name of its version, was asked for at the moment given.
+func (s session) listRun(ctx context.Context, r *run, root, at string, asked event, sample func(string, body)) (totals, answer) {
+	if r.cloned != 0 {
+		asked = r.cloneAsked
+	}
+	l := runListing{checker: s.checker, run: r, root: root, asked: asked, sample: sample, shown: map[*task]*shown{}}
 	counted, a := s.walk(ctx, root, at, l.visit)
 	if !a.ok() {
 		return counted, a
 	}
-	v := viewAt(a.version)
+	v := view{all: a.version, some: a.version, asked: asked}
 	if r.cloned != 0 {
-		v = view{all: r.cloned - 1, some: r.cloned}
+		v = view{all: r.cloned - 1, some: r.cloned, asked: asked}
 	}
 	for _, t := range r.snapshot() {
 		l.compare(t, v)
@@ -128,7 +133,8 @@ func (l *runListing) visit(e *api.Entry, depth int) {
 	var known bool
 	switch dir := e.GetKind() == api.Kind_DIRECTORY; {
 	case dir && depth < taskDepth:
-		known = e.GetDirectories() > 0 // it leads to a task, whose whole path is checked
+		_, madeAlone := l.run.source.ancestors.Load("/" + e.GetName())
+		known = madeAlone || e.GetDirectories() > 0 // The latter leads to a task, whose whole path is checked.
 	case dir && depth == taskDepth:
 		known = l.visitTask(e)
 	case depth == taskDepth+1 && l.task != nil:
@@ -168,6 +174,10 @@ func (l *runListing) visitFile(e *api.Entry) bool {
 		l.shown[t].drafts |= 1 << i
 	} else {
 		l.shown[t].finals |= 1 << i
+	}
+	open := !(view{asked: l.asked}).mustShow(t.files[i].created.get())
+	if open && t.via == ViaMount && e.GetSize() < t.body(i).size() {
+		return true // A mount shows a file that stays open for long.
 	}
 	l.checkFile(path, e, t.body(i), t.attached(i, draft))
 	if l.sample != nil {

@@ -19,6 +19,7 @@ type pipeline struct {
 	rng              rand.Rand
 	projects, inputs *rand.Zipf
 	task             *task // nil between tasks
+	founder          bool  // It has yet to make the directory of its task's run, through a Frontend.
 }
 
 func (w *pipeline) Writes() bool { return w.rng.Float64() < w.lab.writeShare }
@@ -31,6 +32,9 @@ func (w *pipeline) Step(ctx context.Context, write bool) (load.Kind, load.Outcom
 		return load.Mkdir, w.startTask(ctx).ofWrite()
 	}
 	t := w.task
+	if t.made.get() == never {
+		return load.Mkdir, w.makeDirectory(ctx).ofWrite()
+	}
 	i := int(t.done.Load())
 	if t.files[i].created.get() == never {
 		return load.Create, w.createFile(ctx, t, i).ofWrite()
@@ -39,7 +43,13 @@ func (w *pipeline) Step(ctx context.Context, write bool) (load.Kind, load.Outcom
 }
 
 func (w *pipeline) startTask(ctx context.Context) answer {
+	w.leaveTask()
 	t, founder := w.lab.projects[w.projects.Uint64()].assign()
+	w.task = t
+	if w.frontend != nil {
+		w.founder = founder
+		return w.makeDirectory(ctx)
+	}
 	p := t.run.place.Load()
 	ops := []*api.Op{mkdirAll(p.path + t.dir)}
 	if !founder {
@@ -47,13 +57,12 @@ func (w *pipeline) startTask(ctx context.Context) answer {
 		guard := &api.Guard{Path: p.path, Seen: w.newest.Load()}
 		ops = []*api.Op{{Op: &api.Op_Guard{Guard: guard}}, ops[0]}
 	}
-	w.task = t
 	a := w.change(p, &t.made, func() answer { return w.write(ctx, p.path+t.dir, ops...) })
 	if founder {
 		t.run.found(a.event())
 	}
 	if !a.ok() {
-		w.task = nil
+		w.leaveTask()
 	}
 	return a
 }
@@ -74,8 +83,7 @@ func (w *pipeline) createFile(ctx context.Context, t *task, i int) answer {
 func (w *pipeline) publish(ctx context.Context, t *task, i int) answer {
 	p := t.run.place.Load()
 	draft := t.path(p.path, i, true)
-	op := move(draft, draft[:len(draft)-len(draftSuffix)])
-	a := w.change(p, &t.files[i].published, func() answer { return w.write(ctx, draft, op) })
+	a := w.change(p, &t.files[i].published, func() answer { return w.rename(ctx, draft, draft[:len(draft)-len(draftSuffix)]) })
 	if a.ok() {
 		w.finishFile(t)
 	}
@@ -90,14 +98,21 @@ func (w *pipeline) change(p *place, rec *record, write func() answer) answer {
 	if a.ok() {
 		w.changed(w.task.run, a)
 	} else if a.event() == inDoubt {
-		w.task = nil
+		w.leaveTask()
 	}
 	return a
 }
 
+func (w *pipeline) leaveTask() {
+	if w.task != nil {
+		w.task.run.workers.Add(-1)
+		w.task = nil
+	}
+}
+
 func (w *pipeline) finishFile(t *task) {
 	if int(t.done.Add(1)) == len(t.files) {
-		w.task = nil
+		w.leaveTask()
 	}
 	w.newestTask.Store(t)
 }

@@ -65,10 +65,14 @@ func (c *checker) checkRead(p *place, a answer) { c.checkStay(p, a, a.version+1)
 func (c *checker) checkWrite(p *place, a answer) { c.checkStay(p, a, a.version) }
 
 func (c *checker) checkStay(p *place, a answer, earliestEnd uint64) {
+	latestEnd := a.version
+	if a.acknowledged != never {
+		latestEnd = math.MaxUint64 - 1
+	}
 	switch {
 	case a.ok() && !p.lasted(earliestEnd):
 		c.wrong(a.path, "got %v, when %s had been moved or deleted", a, p.path)
-	case a.code == api.Code_NOT_FOUND && !p.ended(a.version):
+	case a.code == api.Code_NOT_FOUND && !p.ended(latestEnd):
 		c.wrong(a.path, "lost: got %v, when %s was still in place", a, p.path)
 	case a.code != api.Code_NOT_FOUND:
 		c.expect(a, api.Code_OK)

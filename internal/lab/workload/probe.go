@@ -18,7 +18,7 @@ var errUnanswered = errors.New("a probe got no answer")
 func (w *Workload) Probe(ctx context.Context, c Client) error {
 	for range attempts {
 		dir := fmt.Sprintf("%s/%d", w.probeRoot(), w.probeRounds.Add(1))
-		err := session{c, &w.checker}.probe(ctx, dir)
+		err := session{client: c, checker: &w.checker}.probe(ctx, dir)
 		if err == nil {
 			return nil
 		}

@@ -20,6 +20,7 @@ type project struct {
 	dir     string
 	key     uint64
 	runSize int
+	via     Via
 
 	mu    sync.Mutex
 	open  *run
@@ -29,16 +30,20 @@ type project struct {
 
 // run is a directory of tasks.
 type run struct {
-	project *project
-	key     uint64
-	cloned  uint64 // the version that made a clone; 0 for any other run
-	source  *run   // whose tasks are in it: itself, unless it is a clone
+	project    *project
+	key        uint64
+	cloned     uint64 // the version that made a clone; 0 for any other run
+	cloneAsked event  // This is the moment at which a clone was asked for.
+	source     *run   // whose tasks are in it: itself, unless it is a clone
 
 	place     atomic.Pointer[place]
 	files     atomic.Uint64
 	lastWrite atomic.Uint64
 	sealed    atomic.Uint64 // the version that its guarded delete had seen
 	over      atomic.Bool   // deleted, or in doubt: workers leave it
+	workers   atomic.Int64  // This many have a task in it.
+	// ancestors has the directories above tasks that a mount was asked to make, and whether each is known to exist.
+	ancestors sync.Map
 
 	// Under the project's lock.
 	tasks    []*task
@@ -71,6 +76,7 @@ func (p *project) addRun(prefix string, size int) *run {
 func (r *run) addTask() *task {
 	t := newTask(r, len(r.tasks))
 	r.tasks = append(r.tasks, t)
+	r.workers.Add(1)
 	r.room -= len(t.files)
 	return t
 }
@@ -124,6 +130,12 @@ func (p *project) claim(rng *rand.Rand, wanted func(*run) bool) *run {
 	return nil
 }
 
+// mayLeave reports whether an analyst may move or delete r. A put through S3 makes any directory that it lacks,
+// so workers that use S3 would make their run anew. It needs the project's lock.
+func (r *run) mayLeave() bool {
+	return r.project.via != ViaS3 || r.project.open != r && r.workers.Load() == 0
+}
+
 func (r *run) release() {
 	r.project.mu.Lock()
 	defer r.project.mu.Unlock()
@@ -170,7 +182,7 @@ func (r *run) mayHaveChanged(after, through uint64) bool {
 		return false
 	}
 	for _, t := range r.snapshot() {
-		if within(&t.made) {
+		if t.via != ViaSDK || within(&t.made) { // The versions of a Frontend's writes are not known.
 			return true
 		}
 		for i := range t.files {
@@ -183,7 +195,7 @@ func (r *run) mayHaveChanged(after, through uint64) bool {
 }
 
 // addClone notes a copy of r. One whose making is in doubt has no source, as nobody knows its version.
-func (r *run) addClone(path string, made event) {
+func (r *run) addClone(path string, asked, made event) {
 	clone := &run{project: r.project, founded: true, expires: time.Now().Add(cloneKept)}
 	clone.place.Store(newPlace(path))
 	clone.files.Store(r.files.Load())
@@ -191,6 +203,7 @@ func (r *run) addClone(path string, made event) {
 		clone.doubt("")
 	} else {
 		clone.source, clone.cloned = r.source, cmp.Or(r.cloned, uint64(made))
+		clone.cloneAsked = cmp.Or(r.cloneAsked, asked)
 	}
 	r.project.mu.Lock()
 	defer r.project.mu.Unlock()

@@ -24,6 +24,7 @@ type task struct {
 	key       uint64
 	dir       string // below the run, with a leading slash
 	preloaded bool   // and so without renames or uploads
+	via       Via
 	made      record
 	files     []file
 	done      atomic.Int32 // this many files have their final names
@@ -40,16 +41,21 @@ func newTask(r *run, n int) *task {
 	dir = append(appendHex(dir, key>>60, 2), '/')
 	dir = strconv.AppendInt(append(appendHex(dir, key, 12), '-'), int64(n), 10)
 	files := minTaskFiles + key>>32%(maxTaskFiles-minTaskFiles+1)
-	return &task{run: r, key: key, dir: string(dir), files: make([]file, files)}
+	return &task{run: r, key: key, dir: string(dir), via: r.project.via, files: make([]file, files)}
 }
 
-// drafted reports whether file i is written under a draft name, and published by rename.
-func (t *task) drafted(i int) bool { return !t.preloaded && derive(^t.key, uint64(i))%6 == 0 }
+// drafted reports whether file i is written under a draft name, and published by rename. S3 has no rename.
+func (t *task) drafted(i int) bool {
+	return !t.preloaded && t.via != ViaS3 && derive(^t.key, uint64(i))%6 == 0
+}
 
 func (t *task) body(i int) body {
 	b := newBody(derive(t.key, uint64(i)))
 	if t.preloaded && b.kind == uploaded {
 		b.kind = referred
+	}
+	if t.via != ViaSDK && b.kind == referred {
+		b.kind = inline
 	}
 	return b
 }

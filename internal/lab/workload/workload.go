@@ -14,6 +14,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -43,6 +44,7 @@ type Client interface {
 type Config struct {
 	Seed    uint64
 	Workers int
+	Via     Via // Only lab and lookups have another way than the SDK, which is the default.
 	// Entries is what the workload starts with: the inputs of lab and lookups,
 	// the directory of bigdir, the tree of cold.
 	Entries  uint64
@@ -89,6 +91,10 @@ type Workload struct {
 
 // New makes the named workload.
 func New(name string, c Config) (*Workload, error) {
+	c.Via = cmp.Or(c.Via, ViaSDK)
+	if c.Via != ViaSDK && name != "lab" && name != "lookups" {
+		return nil, api.Errorf(api.Code_INVALID, "", "only lab and lookups run via %s", c.Via)
+	}
 	key := derive(c.Seed, uint64(slices.Index(Names, name)))
 	w := &Workload{root: fmt.Sprintf("/%s-%d", name, c.Seed), noArchive: c.NoArchive}
 	switch name {
@@ -116,7 +122,7 @@ func (w *Workload) Root() string { return w.root }
 
 // Prepare loads what the workload starts with.
 func (w *Workload) Prepare(ctx context.Context, c Client) error {
-	s := session{c, &w.checker}
+	s := session{client: c, checker: &w.checker}
 	if _, err := s.load(ctx, []*api.Op{{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: w.root}}}}); err != nil {
 		return fmt.Errorf("each run on a tree needs a seed of its own: %w", err)
 	}
@@ -130,7 +136,12 @@ func (w *Workload) Prepare(ctx context.Context, c Client) error {
 
 // Worker makes worker i, which has c to itself.
 func (w *Workload) Worker(i int, c Client) load.Worker {
-	return w.job.worker(i, session{c, &w.checker})
+	return w.job.worker(i, session{client: c, checker: &w.checker})
+}
+
+// FrontendWorker is Worker, for a workload that runs via a mount or S3.
+func (w *Workload) FrontendWorker(i int, f Frontend) load.Worker {
+	return w.job.worker(i, session{frontend: f, checker: &w.checker})
 }
 
 // Analysts makes the analysts, if the workload has any. They call note concurrently.
@@ -139,7 +150,7 @@ func (w *Workload) Analysts(dial func() Client, note func(Action)) []Analyst {
 	if !ok {
 		return nil
 	}
-	return l.analysts(func() session { return session{dial(), &w.checker} }, note)
+	return l.analysts(func() session { return session{client: dial(), checker: &w.checker} }, note)
 }
 
 // LargestRun is the most files that workers have written into one run.

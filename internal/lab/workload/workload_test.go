@@ -36,7 +36,7 @@ func try(t *testing.T, name string, duration time.Duration, wrap func(*model) Cl
 			t.Fatal(err)
 		}
 		c := wrap(m)
-		r.Result, r.actions = drive(t.Context(), w, c, workers, duration)
+		r.Result, r.actions = drive(t.Context(), w, c, workers, duration, func(i int) load.Worker { return w.Worker(i, c) })
 		if r.audited, err = w.Audit(t.Context(), c); err != nil {
 			t.Fatal(err)
 		}
@@ -45,7 +45,7 @@ func try(t *testing.T, name string, duration time.Duration, wrap func(*model) Cl
 	return r
 }
 
-func drive(ctx context.Context, w *Workload, c Client, n int, duration time.Duration) (load.Result, map[string][3]int) {
+func drive(ctx context.Context, w *Workload, c Client, n int, duration time.Duration, worker func(int) load.Worker) (load.Result, map[string][3]int) {
 	s := load.Schedule{Rate: float64(5 * n), Start: time.Now(), Duration: duration}
 	var mu sync.Mutex
 	actions := map[string][3]int{}
@@ -63,7 +63,7 @@ func drive(ctx context.Context, w *Workload, c Client, n int, duration time.Dura
 	}
 	workers := make([]load.Worker, n)
 	for i := range workers {
-		workers[i] = w.Worker(i, c)
+		workers[i] = worker(i)
 	}
 	return load.Run(ctx, s, workers, func(load.Second) {}), actions
 }

@@ -1,0 +1,82 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"syscall"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// mount is a workload.Frontend that makes system calls beneath a directory.
+type mount string
+
+// errnoCodes gives the meaning of each errno that a correct mount may answer with.
+var errnoCodes = map[syscall.Errno]api.Code{
+	syscall.ENOENT:    api.Code_NOT_FOUND,
+	syscall.ESTALE:    api.Code_NOT_FOUND, // The directory was removed during the call.
+	syscall.EEXIST:    api.Code_EXISTS,
+	syscall.EHOSTDOWN: api.Code_UNKNOWN, // A file may have been shown as unfinished before its close failed.
+	syscall.ETIMEDOUT: api.Code_UNKNOWN,
+}
+
+func fromErrno(err error) error {
+	if err == nil {
+		return nil
+	}
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return api.Errorf(cmp.Or(errnoCodes[errno], api.Code_INTERNAL), "", "%v", err)
+}
+
+func (m mount) Mkdir(_ context.Context, path string) error {
+	return fromErrno(syscall.Mkdir(string(m)+path, 0o755))
+}
+
+func (m mount) Create(_ context.Context, path string, body []byte) error {
+	return m.withFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, func(file *os.File) error {
+		_, err := file.Write(body)
+		return err
+	})
+}
+
+func (m mount) Rename(_ context.Context, from, to string) error {
+	return fromErrno(syscall.Rename(string(m)+from, string(m)+to))
+}
+
+func (m mount) Stat(_ context.Context, path string) (*api.Entry, error) {
+	info, err := os.Stat(string(m) + path)
+	if err != nil {
+		return nil, fromErrno(err)
+	}
+	entry := &api.Entry{Size: uint64(info.Size())}
+	if info.Mode().IsRegular() {
+		entry.Kind = api.Kind_FILE
+	}
+	return entry, nil
+}
+
+func (m mount) Read(_ context.Context, path string) (data []byte, err error) {
+	err = m.withFile(path, os.O_RDONLY, func(file *os.File) error {
+		data, err = io.ReadAll(file)
+		return err
+	})
+	return data, err
+}
+
+// withFile keeps the file from Go's poller, which is a request that other programs do not make.
+// It also keeps it from a server that is started meanwhile, which could not begin until its own close had saved the file.
+func (m mount) withFile(path string, flags int, use func(*os.File) error) error {
+	syscall.ForkLock.RLock()
+	fd, err := syscall.Open(string(m)+path, flags|syscall.O_CLOEXEC, 0o644)
+	if err != nil {
+		syscall.ForkLock.RUnlock()
+		return fromErrno(err)
+	}
+	file := os.NewFile(uintptr(fd), path)
+	err = use(file)
+	syscall.ForkLock.RUnlock()
+	return fromErrno(errors.Join(err, file.Close()))
+}
