@@ -31,6 +31,9 @@ const (
 	ClientSize  = 16 // bytes in Write.client
 )
 
+// CopyFrameSize is how many bytes of a fresh chunk's copy travel in one message.
+const CopyFrameSize = 256 << 10
+
 // PieceSize is how many bytes of a chunk one hash of its index covers. The last piece may be shorter.
 const PieceSize = 64 << 10
 

@@ -1139,6 +1139,7 @@ type SignedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Url           string                 `protobuf:"bytes,1,opt,name=url" json:"url,omitempty"`
 	Header        map[string]string      `protobuf:"bytes,2,rep,name=header" json:"header,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Copy          *CopyGrant             `protobuf:"bytes,3,opt,name=copy" json:"copy,omitempty"` // set if the object is fresh, and the store has been seen to hide fresh objects
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1183,6 +1184,13 @@ func (x *SignedRequest) GetUrl() string {
 func (x *SignedRequest) GetHeader() map[string]string {
 	if x != nil {
 		return x.Header
+	}
+	return nil
+}
+
+func (x *SignedRequest) GetCopy() *CopyGrant {
+	if x != nil {
+		return x.Copy
 	}
 	return nil
 }
@@ -2085,7 +2093,7 @@ var File_api_tree_proto protoreflect.FileDescriptor
 
 const file_api_tree_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/tree.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"8\n" +
+	"\x0eapi/tree.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/copies.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"8\n" +
 	"\bRequests\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.coppice.RequestR\brequests\"\xfd\x01\n" +
 	"\aRequest\x12\x0e\n" +
@@ -2166,10 +2174,11 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05Index\x12(\n" +
 	"\x03get\x18\x01 \x01(\v2\x16.coppice.SignedRequestR\x03get\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\x98\x01\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xc0\x01\n" +
 	"\rSignedRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12:\n" +
-	"\x06header\x18\x02 \x03(\v2\".coppice.SignedRequest.HeaderEntryR\x06header\x1a9\n" +
+	"\x06header\x18\x02 \x03(\v2\".coppice.SignedRequest.HeaderEntryR\x06header\x12&\n" +
+	"\x04copy\x18\x03 \x01(\v2\x12.coppice.CopyGrantR\x04copy\x1a9\n" +
 	"\vHeaderEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x01\n" +
@@ -2310,9 +2319,10 @@ var file_api_tree_proto_goTypes = []any{
 	(*LockState)(nil),           // 35: coppice.LockState
 	(*At)(nil),                  // 36: coppice.At
 	(*Entry)(nil),               // 37: coppice.Entry
-	(Kind)(0),                   // 38: coppice.Kind
-	(*Lease)(nil),               // 39: coppice.Lease
-	(*Chunk)(nil),               // 40: coppice.Chunk
+	(*CopyGrant)(nil),           // 38: coppice.CopyGrant
+	(Kind)(0),                   // 39: coppice.Kind
+	(*Lease)(nil),               // 40: coppice.Lease
+	(*Chunk)(nil),               // 41: coppice.Chunk
 }
 var file_api_tree_proto_depIdxs = []int32{
 	2,  // 0: coppice.Requests.requests:type_name -> coppice.Request
@@ -2341,40 +2351,41 @@ var file_api_tree_proto_depIdxs = []int32{
 	13, // 23: coppice.Part.index:type_name -> coppice.Index
 	14, // 24: coppice.Index.get:type_name -> coppice.SignedRequest
 	29, // 25: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
-	36, // 26: coppice.ListRequest.at:type_name -> coppice.At
-	37, // 27: coppice.Page.entries:type_name -> coppice.Entry
-	36, // 28: coppice.DiffRequest.from:type_name -> coppice.At
-	36, // 29: coppice.DiffRequest.to:type_name -> coppice.At
-	19, // 30: coppice.Differences.differences:type_name -> coppice.Difference
-	37, // 31: coppice.Difference.before:type_name -> coppice.Entry
-	37, // 32: coppice.Difference.after:type_name -> coppice.Entry
-	22, // 33: coppice.Events.events:type_name -> coppice.Event
-	0,  // 34: coppice.Event.type:type_name -> coppice.Event.Type
-	38, // 35: coppice.Event.kind:type_name -> coppice.Kind
-	37, // 36: coppice.TrashItem.entry:type_name -> coppice.Entry
-	39, // 37: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	40, // 38: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	14, // 39: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	14, // 40: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
-	1,  // 41: coppice.Tree.Session:input_type -> coppice.Requests
-	15, // 42: coppice.Tree.List:input_type -> coppice.ListRequest
-	17, // 43: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	20, // 44: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	23, // 45: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	25, // 46: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	27, // 47: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	3,  // 48: coppice.Tree.Session:output_type -> coppice.Responses
-	16, // 49: coppice.Tree.List:output_type -> coppice.Page
-	18, // 50: coppice.Tree.Diff:output_type -> coppice.Differences
-	21, // 51: coppice.Tree.Watch:output_type -> coppice.Events
-	24, // 52: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	26, // 53: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	28, // 54: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	48, // [48:55] is the sub-list for method output_type
-	41, // [41:48] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	38, // 26: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
+	36, // 27: coppice.ListRequest.at:type_name -> coppice.At
+	37, // 28: coppice.Page.entries:type_name -> coppice.Entry
+	36, // 29: coppice.DiffRequest.from:type_name -> coppice.At
+	36, // 30: coppice.DiffRequest.to:type_name -> coppice.At
+	19, // 31: coppice.Differences.differences:type_name -> coppice.Difference
+	37, // 32: coppice.Difference.before:type_name -> coppice.Entry
+	37, // 33: coppice.Difference.after:type_name -> coppice.Entry
+	22, // 34: coppice.Events.events:type_name -> coppice.Event
+	0,  // 35: coppice.Event.type:type_name -> coppice.Event.Type
+	39, // 36: coppice.Event.kind:type_name -> coppice.Kind
+	37, // 37: coppice.TrashItem.entry:type_name -> coppice.Entry
+	40, // 38: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	41, // 39: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	14, // 40: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	14, // 41: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
+	1,  // 42: coppice.Tree.Session:input_type -> coppice.Requests
+	15, // 43: coppice.Tree.List:input_type -> coppice.ListRequest
+	17, // 44: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	20, // 45: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	23, // 46: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	25, // 47: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	27, // 48: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	3,  // 49: coppice.Tree.Session:output_type -> coppice.Responses
+	16, // 50: coppice.Tree.List:output_type -> coppice.Page
+	18, // 51: coppice.Tree.Diff:output_type -> coppice.Differences
+	21, // 52: coppice.Tree.Watch:output_type -> coppice.Events
+	24, // 53: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	26, // 54: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	28, // 55: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	49, // [49:56] is the sub-list for method output_type
+	42, // [42:49] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }
@@ -2383,6 +2394,7 @@ func file_api_tree_proto_init() {
 		return
 	}
 	file_api_claims_proto_init()
+	file_api_copies_proto_init()
 	file_api_types_proto_init()
 	file_api_write_proto_init()
 	file_api_tree_proto_msgTypes[1].OneofWrappers = []any{

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -73,7 +74,9 @@ func FromEnv() Config {
 
 // Connect returns a plain gRPC connection to one server, with the token and options
 // of the Config. It is for calls that concern that very server.
-func (c Config) Connect(address string) (*grpc.ClientConn, error) {
+func (c Config) Connect(address string) (*grpc.ClientConn, error) { return c.connect(address) }
+
+func (c Config) connect(address string, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
 	transport, err := c.transport()
 	if err != nil {
 		return nil, err
@@ -91,7 +94,7 @@ func (c Config) Connect(address string) (*grpc.ClientConn, error) {
 	if c.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(c.Token)))
 	}
-	return grpc.NewClient("passthrough:///"+address, append(options, c.DialOptions...)...)
+	return grpc.NewClient("passthrough:///"+address, slices.Concat(options, extra, c.DialOptions)...)
 }
 
 // openSession opens a framed stream if it can, which costs both sides far less,

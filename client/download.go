@@ -139,13 +139,13 @@ func (b *body) download(part *api.Part) ([]byte, error) {
 
 // fromStore fetches and checks the range that a part names. If that takes an index, the two are fetched side by side.
 func (b *body) fromStore(part *api.Part) (data, index []byte, err error) {
-	transfers := &b.view.client.link.transfers
+	link := b.view.client.link
 	t := transfer{
 		method: http.MethodGet, signed: part.Get, sign: b.signer(part, (*api.Part).GetGet),
 		offset: int64(part.ObjectOffset), size: int64(part.Before + part.Size + part.After), sha256: part.Sha256, etag: part.Etag,
 	}
 	if part.Index == nil {
-		data, err = transfers.run(b.ctx, t)
+		data, err = link.get(b.ctx, t)
 		return data, nil, err
 	}
 
@@ -159,7 +159,7 @@ func (b *body) fromStore(part *api.Part) (data, index []byte, err error) {
 			cancel()
 		}
 	}()
-	data, err = transfers.run(ctx, t)
+	data, err = link.get(ctx, t)
 	if err != nil && !indexFailed.Load() {
 		return nil, nil, err
 	}
@@ -172,7 +172,7 @@ func (b *body) indexOf(ctx context.Context, part *api.Part) ([]byte, error) {
 	if index := b.pool.indexes.get(part.Index.Sha256); index != nil {
 		return index, nil
 	}
-	index, err := b.view.client.link.transfers.run(ctx, transfer{
+	index, err := b.view.client.link.get(ctx, transfer{
 		method: http.MethodGet, signed: part.Index.Get, size: int64(part.Index.Size), sha256: part.Index.Sha256,
 		sign: b.signer(part, func(again *api.Part) *api.SignedRequest { return again.GetIndex().GetGet() }),
 	})

@@ -42,6 +42,7 @@ type link struct {
 	timeout   timeout
 	prober    prober
 	transfers transfers
+	copies    copies
 	spare     spareCalls
 	budget    *Budget
 	recent    recentUploads
@@ -58,6 +59,7 @@ func newLink(config Config) *link {
 	l := &link{config: config, done: make(chan struct{}), changed: make(chan struct{})}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.budget = cmp.Or(config.Budget, NewBudget(DefaultBudget))
+	l.copies.link = l
 	l.transfers.http = config.HTTPClient
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {
@@ -76,6 +78,7 @@ func (l *link) close() {
 	l.stop()
 	<-l.done
 	l.recent.clear()
+	l.copies.close()
 }
 
 // session returns a session that has had its hello, and waits if there is none.

@@ -202,6 +202,9 @@ func (w *Writer) saved(path string, outcome *api.Outcome) Saved {
 	w.discard()
 	w.setBase(base{path: path, version: s.Version, size: s.Size})
 	w.dropKept()
+	if writeLease := w.uploader.writeLease; writeLease != nil {
+		writeLease.copied.Store(0)
+	}
 	if time.Since(w.uploader.leaseTaken) > maxLeaseAge {
 		if writeLease := w.uploader.endLease(); writeLease != nil {
 			go writeLease.lease.abandon(w.ctx)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -89,6 +90,8 @@ type WriteLease struct {
 	// Hash, if set, is given all that Upload reads, while that is on its way to the store.
 	Hash  hash.Hash
 	lease lease
+	// copied counts the bytes of large chunks that were offered to servers since the last save.
+	copied atomic.Int64
 }
 
 // NewWriteLease takes a write lease that lasts for duration, up to api.MaxLease, unless it is renewed.
@@ -194,8 +197,18 @@ func (wl *WriteLease) UploadChunk(ctx context.Context, data []byte) (*Chunk, err
 // store fills in the chunk that describes data, and puts data in the store.
 func (wl *WriteLease) store(ctx context.Context, chunk *Chunk, data []byte) error {
 	index := describeChunk(chunk, data)
-	_, err := wl.lease.client.link.transfers.run(ctx, transfer{
+	signed, err := wl.sign(ctx, chunk, false)
+	if err != nil {
+		return err
+	}
+	link := wl.lease.client.link
+	if signed.GetCopy() != nil && wl.worthCopying(len(data)) {
+		finish := link.copies.put(signed.GetCopy(), data, index)
+		defer finish(ctx)
+	}
+	_, err = link.transfers.run(ctx, transfer{
 		method:  http.MethodPut,
+		signed:  signed,
 		size:    int64(len(data) + len(index)),
 		body:    data,
 		trailer: index,
@@ -206,8 +219,13 @@ func (wl *WriteLease) store(ctx context.Context, chunk *Chunk, data []byte) erro
 
 // fetch reads back a chunk that no file has yet.
 func (wl *WriteLease) fetch(ctx context.Context, chunk *Chunk) ([]byte, error) {
-	return wl.lease.client.link.transfers.run(ctx, transfer{
+	signed, err := wl.sign(ctx, chunk, true)
+	if err != nil {
+		return nil, err
+	}
+	return wl.lease.client.link.get(ctx, transfer{
 		method: http.MethodGet,
+		signed: signed,
 		size:   int64(chunk.Size + api.IndexSize(chunk.Size)),
 		sha256: chunk.Sha256,
 		sign:   func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk, true) },

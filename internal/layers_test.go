@@ -28,7 +28,7 @@ var ordered = map[string][][]string{
 	"storage":     {{"objstore"}, {"diskcache"}, {"blockstore"}},
 	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker"}, {"commit"}},
 	"maintenance": {{"fsck"}, {"recovery"}},
-	"server":      {{"metrics", "peer"}, {""}},
+	"server":      {{"handover", "metrics", "peer"}, {""}},
 	"frontend":    {{"health"}, {"mount", "s3api", "console", "mirror"}},
 }
 

@@ -25,6 +25,7 @@ type serveFlags struct {
 	listen, httpAddr string
 	reserve          bool
 	cacheMiB         int64
+	handoverMiB      int64
 	gcMiB            int
 	diskCache        sizeValue
 }
@@ -65,6 +66,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.node.Collect.Every, "gc-every", 0, "the time between collections; negative for none (default: half of --history, at most 1h)")
 	flags.IntVar(&f.gcMiB, "gc-rate", gc.DefaultRate>>20, "`MiB` a second that a check may read, and a collection move unless the writers need more; each 100 take about a core")
 	flags.Int64Var(&f.cacheMiB, "cache", server.DefaultCache>>20, "`MiB` of blocks and packs to keep in memory")
+	flags.Int64Var(&f.handoverMiB, "handover-memory", server.DefaultHandover>>20, "`MiB` more for copies of fresh chunks, used only if the store hides new objects; 0 for none")
 	flags.Var(&f.diskCache, "disk-cache", "keep this much of what is read from the store in --data too, such as 20GiB")
 	flags.BoolVar(&f.reserve, "reserve", false, "for the highest rates: take twice --cache plus 5.5 GiB now (default: grow to twice --cache plus 1.5 GiB, or to 3.5 GiB if that is more)")
 	flags.DurationVar(&f.node.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
@@ -78,6 +80,8 @@ func (f *serveFlags) check() error {
 	switch {
 	case len(f.node.Peers) == 0 || f.node.Dir == "" && !f.node.Follow:
 		return usagef("a server needs --peers, and a member needs --data")
+	case f.handoverMiB < 0:
+		return usagef("--handover-memory cannot be negative")
 	case f.gcMiB < 1:
 		return usagef("--gc-rate is at least 1")
 	case f.diskCache > 0 && (f.node.Dir == "" || int64(f.diskCache) < diskcache.MinSize):
@@ -90,6 +94,7 @@ func (f *serveFlags) check() error {
 func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (err error) {
 	cfg := f.node
 	cfg.CacheBytes, cfg.Collect.Rate, cfg.Logger = f.cacheMiB<<20, f.gcMiB<<20, newLogger(cmd)
+	cfg.HandoverBytes = cmp.Or(f.handoverMiB<<20, -1)
 	if cfg.Keys, err = f.keys.load(); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/server/handover"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -39,6 +40,9 @@ func (s *Server) parts(ctx context.Context, r namespace.Reader, file *namespace.
 		return nil, err
 	}
 	list := partList{signer: s.cfg.Signer, layout: s.tree.Load().log.BlockStore.Layout, start: start, end: end, references: partsAhead}
+	if file.Changed >= s.visibility.freshFrom.Load() {
+		list.grants = s.grants(ctx)
+	}
 	if start == 0 {
 		list.references = 1 // many who open a large file want only its head
 	}
@@ -64,6 +68,7 @@ func (s *Server) parts(ctx context.Context, r namespace.Reader, file *namespace.
 // partList is the answer to one read, being filled.
 type partList struct {
 	signer     objstore.Signer
+	grants     handover.Grants // It is empty unless the store may be hiding some of the file.
 	layout     block.Layout
 	start, end uint64 // This is the range of the file that was asked for.
 
@@ -116,12 +121,14 @@ func (l *partList) addChunk(ctx context.Context, x extent.Extent, offset, from, 
 			return err
 		}
 		part.Index = &api.Index{Get: signed(get), Size: size, Sha256: chunk.Index[:]}
+		part.Index.Get.Copy = l.grants.Read(key, chunk.Size, size)
 	}
 	get, err := l.signer.SignGet(ctx, key, objstore.Range{Offset: int64(from), Length: int64(to - from)})
 	if err != nil {
 		return err
 	}
 	part.Get = signed(get)
+	part.Get.Copy = l.grants.Read(key, from, to-from)
 	part.After = to - last
 	l.parts = append(l.parts, part)
 	return nil
@@ -164,6 +171,7 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 		return nil, err
 	}
 	response := new(api.SignUploadResponse)
+	grants := s.grants(ctx)
 	for _, chunk := range req.GetChunks() {
 		hash := block.Hash(chunk.GetSha256())
 		key := t.log.BlockStore.Layout.Chunk(namespace.WriteLeaseOf(req.GetWriteLease()), hash)
@@ -173,14 +181,18 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 			if err != nil {
 				return nil, err
 			}
-			response.Gets = append(response.Gets, signed(get))
+			request := signed(get)
+			request.Copy = grants.Read(key, 0, uint64(size))
+			response.Gets = append(response.Gets, request)
 			continue
 		}
 		put, err := s.cfg.Signer.SignPut(ctx, key, size, hash)
 		if err != nil {
 			return nil, err
 		}
-		response.Puts = append(response.Puts, signed(put))
+		request := signed(put)
+		request.Copy = grants.Write(key, uint64(size))
+		response.Puts = append(response.Puts, request)
 	}
 	return response, nil
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/server/handover"
 	"github.com/coppicefs/coppice/internal/server/metrics"
 	"github.com/coppicefs/coppice/internal/server/peer"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
@@ -57,6 +58,7 @@ type Config struct {
 	History, Trash time.Duration
 	CacheBytes     int64
 	FreshBytes     int64            // see blockstore.Config; zero for the default
+	HandoverBytes  int64            // bounds the copies of fresh chunks; zero for the default, negative for none
 	DiskCache      *diskcache.Cache // may be nil
 	Commit         commit.Options
 	Collect        gc.Options
@@ -65,9 +67,10 @@ type Config struct {
 
 // Defaults for Config.
 const (
-	DefaultHistory = 24 * time.Hour
-	DefaultTrash   = 7 * 24 * time.Hour
-	DefaultCache   = 1 << 30
+	DefaultHistory  = 24 * time.Hour
+	DefaultTrash    = 7 * 24 * time.Hour
+	DefaultCache    = 1 << 30
+	DefaultHandover = 1 << 30
 )
 
 // freshBytes bounds the packs that a server holds, whatever its cache, while the store may still hide them.
@@ -88,6 +91,8 @@ type Server struct {
 	reads      atomic.Uint64
 	sessions   atomic.Int64
 	pacer      pacer
+	handover   *handover.Service
+	visibility visibility
 	clock      clock
 	fitness    atomic.Pointer[fitness]
 	voters     atomic.Uint64
@@ -114,6 +119,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, meter: objstore.Meter(cfg.Store), serverList: peer.NewServerList(cfg.Peers)}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.members.Store(&cfg.Peers)
+	s.handover = handover.New(cmp.Or(cfg.HandoverBytes, DefaultHandover), cfg.Keys)
 	s.clock.own = cfg.now
 	s.fitness.Store(newFitness(errUnchecked))
 	return s
@@ -123,6 +129,7 @@ func New(cfg Config) *Server {
 func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterTreeServer(g, s)
 	api.RegisterAdminServer(g, s)
+	api.RegisterCopiesServer(g, s.handover)
 	api.RegisterFsckServer(g, fsckService{server: s, turn: make(chan struct{}, 1)})
 	api.RegisterAccessServer(g, tokens{server: s})
 	api.RegisterImporterServer(g, importer{server: s})
@@ -175,6 +182,9 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { t.peers.Run(ctx, t.log.BlockStore.Receive) })
 	wg.Go(func() { s.cfg.DiskCache.Run(ctx) })
 	wg.Go(func() { s.trackMembers(ctx) })
+	wg.Go(func() { s.handover.Run(ctx) })
+	wg.Go(func() { s.watchHiding(ctx, t) })
+	wg.Go(func() { s.trackFreshVersions(ctx, t) })
 	wg.Go(func() { s.pacer.run(ctx) })
 	err = s.awaitRelocation(ctx)
 	stop()

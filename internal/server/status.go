@@ -97,6 +97,10 @@ func (s *Server) Counters() map[string]uint64 {
 		"members": uint64(len(s.memberList())), "voters": s.voters.Load(),
 		"cpu_us": uint64(cpuTime().Microseconds()), "rss_bytes": residentBytes(),
 	}
+	counters["handover_bytes"] = uint64(s.handover.Held())
+	if s.visibility.hides.Load() {
+		counters["store_hides"] = 1
+	}
 	if disk := s.cfg.DiskCache; disk != nil {
 		counters["disk_cache_hits"], counters["disk_cache_failures"] = disk.Hits.Load(), disk.Failures.Load()
 	}

@@ -80,6 +80,14 @@ func (k *Keys) clientMask(id string) [api.ClientSize]byte {
 	return [api.ClientSize]byte(k.derive("client", id))
 }
 
+// SignGrant returns the signature of a text that one server gives a client to show to another. It is nil without keys.
+func (k *Keys) SignGrant(text string) []byte {
+	if k == nil {
+		return nil
+	}
+	return k.derive("grant", text)
+}
+
 // String keeps the keys out of whatever prints a configuration.
 func (k *Keys) String() string { return "keys" }
 

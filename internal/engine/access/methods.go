@@ -37,6 +37,10 @@ func (r rights) call(method string, request any) *api.Error {
 		return r.need(read, "/")
 	case api.Tree_SignUpload_FullMethodName: // and the write lease must be the token's own
 		return r.needSomewhere(write)
+	case api.Copies_PutCopy_FullMethodName: // The grant must also have been signed for this token.
+		return r.needSomewhere(write)
+	case api.Copies_GetCopy_FullMethodName: // The same holds here.
+		return r.needSomewhere(read)
 	case api.Importer_Import_FullMethodName:
 		if request, ok := request.(*api.ImportRequest); ok {
 			// A prefix that ends within a name takes that name's neighbours too.

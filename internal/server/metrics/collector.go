@@ -54,6 +54,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("checkpoint_overdue_seconds", "On the committer, for how long a checkpoint has been due.", float64(s.GetCheckpoints().GetOverdueMs())/1e3)
 	out.gauge("tail_fill", "The share of its bound that the tail takes. Writes are slowed from 0.75, and refused at 1.", s.GetCheckpoints().GetTailFill())
 	out.gauge("reply_cache_bytes", "The memory that the reply cache took when this server last committed.", float64(s.GetCounters()["reply_cache_bytes"]))
+	out.flag("store_hides", "1 if this server has lately seen the store hide a new object.", s.GetCounters()["store_hides"] == 1)
+	out.gauge("handover_bytes", "The memory that copies of fresh chunks take.", float64(s.GetCounters()["handover_bytes"]))
 	out.gauge("damaged_blocks", "Damaged blocks that this server has met in the last hour.", float64(len(s.GetDamage())))
 	out.gauge("horizon_version", "Older versions are kept only if named or pinned.", float64(s.GetHorizon()))
 	out.gauge("epoch", "Rises with each new committer.", float64(s.GetEpoch()))

@@ -1,0 +1,216 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+)
+
+// Where the store hides fresh objects, a signed request comes with a grant that names a server.
+// A writer sends that server a copy of its chunk, and a reader asks it before the store.
+// A copy only saves time: no failure in this file is ever reported, and the store has the last word.
+
+const (
+	// copyGrace is how long a stored chunk waits for its copy, since its writer may exit right after the commit.
+	copyGrace = 500 * time.Millisecond
+	// After that, up to maxLateCopies go on in the background, for at most copyTimeout in all.
+	maxLateCopies = 4
+	copyTimeout   = 30 * time.Second
+	// copiedPerSave bounds the large chunks of one save that are copied. More would slow a long stream, and push other copies out.
+	copiedPerSave = 256 << 20
+	// copyHeadStart is how long a reader waits for a copy before it asks the store too.
+	copyHeadStart = 100 * time.Millisecond
+)
+
+// worthCopying reports whether a chunk should get a copy. A short one always does:
+// it is usually the end of its file, which many readers look at first.
+func (wl *WriteLease) worthCopying(size int) bool {
+	if size < firstChunk {
+		return true
+	}
+	return wl.copied.Add(int64(size)) <= copiedPerSave
+}
+
+// copies moves copies of fresh chunks, on connections of its own so that no small call queues behind one.
+type copies struct {
+	link *link
+	late atomic.Int32
+
+	mu    sync.Mutex
+	conns map[string]*grpc.ClientConn // by address
+}
+
+// holder returns a client for the server that a grant names, or nil if this link does not use that server.
+func (c *copies) holder(grant *api.CopyGrant) api.CopiesClient {
+	address := grant.GetServer()
+	if grant == nil || !slices.Contains(c.link.known(), address) {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.link.ctx.Err() != nil {
+		return nil
+	}
+	conn := c.conns[address]
+	if conn == nil {
+		var err error
+		conn, err = c.link.config.connect(address, bulkOptions...)
+		if err != nil {
+			return nil
+		}
+		if c.conns == nil {
+			c.conns = map[string]*grpc.ClientConn{}
+		}
+		c.conns[address] = conn
+	}
+	if conn.GetState() == connectivity.TransientFailure {
+		conn.ResetConnectBackoff() // The grant says that the server runs again.
+	}
+	return api.NewCopiesClient(conn)
+}
+
+// bulkOptions suit a connection that carries megabytes now and then. It closes when it is idle.
+var bulkOptions = []grpc.DialOption{
+	grpc.WithReadBufferSize(api.CopyFrameSize), grpc.WithWriteBufferSize(api.CopyFrameSize), grpc.WithIdleTimeout(time.Minute),
+}
+
+func (c *copies) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, conn := range c.conns {
+		_ = conn.Close() // It fails only if it is closed already.
+	}
+	c.conns = nil
+}
+
+// put starts to send a copy of a chunk and its index. Call finish once the store has answered.
+func (c *copies) put(grant *api.CopyGrant, data, index []byte) (finish func(context.Context)) {
+	holder := c.holder(grant)
+	if holder == nil {
+		return func(context.Context) {}
+	}
+	sending, stop := context.WithTimeout(c.link.ctx, copyTimeout)
+	go func() {
+		defer stop()
+		_ = sendCopy(sending, holder, grant, data, index)
+	}()
+	return func(ctx context.Context) {
+		select {
+		case <-sending.Done():
+		case <-ctx.Done():
+			stop()
+		case <-time.After(copyGrace):
+			late := c.late.Add(1)
+			context.AfterFunc(sending, func() { c.late.Add(-1) })
+			if late > maxLateCopies {
+				stop()
+			}
+		}
+	}
+}
+
+func sendCopy(ctx context.Context, holder api.CopiesClient, grant *api.CopyGrant, data, index []byte) error {
+	stream, err := holder.PutCopy(ctx)
+	if err != nil {
+		return err
+	}
+	inWholeFrames := len(data) - len(data)%api.CopyFrameSize
+	for _, bytes := range [][]byte{data[:inWholeFrames], slices.Concat(data[inWholeFrames:], index)} {
+		for frame := range slices.Chunk(bytes, api.CopyFrameSize) {
+			if err := stream.Send(&api.CopyFrame{Grant: grant, Data: frame}); err != nil {
+				return err
+			}
+			grant = nil
+		}
+	}
+	_, err = stream.CloseAndRecv()
+	return err
+}
+
+// get returns the checked bytes of a GET, from a server's copy or from the store, whichever has them first.
+func (l *link) get(ctx context.Context, t transfer) ([]byte, error) {
+	holder := l.copies.holder(t.signed.GetCopy())
+	if holder == nil {
+		return l.transfers.run(ctx, t)
+	}
+	race, stop := context.WithCancel(ctx)
+	defer stop()
+	headStart, endHeadStart := context.WithTimeout(race, copyHeadStart)
+	defer endHeadStart()
+	copied := make(chan []byte, 1)
+	go func() {
+		data, err := awaitCopy(race, holder, t, endHeadStart)
+		if err == nil {
+			copied <- data
+			stop()
+		}
+	}()
+	<-headStart.Done()
+	if len(copied) > 0 {
+		return <-copied, nil
+	}
+	data, err := l.transfers.run(race, t)
+	if len(copied) > 0 {
+		return <-copied, nil
+	}
+	return data, err
+}
+
+// awaitCopy calls failed after each attempt that fails. It asks again because the copy may still be on its way.
+func awaitCopy(ctx context.Context, holder api.CopiesClient, t transfer, failed func()) ([]byte, error) {
+	pause := backoff{ceiling: minStoreBackoff}
+	for {
+		data, err := receiveCopy(ctx, holder, t)
+		if err == nil {
+			return data, nil
+		}
+		failed()
+		mayPass := errors.Is(err, ErrNotFound) || api.CodeOf(err).Transient()
+		if !mayPass || !retry.Sleep(ctx, pause.next(maxStoreBackoff)) {
+			return nil, err
+		}
+	}
+}
+
+func receiveCopy(ctx context.Context, holder api.CopiesClient, t transfer) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := holder.GetCopy(ctx, t.signed.GetCopy())
+	if err != nil {
+		return nil, api.AsError(err)
+	}
+	var data []byte
+	for {
+		frame, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return nil, api.AsError(err)
+		}
+		if int64(len(data)+len(frame.GetData())) > t.size {
+			return nil, errMalformed()
+		}
+		if data == nil {
+			data = make([]byte, 0, t.size)
+		}
+		data = append(data, frame.GetData()...)
+	}
+	if int64(len(data)) != t.size {
+		return nil, errMalformed()
+	}
+	if failure := t.check(data); failure != nil {
+		return nil, failure
+	}
+	return data, nil
+}
