@@ -111,7 +111,6 @@ type CopyFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grant         *CopyGrant             `protobuf:"bytes,1,opt,name=grant" json:"grant,omitempty"` // in the first frame of a PutCopy
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data" json:"data,omitempty"`
-	Referral      *CopyGrant             `protobuf:"bytes,3,opt,name=referral" json:"referral,omitempty"` // in place of data: the writer that serves it. In a PutCopy, the signature is its secret.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,13 +155,6 @@ func (x *CopyFrame) GetGrant() *CopyGrant {
 func (x *CopyFrame) GetData() []byte {
 	if x != nil {
 		return x.Data
-	}
-	return nil
-}
-
-func (x *CopyFrame) GetReferral() *CopyGrant {
-	if x != nil {
-		return x.Referral
 	}
 	return nil
 }
@@ -214,11 +206,10 @@ const file_api_copies_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x14\n" +
 	"\x05write\x18\x05 \x01(\bR\x05write\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\"y\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\"I\n" +
 	"\tCopyFrame\x12(\n" +
 	"\x05grant\x18\x01 \x01(\v2\x12.coppice.CopyGrantR\x05grant\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\x12.\n" +
-	"\breferral\x18\x03 \x01(\v2\x12.coppice.CopyGrantR\breferral\"\x11\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x11\n" +
 	"\x0fPutCopyResponse2x\n" +
 	"\x06Copies\x129\n" +
 	"\aPutCopy\x12\x12.coppice.CopyFrame\x1a\x18.coppice.PutCopyResponse(\x01\x123\n" +
@@ -244,16 +235,15 @@ var file_api_copies_proto_goTypes = []any{
 }
 var file_api_copies_proto_depIdxs = []int32{
 	0, // 0: coppice.CopyFrame.grant:type_name -> coppice.CopyGrant
-	0, // 1: coppice.CopyFrame.referral:type_name -> coppice.CopyGrant
-	1, // 2: coppice.Copies.PutCopy:input_type -> coppice.CopyFrame
-	0, // 3: coppice.Copies.GetCopy:input_type -> coppice.CopyGrant
-	2, // 4: coppice.Copies.PutCopy:output_type -> coppice.PutCopyResponse
-	1, // 5: coppice.Copies.GetCopy:output_type -> coppice.CopyFrame
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 1: coppice.Copies.PutCopy:input_type -> coppice.CopyFrame
+	0, // 2: coppice.Copies.GetCopy:input_type -> coppice.CopyGrant
+	2, // 3: coppice.Copies.PutCopy:output_type -> coppice.PutCopyResponse
+	1, // 4: coppice.Copies.GetCopy:output_type -> coppice.CopyFrame
+	3, // [3:5] is the sub-list for method output_type
+	1, // [1:3] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_api_copies_proto_init() }

@@ -102,10 +102,6 @@ func (c *copies) put(grant *api.CopyGrant, data, index []byte) (finish func(cont
 	sending, stop := context.WithTimeout(c.link.ctx, copyTimeout)
 	go func() {
 		defer stop()
-		if serveChunks {
-			_ = served.offer(sending, holder, grant, data, index)
-			return
-		}
 		_ = sendCopy(sending, holder, grant, data, index)
 	}()
 	return func(ctx context.Context) {
@@ -201,9 +197,6 @@ func receiveCopy(ctx context.Context, holder api.CopiesClient, t transfer) ([]by
 		}
 		if err != nil {
 			return nil, api.AsError(err)
-		}
-		if referral := frame.GetReferral(); referral != nil {
-			return followReferral(ctx, referral, t)
 		}
 		if int64(len(data)+len(frame.GetData())) > t.size {
 			return nil, errMalformed()

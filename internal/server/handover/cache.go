@@ -30,11 +30,10 @@ type share struct {
 }
 
 type entry struct {
-	key      string
-	cost     int64
-	began    time.Time
-	referral *api.CopyGrant
-	frames   [][]byte // All but the last have api.CopyFrameSize bytes.
+	key    string
+	cost   int64
+	began  time.Time
+	frames [][]byte // All but the last have api.CopyFrameSize bytes.
 }
 
 func newCache(limit int64) *cache {
@@ -69,27 +68,6 @@ func (c *cache) begin(key, token string, size uint64, now time.Time) (*entry, er
 	s.used += cost
 	c.used += cost
 	return e, nil
-}
-
-// refer records which writer serves a chunk.
-func (c *cache) refer(key, token string, referral *api.CopyGrant) error {
-	e, err := c.begin(key, token, uint64(len(referral.String())), time.Now())
-	if err != nil {
-		return err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	e.referral = referral
-	return nil
-}
-
-func (c *cache) referral(key string) *api.CopyGrant {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if e := c.entries[key]; e != nil {
-		return e.referral
-	}
-	return nil
 }
 
 // extend adds the next frame to a copy, unless that has been dropped.

@@ -68,12 +68,6 @@ func (s *Service) PutCopy(stream api.Copies_PutCopyServer) error {
 	if !grant.GetWrite() || !hmac.Equal(grant.GetSignature(), sign(s.keys, token, grant)) {
 		return errBadGrant
 	}
-	if referral := frame.GetReferral(); referral != nil {
-		if err := s.cache.refer(grant.GetKey(), token, referral); err != nil {
-			return err
-		}
-		return stream.SendAndClose(new(api.PutCopyResponse))
-	}
 	e, err := s.cache.begin(grant.GetKey(), token, grant.GetSize(), time.Now())
 	if err != nil {
 		return err
@@ -102,11 +96,6 @@ func (s *Service) GetCopy(grant *api.CopyGrant, stream api.Copies_GetCopyServer)
 	token := access.From(stream.Context()).Name()
 	if grant.GetWrite() || !hmac.Equal(grant.GetSignature(), sign(s.keys, token, grant)) {
 		return errBadGrant
-	}
-	if writer := s.cache.referral(grant.GetKey()); writer != nil {
-		grant.Server = writer.GetServer()
-		grant.Signature = grant.SignWith(writer.GetSignature())
-		return stream.Send(&api.CopyFrame{Referral: grant})
 	}
 	offset := grant.GetOffset()
 	for left := grant.GetSize(); left > 0; {
