@@ -201,3 +201,13 @@ func TestDevWithTLSKeepsItsSecrets(t *testing.T) {
 		}
 	}
 }
+
+func TestBenchHandover(t *testing.T) {
+	t.Parallel()
+	out := output(t, `"$0" bench handover --json --store calm --servers 1 --seed 3 --rate 5 --duration 1s --writers-exit`)
+	for _, want := range []string{`"files":5`, `"failed":0`, `"wrong":0`, `"first_byte_p99_ms":`} {
+		if !bytes.Contains(out, []byte(want)) {
+			t.Errorf("the report lacks %s: %s", want, out)
+		}
+	}
+}
