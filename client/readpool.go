@@ -14,8 +14,8 @@ import (
 const idleAfter = 10 * time.Second
 
 // readPool is the memory for reads of large files. It has three shares, so that none can starve another:
-//   - 5/8 is for the windows of streams, which get equal parts of it. A stream that finds no room goes without.
-//   - 1/4 is for other fetches under way. A read that finds no room waits.
+//   - 3/4 is for the windows of streams, which get equal parts of it. A stream that finds no room goes without.
+//   - 1/8 is for other fetches under way. A read that finds no room waits.
 //   - 1/8 keeps what was read last, and the indexes of chunks.
 type readPool struct {
 	maxAhead, maxDemanded, maxKept int64
@@ -31,7 +31,7 @@ type readPool struct {
 }
 
 func newReadPool(bytes int64) *readPool {
-	p := &readPool{maxAhead: bytes / 8 * 5, maxDemanded: max(bytes/4, 1), maxKept: bytes / 32 * 3, streams: map[*stream]struct{}{}}
+	p := &readPool{maxAhead: bytes / 4 * 3, maxDemanded: max(bytes/8, 1), maxKept: bytes / 32 * 3, streams: map[*stream]struct{}{}}
 	p.demanded = semaphore.NewWeighted(p.maxDemanded)
 	p.indexes.limit = bytes / 32
 	return p
