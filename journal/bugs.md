@@ -194,3 +194,11 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | Nothing expired during a long or blocked collection, and `status` said that all was well. | Expiry runs beside it, and every server reports late work (12e91e1). | `gc.TestExpiryGoesOnBesideABlockedCollectionWhichIsReported` |
 | Eleven names on a 1 MB tree kept 429 MB of commits. | A name gets [a tree of its own](named-trees.md) (12e91e1). | `gc.TestANameLetsGoOfTheLog` |
 | An `rm -rf` on a mount could not be undone, and empty directories were lost for good. | `trash restore` gathers its items and makes parents (12e91e1). | `mount.TestARecursiveRemovalCanBeUndoneWhole` |
+
+## Reading large files
+
+| what happened | the fix | test |
+|---|---|---|
+| Each open large file took up to 160 MB, with no total: `samtools depth` over 29 BAMs took a mount to 2.5 GiB. | All share [one budget](reader.md) (f8e21ee). | `client.TestOpenFilesShareOneBudgetAndIdleOnesGiveWay` |
+| A region of a BAM waited for the store several times in a row. | A jump fetches 256 KiB, and indexes are remembered (f8e21ee). | `client.TestARegionCostsOneWaitAndFewBytes` |
+| A remount, or a move of its directory, made a file be fetched again. | A cache on the client's disk (f8e21ee). | `clustertest.TestTheDiskCacheOutlastsClientsAndMovesAndIsNotTrusted` |
