@@ -33,8 +33,9 @@ type Token struct {
 	References    []string `protobuf:"bytes,4,rep,name=references" json:"references,omitempty"`
 	Creator       string   `protobuf:"bytes,5,opt,name=creator" json:"creator,omitempty"`
 	CreatedMs     int64    `protobuf:"varint,6,opt,name=created_ms,json=createdMs" json:"created_ms,omitempty"`
-	ExpiresMs     int64    `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs" json:"expires_ms,omitempty"` // 0 for never
-	RevokedMs     int64    `protobuf:"varint,8,opt,name=revoked_ms,json=revokedMs" json:"revoked_ms,omitempty"` // 0 unless it is revoked
+	ExpiresMs     int64    `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs" json:"expires_ms,omitempty"`             // 0 for never
+	RevokedMs     int64    `protobuf:"varint,8,opt,name=revoked_ms,json=revokedMs" json:"revoked_ms,omitempty"`             // 0 unless it is revoked
+	KeyGeneration uint32   `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration" json:"key_generation,omitempty"` // which of the servers' token keys its secret follows from
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +122,13 @@ func (x *Token) GetExpiresMs() int64 {
 func (x *Token) GetRevokedMs() int64 {
 	if x != nil {
 		return x.RevokedMs
+	}
+	return 0
+}
+
+func (x *Token) GetKeyGeneration() uint32 {
+	if x != nil {
+		return x.KeyGeneration
 	}
 	return 0
 }
@@ -495,7 +503,7 @@ var File_api_access_proto protoreflect.FileDescriptor
 
 const file_api_access_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/access.proto\x12\acoppice\"\xea\x01\n" +
+	"\x10api/access.proto\x12\acoppice\"\x91\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
@@ -509,7 +517,8 @@ const file_api_access_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12\x1d\n" +
 	"\n" +
-	"revoked_ms\x18\b \x01(\x03R\trevokedMs\"s\n" +
+	"revoked_ms\x18\b \x01(\x03R\trevokedMs\x12%\n" +
+	"\x0ekey_generation\x18\t \x01(\rR\rkeyGeneration\"s\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12\x14\n" +

@@ -35,7 +35,7 @@ type AccessClient interface {
 	// CreateToken may be repeated with the same id, and gives the same answer.
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*Credential, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Token], error)
-	// RevokeToken returns once no later version can be read or written with the token.
+	// RevokeToken returns once no later version can be read or written with the token, and its leases are dropped.
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*Token, error)
 	// RevealToken gives the secret of a live token, to a gateway that has to verify signatures made with it.
 	RevealToken(ctx context.Context, in *RevealTokenRequest, opts ...grpc.CallOption) (*Credential, error)
@@ -119,7 +119,7 @@ type AccessServer interface {
 	// CreateToken may be repeated with the same id, and gives the same answer.
 	CreateToken(context.Context, *CreateTokenRequest) (*Credential, error)
 	ListTokens(*ListTokensRequest, grpc.ServerStreamingServer[Token]) error
-	// RevokeToken returns once no later version can be read or written with the token.
+	// RevokeToken returns once no later version can be read or written with the token, and its leases are dropped.
 	RevokeToken(context.Context, *RevokeTokenRequest) (*Token, error)
 	// RevealToken gives the secret of a live token, to a gateway that has to verify signatures made with it.
 	RevealToken(context.Context, *RevealTokenRequest) (*Credential, error)

@@ -81,6 +81,7 @@ type ServerStatus struct {
 	Upkeep            []*Upkeep         `protobuf:"bytes,30,rep,name=upkeep" json:"upkeep,omitempty"`
 	Damage            []*DamagedBlock   `protobuf:"bytes,23,rep,name=damage" json:"damage,omitempty"`                                                   // Reads on this server have met these in the last hour. There are 16 at most.
 	StoppedByRecovery bool              `protobuf:"varint,37,opt,name=stopped_by_recovery,json=stoppedByRecovery" json:"stopped_by_recovery,omitempty"` // It has seen the marker that `coppice recover` leaves, and serves no more.
+	Tokens            []*TokenUsage     `protobuf:"bytes,50,rep,name=tokens" json:"tokens,omitempty"`                                                   // The admin of "/" is told of 256 at most, and any other token of itself.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -255,6 +256,124 @@ func (x *ServerStatus) GetStoppedByRecovery() bool {
 	return false
 }
 
+func (x *ServerStatus) GetTokens() []*TokenUsage {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+// TokenUsage is one token as one server has seen it.
+type TokenUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	// These count from the start of the process.
+	Requests uint64 `protobuf:"varint,2,opt,name=requests" json:"requests,omitempty"`
+	Denied   uint64 `protobuf:"varint,3,opt,name=denied" json:"denied,omitempty"`
+	Limited  uint64 `protobuf:"varint,4,opt,name=limited" json:"limited,omitempty"`               // Refusals at one of its limits.
+	AtLimit  string `protobuf:"bytes,5,opt,name=at_limit,json=atLimit" json:"at_limit,omitempty"` // The last such refusal, if it was within a minute.
+	// It holds these now.
+	MemoryBytes   int64 `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes" json:"memory_bytes,omitempty"`
+	Connections   int64 `protobuf:"varint,7,opt,name=connections" json:"connections,omitempty"`
+	Watchers      int64 `protobuf:"varint,8,opt,name=watchers" json:"watchers,omitempty"`
+	Calls         int64 `protobuf:"varint,9,opt,name=calls" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenUsage) Reset() {
+	*x = TokenUsage{}
+	mi := &file_api_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenUsage) ProtoMessage() {}
+
+func (x *TokenUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenUsage.ProtoReflect.Descriptor instead.
+func (*TokenUsage) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TokenUsage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TokenUsage) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *TokenUsage) GetDenied() uint64 {
+	if x != nil {
+		return x.Denied
+	}
+	return 0
+}
+
+func (x *TokenUsage) GetLimited() uint64 {
+	if x != nil {
+		return x.Limited
+	}
+	return 0
+}
+
+func (x *TokenUsage) GetAtLimit() string {
+	if x != nil {
+		return x.AtLimit
+	}
+	return ""
+}
+
+func (x *TokenUsage) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *TokenUsage) GetConnections() int64 {
+	if x != nil {
+		return x.Connections
+	}
+	return 0
+}
+
+func (x *TokenUsage) GetWatchers() int64 {
+	if x != nil {
+		return x.Watchers
+	}
+	return 0
+}
+
+func (x *TokenUsage) GetCalls() int64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
 // CheckpointStatus says whether checkpoints keep up.
 type CheckpointStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +388,7 @@ type CheckpointStatus struct {
 
 func (x *CheckpointStatus) Reset() {
 	*x = CheckpointStatus{}
-	mi := &file_api_admin_proto_msgTypes[2]
+	mi := &file_api_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +400,7 @@ func (x *CheckpointStatus) String() string {
 func (*CheckpointStatus) ProtoMessage() {}
 
 func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[2]
+	mi := &file_api_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +413,7 @@ func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointStatus.ProtoReflect.Descriptor instead.
 func (*CheckpointStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckpointStatus) GetTailFill() float64 {
@@ -329,7 +448,7 @@ type DamagedBlock struct {
 
 func (x *DamagedBlock) Reset() {
 	*x = DamagedBlock{}
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +460,7 @@ func (x *DamagedBlock) String() string {
 func (*DamagedBlock) ProtoMessage() {}
 
 func (x *DamagedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +473,7 @@ func (x *DamagedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamagedBlock.ProtoReflect.Descriptor instead.
 func (*DamagedBlock) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DamagedBlock) GetBlock() string {
@@ -382,7 +501,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +513,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +526,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Latency) GetCounts() []uint64 {
@@ -432,15 +551,16 @@ type StoreStatus struct {
 	GetUs     uint64                 `protobuf:"varint,3,opt,name=get_us,json=getUs" json:"get_us,omitempty"`
 	FailingMs uint64                 `protobuf:"varint,4,opt,name=failing_ms,json=failingMs" json:"failing_ms,omitempty"` // for how long every request has failed, if any was made of late
 	// Why the server neither commits nor signs uploads: the store denies it, or has not answered since it started.
-	Trouble       string `protobuf:"bytes,5,opt,name=trouble" json:"trouble,omitempty"`
-	Denied        bool   `protobuf:"varint,6,opt,name=denied" json:"denied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Trouble              string `protobuf:"bytes,5,opt,name=trouble" json:"trouble,omitempty"`
+	Denied               bool   `protobuf:"varint,6,opt,name=denied" json:"denied,omitempty"`
+	TakesUnsignedHeaders bool   `protobuf:"varint,20,opt,name=takes_unsigned_headers,json=takesUnsignedHeaders" json:"takes_unsigned_headers,omitempty"` // It accepted a signed upload with an x-amz- header that was not signed.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +572,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +585,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreStatus) GetByVerb() map[string]*Traffic {
@@ -510,6 +630,13 @@ func (x *StoreStatus) GetDenied() bool {
 	return false
 }
 
+func (x *StoreStatus) GetTakesUnsignedHeaders() bool {
+	if x != nil {
+		return x.TakesUnsignedHeaders
+	}
+	return false
+}
+
 type Traffic struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      uint64                 `protobuf:"varint,1,opt,name=requests" json:"requests,omitempty"`
@@ -522,7 +649,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +661,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +674,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Traffic) GetRequests() uint64 {
@@ -590,7 +717,7 @@ type Upkeep struct {
 
 func (x *Upkeep) Reset() {
 	*x = Upkeep{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +729,7 @@ func (x *Upkeep) String() string {
 func (*Upkeep) ProtoMessage() {}
 
 func (x *Upkeep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +742,7 @@ func (x *Upkeep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upkeep.ProtoReflect.Descriptor instead.
 func (*Upkeep) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Upkeep) GetTask() string {
@@ -649,7 +776,7 @@ type DiscardRequest struct {
 
 func (x *DiscardRequest) Reset() {
 	*x = DiscardRequest{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +788,7 @@ func (x *DiscardRequest) String() string {
 func (*DiscardRequest) ProtoMessage() {}
 
 func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +801,7 @@ func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardRequest.ProtoReflect.Descriptor instead.
 func (*DiscardRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiscardRequest) GetPath() string {
@@ -707,7 +834,7 @@ type Discarded struct {
 
 func (x *Discarded) Reset() {
 	*x = Discarded{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +846,7 @@ func (x *Discarded) String() string {
 func (*Discarded) ProtoMessage() {}
 
 func (x *Discarded) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +859,7 @@ func (x *Discarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discarded.ProtoReflect.Descriptor instead.
 func (*Discarded) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Discarded) GetVersion() uint64 {
@@ -789,7 +916,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +928,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +941,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Loss) GetBlock() string {
@@ -847,7 +974,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +986,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +999,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CollectRequest) GetDryRun() bool {
@@ -906,7 +1033,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1045,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1058,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Collection) GetStep() string {
@@ -1048,7 +1175,7 @@ type SwitchCollectionRequest struct {
 
 func (x *SwitchCollectionRequest) Reset() {
 	*x = SwitchCollectionRequest{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1187,7 @@ func (x *SwitchCollectionRequest) String() string {
 func (*SwitchCollectionRequest) ProtoMessage() {}
 
 func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1200,7 @@ func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionRequest.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SwitchCollectionRequest) GetOn() bool {
@@ -1091,7 +1218,7 @@ type SwitchCollectionResponse struct {
 
 func (x *SwitchCollectionResponse) Reset() {
 	*x = SwitchCollectionResponse{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1230,7 @@ func (x *SwitchCollectionResponse) String() string {
 func (*SwitchCollectionResponse) ProtoMessage() {}
 
 func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1243,7 @@ func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionResponse.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 var File_api_admin_proto protoreflect.FileDescriptor
@@ -1124,7 +1251,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\xc8\x06\n" +
+	"\rStatusRequest\"\xf5\x06\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -1148,10 +1275,22 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vcheckpoints\x18\x16 \x01(\v2\x19.coppice.CheckpointStatusR\vcheckpoints\x12'\n" +
 	"\x06upkeep\x18\x1e \x03(\v2\x0f.coppice.UpkeepR\x06upkeep\x12-\n" +
 	"\x06damage\x18\x17 \x03(\v2\x15.coppice.DamagedBlockR\x06damage\x12.\n" +
-	"\x13stopped_by_recovery\x18% \x01(\bR\x11stoppedByRecovery\x1a;\n" +
+	"\x13stopped_by_recovery\x18% \x01(\bR\x11stoppedByRecovery\x12+\n" +
+	"\x06tokens\x182 \x03(\v2\x13.coppice.TokenUsageR\x06tokens\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"h\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x80\x02\n" +
+	"\n" +
+	"TokenUsage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\brequests\x18\x02 \x01(\x04R\brequests\x12\x16\n" +
+	"\x06denied\x18\x03 \x01(\x04R\x06denied\x12\x18\n" +
+	"\alimited\x18\x04 \x01(\x04R\alimited\x12\x19\n" +
+	"\bat_limit\x18\x05 \x01(\tR\aatLimit\x12!\n" +
+	"\fmemory_bytes\x18\x06 \x01(\x03R\vmemoryBytes\x12 \n" +
+	"\vconnections\x18\a \x01(\x03R\vconnections\x12\x1a\n" +
+	"\bwatchers\x18\b \x01(\x03R\bwatchers\x12\x14\n" +
+	"\x05calls\x18\t \x01(\x03R\x05calls\"h\n" +
 	"\x10CheckpointStatus\x12\x1b\n" +
 	"\ttail_fill\x18\x01 \x01(\x01R\btailFill\x12\x1d\n" +
 	"\n" +
@@ -1162,7 +1301,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06spared\x18\x02 \x01(\bR\x06spared\"8\n" +
 	"\aLatency\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
-	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\x94\x02\n" +
+	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\xca\x02\n" +
 	"\vStoreStatus\x129\n" +
 	"\aby_verb\x18\x01 \x03(\v2 .coppice.StoreStatus.ByVerbEntryR\x06byVerb\x12\x15\n" +
 	"\x06put_us\x18\x02 \x01(\x04R\x05putUs\x12\x15\n" +
@@ -1170,7 +1309,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"failing_ms\x18\x04 \x01(\x04R\tfailingMs\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x16\n" +
-	"\x06denied\x18\x06 \x01(\bR\x06denied\x1aK\n" +
+	"\x06denied\x18\x06 \x01(\bR\x06denied\x124\n" +
+	"\x16takes_unsigned_headers\x18\x14 \x01(\bR\x14takesUnsignedHeaders\x1aK\n" +
 	"\vByVerbEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.coppice.TrafficR\x05value:\x028\x01\"m\n" +
@@ -1241,50 +1381,52 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),            // 0: coppice.StatusRequest
 	(*ServerStatus)(nil),             // 1: coppice.ServerStatus
-	(*CheckpointStatus)(nil),         // 2: coppice.CheckpointStatus
-	(*DamagedBlock)(nil),             // 3: coppice.DamagedBlock
-	(*Latency)(nil),                  // 4: coppice.Latency
-	(*StoreStatus)(nil),              // 5: coppice.StoreStatus
-	(*Traffic)(nil),                  // 6: coppice.Traffic
-	(*Upkeep)(nil),                   // 7: coppice.Upkeep
-	(*DiscardRequest)(nil),           // 8: coppice.DiscardRequest
-	(*Discarded)(nil),                // 9: coppice.Discarded
-	(*Loss)(nil),                     // 10: coppice.Loss
-	(*CollectRequest)(nil),           // 11: coppice.CollectRequest
-	(*Collection)(nil),               // 12: coppice.Collection
-	(*SwitchCollectionRequest)(nil),  // 13: coppice.SwitchCollectionRequest
-	(*SwitchCollectionResponse)(nil), // 14: coppice.SwitchCollectionResponse
-	nil,                              // 15: coppice.ServerStatus.CountersEntry
-	nil,                              // 16: coppice.StoreStatus.ByVerbEntry
+	(*TokenUsage)(nil),               // 2: coppice.TokenUsage
+	(*CheckpointStatus)(nil),         // 3: coppice.CheckpointStatus
+	(*DamagedBlock)(nil),             // 4: coppice.DamagedBlock
+	(*Latency)(nil),                  // 5: coppice.Latency
+	(*StoreStatus)(nil),              // 6: coppice.StoreStatus
+	(*Traffic)(nil),                  // 7: coppice.Traffic
+	(*Upkeep)(nil),                   // 8: coppice.Upkeep
+	(*DiscardRequest)(nil),           // 9: coppice.DiscardRequest
+	(*Discarded)(nil),                // 10: coppice.Discarded
+	(*Loss)(nil),                     // 11: coppice.Loss
+	(*CollectRequest)(nil),           // 12: coppice.CollectRequest
+	(*Collection)(nil),               // 13: coppice.Collection
+	(*SwitchCollectionRequest)(nil),  // 14: coppice.SwitchCollectionRequest
+	(*SwitchCollectionResponse)(nil), // 15: coppice.SwitchCollectionResponse
+	nil,                              // 16: coppice.ServerStatus.CountersEntry
+	nil,                              // 17: coppice.StoreStatus.ByVerbEntry
 }
 var file_api_admin_proto_depIdxs = []int32{
-	15, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
-	4,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
-	4,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
-	5,  // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
-	2,  // 4: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
-	7,  // 5: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
-	3,  // 6: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
-	16, // 7: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
-	10, // 8: coppice.Discarded.losses:type_name -> coppice.Loss
-	6,  // 9: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
-	0,  // 10: coppice.Admin.Status:input_type -> coppice.StatusRequest
-	11, // 11: coppice.Admin.Collect:input_type -> coppice.CollectRequest
-	13, // 12: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
-	8,  // 13: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
-	1,  // 14: coppice.Admin.Status:output_type -> coppice.ServerStatus
-	12, // 15: coppice.Admin.Collect:output_type -> coppice.Collection
-	14, // 16: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
-	9,  // 17: coppice.Admin.Discard:output_type -> coppice.Discarded
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	16, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
+	5,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
+	5,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
+	6,  // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
+	3,  // 4: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
+	8,  // 5: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
+	4,  // 6: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
+	2,  // 7: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
+	17, // 8: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
+	11, // 9: coppice.Discarded.losses:type_name -> coppice.Loss
+	7,  // 10: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
+	0,  // 11: coppice.Admin.Status:input_type -> coppice.StatusRequest
+	12, // 12: coppice.Admin.Collect:input_type -> coppice.CollectRequest
+	14, // 13: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
+	9,  // 14: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
+	1,  // 15: coppice.Admin.Status:output_type -> coppice.ServerStatus
+	13, // 16: coppice.Admin.Collect:output_type -> coppice.Collection
+	15, // 17: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
+	10, // 18: coppice.Admin.Discard:output_type -> coppice.Discarded
+	15, // [15:19] is the sub-list for method output_type
+	11, // [11:15] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1298,7 +1440,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

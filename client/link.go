@@ -19,6 +19,8 @@ const (
 	firstHelloWait = time.Second
 	lastHelloWait  = 16 * time.Second
 	maxServers     = 1024
+	// The pause after all servers have denied the token grows to this, or the workers of a revoked one would flood them with handshakes.
+	maxDeniedBackoff = time.Minute
 	// moveDelay delays a move to a new server: a short-lived client need not make it, and the others not all at once.
 	moveDelay = 3 * time.Second
 	// sparedWithin is shorter: a server that has just become the committer may be falling behind.
@@ -52,6 +54,7 @@ type link struct {
 	running     []string      // by the last hello or, before one, as configured
 	destination string        // the last newcomer chosen
 	failure     *Error        // of the last dial, if it failed
+	denied      bool          // Every server has denied the token, so requests fail without waiting for the next dial.
 	changed     chan struct{} // closed and replaced after each dial
 }
 
@@ -89,9 +92,13 @@ func (l *link) session(ctx context.Context) (*session, *Error) {
 	for {
 		l.mu.Lock()
 		s, changed := l.current.Load(), l.changed
+		denied, failure := l.denied, l.failure
 		l.mu.Unlock()
 		if s.usable() {
 			return s, nil
+		}
+		if denied && l.ctx.Err() == nil {
+			return nil, failure
 		}
 		select {
 		case <-changed:
@@ -142,6 +149,7 @@ func (l *link) connect(old *session) *session {
 	}
 	var pause backoff
 	for {
+		denied := true
 		for range l.known() {
 			address = l.after(address)
 			s, failure := l.dial(address, wait)
@@ -153,10 +161,24 @@ func (l *link) connect(old *session) *session {
 			if s != nil {
 				return s
 			}
+			denied = denied && failure.Code == ErrDenied
 		}
 		wait = min(2*wait, lastHelloWait)
-		retry.Sleep(l.ctx, pause.next(maxDialBackoff))
+		most := maxDialBackoff
+		if denied {
+			most = maxDeniedBackoff
+			l.publishDenial()
+		}
+		retry.Sleep(l.ctx, pause.next(most))
 	}
+}
+
+func (l *link) publishDenial() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.denied = true
+	close(l.changed)
+	l.changed = make(chan struct{})
 }
 
 func (l *link) publish(s *session, failure *Error) {
@@ -166,6 +188,7 @@ func (l *link) publish(s *session, failure *Error) {
 		l.current.Store(s)
 	}
 	l.failure = failure
+	l.denied = false
 	close(l.changed)
 	l.changed = make(chan struct{})
 }

@@ -64,6 +64,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [s3.md](s3.md): the tree as buckets and keys
 - [access.md](access.md): tokens, rights and TLS
 - [strangers.md](strangers.md): what a connection without a token may cost
+- [limits.md](limits.md): what one token may hold, and how keys change
 - [console.md](console.md): the web console, the metrics, and rolling restarts
 
 **Evidence**

@@ -105,6 +105,15 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | Three stats of 10,000 paths, each a file with 1,300 attributes, took 4.4 GB before they were refused as too large. | An answer is measured as it grows, and a stat takes a session's slots by its paths: 0.17 GB. | `access.TestAStatIsBoundedByTheMemoryOfItsAnswer` |
 | A diff of two like directories, each cloned into itself 45 times, sent nothing and waited for nothing. So it kept a core for good, after its caller had gone and its token was revoked. | It sends an empty page now and then, which fails once either has happened. | `access.TestADiffThatFindsNothingEndsWithItsToken` |
 
+## Found by abusing a token
+
+| what happened | the fix | test |
+|---|---|---|
+| Forty unfinished frames held 3.8 GB, even after their token was revoked. | [Limits](limits.md), and an ended token's connections are closed. | `access.TestUnfinishedMessagesAreBoundedAndFreedByRevocation` |
+| A token could open any number of watchers and take any number of pins, which nobody could list or drop. | Limits, and `coppice lease`. | `access.TestWatchersAreBounded`, `access.TestLeasesAreBoundedListedAndDropped` |
+| One token's backlog at the committer came before every later write, and had those shed. | Tokens take turns. | `commit.TestAFloodDelaysOnlyItsOwnToken` |
+| Stalled PUTs could take all of an S3 endpoint's requests, and outlived their token. | A share for each token, which is checked again while it has requests. | `s3api.TestStalledPutsTakeOnlyTheirTokensShareUntilItIsRevoked` |
+
 ## Found by mistyping a setting, a guard or a clock, and by connecting without a token
 
 | what happened | the fix | test |

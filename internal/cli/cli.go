@@ -21,7 +21,7 @@ func commands() []*cobra.Command {
 		under(files, mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
 			mvCommand(), cpCommand(), lnCommand(), rmCommand(), importCommand(), mountCommand(), resaveCommand()),
 		under(history, versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand()),
-		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), quotaCommand(),
+		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), leaseCommand(), keysCommand(), quotaCommand(),
 			gcCommand(), fsckCommand(), discardCommand(), recoverCommand(), relocateCommand()),
 	)
 }

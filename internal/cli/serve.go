@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/internal/base/memlimit"
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/storage/diskcache"
@@ -26,6 +27,7 @@ type serveFlags struct {
 	reserve          bool
 	cacheMiB         int64
 	handoverMiB      int64
+	tokenMiB         int64
 	gcMiB            int
 	diskCache        sizeValue
 }
@@ -72,12 +74,21 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.node.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
 	flags.DurationVar(&f.node.Commit.CheckpointEvery, "checkpoint-every", 0, "the time between checkpoints (default 4s)")
 	flags.IntVar(&f.node.Commit.MaxBatch, "max-batch", 0, "the most operations in a commit (default 16384)")
+	limits, defaults := &f.node.TokenLimits, access.DefaultLimits
+	flags.Int64Var(&f.tokenMiB, "token-memory", defaults.Memory>>20, "`MiB` that one token's requests and unread answers may take")
+	flags.Int64Var(&limits.Connections, "token-connections", defaults.Connections, "the most connections of one token")
+	flags.Int64Var(&limits.Watchers, "token-watchers", defaults.Watchers, "the most watchers of one token")
+	flags.Int64Var(&limits.Calls, "token-calls", defaults.Calls, "the most listings and other calls that one token may have under way")
+	flags.Int64Var(&limits.Leases, "token-leases", defaults.Leases, "the most uploads, pins and clients with locks that one token may have in the cluster")
 	flags.BoolVar(&f.node.Commit.Rival, "rival", false, "commit even when not the leader; slow, and for fault tests")
 	_ = flags.MarkHidden("rival")
 }
 
 func (f *serveFlags) check() error {
+	limits := f.node.TokenLimits
 	switch {
+	case min(f.tokenMiB, limits.Connections, limits.Watchers, limits.Calls, limits.Leases) < 1:
+		return usagef("each --token- limit is at least 1")
 	case len(f.node.Peers) == 0 || f.node.Dir == "" && !f.node.Follow:
 		return usagef("a server needs --peers, and a member needs --data")
 	case f.handoverMiB < 0:
@@ -95,6 +106,7 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 	cfg := f.node
 	cfg.CacheBytes, cfg.Collect.Rate, cfg.Logger = f.cacheMiB<<20, f.gcMiB<<20, newLogger(cmd)
 	cfg.HandoverBytes = cmp.Or(f.handoverMiB<<20, -1)
+	cfg.TokenLimits.Memory = f.tokenMiB << 20
 	if cfg.Keys, err = f.keys.load(); err != nil {
 		return err
 	}
@@ -111,6 +123,7 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 	cfg.Store, cfg.Signer, cfg.Bucket, cfg.Owns = s3, s3, s3.Bucket, f.store.owns
 	cfg.Location = server.LocationOf(f.store.config)
 	cfg.StoreTime = s3.Time
+	cfg.TryUnsignedHeader = s3.TryUnsignedHeader
 	if f.diskCache > 0 {
 		if cfg.DiskCache, err = diskcache.Open(filepath.Join(cfg.Dir, "cache"), int64(f.diskCache)); err != nil {
 			return err

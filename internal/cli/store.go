@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -24,6 +25,8 @@ func (f *storeFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.config.Region, "store-region", "", "the store's region")
 	flags.StringVar(&f.config.AccessKey, "store-access-key", "", "default: $COPPICE_STORE_ACCESS_KEY, or the AWS SDK's credentials")
 	flags.StringVar(&f.config.SecretKey, "store-secret-key", "", "default: $COPPICE_STORE_SECRET_KEY; here, other users can read it")
+	flags.StringVar(&f.config.Encryption, "store-sse", "", "have the store encrypt each object, by this `METHOD`: AES256, aws:kms or aws:kms:dsse")
+	flags.StringVar(&f.config.EncryptionKey, "store-sse-kms-key", "", "with --store-sse aws:kms, the `ID` of the key (default: the store's)")
 	flags.StringVar(&f.secretFile, "store-secret-key-file", "", "a `FILE` that holds the store's secret key")
 }
 
@@ -36,6 +39,12 @@ func (f *storeFlags) open(ctx context.Context) (*objstore.S3, error) {
 		return nil, usagef("--store: %v", err)
 	}
 	c := &f.config
+	if !slices.Contains([]string{"", "AES256", "aws:kms", "aws:kms:dsse"}, c.Encryption) {
+		return nil, usagef("--store-sse is AES256, aws:kms or aws:kms:dsse")
+	}
+	if c.EncryptionKey != "" && !strings.HasPrefix(c.Encryption, "aws:kms") {
+		return nil, usagef("--store-sse-kms-key needs --store-sse aws:kms")
+	}
 	c.Bucket, c.Prefix = where.Bucket, where.Prefix
 	if f.secretFile != "" {
 		secret, err := os.ReadFile(f.secretFile)

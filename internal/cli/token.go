@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -19,7 +20,7 @@ func tokenCommand() *cobra.Command {
 		Use:     "token",
 		Short:   "Say who may read, write and delete where",
 		Example: "  coppice token create liver --allow read,write:/projects/liver\n  coppice token revoke liver",
-	}, tokenCreateCommand(), tokenListCommand(), tokenRevokeCommand(), tokenShowCommand())
+	}, tokenCreateCommand(), tokenListCommand(), tokenRevokeCommand(), tokenShowCommand(), tokenUsageCommand())
 }
 
 // tokenAdminCommand is a clientCommand that takes the servers' keys in place
@@ -103,10 +104,36 @@ func tokenShowCommand() *cobra.Command {
 	})
 }
 
+func tokenUsageCommand() *cobra.Command {
+	return timedCommand(&cobra.Command{
+		Use:   "usage",
+		Short: "Show what each token holds on each server, and how often it was refused",
+		Long: `Show what each token holds on each server, and what it has done since that
+server started. Only the admin of / sees other tokens than its own.`,
+		Example: "  coppice token usage",
+		Args:    cobra.NoArgs,
+	}, func(in *invocation) error {
+		in.config.Timeout = statusWait
+		defer in.table("TOKEN\tSERVER\tREQUESTS\tDENIED\tLIMITED\tCONNECTIONS\tWATCHERS\tCALLS\tBYTES HELD")()
+		var failure error
+		for _, report := range in.config.Survey(in.ctx) {
+			failure = cmp.Or(failure, report.Err)
+			for _, u := range report.Status.GetTokens() {
+				in.print(object{
+					"token": u.GetName(), "server": report.Address, "requests": u.GetRequests(), "denied": u.GetDenied(), "limited": u.GetLimited(),
+					"connections": u.GetConnections(), "watchers": u.GetWatchers(), "calls": u.GetCalls(), "memory_bytes": u.GetMemoryBytes(),
+				}, "%s\t%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d", u.GetName(), report.Address, u.GetRequests(), u.GetDenied(), u.GetLimited(),
+					u.GetConnections(), u.GetWatchers(), u.GetCalls(), u.GetMemoryBytes())
+			}
+		}
+		return failure
+	})
+}
+
 func tokenRevokeCommand() *cobra.Command {
 	return tokenAdminCommand(&cobra.Command{
 		Use:     "revoke NAME",
-		Short:   "End a token for good, on open connections too",
+		Short:   "End a token for good, and free its connections, leases and locks",
 		Example: "  coppice token revoke liver",
 		Args:    cobra.ExactArgs(1),
 	}, func(in *invocation) error {

@@ -109,6 +109,27 @@ func (s *Server) checkOnce(ctx context.Context, t *core, store objstore.Store, w
 	return nil
 }
 
+// checkSignatures finds out, now and then, whether the store lets a worker add headers to an upload.
+func (s *Server) checkSignatures(ctx context.Context) {
+	const every = time.Hour
+	for s.cfg.TryUnsignedHeader != nil && ctx.Err() == nil {
+		if s.fitness.Load().err != nil { // A store that denies this server would seem strict.
+			retry.Sleep(ctx, checkUnfitEvery)
+			continue
+		}
+		accepted, err := s.cfg.TryUnsignedHeader(ctx, markerKey, []byte(markerContent))
+		if err != nil {
+			retry.Sleep(ctx, checkFitEvery)
+			continue
+		}
+		known := s.laxStore.Swap(accepted)
+		if accepted && !known {
+			s.cfg.Logger.Warn("the store accepts headers that an upload's URL did not sign")
+		}
+		retry.Sleep(ctx, every)
+	}
+}
+
 // storeClockLead returns how many milliseconds the store's clock is ahead of local, or nil if it does not tell.
 func (s *Server) storeClockLead(ctx context.Context, local func() time.Time) (*int64, error) {
 	for s.cfg.StoreTime != nil {

@@ -122,6 +122,7 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 	handle := func(s grpc.ServerStream) error { return session(n.Server, s) }
 	if cfg.Keys != nil {
 		n.gate = access.NewGate(cfg.Keys, &n.tokens, cfg.now)
+		n.gate.Limits = cfg.TokenLimits
 		options, handle = n.gate.ServerOptions(), func(s grpc.ServerStream) error {
 			return n.gate.Stream(n.Server, s, &grpc.StreamServerInfo{FullMethod: api.Tree_Session_FullMethodName}, session)
 		}
@@ -131,6 +132,7 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 	n.endFramed = end
 	return append(options, grpc.Creds(framing.Server{
 		TransportCredentials: cfg.Keys.ServerCredentials(host), Lifetime: lifetime, Limit: api.MaxFrame, Check: checkElements, Handle: handle,
+		Hold: access.Hold,
 	}))
 }
 
@@ -144,6 +146,12 @@ func (n *Node) Serve(ctx context.Context, l net.Listener) error {
 	g.Go(func() error { return n.runRegister(ctx) })
 	g.Go(func() error { return n.Run(ctx) })
 	g.Go(func() error { return n.grpc.Serve(l) })
+	if n.gate != nil {
+		g.Go(func() error {
+			n.gate.Run(ctx, n.cfg.Logger)
+			return nil
+		})
+	}
 	<-ctx.Done()
 	n.endFramed()
 	n.grpc.Stop()

@@ -48,12 +48,15 @@ type Config struct {
 	Location commitlog.Location // of Store, which the root must agree with
 	// StoreTime reads the store's clock, as objstore.S3.Time does. It may be nil.
 	StoreTime func(context.Context) (time.Time, error)
+	// TryUnsignedHeader is that of objstore.S3. It may be nil.
+	TryUnsignedHeader func(ctx context.Context, key string, data []byte) (bool, error)
 	// Owns reports whether an object lies in Store, where the collector may delete it.
 	Owns func(bucket, key string) bool
 	// Bucket opens any bucket of the store, for an import to list. It may be nil.
 	Bucket func(name string) objstore.Store
 	// Keys turn tokens and TLS on. Without them the server is open to whoever can reach it.
-	Keys *access.Keys
+	Keys        *access.Keys
+	TokenLimits access.Limits
 
 	History, Trash time.Duration
 	CacheBytes     int64
@@ -96,6 +99,7 @@ type Server struct {
 	clock      clock
 	fitness    atomic.Pointer[fitness]
 	voters     atomic.Uint64
+	laxStore   atomic.Bool // It takes headers that were not signed.
 	latency    struct{ write, read metrics.Latency }
 }
 
@@ -132,6 +136,7 @@ func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterCopiesServer(g, s.handover)
 	api.RegisterFsckServer(g, fsckService{server: s, turn: make(chan struct{}, 1)})
 	api.RegisterAccessServer(g, tokens{server: s})
+	api.RegisterLeasesServer(g, leases{server: s})
 	api.RegisterImporterServer(g, importer{server: s})
 	api.RegisterMembersServer(g, members{server: s})
 	peer.RegisterPeerServer(g, peer.Service{ServerList: s.serverList, Parts: s.peerParts, ReadClock: s.readClock, InspectStore: s.inspectStore})
@@ -181,6 +186,7 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.writeUntilStopped(ctx, t) })
 	wg.Go(func() { t.peers.Run(ctx, t.log.BlockStore.Receive) })
 	wg.Go(func() { s.cfg.DiskCache.Run(ctx) })
+	wg.Go(func() { s.checkSignatures(ctx) })
 	wg.Go(func() { s.trackMembers(ctx) })
 	wg.Go(func() { s.handover.Run(ctx) })
 	wg.Go(func() { s.watchHiding(ctx, t) })

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -17,12 +18,16 @@ import (
 	"github.com/coppicefs/coppice/internal/server/metrics"
 )
 
+// callBytes is about what a request holds beside its own bytes and those of a large answer.
+const callBytes = 1 << 10
+
 // session is one stream from one connection, on behalf of any number of clients.
 type session struct {
 	server     *Server
 	tree       *core
 	ctx        context.Context
 	pass       *access.Pass
+	memory     *access.Holding
 	out        *sendqueue.Queue[*call]
 	slots      *semaphore.Weighted
 	open       atomic.Int32 // requests received and not yet answered
@@ -34,6 +39,7 @@ type session struct {
 type call struct {
 	session  *session
 	slots    int64
+	charged  int64    // These bytes count against the token until the answer is sent.
 	spared   []string // see access.Pass.Write
 	began    metrics.Start
 	response api.Response
@@ -43,7 +49,27 @@ func (c *call) finish() {
 	if c.began.Sampled() {
 		c.observe()
 	}
+	if c.response.GetOutcome() == nil {
+		c.chargeAnswer()
+	}
+	c.session.pass.Note(cmp.Or(c.response.GetError(), c.response.GetOutcome().GetError()))
 	c.session.out.Put(c)
+}
+
+// chargeAnswer replaces a large answer by a refusal if the token has no room for it, as when its client does not read.
+func (c *call) chargeAnswer() {
+	if c.session.memory == nil {
+		return
+	}
+	size := int64(proto.Size(&c.response))
+	if size <= callBytes {
+		return
+	}
+	if refusal := c.session.memory.Take(size); refusal != nil {
+		c.response.Response = &api.Response_Error{Error: refusal}
+		return
+	}
+	c.charged += size
 }
 
 func (c *call) fail(err error) {
@@ -68,6 +94,8 @@ func (s *Server) Session(stream api.Tree_SessionServer) error {
 		server: s, tree: t, ctx: ctx, pass: access.From(ctx), slots: semaphore.NewWeighted(api.MaxInFlight),
 		out: sendqueue.New(func(c *call) int { return proto.Size(&c.response) }),
 	}
+	se.memory = se.pass.NewHolding()
+	defer se.memory.Close()
 	go func() { end(se.receive(stream)) }()
 	se.sendHello()
 	defer context.AfterFunc(s.draining, se.sendHello)()
@@ -91,14 +119,16 @@ func (se *session) send(stream api.Tree_SessionServer, frame *api.Responses, cal
 		se.serverList = serverList
 		frame.Hello = se.server.hello()
 	}
-	var slots int64
+	var slots, charged int64
 	for _, c := range calls {
 		frame.Responses, slots = append(frame.Responses, &c.response), slots+c.slots
+		charged += c.charged
 	}
 	pace := se.server.pacer.pace()
 	frame.PaceMs = uint32(pace.Milliseconds())
 	others := se.open.Add(-int32(len(calls)))
 	err := stream.Send(frame)
+	se.memory.Release(charged)
 	se.slots.Release(slots)
 	clear(frame.Responses)
 	time.Sleep(api.Rest(pace, len(calls), int(others)))
@@ -117,6 +147,7 @@ func (se *session) receive(stream api.Tree_SessionServer) error {
 		}
 		se.open.Add(int32(len(frame.GetRequests())))
 		se.server.pacer.requests.Add(int64(len(frame.GetRequests())))
+		se.pass.CountRequests(len(frame.GetRequests()))
 		for _, req := range frame.GetRequests() {
 			size := proto.Size(req)
 			c := &call{session: se, slots: int64(api.SlotsFor(req, size)), began: metrics.Sample()}
@@ -126,9 +157,27 @@ func (se *session) receive(stream api.Tree_SessionServer) error {
 					return err
 				}
 			}
-			c.dispatch(req, size)
+			if err := c.begin(req, size); err != nil {
+				return err
+			}
 		}
 	}
+}
+
+// begin charges the token for a request, and starts on it. An error ends the session: even refusals have piled up.
+func (c *call) begin(req *api.Request, size int) error {
+	c.charged = callBytes + int64(size)
+	refusal := c.session.memory.Take(c.charged)
+	if refusal == nil {
+		c.dispatch(req, size)
+		return nil
+	}
+	c.charged = callBytes
+	if err := c.session.memory.Force(c.charged); err != nil {
+		return err
+	}
+	c.fail(refusal)
+	return nil
 }
 
 func (c *call) dispatch(req *api.Request, size int) {

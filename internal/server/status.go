@@ -10,12 +10,15 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // Status implements api.AdminServer.
-func (s *Server) Status(context.Context, *api.StatusRequest) (*api.ServerStatus, error) {
-	return s.Describe(), nil
+func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.ServerStatus, error) {
+	status := s.Describe()
+	status.Tokens = access.From(ctx).Usage()
+	return status, nil
 }
 
 // Describe answers from memory, and never waits.
@@ -28,6 +31,7 @@ func (s *Server) Describe() *api.ServerStatus {
 		StoppedByRecovery: s.stopped(),
 	}
 	status.ClockAheadMs = s.clock.aheadMs()
+	status.Store.TakesUnsignedHeaders = s.laxStore.Load()
 	fitness := s.fitness.Load()
 	if fitness.err != nil && fitness.checked() {
 		status.Store.Trouble = fitness.err.Error()

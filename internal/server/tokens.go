@@ -74,6 +74,7 @@ func (s tokens) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	wanted.KeyGeneration = s.server.cfg.Keys.Generation()
 	name := wanted.GetName()
 	token, err := s.find(ctx, name)
 	if token == nil && err == nil {
@@ -108,14 +109,18 @@ func (s tokens) RevokeToken(ctx context.Context, req *api.RevokeTokenRequest) (*
 		return nil, err
 	case token == nil:
 		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no token is named %.64q", name)
-	case token.GetRevokedMs() != 0:
-		return token, nil
 	}
-	token.RevokedMs = s.server.cfg.now().UnixMilli()
-	if err := s.add(ctx, catalog.Revoked.Set(name, &catalog.Hold{}), catalog.Tokens.Set(name, token)); err != nil {
-		return nil, err
+	if token.GetRevokedMs() == 0 {
+		token.RevokedMs = s.server.cfg.now().UnixMilli()
+		if err := s.add(ctx, catalog.Revoked.Set(name, &catalog.Hold{}), catalog.Tokens.Set(name, token)); err != nil {
+			return nil, err
+		}
+		s.server.cfg.Logger.Info("revoked a token", "name", name, "by", by)
 	}
-	s.server.cfg.Logger.Info("revoked a token", "name", name, "by", by)
+	// It can take no more leases now. If this is cut short, revoking it again drops the rest.
+	if _, err := s.server.dropLeases(ctx, &api.LeaseFilter{Token: name}); err != nil {
+		return nil, afterCommit(err)
+	}
 	return token, nil
 }
 

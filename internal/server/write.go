@@ -24,7 +24,7 @@ func (c *call) write(w *api.Write, size int) {
 		return
 	}
 	c.spared = spared
-	req := &commit.Request{Write: w, Who: se.pass.Name(), Rights: se.pass.ForCommitter(w)}
+	req := &commit.Request{Write: w, Who: se.pass.Name(), Rights: se.pass.ForCommitter(w), LeaseRefusal: se.pass.LeaseRefusal(w)}
 	if !slices.ContainsFunc(w.GetOps(), needsExternal) {
 		se.tree.submit(req, c.answer)
 		return

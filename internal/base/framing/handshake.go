@@ -58,6 +58,9 @@ type Server struct {
 	Limit    int
 	Check    func(encoded []byte, m any) error // if set, it sees each message before that is decoded
 	Handle   func(grpc.ServerStream) error
+	// Hold, if set, is told of the bytes of messages that a connection makes the server hold, and its error ends the connection.
+	// A framed stream gives them back, as a negative number. Under gRPC, whoever takes a message has to.
+	Hold func(local net.Addr, bytes int64) error
 }
 
 // ServerHandshake serves a framed stream to its end, and leaves any other connection to gRPC.
@@ -71,11 +74,18 @@ func (b Server) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 	if _, err := io.ReadFull(conn, first[:]); err != nil {
 		return nil, nil, err
 	}
+	hold := holdFreely
+	if b.Hold != nil {
+		local := raw.LocalAddr()
+		hold = func(bytes int64) error { return b.Hold(local, bytes) }
+	}
 	if first[0] != preface[0] {
-		return &peeked{conn, first[:]}, info, nil
+		return newMetered(&peeked{conn, first[:]}, hold), info, nil
 	}
 	defer raw.Close()
-	b.serve(newStream(b.Lifetime, conn, b.Limit))
+	s := newStream(b.Lifetime, conn, b.Limit)
+	s.hold = hold
+	b.serve(s)
 	return nil, nil, credentials.ErrConnDispatched
 }
 

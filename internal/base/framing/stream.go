@@ -47,10 +47,14 @@ type Stream struct {
 	out   []byte
 	limit int
 	check func([]byte, any) error // may be nil
+	hold  func(bytes int64) error // See Server.Hold.
+	held  int64                   // The last message is held until the next is asked for.
 }
 
+func holdFreely(int64) error { return nil }
+
 func newStream(ctx context.Context, conn net.Conn, limit int) *Stream {
-	return &Stream{ctx: ctx, conn: conn, in: bufio.NewReaderSize(conn, bufferSize), limit: limit}
+	return &Stream{ctx: ctx, conn: conn, in: bufio.NewReaderSize(conn, bufferSize), limit: limit, hold: holdFreely}
 }
 
 // SendMsg sends a protobuf message. It waits while the other side does not read.
@@ -94,6 +98,10 @@ func (s *Stream) RecvMsg(m any) error {
 
 // receive returns a frame, whose body is good until the next call.
 func (s *Stream) receive(limit int) (kind byte, body []byte, err error) {
+	if s.held > 0 {
+		_ = s.hold(-s.held) // Giving back never fails.
+		s.held = 0
+	}
 	header, err := s.in.Peek(headerSize)
 	if err != nil {
 		return 0, nil, broken(err)
@@ -106,7 +114,14 @@ func (s *Stream) receive(limit int) (kind byte, body []byte, err error) {
 	if size <= bufferSize {
 		body, err = s.in.Peek(int(size))
 		_, _ = s.in.Discard(len(body))
-	} else if body, err = io.ReadAll(io.LimitReader(s.in, size)); err == nil && int64(len(body)) < size {
+		return kind, body, broken(err)
+	}
+	if err := s.hold(size); err != nil {
+		return 0, nil, err
+	}
+	s.held = size
+	body, err = io.ReadAll(io.LimitReader(s.in, size))
+	if err == nil && int64(len(body)) < size {
 		err = io.ErrUnexpectedEOF
 	}
 	return kind, body, broken(err)

@@ -9,13 +9,14 @@
 //     make room, but only once it has had Limits.Grace. Until then newcomers queue in the kernel.
 //     So strangers cannot keep others out, and a crowd of honest clients does not evict itself.
 //   - A waiting connection is read for at most Limits.Bytes, and is closed after Limits.Timeout.
-//   - An admitted connection has no limits here.
+//   - An admitted connection has no limits here. It may have an [Owner], which is told once when it closes.
 package lobby
 
 import (
 	"cmp"
 	"container/list"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -95,6 +96,10 @@ type conn struct {
 	allowance atomic.Int64  // the bytes that may still be read
 	left      chan struct{} // closed when it is admitted or closed
 
+	owner   atomic.Pointer[Owner]
+	ownerMu sync.Mutex // It orders the choice of an owner and the closing.
+	closed  bool
+
 	// These are guarded by lobby.mu.
 	place *list.Element // nil once it has left
 	timer *time.Timer
@@ -128,6 +133,13 @@ func (c *conn) evict() {
 
 func (c *conn) Close() error {
 	c.leave(false)
+	c.ownerMu.Lock()
+	c.closed = true
+	owner := c.owner.Swap(nil)
+	c.ownerMu.Unlock()
+	if owner != nil {
+		(*owner).Closed()
+	}
 	return c.Conn.Close()
 }
 
@@ -173,6 +185,42 @@ func Admit(local net.Addr) {
 	if a, ok := local.(address); ok && !a.conn.admitted.Load() {
 		a.conn.leave(true)
 	}
+}
+
+// Owner answers for an admitted connection.
+type Owner interface{ Closed() }
+
+// AdmitFor is Admit, and gives a connection that has no owner the one that own returns.
+// If that is nil, the connection stays as it is.
+func AdmitFor(local net.Addr, own func(io.Closer) Owner) {
+	a, ok := local.(address)
+	if !ok {
+		return
+	}
+	c := a.conn
+	c.ownerMu.Lock()
+	defer c.ownerMu.Unlock()
+	if c.closed || c.owner.Load() != nil {
+		return
+	}
+	owner := own(c)
+	if owner == nil {
+		return
+	}
+	c.owner.Store(&owner)
+	c.leave(true)
+}
+
+// OwnerOf returns the owner of the connection that has this local address, or nil.
+func OwnerOf(local net.Addr) Owner {
+	a, ok := local.(address)
+	if !ok {
+		return nil
+	}
+	if owner := a.conn.owner.Load(); owner != nil {
+		return *owner
+	}
+	return nil
 }
 
 // AdmitRequest is Admit for the connection of a request to a net/http server.

@@ -104,3 +104,23 @@ func describe(h *api.Holder) string {
 	}
 	return h.GetWho() + " on " + h.GetMachine()
 }
+
+// Paths returns where the files of a lease's first claims are. A file that has been removed is left out.
+func Paths(b catalog.Catalog, lease string, most int) (paths []string, err error) {
+	for c, err := range catalog.Claims.Scan(b, claimKey(lease, 0)) {
+		if err != nil {
+			return nil, err
+		}
+		if leaseOf(c.Key) != lease || len(paths) == most {
+			break
+		}
+		path, err := pathOf(b, c.Value.GetNode())
+		if err != nil {
+			return nil, err
+		}
+		if path != "" {
+			paths = append(paths, path)
+		}
+	}
+	return paths, nil
+}

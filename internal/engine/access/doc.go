@@ -4,7 +4,8 @@
 // [Keys] are what the servers of a cluster share. A [Gate] stands before every
 // gRPC call, and gives the caller a [Pass] if it holds a live token. To follow a
 // request, read gate.go, then methods.go for a call or ops.go for a write, and
-// then stream.go for what is checked again on the way out.
+// then stream.go for what is checked again on the way out. What a token may hold
+// is in account.go, and upkeep.go takes that back when the token ends.
 //
 // Invariants:
 //   - What is not listed needs the admin right on "/". So a new call, or a new

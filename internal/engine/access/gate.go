@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -9,12 +10,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/lobby"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -42,14 +41,19 @@ type Gate struct {
 	keys *Keys
 	tree Tree
 	now  func() time.Time
+	// Limits may be set before the first call.
+	Limits Limits
+
+	strangers *account
 
 	mu     sync.Mutex
 	passes map[string]*Pass // by id
+	round  uint64           // of Run
 }
 
 // NewGate returns a Gate for the tokens of a tree.
 func NewGate(keys *Keys, tree Tree, now func() time.Time) *Gate {
-	return &Gate{keys: keys, tree: tree, now: now, passes: map[string]*Pass{}}
+	return &Gate{keys: keys, tree: tree, now: now, strangers: newAccount(strangers, Limits{}), passes: map[string]*Pass{}}
 }
 
 // ServerOptions put the gate before all of a server's services.
@@ -57,31 +61,55 @@ func (g *Gate) ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{grpc.InTapHandle(g.tap), grpc.ChainUnaryInterceptor(g.unary), grpc.ChainStreamInterceptor(g.Stream)}
 }
 
-// tap turns a stranger, or a token that has ended, away on its headers. An
-// interceptor alone would let it send 64 MiB for each call first.
+// tap turns a stranger, a token that has ended, or one that is at a limit, away on its
+// headers. An interceptor alone would let it send 64 MiB for each call first.
 func (g *Gate) tap(ctx context.Context, info *tap.Info) (context.Context, error) {
-	id, denial := g.identify(ctx, info.FullMethodName)
-	if denial == nil && id != keyHolder {
-		hurried, cancel := context.WithCancel(ctx)
-		cancel() // the whole connection waits for a tap, so what is not in memory is left to authorize
-		_, denial = g.livePass(hurried, id)
-	}
+	hurried, cancel := context.WithCancel(ctx)
+	cancel() // the whole connection waits for a tap, so what is not in memory is left to authorize
+	p, denial := g.livePass(hurried, info.FullMethodName)
 	if denial.GetCode() == api.Code_DENIED {
+		g.note(p, denial)
 		return ctx, status.Error(codes.PermissionDenied, denial.GetDetail())
 	}
-	admit(ctx)
-	return ctx, nil
+	if p == nil {
+		return ctx, nil // The connection stays in the lobby until the token is found.
+	}
+	if refusal := p.beginCall(ctx, info.FullMethodName); refusal != nil {
+		return ctx, refusal
+	}
+	return context.WithValue(ctx, countedKey{}, true), nil
 }
 
-// admit lets the connection of a call out of the lobby.
-func admit(ctx context.Context) {
-	if p, ok := peer.FromContext(ctx); ok {
-		lobby.Admit(p.LocalAddr)
+// countedKey marks the context of a call that the tap has counted.
+type countedKey struct{}
+
+// note counts a denial, against the strangers if there is no pass.
+func (g *Gate) note(p *Pass, err *api.Error) {
+	if p == nil {
+		g.strangers.note(err)
+		return
 	}
+	p.Note(err)
+}
+
+// enter authorizes a call, and counts it if the tap has not. A framed stream is its connection, and counts as that.
+func (g *Gate) enter(ctx context.Context, method string, req any) (*Pass, *api.Error) {
+	p, denial := g.authorize(ctx, method, req)
+	switch {
+	case denial != nil:
+		return nil, denial
+	case ctx.Value(countedKey{}) != nil:
+		return p, nil
+	case grpc.ServerTransportStreamFromContext(ctx) == nil:
+		return p, p.admit(localAddress(ctx))
+	}
+	return p, p.beginCall(ctx, method)
 }
 
 func (g *Gate) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	p, denial := g.authorize(ctx, info.FullMethod, req)
+	conn := connectionAt(localAddress(ctx))
+	defer conn.release(conn.chargeFor(req))
+	p, denial := g.enter(ctx, info.FullMethod, req)
 	if denial != nil {
 		return nil, denial
 	}
@@ -90,62 +118,72 @@ func (g *Gate) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, h
 
 // Stream is the gate as an interceptor.
 func (g *Gate) Stream(service any, s grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	p, denial := g.authorize(s.Context(), info.FullMethod, nil)
+	ctx := s.Context()
+	p, denial := g.enter(ctx, info.FullMethod, nil)
 	if denial != nil {
 		return denial
 	}
-	admit(s.Context()) // a framed stream has passed no tap
 	if betweenServers(info.FullMethod) {
 		return handle(service, s)
 	}
-	return handle(service, &guardedStream{s, context.WithValue(s.Context(), passKey{}, p), p, info.FullMethod})
+	guarded := &guardedStream{
+		ServerStream: s, ctx: context.WithValue(ctx, passKey{}, p), pass: p, method: info.FullMethod, conn: connectionAt(localAddress(ctx)),
+	}
+	defer guarded.release()
+	return handle(service, guarded)
 }
 
 var keyHolderPass = &Pass{rights: rights{almighty("", keyHolder)}}
 
-// identify returns the id of the token whose secret the caller has, or keyHolder. It never waits.
-func (g *Gate) identify(ctx context.Context, method string) (string, *api.Error) {
+// identify returns the token whose secret the caller has, or the id keyHolder. It never waits.
+func (g *Gate) identify(ctx context.Context, method string) (identity, *api.Error) {
 	bearer := bearerOf(ctx)
 	switch {
 	case g.keys.fromServer(ctx, bearer):
-		return keyHolder, nil
+		return identity{id: keyHolder}, nil
 	case betweenServers(method):
-		return "", api.Errorf(api.Code_DENIED, "", "only a server with this cluster's keys may call that")
+		return identity{}, api.Errorf(api.Code_DENIED, "", "only a server with this cluster's keys may call that")
 	case bearer == "":
-		return "", api.Errorf(api.Code_DENIED, "", "no token was given")
+		return identity{}, api.Errorf(api.Code_DENIED, "", "no token was given")
 	}
-	if id, genuine := g.keys.verify(bearer); genuine {
-		return id, nil
+	if who, genuine := g.keys.verify(bearer); genuine {
+		return who, nil
 	}
-	return "", errNoSuchToken
+	return identity{}, errNoSuchToken
 }
 
 func (g *Gate) authorize(ctx context.Context, method string, req any) (*Pass, *api.Error) {
-	id, err := g.identify(ctx, method)
-	switch {
-	case err != nil:
-		return nil, err
-	case id == keyHolder:
-		return keyHolderPass, nil
-	case diagnostic(method):
+	if diagnostic(method) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, diagnosticTimeout)
 		defer cancel()
 	}
-	p, err := g.livePass(ctx, id)
+	p, err := g.livePass(ctx, method)
 	switch {
-	case err == nil:
-		return p, p.call(method, req)
-	case err.GetCode() != api.Code_DENIED && diagnostic(method):
+	case err == nil && p != keyHolderPass:
+		err = p.call(method, req)
+	case err != nil && err.GetCode() != api.Code_DENIED && diagnostic(method):
 		return new(Pass), nil // the token is genuine, and nothing here can say more
 	}
-	return nil, err
+	g.note(p, err)
+	return p, err
 }
 
-func (g *Gate) livePass(ctx context.Context, id string) (*Pass, *api.Error) {
-	p, err := g.pass(ctx, id)
+// livePass returns the caller's Pass if there is one, even with an error.
+func (g *Gate) livePass(ctx context.Context, method string) (*Pass, *api.Error) {
+	who, err := g.identify(ctx, method)
 	if err != nil {
 		return nil, err
+	}
+	if who.id == keyHolder {
+		return keyHolderPass, nil
+	}
+	p, err := g.pass(ctx, who.id)
+	if err != nil {
+		return nil, err
+	}
+	if p.token.GetKeyGeneration() != who.generation {
+		return nil, errNoSuchToken // Whoever has an old key can derive such a secret.
 	}
 	return p, p.live(ctx)
 }
@@ -174,12 +212,15 @@ func (g *Gate) pass(ctx context.Context, id string) (*Pass, *api.Error) {
 	case token.GetId() != id:
 		return nil, errNoSuchToken
 	}
-	p = &Pass{rights: rights{token}, gate: g, mask: g.keys.clientMask(id)}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.passes) >= maxPasses {
-		clear(g.passes)
+	if p := g.passes[id]; p != nil {
+		return p, nil // A token must have one account.
 	}
+	if len(g.passes) >= maxPasses {
+		maps.DeleteFunc(g.passes, func(_ string, p *Pass) bool { return p.account.connections.held.Load() == 0 })
+	}
+	p = &Pass{rights: rights{token}, gate: g, mask: g.keys.clientMask(token), account: newAccount(token.GetName(), g.Limits.orDefaults())}
 	g.passes[id] = p
 	return p, nil
 }

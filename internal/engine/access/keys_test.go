@@ -31,7 +31,7 @@ func TestSaveAndLoad(t *testing.T) {
 		t.Fatal(err)
 	}
 	token, _ := os.ReadFile(filepath.Join(dir, TokenFile))
-	if _, genuine := loaded.verify(strings.TrimSpace(string(token))); !genuine || !loaded.ca.Equal(keys.ca) {
+	if _, genuine := loaded.verify(strings.TrimSpace(string(token))); !genuine || !loaded.authorities[0].certificate.Equal(keys.authorities[0].certificate) {
 		t.Error("other keys came back")
 	}
 	if ca, _ := os.ReadFile(filepath.Join(dir, CAFile)); strings.Contains(string(ca), "KEY-") {
@@ -76,7 +76,7 @@ func FuzzKeys(f *testing.F) {
 }
 
 func FuzzBearer(f *testing.F) {
-	keys := &Keys{tokenKey: make([]byte, tokenKeySize)}
+	keys := &Keys{tokenKeys: []tokenKey{make(tokenKey, tokenKeySize)}}
 	f.Add(keys.First().Bearer())
 	f.Add("-AAAAAAAAAAAA:")
 	f.Fuzz(func(t *testing.T, bearer string) {

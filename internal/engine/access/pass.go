@@ -13,7 +13,8 @@ import (
 // share it. A nil Pass, which is what a server without keys has, may do anything.
 type Pass struct {
 	rights
-	gate    *Gate // nil for the holder of the servers' key, who cannot be revoked
+	gate    *Gate    // nil for the holder of the servers' key, who cannot be revoked
+	account *account // nil if gate is
 	mask    [api.ClientSize]byte
 	checked atomic.Uint64 // a version that had not revoked it
 }

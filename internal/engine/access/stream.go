@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -14,22 +15,32 @@ type guardedStream struct {
 	ctx    context.Context
 	pass   *Pass
 	method string
+	conn   *connection  // It may be nil.
+	held   atomic.Int64 // These are the bytes of the last message, which is held until the next is asked for or the call ends.
 }
+
+// sendingBytes is about what a listing holds while its caller does not read: a few pages, decoded and encoded.
+const sendingBytes = 512 << 10
 
 func (s *guardedStream) Context() context.Context { return s.ctx }
 
+func (s *guardedStream) release() { s.conn.release(s.held.Swap(0)) }
+
 func (s *guardedStream) RecvMsg(m any) error {
+	s.release()
 	if err := s.ServerStream.RecvMsg(m); err != nil {
 		return err
 	}
+	s.held.Store(s.conn.chargeFor(m))
 	if denial := s.pass.call(s.method, m); denial != nil {
+		s.pass.Note(denial)
 		return denial
 	}
 	return nil
 }
 
 // SendMsg ends the stream of a token that is no longer live. A session stays
-// open instead: breaking it would leave the outcome of its writes unknown.
+// open for a few seconds more: breaking it at once would leave the outcome of its writes unknown.
 func (s *guardedStream) SendMsg(m any) error {
 	if denial := s.pass.live(s.ctx); denial != nil {
 		frame, isSession := m.(*api.Responses)
@@ -40,6 +51,12 @@ func (s *guardedStream) SendMsg(m any) error {
 	}
 	if !s.pass.censor(m) {
 		return nil
+	}
+	if a := s.pass.account; a != nil && s.method != api.Tree_Session_FullMethodName { // A session counts its answers itself.
+		if refusal := a.takeUpTo(&a.memory, sendingBytes, a.bulkLimit()); refusal != nil {
+			return refusal
+		}
+		defer a.memory.held.Add(-sendingBytes)
 	}
 	return s.ServerStream.SendMsg(m)
 }

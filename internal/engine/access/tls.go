@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,24 +38,41 @@ func must[T any](value T, err error) T {
 
 func newKey() *ecdsa.PrivateKey { return must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)) }
 
-func newAuthority() (*x509.Certificate, *ecdsa.PrivateKey) {
+// authority signs the certificates of servers.
+type authority struct {
+	certificate *x509.Certificate
+	key         *ecdsa.PrivateKey
+	// password stands in for a certificate in plain text, so that the other users of a machine are strangers too.
+	password string
+}
+
+func (a authority) encodeKey() []byte { return must(x509.MarshalPKCS8PrivateKey(a.key)) }
+
+func authorityOf(certificate *x509.Certificate, key *ecdsa.PrivateKey) authority {
+	a := authority{certificate: certificate, key: key}
+	a.password = tokenKey(a.encodeKey()).text("server", "", secretLength)
+	return a
+}
+
+func newAuthority() authority {
 	key, now := newKey(), time.Now()
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: "Coppice cluster " + rand.Text()[:8]},
 		NotBefore: now.Add(-backdating), NotAfter: now.AddDate(authorityYears, 0, 0),
 		IsCA: true, MaxPathLenZero: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
 	}
-	return must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)))), key
+	der := must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
+	return authorityOf(must(x509.ParseCertificate(der)), key)
 }
 
 // issue makes a certificate that lives in this process alone. Each server signs its
 // own as it starts, so there is none to hand out or renew. That gives it no new
 // power: with the token key and the bucket's credentials, it has all there is.
 func (k *Keys) issue(usage x509.ExtKeyUsage, hosts []string) []tls.Certificate {
-	key := newKey()
+	signer, key := k.authorities[0], newKey()
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: api.ServerName}, DNSNames: []string{api.ServerName},
-		NotBefore: k.ca.NotBefore, NotAfter: k.ca.NotAfter,
+		NotBefore: signer.certificate.NotBefore, NotAfter: signer.certificate.NotAfter,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{usage},
 	}
 	for _, host := range hosts {
@@ -64,7 +82,7 @@ func (k *Keys) issue(usage x509.ExtKeyUsage, hosts []string) []tls.Certificate {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	der := must(x509.CreateCertificate(rand.Reader, template, k.ca, key.Public(), k.caKey))
+	der := must(x509.CreateCertificate(rand.Reader, template, signer.certificate, key.Public(), signer.key))
 	return []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}
 }
 
@@ -72,9 +90,11 @@ func isHostname(host string) bool {
 	return host != "" && strings.Trim(strings.ToLower(host), "abcdefghijklmnopqrstuvwxyz0123456789.-") == ""
 }
 
-func (k *Keys) authority() *x509.CertPool {
+func (k *Keys) trusted() *x509.CertPool {
 	pool := x509.NewCertPool()
-	pool.AddCert(k.ca)
+	for _, a := range k.authorities {
+		pool.AddCert(a.certificate)
+	}
 	return pool
 }
 
@@ -92,7 +112,7 @@ func (k *Keys) ClientTLS() *tls.Config {
 	if k == nil || k.Plaintext {
 		return nil
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: k.authority(), ServerName: api.ServerName}
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: k.trusted(), ServerName: api.ServerName}
 }
 
 // ServerCredentials serve clients and servers on one port: only the second show a
@@ -102,7 +122,7 @@ func (k *Keys) ServerCredentials(hosts ...string) credentials.TransportCredentia
 		return insecure.NewCredentials()
 	}
 	config := k.ServerTLS(hosts...)
-	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, k.authority()
+	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, k.trusted()
 	config.SessionTicketsDisabled = true // connections are long, and no client resumes one
 	return credentials.NewTLS(config)
 }
@@ -114,7 +134,7 @@ func (k *Keys) DialOptions() []grpc.DialOption {
 	case k == nil:
 		return nil
 	case k.Plaintext:
-		return []grpc.DialOption{grpc.WithPerRPCCredentials(password(k.serverPassword()))}
+		return []grpc.DialOption{grpc.WithPerRPCCredentials(password(k.authorities[0].password))}
 	}
 	config := k.ClientTLS()
 	config.Certificates = k.issue(x509.ExtKeyUsageClientAuth, nil)
@@ -124,7 +144,7 @@ func (k *Keys) DialOptions() []grpc.DialOption {
 // fromServer reports whether a call came over a connection made with DialOptions.
 func (k *Keys) fromServer(ctx context.Context, bearer string) bool {
 	if k.Plaintext {
-		return hmac.Equal([]byte(bearer), []byte(k.serverPassword()))
+		return slices.ContainsFunc(k.authorities, func(a authority) bool { return hmac.Equal([]byte(bearer), []byte(a.password)) })
 	}
 	p, ok := peer.FromContext(ctx)
 	if !ok {
@@ -133,9 +153,6 @@ func (k *Keys) fromServer(ctx context.Context, bearer string) bool {
 	info, _ := p.AuthInfo.(credentials.TLSInfo)
 	return len(info.State.VerifiedChains) > 0
 }
-
-// serverPassword stands in for a certificate in plain text, so that the other users of a machine are strangers too.
-func (k *Keys) serverPassword() string { return k.text("server", "", secretLength) }
 
 type password string
 

@@ -24,7 +24,13 @@ func (k *Keys) Find(b catalog.Catalog, name string) (*api.Token, error) {
 	if err == nil && row.Value == nil && name == FirstName {
 		return k.First().GetToken(), nil
 	}
-	return row.Value, err
+	if err != nil {
+		return nil, err
+	}
+	if unknown := k.knows(row.Value); unknown != nil {
+		return nil, unknown
+	}
+	return row.Value, nil
 }
 
 // NewToken returns the token that a request describes, if it is well formed.

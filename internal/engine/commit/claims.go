@@ -71,6 +71,9 @@ func (tx transaction) claims() claims.Editor {
 func (tx transaction) doWithClaims(index int, op *api.Op) error {
 	switch o := op.GetOp().(type) {
 	case *api.Op_TakeClaimLease:
+		if refusal := tx.GetLeaseRefusal(); refusal != nil {
+			return refusal
+		}
 		return tx.claims().TakeLease(o.TakeClaimLease, tx.commit.Number, tx.GetWho())
 	case *api.Op_EndClaimLease:
 		return tx.claims().EndLease(o.EndClaimLease.GetLease(), tx.GetWho())

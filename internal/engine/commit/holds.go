@@ -55,6 +55,9 @@ func (tx transaction) release(name string) error {
 func (tx transaction) expiry(seconds uint32) int64 { return tx.commit.TimeMs + 1000*int64(seconds) }
 
 func (tx transaction) takeLease(op *api.TakeLease) error {
+	if refusal := tx.GetLeaseRefusal(); refusal != nil {
+		return refusal
+	}
 	key := block.WriteLease{Number: tx.commit.Number, Nonce: op.GetNonce()}.String()
 	old, err := catalog.Leases.Get(tx.draft.Catalog(), key)
 	if err != nil {

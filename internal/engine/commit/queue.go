@@ -32,6 +32,7 @@ type pending struct {
 	count   int // of operations, and at least 1
 
 	size    int
+	arrival int64 // It orders the requests of a lane.
 	oneStep bool
 	scope   namespace.Scope // if oneStep
 	growth  namespace.Totals
@@ -98,12 +99,6 @@ type queue struct {
 	small, bulk lane
 }
 
-// lane is a queue with a limit of its own, so that bulk loads cannot crowd others out.
-type lane struct {
-	items []*pending
-	bytes int
-}
-
 func (q *queue) laneOf(p *pending) *lane {
 	if p.count >= bulkOps {
 		return &q.bulk
@@ -118,13 +113,13 @@ func (q *queue) push(p *pending) api.Code {
 	switch {
 	case !q.open.Load():
 		return api.Code_UNAVAILABLE
-	case l.bytes > q.limit:
+	case l.full(p.who, q.limit):
 		return api.Code_OVERLOADED
 	}
-	l.items, l.bytes = append(l.items, p), l.bytes+p.size
-	if len(l.items) == 1 {
+	if l.empty() {
 		q.signal()
 	}
+	l.push(p)
 	return api.Code_OK
 }
 
@@ -143,12 +138,12 @@ func (q *queue) giveBack(taken ...*pending) {
 		var front []*pending
 		for _, p := range taken {
 			if q.laneOf(p) == l {
-				front, l.bytes = append(front, p), l.bytes+p.size
+				front = append(front, p)
 			}
 		}
-		l.items = slices.Insert(l.items, 0, front...)
+		l.pushFront(front)
 	}
-	if len(q.small.items)+len(q.bulk.items) > 0 {
+	if !q.small.empty() || !q.bulk.empty() {
 		q.signal()
 	}
 }
@@ -157,7 +152,11 @@ func (q *queue) giveBack(taken ...*pending) {
 func (q *queue) holdsOneWriteOf(client commitlog.ClientID) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return len(q.small.items) == 1 && len(q.bulk.items) == 0 && q.small.items[0].id.client == client
+	if len(q.small.turns) != 1 || !q.bulk.empty() {
+		return false
+	}
+	waiting := q.small.turns[0].items
+	return len(waiting) == 1 && waiting[0].id.client == client
 }
 
 // take returns the next batch, of about maxOps operations at most. Bulk loads
@@ -171,20 +170,9 @@ func (q *queue) take(maxOps int) []*pending {
 	} else {
 		batch = q.bulk.take(batch, maxOps, maxBatchBytes)
 	}
-	if len(q.small.items)+len(q.bulk.items) > 0 {
+	if !q.small.empty() || !q.bulk.empty() {
 		q.signal()
 	}
-	return batch
-}
-
-func (l *lane) take(batch []*pending, ops, bytes int) []*pending {
-	n := 0
-	for ; n < len(l.items) && (n == 0 || ops > 0 && bytes > 0); n++ {
-		p := l.items[n]
-		ops, bytes, l.bytes = ops-p.count, bytes-p.size, l.bytes-p.size
-	}
-	batch = append(batch, l.items[:n]...)
-	l.items = slices.Delete(l.items, 0, n)
 	return batch
 }
 
@@ -204,8 +192,7 @@ func (q *queue) await(ctx context.Context, interrupt <-chan struct{}) bool {
 func (q *queue) close() {
 	q.mu.Lock()
 	q.open.Store(false)
-	waiting := slices.Concat(q.small.items, q.bulk.items)
-	q.small, q.bulk = lane{}, lane{}
+	waiting := slices.Concat(q.small.drain(), q.bulk.drain())
 	q.mu.Unlock()
 	for _, p := range waiting {
 		p.fail(api.Errorf(api.Code_UNAVAILABLE, "", "the committer has changed"))

@@ -32,6 +32,7 @@ type Request struct {
 	Id        uint64                 `protobuf:"varint,5,opt,name=id" json:"id,omitempty"`              // echoed to the server that forwarded it
 	// The rights of who, if the write names an item of the trash or a lock: only the committer can know its path.
 	Rights        *api.Token `protobuf:"bytes,6,opt,name=rights" json:"rights,omitempty"`
+	LeaseRefusal  *api.Error `protobuf:"bytes,20,opt,name=lease_refusal,json=leaseRefusal" json:"lease_refusal,omitempty"` // If who has too many leases, this is the answer to taking another.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +105,13 @@ func (x *Request) GetId() uint64 {
 func (x *Request) GetRights() *api.Token {
 	if x != nil {
 		return x.Rights
+	}
+	return nil
+}
+
+func (x *Request) GetLeaseRefusal() *api.Error {
+	if x != nil {
+		return x.LeaseRefusal
 	}
 	return nil
 }
@@ -394,14 +402,15 @@ var File_internal_engine_commit_request_proto protoreflect.FileDescriptor
 
 const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\n" +
-	"$internal/engine/commit/request.proto\x12\x0ecoppice.commit\x1a\x10api/access.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"\xf1\x01\n" +
+	"$internal/engine/commit/request.proto\x12\x0ecoppice.commit\x1a\x10api/access.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"\xa6\x02\n" +
 	"\aRequest\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.coppice.WriteR\x05write\x12\x10\n" +
 	"\x03who\x18\x02 \x01(\tR\x03who\x12=\n" +
 	"\texternals\x18\x03 \x03(\v2\x1f.coppice.commit.ExternalSubtreeR\texternals\x127\n" +
 	"\tamendment\x18\x04 \x01(\v2\x19.coppice.commit.AmendmentR\tamendment\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12&\n" +
-	"\x06rights\x18\x06 \x01(\v2\x0e.coppice.TokenR\x06rights\"\x88\x02\n" +
+	"\x06rights\x18\x06 \x01(\v2\x0e.coppice.TokenR\x06rights\x123\n" +
+	"\rlease_refusal\x18\x14 \x01(\v2\x0e.coppice.ErrorR\fleaseRefusal\"\x88\x02\n" +
 	"\x0fExternalSubtree\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x18\n" +
@@ -447,24 +456,25 @@ var file_internal_engine_commit_request_proto_goTypes = []any{
 	(*Row)(nil),             // 4: coppice.commit.Row
 	(*api.Write)(nil),       // 5: coppice.Write
 	(*api.Token)(nil),       // 6: coppice.Token
-	(*api.Lease)(nil),       // 7: coppice.Lease
-	(*api.Error)(nil),       // 8: coppice.Error
+	(*api.Error)(nil),       // 7: coppice.Error
+	(*api.Lease)(nil),       // 8: coppice.Lease
 }
 var file_internal_engine_commit_request_proto_depIdxs = []int32{
-	5, // 0: coppice.commit.Request.write:type_name -> coppice.Write
-	1, // 1: coppice.commit.Request.externals:type_name -> coppice.commit.ExternalSubtree
-	3, // 2: coppice.commit.Request.amendment:type_name -> coppice.commit.Amendment
-	6, // 3: coppice.commit.Request.rights:type_name -> coppice.Token
-	7, // 4: coppice.commit.ExternalSubtree.write_lease:type_name -> coppice.Lease
-	2, // 5: coppice.commit.ExternalSubtree.packs:type_name -> coppice.commit.ExternalPack
-	8, // 6: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
-	4, // 7: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
-	4, // 8: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: coppice.commit.Request.write:type_name -> coppice.Write
+	1,  // 1: coppice.commit.Request.externals:type_name -> coppice.commit.ExternalSubtree
+	3,  // 2: coppice.commit.Request.amendment:type_name -> coppice.commit.Amendment
+	6,  // 3: coppice.commit.Request.rights:type_name -> coppice.Token
+	7,  // 4: coppice.commit.Request.lease_refusal:type_name -> coppice.Error
+	8,  // 5: coppice.commit.ExternalSubtree.write_lease:type_name -> coppice.Lease
+	2,  // 6: coppice.commit.ExternalSubtree.packs:type_name -> coppice.commit.ExternalPack
+	7,  // 7: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
+	4,  // 8: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
+	4,  // 9: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_commit_request_proto_init() }

@@ -45,6 +45,8 @@ func (c Cluster) examine() []Finding {
 		all = append(all, c.examineServer(s), c.examineStore(s), examineClock(s), examineCheckpoints(s), examineDamage(s))
 	}
 	all = append(all, c.examineUpkeep()...)
+	all = append(all, c.examineTokens()...)
+	all = append(all, c.examineUnsignedHeaders())
 	var grave, other []Finding
 	for _, f := range append(all, c.examineCollection()) {
 		if f.Grave {

@@ -21,6 +21,7 @@ type backend struct {
 
 	lifetime context.Context
 	keys     Keyring
+	callers  *callers
 }
 
 // call is one request whose signature is good.
@@ -44,7 +45,16 @@ func serve[In, Out any](ctx context.Context, b *backend, in In, action func(*cal
 		return out, translate(err)
 	}
 	lobby.Admit(request.LocalAddr())
-	c := &call{tree, account.Access, request, release}
+	leave, err := b.callers.enter(account.Access, request.Conn())
+	if err != nil {
+		release()
+		request.SetConnectionClose()
+		return out, err
+	}
+	c := &call{tree, account.Access, request, func() {
+		leave()
+		release()
+	}}
 	defer func() { c.release() }()
 	out, err = action(c, b.lifetime, in)
 	return out, translate(err)

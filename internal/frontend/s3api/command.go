@@ -75,6 +75,7 @@ that token. It keeps no state, so run as many as you like behind one name.`,
 	flags.StringVar(&o.Listen, "listen", "127.0.0.1:9000", "host:port to serve on (port 0: any free one)")
 	flags.StringVar(&o.Region, "region", DefaultRegion, "the region that clients sign for")
 	flags.Int64Var(&o.memoryMiB, "memory", 1024, "MiB for the bodies under way: half for downloads, and half for uploads")
+	flags.IntVar(&o.TokenRequests, "token-requests", DefaultTokenRequests, "the most requests that one token may have under way")
 	flags.StringVar(&o.CertFile, "tls-cert", "", "serve HTTPS with this certificate")
 	flags.StringVar(&o.KeyFile, "tls-key", "", "the certificate's key")
 	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "how long to wait for each answer of the servers")
@@ -85,6 +86,9 @@ that token. It keeps no state, so run as many as you like behind one name.`,
 func (o *options) run(cmd *cobra.Command, _ []string) error {
 	if o.memoryMiB <= 0 {
 		return errors.New("--memory must be positive")
+	}
+	if o.TokenRequests <= 0 {
+		return errors.New("--token-requests must be positive")
 	}
 	if _, _, err := net.SplitHostPort(o.Listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)

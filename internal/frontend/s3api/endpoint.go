@@ -37,7 +37,9 @@ const DefaultRegion = "us-east-1"
 
 const (
 	maxConnections = 16 << 10
-	maxRequests    = 4 << 10 // at once; more are told to slow down
+	maxRequests    = 6 << 10 // at once; more are told to slow down
+	// DefaultTokenRequests leaves a third of the requests to other tokens.
+	DefaultTokenRequests = 4 << 10
 )
 
 // Config describes an endpoint.
@@ -45,6 +47,8 @@ type Config struct {
 	Listen string // host:port; port 0 is any free one
 	Keys   Keyring
 	Region string // that requests are signed for
+	// TokenRequests bounds the requests that one token has under way.
+	TokenRequests int
 	// CertFile and KeyFile turn on TLS.
 	CertFile, KeyFile string
 	// Ready, if set, is called with the address once it takes connections.
@@ -130,7 +134,7 @@ func newGateway(lifetime context.Context, config Config) (*gateway.S3ApiServer, 
 	utils.SetBucketNameValidationStrict(false)
 	// The gateway insists on an account that passes every check, so it gets one that nobody knows.
 	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
-	b := &backend{lifetime: lifetime, keys: config.Keys}
+	b := &backend{lifetime: lifetime, keys: config.Keys, callers: newCallers(lifetime, config)}
 	iam := accounts{lifetime: lifetime, keys: config.Keys}
 	return gateway.New(b, root, cmp.Or(config.Region, DefaultRegion), iam, nil, nil, nil, nil, options...)
 }

@@ -44,10 +44,14 @@ func (r rig) another() *rig {
 }
 
 func start(t testing.TB, keys Keyring) (url string) {
+	return startWith(t, Config{Keys: keys})
+}
+
+func startWith(t testing.TB, config Config) (url string) {
 	ready, done := make(chan string, 1), make(chan error, 1)
-	go func() {
-		done <- Serve(t.Context(), Config{Listen: "127.0.0.1:0", Keys: keys, Ready: func(a string) { ready <- a }})
-	}()
+	config.Listen = "127.0.0.1:0"
+	config.Ready = func(a string) { ready <- a }
+	go func() { done <- Serve(t.Context(), config) }()
 	select {
 	case err := <-done:
 		t.Fatal(err)

@@ -70,3 +70,7 @@ func invalid(description string) s3err.APIError {
 func notImplemented(what string) s3err.APIError {
 	return refusal(http.StatusNotImplemented, "NotImplemented", what+" is not supported.")
 }
+
+func slowDown(description string) s3err.APIError {
+	return refusal(errSlowDown.HTTPStatusCode, errSlowDown.Code, description)
+}

@@ -40,6 +40,8 @@ type S3 struct {
 	prefix    string
 	foreign   bool // see Bucket
 	endpoints []*endpoint
+	// See S3Config.
+	encryption, encryptionKey string
 	// Gets have connections of their own, so that a flood of them cannot hold up a commit.
 	gets, others *http.Client
 }
@@ -50,6 +52,8 @@ func OpenS3(ctx context.Context, cfg S3Config) (*S3, error) {
 		return nil, errors.New("open store: no bucket given")
 	}
 	s := &S3{bucket: cfg.Bucket, gets: newHTTPClient(maxGetConnections), others: newHTTPClient(maxOtherConnections)}
+	s.encryption = cfg.Encryption
+	s.encryptionKey = cfg.EncryptionKey
 	if prefix := strings.Trim(cfg.Prefix, "/"); prefix != "" {
 		s.prefix = prefix + "/"
 	}
@@ -107,6 +111,10 @@ func (s *S3) Put(ctx context.Context, key string, data []byte) error {
 	defer cancel()
 	key = s.prefix + key
 	input := &s3.PutObjectInput{Bucket: &s.bucket, Key: &key, Body: bytes.NewReader(data)}
+	input.ServerSideEncryption = types.ServerSideEncryption(s.encryption)
+	if s.encryptionKey != "" {
+		input.SSEKMSKeyId = &s.encryptionKey
+	}
 	_, err := s.owner(key).client.PutObject(ctx, input, s3.WithAPIOptions(signPayload(digestOf(ctx, data))))
 	return translate("put", key, err)
 }

@@ -26,6 +26,8 @@ type S3Config struct {
 	Prefix    string // a directory in the bucket that holds all keys
 	AccessKey string // empty means the SDK's default chain of credentials
 	SecretKey string
+	// Encryption and EncryptionKey, if set, go with every PUT as x-amz-server-side-encryption and its KMS key id.
+	Encryption, EncryptionKey string
 }
 
 // ParseURL fills in Bucket and Prefix from s3://bucket/prefix.

@@ -1,7 +1,9 @@
 package objstore
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
@@ -30,7 +32,44 @@ func (s *S3) SignPut(ctx context.Context, key string, size int64, sha256 [32]byt
 		"X-Amz-Content-Sha256":  {digest},
 		"X-Amz-Checksum-Sha256": {base64.StdEncoding.EncodeToString(sha256[:])},
 	}}
+	if s.encryption != "" {
+		request.Header.Set("X-Amz-Server-Side-Encryption", s.encryption)
+	}
+	if s.encryptionKey != "" {
+		request.Header.Set("X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id", s.encryptionKey)
+	}
 	return s.presign(ctx, request, s.bucket, s.prefix+key, digest)
+}
+
+// TryUnsignedHeader uploads data as a worker would, but with a harmless header that was not
+// signed, and reports whether the store accepted that. An error means that it did not say.
+func (s *S3) TryUnsignedHeader(ctx context.Context, key string, data []byte) (accepted bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	signed, err := s.SignPut(ctx, key, int64(len(data)), sha256.Sum256(data))
+	if err != nil {
+		return false, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, signed.URL, bytes.NewReader(data))
+	if err != nil {
+		return false, translate("put", key, err)
+	}
+	for name, value := range signed.Header {
+		request.Header.Set(name, value)
+	}
+	request.Header.Set("X-Amz-Meta-Unsigned", "1")
+	response, err := s.others.Do(request)
+	if err != nil {
+		return false, translate("put", key, err)
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+		return true, nil
+	case http.StatusBadRequest, http.StatusForbidden:
+		return false, nil
+	}
+	return false, fmt.Errorf("put %s: %s", key, response.Status)
 }
 
 // SignGet implements Signer.

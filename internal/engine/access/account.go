@@ -1,0 +1,217 @@
+package access
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// Limits bound what one token may hold. All but Leases are for each server. Zero means the default.
+type Limits struct {
+	Memory      int64 // bytes of unfinished messages, of requests under way, and of answers not yet sent
+	Connections int64
+	Watchers    int64
+	Calls       int64 // listings, diffs and other calls outside a session
+	Leases      int64 // write leases, pins and claim leases together
+}
+
+// DefaultLimits leave room for 40,000 workers that share one token.
+var DefaultLimits = Limits{Memory: 512 << 20, Connections: 100_000, Watchers: 4096, Calls: 32_768, Leases: 250_000}
+
+func (l Limits) orDefaults() Limits {
+	d := DefaultLimits
+	return Limits{
+		Memory: cmp.Or(l.Memory, d.Memory), Connections: cmp.Or(l.Connections, d.Connections),
+		Watchers: cmp.Or(l.Watchers, d.Watchers), Calls: cmp.Or(l.Calls, d.Calls), Leases: cmp.Or(l.Leases, d.Leases),
+	}
+}
+
+// gauge is how much a token holds of one resource.
+type gauge struct {
+	held    atomic.Int64
+	limit   int64
+	refusal *api.Error
+}
+
+// account is what one token holds on this server, and what it has done there.
+type account struct {
+	memory, connections, watchers, calls, leases gauge
+	diagnostics                                  gauge // These calls are counted apart, so that a token at its limit can be told why.
+
+	requests, denied, limited atomic.Uint64
+	lastDenial, lastLimit     atomic.Pointer[api.Error]
+	leasesStale               atomic.Bool // A lease was asked for since they were counted.
+
+	mu   sync.Mutex
+	open map[*connection]bool
+
+	history history // It is guarded by Gate.mu.
+}
+
+func newAccount(name string, limits Limits) *account {
+	a := &account{open: map[*connection]bool{}}
+	// What passes by itself is OVERLOADED, which the SDK retries. What the token has to give up is OVER_QUOTA.
+	set := func(g *gauge, limit int64, code api.Code, unit, flag string) {
+		g.limit = limit
+		g.refusal = api.Errorf(code, "", "token %s is at its limit of %d %s (--token-%s)", name, limit, unit, flag)
+	}
+	set(&a.memory, limits.Memory, api.Code_OVERLOADED, "bytes of requests and unread answers on one server", "memory")
+	set(&a.connections, limits.Connections, api.Code_OVERLOADED, "connections to one server", "connections")
+	set(&a.calls, limits.Calls, api.Code_OVERLOADED, "calls under way on one server", "calls")
+	set(&a.diagnostics, limits.Calls, api.Code_OVERLOADED, "calls for the status of one server", "calls")
+	set(&a.watchers, limits.Watchers, api.Code_OVER_QUOTA, "watchers on one server", "watchers")
+	set(&a.leases, limits.Leases, api.Code_OVER_QUOTA, "leases and pins", "leases")
+	return a
+}
+
+// take adds to a gauge, unless that would pass its limit.
+func (a *account) take(g *gauge, n int64) *api.Error { return a.takeUpTo(g, n, g.limit) }
+
+// bulkLimit is the memory up to which the messages of calls, such as listings and copies of
+// chunks, are taken. The rest is kept for sessions, so that those messages cannot stop writes.
+func (a *account) bulkLimit() int64 { return a.memory.limit - a.memory.limit/8 }
+
+func (a *account) takeUpTo(g *gauge, n, limit int64) *api.Error {
+	held := g.held.Add(n)
+	if held <= limit {
+		return nil
+	}
+	g.held.Add(-n)
+	return a.refuse(g)
+}
+
+func (a *account) refuse(g *gauge) *api.Error {
+	a.limited.Add(1)
+	a.lastLimit.Store(g.refusal)
+	return g.refusal
+}
+
+// note counts an error if it is a denial.
+func (a *account) note(err *api.Error) {
+	if a != nil && err.GetCode() == api.Code_DENIED {
+		a.denied.Add(1)
+		a.lastDenial.Store(err)
+	}
+}
+
+// Note counts the error that a request is answered with, if it is a denial.
+func (p *Pass) Note(err *api.Error) {
+	if p != nil {
+		p.account.note(err)
+	}
+}
+
+// CountRequests adds to the token's use.
+func (p *Pass) CountRequests(n int) {
+	if p != nil && p.account != nil {
+		p.account.requests.Add(uint64(n))
+	}
+}
+
+// LeaseRefusal returns what the committer is to answer if a write takes a lease, or nil if it may. Only the committer
+// can give that answer, since the write may be a repeat of one that succeeded.
+//
+// The count is that of the last scan of the catalog, plus what this server has let through since.
+func (p *Pass) LeaseRefusal(w *api.Write) *api.Error {
+	var n int64
+	for _, op := range w.GetOps() {
+		if op.GetTakeLease() != nil || op.GetTakeClaimLease() != nil {
+			n++
+		}
+	}
+	if n == 0 || p == nil || p.account == nil {
+		return nil
+	}
+	p.account.leasesStale.Store(true)
+	return p.account.take(&p.account.leases, n)
+}
+
+// alwaysAllowed is what a connection may hold even if its token is at the limit. It is enough to ask for the status.
+const alwaysAllowed = 256
+
+// Holding is the memory that one session or connection is charged for. Closing it frees
+// all of that, so a request that outlives its session leaks nothing. A nil Holding has no limit.
+type Holding struct {
+	account *account
+	mu      sync.Mutex
+	bytes   int64
+	closed  bool
+}
+
+// NewHolding returns an empty Holding, which must be closed.
+func (p *Pass) NewHolding() *Holding {
+	if p == nil || p.account == nil {
+		return nil
+	}
+	return &Holding{account: p.account}
+}
+
+// Take charges bytes, unless the token would then be over its limit.
+func (h *Holding) Take(bytes int64) *api.Error {
+	if h == nil {
+		return nil
+	}
+	return h.takeUpTo(bytes, h.account.memory.limit)
+}
+
+func (h *Holding) takeUpTo(bytes, limit int64) *api.Error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.closed {
+		return nil
+	}
+	memory := &h.account.memory
+	if h.bytes+bytes <= alwaysAllowed {
+		memory.held.Add(bytes)
+	} else if refusal := h.account.takeUpTo(memory, bytes, limit); refusal != nil {
+		return refusal
+	}
+	h.bytes += bytes
+	return nil
+}
+
+// Force charges bytes that are held already, such as those of a refusal. It
+// fails if the token is far over its limit, and the caller must then close.
+func (h *Holding) Force(bytes int64) *api.Error {
+	if h == nil {
+		return nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.closed {
+		return nil
+	}
+	memory := &h.account.memory
+	h.bytes += bytes
+	held := memory.held.Add(bytes)
+	if held > memory.limit+memory.limit/8 {
+		return h.account.refuse(memory)
+	}
+	return nil
+}
+
+// Release frees bytes, but no more than were charged.
+func (h *Holding) Release(bytes int64) {
+	if h == nil || bytes == 0 {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	bytes = min(bytes, h.bytes)
+	h.bytes -= bytes
+	h.account.memory.held.Add(-bytes)
+}
+
+// Close frees all, and makes later calls do nothing.
+func (h *Holding) Close() {
+	if h == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.account.memory.held.Add(-h.bytes)
+	h.bytes = 0
+	h.closed = true
+}

@@ -1,0 +1,158 @@
+package access
+
+import (
+	"context"
+	"io"
+	"math"
+	"net"
+	"sync/atomic"
+
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/lobby"
+)
+
+// connection belongs to the first token that is shown on it. That token is charged for the
+// messages that have arrived on it, whole or in part, until the server is done with them.
+type connection struct {
+	socket   io.Closer
+	incoming *Holding
+	calls    atomic.Int64 // of gRPC
+}
+
+// Closed implements lobby.Owner.
+func (c *connection) Closed() {
+	c.incoming.Close()
+	a := c.incoming.account
+	a.connections.held.Add(-1)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.open, c)
+}
+
+func localAddress(ctx context.Context) net.Addr {
+	if p, ok := peer.FromContext(ctx); ok {
+		return p.LocalAddr
+	}
+	return nil
+}
+
+// connectionAt returns nil if no token has been shown on the connection.
+func connectionAt(local net.Addr) *connection {
+	c, _ := lobby.OwnerOf(local).(*connection)
+	return c
+}
+
+// Hold charges the owner of a connection for bytes that arrive on it, or frees them if they are negative.
+func Hold(local net.Addr, bytes int64) error {
+	c := connectionAt(local)
+	if c == nil {
+		return nil
+	}
+	if bytes < 0 {
+		c.incoming.Release(-bytes)
+		return nil
+	}
+	a := c.incoming.account
+	limit := a.memory.limit
+	if c.calls.Load() > 0 {
+		limit = a.bulkLimit()
+	}
+	if refusal := c.incoming.takeUpTo(bytes, limit); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+// chargeFor returns what Hold charged for a message of gRPC. It is 0 on a framed stream, which gives back by itself.
+func (c *connection) chargeFor(m any) int64 {
+	const prefix = 5
+	message, ok := m.(proto.Message)
+	if !ok || c == nil || c.calls.Load() == 0 {
+		return 0
+	}
+	return prefix + int64(proto.Size(message))
+}
+
+func (c *connection) release(bytes int64) {
+	if c != nil {
+		c.incoming.Release(bytes)
+	}
+}
+
+// admit lets a connection out of the lobby, and makes it the token's unless it has an owner.
+func (p *Pass) admit(local net.Addr) *api.Error {
+	a := p.account
+	if a == nil {
+		lobby.Admit(local)
+		return nil
+	}
+	var refusal *api.Error
+	lobby.AdmitFor(local, func(socket io.Closer) lobby.Owner {
+		refusal = a.take(&a.connections, 1)
+		if refusal != nil {
+			return nil
+		}
+		c := &connection{socket: socket, incoming: p.NewHolding()}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.open[c] = true
+		return c
+	})
+	return refusal
+}
+
+// beginCall counts a call of gRPC until ctx ends.
+func (p *Pass) beginCall(ctx context.Context, method string) *api.Error {
+	local := localAddress(ctx)
+	if refusal := p.admit(local); refusal != nil {
+		return refusal
+	}
+	a := p.account
+	if a == nil {
+		return nil
+	}
+	g := &a.calls
+	switch {
+	case method == api.Tree_Session_FullMethodName:
+		g = &a.connections
+	case method == api.Tree_Watch_FullMethodName:
+		g = &a.watchers
+	case diagnostic(method):
+		g = &a.diagnostics
+	}
+	if refusal := a.take(g, 1); refusal != nil {
+		return refusal
+	}
+	a.requests.Add(1)
+	c := connectionAt(local)
+	if c != nil {
+		c.calls.Add(1)
+	}
+	context.AfterFunc(ctx, func() {
+		g.held.Add(-1)
+		if c == nil {
+			return
+		}
+		left := c.calls.Add(-1)
+		if left == 0 {
+			c.incoming.Release(math.MaxInt64) // gRPC has thrown away what ended calls did not read.
+		}
+	})
+	return nil
+}
+
+// hangUp closes the token's connections.
+func (a *account) hangUp() {
+	a.mu.Lock()
+	sockets := make([]io.Closer, 0, len(a.open))
+	for c := range a.open {
+		sockets = append(sockets, c.socket)
+	}
+	a.mu.Unlock()
+	for _, socket := range sockets {
+		_ = socket.Close() // It may have just closed by itself.
+	}
+}

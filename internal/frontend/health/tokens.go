@@ -1,0 +1,33 @@
+package health
+
+import "fmt"
+
+// examineTokens names each token that has lately been refused at one of its limits.
+func (c Cluster) examineTokens() (findings []Finding) {
+	named := map[string]bool{}
+	for _, s := range c.Servers {
+		for _, token := range s.Status.GetTokens() {
+			name := token.GetName()
+			if token.GetAtLimit() == "" || named[name] {
+				continue
+			}
+			named[name] = true
+			findings = append(findings, Finding{
+				Problem: fmt.Sprintf("%s refuses requests, because %s", s.Address, token.GetAtLimit()),
+				Advice: fmt.Sprintf("Only that token is refused. See 'coppice token usage' and 'coppice lease list --token %s'. "+
+					"Stop its program, revoke it, or raise the limit.", name),
+			})
+		}
+	}
+	return findings
+}
+
+func (c Cluster) examineUnsignedHeaders() Finding {
+	if !c.any(func(s Server) bool { return s.Status.GetStore().GetTakesUnsignedHeaders() }) {
+		return fine
+	}
+	return Finding{
+		Problem: "the store accepts headers that an upload's URL did not sign, so a worker can make its own chunks public",
+		Advice:  "No other data is exposed. Upgrade the store, or forbid public ACLs on the bucket. See docs/access.md.",
+	}
+}

@@ -1,0 +1,95 @@
+package s3api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+// recheckEvery is how often the servers are asked about a token that has requests under way.
+// A stalled body reaches no server, so nothing else would tell that its token has ended.
+const recheckEvery = 2 * time.Second
+
+// callers keeps each token to its share of the endpoint, and ends the requests of one that is revoked or has expired.
+type callers struct {
+	lifetime    context.Context
+	keys        Keyring
+	maxRequests int // of one token
+
+	mu   sync.Mutex
+	busy map[string]*caller // by access key
+}
+
+// caller is a token with requests under way.
+type caller struct {
+	requests map[*io.Closer]bool // These are their connections.
+	recheck  *time.Timer
+}
+
+func newCallers(lifetime context.Context, config Config) *callers {
+	return &callers{
+		lifetime: lifetime, keys: config.Keys, maxRequests: cmp.Or(config.TokenRequests, DefaultTokenRequests),
+		busy: map[string]*caller{},
+	}
+}
+
+// enter counts a request until leave is called.
+func (cs *callers) enter(accessKey string, conn io.Closer) (leave func(), err error) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c := cs.busy[accessKey]
+	if c == nil {
+		c = &caller{requests: map[*io.Closer]bool{}}
+		c.recheck = time.AfterFunc(recheckEvery, func() { cs.check(accessKey, c) })
+		cs.busy[accessKey] = c
+	}
+	if len(c.requests) >= cs.maxRequests {
+		return nil, slowDown(fmt.Sprintf("This token is at its limit of %d requests under way (--token-requests).", cs.maxRequests))
+	}
+	c.requests[&conn] = true
+	return func() {
+		cs.mu.Lock()
+		defer cs.mu.Unlock()
+		delete(c.requests, &conn)
+		if len(c.requests) == 0 && cs.busy[accessKey] == c {
+			c.recheck.Stop()
+			delete(cs.busy, accessKey)
+		}
+	}, nil
+}
+
+// check closes the connections of a caller whose token has ended.
+func (cs *callers) check(accessKey string, c *caller) {
+	ended := errors.Is(cs.askServers(accessKey), client.ErrDenied)
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if len(c.requests) == 0 {
+		return
+	}
+	c.recheck.Reset(recheckEvery)
+	if !ended {
+		return
+	}
+	for conn := range c.requests {
+		go (*conn).Close() // Under TLS it waits for a peer that does not read.
+	}
+}
+
+func (cs *callers) askServers(accessKey string) error {
+	const timeout = time.Minute
+	ctx, cancel := context.WithTimeout(cs.lifetime, timeout)
+	defer cancel()
+	tree, release, err := cs.keys.Client(ctx, accessKey)
+	if err != nil {
+		return err
+	}
+	defer release()
+	_, err = tree.Whoami(ctx)
+	return err
+}

@@ -1,0 +1,61 @@
+package s3api
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+func TestStalledPutsTakeOnlyTheirTokensShareUntilItIsRevoked(t *testing.T) {
+	const share = 10
+	g := newGuarded(t)
+	g.url = startWith(t, Config{Keys: g.tokens, TokenRequests: share})
+	grant := &client.Grant{Path: "/runs", Read: true, Write: true}
+	abuser, other := g.as("abuser", grant), g.as("other", grant)
+
+	ended := make(chan struct{}, share)
+	for i := range share {
+		signed := must(s3.NewPresignClient(abuser.Client).PresignPutObject(g.ctx(), &s3.PutObjectInput{Bucket: bucket, Key: new("stalled")}))
+		conn := must(net.Dial("tcp", strings.TrimPrefix(g.url, "http://")))
+		defer conn.Close()
+		target := must(url.Parse(signed.URL))
+		must(fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s", http.MethodPut, target.RequestURI(), target.Host, 1<<30, noise(1<<20)))
+		go func() {
+			_, _ = io.Copy(io.Discard, conn)
+			ended <- struct{}{}
+		}()
+		for len(must(g.tree.Leases(t.Context(), &client.LeaseFilter{Token: "abuser"}))) <= i {
+			time.Sleep(time.Millisecond)
+		}
+		go trickle(conn)
+	}
+	g.expect("one more", code(abuser.put("more", "")), "SlowDown")
+	must(other.put("large", noise(1<<20)))
+
+	must(g.tree.RevokeToken(t.Context(), "abuser"))
+	for range share {
+		select {
+		case <-ended:
+		case <-time.After(3 * time.Minute):
+			t.Fatal("a revoked token's PUT goes on")
+		}
+	}
+}
+
+// trickle sends just enough that the body never times out.
+func trickle(w io.Writer) {
+	for range time.Tick(time.Second) {
+		if _, err := w.Write([]byte{0}); err != nil {
+			return
+		}
+	}
+}
