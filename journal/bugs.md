@@ -211,3 +211,9 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | Each open large file took up to 160 MB, with no total: `samtools depth` over 29 BAMs took a mount to 2.5 GiB. | All share [one budget](reader.md) (f8e21ee). | `client.TestOpenFilesShareOneBudgetAndIdleOnesGiveWay` |
 | A region of a BAM waited for the store several times in a row. | A jump fetches 256 KiB, and indexes are remembered (f8e21ee). | `client.TestARegionCostsOneWaitAndFewBytes` |
 | A remount, or a move of its directory, made a file be fetched again. | A cache on the client's disk (f8e21ee). | `clustertest.TestTheDiskCacheOutlastsClientsAndMovesAndIsNotTrusted` |
+
+## Found by the simulation, once names had trees of their own
+
+| what happened | the fix | test |
+|---|---|---|
+| A server began to rebuild a named version from the log. The name then got its own tree, its commits were collected, and the read waited for them until its client gave up. | The replay ends when the log lets go of the version, and the read turns to the tree. | `gc.TestAReaderThatWaitsForANamesCommitsTurnsToItsTree`; seed 2166 |

@@ -239,7 +239,7 @@ func (r *Replica) reload(ctx context.Context, from *commitlog.State) *commitlog.
 		base = from.Base
 	}
 	// Once the horizon has passed that checkpoint, whatever is missing of it may never come.
-	kept, stop := r.WhileKept(ctx, base)
+	kept, stop := r.WhileReplayable(ctx, base)
 	defer stop()
 	s, err := r.log.Reload(kept, from, r.Current)
 	if err != nil {

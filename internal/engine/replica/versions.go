@@ -176,21 +176,34 @@ func (r *Replica) open(ctx context.Context, s *commitlog.State, number uint64, d
 	return v, nil
 }
 
-// build gives up as soon as the version expires, or it would wait for commits that are gone.
+// build stops replaying as soon as the log lets go of the version, or it would wait for commits that are gone.
 func (r *Replica) build(ctx context.Context, s *commitlog.State, number uint64, near *commitlog.Version, dir string) (*commitlog.Version, error) {
-	kept, cancel := r.WhileKept(ctx, number)
+	kept, cancel := r.WhileReplayable(ctx, number)
 	defer cancel()
 	v, err := r.log.Open(kept, s, number, near, dir)
+	if now := r.Current(); err != nil && hasOwnTree(r.log.Catalog(ctx, now), number) {
+		v, err = r.log.Open(ctx, now, number, nil, dir)
+	}
 	return v, r.Explain(ctx, number, err)
 }
 
-// WhileKept returns a context that ends when a version stops being kept.
-func (r *Replica) WhileKept(ctx context.Context, number uint64) (context.Context, context.CancelFunc) {
+// hasOwnTree reports whether a named version has been written out, and so no longer keeps a checkpoint or commits.
+func hasOwnTree(b catalog.Catalog, number uint64) bool {
+	row, _ := catalog.NamedTrees.Get(b, catalog.Ascending(number))
+	return row.Value != nil
+}
+
+// WhileReplayable returns a context that ends when the checkpoint and the commits of a version stop being kept.
+func (r *Replica) WhileReplayable(ctx context.Context, number uint64) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
 		for s, err := r.AtLeast(ctx, number); err == nil; s, err = r.AtLeast(ctx, s.Number+1) {
-			if api.CodeOf(r.log.Catalog(ctx, s).CheckKept(number)) == api.Code_EXPIRED {
+			b := r.log.Catalog(ctx, s)
+			if api.CodeOf(b.CheckKept(number)) == api.Code_EXPIRED {
+				return
+			}
+			if horizon, _ := b.Horizon(); number < horizon && hasOwnTree(b, number) {
 				return
 			}
 		}

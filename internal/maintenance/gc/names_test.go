@@ -4,12 +4,17 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/replica"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 var large = flag.Bool("large", false, "run the tests of names and of the trash at full size")
@@ -206,5 +211,50 @@ func TestOldNamesCostARoutineCollectionNothing(t *testing.T) {
 			total += time.Since(start)
 		}
 		t.Logf("a new server read a file at a name in %v on average, and %v at most", total/20, slowest)
+	})
+}
+
+// withoutObject is a store that never shows one key.
+type withoutObject struct {
+	objstore.Store
+	key string
+}
+
+func (s withoutObject) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	if key == s.key {
+		return nil, objstore.ErrMissing
+	}
+	return s.Store.Get(ctx, key, r)
+}
+
+func TestAReaderThatWaitsForANamesCommitsTurnsToItsTree(t *testing.T) {
+	inWorld(t, func(w *world) {
+		held := w.nameBetweenCheckpoints()
+		root := w.root.Root()
+		id, err := commitlog.IDAt(w.log.Catalog(w.ctx, w.latest()), held.version)
+		w.must(err)
+		store := withoutObject{w.store, root.Tree.Pack(id.Pack())}
+		log := commitlog.Log{BlockStore: blockstore.New(w.ctx, blockstore.Config{Layout: root.Tree, Store: store, CacheBytes: 1 << 20})}
+		reader := replica.New(log, w.root.As("reader"), slog.New(slog.DiscardHandler))
+		go reader.Run(w.ctx)
+		time.Sleep(time.Minute)
+
+		opened := make(chan error, 1)
+		go func() {
+			_, err := reader.Resolve(w.ctx, &api.At{Which: &api.At_Name{Name: "held"}})
+			opened <- err
+		}()
+		time.Sleep(time.Minute)
+		if len(opened) > 0 {
+			t.Fatalf("the reader was meant to be waiting for a commit, and got %v", <-opened)
+		}
+		w.must(w.gc.writeNames(w.ctx))
+		w.age()
+		w.collect(Request{})
+		time.Sleep(time.Minute)
+		if len(opened) == 0 {
+			t.Fatal("the reader still waits for a commit that has been collected")
+		}
+		w.must(<-opened)
 	})
 }
