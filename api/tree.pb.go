@@ -546,7 +546,8 @@ type Stat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Paths         []string               `protobuf:"bytes,1,rep,name=paths" json:"paths,omitempty"`
 	At            *At                    `protobuf:"bytes,2,opt,name=at" json:"at,omitempty"`
-	Allowances    bool                   `protobuf:"varint,6,opt,name=allowances" json:"allowances,omitempty"` // tell each path's Allowance too
+	Allowances    bool                   `protobuf:"varint,6,opt,name=allowances" json:"allowances,omitempty"`              // tell each path's Allowance too
+	LastBody      bool                   `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is a finished file that is stored inline
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +599,13 @@ func (x *Stat) GetAt() *At {
 func (x *Stat) GetAllowances() bool {
 	if x != nil {
 		return x.Allowances
+	}
+	return false
+}
+
+func (x *Stat) GetLastBody() bool {
+	if x != nil {
+		return x.LastBody
 	}
 	return false
 }
@@ -669,6 +677,7 @@ type Found struct {
 	PathMovedS    int64                  `protobuf:"varint,3,opt,name=path_moved_s,json=pathMovedS" json:"path_moved_s,omitempty"`     // the latest moved_s of the entry and its ancestors
 	PathAttached  uint64                 `protobuf:"varint,4,opt,name=path_attached,json=pathAttached" json:"path_attached,omitempty"` // the latest attached of the entry and its ancestors: what a Guard tests
 	Allowance     *Allowance             `protobuf:"bytes,10,opt,name=allowance" json:"allowance,omitempty"`                           // if it was asked for; also for a path that leads nowhere
+	Body          *Content               `protobuf:"bytes,12,opt,name=body" json:"body,omitempty"`                                     // if it was asked for, and the caller may read it; only its data is set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +743,13 @@ func (x *Found) GetPathAttached() uint64 {
 func (x *Found) GetAllowance() *Allowance {
 	if x != nil {
 		return x.Allowance
+	}
+	return nil
+}
+
+func (x *Found) GetBody() *Content {
+	if x != nil {
+		return x.Body
 	}
 	return nil
 }
@@ -2124,17 +2140,18 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"lock_state\x18\b \x01(\v2\x12.coppice.LockStateH\x00R\tlockStateB\n" +
 	"\n" +
-	"\bresponse\"Y\n" +
+	"\bresponse\"v\n" +
 	"\x04Stat\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1e\n" +
 	"\n" +
 	"allowances\x18\x06 \x01(\bR\n" +
-	"allowances\"\\\n" +
+	"allowances\x12\x1b\n" +
+	"\tlast_body\x18\f \x01(\bR\blastBody\"\\\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
-	"\x05now_s\x18\x03 \x01(\x03R\x04nowS\"\xcc\x01\n" +
+	"\x05now_s\x18\x03 \x01(\x03R\x04nowS\"\xf2\x01\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +
@@ -2142,7 +2159,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"pathMovedS\x12#\n" +
 	"\rpath_attached\x18\x04 \x01(\x04R\fpathAttached\x120\n" +
 	"\tallowance\x18\n" +
-	" \x01(\v2\x12.coppice.AllowanceR\tallowance\"i\n" +
+	" \x01(\v2\x12.coppice.AllowanceR\tallowance\x12$\n" +
+	"\x04body\x18\f \x01(\v2\x10.coppice.ContentR\x04body\"i\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05write\x18\x01 \x01(\bR\x05write\x12\x16\n" +
 	"\x06delete\x18\x02 \x01(\bR\x06delete\x12\x14\n" +
@@ -2343,49 +2361,50 @@ var file_api_tree_proto_depIdxs = []int32{
 	37, // 15: coppice.Found.entry:type_name -> coppice.Entry
 	33, // 16: coppice.Found.error:type_name -> coppice.Error
 	9,  // 17: coppice.Found.allowance:type_name -> coppice.Allowance
-	36, // 18: coppice.Read.at:type_name -> coppice.At
-	37, // 19: coppice.Content.entry:type_name -> coppice.Entry
-	12, // 20: coppice.Content.parts:type_name -> coppice.Part
-	33, // 21: coppice.Content.error:type_name -> coppice.Error
-	14, // 22: coppice.Part.get:type_name -> coppice.SignedRequest
-	13, // 23: coppice.Part.index:type_name -> coppice.Index
-	14, // 24: coppice.Index.get:type_name -> coppice.SignedRequest
-	29, // 25: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
-	38, // 26: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
-	36, // 27: coppice.ListRequest.at:type_name -> coppice.At
-	37, // 28: coppice.Page.entries:type_name -> coppice.Entry
-	36, // 29: coppice.DiffRequest.from:type_name -> coppice.At
-	36, // 30: coppice.DiffRequest.to:type_name -> coppice.At
-	19, // 31: coppice.Differences.differences:type_name -> coppice.Difference
-	37, // 32: coppice.Difference.before:type_name -> coppice.Entry
-	37, // 33: coppice.Difference.after:type_name -> coppice.Entry
-	22, // 34: coppice.Events.events:type_name -> coppice.Event
-	0,  // 35: coppice.Event.type:type_name -> coppice.Event.Type
-	39, // 36: coppice.Event.kind:type_name -> coppice.Kind
-	37, // 37: coppice.TrashItem.entry:type_name -> coppice.Entry
-	40, // 38: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	41, // 39: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	14, // 40: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	14, // 41: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
-	1,  // 42: coppice.Tree.Session:input_type -> coppice.Requests
-	15, // 43: coppice.Tree.List:input_type -> coppice.ListRequest
-	17, // 44: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	20, // 45: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	23, // 46: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	25, // 47: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	27, // 48: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	3,  // 49: coppice.Tree.Session:output_type -> coppice.Responses
-	16, // 50: coppice.Tree.List:output_type -> coppice.Page
-	18, // 51: coppice.Tree.Diff:output_type -> coppice.Differences
-	21, // 52: coppice.Tree.Watch:output_type -> coppice.Events
-	24, // 53: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	26, // 54: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	28, // 55: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	49, // [49:56] is the sub-list for method output_type
-	42, // [42:49] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	11, // 18: coppice.Found.body:type_name -> coppice.Content
+	36, // 19: coppice.Read.at:type_name -> coppice.At
+	37, // 20: coppice.Content.entry:type_name -> coppice.Entry
+	12, // 21: coppice.Content.parts:type_name -> coppice.Part
+	33, // 22: coppice.Content.error:type_name -> coppice.Error
+	14, // 23: coppice.Part.get:type_name -> coppice.SignedRequest
+	13, // 24: coppice.Part.index:type_name -> coppice.Index
+	14, // 25: coppice.Index.get:type_name -> coppice.SignedRequest
+	29, // 26: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
+	38, // 27: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
+	36, // 28: coppice.ListRequest.at:type_name -> coppice.At
+	37, // 29: coppice.Page.entries:type_name -> coppice.Entry
+	36, // 30: coppice.DiffRequest.from:type_name -> coppice.At
+	36, // 31: coppice.DiffRequest.to:type_name -> coppice.At
+	19, // 32: coppice.Differences.differences:type_name -> coppice.Difference
+	37, // 33: coppice.Difference.before:type_name -> coppice.Entry
+	37, // 34: coppice.Difference.after:type_name -> coppice.Entry
+	22, // 35: coppice.Events.events:type_name -> coppice.Event
+	0,  // 36: coppice.Event.type:type_name -> coppice.Event.Type
+	39, // 37: coppice.Event.kind:type_name -> coppice.Kind
+	37, // 38: coppice.TrashItem.entry:type_name -> coppice.Entry
+	40, // 39: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	41, // 40: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	14, // 41: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	14, // 42: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
+	1,  // 43: coppice.Tree.Session:input_type -> coppice.Requests
+	15, // 44: coppice.Tree.List:input_type -> coppice.ListRequest
+	17, // 45: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	20, // 46: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	23, // 47: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	25, // 48: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	27, // 49: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	3,  // 50: coppice.Tree.Session:output_type -> coppice.Responses
+	16, // 51: coppice.Tree.List:output_type -> coppice.Page
+	18, // 52: coppice.Tree.Diff:output_type -> coppice.Differences
+	21, // 53: coppice.Tree.Watch:output_type -> coppice.Events
+	24, // 54: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	26, // 55: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	28, // 56: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	50, // [50:57] is the sub-list for method output_type
+	43, // [43:50] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }

@@ -15,6 +15,8 @@ type View struct {
 	lagging bool
 	// allowances makes Stat and StatAll fill in Info.Allowance.
 	allowances bool
+	// lastBody makes StatAll fill in Info.File.
+	lastBody bool
 }
 
 // At views a version by its number. An old one may have expired: see [Client.Pin].
@@ -57,6 +59,13 @@ func (v View) WithAllowances() View {
 	return v
 }
 
+// WithLastBody returns a view whose StatAll also opens its last path, if that is a finished file
+// which is small enough to be stored inline. That saves a request.
+func (v View) WithLastBody() View {
+	v.lastBody = true
+	return v
+}
+
 func (v View) selector() *api.At {
 	if v.lagging {
 		return &api.At{Which: &api.At_AtLeast{AtLeast: v.client.Seen()}}
@@ -92,6 +101,10 @@ func (v View) StatAll(ctx context.Context, paths []string) ([]Info, error) {
 		for _, found := range stats.Found {
 			infos = append(infos, Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached, Allowance: found.Allowance, Err: asError(found.Error)})
 		}
+		if last := stats.Found[n-1]; last.Body != nil && n == len(paths) {
+			content := &api.Content{Version: stats.Version, Entry: last.Entry, Data: last.Body.Data}
+			infos[len(infos)-1].File = v.client.newFile(ctx, paths[n-1], content)
+		}
 		if paths = paths[n:]; len(paths) > 0 && len(infos) == n {
 			v.at = v.client.At(stats.Version).at
 			v.lagging = false
@@ -113,7 +126,7 @@ func statBatch(paths []string) int {
 func (v View) stat(ctx context.Context, paths []string) (*api.Stats, error) {
 	c := v.client.link.spare.get()
 	defer v.client.link.spare.put(c)
-	c.request.Request = &api.Request_Stat{Stat: &api.Stat{Paths: paths, At: v.selector(), Allowances: v.allowances}}
+	c.request.Request = &api.Request_Stat{Stat: &api.Stat{Paths: paths, At: v.selector(), Allowances: v.allowances, LastBody: v.lastBody}}
 	response, err := v.client.link.ask(ctx, c)
 	if err != nil {
 		return nil, err

@@ -130,6 +130,13 @@ func (c *call) stat(req *api.Stat) {
 			if err := addWriter(v.Source, v.latest, path, stats.Found[i].GetEntry()); err != nil {
 				return err
 			}
+			if req.GetLastBody() && i == len(paths)-1 && refusal == nil && found.Form == namespace.Small && !stats.Found[i].Entry.GetUnfinished() {
+				data, err := readSmall(v.Reader, found.Entry, 0, found.Size)
+				if err != nil {
+					return err
+				}
+				stats.Found[i].Body = &api.Content{Data: data}
+			}
 			if len(paths) > quickPaths {
 				size += proto.Size(stats.Found[i]) + attrOverhead*len(stats.Found[i].GetEntry().GetAttrs())
 			}

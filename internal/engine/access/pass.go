@@ -92,6 +92,7 @@ func (p *Pass) Screen(paths []string, stats *api.Stats) {
 	for i, found := range stats.GetFound() {
 		if e := found.GetEntry(); p != nil && e != nil && !p.has(read, paths[i]) {
 			found.Entry = &api.Entry{Name: e.GetName(), Kind: e.GetKind(), Mode: e.GetMode(), Attached: e.GetAttached(), Changed: e.GetAttached()}
+			found.Body = nil
 		}
 	}
 }
