@@ -21,7 +21,7 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-// tracks play races at random. One more plays only those with locks.
+// tracks play races at random. One more plays only those with locks, and another only checks freshness.
 const tracks = 4
 
 // Mount is a mounted tree, and its spool.
@@ -40,6 +40,7 @@ type Load struct {
 
 	Checked      atomic.Uint64 // races that kept their promise
 	CheckedLocks atomic.Uint64 // those of them that took locks
+	CheckedFresh atomic.Uint64 // and those that checked freshness
 	Undecided    atomic.Uint64 // that a fault left with nothing to check
 }
 
@@ -49,7 +50,7 @@ var errUndecided = errors.New("undecided")
 // Run starts races until stop is closed, and returns when all have been checked.
 func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 	var running sync.WaitGroup
-	for track := range uint64(tracks + 1) {
+	for track := range uint64(tracks + 2) {
 		running.Go(func() {
 			random := rand.New(rand.NewPCG(l.Seed, track))
 			for n := 0; ctx.Err() == nil; n++ {
@@ -57,7 +58,7 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 				case <-stop:
 					return
 				default:
-					l.play(&race{l, ctx, random, fmt.Sprintf("/mounts/%d/%d/%d", l.Seed, track, n)}, track == tracks)
+					l.play(&race{l, ctx, random, fmt.Sprintf("/mounts/%d/%d/%d", l.Seed, track, n)}, track)
 				}
 			}
 		})
@@ -65,10 +66,14 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 	running.Wait()
 }
 
-func (l *Load) play(r *race, locks bool) {
+func (l *Load) play(r *race, track uint64) {
+	locks, fresh := track == tracks, track == tracks+1
 	races := []func() error{r.closeAgainstMove, r.removeAgainstMove, r.crossingRenames}
 	if locks {
 		races = []func() error{r.countUnderLock}
+	}
+	if fresh {
+		races = []func() error{r.freshness}
 	}
 	err := os.MkdirAll(l.Worker.at(r.dir), 0o755)
 	if err == nil {
@@ -79,6 +84,9 @@ func (l *Load) play(r *race, locks bool) {
 		l.Checked.Add(1)
 		if locks {
 			l.CheckedLocks.Add(1)
+		}
+		if fresh {
+			l.CheckedFresh.Add(1)
 		}
 	case excused(err):
 		l.Undecided.Add(1)

@@ -34,6 +34,7 @@ func (r *run) raceMounts(ctx context.Context, c *client.Client, trash time.Durat
 	defer r.mu.Unlock()
 	r.report.MountRaces, r.report.MountRacesUndecided = load.Checked.Load(), load.Undecided.Load()
 	r.report.MountLockRaces = load.CheckedLocks.Load()
+	r.report.MountFreshRaces = load.CheckedFresh.Load()
 }
 
 // mount runs `coppice mount`, and returns once it has said that it is ready.

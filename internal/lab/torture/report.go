@@ -32,7 +32,8 @@ type report struct {
 	Deletes     int    `json:"store_deletes"` // requests, also of collections that were cut short
 	// MountRaces were played through two mounts, and checked; none if this machine cannot mount.
 	MountRaces          uint64 `json:"mount_races"`
-	MountLockRaces      uint64 `json:"mount_lock_races"` // those of them that took locks
+	MountLockRaces      uint64 `json:"mount_lock_races"`  // those of them that took locks
+	MountFreshRaces     uint64 `json:"mount_fresh_races"` // those that checked that one mount sees at once what the other did
 	MountRacesUndecided uint64 `json:"mount_races_undecided"`
 	// SilentSeconds had no acknowledged write, and LongestSilence is the most of them in a row.
 	SilentSeconds  int     `json:"silent_seconds"`
@@ -150,13 +151,13 @@ func (s *report) String() string {
 operations   %d: %d acknowledged writes; %d more of unknown outcome
 faults       %d: %s
 checked      %d histories, %d of them by porcupine too; %d entries audited
-mounts       %d races checked (%d under locks), %d left undecided by faults
+mounts       %d races checked (%d under locks, %d of freshness), %d left undecided by faults
 S3           %d races checked, %d left undecided by faults
 collections  %d finished; %d requests to delete
 silence      %d s without an acknowledged write, at most %d s in a row
 violations   %d
 `, s.Seed, s.Setup.Servers, s.Seconds, s.Operations, s.Acknowledged, s.Unknown, total, strings.Join(faults, ", "),
-		s.Histories, s.ByPorcupine, s.Audited, s.MountRaces, s.MountLockRaces, s.MountRacesUndecided, s.S3Races, s.S3RacesUndecided,
+		s.Histories, s.ByPorcupine, s.Audited, s.MountRaces, s.MountLockRaces, s.MountFreshRaces, s.MountRacesUndecided, s.S3Races, s.S3RacesUndecided,
 		s.Collections, s.Deletes, s.SilentSeconds, s.LongestSilence, s.Violations)
 	if s.Violations > 0 {
 		text += fmt.Sprintf("\n%s\n\nThe history, its picture and the logs are in %s. To repeat the run:\n\n    %s\n", s.Violation, s.Evidence, s.Repeat)
