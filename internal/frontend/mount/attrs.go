@@ -152,13 +152,22 @@ func (f *fileSystem) answerEntry(n *node, err error, out *fuse.EntryOut) fuse.St
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := f.nodes.get(in.NodeId)
 	if f.nodes.stateOf(n).saved.isDir() {
-		if _, err := f.locate(n); err != nil && f.nodes.stateOf(n).gone == nil {
+		if err := f.renewDirectory(in.Pid, n); err != nil && f.nodes.stateOf(n).gone == nil {
 			return f.status(err)
 		}
 	}
 	f.describe(n, &out.Attr)
 	out.SetTimeout(f.Cache)
 	return fuse.OK
+}
+
+func (f *fileSystem) renewDirectory(thread uint32, dir *node) error {
+	described, err := f.walkDescribes(thread, dir)
+	if err != nil || described {
+		return err
+	}
+	_, err = f.locate(dir)
+	return err
 }
 
 // Access is asked only of a mount for one user, who may do all but run what is not a program.

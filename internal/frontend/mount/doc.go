@@ -19,6 +19,8 @@
 //     one commit, or fails and keeps the bytes on this machine.
 //   - Whatever is unlinked or overwritten goes to the trash.
 //
+// A system call costs one linearizable read at any depth, and the kernel remembers nothing of it (walk.go).
+//
 // To follow one file: Lookup (names.go) finds no such name, Create (file.go) checks
 // the rights and the quota (allowance.go) and makes a pending node, Write (write.go)
 // hands the bytes to its Writer, and Flush commits them (save.go).

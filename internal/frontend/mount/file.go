@@ -120,6 +120,7 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 		}
 		n.replaces = n.replaces || f.nodes.stateOf(n).allowance.delete
 	case mayRead(in.Flags) && f.nodes.stateOf(n).unsaved == nil:
+		f.takeFetched(in.Pid, n)
 		if err := f.openStored(n); err != nil {
 			return f.status(err)
 		}

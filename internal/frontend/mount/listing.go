@@ -6,6 +6,7 @@ import (
 	"iter"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -13,15 +14,22 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
+// listed is one entry of a listing. Only those that come from the tree have a sighting.
+type listed struct {
+	fuse.DirEntry
+	sighting sighting
+}
+
 // listing is an open directory: a stream from one version, of which it holds
 // only what the kernel may ask for again.
 type listing struct {
 	mu     sync.Mutex
-	all    iter.Seq2[fuse.DirEntry, error]
-	next   func() (fuse.DirEntry, error, bool)
+	all    iter.Seq2[listed, error]
+	next   func() (listed, error, bool)
 	stop   func()
-	offset uint64 // of window[0]
-	window []fuse.DirEntry
+	began  time.Time // The version was the newest at this time or later.
+	offset uint64    // of window[0]
+	window []listed
 	err    error
 }
 
@@ -34,21 +42,49 @@ func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenO
 
 // ReadDir reads from the version that was the newest when it was last asked for offset 0.
 func (f *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return f.readDir(in, func(_ *listing, e listed) bool { return out.AddDirEntry(e.DirEntry) })
+}
+
+// ReadDirPlus is ReadDir with a lookup of each entry, which the kernel may keep until the listing is as old as Cache.
+func (f *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	dir := f.nodes.get(in.NodeId)
+	return f.readDir(in, func(l *listing, e listed) bool {
+		entry := out.AddDirLookupEntry(e.DirEntry)
+		if entry == nil {
+			return false
+		}
+		left := f.Cache - time.Since(l.began)
+		if e.sighting.seen == 0 || left <= 0 || f.nodes.shrunkSince(dir, l.began) {
+			return true
+		}
+		if n := f.nodes.adoptUnrivalled(dir, e.Name, e.sighting); n != nil {
+			f.answerEntry(n, nil, entry)
+			entry.SetEntryTimeout(left)
+			entry.SetAttrTimeout(left)
+		}
+		return true
+	})
+}
+
+// readDir gives entries to add, until that reports that there is no room.
+func (f *fileSystem) readDir(in *fuse.ReadIn, add func(*listing, listed) bool) fuse.Status {
 	found, _ := f.listings.Load(in.Fh)
 	l := found.(*listing)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if in.Offset == 0 || l.all == nil {
+		began := time.Now()
 		all, err := f.list(f.nodes.get(in.NodeId))
 		if err != nil {
 			return f.status(err)
 		}
 		l.all = all
+		l.began = began
 		l.rewind()
 	}
 	l.seek(in.Offset)
 	i := 0
-	for l.extendTo(i) && out.AddDirEntry(l.window[i]) {
+	for l.extendTo(i) && add(l, l.window[i]) {
 		i++
 	}
 	if i > 0 {
@@ -68,7 +104,7 @@ func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 func (f *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
 
 // list returns dir as it is now, with the files that this mount is still creating in it.
-func (f *fileSystem) list(dir *node) (iter.Seq2[fuse.DirEntry, error], error) {
+func (f *fileSystem) list(dir *node) (iter.Seq2[listed, error], error) {
 	pending := f.nodes.pendingIn(dir) // first, or one that is saved just now would be missed
 	s, err := f.locate(dir)
 	if err != nil {
@@ -81,9 +117,9 @@ func (f *fileSystem) list(dir *node) (iter.Seq2[fuse.DirEntry, error], error) {
 	for name, n := range pending {
 		head = append(head, fuse.DirEntry{Name: name, Mode: syscall.S_IFREG, Ino: n.ino})
 	}
-	return func(yield func(fuse.DirEntry, error) bool) {
+	return func(yield func(listed, error) bool) {
 		for _, e := range head {
-			if !yield(e, nil) {
+			if !yield(listed{DirEntry: e}, nil) {
 				return
 			}
 		}
@@ -95,12 +131,13 @@ func (f *fileSystem) list(dir *node) (iter.Seq2[fuse.DirEntry, error], error) {
 	}, nil
 }
 
-func (f *fileSystem) dirEntry(dir *node, path string, info client.Info) fuse.DirEntry {
-	e := fuse.DirEntry{Name: info.GetName(), Mode: attrsOf(info.Entry, f.owner).kind()}
+func (f *fileSystem) dirEntry(dir *node, path string, info client.Info) listed {
+	s := f.sighting(api.Join(path, info.GetName()), info)
+	e := listed{fuse.DirEntry{Name: info.GetName(), Mode: s.saved.kind()}, s}
 	if n := f.nodes.child(dir, e.Name); n != nil && f.nodes.stateOf(n).attached == info.GetAttached() {
 		e.Ino = n.ino
 	} else {
-		e.Ino = inodeNumber(api.Join(path, e.Name), info.GetAttached())
+		e.Ino = inodeNumber(s.path, info.GetAttached())
 	}
 	return e
 }

@@ -33,16 +33,20 @@ func (f *fileSystem) statChild(dir *node, name string) (sighting, error) {
 		if parent, child := infos[0], infos[1]; at.holds(parent) {
 			s := f.sighting(at.path, parent)
 			f.nodes.locked(func() { dir.confirm(s) })
-			if client.Absent(child.Err) {
-				return sighting{place: place{path, child.Version}, allowed: allowanceOf(child)}, nil
-			}
-			return f.sighting(path, child), child.Err
+			return f.sightingOrAbsence(path, child)
 		}
 		if _, err := f.locate(dir); err != nil {
 			return sighting{}, err
 		}
 	}
 	return sighting{}, errLost
+}
+
+func (f *fileSystem) sightingOrAbsence(path string, info client.Info) (sighting, error) {
+	if client.Absent(info.Err) {
+		return sighting{place: place{path, info.Version}, allowed: allowanceOf(info)}, nil
+	}
+	return f.sighting(path, info), info.Err
 }
 
 // locate finds n in the newest version, and brings its place up to date.

@@ -59,7 +59,9 @@ type fileSystem struct {
 	kernel     *fuse.Server
 	view       client.View
 	owner      fuse.Owner // of entries that name none
+	dir        string     // This is the mount point, as an absolute path.
 	nodes      *table
+	walks      walkTable
 	locks      lockTable
 	lastHandle atomic.Uint64
 	listings   sync.Map // by handle
@@ -73,9 +75,14 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.dir, err = filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
 	if f.kernel, err = fuse.NewServer(f, dir, f.options()); err != nil {
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
+	f.walks.enabled = f.Cache == 0 && maySeeCallers(f.kernel.KernelSettings().Minor)
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
 	m := &Mount{dir: dir, fs: f, done: make(chan struct{})}
@@ -87,6 +94,7 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 		cancel()
 		tending.Wait()
 		f.abandon()
+		f.walks.dropAll()
 	}()
 	if err := f.kernel.WaitMount(); err != nil {
 		_ = m.Stop() // err says more
@@ -113,6 +121,7 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		Config:        config,
 		locks:         lockTable{files: map[uint64]*lockedFile{}},
+		walks:         walkTable{byThread: map[uint32]*walk{}},
 		view:          config.Client.View,
 		owner:         *fuse.CurrentOwner(),
 	}
@@ -146,7 +155,8 @@ func (f *fileSystem) options() *fuse.MountOptions {
 		DirectMount: true, AllowOther: f.AllowOther,
 		EnableLocks: f.Pin == nil, // The kernel keeps the locks of a version, which nobody can change.
 		MaxWrite:    maxRequest, MaxBackground: 256,
-		DisableSplice: true, DisableXAttrs: true, DisableReadDirPlus: true,
+		DisableSplice: true, DisableXAttrs: true,
+		DisableReadDirPlus: f.Cache == 0, // The kernel could not keep the attributes that a listing brings.
 		// Without the first, opening to overwrite would save an empty file. The second lets any handle be mapped.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		// The kernel then drops a file's pages when it learns of another size, and does not ask before every read.

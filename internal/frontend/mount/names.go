@@ -14,7 +14,7 @@ import (
 
 // Lookup is linearizable, unless Cache lets the kernel remember its answer.
 func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	n, err := f.lookup(f.nodes.get(in.NodeId), name)
+	n, err := f.walkTo(in.Pid, f.nodes.get(in.NodeId), name)
 	if _, again := f.lookingAgain.Load(in.Pid); again {
 		if err != nil {
 			f.lookingAgain.Delete(in.Pid)
@@ -36,6 +36,11 @@ func (f *fileSystem) lookup(dir *node, name string) (*node, error) {
 	if err != nil {
 		return nil, err // on ESTALE, the kernel walks the path again
 	}
+	return f.recordLookup(dir, name, s)
+}
+
+// recordLookup counts a lookup of the node that stands for s, which dir has under that name.
+func (f *fileSystem) recordLookup(dir *node, name string, s sighting) (*node, error) {
 	n, rival := f.nodes.recognise(dir, name, s)
 	if rival != nil {
 		// The difference may be this mount's own commit, whose answer is still on its way.

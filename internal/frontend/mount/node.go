@@ -6,6 +6,7 @@ import (
 	"hash/fnv"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -70,6 +71,7 @@ type node struct {
 	state    state
 	lookups  uint64
 	children map[string]*node
+	shrunk   time.Time // This is when a child last lost its name, by a removal or a move.
 
 	split splitAppend
 
@@ -124,7 +126,9 @@ func (n *node) is(s sighting) bool {
 
 // link makes n the child of dir by that name, in place of any other.
 func (n *node) link(dir *node, name string) {
-	n.unlink()
+	if n.state.parent != dir || n.state.name != name {
+		n.loseName()
+	}
 	n.state.parent, n.state.name = dir, name
 	if dir.children == nil {
 		dir.children = map[string]*node{}
@@ -139,9 +143,17 @@ func (n *node) unlink() {
 	}
 }
 
+// loseName is unlink, for a node that the tree no longer has under its name.
+func (n *node) loseName() {
+	n.unlink()
+	if dir := n.state.parent; dir != nil {
+		dir.shrunk = time.Now()
+	}
+}
+
 // end records that n is no longer in the tree.
 func (n *node) end(why error) {
-	n.unlink()
+	n.loseName()
 	if n.state.gone == nil || why == errUnlinked {
 		n.state.gone = why
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -49,6 +50,12 @@ func (t *table) child(dir *node, name string) (n *node) {
 	return n
 }
 
+// shrunkSince reports whether dir has lost a child that a read which began at that time may still show.
+func (t *table) shrunkSince(dir *node, began time.Time) (shrunk bool) {
+	t.locked(func() { shrunk = !dir.shrunk.Before(began) })
+	return shrunk
+}
+
 // recognise counts a lookup of the node that s shows, if there is one already.
 // If not, it returns as rival whichever other node holds the name.
 func (t *table) recognise(dir *node, name string, s sighting) (n, rival *node) {
@@ -85,6 +92,20 @@ func (t *table) adopt(dir *node, name string, s sighting) *node {
 	if n != nil {
 		n.lookups++
 	}
+	return n
+}
+
+// adoptUnrivalled is adopt, but returns nil rather than overrule a rival, which only a lookup may do.
+func (t *table) adoptUnrivalled(dir *node, name string, s sighting) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := dir.children[name]
+	if n == nil {
+		n = t.add(dir, name, s)
+	} else if !n.is(s) {
+		return nil
+	}
+	n.lookups++
 	return n
 }
 

@@ -1,0 +1,107 @@
+//go:build linux
+
+package mount
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// leastMinor is the FUSE protocol of Linux 5.11. Earlier kernels may keep
+	// the registers of a thread locked during an exec, which waits for our lookups.
+	leastMinor = 33
+	// maxYields is how often a thread is given time to go to sleep, after it has sent its request.
+	maxYields = 16
+	// maxCallPath is the longest path that is read from a thread. A longer one costs a request for each element.
+	maxCallPath = 1024
+)
+
+// systemCall is what a thread that waits for the mount has asked of the kernel.
+type systemCall struct {
+	registers string // These are the call's number and arguments, the stack pointer and the program counter.
+	path      string // This is the first argument that is an address, read as a string.
+	reads     bool   // It opens the path to read it.
+}
+
+// caller can tell which system call a thread is in. That takes the right to trace the thread.
+type caller struct {
+	thread    int
+	registers int // This is an open /proc/THREAD/syscall.
+}
+
+// maySeeCallers reports whether it is safe to try, and will not fill the kernel's log with denials.
+func maySeeCallers(protocolMinor uint32) bool {
+	self, _ := os.Readlink("/proc/self")
+	setting, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope")
+	scope, _ := strconv.Atoi(strings.TrimSpace(string(setting)))
+	allowed := scope == 0 || scope < 3 && os.Geteuid() == 0
+	return allowed && protocolMinor >= leastMinor && self == strconv.Itoa(os.Getpid())
+}
+
+func openCaller(thread uint32) (caller, error) {
+	fd, err := unix.Open(fmt.Sprintf("/proc/%d/syscall", thread), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	return caller{int(thread), fd}, err
+}
+
+func (c caller) close() { _ = unix.Close(c.registers) } // It was only read.
+
+// systemCall returns the zero value if the thread cannot be seen, or is in no call that has a path.
+func (c caller) systemCall() systemCall {
+	registers := c.readRegisters()
+	fields := strings.Fields(registers)
+	// A worker of io_uring has no stack pointer, and the other registers of whoever started it.
+	if len(fields) != 9 || fields[7] == "0x0" {
+		return systemCall{}
+	}
+	var numbers [4]uint64
+	for i := range numbers {
+		numbers[i], _ = strconv.ParseUint(fields[i], 0, 64)
+	}
+	path, ok := c.readString(numbers[1])
+	if !ok {
+		path, ok = c.readString(numbers[2]) // The first argument was a descriptor.
+	}
+	if !ok {
+		return systemCall{}
+	}
+	reads := numbers[0] == unix.SYS_OPENAT && numbers[3]&(unix.O_WRONLY|unix.O_TRUNC|unix.O_PATH) == 0
+	return systemCall{registers: registers, path: path, reads: reads}
+}
+
+func (c caller) readRegisters() string {
+	var buffer [256]byte
+	for range maxYields {
+		n, err := unix.Pread(c.registers, buffer[:], 0)
+		if err != nil {
+			return ""
+		}
+		if text := string(buffer[:n]); text != "running\n" {
+			return text
+		}
+		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+	}
+	return ""
+}
+
+func (c caller) readString(address uint64) (string, bool) {
+	const lowestAddress = 1 << 16
+	if address < lowestAddress || int32(address) == unix.AT_FDCWD {
+		return "", false
+	}
+	var buffer [maxCallPath]byte
+	local := unix.Iovec{Base: &buffer[0]}
+	local.SetLen(len(buffer))
+	// A read that runs into unmapped memory returns what came before it.
+	n, err := unix.ProcessVMReadv(c.thread, []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(buffer)}}, 0)
+	if err != nil {
+		return "", false
+	}
+	text, _, ended := bytes.Cut(buffer[:n], []byte{0})
+	return string(text), ended
+}

@@ -1,0 +1,153 @@
+//go:build linux
+
+package mount
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/syscalls"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// countReads returns how many reads the servers answer during do.
+func (r *rig) countReads(do func()) uint64 {
+	count := func() (n uint64) {
+		for i := range 3 {
+			n += r.cluster.Status(i).Counters["reads"]
+		}
+		return n
+	}
+	before := count()
+	do()
+	return count() - before
+}
+
+// bothKinds runs a test on a mount for one user and, if this user may make one, on a mount for all.
+func bothKinds(t *testing.T, test func(*rig, Config)) {
+	t.Parallel()
+	for _, allowOther := range []bool{false, true} {
+		t.Run(fmt.Sprint("AllowOther=", allowOther), func(t *testing.T) {
+			if allowOther && os.Geteuid() != 0 {
+				t.Skip("it takes root")
+			}
+			test(newRig(t), Config{AllowOther: allowOther})
+		})
+	}
+}
+
+// fewestReads takes the best of several calls: a thread that is slow to fall asleep costs more, and so does a retry.
+func (r *rig) fewestReads(call func()) uint64 {
+	fewest := r.countReads(call)
+	for range 50 {
+		fewest = min(fewest, r.countReads(call))
+	}
+	return fewest
+}
+
+func TestACallCostsOneRequestAtAnyDepth(t *testing.T) {
+	bothKinds(t, func(r *rig, config Config) {
+		m := r.mount(config)
+		dir := strings.Repeat("/d", 11)
+		if !m.fs.walks.enabled || !seesOwnCalls() {
+			r.Skip("the mount may not see its callers here")
+		}
+		r.committed(r.other.Put(r.Context(), dir+"/f", []byte("text"), client.PutOptions{Parents: true}))
+		stat := func(path string) error { return unix.Stat(m.at(path), new(unix.Stat_t)) }
+		calls := map[string]func(){
+			"stat":           func() { r.ok(stat(dir + "/f")) },
+			"stat of a miss": func() { r.fails(stat(dir+"/g"), syscall.ENOENT) },
+			"open and read":  func() { r.shows(m.at(dir+"/f"), "text") },
+		}
+		if !config.AllowOther {
+			calls["stat of a directory"] = func() { r.ok(stat(dir)) }
+		}
+		for name, call := range calls {
+			if n := r.fewestReads(call); n != 1 {
+				r.Errorf("%s at depth 12 took %d requests", name, n)
+			}
+		}
+	})
+}
+
+// seesOwnCalls asks by other means than the code under test whether this kernel shows system calls at all.
+func seesOwnCalls() bool {
+	text, _ := os.ReadFile("/proc/thread-self/syscall")
+	_, err := unix.ProcessVMReadv(os.Getpid(), nil, nil, 0)
+	return len(text) > 0 && err == nil
+}
+
+func TestTheNextCallOnAnotherMountIsNeverStale(t *testing.T) {
+	bothKinds(t, func(r *rig, config Config) {
+		writer, reader := r.mount(Config{}), r.mount(config)
+		for way := range syscalls.Looks {
+			dir := fmt.Sprint(way)
+			r.ok(os.Mkdir(writer.at(dir), 0o755))
+			r.ok(syscalls.CheckFreshness(writer.at(dir), reader.at(dir), way))
+		}
+	})
+}
+
+// The link makes the mount guess that "d" will be followed by "f", though the call ends there. The next call begins with just that lookup.
+func TestAWrongGuessDoesNotServeTheNextCall(t *testing.T) {
+	r := newRig(t)
+	m, outside := r.mount(Config{}), t.TempDir()
+	r.ok(os.Mkdir(m.at("d"), 0o755))
+	r.ok(os.Mkdir(outside+"/d", 0o755))
+	r.ok(os.Symlink(m.at("d"), outside+"/d/f"))
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	dir, err := unix.Open(outside+"/d/f", unix.O_PATH|unix.O_CLOEXEC, 0)
+	r.ok(err)
+	defer unix.Close(dir)
+	r.committed(r.other.Put(t.Context(), "/d/f", nil, client.PutOptions{}))
+	r.ok(unix.Fstatat(dir, "f", new(unix.Stat_t), 0))
+}
+
+func TestAWalkIsDeniedOnlyWhereALookupWouldBe(t *testing.T) {
+	r := newRig(t, servertest.WithKeys(t))
+	r.committed(r.other.Put(t.Context(), "/shared/mine/f", []byte("text"), client.PutOptions{Parents: true}))
+	r.committed(r.other.Put(t.Context(), "/shared/theirs/f", []byte("secret"), client.PutOptions{Parents: true}))
+	m := r.mountAs("mine", &client.Grant{Path: "/shared/mine", Read: true})
+	r.shows(m.at("shared/mine/f"), "text")
+	_, err := os.ReadFile(m.at("shared/theirs/f"))
+	r.fails(err, syscall.EACCES)
+
+	// A token sees the entries on the way to its directory. One of them may turn out to be a file.
+	r.committed(r.other.Begin().RemoveAll("/shared", client.Guarded{Force: true}).Put("/shared", []byte("secret"), client.PutOptions{}).Commit(t.Context()))
+	_, err = os.ReadFile(m.at("shared"))
+	r.fails(err, syscall.EACCES)
+}
+
+func TestWithACacheAListingBringsItsAttributes(t *testing.T) {
+	const files = 200
+	r := newRig(t)
+	tx := r.other.Begin()
+	for i := range files {
+		tx.Put(fmt.Sprint("/", i), make([]byte, i), client.PutOptions{})
+	}
+	r.committed(tx.Commit(t.Context()))
+	m := r.mount(Config{Cache: time.Hour})
+	_, err := os.ReadDir(m.dir)
+	r.ok(err)
+	reads := r.countReads(func() {
+		for i := range files {
+			info, err := os.Stat(m.at(fmt.Sprint(i)))
+			r.ok(err)
+			if info.Size() != int64(i) {
+				t.Errorf("file %d has %d bytes", i, info.Size())
+			}
+		}
+	})
+	if reads > files/2 {
+		t.Errorf("a stat of each of %d listed files took %d requests", files, reads)
+	}
+}
