@@ -119,7 +119,7 @@ func (r *run) offer(ctx context.Context) error {
 		return err
 	}
 	defer p.close()
-	f, err := r.startFrontends(ctx)
+	f, err := r.target.startFrontends(ctx, r.Options)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -17,19 +18,36 @@ import (
 // defaultMaxThreads is the Go runtime's limit.
 const defaultMaxThreads = 10_000
 
+// frontend is one mount or S3 endpoint. Beside the workloads' small files, it can stream large ones.
+type frontend interface {
+	workload.Frontend
+	// address is what frontendAt needs to reach it from another process.
+	address() string
+	put(ctx context.Context, path string, body io.Reader, size int64) error
+	open(ctx context.Context, path string) (body io.ReadCloser, size int64, err error)
+}
+
+// frontendAt takes the directory of a mount, or the URL of an endpoint.
+func frontendAt(address, token string, workers int) frontend {
+	if filepath.IsAbs(address) {
+		return mount(address)
+	}
+	return newEndpoint(address, token, workers)
+}
+
 // frontends are the mounts or S3 endpoints of one run.
 type frontends struct {
 	dir       string
 	processes []*cluster.Process
-	all       []workload.Frontend
+	all       []frontend
 	// stopWithContext undoes the arrangement by which an interrupted run ends its system calls.
 	stopWithContext func() bool
 }
 
 // startFrontends starts none if the workers use the SDK.
-func (r *run) startFrontends(ctx context.Context) (*frontends, error) {
+func (t *Target) startFrontends(ctx context.Context, o Options) (*frontends, error) {
 	f := &frontends{}
-	if !r.viaFrontends() {
+	if !o.viaFrontends() {
 		return f, nil
 	}
 	dir, err := os.MkdirTemp("", "coppice-frontends-")
@@ -37,9 +55,9 @@ func (r *run) startFrontends(ctx context.Context) (*frontends, error) {
 		return nil, err
 	}
 	f.dir = dir
-	debug.SetMaxThreads(defaultMaxThreads + r.Workers) // A worker in a system call has a thread.
-	for i := range r.Frontends {
-		err := r.startFrontend(ctx, f, i)
+	debug.SetMaxThreads(defaultMaxThreads + o.Workers) // A worker in a system call has a thread.
+	for i := range o.Frontends {
+		err := t.startFrontend(ctx, o, f, i)
 		if err != nil {
 			f.stop()
 			return nil, err
@@ -49,30 +67,33 @@ func (r *run) startFrontends(ctx context.Context) (*frontends, error) {
 	return f, nil
 }
 
-func (r *run) startFrontend(ctx context.Context, f *frontends, i int) error {
-	name := filepath.Join(f.dir, fmt.Sprint(r.Via, "-", i))
+func (t *Target) startFrontend(ctx context.Context, o Options, f *frontends, i int) error {
+	name := filepath.Join(f.dir, fmt.Sprint(o.Via, "-", i))
 	p := &cluster.Process{Name: name, Log: name + ".log", Env: os.Environ()}
-	if r.target.own {
-		p.Env = r.target.cluster.Env()
+	if t.own {
+		p.Env = t.cluster.Env()
 	}
 	// Each stands for a machine of its own, with its own cache and a share of the cores.
 	p.Env = append(p.Env,
-		"COPPICE_SERVER="+strings.Join(rotate(r.target.client, i).Servers, ","),
+		"COPPICE_SERVER="+strings.Join(rotate(t.client, i).Servers, ","),
 		"XDG_CACHE_HOME="+name+"-cache",
-		fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/r.Frontends, 4)))
+		fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/o.Frontends, 4)))
 	f.processes = append(f.processes, p)
 	program, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	if r.Via == workload.ViaMount {
+	if o.Via == workload.ViaMount {
 		p.Argv = []string{program, "mount", name}
 		f.all = append(f.all, mount(name))
 		return cluster.StartMount(ctx, p, name)
 	}
-	endpoint, err := startEndpoint(ctx, p, program, r.target.client.Token, r.Workers/r.Frontends+1)
-	f.all = append(f.all, endpoint)
-	return err
+	url, err := startEndpoint(ctx, p, program)
+	if err != nil {
+		return err
+	}
+	f.all = append(f.all, newEndpoint(url, t.client.Token, o.Workers/o.Frontends+1))
+	return nil
 }
 
 // crashed reports those that have ended by themselves.
@@ -96,7 +117,7 @@ func (f *frontends) stop() {
 		f.stopWithContext()
 	}
 	for _, frontend := range f.all {
-		if e, ok := frontend.(*endpoint); ok && e != nil {
+		if e, ok := frontend.(*endpoint); ok {
 			e.http.CloseIdleConnections() // An endpoint that is stopping waits for those that were never used.
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/lab/cluster"
+	"github.com/coppicefs/coppice/internal/lab/workload"
 )
 
 const (
@@ -41,6 +42,8 @@ is acknowledged, another process opens it, reads and checks all of it, and delet
 The wait runs from the acknowledgement to the first byte. A file that could not be
 written or read counts as having waited a minute. The run "holds" if the p99 is within
 250 ms. The exit code is 1 if any file was missing or had the wrong bytes.
+
+With --via mount or --via s3, files are written through one mount or endpoint and read through another.
 
 It starts a cluster of its own under $TMPDIR, unless COPPICE_SERVER is set.
 At 30 files a second it writes 10 GiB a minute.`
@@ -69,6 +72,9 @@ type handoverBench struct {
 	rate, workers int
 	duration      time.Duration
 	exit, reader  bool
+	via           workload.Via
+	readThrough   string   // It is the address of the reading process's frontend, if that has one.
+	writeThrough  frontend // It is nil if files are written with the SDK.
 
 	program string   // This is the running program.
 	env     []string // It lets another process reach the cluster.
@@ -84,7 +90,7 @@ func handoverCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if b.reader {
-				return readHandedFiles(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+				return readHandedFiles(cmd.Context(), b.readThrough, cmd.InOrStdin(), cmd.OutOrStdout())
 			}
 			return Verdict(cmd.Context(), b.run(cmd))
 		},
@@ -96,11 +102,15 @@ func handoverCommand() *cobra.Command {
 	set.DurationVar(&b.duration, "duration", time.Minute, "the measured time")
 	set.Uint64Var(&b.cluster.Seed, "seed", 0, "seed of the files and of the store's faults (default: a new one)")
 	set.BoolVar(&b.exit, "writers-exit", false, "write each file with its own 'coppice put', and read it once that has exited")
+	set.StringVar((*string)(&b.via), "via", string(workload.ViaSDK), "how files are written and read: sdk, mount or s3")
 	set.IntVar(&b.cluster.Servers, "servers", 3, "servers in its own cluster")
 	set.StringArrayVar(&b.cluster.ServerFlags, "server-flag", nil, "one more argument for every server, such as --server-flag=--handover-memory=0")
 	set.StringVar(&b.cluster.Store, "store", "hostile", "how its own fake store behaves: hostile or calm")
 	set.BoolVar(&b.reader, "reader", false, "be the reading process")
 	_ = set.MarkHidden("reader") // The flag exists.
+	set.StringVar(&b.readThrough, "read-through", "", "the reading process's mount or S3 endpoint")
+	_ = set.MarkHidden("read-through") // The flag exists.
+	cmd.MarkFlagsMutuallyExclusive("via", "writers-exit")
 	return cmd
 }
 
@@ -108,6 +118,10 @@ func (b *handoverBench) run(cmd *cobra.Command) (err error) {
 	ctx := cmd.Context()
 	if b.rate < 1 || b.workers < 1 || b.duration < time.Second {
 		return api.Errorf(api.Code_INVALID, "", "the rate and workers must be at least 1, and the duration at least a second")
+	}
+	o := Options{Config: workload.Config{Via: b.via, Workers: b.workers}, Frontends: 2}
+	if b.via != workload.ViaSDK && !o.viaFrontends() {
+		return api.Errorf(api.Code_INVALID, "", "--via takes sdk, mount or s3")
 	}
 	if !cmd.Flags().Changed("seed") {
 		b.cluster.Seed = 1 + rand.Uint64N(1e9)
@@ -128,6 +142,15 @@ func (b *handoverBench) run(cmd *cobra.Command) (err error) {
 		defer t.Close(false)
 		b.env = append(b.env, t.cluster.Env()...)
 	}
+	f, err := t.startFrontends(ctx, o)
+	if err != nil {
+		return err
+	}
+	defer f.stop()
+	if o.viaFrontends() {
+		b.writeThrough = f.all[0]
+		b.readThrough = f.all[1].address()
+	}
 	files, err := b.offer(ctx, t.client)
 	if err != nil {
 		return errors.Join(err, t.Crashed())
@@ -135,11 +158,12 @@ func (b *handoverBench) run(cmd *cobra.Command) (err error) {
 	report := summarizeHandover(files)
 	report.Seed = b.cluster.Seed
 	report.Store = t.storeFaults(ctx)
+	report.Via = string(b.via)
 	report.WritersExit = b.exit
 	if report.Wrong > 0 {
 		err = fmt.Errorf("%d files were wrong, such as %s", report.Wrong, report.Example)
 	}
-	return errors.Join(err, show(cmd, report), t.Crashed())
+	return errors.Join(err, show(cmd, report), t.Crashed(), f.crashed())
 }
 
 // offer writes all the files, and returns what the reading process says of them.
@@ -156,7 +180,7 @@ func (b *handoverBench) offer(ctx context.Context, config client.Config) (files 
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reader := b.command(ctx, "bench", "handover", "--reader")
+	reader := b.command(ctx, "bench", "handover", "--reader", "--read-through", b.readThrough)
 	reader.Stderr = os.Stderr
 	toReader, err := reader.StdinPipe()
 	if err != nil {
@@ -231,6 +255,9 @@ func (b *handoverBench) writeAll(ctx context.Context, writers pool, dir string, 
 func (b *handoverBench) write(ctx context.Context, c *client.Client, f handedFile) error {
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
+	if b.writeThrough != nil {
+		return b.writeThrough.put(ctx, f.Path, f.content(), f.Size)
+	}
 	if !b.exit {
 		_, err := c.PutFrom(ctx, f.Path, f.content(), client.PutOptions{})
 		return err
@@ -244,13 +271,23 @@ func (b *handoverBench) write(ctx context.Context, c *client.Client, f handedFil
 }
 
 // readHandedFiles is the reading process. It sends an empty object when it is ready.
-func readHandedFiles(ctx context.Context, in io.Reader, out io.Writer) error {
+func readHandedFiles(ctx context.Context, through string, in io.Reader, out io.Writer) error {
 	config := client.FromEnv()
 	readers, err := dialPool(ctx, config, max(len(config.Servers), 1))
 	if err != nil {
 		return err
 	}
 	defer readers.close()
+	open := func(ctx context.Context, path string) (io.ReadCloser, int64, error) {
+		file, err := readers[rand.N(len(readers))].Open(ctx, path)
+		if err != nil {
+			return nil, 0, err
+		}
+		return file, file.Size(), nil
+	}
+	if through != "" {
+		open = frontendAt(through, config.Token, 0).open
+	}
 	send := lineSender(out)
 	send(struct{}{})
 	var reading sync.WaitGroup
@@ -268,7 +305,7 @@ func readHandedFiles(ctx context.Context, in io.Reader, out io.Writer) error {
 			ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 			defer cancel()
 			c := readers[rand.N(len(readers))].Fork()
-			if err := f.read(ctx, c); err != nil {
+			if err := f.read(ctx, open); err != nil {
 				f.Failure = err.Error()
 				f.Wrong = ctx.Err() == nil && !api.CodeOf(err).Transient()
 			} else {
@@ -281,14 +318,14 @@ func readHandedFiles(ctx context.Context, in io.Reader, out io.Writer) error {
 }
 
 // read times the file's first and last bytes, and compares all of them with what was written.
-func (f *handedFile) read(ctx context.Context, c *client.Client) error {
-	file, err := c.Open(ctx, f.Path)
+func (f *handedFile) read(ctx context.Context, open func(context.Context, string) (io.ReadCloser, int64, error)) error {
+	file, size, err := open(ctx, f.Path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if file.Size() != f.Size {
-		return api.Errorf(api.Code_CORRUPT, f.Path, "it has %d bytes, not %d", file.Size(), f.Size)
+	if size != f.Size {
+		return api.Errorf(api.Code_CORRUPT, f.Path, "it has %d bytes, not %d", size, f.Size)
 	}
 	const step = 64 << 10
 	got := make([]byte, step)
@@ -316,6 +353,7 @@ func (f *handedFile) read(ctx context.Context, c *client.Client) error {
 // HandoverReport is the result of `coppice bench handover`.
 type HandoverReport struct {
 	Workload       string  `json:"workload"`
+	Via            string  `json:"via"`
 	Seed           uint64  `json:"seed"`
 	Store          string  `json:"store"`
 	WritersExit    bool    `json:"writers_exit"`
@@ -374,7 +412,7 @@ func percentileMS(times []time.Duration, percent int) float64 {
 
 func (r HandoverReport) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "handover: %d files, %d MiB, seed %d, on the %s store\n", r.Files, r.Bytes>>20, r.Seed, r.Store)
+	fmt.Fprintf(&b, "handover via %s: %d files, %d MiB, seed %d, on the %s store\n", r.Via, r.Files, r.Bytes>>20, r.Seed, r.Store)
 	fmt.Fprintf(&b, "first byte  p50 %.0f ms, p99 %.0f ms, longest %.0f ms\n", r.FirstByteP50MS, r.FirstByteP99MS, r.FirstByteMaxMS)
 	fmt.Fprintf(&b, "last byte   p50 %.0f ms, p99 %.0f ms\n", r.LastByteP50MS, r.LastByteP99MS)
 	fmt.Fprintf(&b, "write       p50 %.0f ms, p99 %.0f ms\n", r.WriteP50MS, r.WriteP99MS)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -35,11 +36,8 @@ func (m mount) Mkdir(_ context.Context, path string) error {
 	return fromErrno(syscall.Mkdir(string(m)+path, 0o755))
 }
 
-func (m mount) Create(_ context.Context, path string, body []byte) error {
-	return m.withFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, func(file *os.File) error {
-		_, err := file.Write(body)
-		return err
-	})
+func (m mount) Create(ctx context.Context, path string, body []byte) error {
+	return m.put(ctx, path, bytes.NewReader(body), int64(len(body)))
 }
 
 func (m mount) Rename(_ context.Context, from, to string) error {
@@ -64,6 +62,28 @@ func (m mount) Read(_ context.Context, path string) (data []byte, err error) {
 		return err
 	})
 	return data, err
+}
+
+func (m mount) address() string { return string(m) }
+
+func (m mount) put(_ context.Context, path string, body io.Reader, _ int64) error {
+	return m.withFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, func(file *os.File) error {
+		_, err := io.Copy(file, body)
+		return err
+	})
+}
+
+func (m mount) open(_ context.Context, path string) (io.ReadCloser, int64, error) {
+	file, err := os.Open(string(m) + path)
+	if err != nil {
+		return nil, 0, fromErrno(err)
+	}
+	info, err := file.Stat()
+	if err != nil {
+		file.Close()
+		return nil, 0, fromErrno(err)
+	}
+	return file, info.Size(), nil
 }
 
 // withFile keeps the file from Go's poller, which is a request that other programs do not make.

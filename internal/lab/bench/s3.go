@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"io"
@@ -34,30 +33,38 @@ var statusCodes = map[int]api.Code{
 	http.StatusInternalServerError: api.Code_UNKNOWN,
 }
 
-func startEndpoint(ctx context.Context, p *cluster.Process, beside, token string, workers int) (*endpoint, error) {
+// openKey is the access key and the secret of an endpoint whose servers have no tokens, and so no secrets either.
+const openKey = "bench"
+
+// startEndpoint returns the endpoint's URL.
+func startEndpoint(ctx context.Context, p *cluster.Process, beside string) (string, error) {
 	program, err := cluster.FindEndpointProgram(beside)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
+	p.Argv = []string{program, "--listen", "127.0.0.1:0"}
+	p.Env = append(p.Env, "AWS_ACCESS_KEY_ID="+openKey, "AWS_SECRET_ACCESS_KEY="+openKey)
+	if err := p.Start(); err != nil {
+		return "", err
+	}
+	return p.AwaitLog(ctx, cluster.EndpointReady)
+}
+
+func newEndpoint(url, token string, workers int) *endpoint {
 	e := &endpoint{
+		url:         url,
 		http:        &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: workers}},
 		signer:      v4.NewSigner(),
-		credentials: aws.Credentials{AccessKeyID: "bench", SecretAccessKey: rand.Text()},
+		credentials: aws.Credentials{AccessKeyID: openKey, SecretAccessKey: openKey},
 	}
 	if token != "" {
 		e.credentials.AccessKeyID, e.credentials.SecretAccessKey = api.SplitBearer(token)
 	}
-	p.Argv = []string{program, "--listen", "127.0.0.1:0"}
-	p.Env = append(p.Env, "AWS_ACCESS_KEY_ID="+e.credentials.AccessKeyID, "AWS_SECRET_ACCESS_KEY="+e.credentials.SecretAccessKey)
-	if err := p.Start(); err != nil {
-		return nil, err
-	}
-	e.url, err = p.AwaitLog(ctx, cluster.EndpointReady)
-	return e, err
+	return e
 }
 
 // do returns the body of the answer, and the length that its header gives.
-func (e *endpoint) do(ctx context.Context, method, path string, body []byte) ([]byte, int64, error) {
+func (e *endpoint) do(ctx context.Context, method, path string, body []byte) (io.ReadCloser, int64, error) {
 	request, err := http.NewRequestWithContext(ctx, method, e.url+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, 0, err
@@ -72,22 +79,33 @@ func (e *endpoint) do(ctx context.Context, method, path string, body []byte) ([]
 	if err != nil {
 		return nil, 0, api.Errorf(api.Code_UNKNOWN, path, "%v", err)
 	}
-	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
-	if err != nil {
-		return nil, 0, api.Errorf(api.Code_UNKNOWN, path, "%v", err)
-	}
 	if response.StatusCode != http.StatusOK {
-		return nil, 0, api.Errorf(cmp.Or(statusCodes[response.StatusCode], api.Code_INTERNAL), path, "%s: %s", response.Status, data)
+		defer response.Body.Close()
+		reason, _ := io.ReadAll(response.Body)
+		return nil, 0, api.Errorf(cmp.Or(statusCodes[response.StatusCode], api.Code_INTERNAL), path, "%s: %s", response.Status, reason)
 	}
-	return data, response.ContentLength, nil
+	return response.Body, response.ContentLength, nil
 }
+
+func (e *endpoint) address() string { return e.url }
 
 func (e *endpoint) Mkdir(ctx context.Context, path string) error { return e.Create(ctx, path+"/", nil) }
 
 func (e *endpoint) Create(ctx context.Context, path string, body []byte) error {
-	_, _, err := e.do(ctx, http.MethodPut, path, body)
-	return err
+	answer, _, err := e.do(ctx, http.MethodPut, path, body)
+	if err != nil {
+		return err
+	}
+	return answer.Close()
+}
+
+// put needs the whole body first, to sign it.
+func (e *endpoint) put(ctx context.Context, path string, body io.Reader, size int64) error {
+	data := make([]byte, size)
+	if _, err := io.ReadFull(body, data); err != nil {
+		return err
+	}
+	return e.Create(ctx, path, data)
 }
 
 func (e *endpoint) Rename(_ context.Context, from, _ string) error {
@@ -95,14 +113,26 @@ func (e *endpoint) Rename(_ context.Context, from, _ string) error {
 }
 
 func (e *endpoint) Stat(ctx context.Context, path string) (*api.Entry, error) {
-	_, size, err := e.do(ctx, http.MethodHead, path, nil)
+	answer, size, err := e.do(ctx, http.MethodHead, path, nil)
 	if err != nil {
 		return nil, err
 	}
-	return &api.Entry{Kind: api.Kind_FILE, Size: uint64(size)}, nil
+	return &api.Entry{Kind: api.Kind_FILE, Size: uint64(size)}, answer.Close()
+}
+
+func (e *endpoint) open(ctx context.Context, path string) (io.ReadCloser, int64, error) {
+	return e.do(ctx, http.MethodGet, path, nil)
 }
 
 func (e *endpoint) Read(ctx context.Context, path string) ([]byte, error) {
-	data, _, err := e.do(ctx, http.MethodGet, path, nil)
-	return data, err
+	answer, _, err := e.open(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Close()
+	data, err := io.ReadAll(answer)
+	if err != nil {
+		return nil, api.Errorf(api.Code_UNKNOWN, path, "%v", err)
+	}
+	return data, nil
 }
