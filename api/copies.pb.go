@@ -30,6 +30,7 @@ type CopyGrant struct {
 	Size          uint64                 `protobuf:"varint,4,opt,name=size" json:"size,omitempty"`
 	Write         bool                   `protobuf:"varint,5,opt,name=write" json:"write,omitempty"`
 	Signature     []byte                 `protobuf:"bytes,6,opt,name=signature" json:"signature,omitempty"`
+	Alternates    []string               `protobuf:"bytes,7,rep,name=alternates" json:"alternates,omitempty"` // where else a reader may find it, if the list of servers has changed since it was written
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +103,13 @@ func (x *CopyGrant) GetWrite() bool {
 func (x *CopyGrant) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *CopyGrant) GetAlternates() []string {
+	if x != nil {
+		return x.Alternates
 	}
 	return nil
 }
@@ -199,14 +207,17 @@ var File_api_copies_proto protoreflect.FileDescriptor
 
 const file_api_copies_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/copies.proto\x12\acoppice\"\x95\x01\n" +
+	"\x10api/copies.proto\x12\acoppice\"\xb5\x01\n" +
 	"\tCopyGrant\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x14\n" +
 	"\x05write\x18\x05 \x01(\bR\x05write\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\"I\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x1e\n" +
+	"\n" +
+	"alternates\x18\a \x03(\tR\n" +
+	"alternates\"I\n" +
 	"\tCopyFrame\x12(\n" +
 	"\x05grant\x18\x01 \x01(\v2\x12.coppice.CopyGrantR\x05grant\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x11\n" +

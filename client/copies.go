@@ -50,10 +50,9 @@ type copies struct {
 	conns map[string]*grpc.ClientConn // by address
 }
 
-// holder returns a client for the server that a grant names, or nil if this link does not use that server.
-func (c *copies) holder(grant *api.CopyGrant) api.CopiesClient {
-	address := grant.GetServer()
-	if grant == nil || !slices.Contains(c.link.known(), address) {
+// holder returns a client for a server that a grant names, or nil if this link does not use that server.
+func (c *copies) holder(address string) api.CopiesClient {
+	if !slices.Contains(c.link.known(), address) {
 		return nil
 	}
 	c.mu.Lock()
@@ -95,7 +94,7 @@ func (c *copies) close() {
 
 // put starts to send a copy of a chunk and its index. Call finish once the store has answered.
 func (c *copies) put(grant *api.CopyGrant, data, index []byte) (finish func(context.Context)) {
-	holder := c.holder(grant)
+	holder := c.holder(grant.GetServer())
 	if holder == nil {
 		return func(context.Context) {}
 	}
@@ -139,8 +138,7 @@ func sendCopy(ctx context.Context, holder api.CopiesClient, grant *api.CopyGrant
 
 // get returns the checked bytes of a GET, from a server's copy or from the store, whichever has them first.
 func (l *link) get(ctx context.Context, t transfer) ([]byte, error) {
-	holder := l.copies.holder(t.signed.GetCopy())
-	if holder == nil {
+	if t.signed.GetCopy() == nil {
 		return l.transfers.run(ctx, t)
 	}
 	race, stop := context.WithCancel(ctx)
@@ -149,7 +147,8 @@ func (l *link) get(ctx context.Context, t transfer) ([]byte, error) {
 	defer endHeadStart()
 	copied := make(chan []byte, 1)
 	go func() {
-		data, err := awaitCopy(race, holder, t, endHeadStart)
+		defer endHeadStart()
+		data, err := l.copies.await(race, t, endHeadStart)
 		if err == nil {
 			copied <- data
 			stop()
@@ -166,18 +165,26 @@ func (l *link) get(ctx context.Context, t transfer) ([]byte, error) {
 	return data, err
 }
 
-// awaitCopy calls failed after each attempt that fails. It asks again because the copy may still be on its way.
-func awaitCopy(ctx context.Context, holder api.CopiesClient, t transfer, failed func()) ([]byte, error) {
+// await asks the servers of a grant in turn, and calls missed after each round that finds no copy.
+// It goes on because the copy may still be on its way.
+func (c *copies) await(ctx context.Context, t transfer, missed func()) ([]byte, error) {
+	grant := t.signed.GetCopy()
+	addresses := append([]string{grant.GetServer()}, grant.GetAlternates()...)
 	pause := backoff{ceiling: minStoreBackoff}
 	for {
-		data, err := receiveCopy(ctx, holder, t)
-		if err == nil {
-			return data, nil
+		for _, address := range addresses {
+			holder := c.holder(address)
+			if holder == nil {
+				continue
+			}
+			data, err := receiveCopy(ctx, holder, t)
+			if !errors.Is(err, ErrNotFound) && !api.CodeOf(err).Transient() {
+				return data, err
+			}
 		}
-		failed()
-		mayPass := errors.Is(err, ErrNotFound) || api.CodeOf(err).Transient()
-		if !mayPass || !retry.Sleep(ctx, pause.next(maxStoreBackoff)) {
-			return nil, err
+		missed()
+		if !retry.Sleep(ctx, pause.next(maxStoreBackoff)) {
+			return nil, ctx.Err()
 		}
 	}
 }

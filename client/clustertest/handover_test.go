@@ -121,7 +121,6 @@ func TestAFreshFileIsReadWhileTheStoreHidesIt(t *testing.T) {
 	}
 }
 
-// A copy is lost if the list of servers changes between the write and the read, as it may on a stalled machine. So this waits for one clean round.
 func TestEveryServerFindsTheCopy(t *testing.T) {
 	t.Parallel()
 	cluster := startHiding(t, 3)
@@ -134,19 +133,30 @@ func TestEveryServerFindsTheCopy(t *testing.T) {
 			config.InOrder = true
 		}))
 	}
-	for n, inARow := 0, 0; inARow < 18; n++ {
+	for n := range 9 {
 		path := fmt.Sprint("/", n)
 		ok(t, second(clients[n%3].Put(ctx, path, data, client.PutOptions{})))
-		got, _, err := clients[n/3%3].ReadFile(within(t, 5*time.Second), path)
-		switch {
-		case err != nil:
-			t.Logf("starting again after %s: %v", path, err)
-			inARow = 0
-		case !bytes.Equal(got, data):
-			t.Fatalf("%s is wrong", path)
-		default:
-			inARow++
-		}
+		wantFile(t, clients[n/3], path, data)
+	}
+}
+
+func TestACopyIsFoundAfterAServerHasJoined(t *testing.T) {
+	t.Parallel()
+	cluster := startHiding(t, 1)
+	ctx := within(t, 3*time.Minute)
+	data := random(100_000)
+	writer := cluster.Client()
+	const files = 16 // About half of them will belong to the newcomer.
+	for n := range files {
+		ok(t, second(writer.Put(ctx, fmt.Sprint("/", n), data, client.PutOptions{})))
+	}
+	cluster.AddFollower()
+	for len(helloOf(t, cluster, 0).GetServers()) < 2 {
+		ok(t, second(writer.Put(ctx, "/commit", nil, client.PutOptions{Replace: true})))
+	}
+	reader := dialWith(t, cluster, func(config *client.Config) { config.InOrder = true })
+	for n := range files {
+		wantFile(t, reader, fmt.Sprint("/", n), data)
 	}
 }
 

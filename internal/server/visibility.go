@@ -82,8 +82,8 @@ func (s *Server) grants(ctx context.Context) handover.Grants {
 		return handover.Grants{}
 	}
 	hello := s.hello()
-	holders := slices.DeleteFunc(hello.GetServers(), func(address string) bool {
-		return slices.Contains(hello.GetAbsent(), address) || slices.Contains(hello.GetSpared(), address)
-	})
-	return handover.Grants{Keys: s.cfg.Keys, Token: access.From(ctx).Name(), Holders: holders}
+	return handover.Grants{
+		Keys: s.cfg.Keys, Token: access.From(ctx).Name(),
+		Servers: hello.GetServers(), Avoid: slices.Concat(hello.GetAbsent(), hello.GetSpared()),
+	}
 }

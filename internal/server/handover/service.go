@@ -15,8 +15,6 @@ package handover
 import (
 	"context"
 	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -115,41 +113,4 @@ func (s *Service) GetCopy(grant *api.CopyGrant, stream api.Copies_GetCopyServer)
 
 func sign(keys *access.Keys, token string, g *api.CopyGrant) []byte {
 	return keys.SignGrant(fmt.Sprintf("%q %q %d %d %t", token, g.GetKey(), g.GetOffset(), g.GetSize(), g.GetWrite()))
-}
-
-// Grants signs grants for one token. If there are no Holders, each is nil.
-type Grants struct {
-	Keys    *access.Keys
-	Token   string   // This is the token's name.
-	Holders []string // These are the addresses of the servers over which copies are spread.
-}
-
-// Read grants a range of an object's copy.
-func (g Grants) Read(key string, offset, size uint64) *api.CopyGrant {
-	return g.grant(key, offset, size, false)
-}
-
-// Write grants the writing of an object's copy.
-func (g Grants) Write(key string, size uint64) *api.CopyGrant { return g.grant(key, 0, size, true) }
-
-func (g Grants) grant(key string, offset, size uint64, write bool) *api.CopyGrant {
-	if len(g.Holders) == 0 {
-		return nil
-	}
-	grant := &api.CopyGrant{Server: holder(g.Holders, key), Key: key, Offset: offset, Size: size, Write: write}
-	grant.Signature = sign(g.Keys, g.Token, grant)
-	return grant
-}
-
-// holder picks a server by rendezvous hashing, so a server that comes or goes moves only its own share of the keys.
-func holder(servers []string, key string) (chosen string) {
-	var best uint64
-	for _, address := range servers {
-		sum := sha256.Sum256([]byte(address + " " + key))
-		if score := binary.BigEndian.Uint64(sum[:]); score >= best {
-			best = score
-			chosen = address
-		}
-	}
-	return chosen
 }
