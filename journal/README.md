@@ -61,6 +61,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [mount.md](mount.md): the tree as a file system
 - [writer.md](writer.md): one write path, which saves only what changed; appends from many mounts
 - [reader.md](reader.md): one read path: how far to read ahead, one memory budget, and a cache on the client's disk
+- [handover.md](handover.md): reading a fresh file that the store still hides
 - [s3.md](s3.md): the tree as buckets and keys
 - [access.md](access.md): tokens, rights and TLS
 - [strangers.md](strangers.md): what a connection without a token may cost

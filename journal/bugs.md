@@ -217,3 +217,9 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | what happened | the fix | test |
 |---|---|---|
 | A server began to rebuild a named version from the log. The name then got its own tree, its commits were collected, and the read waited for them until its client gave up. | The replay ends when the log lets go of the version, and the read turns to the tree. | `gc.TestAReaderThatWaitsForANamesCommitsTurnsToItsTree`; seed 2166 |
+## Fresh files
+
+| what happened | the fix | test |
+|---|---|---|
+| A file over 64 KiB could not be read elsewhere for up to 10 s after it was acknowledged. | [A server holds a copy](handover.md) (590f6a7). | `clustertest.TestAFreshFileIsReadWhileTheStoreHidesIt` |
+| A copy was not found if the list of servers changed between the write and the read. | A reader is told of two more servers. | `clustertest.TestACopyIsFoundAfterAServerHasJoined` |
