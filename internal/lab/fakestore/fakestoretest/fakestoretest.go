@@ -18,7 +18,7 @@ type Store struct {
 // Start runs a store in a temporary directory until the test ends.
 func Start(t testing.TB, faults fakestore.Faults) Store {
 	t.Helper()
-	cfg := objstore.S3Config{Bucket: "coppice", AccessKey: "test", SecretKey: "secret"}
+	cfg := objstore.S3Config{Bucket: "coppice", AccessKey: "test", SecretKey: "k3y-of-the-fake-store"}
 	server, err := fakestore.Open(fakestore.Config{
 		Dir:         t.TempDir(),
 		Bucket:      cfg.Bucket,
