@@ -37,3 +37,22 @@ danger: the SDK dialled again twice a second, so 40,000 revoked workers would ha
 Secrets follow from a key, and S3's signatures need the secret itself. So a token can outlive a change only if the servers keep its key, or store its secret.
 Storing secrets, encrypted, would put them in the bucket and would not help: whoever had the old key knows them already. So token keys are kept,
 and each token records which one it uses. An old key opens no token that was made after the switch.
+
+## Watchers, and what was measured
+
+A limit alone was not enough: 4,096 watchers of a quiet directory each still looked at every change. They now share one sorted list of each commit's paths
+(`server/touched.go`), and a token with many wakes them less often.
+
+Each row is one run of `coppice bench lab --rate 20000 --entries 20000 --large-run 2000 --warmup 3s --duration 12s` against three servers with TLS on the
+`hostile` store, while another token abused the first server. The machine was overloaded by other work, so the times are rough. No answer was wrong.
+
+| abuse | write p99 | the abuser got |
+|---|---|---|
+| none, three runs | 102, 108 and 257 ms | |
+| 40 unfinished frames of 64 MiB | 142 ms | 8 held, and 32 refused. The server's resident memory was 2.4 GiB, with garbage. |
+| 40,000 watchers, with the limit alone (4675745) | 524 ms | 4,096, and 35,904 refusals |
+| the same, with the shared list | 117 ms | the same |
+| 3,000 writers without pause | 201 ms | about 575,000 writes in 17 s |
+
+Within 5 s of its revocation each token held nothing. Of the 3,000 writers, which went on sending, 244 were told "outcome unknown" as their connections closed.
+The keys were changed under `lab` at 5,000 a second, by nine restarts with SIGTERM: no answer was wrong, and the longest gap in writes was 752 ms.

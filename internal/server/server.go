@@ -113,6 +113,7 @@ type core struct {
 	marker    *stopmarker.Watcher
 
 	lockWaiters rowWaiters
+	touched     touchedPaths
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.

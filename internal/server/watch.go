@@ -5,7 +5,9 @@ import (
 	"context"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -34,6 +36,7 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 		return api.AsError(err)
 	}
 	told := at
+	pass := access.From(ctx)
 	tell := func(events []*api.Event, through uint64) error {
 		if len(events) == 0 && through < told+watchQuiet {
 			return nil
@@ -47,6 +50,9 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 			return api.AsError(err)
 		}
 		for _, c := range commits {
+			if !t.touched.mayConcern(c, req.GetPath()) {
+				continue
+			}
 			err = tell(eventsOf(c, req.GetPath()), c.Number)
 			if err != nil {
 				return api.AsError(err)
@@ -55,6 +61,9 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 		err = tell(nil, through)
 		if err != nil {
 			return api.AsError(err)
+		}
+		if rest := pass.WatcherRest(); rest > 0 && through+watchQuiet > t.replica.Current().Number {
+			retry.Sleep(ctx, rest)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 )
@@ -108,6 +109,20 @@ func (p *Pass) CountRequests(n int) {
 	if p != nil && p.account != nil {
 		p.account.requests.Add(uint64(n))
 	}
+}
+
+// WatcherRest returns how long a watcher that is not far behind waits before it looks again. It grows with
+// the token's watchers, so that together they wake at most about 20,000 times a second. A few never wait.
+func (p *Pass) WatcherRest() time.Duration {
+	const few, perWatcher = 256, 50 * time.Microsecond
+	if p == nil || p.account == nil {
+		return 0
+	}
+	watchers := p.account.watchers.held.Load()
+	if watchers <= few {
+		return 0
+	}
+	return time.Duration(watchers) * perWatcher
 }
 
 // LeaseRefusal returns what the committer is to answer if a write takes a lease, or nil if it may. Only the committer
