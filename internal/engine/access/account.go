@@ -16,16 +16,19 @@ type Limits struct {
 	Watchers    int64
 	Calls       int64 // listings, diffs and other calls outside a session
 	Leases      int64 // write leases, pins and claim leases together
+	// Linger is how long the connections of a token that has ended stay open, so that the outcomes of its last writes arrive.
+	Linger time.Duration
 }
 
 // DefaultLimits leave room for 40,000 workers that share one token.
-var DefaultLimits = Limits{Memory: 512 << 20, Connections: 100_000, Watchers: 4096, Calls: 32_768, Leases: 250_000}
+var DefaultLimits = Limits{Memory: 512 << 20, Connections: 100_000, Watchers: 4096, Calls: 32_768, Leases: 250_000, Linger: 3 * time.Second}
 
 func (l Limits) orDefaults() Limits {
 	d := DefaultLimits
 	return Limits{
 		Memory: cmp.Or(l.Memory, d.Memory), Connections: cmp.Or(l.Connections, d.Connections),
 		Watchers: cmp.Or(l.Watchers, d.Watchers), Calls: cmp.Or(l.Calls, d.Calls), Leases: cmp.Or(l.Leases, d.Leases),
+		Linger: cmp.Or(l.Linger, d.Linger),
 	}
 }
 

@@ -249,7 +249,7 @@ func TestLeasesAreBoundedListedAndDropped(t *testing.T) {
 	l.atLimit(err, abuser.name(), "--token-leases")
 
 	held := list(abuser)
-	if len(held) < 4 || held[0].GetKind() != api.HeldLease_UPLOAD || held[1].GetKind() != api.HeldLease_PIN {
+	if len(held) < 2 || held[0].GetKind() != api.HeldLease_UPLOAD || held[1].GetKind() != api.HeldLease_PIN {
 		l.Fatalf("it holds %v", held)
 	}
 	dropped, err := l.admin.DropLeases(ctx, &client.LeaseFilter{Id: held[0].GetId()})

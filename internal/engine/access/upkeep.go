@@ -16,8 +16,6 @@ import (
 // The gate's upkeep goes in rounds, and its other times are counted in those.
 const (
 	round = time.Second
-	// hangUpAfter lets the outcomes of an ended token's last writes reach their senders.
-	hangUpAfter = 3
 	// logEvery spaces the lines of each kind about one token.
 	logEvery = 60
 	// limitedFor is how long after its last refusal a token is reported as being at a limit.
@@ -126,6 +124,7 @@ func (p *Pass) hangUpIfEnded(ctx context.Context, logger *slog.Logger) {
 	a.history.endedRounds++
 	rounds := a.history.endedRounds
 	p.gate.mu.Unlock()
+	hangUpAfter := int(p.gate.Limits.orDefaults().Linger / round)
 	if rounds == hangUpAfter+1 {
 		logger.Info("closing the connections of a token that has ended", "token", p.Name(), "connections", connections)
 	}

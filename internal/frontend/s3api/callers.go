@@ -30,6 +30,7 @@ type callers struct {
 type caller struct {
 	requests map[*io.Closer]bool // These are their connections.
 	recheck  *time.Timer
+	ended    bool // The last check found that its token has ended.
 }
 
 func newCallers(lifetime context.Context, config Config) *callers {
@@ -73,7 +74,8 @@ func (cs *callers) check(accessKey string, c *caller) {
 		return
 	}
 	c.recheck.Reset(recheckEvery)
-	if !ended {
+	if !c.ended { // A request that is not stalled gets one more period, in which to be denied properly.
+		c.ended = ended
 		return
 	}
 	for conn := range c.requests {

@@ -77,7 +77,9 @@ func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *C
 	for i, l := range listeners {
 		cfg := server.NodeConfig{Dir: t.TempDir(), Tick: tick, Config: server.Config{
 			Address: c.Addresses[i], Peers: c.Addresses, Dial: server.Dialer(), CacheBytes: 256 << 20,
-			Owns: func(bucket, _ string) bool { return bucket == c.Store.Config.Bucket },
+			// A write that is under way when an ended token is cut off has an unknown outcome. A slow test must not meet that unasked.
+			TokenLimits: access.Limits{Linger: time.Hour},
+			Owns:        func(bucket, _ string) bool { return bucket == c.Store.Config.Bucket },
 		}}
 		On(t, c.Store.Config)(i, &cfg)
 		for _, option := range options {
