@@ -117,6 +117,7 @@ func (s *Server) Counters() map[string]uint64 {
 		"epochs": &c.Epochs, "swings": &c.Swings, "commits": &c.Commits, "checkpoints": &c.Checkpoints, "writes": &c.Writes,
 		"writes_rechecked": &c.Rechecked, "writes_parked": &c.Parked, "writes_shed": &c.Shed,
 		"checkpoints_failed": &c.CheckpointFailures, "reply_cache_bytes": &c.ReplyBytes,
+		"checkpoint_us": &c.CheckpointMicros, "collections_finished": &g.Finished, "collection_us": &g.Micros,
 		"block_reads": &d.BlockReads, "peer_reads": &d.PeerReads,
 		"collections": &g.Collections, "collections_full": &g.Full, "collections_failed": &g.Failed,
 		"gc_traced_blocks": &g.TracedBlocks, "gc_traced_bytes": &g.TracedBytes, "gc_copied_bytes": &g.CopiedBytes,

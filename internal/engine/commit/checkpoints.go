@@ -94,6 +94,7 @@ func (seq *sequencer) background(ctx context.Context, step func() error) {
 //
 // It has no timeout. It waits for the store only to take its packs, and a fresh start would have to store those too.
 func (seq *sequencer) checkpoint(ctx context.Context, s *commitlog.State, replies *commitlog.ReplySnapshot) error {
+	began := time.Now()
 	packer := seq.cfg.Log.NewPacker(ctx, block.WriteLease{Number: s.Number, Nonce: seq.epoch.Nonce})
 	packer.PutFailed = seq.checkpointFailed
 	checkpoint, err := packer.CheckpointState(ctx, s, replies)
@@ -103,6 +104,7 @@ func (seq *sequencer) checkpoint(ctx context.Context, s *commitlog.State, replie
 	if _, err := seq.cfg.Replica.AtLeast(ctx, s.Number); err != nil {
 		return err
 	}
+	seq.CheckpointMicros.Add(uint64(time.Since(began).Microseconds()))
 	seq.Checkpoints.Add(1)
 	seq.cfg.AtPoint(ctx, BeforeAnnounce)
 	seq.checkpoints.stored <- checkpoint

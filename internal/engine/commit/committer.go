@@ -99,6 +99,7 @@ type Counters struct {
 	Epochs, Swings, Commits, Checkpoints, Writes, Rechecked, Parked, Shed atomic.Uint64
 
 	CheckpointFailures atomic.Uint64
+	CheckpointMicros   atomic.Uint64 // This is the time that the finished checkpoints took.
 	ReplyBytes         atomic.Uint64 // This is no total, but the size of the reply cache after the last commit.
 }
 

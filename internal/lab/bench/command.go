@@ -49,6 +49,7 @@ const help = `Measure a cluster under a seeded workload, check every answer, and
   cold     lookups and creates spread evenly over 10 million entries, 10 times the caches
   moves    moves of directories, some of them crossing
   handover how soon a fresh file can be read elsewhere; it has its own --help
+  age      the lab's days, speeded up; it has its own --help
 
 With --via mount, workers make system calls on several mounts, and with --via s3, requests
 to several coppice-s3 endpoints. Each is a process with default flags. Analysts keep to the SDK.
@@ -94,7 +95,7 @@ func Command() *cobra.Command {
 		RunE:      func(cmd *cobra.Command, args []string) error { return Verdict(cmd.Context(), f.run(cmd, args[0])) },
 	}
 	f.define(cmd)
-	cmd.AddCommand(handoverCommand())
+	cmd.AddCommand(handoverCommand(), ageCommand())
 	return cmd
 }
 

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,8 +47,8 @@ func Launch(ctx context.Context, config cluster.Config) (_ *Target, err error) {
 	if config.Dir, err = os.MkdirTemp("", "coppice-"); err != nil {
 		return nil, err
 	}
-	config.History = Retention
-	config.Trash = Retention
+	config.History = cmp.Or(config.History, Retention)
+	config.Trash = cmp.Or(config.Trash, Retention)
 	config.Tokens = true
 	c, err := cluster.Start(ctx, config)
 	if err != nil {

@@ -10,12 +10,14 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 const (
 	// controlPath cannot be mistaken for a bucket, whose name has no underscore.
 	controlPath    = "/_control/"
-	maxControlBody = 1 << 16
+	maxControlBody = 1 << 20
 )
 
 // Control steers a running Server. Its requests suffer no faults.
@@ -93,6 +95,22 @@ func controlHandler(e *engine) http.Handler {
 	handle("GET", "faults", func(*http.Request) (any, error) { return e.dice.current(), nil })
 	handle("GET", "stats", func(*http.Request) (any, error) { return e.stats(), nil })
 	handle("GET", "usage", func(r *http.Request) (any, error) { return e.keys.usage(r.FormValue("prefix")), nil })
+	handle("GET", "objects", func(r *http.Request) (any, error) {
+		var objects []objstore.Object
+		e.keys.each(r.FormValue("prefix"), func(o *object) { objects = append(objects, o.Object) })
+		return objects, nil
+	})
+	handle("POST", "absent", func(r *http.Request) (any, error) {
+		keys, err := decodeBody[[]string](r)
+		return e.keys.absent(keys), err
+	})
+	handle("PUT", "hollow", func(r *http.Request) (any, error) {
+		keys, err := decodeBody[[]string](r)
+		if err != nil {
+			return nil, err
+		}
+		return len(keys), e.addHollow(keys)
+	})
 	handle("PUT", "faults", func(r *http.Request) (any, error) {
 		faults, err := decodeBody[Faults](r)
 		if err = cmp.Or(err, faults.validate()); err == nil {

@@ -141,7 +141,10 @@ func (d *disk) write(f *file, data []byte) error {
 }
 
 func (d *disk) retire(b body) error {
-	f := b.(*file)
+	f, onDisk := b.(*file)
+	if !onDisk {
+		return nil
+	}
 	d.mu.Lock()
 	if d.latest[f.trailer.key] == f {
 		delete(d.latest, f.trailer.key)
@@ -153,7 +156,9 @@ func (d *disk) retire(b body) error {
 func (d *disk) sync() error { return durable.Sync(d.dir) }
 
 func (d *disk) discard(b body) {
-	_ = os.Remove(b.(*file).path + retiredSuffix) // a restart would remove it too
+	if f, onDisk := b.(*file); onDisk {
+		_ = os.Remove(f.path + retiredSuffix) // a restart would remove it too
+	}
 }
 
 func (d *disk) close() error { return d.dir.Close() }

@@ -3,7 +3,6 @@ package fakestore
 import (
 	"iter"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -186,17 +185,9 @@ type Usage struct {
 }
 
 func (k *keyspace) usage(prefix string) (u Usage) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.histories.AscendGreaterOrEqual(&history{key: prefix}, func(h *history) bool {
-		if !strings.HasPrefix(h.key, prefix) {
-			return false
-		}
-		if o := h.newest().object; o != nil {
-			u.Objects++
-			u.Bytes += o.Size
-		}
-		return true
+	k.each(prefix, func(o *object) {
+		u.Objects++
+		u.Bytes += o.Size
 	})
 	return u
 }

@@ -33,6 +33,7 @@ import (
 
 const (
 	// Chunks share no prefix with commits, so they may be deleted faster, and several batches at a time.
+	// This rate is 250 million a day. It rises with Options.Rate.
 	chunkDeletesPerSecond = 3000
 	parallelChunkDeletes  = 8
 	// maxSpared bounds the leases that a schedule remembers having waited for.

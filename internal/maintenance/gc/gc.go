@@ -68,10 +68,11 @@ const DefaultRate = 128 << 20
 
 // Options tune a Collector. No answer depends on them, and zero means the default.
 type Options struct {
-	Every   time.Duration // between routine collections; negative for none
-	Rate    int           // bytes a second, read and written; more if the writers call for it
-	Now     func() time.Time
-	AtPoint func(context.Context, Point) // called at each Point, if set
+	Every    time.Duration // between routine collections; negative for none
+	Rate     int           // bytes a second, read and written; more if the writers call for it
+	MaxMarks int           // chunks that one trace marks
+	Now      func() time.Time
+	AtPoint  func(context.Context, Point) // called at each Point, if set
 }
 
 // Config describes a Collector.
@@ -112,6 +113,7 @@ func (c Config) slack() time.Duration { return min(c.History/4, time.Second) }
 // Counters are totals since a Collector was made.
 type Counters struct {
 	Collections                            atomic.Uint64 // those that freed data
+	Finished, Micros                       atomic.Uint64 // These count all that ran to their end, and the time that they took.
 	Full, Failed                           atomic.Uint64
 	TracedBlocks, TracedBytes, CopiedBytes atomic.Uint64
 	DeletedObjects, DeletedBytes           atomic.Uint64
@@ -149,8 +151,8 @@ func New(cfg Config) *Collector {
 		cfg:          cfg,
 		bytes:        rate.NewLimiter(rate.Limit(cfg.Rate), 2*block.PackSize),
 		deletes:      rate.NewLimiter(deletesPerSecond, deleteBatch),
-		chunkDeletes: rate.NewLimiter(chunkDeletesPerSecond, deleteBatch),
-		maxMarks:     maxMarks,
+		chunkDeletes: rate.NewLimiter(chunkDeletesPerSecond*max(1, rate.Limit(cfg.Rate)/DefaultRate), deleteBatch),
+		maxMarks:     cmp.Or(cfg.MaxMarks, maxMarks),
 		renewEvery:   cfg.writeLeaseLifetime() / 3,
 		saveEvery:    time.Minute,
 		turn:         make(chan struct{}, 1),
@@ -173,14 +175,15 @@ func (g *Collector) Collect(ctx context.Context, req Request) (*api.Collection, 
 		return nil, ctx.Err()
 	}
 	c := &collection{Collector: g, Request: req, report: &api.Collection{DryRun: req.DryRun}}
+	began := time.Now()
 	err := c.run(ctx)
 	if !req.DryRun {
-		g.count(c.report, err)
+		g.count(c.report, time.Since(began), err)
 	}
 	return c.report, err
 }
 
-func (g *Collector) count(r *api.Collection, err error) {
+func (g *Collector) count(r *api.Collection, took time.Duration, err error) {
 	g.TracedBlocks.Add(r.GetTracedBlocks())
 	g.TracedBytes.Add(r.GetTracedBytes())
 	g.CopiedBytes.Add(r.GetCopiedBytes())
@@ -190,13 +193,15 @@ func (g *Collector) count(r *api.Collection, err error) {
 	case err != nil:
 		g.Failed.Add(1)
 	case r.GetHorizon() != 0:
+		g.Micros.Add(uint64(took.Microseconds()))
+		g.Finished.Add(1)
 		if r.GetDeletedBytes() > r.GetCopiedBytes() {
 			g.Collections.Add(1)
 		}
 		if r.GetFrom() == 0 {
 			g.Full.Add(1)
 		}
-		g.cfg.Logger.Info("collected", "from", r.GetFrom(), "horizon", r.GetHorizon(), "traced_blocks", r.GetTracedBlocks(),
+		g.cfg.Logger.Info("collected", "took", took.Round(time.Millisecond), "from", r.GetFrom(), "horizon", r.GetHorizon(), "traced_blocks", r.GetTracedBlocks(),
 			"live_bytes", r.GetLiveBytes(), "copied_bytes", r.GetCopiedBytes(), "deleted_bytes", r.GetDeletedBytes())
 	}
 }
