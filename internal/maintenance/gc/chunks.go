@@ -186,17 +186,15 @@ func (c *collection) sweepWindow(ctx context.Context, k *kept, sched *schedule, 
 	sweep, leases := sched.chunks, c.settlementAt(k.horizon)
 	complete := c.markTails(ctx, k, marks)
 	blockStore, saved := c.cfg.Log.BlockStore, c.cfg.Now()
+	lister := chunkLister{blockStore.Bulk, blockStore.Layout}
 	var dead []object
-	for o, err := range blockStore.Bulk.List(ctx, blockStore.Layout.DataPrefix(), blockStore.Layout.BeforeChunks(max(sweep.GetNext(), complete))) {
+	for o, err := range lister.list(ctx, max(sweep.GetNext(), complete), marks.end) {
 		if err != nil {
 			return err
 		}
 		lease, hash, ok := blockStore.Layout.ParseChunk(o.Key)
 		if !ok {
 			continue
-		}
-		if lease.Number >= marks.end {
-			break
 		}
 		switch settled, err := leases.settled(lease); {
 		case err != nil:
