@@ -112,7 +112,7 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 	}
 	c.cfg.AtPoint(ctx, BeforeFinish)
 	sched.next.PackCursor = c.packCursor
-	return c.writeLease.finish(ctx, changing(catalog.ChunkSweeps.Delete(""), catalog.Schedules.Set("", sched.after(p.remaining, c.writeLease.version()))))
+	return c.writeLease.finish(ctx, changing(catalog.ChunkSweeps.Delete(""), catalog.Schedules.Set("", sched.after(p, c.writeLease.version()))))
 }
 
 // step tells whoever is watching how far the collection has come.

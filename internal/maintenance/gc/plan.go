@@ -24,6 +24,7 @@ type plan struct {
 	chunks    chunkMarks
 	spent     []edit
 	remaining uint64 // bytes, of the tree's packs that were judged
+	unripe    uint64 // those of them that are in packs from schedule.unripe on
 }
 
 // candidate is an object that the trace can judge.
@@ -65,8 +66,12 @@ func (c *collection) plan(ctx context.Context, k *kept, sched *schedule) (*plan,
 	p := &plan{chunks: t.chunks}
 	quiet := k.horizon.Root.Changed == c.state.Root.Changed
 	for _, o := range candidates {
+		before := p.remaining
 		p.judge(o, c.Routine && !quiet && o.oldest() >= sched.nursery)
 		c.report.LiveBytes += o.live
+		if o.oldest() >= sched.unripe {
+			p.unripe += p.remaining - before
+		}
 	}
 	outworn, err := outwornCatalog(c.catalog, k)
 	if err != nil {

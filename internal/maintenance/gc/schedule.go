@@ -27,9 +27,14 @@ const (
 // half its size has been written since. So generations grow geometrically, and the
 // work for each byte written is logarithmic in the size of the tree. Deletes make
 // garbage without writing, and for those see fullIsDue.
+//
+// Most files that die do so young, but the trash holds them for days. If they sank into a large generation
+// meanwhile, they would stay until that is next due, and each generation would keep days of garbage. So
+// the survivors that are young enough to be in the trash also become a generation of their own.
 type schedule struct {
 	from    uint64 // packs with a lower number are neither traced nor judged
 	nursery uint64 // no collection has judged the packs from here on
+	unripe  uint64 // packs from here on may well hold what the trash has yet to let go of
 	chunks  *catalog.ChunkSweep
 	next    *catalog.Schedule
 }
@@ -145,7 +150,7 @@ func (c *collection) schedule(k *kept) (*schedule, error) {
 		return nil, err
 	}
 	now := k.census()
-	sched := &schedule{from: s.GetHorizon() + 1, nursery: s.GetHorizon() + 1, next: s}
+	sched := &schedule{from: s.GetHorizon() + 1, nursery: s.GetHorizon() + 1, unripe: k.unripe(), next: s}
 	full, err := c.fullIsDue(k, s, now)
 	if err != nil {
 		return nil, err
@@ -182,9 +187,23 @@ func (s *schedule) includeOlder(b catalog.Catalog, k *kept) error {
 	return err
 }
 
-// after returns the row for the next collection, given the bytes that this one left.
-func (s *schedule) after(remaining, version uint64) *catalog.Schedule {
-	s.next.Generations = append(s.next.Generations, &catalog.Generation{From: s.from, Size: remaining})
+// unripe returns the version from which much that was written may still be in the trash. Files live for
+// a while before they are deleted, so it reaches back half as far again as the trash does.
+func (k *kept) unripe() uint64 {
+	if k.trashAtHorizon().Items == 0 {
+		return k.horizon.Number + 1
+	}
+	floor := k.trash.Floor.ID.Version
+	return floor - min(floor, (k.horizon.Number-floor)/2)
+}
+
+// after returns the row for the next collection. A generation's size includes
+// the younger one that is made with it, since a trace of the older takes in both.
+func (s *schedule) after(p *plan, version uint64) *catalog.Schedule {
+	s.next.Generations = append(s.next.Generations, &catalog.Generation{From: s.from, Size: p.remaining})
+	if s.unripe > s.from && p.unripe > 0 && p.unripe <= p.remaining/2 {
+		s.next.Generations = append(s.next.Generations, &catalog.Generation{From: s.unripe, Size: p.unripe})
+	}
 	s.next.Ended = version
 	return s.next
 }

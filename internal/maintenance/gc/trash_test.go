@@ -225,3 +225,31 @@ func TestABusyTreeFreesWhatWasDiscarded(t *testing.T) {
 		}
 	})
 }
+
+// The tree is busy throughout, and so large that its oldest generation does not come due.
+func TestWhatWasInTheTrashAtAFullCollectionGoesSoonAfterItExpires(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fill(5000, "/old")
+		var trashed []string
+		churn := func(d time.Duration) {
+			for end := time.Now().Add(d); time.Now().Before(end); {
+				path := fmt.Sprint("/scratch", len(trashed))
+				key, put := w.upload(path, time.Minute)
+				w.do(put)
+				w.do(remove(path))
+				trashed = append(trashed, key)
+				w.age()
+				w.collect(Request{Routine: true})
+			}
+		}
+		churn(2 * trashLifetime)
+		w.collect(Request{})
+		then := trashed
+		churn(3 * trashLifetime)
+		for i, key := range then {
+			if w.stored(key) {
+				t.Errorf("chunk %d of %d is still stored", i, len(then))
+			}
+		}
+	})
+}
