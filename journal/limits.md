@@ -56,3 +56,4 @@ Each row is one run of `coppice bench lab --rate 20000 --entries 20000 --large-r
 
 Within 5 s of its revocation each token held nothing. Of the 3,000 writers, which went on sending, 244 were told "outcome unknown" as their connections closed.
 The keys were changed under `lab` at 5,000 a second, by nine restarts with SIGTERM: no answer was wrong, and the longest gap in writes was 752 ms.
+With 40,000 workers on one token, at 20,000 a second, nothing was refused: each server counted under 1,400 connections and 300 KB.
