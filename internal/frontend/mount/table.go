@@ -13,6 +13,9 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
+// maxListedNodes keeps a listing of a huge tree from making a node for every entry, when none may ever be used.
+const maxListedNodes = 1 << 18
+
 // table holds the nodes that the kernel has not forgotten, so the kernel's
 // cache of inodes is its bound. Its lock is never held over a wait.
 type table struct {
@@ -96,13 +99,15 @@ func (t *table) adopt(dir *node, name string, s sighting) *node {
 }
 
 // adoptUnrivalled is adopt, but returns nil rather than overrule a rival, which only a lookup may do.
+// Nor does it grow the table beyond maxListedNodes.
 func (t *table) adoptUnrivalled(dir *node, name string, s sighting) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := dir.children[name]
-	if n == nil {
+	if n == nil && len(t.nodes) < maxListedNodes {
 		n = t.add(dir, name, s)
-	} else if !n.is(s) {
+	}
+	if n == nil || !n.is(s) {
 		return nil
 	}
 	n.lookups++
