@@ -25,7 +25,7 @@ With the guard removed, or the trash flag of unlink, both the package's tests an
 
 ## Lookups
 
-Each element of a path costs a quorum round. Two ways to save them were dropped unbuilt, as they can be stale:
+At first each element of a path cost a quorum round; [mount-speed.md](mount-speed.md) tells how that ended. Two ways to save them were dropped unbuilt, as they can be stale:
 
 - Let the kernel cache directories, and check the whole path on the last element. But the kernel refuses
   by type without asking: creating a file where another mount has just removed a directory gives `EISDIR`.

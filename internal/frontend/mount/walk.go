@@ -27,6 +27,7 @@ import (
 //     At each step the thread must have the same registers and the same path as at the first.
 //   - A walk only goes down, and takes each step once. The same call, made again, starts above it and begins another.
 //   - The path is only a guess at what comes next. A lookup that differs from it, as after a symlink, asks a server.
+//     journal/mount-speed.md has the one sequence of calls in which a wrong guess would go unnoticed.
 //   - A walk never brings back a name that this mount has taken away since it began.
 
 const (
