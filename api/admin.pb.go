@@ -78,6 +78,7 @@ type ServerStatus struct {
 	CollectionOff     bool              `protobuf:"varint,15,opt,name=collection_off,json=collectionOff" json:"collection_off,omitempty"`
 	ClockAheadMs      int64             `protobuf:"zigzag64,24,opt,name=clock_ahead_ms,json=clockAheadMs" json:"clock_ahead_ms,omitempty"` // of its own clock, against the time that the members and the store agree on
 	Checkpoints       *CheckpointStatus `protobuf:"bytes,22,opt,name=checkpoints" json:"checkpoints,omitempty"`
+	Writes            *WriteStatus      `protobuf:"bytes,51,opt,name=writes" json:"writes,omitempty"`
 	Upkeep            []*Upkeep         `protobuf:"bytes,30,rep,name=upkeep" json:"upkeep,omitempty"`
 	Damage            []*DamagedBlock   `protobuf:"bytes,23,rep,name=damage" json:"damage,omitempty"`                                                   // Reads on this server have met these in the last hour. There are 16 at most.
 	StoppedByRecovery bool              `protobuf:"varint,37,opt,name=stopped_by_recovery,json=stoppedByRecovery" json:"stopped_by_recovery,omitempty"` // It has seen the marker that `coppice recover` leaves, and serves no more.
@@ -235,6 +236,13 @@ func (x *ServerStatus) GetCheckpoints() *CheckpointStatus {
 	return nil
 }
 
+func (x *ServerStatus) GetWrites() *WriteStatus {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
 func (x *ServerStatus) GetUpkeep() []*Upkeep {
 	if x != nil {
 		return x.Upkeep
@@ -374,6 +382,59 @@ func (x *TokenUsage) GetCalls() int64 {
 	return 0
 }
 
+// WriteStatus says whether this server's commits get through.
+type WriteStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WaitingMs     uint64                 `protobuf:"varint,1,opt,name=waiting_ms,json=waitingMs" json:"waiting_ms,omitempty"` // The oldest commit that is not published was made so long ago.
+	Failure       string                 `protobuf:"bytes,2,opt,name=failure" json:"failure,omitempty"`                       // This made the server give up committing within the last minute, and nobody has committed since.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteStatus) Reset() {
+	*x = WriteStatus{}
+	mi := &file_api_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteStatus) ProtoMessage() {}
+
+func (x *WriteStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteStatus.ProtoReflect.Descriptor instead.
+func (*WriteStatus) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WriteStatus) GetWaitingMs() uint64 {
+	if x != nil {
+		return x.WaitingMs
+	}
+	return 0
+}
+
+func (x *WriteStatus) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // CheckpointStatus says whether checkpoints keep up.
 type CheckpointStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -388,7 +449,7 @@ type CheckpointStatus struct {
 
 func (x *CheckpointStatus) Reset() {
 	*x = CheckpointStatus{}
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +461,7 @@ func (x *CheckpointStatus) String() string {
 func (*CheckpointStatus) ProtoMessage() {}
 
 func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +474,7 @@ func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointStatus.ProtoReflect.Descriptor instead.
 func (*CheckpointStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckpointStatus) GetTailFill() float64 {
@@ -448,7 +509,7 @@ type DamagedBlock struct {
 
 func (x *DamagedBlock) Reset() {
 	*x = DamagedBlock{}
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +521,7 @@ func (x *DamagedBlock) String() string {
 func (*DamagedBlock) ProtoMessage() {}
 
 func (x *DamagedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +534,7 @@ func (x *DamagedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamagedBlock.ProtoReflect.Descriptor instead.
 func (*DamagedBlock) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DamagedBlock) GetBlock() string {
@@ -501,7 +562,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +574,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +587,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Latency) GetCounts() []uint64 {
@@ -554,13 +615,18 @@ type StoreStatus struct {
 	Trouble              string `protobuf:"bytes,5,opt,name=trouble" json:"trouble,omitempty"`
 	Denied               bool   `protobuf:"varint,6,opt,name=denied" json:"denied,omitempty"`
 	TakesUnsignedHeaders bool   `protobuf:"varint,20,opt,name=takes_unsigned_headers,json=takesUnsignedHeaders" json:"takes_unsigned_headers,omitempty"` // It accepted a signed upload with an x-amz- header that was not signed.
+	PutError             string `protobuf:"bytes,11,opt,name=put_error,json=putError" json:"put_error,omitempty"`                                        // This is the last, if no PUT has succeeded since.
+	Congested            bool   `protobuf:"varint,12,opt,name=congested" json:"congested,omitempty"`                                                     // Commits seem to be queueing for the link to the store.
+	BytesInFlight        uint64 `protobuf:"varint,13,opt,name=bytes_in_flight,json=bytesInFlight" json:"bytes_in_flight,omitempty"`                      // These are of PUTs.
+	BytesPerSecond       uint64 `protobuf:"varint,14,opt,name=bytes_per_second,json=bytesPerSecond" json:"bytes_per_second,omitempty"`                   // The store has taken about so many of late.
+	Full                 bool   `protobuf:"varint,15,opt,name=full" json:"full,omitempty"`                                                               // The bucket is full, so writes that add to it are refused.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +638,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +651,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreStatus) GetByVerb() map[string]*Traffic {
@@ -637,6 +703,41 @@ func (x *StoreStatus) GetTakesUnsignedHeaders() bool {
 	return false
 }
 
+func (x *StoreStatus) GetPutError() string {
+	if x != nil {
+		return x.PutError
+	}
+	return ""
+}
+
+func (x *StoreStatus) GetCongested() bool {
+	if x != nil {
+		return x.Congested
+	}
+	return false
+}
+
+func (x *StoreStatus) GetBytesInFlight() uint64 {
+	if x != nil {
+		return x.BytesInFlight
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
 type Traffic struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      uint64                 `protobuf:"varint,1,opt,name=requests" json:"requests,omitempty"`
@@ -649,7 +750,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +762,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +775,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Traffic) GetRequests() uint64 {
@@ -717,7 +818,7 @@ type Upkeep struct {
 
 func (x *Upkeep) Reset() {
 	*x = Upkeep{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +830,7 @@ func (x *Upkeep) String() string {
 func (*Upkeep) ProtoMessage() {}
 
 func (x *Upkeep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +843,7 @@ func (x *Upkeep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upkeep.ProtoReflect.Descriptor instead.
 func (*Upkeep) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Upkeep) GetTask() string {
@@ -776,7 +877,7 @@ type DiscardRequest struct {
 
 func (x *DiscardRequest) Reset() {
 	*x = DiscardRequest{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +889,7 @@ func (x *DiscardRequest) String() string {
 func (*DiscardRequest) ProtoMessage() {}
 
 func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +902,7 @@ func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardRequest.ProtoReflect.Descriptor instead.
 func (*DiscardRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiscardRequest) GetPath() string {
@@ -834,7 +935,7 @@ type Discarded struct {
 
 func (x *Discarded) Reset() {
 	*x = Discarded{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +947,7 @@ func (x *Discarded) String() string {
 func (*Discarded) ProtoMessage() {}
 
 func (x *Discarded) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +960,7 @@ func (x *Discarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discarded.ProtoReflect.Descriptor instead.
 func (*Discarded) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Discarded) GetVersion() uint64 {
@@ -916,7 +1017,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1029,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1042,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Loss) GetBlock() string {
@@ -974,7 +1075,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1087,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1100,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CollectRequest) GetDryRun() bool {
@@ -1033,7 +1134,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1146,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1159,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Collection) GetStep() string {
@@ -1175,7 +1276,7 @@ type SwitchCollectionRequest struct {
 
 func (x *SwitchCollectionRequest) Reset() {
 	*x = SwitchCollectionRequest{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1288,7 @@ func (x *SwitchCollectionRequest) String() string {
 func (*SwitchCollectionRequest) ProtoMessage() {}
 
 func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1301,7 @@ func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionRequest.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SwitchCollectionRequest) GetOn() bool {
@@ -1218,7 +1319,7 @@ type SwitchCollectionResponse struct {
 
 func (x *SwitchCollectionResponse) Reset() {
 	*x = SwitchCollectionResponse{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1331,7 @@ func (x *SwitchCollectionResponse) String() string {
 func (*SwitchCollectionResponse) ProtoMessage() {}
 
 func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1344,7 @@ func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionResponse.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 var File_api_admin_proto protoreflect.FileDescriptor
@@ -1251,7 +1352,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\xf5\x06\n" +
+	"\rStatusRequest\"\xa3\a\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -1272,7 +1373,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bdraining\x18\x0e \x01(\bR\bdraining\x12%\n" +
 	"\x0ecollection_off\x18\x0f \x01(\bR\rcollectionOff\x12$\n" +
 	"\x0eclock_ahead_ms\x18\x18 \x01(\x12R\fclockAheadMs\x12;\n" +
-	"\vcheckpoints\x18\x16 \x01(\v2\x19.coppice.CheckpointStatusR\vcheckpoints\x12'\n" +
+	"\vcheckpoints\x18\x16 \x01(\v2\x19.coppice.CheckpointStatusR\vcheckpoints\x12,\n" +
+	"\x06writes\x183 \x01(\v2\x14.coppice.WriteStatusR\x06writes\x12'\n" +
 	"\x06upkeep\x18\x1e \x03(\v2\x0f.coppice.UpkeepR\x06upkeep\x12-\n" +
 	"\x06damage\x18\x17 \x03(\v2\x15.coppice.DamagedBlockR\x06damage\x12.\n" +
 	"\x13stopped_by_recovery\x18% \x01(\bR\x11stoppedByRecovery\x12+\n" +
@@ -1290,7 +1392,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x06 \x01(\x03R\vmemoryBytes\x12 \n" +
 	"\vconnections\x18\a \x01(\x03R\vconnections\x12\x1a\n" +
 	"\bwatchers\x18\b \x01(\x03R\bwatchers\x12\x14\n" +
-	"\x05calls\x18\t \x01(\x03R\x05calls\"h\n" +
+	"\x05calls\x18\t \x01(\x03R\x05calls\"F\n" +
+	"\vWriteStatus\x12\x1d\n" +
+	"\n" +
+	"waiting_ms\x18\x01 \x01(\x04R\twaitingMs\x12\x18\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\"h\n" +
 	"\x10CheckpointStatus\x12\x1b\n" +
 	"\ttail_fill\x18\x01 \x01(\x01R\btailFill\x12\x1d\n" +
 	"\n" +
@@ -1301,7 +1407,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06spared\x18\x02 \x01(\bR\x06spared\"8\n" +
 	"\aLatency\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
-	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\xca\x02\n" +
+	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\xeb\x03\n" +
 	"\vStoreStatus\x129\n" +
 	"\aby_verb\x18\x01 \x03(\v2 .coppice.StoreStatus.ByVerbEntryR\x06byVerb\x12\x15\n" +
 	"\x06put_us\x18\x02 \x01(\x04R\x05putUs\x12\x15\n" +
@@ -1310,7 +1416,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"failing_ms\x18\x04 \x01(\x04R\tfailingMs\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x16\n" +
 	"\x06denied\x18\x06 \x01(\bR\x06denied\x124\n" +
-	"\x16takes_unsigned_headers\x18\x14 \x01(\bR\x14takesUnsignedHeaders\x1aK\n" +
+	"\x16takes_unsigned_headers\x18\x14 \x01(\bR\x14takesUnsignedHeaders\x12\x1b\n" +
+	"\tput_error\x18\v \x01(\tR\bputError\x12\x1c\n" +
+	"\tcongested\x18\f \x01(\bR\tcongested\x12&\n" +
+	"\x0fbytes_in_flight\x18\r \x01(\x04R\rbytesInFlight\x12(\n" +
+	"\x10bytes_per_second\x18\x0e \x01(\x04R\x0ebytesPerSecond\x12\x12\n" +
+	"\x04full\x18\x0f \x01(\bR\x04full\x1aK\n" +
 	"\vByVerbEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.coppice.TrafficR\x05value:\x028\x01\"m\n" +
@@ -1381,52 +1492,54 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),            // 0: coppice.StatusRequest
 	(*ServerStatus)(nil),             // 1: coppice.ServerStatus
 	(*TokenUsage)(nil),               // 2: coppice.TokenUsage
-	(*CheckpointStatus)(nil),         // 3: coppice.CheckpointStatus
-	(*DamagedBlock)(nil),             // 4: coppice.DamagedBlock
-	(*Latency)(nil),                  // 5: coppice.Latency
-	(*StoreStatus)(nil),              // 6: coppice.StoreStatus
-	(*Traffic)(nil),                  // 7: coppice.Traffic
-	(*Upkeep)(nil),                   // 8: coppice.Upkeep
-	(*DiscardRequest)(nil),           // 9: coppice.DiscardRequest
-	(*Discarded)(nil),                // 10: coppice.Discarded
-	(*Loss)(nil),                     // 11: coppice.Loss
-	(*CollectRequest)(nil),           // 12: coppice.CollectRequest
-	(*Collection)(nil),               // 13: coppice.Collection
-	(*SwitchCollectionRequest)(nil),  // 14: coppice.SwitchCollectionRequest
-	(*SwitchCollectionResponse)(nil), // 15: coppice.SwitchCollectionResponse
-	nil,                              // 16: coppice.ServerStatus.CountersEntry
-	nil,                              // 17: coppice.StoreStatus.ByVerbEntry
+	(*WriteStatus)(nil),              // 3: coppice.WriteStatus
+	(*CheckpointStatus)(nil),         // 4: coppice.CheckpointStatus
+	(*DamagedBlock)(nil),             // 5: coppice.DamagedBlock
+	(*Latency)(nil),                  // 6: coppice.Latency
+	(*StoreStatus)(nil),              // 7: coppice.StoreStatus
+	(*Traffic)(nil),                  // 8: coppice.Traffic
+	(*Upkeep)(nil),                   // 9: coppice.Upkeep
+	(*DiscardRequest)(nil),           // 10: coppice.DiscardRequest
+	(*Discarded)(nil),                // 11: coppice.Discarded
+	(*Loss)(nil),                     // 12: coppice.Loss
+	(*CollectRequest)(nil),           // 13: coppice.CollectRequest
+	(*Collection)(nil),               // 14: coppice.Collection
+	(*SwitchCollectionRequest)(nil),  // 15: coppice.SwitchCollectionRequest
+	(*SwitchCollectionResponse)(nil), // 16: coppice.SwitchCollectionResponse
+	nil,                              // 17: coppice.ServerStatus.CountersEntry
+	nil,                              // 18: coppice.StoreStatus.ByVerbEntry
 }
 var file_api_admin_proto_depIdxs = []int32{
-	16, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
-	5,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
-	5,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
-	6,  // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
-	3,  // 4: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
-	8,  // 5: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
-	4,  // 6: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
-	2,  // 7: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
-	17, // 8: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
-	11, // 9: coppice.Discarded.losses:type_name -> coppice.Loss
-	7,  // 10: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
-	0,  // 11: coppice.Admin.Status:input_type -> coppice.StatusRequest
-	12, // 12: coppice.Admin.Collect:input_type -> coppice.CollectRequest
-	14, // 13: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
-	9,  // 14: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
-	1,  // 15: coppice.Admin.Status:output_type -> coppice.ServerStatus
-	13, // 16: coppice.Admin.Collect:output_type -> coppice.Collection
-	15, // 17: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
-	10, // 18: coppice.Admin.Discard:output_type -> coppice.Discarded
-	15, // [15:19] is the sub-list for method output_type
-	11, // [11:15] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	17, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
+	6,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
+	6,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
+	7,  // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
+	4,  // 4: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
+	3,  // 5: coppice.ServerStatus.writes:type_name -> coppice.WriteStatus
+	9,  // 6: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
+	5,  // 7: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
+	2,  // 8: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
+	18, // 9: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
+	12, // 10: coppice.Discarded.losses:type_name -> coppice.Loss
+	8,  // 11: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
+	0,  // 12: coppice.Admin.Status:input_type -> coppice.StatusRequest
+	13, // 13: coppice.Admin.Collect:input_type -> coppice.CollectRequest
+	15, // 14: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
+	10, // 15: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
+	1,  // 16: coppice.Admin.Status:output_type -> coppice.ServerStatus
+	14, // 17: coppice.Admin.Collect:output_type -> coppice.Collection
+	16, // 18: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
+	11, // 19: coppice.Admin.Discard:output_type -> coppice.Discarded
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1440,7 +1553,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

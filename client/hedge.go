@@ -7,6 +7,9 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/base/uplink"
 )
 
 const (
@@ -42,30 +45,47 @@ func (p *paces) observe(size int64, took time.Duration) {
 
 // hedge makes one attempt, and a second beside it if the first is slow. A second
 // that fails is replaced, or it would be the slow one that has the last word.
+// It gives up when the first has sent nothing for too long, so a thin link only slows it.
 func (ts *transfers) hedge(ctx context.Context, t transfer) ([]byte, *Error) {
-	ctx, cancel := context.WithTimeout(ctx, t.stall())
+	ctx, cancel := retry.WhileProgressing(ctx, t.stall())
 	defer cancel()
 	type result struct {
 		data    []byte
 		failure *Error
 	}
 	results := make(chan result, 2)
-	attempt := func() {
-		data, failure := ts.attempt(ctx, t)
-		results <- result{data, failure}
+	isPut := t.method == http.MethodPut
+	var put uplink.Put
+	start := func(t transfer) {
+		if isPut {
+			put = ts.uplink.Begin(uplink.Bulk, t.size)
+		}
+		go func(put uplink.Put) {
+			data, failure := ts.attempt(ctx, t)
+			if isPut {
+				put.End(failure == nil)
+			}
+			results <- result{data, failure}
+		}(put)
 	}
 	pace, started := &ts.gets, time.Now()
-	if t.method == http.MethodPut {
+	if isPut {
 		pace = &ts.puts
 	}
-	go attempt()
+	first := t
+	first.sent = func() { retry.Progressed(ctx) }
+	start(first)
 	twin, pause := time.NewTimer(pace.delay(t.size)), backoff{ceiling: minStoreBackoff}
 	defer twin.Stop()
 	for running := 1; ; {
 		select {
 		case <-twin.C:
+			if isPut && !put.WorthRepeating() {
+				twin.Reset(leastDelay)
+				continue
+			}
 			running++
-			go attempt()
+			start(t)
 		case r := <-results:
 			if r.failure == nil {
 				pace.observe(t.size, time.Since(started))

@@ -15,10 +15,11 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/base/uplink"
 )
 
 const (
-	// An attempt is given up after stallAfter, and the time of its bytes at leastSpeed.
+	// An attempt is given up once it has sent nothing for stallAfter, and the time of its bytes at leastSpeed.
 	stallAfter = 30 * time.Second
 	leastSpeed = 64 << 10
 
@@ -52,6 +53,7 @@ type transfer struct {
 	sign func(context.Context) (*api.SignedRequest, error)
 
 	body, trailer []byte // A PUT sends the one after the other.
+	sent          func() // If it is set, it is called whenever the connection takes some of them.
 
 	// A GET is of a range of its object. At most one of the other fields says how to check it.
 	offset int64
@@ -64,6 +66,7 @@ type transfer struct {
 type transfers struct {
 	http       *http.Client
 	puts, gets paces
+	uplink     uplink.Link
 }
 
 // run retries a transfer until it succeeds, and returns the bytes of a GET.
@@ -124,7 +127,7 @@ func (t transfer) request(ctx context.Context) (*http.Request, error) {
 	}
 	if t.method == http.MethodPut {
 		open := func() io.ReadCloser {
-			return io.NopCloser(io.MultiReader(bytes.NewReader(t.body), bytes.NewReader(t.trailer)))
+			return io.NopCloser(watchedReader{io.MultiReader(bytes.NewReader(t.body), bytes.NewReader(t.trailer)), t.sent})
 		}
 		request.ContentLength = t.size
 		request.Body = open()
@@ -135,6 +138,19 @@ func (t transfer) request(ctx context.Context) (*http.Request, error) {
 	}
 	request.Host = cmp.Or(request.Header.Get("Host"), request.Host)
 	return request, nil
+}
+
+// watchedReader calls onRead, unless that is nil, at each Read.
+type watchedReader struct {
+	from   io.Reader
+	onRead func()
+}
+
+func (r watchedReader) Read(p []byte) (int, error) {
+	if r.onRead != nil {
+		r.onRead()
+	}
+	return r.from.Read(p)
 }
 
 // receive judges the store's answer, and reads and checks the body of a GET.
@@ -180,6 +196,8 @@ func (t transfer) judge(response *http.Response) *Error {
 	switch status := response.StatusCode; {
 	case status == http.StatusNotFound:
 		return t.failure(ErrUnavailable, "the store does not show it yet")
+	case t.method == http.MethodPut && saysFull(response):
+		return t.failure(ErrOverQuota, "the bucket is full")
 	case status >= 500, status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:
 		return t.failure(ErrUnavailable, "the store says %s", response.Status)
 	case status == http.StatusForbidden, status == http.StatusUnauthorized:
@@ -198,6 +216,15 @@ func (t transfer) judge(response *http.Response) *Error {
 		return t.failure(ErrCorrupt, "the store gave %d bytes, not %d", response.ContentLength, t.size)
 	}
 	return nil
+}
+
+// saysFull reports whether the store has refused a PUT for lack of room. It may read the start of the body.
+func saysFull(response *http.Response) bool {
+	if response.StatusCode < 400 {
+		return false
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // What did arrive is enough to go by.
+	return response.StatusCode == http.StatusInsufficientStorage || bytes.Contains(body, []byte("QuotaExceeded</Code>"))
 }
 
 func (t transfer) failure(code api.Code, format string, args ...any) *Error {

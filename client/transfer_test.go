@@ -290,3 +290,28 @@ func TestATwinThatFailsIsReplacedWhileTheFirstTryHangs(t *testing.T) {
 		ok(t, err)
 	})
 }
+
+// The link takes 8 KiB a second, which is far less than the least that an attempt's own timeout allows for.
+func TestAnUploadThatKeepsMovingIsNotCutShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		oneObject(s, &api.Entry{Reference: new(api.Reference)}, nil)
+		var sent atomic.Int64
+		c := s.dial(store(func(_ http.ResponseWriter, r *http.Request) {
+			for retry.Sleep(r.Context(), 4*time.Second) {
+				n, err := io.CopyN(io.Discard, r.Body, 32<<10)
+				sent.Add(n)
+				if err != nil {
+					return
+				}
+			}
+		}).use)
+		lease, err := c.NewWriteLease(t.Context(), time.Hour)
+		wantCode(t, err, api.Code_OK)
+		_, err = lease.UploadChunk(t.Context(), random(8<<20))
+		wantCode(t, err, api.Code_OK)
+		if sent.Load() > 17<<20 {
+			t.Errorf("%d bytes were sent", sent.Load())
+		}
+	})
+}

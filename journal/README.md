@@ -40,6 +40,9 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 **Speed**
 
 - [benchmark.md](benchmark.md): how the load is offered, and every answer checked
+- [thin-link.md](thin-link.md): sharing a thin link to the store
+- [costly-writes.md](costly-writes.md): charging a write for its work
+- [full-bucket.md](full-bucket.md): a reserve that lets a full bucket be emptied
 - [hedging.md](hedging.md): repeated PUTs, and the cadence of commits
 - [parallel-apply.md](parallel-apply.md): one apply loop, or several
 - [huge-directories.md](huge-directories.md): random names, without rewriting every leaf

@@ -223,3 +223,9 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 |---|---|---|
 | A file over 64 KiB could not be read elsewhere for up to 10 s after it was acknowledged. | [A server holds a copy](handover.md) (590f6a7). | `clustertest.TestAFreshFileIsReadWhileTheStoreHidesIt` |
 | A copy was not found if the list of servers changed between the write and the read. | A reader is told of two more servers. | `clustertest.TestACopyIsFoundAfterAServerHasJoined` |
+| On a thin link every commit's PUT timed out, and each new epoch sent it all again. | [A window, and timeouts on progress](thin-link.md). | `commit.TestAThinLinkOnlySlowsWrites`, `client.TestAnUploadThatKeepsMovingIsNotCutShort` |
+| `status` said that all was well while commits stalled or failed. | It reports the oldest commit's wait, the link, and why an epoch ended. | `commit.TestASilentStoreEndsTheEpochWhateverIsInFlight`, `health.TestJudge` |
+| A checkpoint wrote a small file's body again for each clone of its leaf. | It writes it once. | `commit.TestACheckpointWritesWhatClonesShareOnlyOnce` |
+| A few writes that cloned and touched deep chains took each server past 10 GiB. | A write is [charged for its work](costly-writes.md). | `commit.TestACostlyWriteIsRefusedAndChangesNothing` |
+| A chain 2 million deep took `fsck` to 9 GB. | It stops at 65,536 levels, and says so. | `fsck.TestAWalkStopsAtADepthThatNoPathCanReach` |
+| A full bucket could not be emptied. | [A reserve](full-bucket.md) is released. | `server.TestAFullBucketCanBeEmptied` |

@@ -30,6 +30,7 @@ type serveFlags struct {
 	tokenMiB         int64
 	gcMiB            int
 	diskCache        sizeValue
+	bucketReserve    sizeValue
 }
 
 func serveCommand() *cobra.Command { return ServeCommand(func(*server.NodeConfig) {}) }
@@ -70,6 +71,8 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.Int64Var(&f.cacheMiB, "cache", server.DefaultCache>>20, "`MiB` of blocks and packs to keep in memory")
 	flags.Int64Var(&f.handoverMiB, "handover-memory", server.DefaultHandover>>20, "`MiB` more for copies of fresh chunks, used only if the store hides new objects; 0 for none")
 	flags.Var(&f.diskCache, "disk-cache", "keep this much of what is read from the store in --data too, such as 20GiB")
+	f.bucketReserve = server.DefaultBucketReserve
+	flags.Var(&f.bucketReserve, "bucket-reserve", "keep this much room in the bucket, so that it can be emptied if it ever fills; 0 for none")
 	flags.BoolVar(&f.reserve, "reserve", false, "for the highest rates: take twice --cache plus 5.5 GiB now (default: grow to twice --cache plus 1.5 GiB, or to 3.5 GiB if that is more)")
 	flags.DurationVar(&f.node.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
 	flags.DurationVar(&f.node.Commit.CheckpointEvery, "checkpoint-every", 0, "the time between checkpoints (default 4s)")
@@ -104,6 +107,7 @@ func (f *serveFlags) check() error {
 // run opens what the flags name, and serves until the command's context ends.
 func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (err error) {
 	cfg := f.node
+	cfg.BucketReserve = int64(f.bucketReserve)
 	cfg.CacheBytes, cfg.Collect.Rate, cfg.Logger = f.cacheMiB<<20, f.gcMiB<<20, newLogger(cmd)
 	cfg.HandoverBytes = cmp.Or(f.handoverMiB<<20, -1)
 	cfg.TokenLimits.Memory = f.tokenMiB << 20

@@ -167,6 +167,9 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	if err := s.maySign(); err != nil {
 		return nil, err
 	}
+	if s.full.Load() && !req.GetReadBack() {
+		return nil, errBucketFull
+	}
 	if _, err := commit.Lease(t.log.Catalog(ctx, state), req.GetWriteLease(), access.From(ctx).Name()); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -62,6 +63,7 @@ type Config struct {
 	CacheBytes     int64
 	FreshBytes     int64            // see blockstore.Config; zero for the default
 	HandoverBytes  int64            // bounds the copies of fresh chunks; zero for the default, negative for none
+	BucketReserve  int64            // bytes to keep in the bucket, and to give up when it is full
 	DiskCache      *diskcache.Cache // may be nil
 	Commit         commit.Options
 	Collect        gc.Options
@@ -86,6 +88,7 @@ type Server struct {
 
 	cfg        Config
 	meter      *objstore.Metered
+	link       uplink.Link
 	tree       atomic.Pointer[core] // nil until the register has a root
 	members    atomic.Pointer[[]string]
 	serverList *peer.ServerList
@@ -98,6 +101,7 @@ type Server struct {
 	visibility visibility
 	clock      clock
 	fitness    atomic.Pointer[fitness]
+	full       atomic.Bool // The bucket is full.
 	voters     atomic.Uint64
 	laxStore   atomic.Bool // It takes headers that were not signed.
 	latency    struct{ write, read metrics.Latency }
@@ -125,6 +129,7 @@ func New(cfg Config) *Server {
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.members.Store(&cfg.Peers)
 	s.handover = handover.New(cmp.Or(cfg.HandoverBytes, DefaultHandover), cfg.Keys)
+	s.link.LastAnswer = s.lastAnswer
 	s.clock.own = cfg.now
 	s.fitness.Store(newFitness(errUnchecked))
 	return s
@@ -173,9 +178,8 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	urgent := objstore.Hedge(s.meter, objstore.HedgeConfig{})
+	urgent, bulk := objstore.HedgeBoth(s.meter, &s.link)
 	defer urgent.Close()
-	bulk := objstore.Hedge(s.meter, objstore.HedgeConfig{PutQuantile: 0.95})
 	defer bulk.Close()
 	t := s.assemble(ctx, root, objstore.Retry(urgent), objstore.Retry(bulk))
 	s.tree.Store(t)
@@ -184,7 +188,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	wg.Go(func() { t.replica.Run(ctx) })
 	wg.Go(func() { s.checkStore(ctx, t, objstore.Retry(urgent)) })
-	wg.Go(func() { s.writeUntilStopped(ctx, t) })
+	wg.Go(func() { s.writeUntilStopped(ctx, t, bulk) })
 	wg.Go(func() { t.peers.Run(ctx, t.log.BlockStore.Receive) })
 	wg.Go(func() { s.cfg.DiskCache.Run(ctx) })
 	wg.Go(func() { s.checkSignatures(ctx) })
@@ -200,17 +204,27 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 // writeUntilStopped commits and collects until a recovery leaves its marker. The server then stays up, only to say so.
-func (s *Server) writeUntilStopped(ctx context.Context, t *core) {
+func (s *Server) writeUntilStopped(ctx context.Context, t *core, once objstore.Store) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wg.Go(func() { s.commitWhileFit(ctx, t.committer) })
 	wg.Go(func() { t.collector.Run(ctx) })
+	wg.Go(func() { s.keepSpace(ctx, t, once) })
 	if t.marker.Run(ctx) {
 		s.cfg.Logger.Error("refusing all requests from now on", "error", stopmarker.ErrStopped)
 		s.drain()
 	}
+}
+
+// lastAnswer returns when the store last answered this server. The looks for the stop marker go on whatever else is stuck.
+func (s *Server) lastAnswer() time.Time {
+	last := s.meter.LastSuccess()
+	if t := s.tree.Load(); t != nil && t.marker.LastAnswer().After(last) {
+		return t.marker.LastAnswer()
+	}
+	return last
 }
 
 // stopped reports whether a recovery has replaced this server's register.
@@ -228,7 +242,7 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },
 	})
 	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{
-		Layout: id, Store: urgent, Bulk: t.marker.GuardDeletes(bulk), Peers: t.peers, Disk: cfg.DiskCache,
+		Layout: id, Store: urgent, Bulk: t.marker.GuardDeletes(bulk), Link: &s.link, Peers: t.peers, Disk: cfg.DiskCache,
 		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2, FreshBytes: cmp.Or(cfg.FreshBytes, freshBytes),
 	})
 	t.replica = replica.New(t.log, t.marker.GuardReads(cfg.Register), cfg.Logger)

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/access"
-	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // Status implements api.AdminServer.
@@ -26,7 +26,7 @@ func (s *Server) Describe() *api.ServerStatus {
 	view, _ := s.cfg.Register.Watch()
 	status := &api.ServerStatus{
 		Address: s.cfg.Address, Committer: view.Leader, Servers: s.allServers(), Draining: s.draining.Err() != nil,
-		Counters: s.Counters(), Store: describeStore(s.meter.Stats()),
+		Counters: s.Counters(), Store: s.describeStore(),
 		WriteLatency: s.latency.write.Describe(), ReadLatency: s.latency.read.Describe(),
 		StoppedByRecovery: s.stopped(),
 	}
@@ -45,6 +45,7 @@ func (s *Server) Describe() *api.ServerStatus {
 	if t, err := s.ready(); err == nil && fitness.checked() {
 		state := t.replica.Current()
 		status.Checkpoints = t.committer.DescribeCheckpoints(state)
+		status.Writes = t.committer.DescribeWrites(state)
 		status.Ready, status.Committing = true, t.committer.Accepting()
 		status.Version, status.Epoch, status.Checkpointed = state.Number, uint64(state.Head.Epoch.Number), state.Checkpoint.Number
 		resident := catalog.Open(t.log.BlockStore.Resident(), state.Catalog) // the rest is not worth waiting for
@@ -56,11 +57,18 @@ func (s *Server) Describe() *api.ServerStatus {
 	return status
 }
 
-func describeStore(stats objstore.MeterStats) *api.StoreStatus {
+func (s *Server) describeStore() *api.StoreStatus {
+	stats := s.meter.Stats()
+	inFlight, delivered := s.link.Load()
 	store := &api.StoreStatus{
 		ByVerb: make(map[string]*api.Traffic),
 		PutUs:  uint64(stats.PutLatency.Microseconds()), GetUs: uint64(stats.GetLatency.Microseconds()),
 		FailingMs: uint64(stats.Failing().Milliseconds()),
+		Full:      s.full.Load(),
+		Congested: s.link.Congested(uplink.Urgent), BytesInFlight: uint64(inFlight), BytesPerSecond: uint64(delivered),
+	}
+	if stats.PutError != nil {
+		store.PutError = strings.ToValidUTF8(stats.PutError.Error(), "?")
 	}
 	for verb, t := range stats.ByVerb {
 		store.ByVerb[string(verb)] = &api.Traffic{

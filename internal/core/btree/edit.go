@@ -15,7 +15,9 @@ var owners atomic.Uint64
 // If an edit fails, its tree holds the same keys and values as before.
 type Editor[V any] struct {
 	Reader[V]
-	owner Owner
+	// Copying, if it is set, is shown each node that an edit is about to copy. An inner node has no values.
+	Copying func(keys []Key, values []V)
+	owner   Owner
 }
 
 // NewEditor returns an Editor that owns nothing yet.
@@ -37,6 +39,9 @@ func (e *Editor[V]) thaw(t *Tree[V]) (*node[V], error) {
 	old, err := e.load(*t)
 	if err != nil {
 		return nil, err
+	}
+	if e.Copying != nil {
+		e.Copying(old.keys, old.values)
 	}
 	n := &node[V]{keys: old.keys, height: old.height, owner: e.owner}
 	switch {

@@ -39,6 +39,9 @@ const HorizonKey = "horizon"
 // CollectionOffKey is the setting that, while it is there, stops all collection.
 const CollectionOffKey = "collection-off"
 
+// BucketFullKey is the setting that, while it is there, has servers refuse whatever adds to the bucket.
+const BucketFullKey = "bucket-full"
+
 // CollectorKey is the setting for the nonce of the last write lease that a collection took.
 const CollectorKey = "collector"
 

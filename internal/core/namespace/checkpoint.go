@@ -3,6 +3,7 @@ package namespace
 import (
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,8 @@ import (
 const (
 	// maxLeafData is the most bytes of a file that stay in its leaf: a ref to them would save nothing.
 	maxLeafData = 64
+	// minSharedBody is the size from which a body is written only once, however many clones of its file there are.
+	minSharedBody = 1 << 10
 	// stackDepth is how many directories deep a checkpoint goes on one goroutine's stack.
 	// Moves can make a tree as deep as they like, and one stack has a limit.
 	stackDepth = 1024
@@ -26,11 +29,19 @@ type Checkpointer struct {
 	nodes  btree.Checkpointer[*Entry]
 	bodies *block.Writer
 	depth  int
+	// written has the bodies that clones may share. It holds no memory that the tree being written does not.
+	written map[bodyID]*block.Ref
+}
+
+// bodyID identifies a body by where it lies in memory, which costs nothing to find out and is the same in every clone.
+type bodyID struct {
+	first *byte
+	size  int
 }
 
 // NewCheckpointer returns a Checkpointer that adds to these writers. The caller flushes them.
 func NewCheckpointer(r Reader, nodes, bodies *block.Writer) *Checkpointer {
-	f := &Checkpointer{bodies: bodies}
+	f := &Checkpointer{bodies: bodies, written: map[bodyID]*block.Ref{}}
 	f.nodes = btree.Checkpointer[*Entry]{Reader: r.Reader, Writer: nodes, Append: f.Append}
 	return f
 }
@@ -54,9 +65,21 @@ func (f *Checkpointer) Checkpoint(e *Entry) (checkpointed Entry, err error) {
 	case e.extents != nil && !fitsLeaf(e.extents):
 		checkpointed.setExtents(extent.Checkpoint(f.nodes.Writer, e.Extents()))
 	case len(e.Data) > maxLeafData && e.Form == Small:
-		checkpointed.Data, checkpointed.Body = "", f.bodies.Add(codec.View(e.Data))
+		checkpointed.Data = ""
+		checkpointed.Body = f.writeBody(e.Data)
 	}
 	return checkpointed, err
+}
+
+func (f *Checkpointer) writeBody(data string) *block.Ref {
+	if len(data) < minSharedBody {
+		return f.bodies.Add(codec.View(data))
+	}
+	id := bodyID{unsafe.StringData(data), len(data)}
+	if f.written[id] == nil {
+		f.written[id] = f.bodies.Add(codec.View(data))
+	}
+	return f.written[id]
 }
 
 // fitsLeaf reports whether a file's extents are so few that they stay in its entry.

@@ -45,6 +45,7 @@ type Editor struct {
 	root    *Entry
 	version uint64
 	timeMs  int64
+	work    int         // See StartMeter.
 	dirs    [2][]*Entry // reused by the two places that an operation may have
 
 	// An Editor that Spread hands out starts from top, a stand-in for the directory that skip bytes of every path lead to.
@@ -188,6 +189,7 @@ func (e *Editor) withParents(rest string, entry *Entry) *Entry {
 	for rest != "" {
 		slash := strings.LastIndexByte(rest, '/')
 		dir := e.newEntry(Directory)
+		e.work += nodeWork
 		e.link(place{dirs: []*Entry{dir}, name: rest[slash+1:]}, entry)
 		entry, rest = dir, rest[:max(slash, 0)]
 	}

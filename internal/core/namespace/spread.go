@@ -30,7 +30,7 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 	inParallel(len(d.small), len(scopes)/(2*e.branchJobs())+1, func(next func() (int, bool)) {
 		sub := &Editor{nodes: e.nodes, root: e.root, version: e.version, timeMs: e.timeMs, top: new(Entry)}
 		for i, ok := next(); ok; i, ok = next() {
-			outcomes[i] = sub.work(&d.small[i], func(job int) bool {
+			outcomes[i] = sub.workOn(&d.small[i], func(job int) bool {
 				done[job] = do(sub, job)
 				return done[job]
 			})
@@ -61,8 +61,8 @@ type outcome struct {
 	changed, modified bool
 }
 
-// work does the jobs of b. Other branches may be in the same directory, so it works on a stand-in for that.
-func (e *Editor) work(b *branch, do func(job int) bool) outcome {
+// workOn does the jobs of b. Other branches may be in the same directory, so it works on a stand-in for that.
+func (e *Editor) workOn(b *branch, do func(job int) bool) outcome {
 	dir := b.dir()
 	e.skip, *e.top = b.skip, Entry{Size: dir.Size, Files: dir.Files, Dirs: dir.Dirs, Mtime: -1, Extra: dir.Extra, Children: *b.part}
 	for job, more := b.first, true; job < b.end && more; job++ {

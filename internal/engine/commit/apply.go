@@ -23,18 +23,24 @@ type transaction struct {
 
 // apply checks a request against the draft, and applies all of it or none. It returns the result of its last patch, if any.
 func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (patched *api.Patched, err error) {
+	draft.Tree.ResetWork()
 	if err := checkSender(draft, req); err != nil {
 		return nil, err
 	}
 	if req.GetAmendment() == nil && len(req.GetWrite().GetOps()) == 0 {
 		return nil, nil // It only renews a claim lease.
 	}
-	if !oneStep(req) || disturbsClaims(draft, req) {
+	metered := !oneStep(req) || disturbsClaims(draft, req)
+	if metered {
 		undo := draft.Mark()
+		draft.Tree.StartMeter()
 		defer func() {
+			draft.Tree.StopMeter()
 			if err != nil {
 				undo()
+				return
 			}
+			c.Work += excessWork(req, draft.Tree.Work())
 		}()
 	}
 	tx := transaction{req, draft, c}
@@ -53,6 +59,9 @@ func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (patched *
 		if err != nil {
 			return nil, blame(op, err)
 		}
+		if metered && draft.Tree.Work() > maxWriteWork {
+			return nil, blame(op, errTooCostly)
+		}
 	}
 	return patched, nil
 }
@@ -69,14 +78,14 @@ func checkSender(draft *commitlog.Draft, req *Request) error {
 	return access.CheckRevoked(draft.Catalog(), req.GetWho())
 }
 
-// oneStep reports whether a request is guards and then one change to the tree, with none to
-// the catalog. Most are, and those fail before they change anything, so need no undo.
+// oneStep reports whether a request is guards and then one change to the tree, on a short path,
+// with none to the catalog. Most are, and those fail before they change anything, so need no undo.
 func oneStep(req *Request) bool {
 	ops := req.GetWrite().GetOps()
 	for len(ops) > 1 && ops[0].GetGuard() != nil {
 		ops = ops[1:]
 	}
-	if len(ops) != 1 || req.GetAmendment() != nil {
+	if len(ops) != 1 || req.GetAmendment() != nil || isDeep(ops[0]) {
 		return false
 	}
 	switch o := ops[0].GetOp().(type) {

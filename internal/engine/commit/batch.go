@@ -25,6 +25,8 @@ type batch struct {
 	answers    []*pending
 	// remembered is how many of the commit's outcomes are in the reply cache.
 	remembered int
+	work       int        // This is the excess work of all that was tried, refused or not.
+	postponed  []*pending // These are left for the next batch, because of that work.
 }
 
 func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *commitlog.Commit) (*batch, error) {
@@ -80,6 +82,9 @@ func (b *batch) fill(requests []*pending) {
 	for _, p := range repeats {
 		b.remember()
 		b.add(p)
+	}
+	if len(b.postponed) > 0 {
+		b.sequencer.queue.giveBack(b.postponed...)
 	}
 }
 
@@ -173,8 +178,15 @@ func (b *batch) add(p *pending) {
 		}
 		return
 	}
+	if b.work > maxBatchWork && !p.oneStep {
+		b.postponed = append(b.postponed, p)
+		return
+	}
 	b.source.held = p.held
 	patched, err := apply(b.draft, b.commit, p.Request)
+	if !p.oneStep {
+		b.work += excessWork(p.Request, b.draft.Tree.Work())
+	}
 	b.recordOutcome(p, patched, err)
 }
 

@@ -54,7 +54,8 @@ type Options struct {
 	MaxReplyBytes int
 	// MaxTailCommits and MaxTailBytes bound the commits since the last checkpoint, and the memory that they take.
 	MaxTailCommits, MaxTailBytes int
-	// StoreTimeout is how long a commit's PUT may take before the committer gives way to another.
+	// StoreTimeout is how long the store may take no commit before the committer gives way to another.
+	// While it answers other requests, the bytes in flight are given time on top of that.
 	StoreTimeout time.Duration
 	// Rival makes this server commit what it is sent even when it does not lead the register.
 	Rival   bool
@@ -111,6 +112,8 @@ type Committer struct {
 	clock commitlog.Clock // for the batch loop; it outlasts epochs, however short
 
 	health  checkpointHealth
+	writes  writeHealth
+	full    atomic.Bool
 	silence silence
 }
 
@@ -172,6 +175,7 @@ func (c *Committer) recover(ctx context.Context, err error) {
 		return
 	}
 	c.cfg.Logger.Warn("the committer's epoch ended", "error", err)
+	c.writesFailed(err)
 	if errors.Is(err, errNoStore) && c.cfg.Resign != nil {
 		c.queue.close()
 		ctx, cancel := context.WithTimeout(ctx, time.Second)

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"time"
@@ -52,6 +53,53 @@ func (c *Committer) DescribeCheckpoints(s *commitlog.State) *api.CheckpointStatu
 	}
 	if c.health.failure != nil {
 		status.Failure = strings.ToValidUTF8(c.health.failure.Error(), "?")
+	}
+	return status
+}
+
+// failureMemory is how long the end of an epoch is reported, if nothing is committed after it. Clients may have given up.
+const failureMemory = time.Minute
+
+// writeHealth is what an operator is told about commits.
+type writeHealth struct {
+	mu     sync.Mutex
+	oldest time.Time // This is when the oldest unpublished commit was sealed, or zero.
+
+	failure  error // It ended the last epoch that did not end in the ordinary way.
+	failedAt time.Time
+	version  uint64 // This was the newest at that time.
+}
+
+func (h *writeHealth) setOldest(sealed time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.oldest = sealed
+}
+
+// writesFailed notes why an epoch has ended, if the store is to blame.
+func (c *Committer) writesFailed(err error) {
+	s := c.cfg.Replica.Current()
+	if s == nil || !errors.Is(err, errNoStore) {
+		return
+	}
+	c.writes.mu.Lock()
+	defer c.writes.mu.Unlock()
+	c.writes.failure = err
+	c.writes.failedAt = time.Now()
+	c.writes.version = s.Number
+}
+
+// DescribeWrites says whether commits get through. S is this server's newest state.
+func (c *Committer) DescribeWrites(s *commitlog.State) *api.WriteStatus {
+	status := new(api.WriteStatus)
+	h := &c.writes
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.oldest.IsZero() {
+		status.WaitingMs = uint64(time.Since(h.oldest).Milliseconds())
+	}
+	if h.failure != nil && h.version == s.Number && time.Since(h.failedAt) < failureMemory {
+		status.Failure = strings.ToValidUTF8(h.failure.Error(), "?")
 	}
 	return status
 }

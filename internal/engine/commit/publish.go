@@ -11,6 +11,7 @@ import (
 
 	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
@@ -28,6 +29,7 @@ type flight struct {
 	id      commitlog.ID
 	answers []*pending
 	stored  chan struct{}
+	sealed  time.Time
 }
 
 func (f *flight) isStored() bool {
@@ -41,7 +43,7 @@ func (f *flight) isStored() bool {
 
 func (seq *sequencer) store(ctx context.Context, f *flight, canonical []byte, baseBlocks [][]byte) {
 	seq.cfg.AtPoint(ctx, BeforeStore)
-	ctx, cancel := context.WithTimeout(ctx, seq.cfg.StoreTimeout)
+	ctx, cancel := seq.cfg.Log.BlockStore.Link.WhileMoving(ctx, uplink.Urgent, seq.cfg.StoreTimeout)
 	defer cancel()
 	fresh := blockstore.Fresh{ID: f.id.Pack(), Pack: commitlog.PackCommit(f.id.Hash, canonical), BaseBlocks: baseBlocks}
 	seq.cfg.Log.BlockStore.Send(fresh)
@@ -52,6 +54,9 @@ func (seq *sequencer) store(ctx context.Context, f *flight, canonical []byte, ba
 	err := seq.cfg.Log.BlockStore.Put(ctx, fresh.ID, fresh.Pack)
 	err = errors.Join(err, record.Wait())
 	if err != nil {
+		if errors.Is(err, context.Canceled) {
+			err = context.Cause(ctx)
+		}
 		seq.end(fmt.Errorf("%w: %w", errNoStore, err))
 		return
 	}
@@ -76,6 +81,7 @@ func (seq *sequencer) publish(ctx context.Context) (unpublished []*pending) {
 			}
 			waiting = append(waiting, f)
 		}
+		seq.writes.setOldest(waiting[0].sealed)
 		select {
 		case <-waiting[0].stored:
 		case <-ctx.Done():
@@ -93,7 +99,9 @@ func (seq *sequencer) publish(ctx context.Context) (unpublished []*pending) {
 			break
 		}
 		waiting = waiting[n:]
+		seq.writes.setOldest(time.Time{})
 	}
+	seq.writes.setOldest(time.Time{})
 	for f := range seq.flights {
 		waiting = append(waiting, f)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -112,6 +113,10 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 			return nil
 		}
 	}
+	// On a thin link requests wait in the queue, which has a bound and lets small ones pass, and not in sealed commits.
+	if err := seq.cfg.Log.BlockStore.Link.AwaitRoom(ctx, uplink.Urgent); err != nil {
+		return err
+	}
 	pace.Reset(seq.cfg.Cadence)
 	head := seq.head.Load()
 	c := &commitlog.Commit{
@@ -131,7 +136,7 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 		return nil
 	}
 	canonical := b.seal(seq.lastSize + seq.lastSize/4)
-	f := &flight{id: c.ID, answers: b.answers, stored: make(chan struct{})}
+	f := &flight{id: c.ID, answers: b.answers, stored: make(chan struct{}), sealed: time.Now()}
 	seq.tasks.Go(func() { seq.store(ctx, f, canonical, b.baseBlocks.Blocks()) })
 	seq.lastSize = c.Size
 	seq.loneWriter = commitlog.ClientID{}

@@ -45,6 +45,9 @@ func (seq *sequencer) tailPause() time.Duration {
 // takeRequests returns the next batch. If the tail is full it refuses that, and returns none.
 func (seq *sequencer) takeRequests(head *commitlog.State) []*pending {
 	requests := seq.queue.take(seq.cfg.MaxBatch)
+	if seq.full.Load() {
+		requests = seq.refuseGrowth(requests)
+	}
 	if seq.tailFill(head) < 1 {
 		return requests
 	}

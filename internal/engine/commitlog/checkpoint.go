@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
@@ -172,10 +174,13 @@ func (p *Packer) put(ctx context.Context, id block.PackID, pack []byte) error {
 	if p.PutFailed == nil {
 		return p.blockStore.Put(ctx, id, pack)
 	}
-	// The timeout is there to have a failure reported. It doubles, in case the link is merely thin.
+	// The timeout is there to have a failure reported. It doubles, in case the store is merely very slow.
 	for timeout := firstPutTimeout; ; timeout = min(2*timeout, maxPutTimeout) {
-		bounded, cancel := context.WithTimeout(ctx, timeout)
+		bounded, cancel := p.blockStore.Link.WhileMoving(ctx, uplink.Bulk, timeout)
 		err := p.blockStore.Put(bounded, id, pack)
+		if errors.Is(err, context.Canceled) {
+			err = fmt.Errorf("%w: %w", context.Cause(bounded), err)
+		}
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return err

@@ -89,6 +89,13 @@ func (w *Watcher) Stopped() bool {
 	}
 }
 
+// LastAnswer returns the start of the newest look that found no marker.
+func (w *Watcher) LastAnswer() time.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.absentAt
+}
+
 // look returns nil if the store says that there is no marker, and has never said otherwise.
 func (w *Watcher) look(ctx context.Context) error {
 	began := time.Now()

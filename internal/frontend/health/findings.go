@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,8 +12,6 @@ import (
 const (
 	// maxLag is a few seconds of commits. Servers are not asked at the same instant, so a little lag means nothing.
 	maxLag = 300
-	// slowPut is the average beyond which hedging no longer hides the store from writers.
-	slowPut = 250 * time.Millisecond
 	// failingFor tells an outage from a run of bad luck.
 	failingFor = time.Second
 	// maxSkew is well beyond what a synchronized clock is ever off by, and what a slow answer makes it seem.
@@ -40,9 +39,9 @@ func (c Cluster) examine() []Finding {
 				`If there is no such cluster, see "A lost register" in docs/operations.md.`,
 		}}
 	}
-	all := []Finding{c.examineRegister()}
+	all := []Finding{c.examineSpace(), c.examineRegister()}
 	for _, s := range c.Servers {
-		all = append(all, c.examineServer(s), c.examineStore(s), examineClock(s), examineCheckpoints(s), examineDamage(s))
+		all = append(all, c.examineServer(s), cmp.Or(c.examineStore(s), examineWrites(s)), examineClock(s), examineCheckpoints(s), examineDamage(s))
 	}
 	all = append(all, c.examineUpkeep()...)
 	all = append(all, c.examineTokens()...)
@@ -120,7 +119,7 @@ func (c Cluster) examineServer(s Server) Finding {
 
 func (c Cluster) examineStore(s Server) Finding {
 	store := s.Status.GetStore()
-	failing, put := time.Duration(store.GetFailingMs())*time.Millisecond, time.Duration(store.GetPutUs())*time.Microsecond
+	failing := time.Duration(store.GetFailingMs()) * time.Millisecond
 	switch {
 	case store.GetTrouble() != "":
 		return Finding{
@@ -133,11 +132,6 @@ func (c Cluster) examineStore(s Server) Finding {
 			Grave:   s.Status.GetCommitting() || c.Committer == "",
 			Problem: fmt.Sprintf("the store has failed every request of %s for %v", s.Address, failing.Round(time.Second)),
 			Advice:  "Check the store, this server's credentials for it, and the network between them. The server's log has the error.",
-		}
-	case put > slowPut && s.Status.GetCommitting():
-		return Finding{
-			Problem: fmt.Sprintf("the store takes %v for a PUT", put.Round(time.Millisecond)),
-			Advice:  "Every write waits for a PUT. Check the store's load and the committer's network.",
 		}
 	}
 	return fine

@@ -48,6 +48,17 @@ func TestJudge(t *testing.T) {
 		{"no server is committing", true, false, func(s *scene) { s.reports[0].Status.Committing = false }},
 		{"every request of a for 5s", true, true, func(s *scene) { s.reports[0].Status.Store.FailingMs = 5000 }},
 		{"takes 400ms", false, true, func(s *scene) { s.reports[0].Status.Store.PutUs = 400_000 }},
+		{"link from a to the store: it carries about 100 Mbit/s", false, true, func(s *scene) {
+			s.reports[0].Status.Store = &api.StoreStatus{Congested: true, BytesPerSecond: 12_500_000, BytesInFlight: 16 << 20}
+			s.reports[0].Status.Writes = &api.WriteStatus{WaitingMs: 1300}
+		}},
+		{"has waited 6s", true, true, func(s *scene) { s.reports[0].Status.Writes = &api.WriteStatus{WaitingMs: 6000} }},
+		{"fails PUTs: 500", true, true, func(s *scene) {
+			s.reports[0].Status.Store.PutError = "500"
+			s.reports[0].Status.Writes = &api.WriteStatus{WaitingMs: 1000}
+		}},
+		{"b could not store a commit: silence", true, true, func(s *scene) { s.reports[1].Status.Writes = &api.WriteStatus{Failure: "silence"} }},
+		{"the bucket is full", true, true, func(s *scene) { s.reports[1].Status.Store.Full = true }},
 		{"collection is off", false, true, func(s *scene) { s.reports[0].Status.CollectionOff = true }},
 		{"", false, true, func(s *scene) {
 			s.reports[0].Status.Checkpoints = &api.CheckpointStatus{OverdueMs: 3000, TailFill: 0.4}

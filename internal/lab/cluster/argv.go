@@ -68,6 +68,7 @@ func (c *Cluster) describeServer(name string, i int, ports serverPorts, address 
 	if c.config.Trash > 0 {
 		p.Argv = append(p.Argv, "--trash", c.config.Trash.String())
 	}
+	p.Argv = append(p.Argv, "--bucket-reserve", "0") // The fake store has no quota, and all that it holds is counted.
 	p.Argv = append(p.Argv, c.config.ServerFlags...)
 	if n := c.config.ServerCores; n > 0 {
 		p.Argv = append([]string{"taskset", "--cpu-list", cores(i*n, n)}, p.Argv...)

@@ -44,6 +44,7 @@ type engine struct {
 	keys        *keyspace
 	medium      medium
 	classPrefix string
+	up, down    link
 
 	writeMu sync.Mutex // makes the medium retire bodies in the order that the keyspace does
 	closed  bool
@@ -117,6 +118,16 @@ func (e *engine) put(ctx context.Context, c caller, key string, data []byte, sum
 	size := int64(len(data))
 	defer func() { e.count(objstore.VerbPut, key, size, err) }()
 	r := e.begin(c, objstore.VerbPut, key)
+	queued, err := e.up.carry(ctx, size, e.linkSpeed)
+	if err != nil {
+		return err
+	}
+	r.arrived = r.arrived.Add(queued)
+	if capacity := e.dice.current().Capacity; capacity > 0 && e.keys.usage("").Bytes+size > capacity {
+		e.dice.count(FaultFull)
+		r.err = objstore.ErrFull
+		r.lands = false
+	}
 	if r.doomed() {
 		return r.wait(ctx, size)
 	}
@@ -189,6 +200,12 @@ func (e *engine) get(ctx context.Context, c caller, b bucket, key string, part s
 	if d.err == nil {
 		d.err = e.open(d, b, key, part)
 	}
+	queued, err := e.down.carry(ctx, d.length, e.linkSpeed)
+	if err != nil {
+		d.close()
+		return nil, err
+	}
+	d.arrived = d.arrived.Add(queued)
 	if err := d.wait(ctx, min(d.length, downloadChunk)); err != nil {
 		d.close()
 		return nil, err

@@ -25,6 +25,9 @@ type Faults struct {
 	SlowMin        time.Duration `json:"slow_min"`
 	SlowMax        time.Duration `json:"slow_max"`
 
+	LinkBytesPerSecond int64 `json:"link_bytes_per_second"` // of all requests together, each way; 0 is unlimited
+	Capacity           int64 `json:"capacity"`              // a PUT that would take the bucket past so many bytes fails; 0 is unlimited
+
 	Hidden  time.Duration `json:"hidden"`   // a new key gives 404; all of it, if one was served before the PUT
 	Flicker time.Duration `json:"flicker"`  // the end of that time, in which the key comes and goes
 	Stale   time.Duration `json:"stale"`    // half the reads miss an overwrite or a delete
@@ -116,8 +119,8 @@ func (f Faults) validate() error {
 	if min(f.SlowMin, f.SlowMax-f.SlowMin, f.Hidden, f.Flicker, f.Stale, f.ListLag, f.LandWithin) < 0 {
 		return errors.New("a time must not be negative")
 	}
-	if f.BytesPerSecond < 0 || f.WritesPerSecond < 0 || f.ReadsPerSecond < 0 || f.Slowdown < 0 {
-		return errors.New("a speed must not be negative")
+	if f.BytesPerSecond < 0 || f.LinkBytesPerSecond < 0 || f.Capacity < 0 || f.WritesPerSecond < 0 || f.ReadsPerSecond < 0 || f.Slowdown < 0 {
+		return errors.New("a speed or a size must not be negative")
 	}
 	return nil
 }
@@ -140,5 +143,6 @@ const (
 	FaultOutage        Fault = "outage"
 	FaultCutOff        Fault = "cut_off"
 	FaultFlipped       Fault = "flipped"
+	FaultFull          Fault = "full"
 	FaultTruncated     Fault = "truncated"
 )

@@ -154,6 +154,9 @@ func (x *exchange) fail(err error) {
 		reply.status, reply.Code = http.StatusNotFound, "NoSuchKey"
 	case errors.Is(err, objstore.ErrRange):
 		reply.status, reply.Code = http.StatusRequestedRangeNotSatisfiable, "InvalidRange"
+	case errors.Is(err, objstore.ErrFull):
+		reply.status = http.StatusForbidden
+		reply.Code = "QuotaExceeded" // This is what Ceph says.
 	case errors.Is(err, objstore.ErrThrottled):
 		reply.status, reply.Code = http.StatusServiceUnavailable, "SlowDown"
 	default:

@@ -348,3 +348,18 @@ func TestASlowReaderOfReportsStopsNothingElse(t *testing.T) {
 		w.wantDamage(w.check(&api.CheckRequest{}))
 	})
 }
+
+func TestAWalkStopsAtADepthThatNoPathCanReach(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		w.Do("mkdir -p /chain%s", strings.Repeat("/d", 2099))
+		for depth := 2100; depth < 30_000; depth *= 2 {
+			w.Do("cp /chain /half; mv /half /chain%s", strings.Repeat("/d", depth))
+		}
+		// The chain is now 33,600 deep. It is hung beneath two more, each of half that depth.
+		w.Do("cp /chain%s /half", strings.Repeat("/d", 16_800))
+		w.Do("cp /half /top; mv /chain /top%s; mv /top /chain", strings.Repeat("/d", 16_800))
+		w.Do("mv /chain /half%s; mv /half /chain", strings.Repeat("/d", 16_800))
+		Checkpoint()
+		w.wantDamage(w.check(nil), "/chain/d/d...was not checked: delete it, or move it up")
+	})
+}

@@ -18,7 +18,11 @@ import (
 // stackDepth is how many directories deep a walk goes on one goroutine's stack.
 const stackDepth = 1024
 
-// trail is a path, kept as a list since a tree may be a million deep. Nil is the root.
+// maxDepth is twice as deep as any path can reach, though moves can nest directories without end.
+// Each level holds some KiB of stack, so a walk goes no deeper, and says so.
+const maxDepth = api.MaxPath
+
+// trail is a path, kept as a list since it may be very long. Nil is the root.
 type trail struct {
 	parent *trail
 	name   string
@@ -108,6 +112,9 @@ func (w *walk) entry(at *trail, e *namespace.Entry, limit uint64) error {
 	}
 	var s summary
 	if ref := e.Children.Ref(); ref != nil {
+		if at != nil && at.depth >= maxDepth {
+			return w.complain(at, "directories are nested over %d deep here, and what lies deeper was not checked: delete it, or move it up", maxDepth)
+		}
 		var err error
 		if s, err = w.descend(at, ref); err != nil {
 			return err

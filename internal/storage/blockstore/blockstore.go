@@ -16,6 +16,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
@@ -40,6 +41,7 @@ type Config struct {
 	Layout      block.Layout
 	Store       objstore.Store   // for reads and commits, which someone waits for
 	Bulk        objstore.Store   // for writing other packs, where hedging less saves bytes
+	Link        *uplink.Link     // that those two count their PUTs on; may be nil
 	Peers       Peers            // may be nil
 	Disk        *diskcache.Cache // likewise
 	CacheBytes  int64            // for decoded blocks
@@ -108,6 +110,9 @@ type guide struct {
 
 // New returns a Store whose background reads end with ctx.
 func New(ctx context.Context, cfg Config) *Store {
+	if cfg.Link == nil {
+		cfg.Link = new(uplink.Link)
+	}
 	return &Store{
 		Config:   cfg,
 		recent:   newRecent(cfg.RecentBytes, cfg.FreshBytes),

@@ -13,6 +13,8 @@ var (
 	ErrRefused = errors.New("the store refused the request")
 	// ErrThrottled means that the store asked us to slow down.
 	ErrThrottled = errors.New("the store is throttling")
+	// ErrFull means that the bucket has no room for the object. That passes when something is deleted.
+	ErrFull = errors.New("the bucket is full")
 )
 
 // isFinal reports whether err is the store's answer, rather than its failure

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/coppicefs/coppice/internal/base/uplink"
 )
 
 const (
@@ -26,6 +28,10 @@ type HedgeConfig struct {
 	PutBudget, GetBudget float64
 	// MinDelay keeps a store that is fast anyway from being hedged.
 	MinDelay time.Duration
+	// Link, if it is set, counts the Puts, and has a say in whether one is repeated.
+	Link *uplink.Link
+	// Priority is that of all Puts on Link. Bulk ones wait for room. Whoever makes urgent ones should do that beforehand.
+	Priority uplink.Priority
 }
 
 // Hedged is a Store that races repeats of slow Puts and Gets against them.
@@ -33,6 +39,8 @@ type HedgeConfig struct {
 type Hedged struct {
 	Store
 	put, get *hedgePolicy
+	link     *uplink.Link
+	priority uplink.Priority
 
 	closed   context.Context
 	close    context.CancelFunc
@@ -44,12 +52,19 @@ type Hedged struct {
 func Hedge(store Store, cfg HedgeConfig) *Hedged {
 	minDelay := cmp.Or(cfg.MinDelay, 10*time.Millisecond)
 	h := &Hedged{
-		Store: store,
-		put:   newHedgePolicy(cmp.Or(cfg.PutQuantile, 0.3), cmp.Or(cfg.PutBudget, 1.5), minDelay),
-		get:   newHedgePolicy(cmp.Or(cfg.GetQuantile, 0.9), cmp.Or(cfg.GetBudget, 0.25), minDelay),
+		Store:    store,
+		link:     cfg.Link,
+		priority: cfg.Priority,
+		put:      newHedgePolicy(cmp.Or(cfg.PutQuantile, 0.3), cmp.Or(cfg.PutBudget, 1.5), minDelay),
+		get:      newHedgePolicy(cmp.Or(cfg.GetQuantile, 0.9), cmp.Or(cfg.GetBudget, 0.25), minDelay),
 	}
 	h.closed, h.close = context.WithCancel(context.Background())
 	return h
+}
+
+// HedgeBoth wraps store twice, on one link: for requests that somebody waits for, and for packs, where hedging less saves bytes.
+func HedgeBoth(store Store, link *uplink.Link) (urgent, bulk *Hedged) {
+	return Hedge(store, HedgeConfig{Link: link}), Hedge(store, HedgeConfig{PutQuantile: 0.95, Link: link, Priority: uplink.Bulk})
 }
 
 // Close cancels all attempts and waits for them. Later Puts and Gets fail.
@@ -62,7 +77,7 @@ func (h *Hedged) Close() {
 
 // Put implements Store.
 func (h *Hedged) Put(ctx context.Context, key string, data []byte) error {
-	_, err := h.race(withPayload(ctx, data), h.put, int64(len(data)), func(ctx context.Context) ([]byte, error) {
+	_, err := h.race(withPayload(ctx, data), &race{policy: h.put, size: int64(len(data)), link: h.link}, func(ctx context.Context) ([]byte, error) {
 		return nil, h.Store.Put(ctx, key, data)
 	})
 	return err
@@ -70,7 +85,7 @@ func (h *Hedged) Put(ctx context.Context, key string, data []byte) error {
 
 // Get implements Store.
 func (h *Hedged) Get(ctx context.Context, key string, r Range) ([]byte, error) {
-	return h.race(ctx, h.get, cmp.Or(r.Length, unknownSize), func(ctx context.Context) ([]byte, error) {
+	return h.race(ctx, &race{policy: h.get, size: cmp.Or(r.Length, unknownSize)}, func(ctx context.Context) ([]byte, error) {
 		return h.Store.Get(ctx, key, r)
 	})
 }
@@ -84,37 +99,58 @@ type outcome struct {
 type race struct {
 	policy   *hedgePolicy
 	size     int64
+	link     *uplink.Link // It is nil unless the attempts are counted there.
+	newest   uplink.Put   // This is the last attempt that was counted on link.
 	launch   func()
 	outcomes chan outcome
 	started  int
 	running  int
 }
 
-func (h *Hedged) race(ctx context.Context, policy *hedgePolicy, size int64, attempt func(context.Context) ([]byte, error)) ([]byte, error) {
+func (h *Hedged) race(ctx context.Context, r *race, attempt func(context.Context) ([]byte, error)) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
+	}
+	inTurn := r.link != nil && h.priority == uplink.Bulk
+	if inTurn {
+		first, err := r.link.BeginInTurn(ctx, h.priority, r.size)
+		if err != nil {
+			return nil, err
+		}
+		r.newest = first
 	}
 	attemptCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	unhook := context.AfterFunc(h.closed, cancel)
 	end := func() { unhook(); cancel() }
 
-	r := &race{policy: policy, size: size, outcomes: make(chan outcome, maxAttempts)}
+	r.outcomes = make(chan outcome, maxAttempts)
 	r.launch = func() {
 		r.started++
 		r.running++
+		if r.link != nil && (r.started > 1 || !inTurn) {
+			r.newest = r.link.Begin(h.priority, r.size)
+		}
+		counted := r.newest
+		finish := func(o outcome) {
+			if r.link != nil {
+				counted.End(o.err == nil)
+			}
+			r.outcomes <- o
+		}
 		h.mu.RLock()
 		defer h.mu.RUnlock()
 		if err := h.closed.Err(); err != nil {
-			r.outcomes <- outcome{err: errors.Join(ErrRefused, err)}
+			finish(outcome{err: errors.Join(ErrRefused, err)})
 			return
 		}
 		h.attempts.Go(func() {
 			data, err := attempt(attemptCtx)
-			r.outcomes <- outcome{data, err}
+			finish(outcome{data, err})
 		})
 	}
 	won := r.run(ctx)
-	if r.running > 0 && isFinal(won.err) {
+	congested := r.link != nil && r.link.Congested(h.priority) // The losers' bytes then cost more than their connections.
+	if r.running > 0 && isFinal(won.err) && !congested {
 		time.AfterFunc(linger, end)
 	} else {
 		end()
@@ -139,7 +175,8 @@ func (r *race) run(ctx context.Context) outcome {
 				}
 				return o
 			}
-			if throttled = throttled || errors.Is(o.err, ErrThrottled); !throttled {
+			throttled = throttled || errors.Is(o.err, ErrThrottled) || errors.Is(o.err, ErrFull)
+			if !throttled {
 				r.repeat()
 			}
 			if r.running == 0 {
@@ -160,6 +197,9 @@ func (r *race) run(ctx context.Context) outcome {
 }
 
 func (r *race) repeat() {
+	if r.link != nil && r.running > 0 && !r.newest.WorthRepeating() {
+		return
+	}
 	if r.started < maxAttempts && r.policy.spend() {
 		r.launch()
 	}

@@ -87,6 +87,10 @@ type MeterStats struct {
 	LastSuccess, LastPut time.Time
 	// The first and the last failure since LastSuccess. Zero if there has been none.
 	FirstFailure, LastFailure time.Time
+	// PutError is the last failure of a Put since LastPut, or nil.
+	PutError error
+	// LastFull is when the store last said that the bucket is full. It is zero if it never has.
+	LastFull time.Time
 }
 
 // Failing returns for how long every request has failed. That is forgotten after
@@ -117,6 +121,13 @@ func (m *Metered) Stats() MeterStats {
 	return stats
 }
 
+// LastSuccess returns that field of Stats, without the cost of the rest.
+func (m *Metered) LastSuccess() time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.stats.LastSuccess
+}
+
 func (m *Metered) record(verb Verb, key string, bytes int, began time.Time, err error) {
 	now := time.Now()
 	m.mu.Lock()
@@ -124,6 +135,12 @@ func (m *Metered) record(verb Verb, key string, bytes int, began time.Time, err 
 	m.stats.Count(verb, key, int64(bytes), err)
 	if errors.Is(err, context.Canceled) {
 		return
+	}
+	if verb == VerbPut && !errors.Is(err, context.DeadlineExceeded) {
+		m.stats.PutError = err
+	}
+	if errors.Is(err, ErrFull) {
+		m.stats.LastFull = now
 	}
 	if err != nil && !errors.Is(err, ErrMissing) {
 		m.stats.FirstFailure, m.stats.LastFailure = cmp.Or(m.stats.FirstFailure, now), now

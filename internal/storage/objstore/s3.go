@@ -198,25 +198,29 @@ func (s *S3) deleteBatch(ctx context.Context, e *endpoint, batch []types.ObjectI
 // errorKinds lists the S3 error codes that are more than a passing failure.
 // An unknown code is taken to be transient, which only costs time.
 var errorKinds = map[string]error{
-	"NoSuchKey":                    ErrMissing,
-	"NotFound":                     ErrMissing, // a reply to HEAD has no body to hold a code
-	"InvalidRange":                 ErrRange,
-	"SlowDown":                     ErrThrottled,
-	"ServiceUnavailable":           ErrThrottled,
-	"AccessDenied":                 ErrRefused,
-	"Forbidden":                    ErrRefused,
-	"InvalidAccessKeyId":           ErrRefused,
-	"SignatureDoesNotMatch":        ErrRefused,
-	"NoSuchBucket":                 ErrRefused,
-	"AllAccessDisabled":            ErrRefused,
-	"InvalidToken":                 ErrRefused,
-	"AuthorizationHeaderMalformed": ErrRefused, // the region is wrong
-	"InvalidBucketName":            ErrRefused,
-	"PermanentRedirect":            ErrRefused,
-	"KeyTooLongError":              ErrRefused,
-	"EntityTooLarge":               ErrRefused,
-	"InvalidArgument":              ErrRefused,
-	"NotImplemented":               ErrRefused,
+	"NoSuchKey":                      ErrMissing,
+	"NotFound":                       ErrMissing, // a reply to HEAD has no body to hold a code
+	"InvalidRange":                   ErrRange,
+	"SlowDown":                       ErrThrottled,
+	"ServiceUnavailable":             ErrThrottled,
+	"QuotaExceeded":                  ErrFull,
+	"InsufficientStorage":            ErrFull,
+	"XMinioStorageFull":              ErrFull,
+	"XMinioAdminBucketQuotaExceeded": ErrFull,
+	"AccessDenied":                   ErrRefused,
+	"Forbidden":                      ErrRefused,
+	"InvalidAccessKeyId":             ErrRefused,
+	"SignatureDoesNotMatch":          ErrRefused,
+	"NoSuchBucket":                   ErrRefused,
+	"AllAccessDisabled":              ErrRefused,
+	"InvalidToken":                   ErrRefused,
+	"AuthorizationHeaderMalformed":   ErrRefused, // the region is wrong
+	"InvalidBucketName":              ErrRefused,
+	"PermanentRedirect":              ErrRefused,
+	"KeyTooLongError":                ErrRefused,
+	"EntityTooLarge":                 ErrRefused,
+	"InvalidArgument":                ErrRefused,
+	"NotImplemented":                 ErrRefused,
 }
 
 func translate(verb, key string, err error) error {

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/replica"
@@ -31,6 +32,8 @@ type Cluster struct {
 	Logger     *slog.Logger   // likewise
 	// WatchMarker makes the nodes started from now on obey the marker of a recovery, as servers do.
 	WatchMarker bool
+	// Hedge makes the nodes started from now on repeat slow requests and share their link to the store, as servers do.
+	Hedge bool
 
 	t     *testing.T
 	mu    sync.Mutex
@@ -65,18 +68,30 @@ func (c *Cluster) Start(name string, options commit.Options) *Node {
 	ctx, cancel := context.WithCancel(context.Background())
 	n := &Node{t: c.t, stops: map[commit.Point]*Stop{}}
 	store, reg, logger := objstore.Retry(c.Store), c.Register.As(name), c.Logger
+	markerStore := c.Store
 	options.CheckpointEvery, options.AtPoint = cmp.Or(options.CheckpointEvery, CheckpointEvery), n.atPoint
-	n.Log.BlockStore = blockstore.New(ctx, blockstore.Config{
+	blocks := blockstore.Config{
 		Layout: c.Register.Root().Tree, Store: store, Bulk: store, Peers: peers{c},
 		CacheBytes: c.CacheBytes, RecentBytes: c.CacheBytes,
-	})
+	}
+	if c.Hedge {
+		meter := objstore.Meter(c.Store)
+		blocks.Link = &uplink.Link{LastAnswer: meter.LastSuccess}
+		urgent, bulk := objstore.HedgeBoth(meter, blocks.Link)
+		c.t.Cleanup(urgent.Close)
+		c.t.Cleanup(bulk.Close)
+		blocks.Store = objstore.Retry(urgent)
+		blocks.Bulk = objstore.Retry(bulk)
+		markerStore = meter
+	}
+	n.Log.BlockStore = blockstore.New(ctx, blocks)
 	n.Replica = replica.New(n.Log, reg, logger)
 	cfg := commit.Config{Options: options, Log: n.Log, Register: reg, Replica: n.Replica, Logger: logger}
 
 	var running sync.WaitGroup
 	if c.WatchMarker {
 		root := c.Register.Root()
-		marker := stopmarker.NewWatcher(c.Store, root.Tree.StopMarker(root.Epoch.Era()))
+		marker := stopmarker.NewWatcher(markerStore, root.Tree.StopMarker(root.Epoch.Era()))
 		cfg.AllowPublish = marker.AllowPublish
 		running.Go(func() {
 			if marker.Run(ctx) {

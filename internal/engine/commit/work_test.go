@@ -1,0 +1,127 @@
+package commit_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+)
+
+// cloneAndTouch returns operations that clone /source, and put a file at a path within each clone.
+func cloneAndTouch(name string, clones int, within string) (ops []*api.Op) {
+	for i := range clones {
+		clone := fmt.Sprintf("/%s%d", name, i)
+		ops = append(ops, optest.Parse("cp /source "+clone), putOf(clone+within, nil))
+	}
+	return ops
+}
+
+func TestACheckpointWritesWhatClonesShareOnlyOnce(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	noise := func(size int) []byte {
+		data := make([]byte, size)
+		_, _ = random.Read(data)
+		return data
+	}
+	for name, file := range map[string]func(path string, lease *api.Lease) *api.Op{
+		"bodies": func(path string, _ *api.Lease) *api.Op { return putOf(path, noise(api.MaxInline)) },
+		"lists of chunks": func(path string, lease *api.Lease) *api.Op {
+			upload := &api.Upload{WriteLease: lease}
+			for range 1000 {
+				upload.Chunks = append(upload.Chunks, &api.Chunk{Sha256: noise(32), Size: 1000})
+			}
+			return &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: path, Content: &api.Put_Upload{Upload: upload}}}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *Cluster) {
+				a := c.Lead("a", commit.Options{})
+				ops := optest.Ops("mkdir /source")
+				for i := range uint64(32) {
+					take := &api.TakeLease{Nonce: i + 1, Seconds: 3600}
+					lease := &api.Lease{Version: a.DoOps(&api.Op{Op: &api.Op_TakeLease{TakeLease: take}}), Nonce: i + 1}
+					ops = append(ops, file(fmt.Sprint("/source/", i), lease))
+				}
+				version := a.DoOps(append(ops, cloneAndTouch("clone", 200, "/new")...)...)
+				Checkpoint()
+				checkpoint := a.Latest().Checkpoint
+				var size uint64
+				for _, pack := range checkpoint.Packs {
+					size += pack.Size
+				}
+				if checkpoint.Number != version || size > 4<<20 {
+					t.Errorf("checkpoint %d, after a write of 2 MiB in version %d, has %d bytes", checkpoint.Number, version, size)
+				}
+			})
+		})
+	}
+}
+
+func TestACostlyWriteIsRefusedAndChangesNothing(t *testing.T) {
+	chain := strings.Repeat("/d", 30_000)
+	var links []*api.Op
+	for i := range 60 {
+		links = append(links, &api.Op{Op: &api.Op_Put{Put: &api.Put{
+			Path: fmt.Sprint("/source/", i), Content: &api.Put_Target{Target: strings.Repeat("x", api.MaxTarget)},
+		}}})
+	}
+	for name, test := range map[string]struct {
+		prepare func(*Node)
+		costly  []*api.Op
+	}{
+		"deep chains":  {func(a *Node) { makeChain(a, 30_000) }, cloneAndTouch("clone", 20, chain+"/new")},
+		"heavy leaves": {func(a *Node) { a.DoOps(append(optest.Ops("mkdir /source"), links...)...) }, cloneAndTouch("clone", 2500, "/new")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *Cluster) {
+				a := c.Lead("a", commit.Options{})
+				test.prepare(a)
+				before := a.Latest().Root.Totals()
+				call := a.Send(WriteOf(test.costly...))
+				if err := call.Outcome().GetError(); !strings.Contains(err.GetDetail(), "split it") {
+					t.Errorf("the answer is %.100v", err)
+				}
+				if after := a.Latest().Root.Totals(); after != before {
+					t.Errorf("the totals went from %v to %v", before, after)
+				}
+				a.DoOps(test.costly[:4]...)
+			})
+		})
+	}
+}
+
+// makeChain makes /source/d/d/..., to a depth that is a multiple of 2,000.
+func makeChain(a *Node, depth int) {
+	a.Do("mkdir /source")
+	for range depth / 2000 {
+		a.Do("mkdir -p /top%[1]s; mv /source /top%[1]s/d; mv /top /source", strings.Repeat("/d", 1999))
+	}
+}
+
+func TestCostlyWritesAreSpreadOverCommitsAndFillTheTail(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		store := &stuckPuts{Store: c.Store, prefix: "packs/"}
+		store.stuck.Store(true)
+		c.Store = store
+		a := c.Lead("a", commit.Options{MaxTailBytes: 100 << 20})
+		chain := strings.Repeat("/d", 20_000)
+		makeChain(a, 20_000)
+		// Each of these copies the chain, which counts as 20 MiB. So a batch has two at most, and the tail has no room for all.
+		var calls []*Call
+		for i := range 8 {
+			calls = append(calls, a.Send(WriteOf(cloneAndTouch(fmt.Sprint("clone", i), 1, chain+"/new")...)))
+		}
+		codes := map[api.Code]int{}
+		for _, call := range calls {
+			codes[call.Code()]++
+		}
+		if codes[api.Code_OK] < 2 || codes[api.Code_OVERLOADED] < 2 {
+			t.Errorf("the answers are %v", codes)
+		}
+	})
+}

@@ -1,0 +1,60 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+const (
+	// slowPut is the average beyond which hedging no longer hides the store from writers.
+	slowPut = 250 * time.Millisecond
+	// A commit that has waited for slowCommit is no mere bad luck, and one that has waited for stalledCommit has clients worried.
+	slowCommit, stalledCommit = time.Second, 5 * time.Second
+)
+
+// examineWrites says why a server's commits fail, stall or are slow.
+func examineWrites(s Server) Finding {
+	store, writes := s.Status.GetStore(), s.Status.GetWrites()
+	put := time.Duration(store.GetPutUs()) * time.Microsecond
+	waiting := time.Duration(writes.GetWaitingMs()) * time.Millisecond
+	const checkStore = "Check the store, and the network between it and the servers. Writes resume by themselves."
+	switch {
+	case writes.GetFailure() != "":
+		return Finding{
+			Grave: true, Advice: checkStore,
+			Problem: fmt.Sprintf("writes fail: %s could not store a commit: %s", s.Address, cmp.Or(store.GetPutError(), writes.GetFailure())),
+		}
+	case !s.Status.GetCommitting():
+	case waiting >= slowCommit && store.GetPutError() != "":
+		return Finding{Grave: true, Problem: "writes stall, because the store fails PUTs: " + store.GetPutError(), Advice: checkStore}
+	case store.GetCongested() && store.GetBytesPerSecond() > 0 && max(put, waiting) > slowPut:
+		return Finding{
+			Problem: fmt.Sprintf("writes are slowed by the link from %s to the store: it carries about %.0f Mbit/s, and %.1f MiB are on their way",
+				s.Address, float64(store.GetBytesPerSecond())*8/1e6, float64(store.GetBytesInFlight())/(1<<20)),
+			Advice: `Nothing is lost. Write less at a time, or widen the link. See "A thin link to the store" in docs/operations.md.`,
+		}
+	case waiting >= slowCommit:
+		return Finding{
+			Grave: waiting >= stalledCommit, Advice: checkStore,
+			Problem: fmt.Sprintf("writes stall: a commit of %s has waited %v for the store or the register", s.Address, waiting.Round(time.Second)),
+		}
+	case put > slowPut:
+		return Finding{
+			Problem: fmt.Sprintf("the store takes %v for a PUT", put.Round(time.Millisecond)),
+			Advice:  "Every write waits for a PUT. Check the store's load and the committer's network.",
+		}
+	}
+	return fine
+}
+
+func (c Cluster) examineSpace() Finding {
+	if !c.any(func(s Server) bool { return s.Status.GetStore().GetFull() }) {
+		return fine
+	}
+	return Finding{
+		Grave: true, Problem: "the bucket is full, so only deletes are taken",
+		Advice: "Raise the bucket's quota, or delete files, empty the trash and run 'coppice gc'. Writes resume by themselves. " +
+			`See "A full bucket" in docs/operations.md.`,
+	}
+}
