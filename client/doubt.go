@@ -5,8 +5,10 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // Writing a range twice does no harm, but appending twice does. So a save with
@@ -18,6 +20,9 @@ import (
 // doubt is never used again. To learn the outcome, the same identity is sent with an
 // operation that is always refused. The answer is the save's outcome, if it has one.
 // If not, the refusal takes its place, and the save can never be applied.
+//
+// Any other write that ends in ErrUnknown may still be on its way too, and must not land on top of a
+// later save. That save may have another identity, so the client first makes such writes void.
 
 // doubt identifies a save that may have been applied. Keep writes it to disk.
 type doubt struct {
@@ -82,25 +87,50 @@ func (w *Writer) sendAppends(ctx context.Context, path string, fence *api.Fence,
 	return outcome, err
 }
 
+// refusedOps are those of a write that changes nothing, and still gets an outcome.
+func (c *Client) refusedOps() []*api.Op { return c.Begin().IfSame("/", math.MaxInt64).ops }
+
+// voidAbandoned returns once no write of c's own identity that has ended in ErrUnknown can be applied any more.
+func (c *Client) voidAbandoned(ctx context.Context) error {
+	const pause = 10 * time.Millisecond
+	abandoned := c.sequences.abandoned.Load()
+	if abandoned == 0 || abandoned < c.sequences.voidBelow.Load() {
+		return nil
+	}
+	// Older writes are about to reach their own time limits.
+	for c.sequences.awaitsBefore(abandoned + 1) {
+		if !retry.Sleep(ctx, pause) {
+			return gaveUp(ctx, api.Errorf(ErrUnavailable, "", "an earlier write is still under way"))
+		}
+	}
+	outcome, err := c.send(ctx, nil, c.refusedOps()...)
+	if outcome != nil {
+		return nil
+	}
+	return err
+}
+
 // resolve returns the outcome of a save that was applied, or nil if it was not and never will be.
 func (c *Client) resolve(ctx context.Context, d *doubt) (*api.Outcome, error) {
-	if d.Token == c.link.config.tokenID() {
-		w := c.newWrite(nil, c.Begin().IfSame("/", math.MaxInt64).ops)
-		w.message.Client = d.Client
-		w.message.Sequence = d.Sequence
-		w.message.Awaited = d.Sequence
-		w.message.Since = d.Since
-		w.sequences = new(sequences)
-		w.inDoubt = true
-		outcome, err := w.run(ctx)
-		switch {
-		case err == nil:
-			return outcome, nil
-		case outcome != nil:
-			return nil, nil
-		case !w.forgotten:
-			return nil, err
-		}
+	if d.Token != c.link.config.tokenID() {
+		// Even if the file has not changed, the save may be on its way, and only its own token can stop it.
+		return nil, api.Errorf(ErrUnknown, d.Path, "an earlier save may append these bytes, or have done so: only its token, %q, can tell", d.Token)
+	}
+	w := c.newWrite(nil, c.refusedOps())
+	w.message.Client = d.Client
+	w.message.Sequence = d.Sequence
+	w.message.Awaited = d.Sequence
+	w.message.Since = d.Since
+	w.sequences = new(sequences)
+	w.inDoubt = true
+	outcome, err := w.run(ctx)
+	switch {
+	case err == nil:
+		return outcome, nil
+	case outcome != nil:
+		return nil, nil
+	case !w.forgotten:
+		return nil, err
 	}
 	// The reply cache cannot tell. But a save that was applied has changed the file.
 	info, err := c.Stat(ctx, d.Path)

@@ -25,7 +25,9 @@ const RecordSuffix = ".resave"
 type keptRecord struct {
 	Path string `json:"path"`
 	// Partial means that the changes make sense only on top of the file that they were made to.
-	Partial  bool       `json:"partial"`
+	Partial bool `json:"partial"`
+	// Base, unless it is 0, is a version at which that file was at Path.
+	Base     uint64     `json:"base,omitempty"`
 	Cut      int64      `json:"cut"`
 	Least    int64      `json:"least"`
 	Spans    []keptSpan `json:"spans"`
@@ -70,6 +72,9 @@ func (w *Writer) Keep(dir, treePath string, m Metadata) (name string, err error)
 	kept := &keptFile{file: file, record: keptRecord{
 		Path: treePath, Partial: w.baseEnd() > 0 && !w.OnlyAppended(), Cut: w.cut, Least: w.least, Metadata: m, Doubt: w.doubt,
 	}}
+	if kept.record.Partial && treePath == w.base.path {
+		kept.record.Base = w.base.version
+	}
 	if err := w.fill(kept); err != nil {
 		return "", errors.Join(err, kept.remove())
 	}
@@ -175,7 +180,8 @@ func (r *keptRecord) write(name string) error {
 }
 
 // Resave saves what [Writer.Keep] left in a local file, and then removes that.
-// The changes go to treePath or, if that is empty, where they were meant for.
+// The changes go to treePath or, if that is empty, where they were meant for. In that
+// case, changes to part of a file fail with ErrConflict if another file has taken its name.
 // Bytes that they overwrite go to the trash. However often Resave is tried, it
 // never appends twice: where it cannot tell, it fails with ErrUnknown.
 func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, error) {
@@ -205,7 +211,11 @@ func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, erro
 	if err := w.restore(record, file); err != nil {
 		return Saved{}, err
 	}
-	return w.SaveTo(c.Begin(), cmp.Or(treePath, record.Path), SaveOptions{Create: !record.Partial, Trash: true, Metadata: record.Metadata})
+	tx := c.Begin()
+	if treePath == "" && record.Base != 0 {
+		tx.IfSame(record.Path, record.Base)
+	}
+	return w.SaveTo(tx, cmp.Or(treePath, record.Path), SaveOptions{Create: !record.Partial, Trash: true, Metadata: record.Metadata})
 }
 
 // restore gives a new Writer the changes that another one kept.

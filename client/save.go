@@ -62,7 +62,10 @@ func (w *Writer) SaveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 	if err != nil {
 		return Saved{}, err
 	}
-	if earlier.Version != 0 {
+	if err := w.client.voidAbandoned(w.ctx); err != nil {
+		return Saved{}, err
+	}
+	if earlier.Version != 0 && earlier.Path == path {
 		o.Replace = false // The content is saved, and only the metadata and the rest of tx are left.
 	}
 	if err := w.addChanges(tx, path, o); err != nil {

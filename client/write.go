@@ -53,8 +53,10 @@ func (w *write) run(ctx context.Context) (*api.Outcome, error) {
 	switch {
 	case w.final != nil:
 		c.seen.raise(w.final.Version)
+		w.sequences.voidBelow.raise(w.message.Awaited)
 		return w.final, asError(w.final.Error)
 	case w.inDoubt:
+		w.sequences.abandoned.raise(w.message.Sequence)
 		// Not wrapped: a later attempt's "unavailable" must not match.
 		return nil, gaveUp(ctx, api.Errorf(ErrUnknown, "", "the write was sent and may have been applied; last: %v", w.last))
 	}
@@ -130,6 +132,9 @@ type sequences struct {
 	mu      sync.Mutex
 	last    uint64
 	awaited []uint64 // ascending
+
+	abandoned watermark // This is the highest sequence that ended in ErrUnknown.
+	voidBelow watermark // A commit has recorded that no lower sequence is awaited, so none can be applied any more.
 }
 
 func (s *sequences) open() (sequence, awaited uint64) {
@@ -138,6 +143,13 @@ func (s *sequences) open() (sequence, awaited uint64) {
 	s.last++
 	s.awaited = append(s.awaited, s.last)
 	return s.last, s.awaited[0]
+}
+
+// awaitsBefore reports whether a write with a lower sequence is under way.
+func (s *sequences) awaitsBefore(sequence uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.awaited) > 0 && s.awaited[0] < sequence
 }
 
 func (s *sequences) close(sequence uint64) {

@@ -188,6 +188,9 @@ func (w *Writer) prepare(offset, length int64, reachesAppends bool) error {
 		return gaveUp(w.ctx, api.Errorf(ErrUnavailable, w.base.path, "the writer has ended"))
 	}
 	if w.detached {
+		if _, err := w.resolveDoubt(); err != nil {
+			return err
+		}
 		if reachesAppends {
 			return w.fixAppends()
 		}

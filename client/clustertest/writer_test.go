@@ -296,7 +296,7 @@ func TestAnAppendInDoubtIsMadeOnce(t *testing.T) {
 	}
 }
 
-// Under another token the reply cache cannot be asked, as when it has forgotten.
+// Under another token the reply cache cannot be asked.
 func TestAnAppendThatMayHaveBeenMadeIsNotResaved(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
@@ -312,4 +312,122 @@ func TestAnAppendThatMayHaveBeenMadeIsNotResaved(t *testing.T) {
 	ok(t, errors.Join(err, w.Close()))
 	wantCode(t, second(other.Resave(t.Context(), kept, "")), client.ErrUnknown)
 	wantFile(t, other, "/f", []byte("x"))
+}
+
+// saveInDoubt saves w while s loses the write or its answer.
+func saveInDoubt(t *testing.T, w *client.Writer, s *saboteur, loseWrite bool) {
+	t.Helper()
+	s.arm(loseWrite)
+	wantCode(t, second(w.Sync()), client.ErrUnknown)
+}
+
+// Nothing that another token sends can stop a save that is still on its way.
+func TestAnAppendThatMayYetBeMadeIsNotResavedUnderAnotherToken(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	credential, err := cluster.Client().CreateToken(t.Context(), "other", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Admin: true}}})
+	ok(t, err)
+	other := dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
+	var s saboteur
+	c := dialWith(t, cluster, s.use)
+	ok(t, second(c.Put(t.Context(), "/f", []byte("-"), client.PutOptions{})))
+	w := openWriter(t, c, "/f")
+	ok(t, second(w.Append([]byte("x"))))
+	saveInDoubt(t, w, &s, true)
+	kept, err := w.Keep(t.TempDir(), "/f", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+	_, err = other.Resave(t.Context(), kept, "")
+	s.deliver(t, cluster)
+	wantFile(t, other, "/f", []byte("-x"))
+	wantCode(t, err, client.ErrUnknown)
+}
+
+func TestASaveThatArrivesLateDoesNotUndoALaterOne(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	for path, reopen := range map[string]bool{"/same writer": false, "/another writer": true} {
+		var s saboteur
+		c := dialWith(t, cluster, s.use)
+		ok(t, second(c.Put(t.Context(), path, []byte("old"), client.PutOptions{})))
+		w := openWriter(t, c, path)
+		ok(t, w.Truncate(0))
+		saveInDoubt(t, w, &s, true)
+		if reopen {
+			w = openWriter(t, c, path)
+			ok(t, w.Truncate(0))
+		}
+		ok(t, second(w.Append([]byte("acknowledged"))))
+		ok(t, second(w.Sync()))
+		s.deliver(t, cluster)
+		wantFile(t, c, path, []byte("acknowledged"))
+	}
+}
+
+func TestATokenWithNoRightsAtTheRootGetsOverSavesInDoubt(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	admin := cluster.Client()
+	ok(t, second(admin.Mkdir(t.Context(), "/mine", client.MkdirOptions{})))
+	credential, err := admin.CreateToken(t.Context(), "narrow", client.TokenOptions{Grants: []*client.Grant{{Path: "/mine", Read: true, Write: true}}})
+	ok(t, err)
+	var s saboteur
+	c := dialWith(t, cluster, func(c *client.Config) {
+		c.Token = credential.Bearer()
+		s.use(c)
+	})
+	w := openWriter(t, c, "/mine/f")
+	ok(t, second(w.WriteAt([]byte("x"), 0)))
+	saveInDoubt(t, w, &s, true)
+	ok(t, second(w.Sync()))
+	for _, loseWrite := range []bool{true, false} {
+		ok(t, second(w.Append([]byte("y"))))
+		saveInDoubt(t, w, &s, loseWrite)
+		ok(t, second(w.Sync()))
+	}
+	wantFile(t, c, "/mine/f", []byte("xyy"))
+}
+
+func TestADetachedWriterKeepsWhatFollowsASaveInDoubt(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	var s saboteur
+	c := dialWith(t, cluster, s.use)
+	w := openWriter(t, c, "/f")
+	ok(t, second(w.Append([]byte("x"))))
+	saveInDoubt(t, w, &s, false)
+	w.Detach()
+	ok(t, second(w.Append([]byte("y"))))
+	ok(t, second(w.Sync()))
+	wantFile(t, c, "/f", []byte("xy"))
+}
+
+func TestASaveElsewhereAfterOneInDoubtHasTheContent(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	var s saboteur
+	c := dialWith(t, cluster, s.use)
+	ok(t, second(c.Put(t.Context(), "/elsewhere", []byte("old"), client.PutOptions{})))
+	w := openWriter(t, c, "/f")
+	ok(t, second(w.Append([]byte("new"))))
+	saveInDoubt(t, w, &s, false)
+	ok(t, second(w.SaveTo(c.Begin(), "/elsewhere", client.SaveOptions{Replace: true})))
+	wantFile(t, c, "/elsewhere", []byte("new"))
+}
+
+func TestKeptChangesDoNotGoIntoAnotherFileOfTheSameName(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 1).Client()
+	ok(t, second(c.Put(t.Context(), "/f", []byte("first run"), client.PutOptions{})))
+	w := openWriter(t, c, "/f")
+	ok(t, second(w.WriteAt([]byte("FIRST"), 0)))
+	ok(t, second(c.Move(t.Context(), "/f", "/moved", client.MoveOptions{})))
+	ok(t, second(c.Put(t.Context(), "/f", []byte("second run"), client.PutOptions{})))
+	wantCode(t, second(w.Sync()), client.ErrConflict)
+	kept, err := w.Keep(t.TempDir(), "/f", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+	_, err = c.Resave(t.Context(), kept, "")
+	wantFile(t, c, "/f", []byte("second run"))
+	wantCode(t, err, client.ErrConflict)
+	ok(t, second(c.Resave(t.Context(), kept, "/moved")))
+	wantFile(t, c, "/moved", []byte("FIRST run"))
 }

@@ -109,6 +109,7 @@ Use the mount's token. The part of a large file that is in the store already is 
 		}
 		saved, err := in.client.Resave(in.ctx, in.args[0], path)
 		if err != nil {
+			err = hint(err, client.ErrConflict, "if another file has taken the name, give the PATH of the one to change")
 			return hint(err, client.ErrNotFound, "if the file or its directory has gone, restore it from the trash or give another PATH")
 		}
 		in.print(object{"path": saved.Path, "version": saved.Version}, "saved %s in version %d", saved.Path, saved.Version)
