@@ -102,11 +102,17 @@ func TestWritesAndTruncatesMatchALocalFile(t *testing.T) {
 	}
 }
 
+// The budget admits one upload at a time, so the first chunk has been sent when the second starts.
 func TestAChunkThatWasSentCanBeWrittenOver(t *testing.T) {
 	r := newRig(t)
-	m, text := r.mount(Config{}), noise(2*chunkSize+1)
+	config := r.cluster.Config("")
+	config.Budget = client.NewBudget(1 << 20)
+	c, err := client.Dial(t.Context(), config)
+	r.ok(err)
+	defer c.Close()
+	m, text := r.mount(Config{Client: c}), noise(2*chunkSize+1)
 	file := r.open(m.at("f"), os.O_CREATE, text)
-	_, err := file.WriteAt([]byte("header"), 0)
+	_, err = file.WriteAt([]byte("header"), 0)
 	r.ok(err)
 	r.ok(file.Close())
 	r.holds("/f", "header"+text[6:])

@@ -39,7 +39,11 @@ func newRig(t *testing.T, options ...servertest.Option) *rig {
 
 // another returns a rig on a new endpoint of the same tree.
 func (r rig) another() *rig {
-	r.Client = dial(start(r.t, OneKey{"id", "secret", r.cluster.Client()}), "id", "secret")
+	config := r.cluster.Config(r.cluster.Admin)
+	config.Budget = client.NewBudget(8 << 20) // This is what --memory 16 gives, so transfers have to wait for room.
+	tree := must(client.Dial(r.t.Context(), config))
+	r.t.Cleanup(func() { _ = tree.Close() })
+	r.Client = dial(start(r.t, OneKey{"id", "secret", tree}), "id", "secret")
 	return &r
 }
 

@@ -164,9 +164,17 @@ func (c *racer) upload(ctx context.Context) {
 		}
 	}
 	if err != nil {
-		c.write(ctx, drop(lease))
+		c.abandon(ctx, lease)
 	} else if r := c.write(ctx, op); r.Code != api.Code_OK && r.Code != api.Code_UNKNOWN {
-		c.write(ctx, drop(lease))
+		c.abandon(ctx, lease)
+	}
+}
+
+// abandon drops a write lease whose chunks no file has.
+func (c *racer) abandon(ctx context.Context, lease *api.Lease) {
+	r := c.write(ctx, drop(lease))
+	if r.Code == api.Code_OK && c.round.cfg.Abandoned != nil {
+		c.round.cfg.Abandoned(lease)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/history"
 )
@@ -47,6 +48,8 @@ type Config struct {
 	Hold       time.Duration
 	Uploads    bool // the clients can reach the store
 	Conditions history.Conditions
+	// Abandoned, if set, is told of each write lease that has ended with no file made of its chunks, perhaps of several at once.
+	Abandoned func(*api.Lease)
 	// Report is told of each history that breaks a rule, perhaps of several at once.
 	Report func(*history.History, []history.Violation)
 }

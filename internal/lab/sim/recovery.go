@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,8 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/race"
 	"github.com/coppicefs/coppice/internal/register"
@@ -122,7 +125,13 @@ func (m *machine) check(ctx context.Context) (leaks []string, err error) {
 // collectGarbage demands that collections find all that the faults left lying about.
 // Newer garbage does not count: two committers never stop making it.
 func (w *world) collectGarbage(ctx context.Context) error {
+	chunks, err := w.abandonedChunks(ctx)
+	if err != nil {
+		return err
+	}
+	w.count("abandoned chunks awaited", uint64(len(chunks)))
 	left, err := w.witness().check(ctx)
+	left = append(left, chunks...)
 	for err == nil && len(left) > 0 {
 		if err = w.collectAll(ctx); err != nil {
 			return fmt.Errorf("%w; still there: %v", err, left)
@@ -133,6 +142,24 @@ func (w *world) collectGarbage(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+func (w *world) noteAbandoned(lease *api.Lease) {
+	w.abandoned.Store(namespace.WriteLeaseOf(lease), true)
+}
+
+// abandonedChunks returns the keys of the chunks that clients gave up and the store still has. Fsck cannot tell which those are.
+func (w *world) abandonedChunks(ctx context.Context) (keys []string, err error) {
+	for object, err := range w.store.List(ctx, "data/", "") {
+		if err != nil {
+			return nil, err
+		}
+		lease, _ := block.ParseWriteLease(path.Base(path.Dir(object.Key)))
+		if _, abandoned := w.abandoned.Load(lease); abandoned {
+			keys = append(keys, object.Key)
+		}
+	}
+	return keys, nil
 }
 
 func (m *machine) dial() register.Conn {

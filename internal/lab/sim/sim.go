@@ -45,6 +45,8 @@ type world struct {
 	spoiling spoiling
 	removals sync.Mutex     // guards the choice of a member to remove
 	tasks    sync.WaitGroup // the processes
+
+	abandoned sync.Map // Its keys are the block.WriteLeases whose chunks no file has.
 }
 
 // Run runs the schedule of a seed, fails t if it breaks a rule, and returns what it reached.
@@ -88,6 +90,7 @@ func (w *world) run(ctx context.Context) {
 	}
 	cfg := w.load
 	cfg.Connections, cfg.Report = connections, w.violated
+	cfg.Abandoned = w.noteAbandoned
 	load := race.New(cfg)
 	if !w.storm(ctx, load) {
 		return
