@@ -229,3 +229,14 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | A few writes that cloned and touched deep chains took each server past 10 GiB. | A write is [charged for its work](costly-writes.md). | `commit.TestACostlyWriteIsRefusedAndChangesNothing` |
 | A chain 2 million deep took `fsck` to 9 GB. | It stops at 65,536 levels, and says so. | `fsck.TestAWalkStopsAtADepthThatNoPathCanReach` |
 | A full bucket could not be emptied. | [A reserve](full-bucket.md) is released. | `server.TestAFullBucketCanBeEmptied` |
+## Saves in doubt
+
+These were found by reading, and each test failed first. All are in `client/clustertest`.
+
+| what happened | the fix | test |
+|---|---|---|
+| A truncation ended in `ErrUnknown`, arrived after a later append had been acknowledged, and emptied the file. Appends borrow another identity, so they did not void it. | Before a save, the client voids the writes that it has given up. | `TestASaveThatArrivesLateDoesNotUndoALaterOne` |
+| `resave` under another token took an unchanged file for proof that a save had failed. The save then arrived, and its bytes were there twice. | It answers `ErrUnknown`, and names the token that can tell. | `TestAnAppendThatMayYetBeMadeIsNotResavedUnderAnotherToken` |
+| `resave` wrote changes to part of one file into another that had taken its name. | The record says which file it was. | `TestKeptChangesDoNotGoIntoAnotherFileOfTheSameName` |
+| After a save in doubt that had been applied, `SaveTo` with `Replace` at another path reported success and wrote nothing there. | The earlier save stands in only at its own path. | `TestASaveElsewhereAfterOneInDoubtHasTheContent` |
+| A detached Writer took writes while a save was in doubt, and dropped them on learning that it had been applied. | It learns the outcome first. | `TestADetachedWriterKeepsWhatFollowsASaveInDoubt` |

@@ -26,3 +26,24 @@ Torture on its own cluster calms the store first, and has kept its 5 s.
 
 **With all this back,** the default 300 schedules passed. So did `coppice torture --duration 60s --rate 300 --tracks 8 --mounts=false` on seeds 1, 2, 3 and 7
 (c689b7c, 209,780 operations), so the longer rounds did not exhaust the checker's search there.
+
+# A second review: every change to an existing test from 449b49d to 1e63864
+
+| what changed | verdict |
+|---|---|
+| `fsck` no longer reports dead chunks, since they have no rows. So the simulation, which awaits the leaks that `fsck` names, stopped awaiting chunks. | A loss. Its clients now note the uploads that they give up, and those chunks must go, within the same time limit. That chunks of deleted files go is left to the collector's own tests, which now compare the exact keys. |
+| The S3 tests ran with 16 MiB for bodies, and then with the SDK's default budget. | A loss: no transfer waited for room. They have the budget of `--memory 16` again. |
+| The mount's test of writing over a sent chunk no longer waited until it was sent. | A loss. Its budget now admits one upload at a time, which gives that order. |
+| The test of a write that fails late became one of a write that cannot be spooled. | No loss. Writes are no longer spooled after their answer. |
+| `TestCloseReportsARefusal` sets its quota after the write. | No loss. A known quota now refuses the write itself, and the test is of `close`. |
+| A trash listing that breaks was an error, and now resumes. | No loss. The old assertions moved to the listing of versions, which cannot resume. |
+| The simulation and torture no longer skew the collector's clock. | No loss. It takes the server's clock, which they skew. |
+| A planned stop in the simulation leaves a final record. | No loss. Crashes still restart without one, and the register's old simulation runs unchanged beside the new. |
+| The lab workload's checker allows for answers that have no version. | No loss. That applies only via a mount or S3, which are new. |
+| The damaged reply cache is damaged twice. | No loss. It has a spare copy now, so one flip would test nothing. |
+| The test of a large catalog, the format's hashes, `gc.pml`, and tests that moved to other packages. | No loss. They follow the new format, with bounds as tight. Chunks have their own model. |
+| `.ci/run` gives the race detector and the schedules 30 minutes a package, not Go's 10. | Looser, and left so. It bounds a hang of the whole program, and no test's own limit changed. Most of those steps now share the cores. |
+
+The same review read the code that guards data. It found [five faults in the Writer](bugs.md#saves-in-doubt), and none in the collector or the reply cache.
+One doubt about the register was only argued: if an operator vouches for a node while the holder of its final record is cut off but running, a later
+incarnation could reclaim that stale record. The procedure's first step, to make sure that the missing member is stopped, rules that out.
