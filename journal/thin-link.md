@@ -40,3 +40,5 @@ On the ordinary `hostile` store nothing changes. These are from the simulated pi
 | 64 KiB | 89, 89 | 136, 136 |
 | 512 KiB | 101, 100 | 131, 131 |
 | 2 MiB | 138, 139 | 123, 123 |
+
+`bench lab --rate 3000 --workers 400 --duration 10s` had a write p99 of 97 ms at 495601a and 94 ms with this change. Those are single runs on a busy machine, and higher rates were not tried.
