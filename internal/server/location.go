@@ -241,7 +241,17 @@ func inspectMember(ctx context.Context, dial register.Dial, address string) (*pe
 
 // Relocate records that the tree is now in store, whose location is to. Every server that is set up for
 // the old place then exits. It copies nothing, and refuses a store that shows no commit of the tree.
+// It waits out an election, or a register that is slow to answer, until ctx ends.
 func Relocate(ctx context.Context, reg register.Register, store objstore.Store, to commitlog.Location) error {
+	for {
+		err := relocate(ctx, reg, store, to)
+		if !errors.Is(err, register.ErrUnavailable) || !retry.Sleep(ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+func relocate(ctx context.Context, reg register.Register, store objstore.Store, to commitlog.Location) error {
 	copied := false
 	for {
 		old, err := reg.Read(ctx)
