@@ -132,3 +132,34 @@ Not tried: five members, changes of membership, clocks that jump, power loss and
 | the race detector runs packages with bubbles on one thread (3b21424) | Acceptable. With locks taken out, it found the races in all five packages tried. |
 
 After the last fix (c95e087) the harness was run once more, with partitions and TLS: 1,068,715 operations, 15 faults, no violation. Four runs just before that fix had none either.
+
+## A third check: extents, locks and open files
+
+A reviewer who wrote none of the code wrote a third harness. It runs `coppice dev` on the `hostile` store with 15 s of history and 60 s of trash,
+five mounts, an S3 endpoint and over 100 SDK clients, some of whose connections are cut every second or two.
+
+| promise | what the record must show |
+|---|---|
+| What is acknowledged is saved, once | A file written by one route reads back at once by another, and again after every server has been killed. |
+| Moves and deletes lose nothing | Of crossing moves, or of a move and a delete, the tree shows the one that was acknowledged. |
+| Whole versions | A directory whose files are all renamed in each transaction lists as one generation, by every route. |
+| Names hold shared chunks | Files that are patched, cut, cloned and removed read back from each name, long after the history. |
+| Locks exclude and fence | Each holder counts a file's lines and adds the next number, and the sequence is unbroken. sqlite keeps each row that it reported. |
+| Appends; two halves | Each acknowledged record is there whole and once. Both halves stay. |
+| Reads are never short or stale | Files are replaced under several readers of one mount, and under readers that keep them open past the history. |
+| A job's output is not swallowed | Six kinds of redirection meet deletes, replacements and moves. All the output is in the tree or the trash, and no part passes for the whole. |
+
+Committers were killed, paused, and cut off from their peers and from the store. Members came back on empty and old disks, and restarted cleanly with one member dead.
+Mounts were killed, and paused past their leases. Without the jobs, 220 s at 1e63864 with 21 faults showed no violation. Nor did anything but the jobs in later runs.
+
+**The jobs found three things,** on the marks of open files as they were before they reached the main branch. None was mended when this was written.
+
+1. **A save can silently give wrong bytes.** A `Writer` takes the path and version of its last save for its base. If another file is moved over that path
+   later in the same commit, the base is that other file. A save that then replaces the file copies the wrong base: the other file, zeros, and the new tail.
+   One job in about 600 met it, behind a stalled committer. At 0b081cc, with the SDK alone, 113 of 200 such races shared a version; all 113 were wrong, and no others.
+2. **A file over 64 KiB stays unfinished after a good close,** if another was forced over it while it was open: 60 times of 60.
+3. **An empty output passes for whole until it is marked,** if a child closes its copy in the first 0.7 s. That window is documented, so the harness now counts it apart.
+   It also accepts the documented `ESTALE` from the close of a removed file, but still requires the whole output in the trash.
+
+The harness caught `apply-retry-twice` (only once connections were cut), a client that ignores its fence, and a collector that ignores names.
+A run with `vote-from-old-disk` ran out of time with no verdict. Not tried: five members, TLS, clocks that jump, `recover`, `mmap`, locks through the SDK, and a mount that is cut off but not paused.
