@@ -32,6 +32,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [locks.md](locks.md): locks across mounts, fences, and marks of files that are being written
 - [extents.md](extents.md): large files as trees of extents, and collecting chunks that have no rows
 - [trash.md](trash.md): a trash that expires in one step, and undoing `rm -rf`
+- [age.md](age.md): the lab's days speeded up, what grows with them, and what breaks first
 - [named-trees.md](named-trees.md): named versions that let go of the log, and reporting late routine work
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
 - [stop-marker.md](stop-marker.md): a recovery that stops the old cluster, and trusts neither the listing nor the bucket

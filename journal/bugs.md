@@ -146,6 +146,8 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 
 | what happened | the fix | test |
 |---|---|---|
+| Chunks were listed one page at a time. Under [`bench age`](age.md) each collection took twice as long as the one before. | They are listed in stripes, side by side (b614724). | `gc.TestChunksAreListedSideBySideAndInOrder` |
+| What was in the trash during a large collection stayed in the bucket after it expired, until half the tree had been written again. | It is kept in a generation of its own (8cf931b). | `gc.TestWhatWasInTheTrashAtAFullCollectionGoesSoonAfterItExpires` |
 | A checkpoint that rewrote a large catalog ran out of time, again and again, and `status` said nothing. | Each renews a range (95dc3e1), and `status` says when they are late. | `commitlog.TestALargeCatalogIsRenewedALittleAtATime`, `health.TestJudge` |
 | The tail then grew until no server could load it in the minute that it had. | The tail has a bound, and a start keeps its progress. | `commit.TestTheClusterComesBackAfterCheckpointsWereLongRefused`, `TestAStartKeepsItsProgress` |
 | Replay read the catalog one request at a time. | It reads a level at a time. | `commit.TestReplayReadsTheCatalogSideBySide` |
