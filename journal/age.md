@@ -32,7 +32,7 @@ Tracing everything whenever some trash has expired was only argued against: each
 
 | scale, day, trash | labs | days | files written | write p99, ms | checkpoint, ms | memory | garbage at the end | longest collection | all killed, to a write | full collection |
 |---|---|---|---|---|---|---|---|---|---|---|
-| 0.01, 10 s, 2 days | 86 | 45 | 13.8 million | 91–134 | 158–261 | 3.1 GiB | 505,000 (before: 1,364,000) | 79 s (205) | 5.1 s | 113 s (410) |
+| 0.01, 10 s, 2 days | 86 | 45 | 13.8 million | 91–140 | 158–261 | 3.1 GiB | 505,000 (before: 1,364,000) | 79 s (205) | 5.1 s | 113 s (410) |
 | 0.02, 15 s, 7 days | 115 | 30 | 18.4 million | 98–139 | 186–385 | 3.5 GiB | 1,060,000 (1,772,000) | 114 s (one of over 225 never ended) | 8.8 s | 287 s (541) |
 | 0.1, 60 s, 2 days | 144 | 8 | 24.1 million | 107–139 | 258–414 | 3.5 GiB | 1,586,000 (2,342,000) | 134 s | 4.1 s | 278 s |
 | 0.4, 180 s, 2 days | 192 | 4 | 48 million | 131–151 | 327–404 | **4.6 GiB** | 2,909,000 | 185 s | | |
@@ -54,7 +54,7 @@ These are for one lab, by arithmetic from the runs above.
 | one listing of the chunks | 96 s | 10 hours | 4 days |
 | all the traces of a full collection | 18 s | 10 days | 2.6 years |
 
-Write latency and the time to start showed no slope. Checkpoints showed none at 14 labs, and rose by up to a half in the larger runs.
+Write latency and the time to start showed no slope. Checkpoints showed none at 14 labs, and rose by up to 60% from the first day to the last in the larger runs.
 The catalog's packs grew to the end of every run (31 MiB after 45 days at 14 labs). They hold the reply cache, which remembers a client for ten minutes,
 and only one run was longer than that. That is the likely cause, but they have not been seen to level off.
 
