@@ -82,6 +82,7 @@ type ServerStatus struct {
 	Upkeep            []*Upkeep         `protobuf:"bytes,30,rep,name=upkeep" json:"upkeep,omitempty"`
 	Damage            []*DamagedBlock   `protobuf:"bytes,23,rep,name=damage" json:"damage,omitempty"`                                                   // Reads on this server have met these in the last hour. There are 16 at most.
 	StoppedByRecovery bool              `protobuf:"varint,37,opt,name=stopped_by_recovery,json=stoppedByRecovery" json:"stopped_by_recovery,omitempty"` // It has seen the marker that `coppice recover` leaves, and serves no more.
+	FailedSaves       []*FailedSaves    `protobuf:"bytes,45,rep,name=failed_saves,json=failedSaves" json:"failed_saves,omitempty"`                      // Only an administrator of "/" is told these.
 	Tokens            []*TokenUsage     `protobuf:"bytes,50,rep,name=tokens" json:"tokens,omitempty"`                                                   // The admin of "/" is told of 256 at most, and any other token of itself.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -264,6 +265,13 @@ func (x *ServerStatus) GetStoppedByRecovery() bool {
 	return false
 }
 
+func (x *ServerStatus) GetFailedSaves() []*FailedSaves {
+	if x != nil {
+		return x.FailedSaves
+	}
+	return nil
+}
+
 func (x *ServerStatus) GetTokens() []*TokenUsage {
 	if x != nil {
 		return x.Tokens
@@ -435,6 +443,180 @@ func (x *WriteStatus) GetFailure() string {
 	return ""
 }
 
+// FailedSaves is what one directory of one machine holds of saves that failed. It takes the place of any
+// earlier report by the same token. A server keeps it in memory, for a week at most.
+type FailedSaves struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Machine       string                 `protobuf:"bytes,1,opt,name=machine" json:"machine,omitempty"`
+	Directory     string                 `protobuf:"bytes,2,opt,name=directory" json:"directory,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"` // By the machine's clock, which only orders its own reports.
+	Count         uint64                 `protobuf:"varint,4,opt,name=count" json:"count,omitempty"`                 // It is 0 once all have been saved or dropped.
+	Examples      []*FailedSave          `protobuf:"bytes,5,rep,name=examples" json:"examples,omitempty"`            // up to MaxFailedSaveExamples
+	Who           string                 `protobuf:"bytes,6,opt,name=who" json:"who,omitempty"`                      // The server fills in the token's name.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedSaves) Reset() {
+	*x = FailedSaves{}
+	mi := &file_api_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedSaves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedSaves) ProtoMessage() {}
+
+func (x *FailedSaves) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedSaves.ProtoReflect.Descriptor instead.
+func (*FailedSaves) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FailedSaves) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *FailedSaves) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *FailedSaves) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *FailedSaves) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FailedSaves) GetExamples() []*FailedSave {
+	if x != nil {
+		return x.Examples
+	}
+	return nil
+}
+
+func (x *FailedSaves) GetWho() string {
+	if x != nil {
+		return x.Who
+	}
+	return ""
+}
+
+type FailedSave struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          string                 `protobuf:"bytes,1,opt,name=file" json:"file,omitempty"` // in the directory
+	Path          string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"` // in the tree
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedSave) Reset() {
+	*x = FailedSave{}
+	mi := &file_api_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedSave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedSave) ProtoMessage() {}
+
+func (x *FailedSave) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedSave.ProtoReflect.Descriptor instead.
+func (*FailedSave) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FailedSave) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
+func (x *FailedSave) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+type ReportFailedSavesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportFailedSavesResponse) Reset() {
+	*x = ReportFailedSavesResponse{}
+	mi := &file_api_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportFailedSavesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportFailedSavesResponse) ProtoMessage() {}
+
+func (x *ReportFailedSavesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportFailedSavesResponse.ProtoReflect.Descriptor instead.
+func (*ReportFailedSavesResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
+}
+
 // CheckpointStatus says whether checkpoints keep up.
 type CheckpointStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -449,7 +631,7 @@ type CheckpointStatus struct {
 
 func (x *CheckpointStatus) Reset() {
 	*x = CheckpointStatus{}
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +643,7 @@ func (x *CheckpointStatus) String() string {
 func (*CheckpointStatus) ProtoMessage() {}
 
 func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +656,7 @@ func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointStatus.ProtoReflect.Descriptor instead.
 func (*CheckpointStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckpointStatus) GetTailFill() float64 {
@@ -509,7 +691,7 @@ type DamagedBlock struct {
 
 func (x *DamagedBlock) Reset() {
 	*x = DamagedBlock{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +703,7 @@ func (x *DamagedBlock) String() string {
 func (*DamagedBlock) ProtoMessage() {}
 
 func (x *DamagedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +716,7 @@ func (x *DamagedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamagedBlock.ProtoReflect.Descriptor instead.
 func (*DamagedBlock) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DamagedBlock) GetBlock() string {
@@ -562,7 +744,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +756,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +769,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Latency) GetCounts() []uint64 {
@@ -626,7 +808,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +820,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +833,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreStatus) GetByVerb() map[string]*Traffic {
@@ -750,7 +932,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +944,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +957,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Traffic) GetRequests() uint64 {
@@ -818,7 +1000,7 @@ type Upkeep struct {
 
 func (x *Upkeep) Reset() {
 	*x = Upkeep{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1012,7 @@ func (x *Upkeep) String() string {
 func (*Upkeep) ProtoMessage() {}
 
 func (x *Upkeep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1025,7 @@ func (x *Upkeep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upkeep.ProtoReflect.Descriptor instead.
 func (*Upkeep) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Upkeep) GetTask() string {
@@ -877,7 +1059,7 @@ type DiscardRequest struct {
 
 func (x *DiscardRequest) Reset() {
 	*x = DiscardRequest{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1071,7 @@ func (x *DiscardRequest) String() string {
 func (*DiscardRequest) ProtoMessage() {}
 
 func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1084,7 @@ func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardRequest.ProtoReflect.Descriptor instead.
 func (*DiscardRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiscardRequest) GetPath() string {
@@ -935,7 +1117,7 @@ type Discarded struct {
 
 func (x *Discarded) Reset() {
 	*x = Discarded{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1129,7 @@ func (x *Discarded) String() string {
 func (*Discarded) ProtoMessage() {}
 
 func (x *Discarded) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1142,7 @@ func (x *Discarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discarded.ProtoReflect.Descriptor instead.
 func (*Discarded) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Discarded) GetVersion() uint64 {
@@ -1017,7 +1199,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1211,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1224,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Loss) GetBlock() string {
@@ -1075,7 +1257,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1269,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1282,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CollectRequest) GetDryRun() bool {
@@ -1134,7 +1316,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1328,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1341,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Collection) GetStep() string {
@@ -1276,7 +1458,7 @@ type SwitchCollectionRequest struct {
 
 func (x *SwitchCollectionRequest) Reset() {
 	*x = SwitchCollectionRequest{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1470,7 @@ func (x *SwitchCollectionRequest) String() string {
 func (*SwitchCollectionRequest) ProtoMessage() {}
 
 func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1483,7 @@ func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionRequest.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SwitchCollectionRequest) GetOn() bool {
@@ -1319,7 +1501,7 @@ type SwitchCollectionResponse struct {
 
 func (x *SwitchCollectionResponse) Reset() {
 	*x = SwitchCollectionResponse{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1513,7 @@ func (x *SwitchCollectionResponse) String() string {
 func (*SwitchCollectionResponse) ProtoMessage() {}
 
 func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1526,7 @@ func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionResponse.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 var File_api_admin_proto protoreflect.FileDescriptor
@@ -1352,7 +1534,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\xa3\a\n" +
+	"\rStatusRequest\"\xdc\a\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -1377,7 +1559,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06writes\x183 \x01(\v2\x14.coppice.WriteStatusR\x06writes\x12'\n" +
 	"\x06upkeep\x18\x1e \x03(\v2\x0f.coppice.UpkeepR\x06upkeep\x12-\n" +
 	"\x06damage\x18\x17 \x03(\v2\x15.coppice.DamagedBlockR\x06damage\x12.\n" +
-	"\x13stopped_by_recovery\x18% \x01(\bR\x11stoppedByRecovery\x12+\n" +
+	"\x13stopped_by_recovery\x18% \x01(\bR\x11stoppedByRecovery\x127\n" +
+	"\ffailed_saves\x18- \x03(\v2\x14.coppice.FailedSavesR\vfailedSaves\x12+\n" +
 	"\x06tokens\x182 \x03(\v2\x13.coppice.TokenUsageR\x06tokens\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1396,7 +1579,19 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vWriteStatus\x12\x1d\n" +
 	"\n" +
 	"waiting_ms\x18\x01 \x01(\x04R\twaitingMs\x12\x18\n" +
-	"\afailure\x18\x02 \x01(\tR\afailure\"h\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\"\xb7\x01\n" +
+	"\vFailedSaves\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1c\n" +
+	"\tdirectory\x18\x02 \x01(\tR\tdirectory\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\x04R\x05count\x12/\n" +
+	"\bexamples\x18\x05 \x03(\v2\x13.coppice.FailedSaveR\bexamples\x12\x10\n" +
+	"\x03who\x18\x06 \x01(\tR\x03who\"4\n" +
+	"\n" +
+	"FailedSave\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\tR\x04file\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\"\x1b\n" +
+	"\x19ReportFailedSavesResponse\"h\n" +
 	"\x10CheckpointStatus\x12\x1b\n" +
 	"\ttail_fill\x18\x01 \x01(\x01R\btailFill\x12\x1d\n" +
 	"\n" +
@@ -1473,12 +1668,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rdeleted_bytes\x18\x0f \x01(\x04R\fdeletedBytes\")\n" +
 	"\x17SwitchCollectionRequest\x12\x0e\n" +
 	"\x02on\x18\x01 \x01(\bR\x02on\"\x1a\n" +
-	"\x18SwitchCollectionResponse2\x8c\x02\n" +
+	"\x18SwitchCollectionResponse2\xdb\x02\n" +
 	"\x05Admin\x127\n" +
 	"\x06Status\x12\x16.coppice.StatusRequest\x1a\x15.coppice.ServerStatus\x129\n" +
 	"\aCollect\x12\x17.coppice.CollectRequest\x1a\x13.coppice.Collection0\x01\x12W\n" +
 	"\x10SwitchCollection\x12 .coppice.SwitchCollectionRequest\x1a!.coppice.SwitchCollectionResponse\x126\n" +
-	"\aDiscard\x12\x17.coppice.DiscardRequest\x1a\x12.coppice.DiscardedB'Z github.com/coppicefs/coppice/api\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"\aDiscard\x12\x17.coppice.DiscardRequest\x1a\x12.coppice.Discarded\x12M\n" +
+	"\x11ReportFailedSaves\x12\x14.coppice.FailedSaves\x1a\".coppice.ReportFailedSavesResponseB'Z github.com/coppicefs/coppice/api\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -1492,54 +1688,61 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_admin_proto_goTypes = []any{
-	(*StatusRequest)(nil),            // 0: coppice.StatusRequest
-	(*ServerStatus)(nil),             // 1: coppice.ServerStatus
-	(*TokenUsage)(nil),               // 2: coppice.TokenUsage
-	(*WriteStatus)(nil),              // 3: coppice.WriteStatus
-	(*CheckpointStatus)(nil),         // 4: coppice.CheckpointStatus
-	(*DamagedBlock)(nil),             // 5: coppice.DamagedBlock
-	(*Latency)(nil),                  // 6: coppice.Latency
-	(*StoreStatus)(nil),              // 7: coppice.StoreStatus
-	(*Traffic)(nil),                  // 8: coppice.Traffic
-	(*Upkeep)(nil),                   // 9: coppice.Upkeep
-	(*DiscardRequest)(nil),           // 10: coppice.DiscardRequest
-	(*Discarded)(nil),                // 11: coppice.Discarded
-	(*Loss)(nil),                     // 12: coppice.Loss
-	(*CollectRequest)(nil),           // 13: coppice.CollectRequest
-	(*Collection)(nil),               // 14: coppice.Collection
-	(*SwitchCollectionRequest)(nil),  // 15: coppice.SwitchCollectionRequest
-	(*SwitchCollectionResponse)(nil), // 16: coppice.SwitchCollectionResponse
-	nil,                              // 17: coppice.ServerStatus.CountersEntry
-	nil,                              // 18: coppice.StoreStatus.ByVerbEntry
+	(*StatusRequest)(nil),             // 0: coppice.StatusRequest
+	(*ServerStatus)(nil),              // 1: coppice.ServerStatus
+	(*TokenUsage)(nil),                // 2: coppice.TokenUsage
+	(*WriteStatus)(nil),               // 3: coppice.WriteStatus
+	(*FailedSaves)(nil),               // 4: coppice.FailedSaves
+	(*FailedSave)(nil),                // 5: coppice.FailedSave
+	(*ReportFailedSavesResponse)(nil), // 6: coppice.ReportFailedSavesResponse
+	(*CheckpointStatus)(nil),          // 7: coppice.CheckpointStatus
+	(*DamagedBlock)(nil),              // 8: coppice.DamagedBlock
+	(*Latency)(nil),                   // 9: coppice.Latency
+	(*StoreStatus)(nil),               // 10: coppice.StoreStatus
+	(*Traffic)(nil),                   // 11: coppice.Traffic
+	(*Upkeep)(nil),                    // 12: coppice.Upkeep
+	(*DiscardRequest)(nil),            // 13: coppice.DiscardRequest
+	(*Discarded)(nil),                 // 14: coppice.Discarded
+	(*Loss)(nil),                      // 15: coppice.Loss
+	(*CollectRequest)(nil),            // 16: coppice.CollectRequest
+	(*Collection)(nil),                // 17: coppice.Collection
+	(*SwitchCollectionRequest)(nil),   // 18: coppice.SwitchCollectionRequest
+	(*SwitchCollectionResponse)(nil),  // 19: coppice.SwitchCollectionResponse
+	nil,                               // 20: coppice.ServerStatus.CountersEntry
+	nil,                               // 21: coppice.StoreStatus.ByVerbEntry
 }
 var file_api_admin_proto_depIdxs = []int32{
-	17, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
-	6,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
-	6,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
-	7,  // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
-	4,  // 4: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
+	20, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
+	9,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
+	9,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
+	10, // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
+	7,  // 4: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
 	3,  // 5: coppice.ServerStatus.writes:type_name -> coppice.WriteStatus
-	9,  // 6: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
-	5,  // 7: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
-	2,  // 8: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
-	18, // 9: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
-	12, // 10: coppice.Discarded.losses:type_name -> coppice.Loss
-	8,  // 11: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
-	0,  // 12: coppice.Admin.Status:input_type -> coppice.StatusRequest
-	13, // 13: coppice.Admin.Collect:input_type -> coppice.CollectRequest
-	15, // 14: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
-	10, // 15: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
-	1,  // 16: coppice.Admin.Status:output_type -> coppice.ServerStatus
-	14, // 17: coppice.Admin.Collect:output_type -> coppice.Collection
-	16, // 18: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
-	11, // 19: coppice.Admin.Discard:output_type -> coppice.Discarded
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 6: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
+	8,  // 7: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
+	4,  // 8: coppice.ServerStatus.failed_saves:type_name -> coppice.FailedSaves
+	2,  // 9: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
+	5,  // 10: coppice.FailedSaves.examples:type_name -> coppice.FailedSave
+	21, // 11: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
+	15, // 12: coppice.Discarded.losses:type_name -> coppice.Loss
+	11, // 13: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
+	0,  // 14: coppice.Admin.Status:input_type -> coppice.StatusRequest
+	16, // 15: coppice.Admin.Collect:input_type -> coppice.CollectRequest
+	18, // 16: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
+	13, // 17: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
+	4,  // 18: coppice.Admin.ReportFailedSaves:input_type -> coppice.FailedSaves
+	1,  // 19: coppice.Admin.Status:output_type -> coppice.ServerStatus
+	17, // 20: coppice.Admin.Collect:output_type -> coppice.Collection
+	19, // 21: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
+	14, // 22: coppice.Admin.Discard:output_type -> coppice.Discarded
+	6,  // 23: coppice.Admin.ReportFailedSaves:output_type -> coppice.ReportFailedSavesResponse
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1553,7 +1756,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

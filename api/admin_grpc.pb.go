@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Status_FullMethodName           = "/coppice.Admin/Status"
-	Admin_Collect_FullMethodName          = "/coppice.Admin/Collect"
-	Admin_SwitchCollection_FullMethodName = "/coppice.Admin/SwitchCollection"
-	Admin_Discard_FullMethodName          = "/coppice.Admin/Discard"
+	Admin_Status_FullMethodName            = "/coppice.Admin/Status"
+	Admin_Collect_FullMethodName           = "/coppice.Admin/Collect"
+	Admin_SwitchCollection_FullMethodName  = "/coppice.Admin/SwitchCollection"
+	Admin_Discard_FullMethodName           = "/coppice.Admin/Discard"
+	Admin_ReportFailedSaves_FullMethodName = "/coppice.Admin/ReportFailedSaves"
 )
 
 // AdminClient is the client API for Admin service.
@@ -39,6 +40,8 @@ type AdminClient interface {
 	SwitchCollection(ctx context.Context, in *SwitchCollectionRequest, opts ...grpc.CallOption) (*SwitchCollectionResponse, error)
 	// Discard replaces a directory by one without its damaged blocks. The old one goes to the trash.
 	Discard(ctx context.Context, in *DiscardRequest, opts ...grpc.CallOption) (*Discarded, error)
+	// ReportFailedSaves tells one server what a machine holds. Any token that may write can call it.
+	ReportFailedSaves(ctx context.Context, in *FailedSaves, opts ...grpc.CallOption) (*ReportFailedSavesResponse, error)
 }
 
 type adminClient struct {
@@ -98,6 +101,16 @@ func (c *adminClient) Discard(ctx context.Context, in *DiscardRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) ReportFailedSaves(ctx context.Context, in *FailedSaves, opts ...grpc.CallOption) (*ReportFailedSavesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportFailedSavesResponse)
+	err := c.cc.Invoke(ctx, Admin_ReportFailedSaves_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -112,6 +125,8 @@ type AdminServer interface {
 	SwitchCollection(context.Context, *SwitchCollectionRequest) (*SwitchCollectionResponse, error)
 	// Discard replaces a directory by one without its damaged blocks. The old one goes to the trash.
 	Discard(context.Context, *DiscardRequest) (*Discarded, error)
+	// ReportFailedSaves tells one server what a machine holds. Any token that may write can call it.
+	ReportFailedSaves(context.Context, *FailedSaves) (*ReportFailedSavesResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -133,6 +148,9 @@ func (UnimplementedAdminServer) SwitchCollection(context.Context, *SwitchCollect
 }
 func (UnimplementedAdminServer) Discard(context.Context, *DiscardRequest) (*Discarded, error) {
 	return nil, status.Error(codes.Unimplemented, "method Discard not implemented")
+}
+func (UnimplementedAdminServer) ReportFailedSaves(context.Context, *FailedSaves) (*ReportFailedSavesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportFailedSaves not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -220,6 +238,24 @@ func _Admin_Discard_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ReportFailedSaves_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FailedSaves)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ReportFailedSaves(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ReportFailedSaves_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ReportFailedSaves(ctx, req.(*FailedSaves))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -238,6 +274,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Discard",
 			Handler:    _Admin_Discard_Handler,
+		},
+		{
+			MethodName: "ReportFailedSaves",
+			Handler:    _Admin_ReportFailedSaves_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -132,3 +132,11 @@ func Join(dir, name string) string {
 func (x *Patch) CopiesRanges() bool {
 	return slices.ContainsFunc(x.GetEdits(), func(edit *Edit) bool { return edit.GetFile() != nil })
 }
+
+// MaxFailedSaveExamples is how many saves one FailedSaves names.
+const MaxFailedSaveExamples = 3
+
+// Source is the same for the reports that take each other's place.
+func (r *FailedSaves) Source() string {
+	return r.GetMachine() + "\x00" + r.GetDirectory() + "\x00" + r.GetWho()
+}

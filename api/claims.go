@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -42,4 +43,15 @@ func AnyExclusive(ranges []*LockRange) bool {
 		}
 	}
 	return false
+}
+
+// Progress says in words who is writing a file, or that it is unfinished. For a whole file it is empty.
+func (e *Entry) Progress() string {
+	switch w := e.GetWriter(); {
+	case w != nil:
+		return "being written by " + cmp.Or(w.GetWho(), "a client") + " on " + w.GetMachine()
+	case e.GetUnfinished():
+		return "unfinished"
+	}
+	return ""
 }

@@ -35,6 +35,7 @@ var meanings = map[Code]struct {
 	Code_NOT_EMPTY:     {"directory not empty", codes.FailedPrecondition, 5},
 	Code_BUSY:          {"in use", codes.FailedPrecondition, 5},
 	Code_FENCED:        {"a lock was lost", codes.Aborted, 11},
+	Code_UNFINISHED:    {"unfinished", codes.FailedPrecondition, 5},
 }
 
 // Error makes a Code usable as the target of errors.Is.

@@ -44,6 +44,7 @@ const (
 	Code_NOT_EMPTY     Code = 16
 	Code_BUSY          Code = 17 // another owner has a lock on the file, or another client is writing it
 	Code_FENCED        Code = 18 // the claim lease that the write depends on has ended
+	Code_UNFINISHED    Code = 19 // the file is still being written, or its writer died
 )
 
 // Enum value maps for Code.
@@ -68,6 +69,7 @@ var (
 		16: "NOT_EMPTY",
 		17: "BUSY",
 		18: "FENCED",
+		19: "UNFINISHED",
 	}
 	Code_value = map[string]int32{
 		"OK":            0,
@@ -89,6 +91,7 @@ var (
 		"NOT_EMPTY":     16,
 		"BUSY":          17,
 		"FENCED":        18,
+		"UNFINISHED":    19,
 	}
 )
 
@@ -885,7 +888,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tH\x00R\x04name\x12\x19\n" +
 	"\atime_ms\x18\x03 \x01(\x03H\x00R\x06timeMs\x12\x1b\n" +
 	"\bat_least\x18\x04 \x01(\x04H\x00R\aatLeastB\a\n" +
-	"\x05which*\x8b\x02\n" +
+	"\x05which*\x9b\x02\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\v\n" +
@@ -911,7 +914,9 @@ const file_api_types_proto_rawDesc = "" +
 	"\tNOT_EMPTY\x10\x10\x12\b\n" +
 	"\x04BUSY\x10\x11\x12\n" +
 	"\n" +
-	"\x06FENCED\x10\x12*B\n" +
+	"\x06FENCED\x10\x12\x12\x0e\n" +
+	"\n" +
+	"UNFINISHED\x10\x13*B\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\r\n" +

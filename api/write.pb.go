@@ -887,7 +887,11 @@ type Patch struct {
 	Trash bool   `protobuf:"varint,6,opt,name=trash" json:"trash,omitempty"` // the former file goes to the trash if it loses any bytes, whoever wrote them
 	// Patched.base_content of this writer's last patch, if base comes from there too. It then decides in place
 	// of base. A version cannot tell of a change that came later in the same version, and counts moves as changes.
-	BaseContent   uint64 `protobuf:"fixed64,7,opt,name=base_content,json=baseContent" json:"base_content,omitempty"`
+	BaseContent uint64 `protobuf:"fixed64,7,opt,name=base_content,json=baseContent" json:"base_content,omitempty"`
+	// The edits make a new file, which goes straight to the trash. It is for the writer of a file that has been
+	// removed, and needs only the right to write. The path's directory need not exist. If the path is taken,
+	// the item has it with ".~VERSION~" added. It counts as replaced, in the very version that attached it.
+	ToTrash       bool `protobuf:"varint,8,opt,name=to_trash,json=toTrash" json:"to_trash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +973,13 @@ func (x *Patch) GetBaseContent() uint64 {
 		return x.BaseContent
 	}
 	return 0
+}
+
+func (x *Patch) GetToTrash() bool {
+	if x != nil {
+		return x.ToTrash
+	}
+	return false
 }
 
 // Edit is one step of a Patch. It either writes content, or sets the size.
@@ -2141,7 +2152,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06Upload\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xd4\x01\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xef\x01\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\x05edits\x18\x02 \x03(\v2\r.coppice.EditR\x05edits\x12-\n" +
@@ -2149,7 +2160,8 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06create\x18\x04 \x01(\bR\x06create\x12\x12\n" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x14\n" +
 	"\x05trash\x18\x06 \x01(\bR\x05trash\x12!\n" +
-	"\fbase_content\x18\a \x01(\x06R\vbaseContent\"\xda\x01\n" +
+	"\fbase_content\x18\a \x01(\x06R\vbaseContent\x12\x19\n" +
+	"\bto_trash\x18\b \x01(\bR\atoTrash\"\xda\x01\n" +
 	"\x04Edit\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06append\x18\x02 \x01(\bR\x06append\x12\x14\n" +

@@ -29,8 +29,9 @@ const (
 	ErrNotDirectory = api.Code_NOT_DIRECTORY
 	ErrIsDirectory  = api.Code_IS_DIRECTORY
 	ErrNotEmpty     = api.Code_NOT_EMPTY
-	ErrBusy         = api.Code_BUSY   // another owner has a lock on the file, or another client is writing it
-	ErrFenced       = api.Code_FENCED // this client has lost a lock: see [Lock]
+	ErrBusy         = api.Code_BUSY       // another owner has a lock on the file, or another client is writing it
+	ErrFenced       = api.Code_FENCED     // this client has lost a lock: see [Lock]
+	ErrUnfinished   = api.Code_UNFINISHED // the file is being written, or its writer died: see [View.WithUnfinished]
 )
 
 // Absent reports whether err says that a path leads nowhere: to no entry, or through a file.

@@ -21,9 +21,9 @@ type File struct {
 }
 
 // Open opens a file for reading. The context bounds all its reads too. A large
-// file that stays open pins its version, so Close it.
+// file that stays open pins its version, so Close it. One that is unfinished fails with [ErrUnfinished].
 func (v View) Open(ctx context.Context, path string) (*File, error) {
-	content, err := v.read(ctx, path, 0, jumpBytes)
+	content, err := v.readStart(ctx, path)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (v View) Open(ctx context.Context, path string) (*File, error) {
 
 // ReadFile returns the whole of a file. If there is none, Info.Version still tells when that was so.
 func (v View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
-	content, err := v.read(ctx, path, 0, jumpBytes)
+	content, err := v.readStart(ctx, path)
 	info := Info{Entry: content.GetEntry(), Version: content.GetVersion()}
 	if err != nil || isInline(content) {
 		return content.GetData(), info, err
@@ -44,6 +44,20 @@ func (v View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
 		return nil, info, err
 	}
 	return data, info, nil
+}
+
+// readStart is the first read of a file, which refuses one that is unfinished unless the view allows that.
+func (v View) readStart(ctx context.Context, path string) (*api.Content, error) {
+	content, err := v.read(ctx, path, 0, jumpBytes)
+	if err == nil && content.Entry.Unfinished && !v.unfinished {
+		return &api.Content{Version: content.Version, Entry: content.Entry}, UnfinishedError(path)
+	}
+	return content, err
+}
+
+// UnfinishedError is the refusal to pass an unfinished file off as whole. It matches ErrUnfinished.
+func UnfinishedError(path string) error {
+	return api.Errorf(ErrUnfinished, path, "it was still being written, or its writer had died")
 }
 
 // read asks for a range of a file. A length of 0 means up to the end. A refusal comes with its Content.

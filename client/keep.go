@@ -11,7 +11,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/coppicefs/coppice/api"
@@ -185,30 +184,19 @@ func (r *keptRecord) write(name string) error {
 // Bytes that they overwrite go to the trash. However often Resave is tried, it
 // never appends twice: where it cannot tell, it fails with ErrUnknown.
 func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, error) {
-	name = strings.TrimSuffix(name, RecordSuffix)
-	file, err := os.Open(name)
+	kept, err := openKept(name)
 	if err != nil {
 		return Saved{}, err
 	}
 	w := c.NewWriter(ctx, treePath, 0, 0, WriterOptions{})
 	defer w.Close()
-	w.kept = &keptFile{file: file}
-	if err := w.kept.lock(); err != nil {
-		return Saved{}, fmt.Errorf("%s: the program that wrote it, or another, may still save it: %w", name, err)
-	}
-	encoded, err := os.ReadFile(name + RecordSuffix)
-	if err != nil {
-		return Saved{}, err
-	}
-	record := &w.kept.record
-	if err := json.Unmarshal(encoded, record); err != nil {
-		return Saved{}, fmt.Errorf("%s%s: %w", name, RecordSuffix, err)
-	}
+	w.kept = kept
+	record := &kept.record
 	w.doubt = record.Doubt
 	if earlier, err := w.resolveDoubt(); err != nil || earlier.Version != 0 {
 		return earlier, err
 	}
-	if err := w.restore(record, file); err != nil {
+	if err := w.restore(record, kept.file); err != nil {
 		return Saved{}, err
 	}
 	tx := c.Begin()

@@ -97,3 +97,16 @@ func (t *Tx) operations() []*api.Op {
 	}
 	return t.ops[:len(t.ops):len(t.ops)]
 }
+
+// DeclareWhole says that a file which dead writers have left unfinished is whole as it is. It stays unfinished while a live one has it marked.
+func (c *Client) DeclareWhole(ctx context.Context, path string) (uint64, error) {
+	m, version, err := c.Mark(ctx, path, MarkOptions{Resume: true})
+	if err != nil {
+		return version, err
+	}
+	version, err = m.Finish(ctx, nil)
+	if err != nil {
+		m.Abandon(ctx)
+	}
+	return version, err
+}

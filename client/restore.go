@@ -43,12 +43,17 @@ type Restored struct {
 // each file. Those count as one removal if one token made them, with no pause of a minute or more.
 // They come back one by one, directories first, and replace nothing. If any finds its place taken, the others
 // are still restored and the error is ErrExists. After another error, RestoreOptions.Since finds what is left.
+//
+// If a file was being written, what its writer has since saved to the trash comes back in place of the unfinished file.
 func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions) (Restored, error) {
-	items, err := c.lastRemoval(ctx, from, o.Since)
+	items, late, err := c.lastRemoval(ctx, from, o.Since)
 	if err != nil {
 		return Restored{}, err
 	}
 	var result Restored
+	target := func(item *TrashItem) string {
+		return path.Join(cmp.Or(o.To, from), strings.TrimPrefix(item.Path, from))
+	}
 	byDepth := map[int][]*TrashItem{}
 	for _, item := range items {
 		result.ID = max(result.ID, item.Id)
@@ -61,7 +66,7 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 		group.SetLimit(parallelRestores)
 		for _, item := range byDepth[depth] {
 			group.Go(func() error {
-				to := path.Join(cmp.Or(o.To, from), strings.TrimPrefix(item.Path, from))
+				to := target(item)
 				version, err := c.RestoreWithParents(ctx, item.Id, to)
 				mu.Lock()
 				defer mu.Unlock()
@@ -81,11 +86,33 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 			return result, err
 		}
 	}
+	for _, item := range late {
+		version, err := c.restoreOverUnfinished(ctx, item.Id, target(item))
+		switch {
+		case err == nil:
+			result.ID = cmp.Or(result.ID, item.Id)
+			result.Items++
+			result.Version = version
+		case errors.Is(err, ErrExists) || errors.Is(err, ErrNotDirectory):
+			result.Occupied = append(result.Occupied, target(item))
+		default:
+			return result, err
+		}
+	}
 	if len(result.Occupied) > 0 {
 		slices.Sort(result.Occupied)
 		return result, api.Errorf(ErrExists, result.Occupied[0], "%d items came back, and %d stay in the trash since their places are taken", result.Items, len(result.Occupied))
 	}
 	return result, nil
+}
+
+// restoreOverUnfinished is RestoreWithParents, but sends a file that is in the way to the trash if it is unfinished and has no writer.
+func (c *Client) restoreOverUnfinished(ctx context.Context, id, to string) (uint64, error) {
+	info, err := c.Stat(ctx, to)
+	if err != nil || !info.Unfinished || info.Writer != nil {
+		return c.RestoreWithParents(ctx, id, to)
+	}
+	return c.Begin().Remove(to, RemoveOptions{Seen: &info.Version, Trash: true}).RestoreTrash(id, to).Commit(ctx)
 }
 
 // RestoreWithParents is RestoreTrash, but it also makes the directories that lead to the item's place, in the same transaction.
@@ -117,9 +144,10 @@ func emptyDirectory(item *TrashItem) bool {
 	return e.GetKind() == api.Kind_DIRECTORY && e.GetFiles()+e.GetDirectories() == 0
 }
 
-// lastRemoval returns the items that RestorePath brings back, by path.
-func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (map[string]*TrashItem, error) {
-	items := map[string]*TrashItem{}
+// lastRemoval returns the items that RestorePath brings back, by path. The late ones were saved to the trash by their writers.
+func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (items, late map[string]*TrashItem, err error) {
+	items = map[string]*TrashItem{}
+	late = map[string]*TrashItem{}
 	var newest, oldest *TrashItem
 	// Each listing looks back one pause from the oldest item so far, so none reads the rest of the trash.
 	for more := true; more; {
@@ -130,10 +158,13 @@ func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (
 		}
 		for item, err := range c.ListTrash(ctx, window) {
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			if newest == nil && item.Path == dir && !emptyDirectory(item) && (since.IsZero() || item.Entry.GetKind() != api.Kind_DIRECTORY) {
-				return map[string]*TrashItem{dir: item}, nil
+				return map[string]*TrashItem{dir: item}, late, nil
+			}
+			if savedToTrash(item) && late[item.Path] == nil && belongs(item, items) {
+				late[item.Path] = item
 			}
 			if item.Replaced || newest != nil && since.IsZero() && item.Who != newest.Who {
 				continue
@@ -149,10 +180,10 @@ func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (
 			}
 		}
 	}
-	if newest == nil {
-		return nil, notInTrash(dir)
+	if newest == nil && len(late) == 0 {
+		return nil, nil, notInTrash(dir)
 	}
-	return items, nil
+	return items, late, nil
 }
 
 // belongs reports whether an item is part of the same tree as some newer ones. It is not if

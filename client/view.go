@@ -16,7 +16,8 @@ type View struct {
 	// allowances makes Stat and StatAll fill in Info.Allowance.
 	allowances bool
 	// lastBody makes StatAll fill in Info.File.
-	lastBody bool
+	lastBody   bool
+	unfinished bool // Files may be read although they are unfinished.
 }
 
 // At views a version by its number. An old one may have expired: see [Client.Pin].
@@ -63,6 +64,13 @@ func (v View) WithAllowances() View {
 // which is small enough to be stored inline. That saves a request.
 func (v View) WithLastBody() View {
 	v.lastBody = true
+	return v
+}
+
+// WithUnfinished returns a view that reads what there is of an unfinished file, where
+// any other fails with [ErrUnfinished]. Info.Unfinished then tells such a file from a whole one.
+func (v View) WithUnfinished() View {
+	v.unfinished = true
 	return v
 }
 

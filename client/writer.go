@@ -78,6 +78,7 @@ type Writer struct {
 	uploader  uploader
 	chunkSize int64 // If 0, chunks grow with their number.
 	detached  bool
+	orphaned  bool // Its file has been removed: see Orphan.
 	doubt     *doubt
 	kept      *keptFile // It holds the changes since a save failed, until one succeeds.
 }
@@ -87,7 +88,8 @@ type base struct {
 	path    string
 	version uint64 // It is 0 if there is no file yet.
 	size    int64
-	file    *File // It is opened by the first read.
+	file    *File  // It is opened by the first read.
+	unpin   func() // It is nil unless PinBase has been called.
 }
 
 // OpenWriter opens a file to change it. The context bounds all that the Writer does. Close it.
@@ -191,14 +193,25 @@ func (w *Writer) prepare(offset, length int64, reachesAppends bool) error {
 		if _, err := w.resolveDoubt(); err != nil {
 			return err
 		}
-		if reachesAppends {
-			return w.fixAppends()
-		}
-		return nil
 	}
 	full := len(w.written.spans)+len(w.appended.spans)+len(w.uploader.uploads) >= maxSpans
-	if full || w.doubt != nil || reachesAppends && w.appended.end() > 0 {
-		return w.save()
+	mustSave := full || w.doubt != nil || reachesAppends && w.appended.end() > 0
+	if mustSave && !w.detached && !w.orphaned {
+		err := w.save()
+		if !w.orphaned { // The save may have found the file gone.
+			return err
+		}
+	}
+	if full && w.orphaned {
+		return api.Errorf(ErrNotFound, w.base.path, "it has been removed, and no more changes fit in one save to the trash")
+	}
+	if reachesAppends {
+		if err := w.fixAppends(); err != nil {
+			return err
+		}
+	}
+	if w.detached {
+		return nil
 	}
 	return w.uploader.retryFailed()
 }
@@ -278,8 +291,8 @@ func (w *Writer) overlays() [2]*overlay { return [2]*overlay{&w.written, &w.appe
 // CopyRange writes length bytes of another file at offset, and saves. The two
 // files then share chunks, so no bytes move. A long range may take several saves.
 func (w *Writer) CopyRange(offset int64, from View, path string, fromOffset, length int64) error {
-	if w.detached {
-		return api.Errorf(ErrInvalid, w.base.path, "the writer is detached")
+	if w.detached || w.orphaned {
+		return api.Errorf(ErrInvalid, w.base.path, "the writer's file has been removed")
 	}
 	if err := w.prepare(offset, length, true); err != nil {
 		return err
@@ -358,7 +371,7 @@ func (w *Writer) readBase(data []byte, offset int64) (err error) {
 		return nil
 	}
 	if w.base.file == nil {
-		w.base.file, err = w.client.At(w.base.version).Open(w.ctx, w.base.path)
+		w.base.file, err = w.client.At(w.base.version).WithUnfinished().Open(w.ctx, w.base.path)
 		if err != nil {
 			return err
 		}
@@ -385,7 +398,18 @@ func (w *Writer) setBase(b base) {
 	if w.base.file != nil {
 		go w.base.file.Close() // It may wait for a server to drop its pin.
 	}
+	if w.base.unpin != nil {
+		go w.base.unpin()
+	}
 	w.base = b
+}
+
+// PinBase keeps the version that the changes lie over, until the next save or Rebase.
+// It is for a file that has been replaced, and so has no later version to rebase on.
+func (w *Writer) PinBase() {
+	if w.base.unpin == nil && w.baseEnd() > 0 {
+		w.base.unpin = w.client.pinLater(w.base.version)
+	}
 }
 
 // Accept says that the caller knows what others have written up to the version

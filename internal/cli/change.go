@@ -78,7 +78,7 @@ func rmCommand() *cobra.Command {
 
 Without --seen, -r looks first and removes only what it saw. If the directory, or
 something in it, was moved there during the last minute, it names that, and then
-asks on a terminal and refuses elsewhere.`,
+asks on a terminal and refuses elsewhere. It also names files that are being written, and refuses.`,
 		Example: "  coppice rm /runs/42/tmp.sam\n  coppice rm -r --seen \"$(coppice stat --json /runs/42 | jq .version)\" /runs/42",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -19,7 +19,7 @@ import (
 func commands() []*cobra.Command {
 	return slices.Concat(
 		under(files, mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
-			mvCommand(), cpCommand(), lnCommand(), rmCommand(), importCommand(), mountCommand(), resaveCommand()),
+			mvCommand(), cpCommand(), lnCommand(), rmCommand(), finishCommand(), importCommand(), mountCommand(), resaveCommand()),
 		under(history, versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand()),
 		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), leaseCommand(), keysCommand(), quotaCommand(),
 			gcCommand(), fsckCommand(), discardCommand(), recoverCommand(), relocateCommand()),

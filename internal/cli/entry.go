@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -73,6 +72,9 @@ func (p *printer) printRow(path string, info client.Info, long bool) {
 		if info.Kind == api.Kind_SYMLINK {
 			name += " -> " + p.name(info.Target)
 		}
+		if info.Unfinished {
+			name += "  (" + printable(info.Progress()) + ")"
+		}
 		p.print(nil, "%v %12s %s %s", info.FileMode(), p.size(info.Size), clock(info.ModTime()), name)
 	}
 }
@@ -90,10 +92,8 @@ func (p *printer) printDetails(path string, info client.Info) {
 		field("files", info.Files)
 		field("directories", info.Directories)
 	}
-	if w := info.Writer; w != nil {
-		field("state", "being written by "+p.name(cmp.Or(w.Who, "a client"))+" on "+p.name(w.Machine))
-	} else if info.Unfinished {
-		field("state", "unfinished")
+	if info.Unfinished {
+		field("state", printable(info.Progress()))
 	}
 	if info.Target != "" {
 		field("target", p.name(info.Target))

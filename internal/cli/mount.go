@@ -30,7 +30,8 @@ func mountCommand() *cobra.Command {
 		Short: "Show the tree as a file system",
 		Long: `Show the tree as a file system on DIR, until it is interrupted or DIR is unmounted.
 
-A file is saved when its close or fsync returns. If that fails, its bytes are
+A file that stays open for writing shows elsewhere as being written, and is saved every few seconds.
+It is certain to be saved when its close or fsync returns. If that fails, its bytes are
 kept under the spool's directory, and a line of the log says where; see 'resave'.
 With --at, the version is pinned and the mount is read-only.
 
@@ -92,9 +93,9 @@ func (f mountFlags) openDiskCache() (*client.DiskCache, error) {
 
 func resaveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "resave KEPT [PATH]",
+		Use:   "resave [--drop] KEPT [PATH]",
 		Short: "Finish a save that failed in a mount",
-		Long: `Finish a save that failed in a mount. KEPT is the local file that the mount's log names.
+		Long: `Finish a save that failed in a mount. KEPT is the local file that the mount's log, and 'status', name.
 
 The changes go where they were meant for, or to PATH, and KEPT is then removed. What they
 overwrite goes to the trash. Lines are never appended twice, however often this is tried.
@@ -102,17 +103,37 @@ Use the mount's token. The part of a large file that is in the store already is 
 		Example: "  coppice resave ~/.cache/coppice/kept/sorted.bam.2816\n  coppice resave ~/.cache/coppice/kept/sorted.bam.2816 /rescued/sorted.bam",
 		Args:    cobra.RangeArgs(1, 2),
 	}
+	drop := cmd.Flags().Bool("drop", false, "discard KEPT for good instead")
 	return clientCommand(cmd, func(in *invocation) error {
-		var path string
-		if len(in.args) > 1 {
-			path = in.args[1]
+		if *drop && len(in.args) > 1 {
+			return usagef("--drop takes no PATH")
 		}
-		saved, err := in.client.Resave(in.ctx, in.args[0], path)
+		if *drop {
+			return in.dropKept(in.args[0])
+		}
+		saved, err := in.client.Resave(in.ctx, in.args[0], in.arg(1, ""))
 		if err != nil {
 			err = hint(err, client.ErrConflict, "if another file has taken the name, give the PATH of the one to change")
 			return hint(err, client.ErrNotFound, "if the file or its directory has gone, restore it from the trash or give another PATH")
 		}
+		in.reportKept(in.args[0])
 		in.print(object{"path": saved.Path, "version": saved.Version}, "saved %s in version %d", saved.Path, saved.Version)
 		return nil
 	}, localPath, treePath)
+}
+
+func (in *invocation) dropKept(name string) error {
+	if err := client.DropKept(name); err != nil {
+		return err
+	}
+	in.reportKept(name)
+	in.print(object{"dropped": name}, "dropped %s", name)
+	return nil
+}
+
+// reportKept tells the servers what is left beside a kept file that has gone. If that fails, their old report only lasts longer.
+func (in *invocation) reportKept(name string) {
+	if report, err := client.FailedSaves(filepath.Dir(name)); err == nil {
+		_ = in.client.ReportFailedSaves(in.ctx, report)
+	}
 }

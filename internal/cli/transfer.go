@@ -63,13 +63,14 @@ func getCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "copy a directory, so that LOCAL holds what it holds")
+	unfinished := unfinishedFlag(cmd)
 	return withAt(clientCommand(cmd, func(in *invocation) error {
 		path, local := in.args[0], in.args[1]
 		if local == "-" && !*recursive {
-			return cat(in)
+			return cat(in, *unfinished)
 		}
 		err := in.withProgress(path, func(progress *mirror.Progress) error {
-			getter := mirror.Getter{View: in.view, Progress: progress}
+			getter := mirror.Getter{View: in.view, Progress: progress, Unfinished: *unfinished}
 			if *recursive {
 				return getter.Tree(in.ctx, path, local)
 			}
@@ -80,17 +81,41 @@ func getCommand() *cobra.Command {
 }
 
 func catCommand() *cobra.Command {
-	return withAt(clientCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "cat PATH",
 		Short:   "Write a file to standard output",
 		Long:    "Write a file to standard output. With --json it comes in pieces, each with its offset and its data in base64.",
 		Example: "  coppice cat /runs/42/reads.bam | samtools view -",
 		Args:    cobra.ExactArgs(1),
-	}, cat, treePath))
+	}
+	unfinished := unfinishedFlag(cmd)
+	return withAt(clientCommand(cmd, func(in *invocation) error { return cat(in, *unfinished) }, treePath))
 }
 
-func cat(in *invocation) error {
-	f, err := in.view.Open(in.ctx, in.args[0])
+func unfinishedFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("unfinished", false, "read what there is of a file that is being written, or whose writer died")
+}
+
+func finishCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "finish PATH",
+		Short: "Declare whole a file whose writer died",
+		Long: `Declare whole a file whose writer died, such as a log, or a database that has recovered.
+Its bytes stay as they are. While a live writer has it open, it is still unfinished.`,
+		Example: "  coppice finish /runs/42/pipeline.log",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *invocation) error {
+		version, err := in.client.DeclareWhole(in.ctx, in.args[0])
+		return in.wrote(object{"path": in.args[0]}, version, err)
+	}, treePath)
+}
+
+func cat(in *invocation, unfinished bool) error {
+	view := in.view
+	if unfinished {
+		view = view.WithUnfinished()
+	}
+	f, err := view.Open(in.ctx, in.args[0])
 	if err != nil {
 		return err
 	}

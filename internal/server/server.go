@@ -105,6 +105,8 @@ type Server struct {
 	voters     atomic.Uint64
 	laxStore   atomic.Bool // It takes headers that were not signed.
 	latency    struct{ write, read metrics.Latency }
+
+	failedSaves failedSaves
 }
 
 // core is the parts of a server that must know which tree it serves.

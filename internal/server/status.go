@@ -18,6 +18,9 @@ import (
 func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.ServerStatus, error) {
 	status := s.Describe()
 	status.Tokens = access.From(ctx).Usage()
+	if access.From(ctx).Administers() {
+		status.FailedSaves = s.failedSaves.list(time.Now())
+	}
 	return status, nil
 }
 

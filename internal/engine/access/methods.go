@@ -41,6 +41,8 @@ func (r rights) call(method string, request any) *api.Error {
 		return r.needSomewhere(write)
 	case api.Copies_GetCopy_FullMethodName: // The same holds here.
 		return r.needSomewhere(read)
+	case api.Admin_ReportFailedSaves_FullMethodName:
+		return r.needSomewhere(write)
 	case api.Importer_Import_FullMethodName:
 		if request, ok := request.(*api.ImportRequest); ok {
 			// A prefix that ends within a name takes that name's neighbours too.
@@ -50,3 +52,6 @@ func (r rights) call(method string, request any) *api.Error {
 	}
 	return r.need(admin, "/")
 }
+
+// Administers reports whether the caller may administer the whole tree. Where there is no Gate, everybody may.
+func (p *Pass) Administers() bool { return p == nil || p.has(admin, "/") }

@@ -92,7 +92,7 @@ func oneStep(req *Request) bool {
 	case *api.Op_Put:
 		return o.Put.GetUpload() == nil
 	case *api.Op_Patch:
-		return !o.Patch.CopiesRanges()
+		return !o.Patch.CopiesRanges() && !o.Patch.GetToTrash()
 	case *api.Op_Remove:
 		return !o.Remove.GetRecursive()
 	case *api.Op_Move, *api.Op_Mkdir, *api.Op_Update, *api.Op_Guard:
@@ -143,11 +143,8 @@ func (tx transaction) do(index int, op *api.Op) error {
 			}
 		}
 	}
-	effect, err := tx.draft.Tree.Do(op)
-	if err != nil {
-		return err
-	}
-	return tx.draft.Record(effect, tx.GetWho())
+	_, err := tx.change(op)
+	return err
 }
 
 // linkIn adds an external subtree, whose blocks the live tree may have let go of. It is safe if

@@ -109,11 +109,13 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	if err != nil {
 		return err
 	}
-	if err := tx.do(index, op); err != nil {
-		return err // The tree's own refusals come first.
-	}
-	if busy != nil && d.heedsMark {
+	// The tree's own refusals come first, but for a failed guard: a writer's saves cause that, and its name says more.
+	err = tx.do(index, op)
+	if busy != nil && d.heedsMark && (err == nil || errors.Is(err, api.Code_CONFLICT)) {
 		return busy
+	}
+	if err != nil {
+		return err
 	}
 	isFile, err := tx.isFile(d.path)
 	if err != nil {

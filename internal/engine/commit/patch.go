@@ -2,6 +2,8 @@ package commit
 
 import (
 	"errors"
+	"fmt"
+	"path"
 	"sort"
 
 	"github.com/coppicefs/coppice/api"
@@ -21,11 +23,64 @@ func (tx transaction) patch(index int, op *api.Patch) (*api.Patched, error) {
 	if err != nil {
 		return nil, err
 	}
+	if op.GetToTrash() {
+		return nil, tx.patchToTrash(op, copied)
+	}
 	effect, err := tx.draft.Tree.Patch(op, copied)
 	if err != nil {
 		return nil, err
 	}
 	return effect.Patched, tx.draft.Record(effect, tx.GetWho())
+}
+
+// patchToTrash makes a file, and any directories that lead to it, and takes them all away again. Only the file
+// goes to the trash. An item is whatever a change has displaced, so a log needs no other kind of change for this.
+func (tx transaction) patchToTrash(op *api.Patch, copied map[int][]extent.Extent) error {
+	file := op.GetPath()
+	_, err := tx.draft.Tree.File(file)
+	if err == nil || errors.Is(err, api.Code_IS_DIRECTORY) || errors.Is(err, api.Code_INVALID) {
+		file = fmt.Sprintf("%s.~%d~", file, tx.commit.Number)
+	}
+	if err := api.CheckPath(file); err != nil {
+		return err
+	}
+	parents, err := tx.change(&api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path.Dir(file), Parents: true}}})
+	if err != nil {
+		return err
+	}
+	if _, err := tx.change(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: file}}}); err != nil {
+		return err
+	}
+	filled, err := tx.draft.Tree.Patch(&api.Patch{Path: file, Edits: op.GetEdits(), Metadata: op.GetMetadata()}, copied)
+	if err != nil {
+		return err
+	}
+	if err := tx.draft.Record(filled, tx.GetWho()); err != nil {
+		return err
+	}
+	if _, err := tx.change(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: file, Replace: true, Trash: true}}}); err != nil {
+		return err
+	}
+	made := 1
+	if parents.Type != 0 {
+		made += 1 + parents.Parents
+	}
+	for range made {
+		if _, err := tx.change(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: file}}}); err != nil {
+			return err
+		}
+		file = path.Dir(file)
+	}
+	return nil
+}
+
+// change does and records an operation that concerns only the tree.
+func (tx transaction) change(op *api.Op) (namespace.Effect, error) {
+	effect, err := tx.draft.Tree.Do(op)
+	if err != nil {
+		return effect, err
+	}
+	return effect, tx.draft.Record(effect, tx.GetWho())
 }
 
 // checkChunks checks that the sender holds the write lease of each chunk that a patch names.

@@ -47,7 +47,27 @@ func browse(v *visit) error {
 	if err != nil {
 		return err
 	}
+	if v.query.Get("at") == "" {
+		addWriters(v, page.Rows)
+	}
 	return v.render("browse", page)
+}
+
+// addWriters tells who is writing the rows of the visited directory now, which a listing of a version cannot.
+// If that fails, they only show as unfinished.
+func addWriters(v *visit, rows []*client.Entry) {
+	var unfinished []*client.Entry
+	var paths []string
+	for _, row := range rows {
+		if row.GetUnfinished() {
+			unfinished = append(unfinished, row)
+			paths = append(paths, api.Join(v.path(), row.GetName()))
+		}
+	}
+	infos, _ := v.client.StatAll(v.ctx, paths)
+	for i, info := range infos {
+		unfinished[i].Writer = info.GetWriter()
+	}
 }
 
 func (p *browsePage) list(v *visit, view client.View) error {
@@ -79,7 +99,7 @@ func entries(ctx context.Context, view client.View, dir string, o client.ListOpt
 func preview(ctx context.Context, view client.View, name string) string {
 	ctx, cancel := context.WithTimeout(ctx, glance)
 	defer cancel()
-	file, err := view.Open(ctx, name)
+	file, err := view.WithUnfinished().Open(ctx, name)
 	if err != nil {
 		return ""
 	}
@@ -94,7 +114,11 @@ func preview(ctx context.Context, view client.View, name string) string {
 
 // download may take any time. Should it break off, the length tells the browser so.
 func download(v *visit) error {
-	file, err := v.view().Open(v.r.Context(), v.path())
+	view := v.view()
+	if v.query.Has("unfinished") {
+		view = view.WithUnfinished()
+	}
+	file, err := view.Open(v.r.Context(), v.path())
 	if err != nil {
 		return err
 	}

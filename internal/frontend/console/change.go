@@ -39,6 +39,7 @@ func reviewDelete(v *visit) error {
 		return err
 	}
 	page.Rows, page.More = page.Rows[:min(len(page.Rows), reviewRows)], len(page.Rows) > reviewRows
+	addWriters(v, page.Rows)
 	return v.render("delete", page)
 }
 

@@ -46,6 +46,7 @@ func (c Cluster) examine() []Finding {
 	all = append(all, c.examineUpkeep()...)
 	all = append(all, c.examineTokens()...)
 	all = append(all, c.examineUnsignedHeaders())
+	all = append(all, c.examineFailedSaves()...)
 	var grave, other []Finding
 	for _, f := range append(all, c.examineCollection()) {
 		if f.Grave {

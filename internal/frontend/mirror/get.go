@@ -25,11 +25,20 @@ const (
 type Getter struct {
 	View     client.View
 	Progress *Progress
+	// Unfinished copies what there is of unfinished files. Without it, such a file fails the copy.
+	Unfinished bool
+}
+
+func (g Getter) open(ctx context.Context, path string) (*client.File, error) {
+	if g.Unfinished {
+		return g.View.WithUnfinished().Open(ctx, path)
+	}
+	return g.View.Open(ctx, path)
 }
 
 // File copies one file to local, or into it if that is a directory.
 func (g Getter) File(ctx context.Context, from, local string) error {
-	f, err := g.View.Open(ctx, from)
+	f, err := g.open(ctx, from)
 	if err != nil {
 		return err
 	}
@@ -162,7 +171,7 @@ func (g Getter) entry(ctx context.Context, dir string, info client.Info, root *o
 	if info.Kind == api.Kind_SYMLINK {
 		return g.replace(root, info.Name, info, func(temporary string) error { return root.Symlink(info.Target, temporary) })
 	}
-	f, err := g.View.Open(ctx, api.Join(dir, info.Name))
+	f, err := g.open(ctx, api.Join(dir, info.Name))
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,11 @@ func (f *fileSystem) permit(n *node, i intent) error {
 	if at.gone != nil || at.allowance.check(i) == nil {
 		return nil
 	}
-	if err := f.renewAllowance(n); err != nil {
+	err := f.renewAllowance(n)
+	if f.removed(n) {
+		return nil
+	}
+	if err != nil {
 		return err
 	}
 	return f.nodes.stateOf(n).allowance.check(i)

@@ -17,7 +17,8 @@
 //     a node catch up, and has to reach the older handles too (refresh.go).
 //   - Writes gather in a client.Writer. A close or fsync saves what has changed in
 //     one commit, or fails and keeps the bytes on this machine.
-//   - Whatever is unlinked or overwritten goes to the trash.
+//   - A file that stays open for writing is marked as unfinished, and saved now and then (marks.go).
+//   - Whatever is unlinked or overwritten goes to the trash, and so does what is written to it afterwards.
 //
 // A system call costs one linearizable read at any depth, and the kernel remembers nothing of it (walk.go).
 //

@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -42,6 +43,7 @@ type content struct {
 	ours     bool // What the file held when it was last opened is in the trash, or was nothing.
 	scratch  bool // It was unlinked while a handle could read it back, so its bytes are not meant to last.
 	failed   bool // The last save failed, and nothing has been written since.
+	inTrash  bool // It was removed, has been saved to the trash, and nothing has been written since.
 }
 
 // storedFile is one version of a file, and the reads of it that are under way.
@@ -67,6 +69,7 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 		return f.status(errOverwritten)
 	}
 	f.opened(n, in.Flags, true, &out.OpenOut) // even one made to be read has to be saved
+	f.announce(n, out.Fh, in.Pid, true)
 	w := f.writerOf(n)
 	n.replaces = in.Flags&syscall.O_TRUNC != 0 && f.nodes.stateOf(n).pending()
 	if n.replaces {
@@ -126,6 +129,9 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 		}
 	}
 	f.opened(n, in.Flags, writing, out)
+	if writing {
+		f.announce(n, out.Fh, in.Pid, !mayRead(in.Flags) || in.Flags&syscall.O_TRUNC != 0)
+	}
 	return fuse.OK
 }
 
@@ -168,7 +174,7 @@ func (f *fileSystem) openStored(n *node) error {
 		return nil
 	}
 	body := f.nodes.stateOf(n).body
-	file, err := f.Client.At(body.seen).Open(f.ctx, body.path)
+	file, err := f.Client.At(body.seen).WithUnfinished().Open(f.ctx, body.path)
 	if client.Absent(err) {
 		return errRemoved // in the version that made it
 	}
@@ -250,8 +256,7 @@ func (f *fileSystem) read(n *node, data []byte, offset int64) (int, error) {
 	return stored.ReadAt(data, offset)
 }
 
-// Flush is close, of any one descriptor: the kernel does not say which is the last.
-// It puts off saving an empty file if it can tell that another close will follow.
+// Flush is close, of any one descriptor: the kernel does not say which is the last. See marks.go.
 func (f *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	n := f.nodes.get(in.NodeId)
 	status := fuse.OK
@@ -264,14 +269,36 @@ func (f *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 func (f *fileSystem) flush(n *node, in *fuse.FlushIn) fuse.Status {
 	n.lockToSave(in.Pid)
 	defer n.mu.Unlock()
-	if at := f.nodes.stateOf(n); at.unsaved != nil && at.unsaved.size == 0 && redirected(in.Pid, n.ino) {
+	delete(n.unclosed, in.Fh)
+	id := f.idOf(n)
+	at := f.nodes.stateOf(n)
+	empty := at.unsaved != nil && at.unsaved.size == 0
+	if empty && id.redirected(in.Pid) {
+		return fuse.OK // Another close will follow, so the save can wait for some content.
+	}
+	last := sync.OnceValue(func() bool { return len(n.unclosed) == 0 && !id.stillOpen(in.Pid, n.users) })
+	if f.removed(n) && !last() {
+		return fuse.OK // Each save would make another item in the trash.
+	}
+	overdue := n.wanted && time.Since(n.since) > f.timing.mark
+	if n.mark == nil && (overdue && !last() || empty && id.handedDown(in.Pid)) {
+		_ = f.markFile(n) // If that fails, so will the save, or the timer tries again.
+	}
+	if err := f.save(n); err != nil {
+		f.nodes.locked(n.unlink) // Release comes too late: the caller may look at once
+		return f.status(err)
+	}
+	if n.mark != nil && !last() {
 		return fuse.OK
 	}
-	err := f.save(n)
-	if err != nil {
-		f.nodes.locked(n.unlink) // Release comes too late: the caller may look at once
+	f.expectRelease(n, in.Pid)
+	if err := f.finishMark(n); err != nil {
+		return f.status(err)
 	}
-	return f.status(err)
+	if n.inTrash && last() {
+		return f.status(errRemoved) // The program should know that its output is not where it put it.
+	}
+	return fuse.OK
 }
 
 // Fsync saves the file.
@@ -289,6 +316,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	f.unlockHandle(n, in.Fh)
 	n.mu.Lock()
 	n.handles--
+	delete(n.unclosed, in.Fh)
 	if mayRead(in.Flags) {
 		n.readers--
 	}
@@ -296,6 +324,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		if !n.failed {
 			_ = f.save(n) // logged, and the bytes kept
 		}
+		f.endAnnouncement(n)
 		f.endWriting(n)
 	}
 	f.unlockIdle(n)

@@ -40,6 +40,8 @@ type Config struct {
 	// Spool is the local directory for files being written, and for those that could not be saved.
 	Spool  string
 	Logger *slog.Logger
+
+	timing timing // Only tests set it.
 }
 
 // Mount is a mounted tree.
@@ -57,6 +59,7 @@ type fileSystem struct {
 
 	ctx        context.Context // ends with the mount
 	kernel     *fuse.Server
+	device     atomic.Uint64 // It is how the kernel tells this mount from others.
 	view       client.View
 	owner      fuse.Owner // of entries that name none
 	dir        string     // This is the mount point, as an absolute path.
@@ -64,7 +67,8 @@ type fileSystem struct {
 	walks      walkTable
 	locks      lockTable
 	lastHandle atomic.Uint64
-	listings   sync.Map // by handle
+	keptMore   chan struct{} // It wakes reportFailedSaves.
+	listings   sync.Map      // by handle
 	// lookingAgain has the threads whose open was told to look the file up again, and the last node that each has found since.
 	lookingAgain sync.Map
 }
@@ -90,16 +94,19 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 		defer close(m.done)
 		var tending sync.WaitGroup
 		tending.Go(f.tend)
+		tending.Go(f.reportFailedSaves)
 		f.kernel.Serve()
 		cancel()
 		tending.Wait()
 		f.abandon()
 		f.walks.dropAll()
+		f.reportAtLast()
 	}()
 	if err := f.kernel.WaitMount(); err != nil {
 		_ = m.Stop() // err says more
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
+	f.device.Store(deviceOf(dir))
 	return m, nil
 }
 
@@ -122,10 +129,12 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 		Config:        config,
 		locks:         lockTable{files: map[uint64]*lockedFile{}},
 		walks:         walkTable{byThread: map[uint32]*walk{}},
+		keptMore:      make(chan struct{}, 1),
 		view:          config.Client.View,
 		owner:         *fuse.CurrentOwner(),
 	}
 	f.Logger = cmp.Or(f.Logger, slog.Default())
+	f.timing = cmp.Or(f.timing, defaultTiming)
 	if f.Pin != nil {
 		f.view, f.Cache = f.Pin.View, pinnedCache
 	}
@@ -194,9 +203,10 @@ func (f *fileSystem) tend() {
 func (f *fileSystem) abandon() {
 	for _, n := range f.nodes.beingWritten() {
 		n.mu.Lock()
-		if at := f.nodes.stateOf(n); at.unsaved != nil && (at.gone != errUnlinked || n.wouldBeLost()) {
+		if at := f.nodes.stateOf(n); at.unsaved != nil && !n.inTrash && (at.gone != errUnlinked || n.wouldBeLost()) {
 			f.keep(n, api.Errorf(api.Code_UNAVAILABLE, "", "the mount ended while the file was open"))
 		}
+		f.abandonMark(n)
 		n.handles = 0
 		f.unlockIdle(n)
 	}

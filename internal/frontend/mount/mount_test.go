@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -56,6 +58,9 @@ func (r *rig) mount(config Config) mounted {
 	if config.Client == nil {
 		config.Client = r.cluster.Client()
 	}
+	// Unless a test asks, no timer marks or saves an open file, however slow the machine is.
+	config.timing = cmp.Or(config.timing, timing{mark: time.Hour, release: time.Hour, save: time.Hour})
+	config.timing.look = time.Minute
 	config.Spool, config.Logger = m.spool, slog.New(slog.NewTextHandler(r.Output(), nil))
 	running, err := Start(r.Context(), m.dir, config)
 	if err != nil && !mayMount() {
@@ -160,6 +165,15 @@ func (r *rig) trash() map[string][]uint64 {
 		sizes[item.Path] = append(sizes[item.Path], item.Entry.Size)
 	}
 	return sizes
+}
+
+// trashed checks the item that was last removed from a path, by restoring it elsewhere.
+func (r *rig) trashed(path, want string) {
+	r.Helper()
+	_, err := r.other.RestorePath(r.Context(), path, client.RestoreOptions{To: "/restored"})
+	r.ok(err)
+	r.holds("/restored", want)
+	r.committed(r.other.Remove(r.Context(), "/restored", client.RemoveOptions{}))
 }
 
 // kept checks the one copy that a failed save has left.

@@ -144,7 +144,7 @@ func (f *fileSystem) remove(dir *node, name string, o client.RemoveOptions) (err
 func (f *fileSystem) unlinked(n *node) {
 	f.nodes.locked(func() { n.end(errUnlinked) })
 	n.scratch = n.readers > 0
-	if n.writer != nil {
+	if n.writer != nil && n.scratch {
 		n.writer.Detach()
 	}
 }

@@ -23,16 +23,17 @@ func (p place) child(name string) place { return place{api.Join(p.path, name), p
 // sighting is an entry as one version has it.
 type sighting struct {
 	place
-	attached uint64 // the version that put it under its name
-	changed  uint64 // the version that last changed it
-	saved    attrs
-	allowed  allowance // Only statChild fills this in.
+	attached   uint64 // the version that put it under its name
+	changed    uint64 // the version that last changed it
+	saved      attrs
+	unfinished bool
+	allowed    allowance // Only statChild fills this in.
 }
 
 func (f *fileSystem) sighting(path string, info client.Info) sighting {
 	return sighting{
 		place: place{path, info.Version}, attached: info.GetAttached(), changed: info.GetChanged(),
-		saved: attrsOf(info.Entry, f.owner), allowed: allowanceOf(info),
+		saved: attrsOf(info.Entry, f.owner), unfinished: info.GetUnfinished(), allowed: allowanceOf(info),
 	}
 }
 
@@ -78,6 +79,7 @@ type node struct {
 	// mu orders the requests that change the node. It is held while they wait for a server.
 	mu sync.Mutex
 	content
+	announcement
 }
 
 // inodeNumber is the same on every mount, until the entry is moved or rewritten.

@@ -47,7 +47,7 @@ func TestAnOpenFileFollowsItsRun(t *testing.T) {
 					r.committed(tx.Commit(t.Context()))
 					if err := file.Close(); story.want == "" {
 						r.fails(err, syscall.ESTALE)
-						r.kept(m, "result")
+						r.trashed("/run/task/f", "result")
 					} else {
 						r.ok(err)
 						r.holds(story.want, "result")

@@ -3,8 +3,6 @@
 package mount
 
 import (
-	"path/filepath"
-
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
@@ -18,11 +16,47 @@ func (f *fileSystem) save(n *node) error {
 		return errDropped // Its bytes are kept already.
 	}
 	err := f.trySave(n)
+	if err != nil && f.removed(n) {
+		return f.saveToTrash(n)
+	}
 	n.failed = err != nil
 	if n.failed {
 		f.keep(n, err)
 	}
 	return err
+}
+
+// removed reports whether n, or the directory that it was to be saved in, has been removed while n's bytes are still wanted.
+func (f *fileSystem) removed(n *node) bool {
+	at := f.nodes.stateOf(n)
+	if at.parent != nil && (at.gone == nil && at.pending() || at.gone == errOverwritten) {
+		at.gone = f.nodes.stateOf(at.parent).gone
+	}
+	return at.gone == errRemoved || at.gone == errUnlinked && !n.scratch
+}
+
+// saveToTrash is save for a file that has been removed.
+func (f *fileSystem) saveToTrash(n *node) error {
+	at := f.nodes.stateOf(n)
+	if n.inTrash || at.attrs().size == 0 && (at.gone == errUnlinked || at.unsaved == nil) {
+		f.abandonMark(n)
+		return nil
+	}
+	if at.pending() {
+		at.path = api.Join(f.nodes.stateOf(at.parent).path, at.name)
+	}
+	_, err := f.writerOf(n).SaveToTrash(at.path, at.attrs().metadata(f.owner))
+	n.failed = err != nil
+	if n.failed {
+		if at.unsaved != nil {
+			f.keep(n, err)
+		}
+		return err
+	}
+	f.Logger.Warn("a file was removed while it was being written, and has been saved to the trash", "path", at.path)
+	n.inTrash = true
+	f.abandonMark(n)
+	return nil
 }
 
 // trySave is save for a caller who will try again, or whose request fails with no effect.
@@ -42,15 +76,12 @@ func (f *fileSystem) trySave(n *node) error {
 	if at.pending() {
 		return f.saveUnderName(n, client.SaveOptions{Create: true, Replace: n.replaces, Trash: true, Metadata: whole})
 	}
-	o := client.SaveOptions{Trash: !n.ours, Metadata: at.unsaved.changesFrom(at.saved)}
-	if n.replaces && at.saved.size+at.unsaved.size > 0 {
-		o = client.SaveOptions{Replace: true, Trash: true, Metadata: whole}
-	}
-	err := f.saveInPlace(n, o)
+	err := f.saveOwnEntry(n)
 	if err != errOverwritten || f.nodes.stateOf(n).parent == nil {
 		return err
 	}
 	// Another file has taken the name. Appends go to that one. Otherwise the last to save wins.
+	o := f.saveOptions(n)
 	o.Create = true
 	if !n.writer.OnlyAppended() {
 		o = client.SaveOptions{Replace: true, Trash: true, Metadata: whole}
@@ -63,8 +94,17 @@ func (c *content) wouldBeLost() bool {
 	return !c.scratch && c.writer != nil && c.writer.Dirty() && c.writer.Size() > 0
 }
 
-// saveInPlace changes n's own entry, wherever that is now.
-func (f *fileSystem) saveInPlace(n *node, o client.SaveOptions) error {
+func (f *fileSystem) saveOptions(n *node) client.SaveOptions {
+	at := f.nodes.stateOf(n)
+	if n.replaces && (at.saved.size+at.unsaved.size > 0 || at.unfinished) {
+		return client.SaveOptions{Replace: true, Trash: true, Metadata: at.unsaved.metadata(f.owner)}
+	}
+	return client.SaveOptions{Trash: !n.ours, Metadata: at.unsaved.changesFrom(at.saved)}
+}
+
+// saveOwnEntry changes n's own entry, wherever that is now.
+func (f *fileSystem) saveOwnEntry(n *node) error {
+	o := f.saveOptions(n)
 	var saved client.Saved
 	_, err := f.guarded(n, func(tx *client.Tx, path string) (version uint64, err error) {
 		attempt := o
@@ -102,6 +142,7 @@ func (f *fileSystem) saveUnderName(n *node, o client.SaveOptions) error {
 func (f *fileSystem) recordSave(n *node, saved client.Saved, newEntry bool) {
 	n.dropStored()
 	n.replaces = false
+	n.replaced = n.replaced || newEntry
 	f.nodes.locked(func() {
 		at := &n.state
 		n.ours = n.ours || newEntry || saved.Trashed || at.saved.size == 0
@@ -155,10 +196,14 @@ func (f *fileSystem) keep(n *node, why error) {
 	if at.pending() || n.replaces {
 		m = at.unsaved.metadata(f.owner)
 	}
-	kept, err := n.writer.Keep(filepath.Join(f.Spool, "kept"), at.path, m)
+	kept, err := n.writer.Keep(f.keptDir(), at.path, m)
 	if err != nil {
 		f.Logger.Error("a file could not be saved, nor its bytes kept", "path", at.path, "error", why, "keeping", err)
 		return
 	}
 	f.Logger.Error("a file could not be saved; coppice resave tries again", "path", at.path, "error", why, "kept", kept)
+	select {
+	case f.keptMore <- struct{}{}:
+	default:
+	}
 }

@@ -163,10 +163,10 @@ func TestOutputThatIsUnlinkedIsNotSwallowed(t *testing.T) {
 	_, err = file.WriteString("after")
 	r.ok(err)
 	r.fails(file.Close(), syscall.ESTALE)
-	r.kept(m, "after")
-	if got := r.trash(); len(got) != 1 || !slices.Equal(got["/out"], []uint64{uint64(len("before"))}) {
+	if got := r.trash(); len(got) != 1 || !slices.Equal(got["/out"], []uint64{uint64(len("before")), uint64(len("beforeafter"))}) {
 		t.Fatal("the trash has", got)
 	}
+	r.trashed("/out", "beforeafter")
 }
 
 func TestCreatingAFileNeedsNoRightToDelete(t *testing.T) {
@@ -272,9 +272,9 @@ func TestAKeptFileReplacesWhatItWasOpenedToReplace(t *testing.T) {
 	m := r.mount(Config{})
 	r.ok(os.Mkdir(m.at("run"), 0o755))
 	file := r.open(m.at("run/f"), os.O_CREATE|os.O_TRUNC, "short")
-	r.committed(r.other.Begin().RemoveAll("/run", client.Guarded{Force: true}).
-		Put("/run/f", []byte("a longer file"), client.PutOptions{Parents: true}).Commit(t.Context()))
-	r.fails(file.Close(), syscall.ESTALE)
+	r.committed(r.other.SetQuota(t.Context(), "/run", client.Quota{Bytes: 1}))
+	r.fails(file.Close(), syscall.EDQUOT)
+	r.committed(r.other.Begin().SetQuota("/run", client.Quota{}).Put("/run/f", []byte("a longer file"), client.PutOptions{}).Commit(t.Context()))
 	kept, err := filepath.Glob(m.spool + "/kept/*" + client.RecordSuffix)
 	r.ok(err)
 	for { // The mount holds the file until its release, which follows the close.

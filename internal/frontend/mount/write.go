@@ -37,6 +37,7 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 		n.split.begin()
 	}
 	n.mu.Lock()
+	n.users.add(in.Pid)
 	offset, err := f.write(n, data, offset, appending)
 	if err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		f.dropPrivileges(n)
@@ -117,14 +118,18 @@ func (f *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) 
 	n := f.nodes.get(in.NodeIdOut)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if f.nodes.stateOf(n).gone != nil {
+	if f.nodes.stateOf(n).gone != nil || f.removed(n) {
 		return 0, fuse.ENOTSUP
 	}
 	if err := f.permitSize(n, in.OffOut+length); err != nil {
 		return 0, f.status(err)
 	}
 	w := f.writerOf(n)
-	if err := w.CopyRange(int64(in.OffOut), f.Client.At(body.seen), body.path, int64(in.OffIn), int64(length)); err != nil {
+	err := w.CopyRange(int64(in.OffOut), f.Client.At(body.seen), body.path, int64(in.OffIn), int64(length))
+	if err != nil && f.removed(n) {
+		return 0, fuse.ENOTSUP
+	}
+	if err != nil {
 		return 0, f.status(err)
 	}
 	return uint32(length), fuse.OK
@@ -147,10 +152,14 @@ func (f *fileSystem) writerOf(n *node) *client.Writer {
 	o := client.WriterOptions{Spool: f.Spool, KeepRecent: true}
 	o.Save = func() error {
 		f.modified(n)
-		return f.trySave(n)
+		err := f.trySave(n)
+		if err != nil && f.removed(n) {
+			_ = n.writer.Orphan() // If that fails, err stands.
+		}
+		return err
 	}
 	n.writer = f.Client.NewWriter(f.ctx, at.body.path, at.body.seen, int64(at.saved.size), o)
-	if at.gone == errUnlinked {
+	if at.gone == errUnlinked && n.scratch {
 		n.writer.Detach()
 	}
 	return n.writer
@@ -178,7 +187,7 @@ func (f *fileSystem) write(n *node, data []byte, offset int64, appending bool) (
 func (f *fileSystem) permitSize(n *node, end uint64) error {
 	at := f.nodes.stateOf(n)
 	switch {
-	case at.gone == errRemoved || at.gone == errLost || at.gone == errDropped:
+	case at.gone == errLost || at.gone == errDropped:
 		return at.gone
 	case f.Client.Fenced():
 		return client.ErrLockLost
@@ -207,6 +216,9 @@ func (f *fileSystem) resize(n *node, size uint64) error {
 
 func (f *fileSystem) modified(n *node) {
 	n.failed = false
+	n.inTrash = false
+	n.wanted = true
+	n.awaitRelease = 0
 	f.nodes.locked(func() {
 		a := n.state.attrs()
 		a.size = uint64(n.writer.Size())

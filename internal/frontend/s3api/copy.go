@@ -57,6 +57,9 @@ func (c *call) source(ctx context.Context, header string, when protocol.PreCondi
 	if err != nil {
 		return excerpt{}, err
 	}
+	if o.Unfinished {
+		return excerpt{}, client.UnfinishedError(s.path)
+	}
 	err = o.meets(when.IfMatch, when.IfNoneMatch, when.IfModSince, when.IfUnmodeSince)
 	if errors.Is(err, s3err.GetAPIError(s3err.ErrNotModified)) {
 		err = s3err.GetAPIError(s3err.ErrPreconditionFailed)

@@ -33,6 +33,7 @@ var answers = map[api.Code]s3err.APIError{
 	api.Code_EXISTS:        refusal(http.StatusConflict, "ConditionalRequestConflict", ""),
 	api.Code_CONFLICT:      refusal(http.StatusConflict, "ConditionalRequestConflict", ""),
 	api.Code_BUSY:          refusal(http.StatusConflict, "OperationAborted", ""),
+	api.Code_UNFINISHED:    refusal(http.StatusConflict, "InvalidObjectState", ""),
 	api.Code_UNAVAILABLE:   errUnavailable,
 	api.Code_OVERLOADED:    errSlowDown,
 	api.Code_DENIED:        s3err.GetAPIError(s3err.ErrAccessDenied),

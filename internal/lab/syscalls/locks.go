@@ -55,11 +55,11 @@ func (r *race) countUnderLock() error {
 		}
 	}
 	// The log is read first, since a turn that failed may have raised the counter and not yet appended.
-	log, _, err := r.Client.ReadFile(r.ctx, r.dir+"/log")
+	log, _, err := r.Client.WithUnfinished().ReadFile(r.ctx, r.dir+"/log")
 	if err != nil {
 		return err
 	}
-	counter, _, err := r.Client.ReadFile(r.ctx, r.dir+"/counter")
+	counter, _, err := r.Client.WithUnfinished().ReadFile(r.ctx, r.dir+"/counter")
 	if err != nil {
 		return err
 	}
