@@ -242,3 +242,10 @@ These were found by reading, and each test failed first. All are in `client/clus
 | `resave` wrote changes to part of one file into another that had taken its name. | The record says which file it was. | `TestKeptChangesDoNotGoIntoAnotherFileOfTheSameName` |
 | After a save in doubt that had been applied, `SaveTo` with `Replace` at another path reported success and wrote nothing there. | The earlier save stands in only at its own path. | `TestASaveElsewhereAfterOneInDoubtHasTheContent` |
 | A detached Writer took writes while a save was in doubt, and dropped them on learning that it had been applied. | It learns the outcome first. | `TestADetachedWriterKeepsWhatFollowsASaveInDoubt` |
+
+## Found by deleting the directory of a running job
+
+| what happened | the fix | test |
+|---|---|---|
+| A file that was open for writing did not exist for others. `rm -r` took its directory without asking, the job exited 0, and the trash held an empty directory. | [It is marked and saved while it is open](open-files.md), and a removed file's output goes to the trash. | `mount.TestAnOpenFileShowsAsBeingWrittenAndStopsADelete`, `TestTheWholeOutputOfADeletedRunComesBackWithIt` |
+| A save that failed was known only to the mount's log. | Mounts report to the servers, and `status` shows it. | `mount.TestAFailedSaveShowsInTheStatusUntilItIsMadeGood` |

@@ -252,14 +252,17 @@ func TestARemovedFileSparesTheOneThatHasItsPath(t *testing.T) {
 }
 
 func TestAWriterThatWasOnlyPausedFinishesItsFile(t *testing.T) {
-	r := newQuietRig(t)
-	m := r.mount(Config{timing: timing{mark: time.Millisecond, release: time.Hour, save: time.Hour}})
+	r := newRig(t)
+	c, line := r.cluster.ClientOnLine()
+	m := r.mount(Config{Client: c, timing: timing{mark: time.Millisecond, release: time.Hour, save: time.Hour}})
 	file := r.open(m.at("f"), os.O_CREATE, "")
 	r.awaitMarked("/f", "")
-	r.endLeaseOf(m)
-	if info, err := r.other.Stat(t.Context(), "/f"); err != nil || info.Progress() != "unfinished" {
-		t.Fatal(info, err)
-	}
+	line.Cut()
+	r.await("its lease has ended", func() bool {
+		info, _ := r.other.Stat(t.Context(), "/f")
+		return info.Progress() == "unfinished"
+	})
+	line.Mend()
 	r.more(file, "text")
 	r.ok(file.Close())
 	r.holds("/f", "text")
