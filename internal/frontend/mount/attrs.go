@@ -147,7 +147,7 @@ func (f *fileSystem) answerEntry(n *node, err error, out *fuse.EntryOut) fuse.St
 	return fuse.OK
 }
 
-// GetAttr asks a server only about directories. Anything else was either
+// GetAttr asks a server only about directories and unfinished files. Anything else was either
 // looked up by this very system call, or is open, and close-to-open.
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := f.nodes.get(in.NodeId)
@@ -155,6 +155,9 @@ func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 		if err := f.renewDirectory(in.Pid, n); err != nil && f.nodes.stateOf(n).gone == nil {
 			return f.status(err)
 		}
+	}
+	if at := f.nodes.stateOf(n); f.growing(at) && at.shared {
+		f.followGrowth(n)
 	}
 	f.describe(n, &out.Attr)
 	out.SetTimeout(f.Cache)

@@ -10,7 +10,7 @@
 //     acts on whatever has since come to lie at the same path.
 //   - A file that has changed from elsewhere is a new node at the next lookup, so
 //     the page cache cannot be stale, and a reader keeps the version that it opened.
-//   - The exception is a file that is open for writing here. Its node catches up
+//   - The exception is a file that is open for writing here, or unfinished. Its node catches up
 //     and is called shared, and each handle opened on it from then on bypasses the
 //     kernel's pages and its idea of the size. So no read depends on a notification,
 //     which can make Linux drop the answer that tells it the size. A lock also makes

@@ -201,6 +201,7 @@ func (c *content) dropStored() {
 //   - The handle appends. The kernel would cut its writes at pages, and cache them at the wrong offset.
 //   - The file has only ever been opened to be written. A second copy costs a third of the time.
 func (f *fileSystem) opened(n *node, flags uint32, writing bool, out *fuse.OpenOut) {
+	f.nodes.locked(func() { n.state.shared = n.state.shared || !writing && f.growing(n.state) })
 	shared := f.nodes.stateOf(n).shared
 	direct := shared || writing && (flags&syscall.O_APPEND != 0 || !mayRead(flags) && !n.cached)
 	switch {
@@ -230,12 +231,30 @@ func (f *fileSystem) opened(n *node, flags uint32, writing bool, out *fuse.OpenO
 
 // Read gives a file's bytes, with this mount's unsaved writes.
 func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	count, err := f.read(f.nodes.get(in.NodeId), buf[:in.Size], int64(in.Offset))
+	n := f.nodes.get(in.NodeId)
+	if at := f.nodes.stateOf(n); f.growing(at) && at.shared && in.Offset >= at.saved.size {
+		f.followGrowth(n)
+	}
+	count, err := f.read(n, buf[:in.Size], int64(in.Offset))
 	if err != nil && !errors.Is(err, io.EOF) {
 		// With a result beside it, the library would drop the error, and the kernel take that for the end of the file.
 		return nil, f.status(err)
 	}
 	return fuse.ReadResultData(buf[:count]), fuse.OK
+}
+
+// growing reports whether a file may be being written elsewhere. Its readers then see it grow, as tail -f needs.
+func (f *fileSystem) growing(at state) bool {
+	return at.unfinished && at.writers == 0 && at.gone == nil && f.Pin == nil
+}
+
+// followGrowth brings n up to date. If that fails, its readers keep what they have.
+func (f *fileSystem) followGrowth(n *node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if s, err := f.locate(n); err == nil {
+		f.catchUp(n, s)
+	}
 }
 
 // read waits for a file that has nothing to save with the node unlocked, so that such reads run in parallel.

@@ -67,10 +67,15 @@ func TestAnOpenFileShowsAsBeingWrittenAndStopsADelete(t *testing.T) {
 			file := r.open(m.at("run/out"), flags, "one")
 			r.awaitMarked("/run/out", kept+"one")
 			seen := r.other.Seen()
+			tail, err := os.Open(elsewhere.at("run/out"))
+			r.ok(err)
+			defer tail.Close()
+			got, err := io.ReadAll(tail)
+			r.same("the start", got, err, kept+"one")
 			r.more(file, "two")
 			r.awaitMarked("/run/out", kept+"onetwo")
 			r.shows(elsewhere.at("run/out"), kept+"onetwo")
-			_, _, err := r.other.ReadFile(t.Context(), "/run/out")
+			_, _, err = r.other.ReadFile(t.Context(), "/run/out")
 			r.fails(err, client.ErrUnfinished)
 
 			for _, guard := range []client.Guarded{{LookFirst: true}, {Seen: seen}} {
@@ -82,6 +87,8 @@ func TestAnOpenFileShowsAsBeingWrittenAndStopsADelete(t *testing.T) {
 			r.more(file, "three")
 			r.ok(file.Close())
 			r.holds("/run/out", kept+"onetwothree")
+			got, err = io.ReadAll(tail)
+			r.same("the rest", got, err, "twothree")
 			for item, err := range r.other.Trash(t.Context()) {
 				if err != nil || name != "rewritten" || item.Entry.Unfinished || item.Entry.Size != 3 {
 					t.Fatal("the trash has", item, err)

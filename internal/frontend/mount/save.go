@@ -183,6 +183,7 @@ func (f *fileSystem) catchUp(n *node, s sighting) {
 		}
 		n.state.saved = s.saved
 		n.state.changed = s.changed
+		n.state.unfinished = s.unfinished
 		n.state.body = s.place
 		n.state.shared = n.state.shared || changed
 		n.confirm(s)
