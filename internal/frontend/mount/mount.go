@@ -162,8 +162,9 @@ func (f *fileSystem) options() *fuse.MountOptions {
 	o := &fuse.MountOptions{
 		FsName: "coppice", Name: "coppice",
 		DirectMount: true, AllowOther: f.AllowOther,
-		EnableLocks: f.Pin == nil, // The kernel keeps the locks of a version, which nobody can change.
-		MaxWrite:    maxRequest, MaxBackground: 256,
+		DirectMountStrict: os.Geteuid() == 0, // The fusermount program can do nothing that root cannot.
+		EnableLocks:       f.Pin == nil,      // The kernel keeps the locks of a version, which nobody can change.
+		MaxWrite:          maxRequest, MaxBackground: 256,
 		DisableSplice: true, DisableXAttrs: true,
 		DisableReadDirPlus: f.Cache == 0, // The kernel could not keep the attributes that a listing brings.
 		// Without the first, opening to overwrite would save an empty file. The second lets any handle be mapped.
