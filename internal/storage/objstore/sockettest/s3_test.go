@@ -96,10 +96,14 @@ func TestAFloodOfGetsIsBoundedAndLeavesRoomForPuts(t *testing.T) {
 	}
 	<-full
 	err := store.Put(t.Context(), "k", nil)
+	if err != nil || arrived.Load() != limit || connections.Load() != limit+1 {
+		t.Errorf("Put gave %v; %d Gets are under way, over %d connections", err, arrived.Load(), connections.Load()-1)
+	}
 	close(release)
 	gets.Wait()
-	if err != nil || arrived.Load() != flood || connections.Load() != limit+1 {
-		t.Errorf("Put gave %v; %d Gets came over %d connections", err, arrived.Load(), connections.Load()-1)
+	// On a busy machine net/http replaces a connection now and then, when its writer is 50 ms late to report.
+	if opened := connections.Load() - limit - 1; arrived.Load() != flood || opened > (flood-limit)/2 {
+		t.Errorf("%d Gets came, and those that had waited opened %d more connections", arrived.Load(), opened)
 	}
 }
 
