@@ -87,3 +87,31 @@ Measured at 1b3daf8 and ffaada0, on a machine with a load average of 60 to 110.
 
 Of 14 checks that were broken on purpose, one at a time, the tests noticed 13. The other was the check of a read's answer:
 the racing test never hit its window. `TestReadOvertakenByARevocationIsWithheld` forces it.
+
+## An attack by somebody who wrote none of it
+
+It was made on `coppice dev` with the hostile store and default flags: with no token, and with read, write and delete on one directory that had a quota.
+Another token wrote a file every 20 ms meanwhile. Each figure is from one run on a busy machine. An attack was stopped once a server held 3.4 GiB.
+
+| attack | before | the cause, and the mend | after |
+|---|---|---|---|
+| 2,000 writes of under 200 bytes, each copying a range of 3.75 MiB that is held inline | stopped after 1.1 s | Only the request was charged. Now the extents are, before they are encoded. | 0.6 GiB |
+| 640 stats of 380 paths, of a file with 800 attributes | stopped after 1.8 s | An answer was charged once built, and by its encoded size, which is a tenth of its maps. Now those are charged as it grows. | 2.1 GiB |
+| 1,000 unread listings of such files | stopped after 2.5 s | A page was cut by its encoded size too. | 1.5 GiB |
+| One write of 2,000 locks on distinct bytes of a file | the other token waited 3.6 s | Each lock is compared with every holder. That now counts as the write's work. | refused; 0.4 s |
+| The same as 2,000 writes | 3.8 s | It counts against the batch too. | all granted; 0.3 s |
+| One write that locks and unlocks a file 250 levels deep, 500 times | 1.1 s | So does each level. | refused; 0.6 s |
+
+Charging a range after it was encoded was tried first, and the attack still had to be stopped: the writes are all encoded side by side.
+A batch that had used up its work also postponed every token's writes of several steps, and took the costly token's first again. Now each token has its own allowance.
+
+These were refused, or stayed within the limits:
+
+- Patches with a range of another project's file, with `..` in its path, with a chunk under another's lease or none, with offsets that overflow, and with a hole beyond the quota.
+- Locks and marks on another project's file, dropping another's lease, a guessed id in the trash, a forged grant for a copy, and 32,000 reads at once of 1 MiB each.
+- With no token: a session, a profile, and GET, PUT and listing at `coppice-s3`.
+- With the token at `coppice-s3`: reading, listing, deleting and copying from another bucket, also through `..` and at an old version, and listing its uploads.
+
+What is left is in [the limits](../docs/access.md#what-this-does-not-protect-against). Of those, the pin of an old version was tried. The unlock with thousands of
+waiters, the number of claims, and blocking others by locks and marks follow from the code and were not run. The reply cache and the store of
+fresh copies were read, not flooded, and neither were connections without a token, nor `coppice-s3`.

@@ -249,3 +249,12 @@ These were found by reading, and each test failed first. All are in `client/clus
 |---|---|---|
 | A file that was open for writing did not exist for others. `rm -r` took its directory without asking, the job exited 0, and the trash held an empty directory. | [It is marked and saved while it is open](open-files.md), and a removed file's output goes to the trash. | `mount.TestAnOpenFileShowsAsBeingWrittenAndStopsADelete`, `TestTheWholeOutputOfADeletedRunComesBackWithIt` |
 | A save that failed was known only to the mount's log. | Mounts report to the servers, and `status` shows it. | `mount.TestAFailedSaveShowsInTheStatusUntilItIsMadeGood` |
+## Found by an attack with a project's token
+
+[The figures are here.](access.md#an-attack-by-somebody-who-wrote-none-of-it)
+
+| what happened | the fix | test |
+|---|---|---|
+| Small writes that copied large ranges took gigabytes of a server's memory. | The ranges count against the token. | `TestCopiedRangesCountAgainstATokensMemory` |
+| Stats and listings of files with many attributes did so too. | Attributes count for what their maps take. | `TestAttributesCountForWhatTheyTakeInMemory` |
+| Thousands of locks on one file held the committer for seconds. | Comparing locks counts as work, of the write and of its token in the batch. | `TestAWriteCannotCompareLocksWithoutBound`, `TestCostlyLocksPostponeOnlyTheirOwnTokensWrites` |

@@ -21,11 +21,12 @@ func needsExternal(op *api.Op) bool {
 }
 
 // prepareExternals adds the external subtrees that req needs. It fails only in ways that a retry may cure.
-func (t *core) prepareExternals(ctx context.Context, req *commit.Request) *api.Error {
+// A request of a few bytes can bring megabytes of them, so each is passed to charge, which may refuse it.
+func (t *core) prepareExternals(ctx context.Context, req *commit.Request, charge func(int64) *api.Error) *api.Error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	size := 0
-	ranges := rangeCopier{core: t, extents: api.MaxEdits, bytes: api.MaxWrite}
+	ranges := rangeCopier{core: t, charge: charge, extents: api.MaxEdits, bytes: api.MaxWrite}
 	for i, op := range req.GetWrite().GetOps() {
 		if !needsExternal(op) {
 			continue
@@ -51,6 +52,9 @@ func (t *core) prepareExternals(ctx context.Context, req *commit.Request) *api.E
 		}
 		if external.Refusal = api.AsError(err); external.GetRefusal().GetCode().Transient() {
 			return api.Errorf(api.Code_UNAVAILABLE, "", "%s", external.GetRefusal().GetDetail())
+		}
+		if refusal := charge(int64(len(external.GetEntry()))); refusal != nil {
+			return refusal
 		}
 		if req.Externals = append(req.Externals, external); err != nil {
 			break // the transaction will get no further

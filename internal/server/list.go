@@ -114,7 +114,7 @@ func list(r namespace.Reader, v *commitlog.Version, latest *commitlog.State, req
 			}
 		}
 		page.Entries = append(page.Entries, entry)
-		size += entryBytes(e.Name, e.Entry)
+		size += entryBytes(e.Name, e.Entry) + attrsBytes(entry)
 		if count++; count == req.GetLimit() {
 			break
 		}
@@ -172,7 +172,9 @@ func diff(r namespace.Reader, from, to *commitlog.Version, path string, stream a
 		if d.Pulse() {
 			continue
 		}
-		page.Differences = append(page.Differences, &api.Difference{Path: d.Path, Before: describe(d.Path, d.Before), After: describe(d.Path, d.After)})
+		difference := &api.Difference{Path: d.Path, Before: describe(d.Path, d.Before), After: describe(d.Path, d.After)}
+		page.Differences = append(page.Differences, difference)
+		size += attrsBytes(difference.GetBefore()) + attrsBytes(difference.GetAfter())
 		size += entryBytes(d.Path, d.Before) + entryBytes(d.Path, d.After)
 	}
 	return stream.Send(page)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -12,6 +13,7 @@ import (
 // rangeCopier looks up the extents of the ranges that the patches of one write copy from files.
 type rangeCopier struct {
 	*core
+	charge         func(int64) *api.Error
 	extents, bytes int                // The write may copy this much more.
 	newest         *commitlog.Version // All the ranges that name no version come from this one.
 }
@@ -25,6 +27,9 @@ func (r *rangeCopier) prepare(ctx context.Context, req *commit.Request, op int) 
 		}
 		external := &commit.ExternalSubtree{Op: uint32(op), Edit: uint32(i)}
 		external.Refusal = api.AsError(r.fill(ctx, edit.GetFile(), external))
+		if external.GetRefusal().GetCode() == api.Code_OVERLOADED {
+			return false, external.GetRefusal()
+		}
 		if external.GetRefusal().GetCode().Transient() {
 			return false, api.Errorf(api.Code_UNAVAILABLE, "", "%s", external.GetRefusal().GetDetail())
 		}
@@ -45,6 +50,9 @@ func (r *rangeCopier) fill(ctx context.Context, from *api.FileRange, external *c
 	if err != nil {
 		return r.explain(ctx, from.GetAt(), v, err)
 	}
+	if refusal := r.charge(copyBytes(list)); refusal != nil {
+		return refusal
+	}
 	entry := namespace.FileOf(list).Append(nil)
 	r.extents -= len(list)
 	r.bytes -= len(entry)
@@ -54,6 +62,16 @@ func (r *rangeCopier) fill(ctx context.Context, from *api.FileRange, external *c
 	external.Version = v.Number
 	external.Entry = entry
 	return nil
+}
+
+// copyBytes returns about what extents take on their way to the committer, where they are encoded several times over.
+// It is charged before that begins, since any number of writes are prepared side by side.
+func copyBytes(list []extent.Extent) (bytes int64) {
+	const perExtent, copies = 128, 4
+	for _, x := range list {
+		bytes += copies * int64(perExtent+len(x.Data))
+	}
+	return bytes
 }
 
 func (r *rangeCopier) resolve(ctx context.Context, from *api.FileRange) (*commitlog.Version, error) {

@@ -25,6 +25,9 @@ const (
 	attrOverhead = 96
 )
 
+// attrsBytes returns about what the attributes of an entry take in memory, beside their bytes.
+func attrsBytes(e *api.Entry) int { return attrOverhead * len(e.GetAttrs()) }
+
 // view is what a read looks at.
 type view struct {
 	namespace.Reader
@@ -121,6 +124,9 @@ func (c *call) stat(req *api.Stat) {
 			if refusal == nil {
 				stats.Found[i].Entry = describe(path, found.Entry)
 			}
+			if refusal := c.chargeAttrs(stats.Found[i].GetEntry()); refusal != nil {
+				return refusal
+			}
 			if req.GetAllowances() && api.CheckPath(path) == nil {
 				stats.Found[i].Allowance, err = c.allowance(v, path)
 				if err != nil {
@@ -138,7 +144,7 @@ func (c *call) stat(req *api.Stat) {
 				stats.Found[i].Body = &api.Content{Data: data}
 			}
 			if len(paths) > quickPaths {
-				size += proto.Size(stats.Found[i]) + attrOverhead*len(stats.Found[i].GetEntry().GetAttrs())
+				size += proto.Size(stats.Found[i]) + attrsBytes(stats.Found[i].GetEntry())
 			}
 			if size > maxStats {
 				return api.Errorf(api.Code_INVALID, "", "the answer is too large: ask for fewer paths at a time")
@@ -189,6 +195,9 @@ func (c *call) read(req *api.Read) {
 			return err
 		}
 		content.Entry = describe(req.GetPath(), found.Entry)
+		if refusal := c.chargeAttrs(content.GetEntry()); refusal != nil {
+			return refusal
+		}
 		if err := addWriter(v.Source, v.latest, req.GetPath(), content.GetEntry()); err != nil {
 			return err
 		}

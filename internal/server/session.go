@@ -65,11 +65,28 @@ func (c *call) chargeAnswer() {
 	if size <= callBytes {
 		return
 	}
-	if refusal := c.session.memory.Take(size); refusal != nil {
+	if refusal := c.charge(size); refusal != nil {
 		c.response.Response = &api.Response_Error{Error: refusal}
-		return
+	}
+}
+
+// charge counts more bytes against the token until the answer is sent, if it has room for them.
+func (c *call) charge(size int64) *api.Error {
+	if refusal := c.session.memory.Take(size); refusal != nil {
+		return refusal
 	}
 	c.charged += size
+	return nil
+}
+
+// chargeAttrs charges for the map of an entry's attributes, which can take ten times their encoded size.
+// It is called as an answer is built, because a token's answers are built side by side.
+func (c *call) chargeAttrs(e *api.Entry) *api.Error {
+	size := attrsBytes(e)
+	if size == 0 {
+		return nil
+	}
+	return c.charge(int64(size))
 }
 
 func (c *call) fail(err error) {

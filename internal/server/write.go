@@ -30,7 +30,7 @@ func (c *call) write(w *api.Write, size int) {
 		return
 	}
 	go func() {
-		if err := se.tree.prepareExternals(se.ctx, req); err != nil {
+		if err := se.tree.prepareExternals(se.ctx, req, c.charge); err != nil {
 			c.answer(&api.Outcome{Error: err})
 			return
 		}

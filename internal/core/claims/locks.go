@@ -50,7 +50,7 @@ func (e Editor) Lock(lease *api.Lease, op *api.Lock) error {
 			return err
 		}
 	}
-	blocker, err := findBlocker(e.Catalog(), next.GetNode(), next.GetKind(), key, op.GetRanges())
+	blocker, err := findBlocker(e.Catalog(), next.GetNode(), next.GetKind(), key, op.GetRanges(), e.Work)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (e Editor) Lock(lease *api.Lease, op *api.Lock) error {
 
 // findBlocker returns a claim, other than the one with the key own, that holds something in the way of wanted.
 // Waiters are in nobody's way, as on Linux: a process that has a shared lock may count on getting a second.
-func findBlocker(b catalog.Catalog, node string, kind catalog.Claim_Kind, own string, wanted []*api.LockRange) (claim, error) {
+func findBlocker(b catalog.Catalog, node string, kind catalog.Claim_Kind, own string, wanted []*api.LockRange, work *int) (claim, error) {
 	roles := []string{exclusive}
 	if api.AnyExclusive(wanted) {
 		roles = append(roles, shared)
@@ -82,6 +82,7 @@ func findBlocker(b catalog.Catalog, node string, kind catalog.Claim_Kind, own st
 			if err != nil {
 				return claim{}, err
 			}
+			*work += workOf(c)
 			if c.Key != own && api.Blocking(c.Value.GetHeld(), wanted) != nil {
 				return c, nil
 			}
@@ -96,7 +97,7 @@ func (e Editor) wake(node string, kind catalog.Claim_Kind, freed []*api.LockRang
 	for work := [][]*api.LockRange{freed}; len(work) > 0; work = work[1:] {
 		// The catalog cannot be edited during a scan, so each grant ends one, and the next goes on from there.
 		for after := ""; len(work[0]) > 0; {
-			c, err := nextGrant(e.Catalog(), node, kind, after, work[0])
+			c, err := nextGrant(e.Catalog(), node, kind, after, work[0], e.Work)
 			if err != nil {
 				return err
 			}
@@ -118,17 +119,18 @@ func (e Editor) wake(node string, kind catalog.Claim_Kind, freed []*api.LockRang
 }
 
 // nextGrant returns the first waiter after a ticket that freed was in the way of, and nothing else is.
-func nextGrant(b catalog.Catalog, node string, kind catalog.Claim_Kind, after string, freed []*api.LockRange) (claim, error) {
+func nextGrant(b catalog.Catalog, node string, kind catalog.Claim_Kind, after string, freed []*api.LockRange, work *int) (claim, error) {
 	var blocker claim // Whoever blocks one waiter is likely to block the next.
 	for c, err := range inRoleFrom(b, node, kind, waiting, after) {
 		if err != nil {
 			return claim{}, err
 		}
+		*work += workOf(c)
 		wanted := c.Value.GetWanted()
 		if api.Blocking(freed, wanted) == nil || blocker.Key != c.Key && api.Blocking(blocker.Value.GetHeld(), wanted) != nil {
 			continue
 		}
-		blocker, err = findBlocker(b, node, kind, c.Key, wanted)
+		blocker, err = findBlocker(b, node, kind, c.Key, wanted, work)
 		if err != nil || blocker.Value == nil {
 			return c, err
 		}
@@ -159,7 +161,7 @@ func Test(b catalog.Catalog, req *api.TestLock) (*api.Holder, *api.LockRange, er
 	if err != nil || node == "" {
 		return nil, nil, err
 	}
-	blocker, err := findBlocker(b, node, kindOf(op), claimKey(LeaseKey(req.GetLease()), op.GetClaim()), op.GetRanges())
+	blocker, err := findBlocker(b, node, kindOf(op), claimKey(LeaseKey(req.GetLease()), op.GetClaim()), op.GetRanges(), new(int))
 	if err != nil || blocker.Value == nil {
 		return nil, nil, err
 	}

@@ -24,6 +24,7 @@ type transaction struct {
 // apply checks a request against the draft, and applies all of it or none. It returns the result of its last patch, if any.
 func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (patched *api.Patched, err error) {
 	draft.Tree.ResetWork()
+	draft.ClaimWork = 0
 	if err := checkSender(draft, req); err != nil {
 		return nil, err
 	}
@@ -48,6 +49,9 @@ func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (patched *
 		return nil, err
 	}
 	for i, op := range req.GetWrite().GetOps() {
+		if draft.ClaimWork > maxWriteWork && req.GetWho() != "" {
+			return nil, blame(op, errTooManyClaims)
+		}
 		if patch := op.GetPatch(); patch != nil {
 			patched, err = tx.patch(i, patch)
 		} else {

@@ -25,8 +25,8 @@ type batch struct {
 	answers    []*pending
 	// remembered is how many of the commit's outcomes are in the reply cache.
 	remembered int
-	work       int        // This is the excess work of all that was tried, refused or not.
-	postponed  []*pending // These are left for the next batch, because of that work.
+	work       map[string]int // This is each token's excess work in all that was tried, refused or not.
+	postponed  []*pending     // These are left for the next batch, because of that work.
 }
 
 func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *commitlog.Commit) (*batch, error) {
@@ -34,6 +34,7 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 	bounded, cancel := context.WithTimeout(ctx, 3*seq.cfg.StoreTimeout)
 	defer cancel()
 	b := &batch{sequencer: seq, ctx: ctx, commit: c, baseBlocks: d.NewBaseBlocks(), source: &loopSource{Source: d.Urgent(bounded)}}
+	b.work = map[string]int{}
 	b.draft = commitlog.NewDraft(b.source, head)
 	err := b.draft.Begin(c)
 	if err == nil && c.Number == c.EpochStart {
@@ -178,14 +179,14 @@ func (b *batch) add(p *pending) {
 		}
 		return
 	}
-	if b.work > maxBatchWork && !p.oneStep {
+	if b.work[p.who] > maxBatchWork && !p.oneStep {
 		b.postponed = append(b.postponed, p)
 		return
 	}
 	b.source.held = p.held
 	patched, err := apply(b.draft, b.commit, p.Request)
 	if !p.oneStep {
-		b.work += excessWork(p.Request, b.draft.Tree.Work())
+		b.work[p.who] += excessWork(p.Request, b.draft.Tree.Work()+b.draft.ClaimWork)
 	}
 	b.recordOutcome(p, patched, err)
 }

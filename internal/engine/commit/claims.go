@@ -64,7 +64,8 @@ func disturbsClaims(draft *commitlog.Draft, req *Request) bool {
 }
 
 func (tx transaction) claims() claims.Editor {
-	return claims.Editor{Rows: tx.draft, NewKey: func() string { return catalog.ChangeKey(tx.commit.Number, len(tx.commit.Rows)) }}
+	newKey := func() string { return catalog.ChangeKey(tx.commit.Number, len(tx.commit.Rows)) }
+	return claims.Editor{Rows: tx.draft, NewKey: newKey, Work: &tx.draft.ClaimWork}
 }
 
 // doWithClaims does any operation, and keeps locks and marks with their files.

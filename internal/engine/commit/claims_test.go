@@ -410,3 +410,26 @@ func checkLocks(t *testing.T, n *Node) {
 		}
 	}
 }
+
+func TestCostlyLocksPostponeOnlyTheirOwnTokensWrites(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("put /f")
+		holder := newClaimant(t, n, "one", 60)
+		var calls []*Call
+		for claim := range uint64(600) {
+			calls = append(calls, holder.send(lock(claim, "/f", &api.LockRange{First: claim, Last: claim, Exclusive: true})))
+		}
+		other := WriteOf(optest.Ops("put /g; put /h")...)
+		other.Since = n.Replica.Current().Number
+		outcome := n.SendRequest(&commit.Request{Write: other, Who: "other"}).Outcome()
+		var last uint64
+		for _, call := range calls {
+			wantCode(t, call, api.Code_OK)
+			last = max(last, call.Outcome().GetVersion())
+		}
+		if outcome.GetError() != nil || outcome.GetVersion() >= last {
+			t.Errorf("another token's write ended as %v, and the last lock is in version %d", outcome, last)
+		}
+	})
+}

@@ -10,7 +10,7 @@ import (
 // What goes beyond an allowance, which ordinary writes stay within, counts in three places:
 //
 //   - A write is refused, and undone, once its work passes maxWriteWork.
-//   - A batch takes no further such writes once they have come to maxBatchWork. They wait for the next.
+//   - A batch takes no further such writes of a token once its own have come to maxBatchWork. They wait for the next.
 //   - It is part of the commit's weight, so it brings the next checkpoint forward, and counts against the bound of the tail.
 const (
 	maxWriteWork = 256 << 20
@@ -23,6 +23,10 @@ const (
 
 var errTooCostly = api.Errorf(api.Code_INVALID, "",
 	"this write would rewrite over %d MiB of directories: split it into smaller ones", maxWriteWork>>20)
+
+// Work on claims counts against a batch too, but leaves nothing for a checkpoint. It is checked before each operation, not
+// after, and not in a server's own writes: one unlock, or the end of a lease, must never be refused.
+var errTooManyClaims = api.Errorf(api.Code_INVALID, "", "this write would compare too many locks: split it into smaller ones")
 
 // excessWork returns the part of a request's work that is not free.
 func excessWork(req *Request, work int) int {

@@ -52,6 +52,9 @@ func (s *State) Since(version uint64) []*Commit {
 // Draft is a State being carried forward. The committer and the followers both
 // go through it, so that they cannot disagree on what a commit means.
 type Draft struct {
+	// ClaimWork is the work on claims of the request that is being applied. See claims.Editor.
+	ClaimWork int
+
 	Tree   *namespace.Editor
 	rows   btree.Editor[catalog.Row]
 	trash  trash.Editor
