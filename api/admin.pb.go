@@ -1495,6 +1495,8 @@ func (x *SwitchCollectionRequest) GetOn() bool {
 
 type SwitchCollectionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	WasOn         bool                   `protobuf:"varint,1,opt,name=was_on,json=wasOn" json:"was_on,omitempty"`
+	Root          []byte                 `protobuf:"bytes,2,opt,name=root" json:"root,omitempty"` // as the register encodes it, with a head at or after the switch; a backup starts from it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1527,6 +1529,20 @@ func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SwitchCollectionResponse.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionResponse) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SwitchCollectionResponse) GetWasOn() bool {
+	if x != nil {
+		return x.WasOn
+	}
+	return false
+}
+
+func (x *SwitchCollectionResponse) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
 }
 
 var File_api_admin_proto protoreflect.FileDescriptor
@@ -1667,8 +1683,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fdeleted_objects\x18\x0e \x01(\x04R\x0edeletedObjects\x12#\n" +
 	"\rdeleted_bytes\x18\x0f \x01(\x04R\fdeletedBytes\")\n" +
 	"\x17SwitchCollectionRequest\x12\x0e\n" +
-	"\x02on\x18\x01 \x01(\bR\x02on\"\x1a\n" +
-	"\x18SwitchCollectionResponse2\xdb\x02\n" +
+	"\x02on\x18\x01 \x01(\bR\x02on\"E\n" +
+	"\x18SwitchCollectionResponse\x12\x15\n" +
+	"\x06was_on\x18\x01 \x01(\bR\x05wasOn\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root2\xdb\x02\n" +
 	"\x05Admin\x127\n" +
 	"\x06Status\x12\x16.coppice.StatusRequest\x1a\x15.coppice.ServerStatus\x129\n" +
 	"\aCollect\x12\x17.coppice.CollectRequest\x1a\x13.coppice.Collection0\x01\x12W\n" +

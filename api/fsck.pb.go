@@ -423,6 +423,7 @@ type Damage struct {
 	Holder        string                 `protobuf:"bytes,1,opt,name=holder" json:"holder,omitempty"` // what keeps it: the live tree, a name, a pin, the trash, history or the catalog
 	Path          string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
 	Detail        string                 `protobuf:"bytes,3,opt,name=detail" json:"detail,omitempty"`
+	Object        string                 `protobuf:"bytes,4,opt,name=object" json:"object,omitempty"` // the key of the object that is missing or damaged, if one is to blame
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +475,13 @@ func (x *Damage) GetPath() string {
 func (x *Damage) GetDetail() string {
 	if x != nil {
 		return x.Detail
+	}
+	return ""
+}
+
+func (x *Damage) GetObject() string {
+	if x != nil {
+		return x.Object
 	}
 	return ""
 }
@@ -568,11 +576,12 @@ const file_api_fsck_proto_rawDesc = "" +
 	"\adamaged\x18\b \x01(\x04R\adamaged\x12%\n" +
 	"\x0eleaked_objects\x18\t \x01(\x04R\rleakedObjects\x12!\n" +
 	"\fleaked_bytes\x18\n" +
-	" \x01(\x04R\vleakedBytes\"L\n" +
+	" \x01(\x04R\vleakedBytes\"d\n" +
 	"\x06Damage\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\",\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x16\n" +
+	"\x06object\x18\x04 \x01(\tR\x06object\",\n" +
 	"\x04Leak\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size2>\n" +

@@ -35,6 +35,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [age.md](age.md): the lab's days speeded up, what grows with them, and what breaks first
 - [named-trees.md](named-trees.md): named versions that let go of the log, and reporting late routine work
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
+- [backup.md](backup.md): copying one version to another bucket under load, and starting from it
 - [stop-marker.md](stop-marker.md): a recovery that stops the old cluster, and trusts neither the listing nor the bucket
 - [reading-history.md](reading-history.md): a diff that reads ahead, and a watch that skips
 

@@ -22,7 +22,7 @@ func commands() []*cobra.Command {
 			mvCommand(), cpCommand(), lnCommand(), rmCommand(), finishCommand(), importCommand(), mountCommand(), resaveCommand()),
 		under(history, versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand()),
 		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), leaseCommand(), keysCommand(), quotaCommand(),
-			gcCommand(), fsckCommand(), discardCommand(), recoverCommand(), relocateCommand()),
+			gcCommand(), fsckCommand(), discardCommand(), backupCommand(), recoverCommand(), relocateCommand()),
 	)
 }
 

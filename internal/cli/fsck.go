@@ -15,8 +15,13 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 )
+
+// maxRepairsPerCheck bounds the keys that one check collects. The next check finds the rest.
+const maxRepairsPerCheck = 1 << 20
 
 func fsckCommand() *cobra.Command {
 	var (
@@ -24,13 +29,16 @@ func fsckCommand() *cobra.Command {
 		timeout time.Duration
 		leaks   bool
 		resume  string
+		places  backupFlags
+		repair  string
 	)
 	cmd := jobCommand(&cobra.Command{
 		Use:   "fsck",
 		Short: "Check the tree, and all that is held, against the store",
 		Long: `Check every hash, total and reference of the live tree, the named and pinned
 versions, the trash and history. A server reads them from the store, past its
-caches, while writes and collections go on. Nothing is repaired.
+caches, while writes and collections go on. Nothing is repaired, unless
+--repair-from names a place of backups: see 'coppice backup' for the store's flags.
 
 Damage is reported by path, and makes the exit code 10. What several paths or
 versions share is reported once. A leak is a pack or commit that nothing keeps:
@@ -45,8 +53,11 @@ same command goes on from there, on any server, and reports all damage again.`,
 			return usagef("--visibility-timeout is from 1ms to 24h")
 		}
 		req.TimeoutMs = uint32(timeout.Milliseconds())
+		if repair != "" {
+			return in.repair(api.NewFsckClient(conn), &req, leaks, &places, repair)
+		}
 		if resume == "" {
-			return in.fsck(api.NewFsckClient(conn), &req, leaks, io.Discard)
+			return in.fsck(api.NewFsckClient(conn), &req, leaks, io.Discard, nil)
 		}
 		return in.resumeFsck(api.NewFsckClient(conn), &req, leaks, resume)
 	})
@@ -54,6 +65,9 @@ same command goes on from there, on any server, and reports all damage again.`,
 	cmd.Flags().BoolVar(&leaks, "leaks", false, "list the leaks, rather than only count them")
 	cmd.Flags().StringVar(&resume, "resume", "", "keep progress in this `FILE`, which is removed at the end")
 	cmd.Flags().DurationVar(&timeout, "visibility-timeout", fsck.DefaultTimeout, "how long the store may hide a fresh object")
+	cmd.Flags().StringVar(&repair, "repair-from", "", "replace missing and damaged objects in --store with those of the backups at `s3://BUCKET/PREFIX`")
+	places.add(cmd.Flags())
+	rivalFlags(cmd, "resume", "repair-from")
 	return cmd
 }
 
@@ -76,13 +90,61 @@ func (in *invocation) resumeFsck(checker api.FsckClient, req *api.CheckRequest, 
 	if err := lines.Err(); err != nil {
 		return err
 	}
-	if err = in.fsck(checker, req, leaks, file); err == nil || errors.Is(err, api.Code_CORRUPT) {
+	if err = in.fsck(checker, req, leaks, file, nil); err == nil || errors.Is(err, api.Code_CORRUPT) {
 		return errors.Join(err, os.Remove(name))
 	}
 	return err
 }
 
-func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks bool, progress io.Writer) error {
+// repair checks, and replaces the objects to blame, until that changes nothing. A mended directory may show more damage beneath it.
+func (in *invocation) repair(checker api.FsckClient, req *api.CheckRequest, leaks bool, places *backupFlags, url string) error {
+	stores, err := places.open(in.ctx, url)
+	if err != nil {
+		return err
+	}
+	defer stores.close()
+	if err := wantTree(in.ctx, stores.tree); err != nil {
+		return err
+	}
+	copier := backup.NewCopier(stores.backups, stores.tree)
+	tried := map[string]bool{}
+	for {
+		blamed := map[string]bool{}
+		verdict := in.fsck(checker, req, leaks, io.Discard, func(key string) {
+			if !tried[key] && len(blamed) < maxRepairsPerCheck {
+				blamed[key] = true
+			}
+		})
+		before := copier.Objects.Load()
+		for key := range blamed {
+			tried[key] = true
+			repaired, err := copier.Repair(in.ctx, key)
+			switch {
+			case errors.Is(err, api.Code_CORRUPT):
+				in.warn("in the backups too, %s", api.AsError(err).GetDetail())
+			case err != nil:
+				return err
+			case repaired:
+				in.print(object{"repaired": key}, "repaired %s", in.name(key))
+			default:
+				in.warn("the backups do not have %s", key)
+			}
+		}
+		if copier.Objects.Load() == before {
+			return verdict
+		}
+		if err := in.flush(); err != nil {
+			return err
+		}
+		// Until then the store may go on serving the old bytes.
+		if !retry.Sleep(in.ctx, time.Duration(req.GetTimeoutMs())*time.Millisecond) {
+			return in.ctx.Err()
+		}
+	}
+}
+
+// fsck makes one check. Unless blame is nil, it is told the key of each missing or damaged object.
+func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks bool, progress io.Writer, blame func(key string)) error {
 	stream, err := checker.Check(in.ctx, req)
 	if err != nil {
 		return api.AsError(err)
@@ -90,6 +152,9 @@ func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks 
 	var totals *api.CheckTotals
 	err = follow(in, stream, func(r *api.CheckReport) (err error) {
 		totals = cmp.Or(r.GetTotals(), totals)
+		if key := r.GetDamage().GetObject(); key != "" && blame != nil {
+			blame(key)
+		}
 		switch {
 		case r.GetDamage() != nil || r.GetLeak() != nil && leaks:
 			in.printFinding(r)
@@ -123,7 +188,7 @@ leaked   %d objects, %s
 damaged  %d`,
 		t.GetVersion(), t.GetNodes(), t.GetBodies(), t.GetChunks(), t.GetCommits(), t.GetLeakedObjects(), humanize.IBytes(t.GetLeakedBytes()), t.GetDamaged())
 	if t.GetDamaged() > 0 {
-		return hintedError{api.Errorf(api.Code_CORRUPT, "", "the tree is damaged"), "put the objects back from a copy of the bucket, or remove the damaged files, and use 'coppice discard' on the damaged directories"}
+		return hintedError{api.Errorf(api.Code_CORRUPT, "", "the tree is damaged"), "put the objects back with --repair-from, or remove the damaged files, and use 'coppice discard' on the damaged directories"}
 	}
 	return nil
 }

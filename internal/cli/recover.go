@@ -73,7 +73,7 @@ If something is missing it names that, and exits with code 10.`,
 	return cmd
 }
 
-var errNotBlank = api.Errorf(api.Code_EXISTS, "", "these servers have a register; recover needs members with empty disks")
+var errNotBlank = api.Errorf(api.Code_EXISTS, "", "these servers have a register; this needs members with empty disks")
 
 func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 	keys, err := f.keys.load()
@@ -82,7 +82,7 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 	}
 	dial := server.Dialer(keys.DialOptions()...)
 	if !f.DryRun {
-		err = f.awaitMembers(ctx, dial)
+		err = awaitBlank(ctx, dial, f.members, f.timeout)
 		if err != nil {
 			return err
 		}
@@ -123,11 +123,11 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 	return nil
 }
 
-// awaitMembers comes before the marker, which cannot be taken back.
-func (f *recoverFlags) awaitMembers(ctx context.Context, dial register.Dial) error {
-	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+// awaitBlank comes before the work that is slow or cannot be taken back.
+func awaitBlank(ctx context.Context, dial register.Dial, members []string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := register.AwaitBlank(ctx, dial, f.members)
+	err := register.AwaitBlank(ctx, dial, members)
 	if errors.Is(err, register.ErrExists) {
 		return errNotBlank
 	}

@@ -8,7 +8,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 )
 
@@ -69,5 +71,21 @@ func (s *Server) SwitchCollection(ctx context.Context, req *api.SwitchCollection
 	if err != nil {
 		return nil, err
 	}
-	return new(api.SwitchCollectionResponse), t.collector.Switch(ctx, req.GetOn())
+	before, err := t.replica.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	wasOff, err := catalog.Settings.Has(t.log.Catalog(ctx, before), catalog.CollectionOffKey)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.collector.Switch(ctx, req.GetOn()); err != nil {
+		return nil, err
+	}
+	after, err := t.replica.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	root := commitlog.Root{Tree: t.log.BlockStore.Layout, Epoch: after.Head.Epoch, Head: after.Head, Store: s.cfg.Location}
+	return &api.SwitchCollectionResponse{WasOn: !wasOff, Root: root.Encode()}, nil
 }

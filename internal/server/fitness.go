@@ -59,6 +59,15 @@ func (f *fitness) refusal() error {
 	return api.Errorf(api.Code_UNAVAILABLE, "", "%v", f.err)
 }
 
+// HoldsTree reports whether servers have used this place, as far as the store shows.
+func HoldsTree(ctx context.Context, store objstore.Store) (bool, error) {
+	_, err := store.Head(ctx, markerKey)
+	if errors.Is(err, objstore.ErrMissing) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 func (s *Server) turnsClientsAway() bool { return s.draining.Err() != nil || s.fitness.Load().denied() }
 
 // checkStore keeps the verdict and the clock up to date until ctx ends.

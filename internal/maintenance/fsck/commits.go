@@ -67,10 +67,13 @@ func (w *walk) commit(version uint64) (link, error) {
 		err = damaged("the catalog does not say where commit %d is", version)
 	}
 	var c *commitlog.Commit
-	if key := w.Layout.Pack(id.Pack()); err == nil {
+	var size int
+	key := w.Layout.Pack(id.Pack())
+	if err == nil {
 		err = w.insist(w.ctx, key, w.start, func(ctx context.Context) error {
 			pack, err := w.get(ctx, key, objstore.Range{})
 			if err == nil {
+				size = len(pack)
 				c, err = commitlog.OpenCommit(id, pack)
 			}
 			return w.unlessLetGo(err)
@@ -78,6 +81,10 @@ func (w *walk) commit(version uint64) (link, error) {
 	}
 	if err != nil {
 		return link{}, w.judge("", err)
+	}
+	err = w.visit(w.ctx, key, uint64(size))
+	if err != nil {
+		return link{}, err
 	}
 	w.commits.Add(1)
 	t := w.tasks()

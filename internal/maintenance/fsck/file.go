@@ -78,10 +78,16 @@ func (w *walk) chunk(chunk *extent.Chunk) error {
 		}
 		return w.unlessLetGo(err)
 	})
-	if err != nil || !w.data {
+	if err != nil {
 		return err
 	}
-	return retry.WhileDamaged(func() error { return w.chunkData(key, chunk) })
+	if w.data {
+		err = retry.WhileDamaged(func() error { return w.chunkData(key, chunk) })
+		if err != nil {
+			return objectError{key, err}
+		}
+	}
+	return w.visit(w.ctx, key, chunk.ObjectSize())
 }
 
 // chunkData reads a chunk, and checks it as a reader of all of it would, and as readers of its pieces would.

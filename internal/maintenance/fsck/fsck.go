@@ -66,6 +66,7 @@ type check struct {
 	pages   pages
 	missed  *otter.Cache[block.PackID, time.Time] // when each compacted pack was first missed
 	memory  *memory
+	visit   Visitor
 
 	nodes, bodies, chunks, commits, read, damaged, leaked, leakedBytes atomic.Uint64
 
@@ -80,6 +81,7 @@ func newCheck(cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) 
 		pace:    rate.NewLimiter(rate.Limit(cfg.Rate), block.PackSize),
 		pages:   pages{held: map[page]*reading{}},
 		missed:  otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
+		visit:   func(context.Context, string, uint64) error { return nil },
 		turn:    make(chan struct{}, 1),
 		timeout: cmp.Or(time.Duration(req.GetTimeoutMs())*time.Millisecond, DefaultTimeout),
 	}

@@ -22,15 +22,7 @@ const offlineRate = 1 << 30
 func CheckOffline(
 	ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State, limit time.Duration, found func(*api.Damage),
 ) (unfinished []string, err error) {
-	blocks := log.BlockStore
-	cfg := Config{Layout: blocks.Layout, Store: store, Replica: unchanging{s}, Rate: offlineRate, Catalog: blocks.Scan(ctx, DefaultTimeout)}
-	c := newCheck(cfg, &api.CheckRequest{TimeoutMs: 1000}, func(r *api.CheckReport) {
-		if r.GetDamage() != nil {
-			found(r.GetDamage())
-		}
-	})
-	c.state = s
-	c.start = time.Now()
+	c := newOfflineCheck(ctx, store, log, s, time.Second, found)
 	parts := []struct {
 		name string
 		run  func(context.Context) error
@@ -73,7 +65,10 @@ func (c *check) checkPacks(ctx context.Context) error {
 			}
 			return err
 		})
-		return w.judge("", err)
+		if err != nil {
+			return w.judge("", err)
+		}
+		return c.visit(ctx, key, row.Value.GetSize())
 	})
 }
 

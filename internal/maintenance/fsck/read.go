@@ -17,6 +17,14 @@ func damaged(format string, args ...any) error {
 	return api.Errorf(api.Code_CORRUPT, "", format, args...)
 }
 
+// objectError is a failure to read the object with this key.
+type objectError struct {
+	key string
+	error
+}
+
+func (e objectError) Unwrap() error { return e.error }
+
 // insist repeats a read of an object that was stored before a time, until it
 // succeeds or the store has had its chance. If not, the error is CORRUPT.
 func (c *check) insist(ctx context.Context, key string, stored time.Time, read func(context.Context) error) error {
@@ -27,12 +35,14 @@ func (c *check) insist(ctx context.Context, key string, stored time.Time, read f
 		cancel()
 		switch {
 		case errors.Is(err, objstore.ErrRange):
-			return damaged("%s is too short", key)
+			return objectError{key, damaged("%s is too short", key)}
 		case damage.Doubt(err):
+		case errors.Is(err, api.Code_CORRUPT):
+			return objectError{key, err}
 		case !errors.Is(err, objstore.ErrMissing):
 			return err
 		case asked.Sub(stored) > c.timeout:
-			return damaged("%s is missing", key)
+			return objectError{key, damaged("%s is missing", key)}
 		case !pause(ctx):
 			return ctx.Err()
 		}

@@ -68,6 +68,9 @@ func (w *walk) judge(path string, err error) error {
 		return err
 	}
 	damage := &api.Damage{Holder: w.holder, Path: path[:min(len(path), api.MaxPath)], Detail: api.AsError(err).GetDetail()}
+	if failed, ok := errors.AsType[objectError](err); ok {
+		damage.Object = failed.key
+	}
 	b, err := w.latestCatalog(w.ctx)
 	if err != nil {
 		return err

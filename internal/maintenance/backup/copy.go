@@ -1,0 +1,139 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/maintenance/fsck"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+const (
+	parallelCopies = 256
+	// bytesInFlight bounds the objects that are being copied. A pack is in memory twice.
+	bytesInFlight = 128 << 20
+	// requestTimeout bounds the wait for a store that keeps failing.
+	requestTimeout = 10 * time.Minute
+	showPause      = 250 * time.Millisecond
+)
+
+// Copier copies a tree's objects from one store to another.
+type Copier struct {
+	// Objects and Bytes count what has been copied so far, and Skipped the objects that were there already.
+	Objects, Bytes, Skipped atomic.Uint64
+
+	from, to objstore.Store
+	memory   *semaphore.Weighted
+}
+
+// NewCopier returns a Copier between two stores, which must retry failed requests themselves.
+func NewCopier(from, to objstore.Store) *Copier {
+	return &Copier{from: from, to: to, memory: semaphore.NewWeighted(bytesInFlight)}
+}
+
+// item is one object of a backup.
+type item struct {
+	Key  string `json:"key"`
+	Size uint64 `json:"size"`
+}
+
+func (c *Copier) copyIfAbsent(ctx context.Context, from objstore.Store, tree block.Layout, it item) error {
+	limited, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	object, err := c.to.Head(limited, it.Key)
+	if err != nil && !errors.Is(err, objstore.ErrMissing) {
+		return err
+	}
+	if err == nil && uint64(object.Size) == it.Size {
+		c.Skipped.Add(1)
+		return nil
+	}
+	return c.copy(ctx, from, tree, it)
+}
+
+func (c *Copier) copy(ctx context.Context, from objstore.Store, tree block.Layout, it item) error {
+	weight := int64(min(it.Size, bytesInFlight))
+	if err := c.memory.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer c.memory.Release(weight)
+	var previous []byte
+	data, err := read(ctx, from, it.Key, func(data []byte) bool {
+		good := uint64(len(data)) == it.Size && sound(tree, it.Key, data, previous)
+		previous = data
+		return good
+	})
+	if err != nil {
+		return err
+	}
+	if err := put(ctx, c.to, it.Key, data); err != nil {
+		return err
+	}
+	c.Objects.Add(1)
+	c.Bytes.Add(it.Size)
+	return nil
+}
+
+// sound checks a chunk or a commit against its hash. A pack has none of its own, so it must equal the previous read.
+func sound(tree block.Layout, key string, data, previous []byte) bool {
+	if _, hash, ok := tree.ParseChunk(key); ok {
+		return block.Sum(data) == hash
+	}
+	if id, ok := tree.ParsePack(key); ok && id.Kind == block.Commit {
+		_, err := commitlog.OpenCommit(commitlog.IDOf(id), data)
+		return err == nil
+	}
+	return bytes.Equal(data, previous)
+}
+
+// treeOf returns the tree that a key belongs to, which is its second segment.
+func treeOf(key string) block.Layout {
+	_, rest, _ := strings.Cut(key, "/")
+	tree, _, _ := strings.Cut(rest, "/")
+	return block.Layout(tree)
+}
+
+// read gets an object that is known to have been stored, until good accepts it.
+func read(ctx context.Context, store objstore.Store, key string, good func([]byte) bool) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	start := time.Now()
+	for reads := 0; reads < 2*retry.MaxDamaged; {
+		data, err := store.Get(ctx, key, objstore.Range{})
+		switch {
+		case errors.Is(err, objstore.ErrMissing) && time.Since(start) > fsck.DefaultTimeout:
+			return nil, api.Errorf(api.Code_CORRUPT, "", "%s is missing", key)
+		case errors.Is(err, objstore.ErrMissing):
+			if !retry.Sleep(ctx, showPause) {
+				return nil, ctx.Err()
+			}
+		case err != nil:
+			return nil, fmt.Errorf("reading %s: %w", key, err)
+		case good(data):
+			return data, nil
+		default:
+			reads++
+		}
+	}
+	return nil, api.Errorf(api.Code_CORRUPT, "", "%s is damaged", key)
+}
+
+func put(ctx context.Context, store objstore.Store, key string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if err := store.Put(ctx, key, data); err != nil {
+		return fmt.Errorf("writing %s: %w", key, err)
+	}
+	return nil
+}

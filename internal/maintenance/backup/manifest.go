@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+const (
+	manifestPrefix = "backups/"
+	listPrefix     = "backup-lists/"
+	// itemsPerList makes a list of about 8 MB.
+	itemsPerList = 1 << 16
+)
+
+// Manifest describes one finished backup.
+type Manifest struct {
+	ID      string       `json:"id"` // IDs sort by the time of the version.
+	Tree    block.Layout `json:"tree"`
+	Version uint64       `json:"version"`
+	TimeMs  int64        `json:"time_ms"`
+	Root    []byte       `json:"root"`
+	Lists   int          `json:"lists"`
+	Objects uint64       `json:"objects"`
+	Bytes   uint64       `json:"bytes"`
+}
+
+// putJSON stores a value, followed by the hash of its encoding.
+func putJSON(ctx context.Context, store objstore.Store, key string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	hash := block.Sum(data)
+	return put(ctx, store, key, append(data, hash[:]...))
+}
+
+func getJSON(ctx context.Context, store objstore.Store, key string, value any) error {
+	const hashSize = len(block.Hash{})
+	data, err := read(ctx, store, key, func(data []byte) bool {
+		end := max(0, len(data)-hashSize)
+		hash := block.Sum(data[:end])
+		return bytes.Equal(hash[:], data[end:])
+	})
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data[:len(data)-hashSize], value)
+}
+
+func (m *Manifest) write(ctx context.Context, store objstore.Store) error {
+	return putJSON(ctx, store, manifestPrefix+m.ID, m)
+}
+
+func (m *Manifest) listKey(index int) string {
+	return fmt.Sprintf("%s%s/%08x", listPrefix, m.ID, index)
+}
+
+// eachItem calls use with every object of the backup. It has one list in memory at a time.
+func (m *Manifest) eachItem(ctx context.Context, store objstore.Store, use func(item)) error {
+	for i := range m.Lists {
+		var items []item
+		if err := getJSON(ctx, store, m.listKey(i), &items); err != nil {
+			return err
+		}
+		for _, it := range items {
+			use(it)
+		}
+	}
+	return nil
+}
+
+// List returns the backups that the store's listing shows, the oldest first.
+func List(ctx context.Context, store objstore.Store) ([]*Manifest, error) {
+	var all []*Manifest
+	for object, err := range store.List(ctx, manifestPrefix, "") {
+		if err != nil {
+			return nil, err
+		}
+		m := new(Manifest)
+		if err := getJSON(ctx, store, object.Key, m); err != nil {
+			return nil, err
+		}
+		all = append(all, m)
+	}
+	return all, nil
+}
+
+// Open returns the backup with this ID or, if that is empty, the newest that is listed.
+func Open(ctx context.Context, store objstore.Store, id string) (*Manifest, error) {
+	key := manifestPrefix + id
+	if id == "" {
+		for object, err := range store.List(ctx, manifestPrefix, "") {
+			if err != nil {
+				return nil, err
+			}
+			key = object.Key
+		}
+	}
+	if key == manifestPrefix {
+		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no finished backup is listed there")
+	}
+	m := new(Manifest)
+	return m, getJSON(ctx, store, key, m)
+}
+
+// listWriter stores the lists of a backup as they fill, and counts them in its manifest.
+type listWriter struct {
+	store    objstore.Store
+	manifest *Manifest
+
+	mu    sync.Mutex
+	items []item
+}
+
+func (w *listWriter) add(ctx context.Context, it item) error {
+	w.mu.Lock()
+	w.items = append(w.items, it)
+	w.manifest.Objects++
+	w.manifest.Bytes += it.Size
+	full := len(w.items) == itemsPerList
+	w.mu.Unlock()
+	if !full {
+		return nil
+	}
+	return w.flush(ctx)
+}
+
+func (w *listWriter) flush(ctx context.Context) error {
+	w.mu.Lock()
+	items := w.items
+	key := w.manifest.listKey(w.manifest.Lists)
+	w.items = nil
+	w.manifest.Lists++
+	w.mu.Unlock()
+	return putJSON(ctx, w.store, key, items)
+}
