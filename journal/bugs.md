@@ -258,3 +258,10 @@ These were found by reading, and each test failed first. All are in `client/clus
 | Small writes that copied large ranges took gigabytes of a server's memory. | The ranges count against the token. | `TestCopiedRangesCountAgainstATokensMemory` |
 | Stats and listings of files with many attributes did so too. | Attributes count for what their maps take. | `TestAttributesCountForWhatTheyTakeInMemory` |
 | Thousands of locks on one file held the committer for seconds. | Comparing locks counts as work, of the write and of its token in the batch. | `TestAWriteCannotCompareLocksWithoutBound`, `TestCostlyLocksPostponeOnlyTheirOwnTokensWrites` |
+
+## Found by replacing the outputs of running jobs
+
+| what happened | the fix | test |
+|---|---|---|
+| A save, and a move that replaced its file, fell into one commit. The writer took the other file for its own, and its next save gave wrong bytes without an error. | The committer applies a save after whatever in its batch may displace the file. | `clustertest.TestTheVersionOfASaveShowsThatSave` |
+| A writer that took its name back copied its file from a version in which it was marked, so it stayed unfinished. | The mount resumes the copy before it finishes. | `mount.TestAWriterThatTakesItsNameBackLeavesAWholeFile` |

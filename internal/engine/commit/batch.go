@@ -25,8 +25,10 @@ type batch struct {
 	answers    []*pending
 	// remembered is how many of the commit's outcomes are in the reply cache.
 	remembered int
-	work       map[string]int // This is each token's excess work in all that was tried, refused or not.
-	postponed  []*pending     // These are left for the next batch, because of that work.
+	work       map[string]int    // This is each token's excess work in all that was tried, refused or not.
+	postponed  []*pending        // These are left for the next batch, because of that work or to protect a save.
+	contested  map[*pending]bool // See saves.go.
+	saved      map[string]bool   // These are the files that contested saves have changed, and the directories above them.
 }
 
 func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *commitlog.Commit) (*batch, error) {
@@ -54,6 +56,8 @@ func (b *batch) fill(requests []*pending) {
 	b.commit.Outcomes = slices.Grow(b.commit.Outcomes, len(requests))
 	b.answers = make([]*pending, 0, len(requests))
 	jobs, others, repeats := sortOut(requests)
+	b.contested = contestedSaves(requests)
+	jobs, others = b.putContestedLast(jobs, others)
 
 	scopes, growth := make([]namespace.Scope, len(jobs)), namespace.Totals{}
 	for i, j := range jobs {
@@ -179,12 +183,15 @@ func (b *batch) add(p *pending) {
 		}
 		return
 	}
-	if b.work[p.who] > maxBatchWork && !p.oneStep {
+	if b.work[p.who] > maxBatchWork && !p.oneStep || b.saved != nil && anyIn(displacedPaths(p), b.saved) {
 		b.postponed = append(b.postponed, p)
 		return
 	}
 	b.source.held = p.held
 	patched, err := apply(b.draft, b.commit, p.Request)
+	if err == nil && b.contested[p] {
+		b.protect(p)
+	}
 	if !p.oneStep {
 		b.work[p.who] += excessWork(p.Request, b.draft.Tree.Work()+b.draft.ClaimWork)
 	}

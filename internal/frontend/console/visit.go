@@ -99,6 +99,8 @@ var failures = map[api.Code]struct {
 	client.ErrExpired:      {http.StatusGone, "That version is no longer kept"},
 	client.ErrExists:       {http.StatusConflict, "That name is taken"},
 	client.ErrConflict:     {http.StatusConflict, "It has changed since you looked, so nothing was done"},
+	client.ErrBusy:         {http.StatusConflict, "A file there is being written, so nothing was done"},
+	client.ErrUnfinished:   {http.StatusConflict, "That file is unfinished"},
 	client.ErrOverQuota:    {http.StatusConflict, "That would exceed a quota"},
 	client.ErrUnavailable:  {http.StatusServiceUnavailable, "The cluster cannot answer now; nothing was done"},
 	client.ErrOverloaded:   {http.StatusServiceUnavailable, "The cluster is overloaded; nothing was done"},

@@ -51,10 +51,10 @@ func deviceOf(path string) uint64 {
 	return unix.Mkdev(s.Dev_major, s.Dev_minor)
 }
 
-// redirected reports whether a process that is closing the file still has it as its standard input, output
-// or error. A shell does this for every ">": it opens the file, duplicates the descriptor and closes the original.
+// redirected reports whether a process that is closing the file, or its parent, still has it as its standard input,
+// output or error. A shell does this for every ">": it opens the file, duplicates the descriptor and closes the original.
 func (id fileID) redirected(closer uint32) bool {
-	return id.promptly(func() bool { return id.heldBy(closer, standardStreams) })
+	return id.promptly(func() bool { return id.heldBy(closer, standardStreams) || id.heldBy(parentOf(closer), standardStreams) })
 }
 
 // handedDown reports whether a child of the closer has the file as a standard stream.

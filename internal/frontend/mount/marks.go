@@ -52,6 +52,8 @@ type announcement struct {
 	mark   *client.Mark
 	// replaced means that a save has made a new entry. If another writer had marked the old one, all marks went with that.
 	replaced bool
+	// marked means that it has had a mark. A save that copies it from such a version is then unfinished too, and sets copied.
+	marked, copied bool
 	// unclosed has the handles for writing that have had no flush, and so are certainly still open.
 	unclosed map[uint64]bool
 	users    processes
@@ -187,7 +189,7 @@ func (f *fileSystem) markFile(n *node) error {
 		if empties {
 			tx.Put(path, nil, client.PutOptions{Replace: true, Force: true, Trash: true, Metadata: at.attrs().metadata(f.owner)})
 		}
-		mark, version, err = f.Client.Mark(f.ctx, path, client.MarkOptions{Before: tx, Resume: old != nil && old.Lost() || n.replaces})
+		mark, version, err = f.Client.Mark(f.ctx, path, client.MarkOptions{Before: tx, Resume: old != nil && old.Lost() || n.replaces || n.copied})
 		return version, err
 	})
 	if err != nil {
@@ -199,6 +201,8 @@ func (f *fileSystem) markFile(n *node) error {
 	n.mark = mark
 	n.replaces = false
 	n.replaced = false
+	n.marked = true
+	n.copied = false
 	if old != nil {
 		if _, err := old.Finish(f.ctx, nil); err != nil {
 			old.Abandon(f.ctx)
@@ -221,6 +225,7 @@ func (f *fileSystem) markNew(n *node) error {
 	}
 	f.recordEmpty(n, dir.child(at.name))
 	n.mark = mark
+	n.marked = true
 	n.replaces = false
 	return nil
 }
@@ -245,6 +250,11 @@ func (f *fileSystem) recordEmpty(n *node, p place) {
 
 // finishMark says that n, which has nothing left to save, is whole.
 func (f *fileSystem) finishMark(n *node) error {
+	if n.copied && f.nodes.stateOf(n).gone == nil {
+		if err := f.markFile(n); err != nil && f.nodes.stateOf(n).gone == nil {
+			return err
+		}
+	}
 	if n.mark == nil {
 		return nil
 	}

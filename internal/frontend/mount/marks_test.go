@@ -274,3 +274,14 @@ func TestAWriterThatWasOnlyPausedFinishesItsFile(t *testing.T) {
 	r.ok(file.Close())
 	r.holds("/f", "text")
 }
+
+func TestAWriterThatTakesItsNameBackLeavesAWholeFile(t *testing.T) {
+	r := newQuietRig(t)
+	m, text := r.mount(eager), noise(100_000)
+	file := r.open(m.at("f"), os.O_CREATE, text)
+	r.awaitMarked("/f", text)
+	r.committed(r.other.Put(t.Context(), "/f", []byte("other"), client.PutOptions{Replace: true, Force: true}))
+	r.more(file, "end")
+	r.ok(file.Close())
+	r.holds("/f", text+"end")
+}

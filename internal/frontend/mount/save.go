@@ -86,7 +86,11 @@ func (f *fileSystem) trySave(n *node) error {
 	if !n.writer.OnlyAppended() {
 		o = client.SaveOptions{Replace: true, Trash: true, Metadata: whole}
 	}
-	return f.saveUnderName(n, o)
+	if err := f.saveUnderName(n, o); err != nil {
+		return err
+	}
+	n.copied = n.copied || n.marked && o.Replace
+	return nil
 }
 
 // wouldBeLost reports whether n has unsaved bytes that no program means to read back after an unlink.
