@@ -34,6 +34,12 @@ The inode number does not change, so `-F` would not have reopened it either. Rea
 | Have the client make the path again, and remove it. | It needs the right to delete, and meets whatever has taken the path. Only argued. |
 | Have the committer do that, for a `Patch` with `to_trash`. | Chosen. The log needs no new kind of change. Watchers see the path come and go in one version. |
 
+## A save and a replacement in one commit
+
+A writer knows its file by the path and version of its last save. Saves in the background made it likely that a forced replacement shared that
+version, and 3 of 120 replaced jobs then ended with wrong bytes. The writer could check its base by content, but could then only fail; that was only argued.
+Putting the replacement off could starve a move of a busy directory. So the committer applies such a save last (`engine/commit/saves.go`). After that, 0 of 120 were wrong.
+
 ## Reports of failed saves
 
 They are in the servers' memory, and the mounts repeat them. Rows in the catalog would outlast restarts, but need a commit when commits may be
