@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, the options with their numbers and commits, and what went wrong on the way.
-A figure here is as it was measured that day, often on a busy machine. The current ones are in [docs/performance.md](../docs/performance.md).
+A figure here is as it was measured that day, often on a busy machine. The latest ones are in [docs/performance.md](../docs/performance.md).
 
 [docs/architecture.md](../docs/architecture.md) explains the design. Older entries use words and paths that have since changed:
 see [Old and new names](#old-and-new-names). The entries also use these words:
@@ -9,7 +9,7 @@ see [Old and new names](#old-and-new-names). The entries also use these words:
 | word | meaning |
 |---|---|
 | `hostile`, `calm` | The fake store's two modes. `hostile` takes 30 ms a PUT, hides each new object for up to 10 s, and now and then stalls or fails. `calm` does none of that. |
-| `lab`, `lookups`, `bigdir`, `cold`, `moves` | The workloads of `coppice bench`, whose `--help` describes them. |
+| `lab`, `lookups`, `bigdir`, `cold`, `moves`, `age`, `handover` | The workloads of `coppice bench`, whose `--help` describes them. |
 | worker, analyst | Their two kinds of client. Workers create and look up files; analysts move, list and delete whole runs. |
 | offered, holds | The load is sent at a fixed rate, whether or not answers keep up. A run *holds* if 99% of writes and of reads are answered within 250 ms. |
 | hedge | To send a slow request again without cancelling it, and take the first answer. |
@@ -32,7 +32,6 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [locks.md](locks.md): locks across mounts, fences, and marks of files that are being written
 - [extents.md](extents.md): large files as trees of extents, and collecting chunks that have no rows
 - [trash.md](trash.md): a trash that expires in one step, and undoing `rm -rf`
-- [age.md](age.md): the lab's days speeded up, what grows with them, and what breaks first
 - [named-trees.md](named-trees.md): named versions that let go of the log, and reporting late routine work
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
 - [backup.md](backup.md): copying one version to another bucket under load, and starting from it
@@ -42,9 +41,6 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 **Speed**
 
 - [benchmark.md](benchmark.md): how the load is offered, and every answer checked
-- [thin-link.md](thin-link.md): sharing a thin link to the store
-- [costly-writes.md](costly-writes.md): charging a write for its work
-- [full-bucket.md](full-bucket.md): a reserve that lets a full bucket be emptied
 - [hedging.md](hedging.md): repeated PUTs, and the cadence of commits
 - [parallel-apply.md](parallel-apply.md): one apply loop, or several
 - [huge-directories.md](huge-directories.md): random names, without rewriting every leaf
@@ -54,12 +50,16 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [store-client.md](store-client.md): the cost of a request to the store, and the fake store
 - [client-failover.md](client-failover.md): when the SDK retries, and when it leaves a server
 
-**Size**
+**Size and bounds**
 
 - [a-billion.md](a-billion.md): collecting and checking a billion entries, in 4 GiB
 - [bounded-checkpoints.md](bounded-checkpoints.md): a catalog, a reply cache and a tail that are never handled whole; damage
 - [import.md](import.md): a billion entries, node size and compression
 - [cold-reads.md](cold-reads.md), [scale-out.md](scale-out.md): trees beyond memory, and more servers
+- [age.md](age.md): the lab's days speeded up, what grows with them, and what breaks first
+- [thin-link.md](thin-link.md): sharing a thin link to the store
+- [costly-writes.md](costly-writes.md): charging a write for its work
+- [full-bucket.md](full-bucket.md): a reserve that lets a full bucket be emptied
 
 **Ways in**
 
@@ -87,7 +87,8 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 ## Old and new names
 
 Entries keep the text that they were written with. The same changes apply inside the names of tests, flags and metrics:
-`--fold-every` is now `--checkpoint-every`.
+`--fold-every` is now `--checkpoint-every`. Older entries also describe designs that later ones replaced: rows for uploaded chunks ([extents.md](extents.md)),
+the trash in the catalog ([trash.md](trash.md)), saves of whole files ([writer.md](writer.md)), and waiting for a fresh file ([handover.md](handover.md)).
 
 | an entry says | now |
 |---|---|

@@ -4,7 +4,7 @@
 on real sockets and the real clock: `client`, `register`, `objstore` and `fakestore`. Whole clusters then shared one thread, ten times slowed, against real timeouts.
 
 **What was chosen.** Those tests moved to packages of their own (a9ec51a), and `internal/layers_test.go` fails if a package imports both `synctest` and one of
-our helpers for real servers. Choosing tests by name in `.ci/run` was the other option (only argued): the list would have gone stale with the next test.
+our test packages that start real servers. Choosing tests by name in `.ci/run` was the other option (only argued): the list would have gone stale with the next test.
 
 `.ci/run` keeps every check, in a new order:
 

@@ -81,7 +81,7 @@ method, with no token and with a small one. Some 30 requests tried to leave a to
 | `race`: a stat first (ad0f70c); a listing after an unknown outcome (681817d); shorter rounds (f6da9bc) | Sound. No rule was loosened, though fewer writes stay of unknown outcome. |
 | no process starts while a mount race has a file open | Sound. It only delays a restart. |
 | `sim`: ten seconds a step (beec5c3) | Stricter: 13.5 s at most, where it was 60. |
-| `sim`: one member removed at most (ef8b1e7) | Sound, but narrower than it need be: five members could lose two. See finding 2. |
+| `sim`: one member removed at most (ef8b1e7) | Sound, but narrower than it need be: five members could lose two. See the second of the [findings](#findings). |
 | `sim`: each leaked object must go; 250 schedules for 300 (320ed34) | Sound. Seeds 251 to 300 pass. |
 | the test network maps context errors | Sound. gRPC's server does the same. |
 | `torture attach` gives `fsck` 30 s (8fc7176) | Sound. 5 s was less than the store may hide a key, and `torture` itself keeps 5 s. |
