@@ -152,7 +152,7 @@ five mounts, an S3 endpoint and over 100 SDK clients, some of whose connections 
 Committers were killed, paused, and cut off from their peers and from the store. Members came back on empty and old disks, and restarted cleanly with one member dead.
 Mounts were killed, and paused past their leases. Without the jobs, 220 s at 1e63864 with 21 faults showed no violation. Nor did anything but the jobs in later runs.
 
-**The jobs found three things,** on the marks of open files as they were before they reached the main branch. None was mended when this was written.
+**The jobs found three things,** on the marks of open files as they were before they reached the main branch. The first two were [mended afterwards](open-files.md#a-save-and-a-replacement-in-one-commit), and the third was narrowed (553a3b7).
 
 1. **A save can silently give wrong bytes.** A `Writer` takes the path and version of its last save for its base. If another file is moved over that path
    later in the same commit, the base is that other file. A save that then replaces the file copies the wrong base: the other file, zeros, and the new tail.
