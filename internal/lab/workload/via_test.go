@@ -86,12 +86,12 @@ func TestAnswersWithoutVersionsAreChecked(t *testing.T) {
 				if err := w.Prepare(t.Context(), f.model); err != nil {
 					t.Fatal(err)
 				}
-				result, _ := drive(t.Context(), w, f.model, workers, 10*time.Second, func(i int) load.Worker { return w.FrontendWorker(i, f) })
+				result, _ := drive(t.Context(), w, f.model, workers, 20*time.Second, func(i int) load.Worker { return w.FrontendWorker(i, f) })
 				if _, err := w.Audit(t.Context(), f.model); err != nil {
 					t.Fatal(err)
 				}
 				wrong, examples := w.Wrong()
-				if (wrong > 0) != (f.lie != "") || result.Creates < 500 {
+				if (wrong > 0) != (f.lie != "") || result.Creates < 1000 {
 					t.Errorf("%d files were created, and %d answers were wrong:\n%s", result.Creates, wrong, strings.Join(examples, "\n"))
 				}
 			})
