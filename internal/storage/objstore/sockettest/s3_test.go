@@ -73,13 +73,20 @@ func TestS3NamesWhatWentWrong(t *testing.T) {
 func TestAFloodOfGetsIsBoundedAndLeavesRoomForPuts(t *testing.T) {
 	const limit, flood = 1024, 1500
 	var arrived, connections atomic.Int64
-	full, release := make(chan struct{}), make(chan struct{})
+	full, release, allArrived := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet {
-			if arrived.Add(1) == limit {
+			n := arrived.Add(1)
+			switch n {
+			case limit:
 				close(full)
+			case flood:
+				close(allArrived)
 			}
 			<-release
+			if n > limit {
+				<-allArrived // So only connections that have long been quiet are used again.
+			}
 		}
 	}))
 	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
@@ -102,7 +109,7 @@ func TestAFloodOfGetsIsBoundedAndLeavesRoomForPuts(t *testing.T) {
 	close(release)
 	gets.Wait()
 	// On a busy machine net/http replaces a connection now and then, when its writer is 50 ms late to report.
-	if opened := connections.Load() - limit - 1; arrived.Load() != flood || opened > (flood-limit)/2 {
+	if opened := connections.Load() - limit - 1; arrived.Load() != flood || opened > (flood-limit)/10 {
 		t.Errorf("%d Gets came, and those that had waited opened %d more connections", arrived.Load(), opened)
 	}
 }
