@@ -47,3 +47,22 @@ Torture on its own cluster calms the store first, and has kept its 5 s.
 The same review read the code that guards data. It found [five faults in the Writer](bugs.md#saves-in-doubt), and none in the collector or the reply cache.
 One doubt about the register was only argued: if an operator vouches for a node while the holder of its final record is cut off but running, a later
 incarnation could reclaim that stale record. The procedure's first step, to make sure that the missing member is stopped, rules that out.
+
+# A third review: every change to an existing test from 1e63864 to 57c694e
+
+No CI script changed.
+
+| what changed | verdict |
+|---|---|
+| The test of answers without versions ran for 10 simulated seconds and 500 files, not 20 and 1,000 (7703be6). | A loss, made only for speed. Restored. |
+| The flood of GETs counts connections exactly only while it is held. The 476 that waited could then open 238 more (7ba5891). | The old count was wrong: net/http closes a connection whose writer is 50 ms late. The new count, made earlier, checks the bound better. But 238 was more than that needs. The waiting GETs are now held too, and may open 47. With no reuse they open 476, and the test fails. |
+| Torture reads its locked counter and log even if they are unfinished. | No loss. A mount that is killed now rightly leaves them so, and their content is judged as before. But torture does not check that a closed file becomes whole. |
+| Unless a test asks, the mounts of tests have no timer that marks or saves. | No loss, as there were no timers before. But the randomized tests therefore never meet a save in the background. |
+| A removed file's output is sought in the trash, not on the machine. | Stricter. The close must still fail, and all the bytes are compared, not only the later ones. |
+| The test of `resave` makes its save fail by a quota, not by a delete. | No loss. A delete no longer leaves a kept file, and has its own test. |
+| The test servers let an ended token's connections linger for an hour. | No loss. They were never cut off before, and the tests of limits use the real time. |
+| Any valid token may report failed saves. | No loss. The method is new, and is listed among the open ones on purpose. |
+| `TestEveryServerFindsTheCopy` makes 9 reads, not 18, and may not start again. | Stricter. All nine pairs of servers are covered, and no miss is forgiven. |
+| The fake store's secret is no longer the word "secret". | No loss. The search of the log for it matched a path. |
+| The simulation's chunks, the S3 tests' budget, and the mount's sent chunk. | These are the second review's repairs. |
+| Changes of signature, new faults in the fake store, and a sixth track of races through mounts. | No loss. The old tracks keep their seeds. |
