@@ -48,6 +48,9 @@ the dead one alone. Both need the word, and `status` names them.
   process to the first acknowledged write: 0.17, 0.54, **8.4** and 0.18 s. The slow one came half a second after the other survivor had
   restarted too. Probably neither had the newest objects in memory then, and the store hides those for up to 10 s; that was not traced.
   After both were killed, the first write came 2.3 s after `member vouch`.
+- Three separate machines under 16 writers, with TLS. Two lost power and the third was destroyed, within a second. `status` named the
+  command. The first write came 7.4 s after it, and all 1,696 acknowledged files read back whole. One run.
+- `.ci/operations` carries out the procedure as it is written.
 - The cut link is shown in simulated time only: within 5 s, whichever link is cut.
 
 ## Left
