@@ -19,6 +19,7 @@ const (
 	gidAttr  = "posix.gid"
 	typeAttr = "posix.type" // of a FIFO, socket or device, which is an empty file to other clients
 	rdevAttr = "posix.rdev"
+	linkAttr = "posix.link" // It is 1 on a clone that link(2) made.
 )
 
 const (
@@ -34,6 +35,8 @@ type attrs struct {
 	owner  fuse.Owner
 	rdev   uint32
 	target string
+	linked bool // It was made by link(2), and cannot be written.
+	xattrs xattrs
 }
 
 func (a attrs) kind() uint32 { return a.mode & syscall.S_IFMT }
@@ -55,6 +58,8 @@ func attrsOf(e *client.Entry, mounter fuse.Owner) attrs {
 	}
 	a := attrs{mode: e.GetMode() & permissions, size: e.GetSize(), mtime: e.GetMtimeNs(), target: e.GetTarget()}
 	a.owner = fuse.Owner{Uid: number(uidAttr, mounter.Uid), Gid: number(gidAttr, mounter.Gid)}
+	a.linked = number(linkAttr, 0) == 1
+	a.xattrs = xattrsOf(e)
 	switch kind := number(typeAttr, 0); {
 	case e.GetKind() == api.Kind_DIRECTORY:
 		a.mode, a.size = a.mode|syscall.S_IFDIR, blockSize
@@ -81,6 +86,9 @@ func (a attrs) metadata(mounter fuse.Owner) client.Metadata {
 	if special(a.kind()) {
 		m.Attrs[typeAttr], m.Attrs[rdevAttr] = decimal(a.kind()), decimal(a.rdev)
 	}
+	for name, value := range a.xattrs {
+		m.Attrs[xattrPrefix+name] = []byte(xattrLead + value)
+	}
 	return m
 }
 
@@ -104,7 +112,16 @@ func (a attrs) over(old, latest attrs) attrs {
 	if a.owner == old.owner {
 		a.owner = latest.owner
 	}
+	a.xattrs = latest.xattrs // A change of these does not wait for a save.
 	return a
+}
+
+// unprivileged returns a's mode without the set-id bits that a write or a change of owner takes off.
+func (a attrs) unprivileged() uint32 {
+	if a.mode&syscall.S_IXGRP != 0 {
+		return a.mode &^ (syscall.S_ISUID | syscall.S_ISGID)
+	}
+	return a.mode &^ syscall.S_ISUID
 }
 
 func decimal(n uint32) []byte { return strconv.AppendUint(nil, uint64(n), 10) }

@@ -111,6 +111,9 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	}
 	writing := in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY || in.Flags&syscall.O_TRUNC != 0
 	if writing {
+		if f.nodes.stateOf(n).saved.linked {
+			return fuse.EPERM
+		}
 		if err := f.permit(n, intent{}); err != nil {
 			return f.status(err)
 		}
@@ -120,6 +123,9 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	case in.Flags&syscall.O_TRUNC != 0:
 		if err := f.resize(n, 0); err != nil {
 			return f.status(err)
+		}
+		if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
+			f.dropPrivileges(n)
 		}
 		n.replaces = n.replaces || f.nodes.stateOf(n).allowance.delete
 	case mayRead(in.Flags) && f.nodes.stateOf(n).unsaved == nil:

@@ -165,10 +165,11 @@ func (f *fileSystem) options() *fuse.MountOptions {
 		DirectMountStrict: os.Geteuid() == 0, // The fusermount program can do nothing that root cannot.
 		EnableLocks:       f.Pin == nil,      // The kernel keeps the locks of a version, which nobody can change.
 		MaxWrite:          maxRequest, MaxBackground: 256,
-		DisableSplice: true, DisableXAttrs: true,
+		DisableSplice:      true,
 		DisableReadDirPlus: f.Cache == 0, // The kernel could not keep the attributes that a listing brings.
 		// Without the first, opening to overwrite would save an empty file. The second lets any handle be mapped.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		// The third leaves the set-id bits to the mount. Without it, the kernel asks for security.capability before every write.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2,
 		// The kernel then drops a file's pages when it learns of another size, and does not ask before every read.
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
 		Logger:               slog.NewLogLogger(f.Logger.Handler(), slog.LevelWarn),

@@ -110,11 +110,6 @@ func (f *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name 
 	return f.answerEntry(n, err, out)
 }
 
-// Link is refused as link(2) prescribes for a file system with no hard links.
-func (f *fileSystem) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOut) fuse.Status {
-	return fuse.EPERM
-}
-
 // Unlink sends a file to the trash: rm -rf arrives here, and cannot be guarded.
 func (f *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	return f.status(f.remove(f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_FILE, Trash: true}))

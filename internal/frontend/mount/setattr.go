@@ -51,6 +51,10 @@ func changed(a attrs, in *fuse.SetAttrIn) (attrs, client.Metadata) {
 	if mode, ok := in.GetMode(); ok {
 		a.mode, m.Mode = a.kind()|mode&permissions, new(mode&permissions)
 	}
+	if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 && a.unprivileged() != a.mode {
+		a.mode = a.unprivileged()
+		m.Mode = new(a.mode & permissions)
+	}
 	if mtime, ok := in.GetMTime(); ok {
 		a.mtime, m.ModTime = mtime.UnixNano(), mtime
 	}

@@ -187,6 +187,8 @@ func (f *fileSystem) write(n *node, data []byte, offset int64, appending bool) (
 func (f *fileSystem) permitSize(n *node, end uint64) error {
 	at := f.nodes.stateOf(n)
 	switch {
+	case at.saved.linked && at.writers == 0:
+		return syscall.EPERM
 	case at.gone == errLost || at.gone == errDropped:
 		return at.gone
 	case f.Client.Fenced():
@@ -227,15 +229,11 @@ func (f *fileSystem) modified(n *node) {
 	})
 }
 
-// dropPrivileges takes the set-id bits off a program that has just been
-// written to. The kernel does that itself only for a write through its cache.
+// dropPrivileges takes the set-id bits off a program that has just been written to.
 func (f *fileSystem) dropPrivileges(n *node) {
 	f.nodes.locked(func() {
 		a := n.state.attrs()
-		a.mode &^= syscall.S_ISUID
-		if a.mode&syscall.S_IXGRP != 0 {
-			a.mode &^= syscall.S_ISGID
-		}
+		a.mode = a.unprivileged()
 		n.state.unsaved = &a
 	})
 }

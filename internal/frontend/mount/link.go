@@ -1,0 +1,61 @@
+//go:build linux
+
+package mount
+
+import (
+	"regexp"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// gitObjects matches the directories that git links into. A local git clone dies if a link
+// has another inode number than its source, but git copies or renames if a link is refused.
+var gitObjects = regexp.MustCompile(`/objects/([0-9a-f]{2}|pack|info)(/|$)`)
+
+// Link makes a clone, since an entry has only one name. A write to the clone
+// could not reach the source, as it would through a hard link, so it is refused.
+func (f *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	n, err := f.clone(in.Pid, f.nodes.get(in.Oldnodeid), f.nodes.get(in.NodeId), name)
+	return f.answerEntry(n, err, out)
+}
+
+func (f *fileSystem) clone(thread uint32, source, dir *node, name string) (*node, error) {
+	if gitObjects.MatchString(f.nodes.stateOf(dir).path) {
+		return nil, syscall.EPERM
+	}
+	source.lockToSave(thread)
+	defer source.mu.Unlock()
+	if gone := f.nodes.stateOf(source).gone; gone != nil {
+		return nil, gone
+	}
+	if err := f.save(source); err != nil {
+		return nil, err
+	}
+	var a attrs
+	p, err := f.guarded(dir, func(tx *client.Tx, path string) (uint64, error) {
+		s, err := f.locate(source)
+		if err != nil {
+			return 0, err
+		}
+		// The clone of an unfinished file would never be finished, and that of a FIFO would be another FIFO.
+		if s.unfinished || special(s.saved.kind()) {
+			return 0, syscall.EPERM
+		}
+		a = s.saved
+		path = api.Join(path, name)
+		tx.IfUnchanged(s.path, s.seen).Copy(s.path, path, client.CopyOptions{})
+		if a.isFile() {
+			a.linked = true
+			tx.Update(path, client.Metadata{Attrs: map[string][]byte{linkAttr: decimal(1)}})
+		}
+		return tx.Commit(f.ctx)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f.nodes.adopt(dir, name, sighting{place: p.child(name), attached: p.seen, changed: p.seen, saved: a}), nil
+}
