@@ -1637,6 +1637,7 @@ type Event struct {
 	Path          string                 `protobuf:"bytes,5,opt,name=path" json:"path,omitempty"`
 	From          string                 `protobuf:"bytes,6,opt,name=from" json:"from,omitempty"`                    // of a move or copy
 	Kind          Kind                   `protobuf:"varint,7,opt,name=kind,enum=coppice.Kind" json:"kind,omitempty"` // of a put
+	Intact        uint64                 `protobuf:"varint,8,opt,name=intact" json:"intact,omitempty"`               // A patch changed nothing before this offset.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1718,6 +1719,13 @@ func (x *Event) GetKind() Kind {
 		return x.Kind
 	}
 	return Kind_KIND_UNSPECIFIED
+}
+
+func (x *Event) GetIntact() uint64 {
+	if x != nil {
+		return x.Intact
+	}
+	return 0
 }
 
 type ListVersionsRequest struct {
@@ -2227,7 +2235,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"J\n" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.coppice.EventR\x06events\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"\x9e\x02\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"\xb6\x02\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x10\n" +
@@ -2235,7 +2243,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04type\x18\x04 \x01(\x0e2\x13.coppice.Event.TypeR\x04type\x12\x12\n" +
 	"\x04path\x18\x05 \x01(\tR\x04path\x12\x12\n" +
 	"\x04from\x18\x06 \x01(\tR\x04from\x12!\n" +
-	"\x04kind\x18\a \x01(\x0e2\r.coppice.KindR\x04kind\"\\\n" +
+	"\x04kind\x18\a \x01(\x0e2\r.coppice.KindR\x04kind\x12\x16\n" +
+	"\x06intact\x18\b \x01(\x04R\x06intact\"\\\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +

@@ -80,6 +80,12 @@ func eventsOf(c *commitlog.Commit, watched string) (events []*api.Event) {
 			if change.Type == namespace.Put {
 				e.Kind = change.Entry.Kind()
 			}
+			if change.Type == namespace.Patch {
+				e.Intact = api.MaxFile
+				for _, edit := range change.Edits {
+					e.Intact = min(e.Intact, edit.Offset)
+				}
+			}
 			return e
 		}
 		for _, path := range change.Paths() {

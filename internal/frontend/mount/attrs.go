@@ -164,7 +164,7 @@ func (f *fileSystem) answerEntry(n *node, err error, out *fuse.EntryOut) fuse.St
 	return fuse.OK
 }
 
-// GetAttr asks a server only about directories and unfinished files. Anything else was either
+// GetAttr asks a server only about directories, unfinished files and appends (tail.go). Anything else was either
 // looked up by this very system call, or is open, and close-to-open.
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := f.nodes.get(in.NodeId)
@@ -175,6 +175,8 @@ func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 	}
 	if at := f.nodes.stateOf(n); f.growing(at) && at.shared {
 		f.followGrowth(n)
+	} else {
+		f.awaitAppends(n)
 	}
 	f.describe(n, &out.Attr)
 	out.SetTimeout(f.Cache)

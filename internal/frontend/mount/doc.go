@@ -9,7 +9,8 @@
 //   - A request acts on the entry that its node stands for, or fails. It never
 //     acts on whatever has since come to lie at the same path.
 //   - A file that has changed from elsewhere is a new node at the next lookup, so
-//     the page cache cannot be stale, and a reader keeps the version that it opened.
+//     the page cache cannot be stale, and a reader keeps the bytes that it opened.
+//     It may come to see what is appended to them (tail.go).
 //   - The exception is a file that is open for writing here, or unfinished. Its node catches up
 //     and is called shared, and each handle opened on it from then on bypasses the
 //     kernel's pages and its idea of the size. So no read depends on a notification,

@@ -228,6 +228,7 @@ func (f *fileSystem) opened(n *node, flags uint32, writing bool, out *fuse.OpenO
 	n.handles++
 	if mayRead(flags) {
 		n.readers++
+		f.nodes.locked(func() { n.tailing.looked = time.Now() })
 		n.cached = true // Even a handle that bypasses the cache can be mapped.
 	}
 	if writing {
@@ -344,6 +345,9 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	delete(n.unclosed, in.Fh)
 	if mayRead(in.Flags) {
 		n.readers--
+	}
+	if n.readers == 0 {
+		f.nodes.locked(func() { n.tailing.looked = time.Time{} })
 	}
 	if useOf(in.Fh) != forReading && f.nodes.countWriter(n, -1) == 0 {
 		if !n.failed {

@@ -23,16 +23,20 @@ import (
 //   - A mark is finished only when all that was written has been saved. Otherwise it is abandoned.
 //   - A file that is closed before its first timer costs nothing more than its save.
 
-// timing is when the mount attends to a file that is open for writing.
+// timing is when the mount attends to a file that is open.
 type timing struct {
 	mark    time.Duration // It is marked this long after it was opened.
 	release time.Duration // After a close that may have been the last, it is looked at this often.
 	save    time.Duration // This is the least time between saves.
 	// look bounds a look at /proc, which may wait for a lock that a process holds while it waits for us.
 	look time.Duration
+	tail time.Duration // This is the least time between looks for what others have appended to a file that is being read.
 }
 
-var defaultTiming = timing{mark: 700 * time.Millisecond, release: 100 * time.Millisecond, save: 2 * time.Second, look: 250 * time.Millisecond}
+var defaultTiming = timing{
+	mark: 700 * time.Millisecond, release: 100 * time.Millisecond, save: 2 * time.Second,
+	look: 250 * time.Millisecond, tail: 500 * time.Millisecond,
+}
 
 const (
 	// A save holds writes up. So the next comes pausePerSave times its duration later, but within maxSavePause.

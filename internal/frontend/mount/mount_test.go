@@ -61,6 +61,7 @@ func (r *rig) mount(config Config) mounted {
 	// Unless a test asks, no timer marks or saves an open file, however slow the machine is.
 	config.timing = cmp.Or(config.timing, timing{mark: time.Hour, release: time.Hour, save: time.Hour})
 	config.timing.look = time.Minute
+	config.timing.tail = cmp.Or(config.timing.tail, time.Hour)
 	config.Spool, config.Logger = m.spool, slog.New(slog.NewTextHandler(r.Output(), nil))
 	running, err := Start(r.Context(), m.dir, config)
 	if err != nil && !mayMount() {

@@ -72,6 +72,7 @@ type node struct {
 	state    state
 	lookups  uint64
 	children map[string]*node
+	tailing  tailing
 	shrunk   time.Time // This is when a child last lost its name, by a removal or a move.
 
 	split splitAppend

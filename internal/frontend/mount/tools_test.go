@@ -3,10 +3,12 @@
 package mount
 
 import (
+	"io"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -132,4 +134,56 @@ func TestChownAndTruncateTakeTheSetIDBitsOff(t *testing.T) {
 			t.Fatalf("after %s: mode %o, %v", name, info.GetMode(), err)
 		}
 	}
+}
+
+// follows polls as tail -f does, and then reads what has been added.
+func (r *rig) follows(file *os.File, want string) {
+	r.Helper()
+	offset, err := file.Seek(0, io.SeekCurrent)
+	r.ok(err)
+	r.poll(file, func(size int64) bool { return size == offset+int64(len(want)) })
+	got, err := io.ReadAll(file)
+	r.same("what was appended", got, err, want)
+}
+
+func (r *rig) poll(file *os.File, done func(size int64) bool) {
+	r.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		info, err := file.Stat()
+		r.ok(err)
+		if done(info.Size()) {
+			return
+		}
+	}
+	r.Fatal("gave up polling", file.Name())
+}
+
+func TestAReaderSeesAppendsFromElsewhereAndNoOtherChange(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	elsewhere := r.mount(Config{timing: timing{mark: time.Hour, release: time.Hour, save: time.Hour, tail: time.Nanosecond}})
+	r.ok(os.Mkdir(m.at("run"), 0o755))
+	r.write(m.at("run/log"), "first")
+	reader, err := os.Open(elsewhere.at("run/log"))
+	r.ok(err)
+	defer reader.Close()
+	n := elsewhere.fs.nodes.child(elsewhere.fs.nodes.child(elsewhere.fs.nodes.get(fuse.FUSE_ROOT_ID), "run"), "log")
+	r.follows(reader, "first")
+	r.ok(r.open(m.at("run/log"), os.O_APPEND, " second").Close())
+	r.follows(reader, " second")
+
+	large := noise(100_000)
+	r.ok(r.open(m.at("run/log"), os.O_APPEND, " third").Close())
+	r.ok(os.Rename(m.at("run"), m.at("moved")))
+	r.ok(r.open(m.at("moved/log"), os.O_APPEND, large).Close())
+	r.follows(reader, " third"+large)
+
+	r.ok(r.open(m.at("moved/log"), 0, "FIRST").Close())
+	r.ok(r.open(m.at("moved/log"), os.O_APPEND, "unseen").Close())
+	r.poll(reader, func(int64) (diverged bool) {
+		elsewhere.fs.nodes.locked(func() { diverged = n.tailing.diverged })
+		return diverged
+	})
+	got, err := io.ReadAll(io.NewSectionReader(reader, 0, 1<<20))
+	r.same("the file that stayed open", got, err, "first second third"+large)
 }
