@@ -17,6 +17,9 @@ import (
 
 // mountFlags are what `coppice mount` is told beside --at.
 type mountFlags struct {
+	root       string
+	readOnly   bool
+	source     string
 	cache      time.Duration
 	allowOther bool
 	spool      string
@@ -26,7 +29,7 @@ type mountFlags struct {
 
 func mountCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "mount [--at VERSION] DIR",
+		Use:   "mount [--at VERSION] [--root PATH] DIR",
 		Short: "Show the tree as a file system",
 		Long: `Show the tree as a file system on DIR, until it is interrupted or DIR is unmounted.
 
@@ -34,6 +37,7 @@ A file that stays open for writing shows elsewhere as being written, and is save
 It is certain to be saved when its close or fsync returns. If that fails, its bytes are
 kept under the spool's directory, and a line of the log says where; see 'resave'.
 With --at, the version is pinned and the mount is read-only.
+What a killed mount has left on DIR is cleared away first.
 
 What is read of large files is cached on the local disk, in one file that all of
 this user's mounts share. Give them the same --disk-cache, or each its own --cache-dir.`,
@@ -41,6 +45,9 @@ this user's mounts share. Give them the same --disk-cache, or each its own --cac
 		Args:    cobra.ExactArgs(1),
 	}
 	var flags mountFlags
+	cmd.Flags().StringVar(&flags.root, "root", "/", "show only the directory at this `PATH` of the tree")
+	cmd.Flags().BoolVar(&flags.readOnly, "read-only", false, "refuse every change")
+	cmd.Flags().StringVar(&flags.source, "source", "coppice", "the `NAME` that df and the table of mounts show")
 	cmd.Flags().DurationVar(&flags.cache, "cache", 0, "let lookups be this stale; opening a file still is not")
 	cmd.Flags().BoolVar(&flags.allowOther, "allow-other", false, "let all users in, subject to owners and modes")
 	cmd.Flags().StringVar(&flags.spool, "spool", "", "local `DIR` for files being written (default: coppice in the user's cache)")

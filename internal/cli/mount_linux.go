@@ -9,6 +9,7 @@ import (
 func runMount(in *invocation, flags mountFlags) error {
 	config := mount.Config{
 		Client: in.client, Cache: flags.cache, AllowOther: flags.allowOther, Spool: flags.spool,
+		Root: flags.root, ReadOnly: flags.readOnly, Source: flags.source,
 		Logger: newLogger(in.cmd),
 	}
 	if in.at() != "" {

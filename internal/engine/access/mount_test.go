@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
@@ -74,4 +75,35 @@ func TestEveryOperationThroughTheMount(t *testing.T) {
 		l.ok(os.Symlink("../from/file", dir+"/to/link"))
 		l.is("read", failure(os.ReadFile(dir+"/to/link")), fs.ErrPermission)
 	})
+}
+
+func TestAProjectsTokenWalksDownThroughTheMount(t *testing.T) {
+	l := newLab(t)
+	whole, err := l.mount(l.holder("a:/"))
+	if err != nil {
+		t.Skip("cannot mount here:", err)
+	}
+	for _, path := range []string{"/projects/liver/runs", "/projects/lung", "/projects/drop", "/secret"} {
+		l.ok(os.MkdirAll(whole+path, 0o755))
+	}
+	l.ok(failure(l.holder("a:/").SetQuota(l.Context(), "/projects", client.Quota{Bytes: 1 << 20})))
+	dir, err := l.mount(l.holder("rwd:/projects/liver w:/projects/drop r:/projects/missing"))
+	l.ok(err)
+	for path, want := range map[string]string{"/": "projects", "/projects": "drop liver", "/projects/liver": "runs"} {
+		entries, err := os.ReadDir(dir + path)
+		l.ok(err)
+		var names []string
+		for _, e := range entries {
+			names = append(names, e.Name())
+		}
+		if got := strings.Join(names, " "); got != want {
+			t.Errorf("%s lists %q, want %q", path, got, want)
+		}
+	}
+	l.is("a directory that may only be written", failure(os.ReadDir(dir+"/projects/drop")), fs.ErrPermission)
+	var s syscall.Statfs_t
+	l.ok(syscall.Statfs(dir+"/projects/liver", &s))
+	if free := s.Bavail * uint64(s.Bsize); free != 1<<20 {
+		t.Errorf("%d bytes are free, want what the quota above leaves", free)
+	}
 }

@@ -3,7 +3,10 @@
 package mount
 
 import (
+	"errors"
 	"iter"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -123,12 +126,64 @@ func (f *fileSystem) list(dir *node) (iter.Seq2[listed, error], error) {
 				return
 			}
 		}
-		for info, err := range f.Client.At(s.seen).List(f.ctx, s.path, client.ListOptions{}) {
+		for info, err := range f.entriesAt(s.place) {
 			if pending[info.GetName()] == nil && !yield(f.dirEntry(dir, s.path, info), err) {
 				return
 			}
 		}
 	}, nil
+}
+
+// entriesAt lists a directory. Of one that the token may not read, it lists the entries that lead to the token's own paths.
+func (f *fileSystem) entriesAt(dir place) iter.Seq2[client.Info, error] {
+	return func(yield func(client.Info, error) bool) {
+		var denial error
+		started := false
+		for info, err := range f.Client.At(dir.seen).List(f.ctx, dir.path, client.ListOptions{}) {
+			if !started && errors.Is(err, client.ErrDenied) {
+				denial = err
+				break
+			}
+			started = true
+			if !yield(info, err) {
+				return
+			}
+		}
+		if denial == nil {
+			return
+		}
+		infos, err := f.waysDown(dir, denial)
+		if err != nil {
+			yield(client.Info{}, err)
+			return
+		}
+		for _, info := range infos {
+			if !client.Absent(info.Err) && !yield(info, info.Err) {
+				return
+			}
+		}
+	}
+}
+
+// waysDown looks up the names in dir that the token's grants go through. If there are none, it returns the denial.
+func (f *fileSystem) waysDown(dir place, denial error) ([]client.Info, error) {
+	token, err := f.Client.Whoami(f.ctx)
+	if err != nil {
+		return nil, err
+	}
+	var paths []string
+	for _, grant := range token.GetGrants() {
+		rest, beneath := strings.CutPrefix(grant.GetPath(), strings.TrimSuffix(dir.path, "/")+"/")
+		if beneath && rest != "" {
+			name, _, _ := strings.Cut(rest, "/")
+			paths = append(paths, api.Join(dir.path, name))
+		}
+	}
+	if len(paths) == 0 {
+		return nil, denial
+	}
+	slices.Sort(paths)
+	return f.Client.At(dir.seen).StatAll(f.ctx, slices.Compact(paths))
 }
 
 func (f *fileSystem) dirEntry(dir *node, path string, info client.Info) listed {

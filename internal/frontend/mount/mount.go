@@ -31,6 +31,12 @@ const (
 // Config says what to mount, and how. Only Client is required.
 type Config struct {
 	Client *client.Client
+	// Root is the directory to show, by default "/". The mount follows it if it is moved.
+	Root string
+	// ReadOnly has the kernel refuse every change.
+	ReadOnly bool
+	// Source is what the table of mounts shows as the device, by default "coppice".
+	Source string
 	// Pin, if set, is the version to show, read-only.
 	Pin *client.Pin
 	// Cache is how long the kernel may answer lookups by itself, and so be stale.
@@ -81,6 +87,9 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	}
 	f.dir, err = filepath.Abs(dir)
 	if err != nil {
+		return nil, err
+	}
+	if err := clearDead(f.dir); err != nil {
 		return nil, err
 	}
 	if f.kernel, err = fuse.NewServer(f, dir, f.options()); err != nil {
@@ -137,6 +146,7 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 	f.timing = cmp.Or(f.timing, defaultTiming)
 	if f.Pin != nil {
 		f.view, f.Cache = f.Pin.View, pinnedCache
+		f.ReadOnly = true
 	}
 	if f.Spool == "" {
 		cache, err := os.UserCacheDir()
@@ -145,22 +155,26 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 		}
 		f.Spool = filepath.Join(cache, "coppice")
 	}
-	if f.Pin == nil {
+	if !f.ReadOnly {
 		if err := os.MkdirAll(f.Spool, 0o700); err != nil {
 			return nil, err
 		}
 	}
-	root, err := f.view.Stat(ctx, "/")
+	f.Root = cmp.Or(f.Root, "/")
+	root, err := f.view.Stat(ctx, f.Root)
 	if err != nil {
 		return nil, err
 	}
-	f.nodes = newTable(f.sighting("/", root))
+	if !root.IsDir() {
+		return nil, api.Errorf(api.Code_NOT_DIRECTORY, f.Root, "only a directory can be mounted")
+	}
+	f.nodes = newTable(f.sighting(f.Root, root))
 	return f, nil
 }
 
 func (f *fileSystem) options() *fuse.MountOptions {
 	o := &fuse.MountOptions{
-		FsName: "coppice", Name: "coppice",
+		FsName: cmp.Or(f.Source, "coppice"), Name: "coppice",
 		DirectMount: true, AllowOther: f.AllowOther,
 		DirectMountStrict: os.Geteuid() == 0, // The fusermount program can do nothing that root cannot.
 		EnableLocks:       f.Pin == nil,      // The kernel keeps the locks of a version, which nobody can change.
@@ -177,14 +191,14 @@ func (f *fileSystem) options() *fuse.MountOptions {
 	if f.AllowOther {
 		o.Options = append(o.Options, "default_permissions")
 	}
-	if f.Pin != nil {
+	if f.ReadOnly {
 		o.Options = append(o.Options, "ro")
 		o.DirectMountFlags = syscall.MS_RDONLY | syscall.MS_NOSUID | syscall.MS_NODEV
 	}
 	return o
 }
 
-// tend keeps the places of files being written fresh, since a move can be
+// tend keeps the places of the root and of files being written fresh, since a move can be
 // followed only while it is in the history, and a file may stay open for days.
 func (f *fileSystem) tend() {
 	ticker := time.NewTicker(tendEvery)
@@ -196,6 +210,9 @@ func (f *fileSystem) tend() {
 		case <-ticker.C:
 			for _, n := range f.nodes.beingWritten() {
 				f.keepTrack(n)
+			}
+			if f.Root != "/" && f.Pin == nil {
+				_, _ = f.locate(f.nodes.get(fuse.FUSE_ROOT_ID)) // If that fails, the next system call will say so.
 			}
 		}
 	}
@@ -212,18 +229,4 @@ func (f *fileSystem) abandon() {
 		n.handles = 0
 		f.unlockIdle(n)
 	}
-}
-
-// StatFs reports the root's totals, against its quota if it has one.
-func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	const unbounded = 1 << 60
-	usage, err := f.view.Usage(f.ctx, "/")
-	blocks, used := cmp.Or(usage.Quota.Bytes, unbounded)/blockSize, (usage.Bytes+blockSize-1)/blockSize
-	entries, free := cmp.Or(usage.Quota.Entries, unbounded/blockSize), blocks-min(used, blocks)
-	*out = fuse.StatfsOut{
-		Bsize: blockSize, Frsize: blockSize, NameLen: api.MaxName,
-		Blocks: blocks, Bfree: free, Bavail: free,
-		Files: entries, Ffree: entries - min(usage.Files+usage.Directories, entries),
-	}
-	return f.status(err)
 }
