@@ -64,6 +64,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 **Ways in**
 
 - [mount.md](mount.md): the tree as a file system
+- [mount-admin.md](mount-admin.md): subtree mounts, `df`, fstab, and waits that a kill ends
 - [mount-speed.md](mount-speed.md): one request for a system call, a lone writer, and the benchmark through mounts and S3
 - [mount-tools.md](mount-tools.md): `ln`, extended attributes and `tail -f`
 - [writer.md](writer.md): one write path, which saves only what changed; appends from many mounts

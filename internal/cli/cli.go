@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"syscall"
@@ -43,6 +44,9 @@ func under(heading string, commands ...*cobra.Command) []*cobra.Command {
 // Main runs the command line, with extra commands beside its own, and returns
 // the exit code. A command's context ends on SIGINT or SIGTERM.
 func Main(extra ...*cobra.Command) int {
+	if filepath.Base(os.Args[0]) == mountHelperName {
+		return runMountHelper()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once

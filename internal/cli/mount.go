@@ -15,6 +15,19 @@ import (
 	"github.com/coppicefs/coppice/internal/base/diskring"
 )
 
+// mountHelperName is the name under which mount(8) looks for this program, given `-t coppice`.
+const mountHelperName = "mount.coppice"
+
+// runMountHelper returns the exit code that mount(8) expects.
+func runMountHelper() int {
+	const mountFailure = 32
+	if err := mountHelper(os.Args[1:]); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", mountHelperName, err)
+		return mountFailure
+	}
+	return 0
+}
+
 // mountFlags are what `coppice mount` is told beside --at.
 type mountFlags struct {
 	root       string

@@ -5,3 +5,5 @@ package cli
 import "errors"
 
 func runMount(*invocation, mountFlags) error { return errors.New("mounting needs Linux") }
+
+func mountHelper([]string) error { return errors.New("mounting needs Linux") }

@@ -3,11 +3,16 @@
 package mount
 
 import (
+	"bytes"
 	"os"
+	"os/exec"
+	"runtime"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
 func TestASubtreeIsFollowedUntilItIsRemoved(t *testing.T) {
@@ -67,4 +72,42 @@ func TestStatfsShowsTheTightestQuota(t *testing.T) {
 			t.Errorf("%s has blocks, free blocks, entries and free entries %v, want %v", path, got, want)
 		}
 	}
+}
+
+// It forks, so it does not run in parallel.
+func TestAFatalSignalEndsAWaitThatOthersSitOut(t *testing.T) {
+	r := newRigOn(t, fakestore.Calm())
+	c, line := r.cluster.ClientOnLine() // It has no timeout.
+	m := r.mount(Config{Client: c})
+	r.write(m.at("a"), "one")
+	defer line.Mend()
+	startLookup := func(script string) (*os.Process, <-chan error) {
+		cmd := exec.Command("sh", "-c", script, m.at("a"))
+		r.ok(cmd.Start())
+		exit := make(chan error, 1)
+		go func() { exit <- cmd.Wait() }()
+		stacks := make([]byte, 8<<20)
+		for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(10 * time.Millisecond) {
+			if bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("(*fileSystem).walkTo(")) {
+				return cmd.Process, exit
+			}
+			if time.Now().After(deadline) {
+				t.Fatal("no lookup arrived")
+			}
+		}
+	}
+	line.Cut()
+	process, exit := startLookup(`test -e "$0"`)
+	r.ok(process.Signal(syscall.SIGTERM))
+	select {
+	case <-exit:
+	case <-time.After(2 * time.Minute):
+		t.Fatal("the process outlived SIGTERM")
+	}
+
+	process, exit = startLookup(`trap : USR1; test -e "$0"`)
+	r.ok(process.Signal(syscall.SIGUSR1))
+	time.Sleep(2 * killCheckEvery) // This gives a wrong interruption time to happen.
+	line.Mend()
+	r.ok(<-exit)
 }

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"context"
 	"strconv"
 	"syscall"
 	"time"
@@ -166,10 +167,12 @@ func (f *fileSystem) answerEntry(n *node, err error, out *fuse.EntryOut) fuse.St
 
 // GetAttr asks a server only about directories, unfinished files and appends (tail.go). Anything else was either
 // looked up by this very system call, or is open, and close-to-open.
-func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := f.nodes.get(in.NodeId)
 	if f.nodes.stateOf(n).saved.isDir() {
-		if err := f.renewDirectory(in.Pid, n); err != nil && f.nodes.stateOf(n).gone == nil {
+		ctx, answered := f.untilKilled(interrupt, in.Pid)
+		defer answered()
+		if err := f.renewDirectory(ctx, in.Pid, n); err != nil && f.nodes.stateOf(n).gone == nil {
 			return f.status(err)
 		}
 	}
@@ -183,12 +186,12 @@ func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 	return fuse.OK
 }
 
-func (f *fileSystem) renewDirectory(thread uint32, dir *node) error {
-	described, err := f.walkDescribes(thread, dir)
+func (f *fileSystem) renewDirectory(ctx context.Context, thread uint32, dir *node) error {
+	described, err := f.walkDescribes(ctx, thread, dir)
 	if err != nil || described {
 		return err
 	}
-	_, err = f.locate(dir)
+	_, err = f.locateWithin(ctx, dir)
 	return err
 }
 

@@ -3,6 +3,8 @@
 package mount
 
 import (
+	"context"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
@@ -20,13 +22,18 @@ func (p place) holds(info client.Info) bool {
 // statChild reads what dir has under a name, wherever dir is now. If that is
 // nothing, the sighting has only its place.
 func (f *fileSystem) statChild(dir *node, name string) (sighting, error) {
+	return f.statChildWithin(f.ctx, dir, name)
+}
+
+// statChildWithin is statChild with a wait that ctx can end.
+func (f *fileSystem) statChildWithin(ctx context.Context, dir *node, name string) (sighting, error) {
 	for range maxMoves {
 		at := f.nodes.stateOf(dir)
 		if at.gone != nil {
 			return sighting{}, at.gone
 		}
 		path := api.Join(at.path, name)
-		infos, err := f.view.WithAllowances().StatAll(f.ctx, []string{at.path, path})
+		infos, err := f.view.WithAllowances().StatAll(ctx, []string{at.path, path})
 		if err != nil {
 			return sighting{}, err
 		}
@@ -35,7 +42,7 @@ func (f *fileSystem) statChild(dir *node, name string) (sighting, error) {
 			f.nodes.locked(func() { dir.confirm(s) })
 			return f.sightingOrAbsence(path, child)
 		}
-		if _, err := f.locate(dir); err != nil {
+		if _, err := f.locateWithin(ctx, dir); err != nil {
 			return sighting{}, err
 		}
 	}
@@ -50,13 +57,16 @@ func (f *fileSystem) sightingOrAbsence(path string, info client.Info) (sighting,
 }
 
 // locate finds n in the newest version, and brings its place up to date.
-func (f *fileSystem) locate(n *node) (sighting, error) {
+func (f *fileSystem) locate(n *node) (sighting, error) { return f.locateWithin(f.ctx, n) }
+
+// locateWithin is locate with a wait that ctx can end.
+func (f *fileSystem) locateWithin(ctx context.Context, n *node) (sighting, error) {
 	for range maxMoves {
 		at := f.nodes.stateOf(n)
 		if at.gone != nil {
 			return sighting{}, at.gone
 		}
-		s, found, err := f.seek(at)
+		s, found, err := f.seek(ctx, at)
 		if found {
 			f.nodes.locked(func() { n.confirm(s) })
 			return s, nil
@@ -72,8 +82,8 @@ func (f *fileSystem) locate(n *node) (sighting, error) {
 }
 
 // seek looks for a node at its path and then, as a directory above it may have moved, in its parent.
-func (f *fileSystem) seek(at state) (s sighting, found bool, err error) {
-	info, err := f.view.Stat(f.ctx, at.path)
+func (f *fileSystem) seek(ctx context.Context, at state) (s sighting, found bool, err error) {
+	info, err := f.view.Stat(ctx, at.path)
 	switch {
 	case at.holds(info):
 		return f.sighting(at.path, info), true, nil
@@ -82,7 +92,7 @@ func (f *fileSystem) seek(at state) (s sighting, found bool, err error) {
 	case at.parent == nil || at.parent.id == fuse.FUSE_ROOT_ID && at.path == "/"+at.name:
 		return s, false, nil
 	}
-	s, err = f.statChild(at.parent, at.name)
+	s, err = f.statChildWithin(ctx, at.parent, at.name)
 	if err != nil && f.nodes.stateOf(at.parent).gone != nil {
 		return s, false, nil // it may have got out in time
 	}

@@ -30,7 +30,7 @@ func (f *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	return f.lockStatus(f.setLock(f.ctx, in, false))
 }
 
-// SetLkw is the one request that a signal interrupts.
+// SetLkw is the one request that any signal interrupts.
 func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()

@@ -57,8 +57,9 @@ type Mount struct {
 	done chan struct{}
 }
 
-// fileSystem answers the kernel. It ignores interrupts, but of a wait for a lock: a write that has been
-// sent cannot be called back, and the client's Timeout bounds every wait.
+// fileSystem answers the kernel. A signal ends a wait for a lock, and a fatal one ends a lookup (killable.go).
+// Other requests ignore signals: a write that has been sent cannot be called back,
+// and the client's Timeout bounds every wait.
 type fileSystem struct {
 	fuse.RawFileSystem // ENOSYS, for all that is not supported
 	Config

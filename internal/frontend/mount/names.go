@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"context"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -13,8 +14,10 @@ import (
 )
 
 // Lookup is linearizable, unless Cache lets the kernel remember its answer.
-func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	n, err := f.walkTo(in.Pid, f.nodes.get(in.NodeId), name)
+func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	ctx, answered := f.untilKilled(interrupt, in.Pid)
+	defer answered()
+	n, err := f.walkTo(ctx, in.Pid, f.nodes.get(in.NodeId), name)
 	if _, again := f.lookingAgain.Load(in.Pid); again {
 		if err != nil {
 			f.lookingAgain.Delete(in.Pid)
@@ -28,11 +31,11 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 // Forget undoes lookups.
 func (f *fileSystem) Forget(id, lookups uint64) { f.nodes.forget(id, lookups) }
 
-func (f *fileSystem) lookup(dir *node, name string) (*node, error) {
+func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node, error) {
 	if len(name) > api.MaxName {
 		return nil, syscall.ENAMETOOLONG
 	}
-	s, err := f.statChild(dir, name)
+	s, err := f.statChildWithin(ctx, dir, name)
 	if err != nil {
 		return nil, err // on ESTALE, the kernel walks the path again
 	}
@@ -167,7 +170,7 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 	}
 	from, to := f.nodes.get(in.NodeId), f.nodes.get(in.Newdir)
 	for range maxMoves {
-		n, err := f.lookup(from, oldName)
+		n, err := f.lookup(f.ctx, from, oldName)
 		if err != nil {
 			return f.status(err)
 		}

@@ -30,8 +30,10 @@ func (c capacity) tighter(d capacity) capacity {
 
 // StatFs reports the quota with the least room, of those on and above the directory that is asked about.
 // If there is none, it reports the totals of the mount's root.
-func (f *fileSystem) StatFs(_ <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	bytes, entries, err := f.capacities(f.ctx, f.nodes.get(in.NodeId))
+func (f *fileSystem) StatFs(interrupt <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	ctx, answered := f.untilKilled(interrupt, in.Pid)
+	defer answered()
+	bytes, entries, err := f.capacities(ctx, f.nodes.get(in.NodeId))
 	if err != nil {
 		return f.status(err)
 	}
@@ -48,9 +50,9 @@ func (f *fileSystem) capacities(ctx context.Context, n *node) (bytes, entries ca
 	if at := f.nodes.stateOf(n); !at.saved.isDir() && at.parent != nil {
 		n = at.parent
 	}
-	s, err := f.locate(n)
+	s, err := f.locateWithin(ctx, n)
 	if err != nil && f.nodes.stateOf(n).gone != nil {
-		s, err = f.locate(root)
+		s, err = f.locateWithin(ctx, root)
 	}
 	if err != nil {
 		return bytes, entries, err

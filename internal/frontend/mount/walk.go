@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -107,19 +108,19 @@ func (w *walk) drop() {
 func (w *walk) continuesAt(n *node) bool { return w != nil && w.at == n && w.systemCall() == w.call }
 
 // walkTo is lookup, for a thread that is walking a path.
-func (f *fileSystem) walkTo(thread uint32, dir *node, name string) (*node, error) {
+func (f *fileSystem) walkTo(ctx context.Context, thread uint32, dir *node, name string) (*node, error) {
 	w := f.walks.take(thread)
 	expected := w != nil && len(w.steps) > 0 && w.steps[0].name == name && !f.nodes.shrunkSince(dir, w.began)
 	if !expected || !w.continuesAt(dir) {
 		w.drop()
 		var err error
-		w, err = f.beginWalk(thread, dir, name)
+		w, err = f.beginWalk(ctx, thread, dir, name)
 		if err != nil {
 			return nil, err
 		}
 	}
 	if w == nil {
-		return f.lookup(dir, name)
+		return f.lookup(ctx, dir, name)
 	}
 	w.last = w.steps[0]
 	w.steps = w.steps[1:]
@@ -142,7 +143,7 @@ func (f *fileSystem) walkTo(thread uint32, dir *node, name string) (*node, error
 //
 // With AllowOther, the kernel asks for those of each directory before it looks in it. The first such request begins the walk.
 // One at the end of a walk may be the first of the next call, so it gets no answer from here.
-func (f *fileSystem) walkDescribes(thread uint32, dir *node) (bool, error) {
+func (f *fileSystem) walkDescribes(ctx context.Context, thread uint32, dir *node) (bool, error) {
 	w := f.walks.take(thread)
 	expected := w != nil && !w.described && (len(w.steps) > 0) == f.AllowOther
 	if !expected || !w.continuesAt(dir) {
@@ -151,7 +152,7 @@ func (f *fileSystem) walkDescribes(thread uint32, dir *node) (bool, error) {
 			return false, nil
 		}
 		var err error
-		w, err = f.beginWalk(thread, dir, "")
+		w, err = f.beginWalk(ctx, thread, dir, "")
 		if w == nil {
 			return false, err
 		}
@@ -179,7 +180,7 @@ func (f *fileSystem) takeFetched(thread uint32, n *node) {
 
 // beginWalk reads the thread's path from dir on, beginning with name unless that is empty.
 // It returns nil if the path cannot be had that way. Only a failure that any other request would share is an error.
-func (f *fileSystem) beginWalk(thread uint32, dir *node, name string) (*walk, error) {
+func (f *fileSystem) beginWalk(ctx context.Context, thread uint32, dir *node, name string) (*walk, error) {
 	if !f.walks.enabled {
 		return nil, nil
 	}
@@ -188,7 +189,7 @@ func (f *fileSystem) beginWalk(thread uint32, dir *node, name string) (*walk, er
 		return nil, nil //nolint:nilerr // The thread is another user's, or of another namespace.
 	}
 	w := &walk{caller: c, call: c.systemCall(), began: time.Now(), at: dir}
-	w.steps, err = f.fetchSteps(dir, f.namesFrom(w.call.path, name), w.call.reads)
+	w.steps, err = f.fetchSteps(ctx, dir, f.namesFrom(w.call.path, name), w.call.reads)
 	if len(w.steps) > 0 {
 		return w, nil
 	}
@@ -225,7 +226,7 @@ func (f *fileSystem) namesFrom(path, first string) (names []string) {
 }
 
 // fetchSteps is statChild for a chain of names. It returns none if dir is no longer where it was.
-func (f *fileSystem) fetchSteps(dir *node, names []string, reads bool) ([]step, error) {
+func (f *fileSystem) fetchSteps(ctx context.Context, dir *node, names []string, reads bool) ([]step, error) {
 	at := f.nodes.stateOf(dir)
 	if len(names) == 0 || at.gone != nil {
 		return nil, nil
@@ -238,7 +239,7 @@ func (f *fileSystem) fetchSteps(dir *node, names []string, reads bool) ([]step, 
 	if reads {
 		view = view.WithLastBody()
 	}
-	infos, err := view.StatAll(f.ctx, paths)
+	infos, err := view.StatAll(ctx, paths)
 	if err != nil || !at.holds(infos[0]) {
 		return nil, err
 	}

@@ -90,7 +90,7 @@ func answerText(text string, dest []byte) (uint32, fuse.Status) {
 func (f *fileSystem) currentXattrs(in *fuse.InHeader) (xattrs, error) {
 	n := f.nodes.get(in.NodeId)
 	if f.nodes.stateOf(n).saved.isDir() {
-		if err := f.renewDirectory(in.Pid, n); err != nil && f.nodes.stateOf(n).gone == nil {
+		if err := f.renewDirectory(f.ctx, in.Pid, n); err != nil && f.nodes.stateOf(n).gone == nil {
 			return nil, err
 		}
 	}
