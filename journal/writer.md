@@ -20,7 +20,7 @@ Bytes are counted at the store, and include hedges.
 | `truncate -s 1T`, then `cp` of the BAM | 26 kB uploaded |
 | `dd` of 10 GB of zeros | 545 MB of spool at most, 850 MB/s, 608 MiB of memory |
 
-The aim for samtools was 1.3 times the local disk's time, and is missed. The likely reason, not shown, is that it calls `fdatasync` as it goes,
+The aim for samtools was 1.3 times the local disk's time, and is missed. The reason, [measured later](large-file-checks.md#samtools), is that it calls `fdatasync` as it goes,
 and each call waits for a PUT and then a commit. Answering before that would break the promise of `fsync`.
 
 ## Where unsaved bytes are
