@@ -307,7 +307,7 @@ func (f *fileSystem) flush(n *node, in *fuse.FlushIn) fuse.Status {
 		return fuse.OK // Each save would make another item in the trash.
 	}
 	overdue := n.wanted && time.Since(n.since) > f.timing.mark
-	if n.mark == nil && (overdue && !last() || empty && id.handedDown(in.Pid)) {
+	if n.mark == nil && ((overdue || empty) && !last() || empty && id.handedDown(in.Pid)) {
 		_ = f.markFile(n) // If that fails, so will the save, or the timer tries again.
 	}
 	if err := f.save(n); err != nil {

@@ -285,3 +285,18 @@ func TestAWriterThatTakesItsNameBackLeavesAWholeFile(t *testing.T) {
 	r.ok(file.Close())
 	r.holds("/f", text+"end")
 }
+
+// No timer runs here, so only the early close can have marked the file.
+func TestAnEmptyFileIsNotPublishedAsWholeWhileItsWriterHasAnotherDescriptor(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	file := r.open(m.at("out"), os.O_CREATE, "")
+	other, err := syscall.Dup(int(file.Fd()))
+	r.ok(err)
+	r.ok(syscall.Close(other))
+	_, _, err = r.other.ReadFile(t.Context(), "/out")
+	r.fails(err, client.ErrUnfinished)
+	r.more(file, "result")
+	r.ok(file.Close())
+	r.holds("/out", "result")
+}
