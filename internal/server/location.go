@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -243,10 +244,16 @@ func inspectMember(ctx context.Context, dial register.Dial, address string) (*pe
 // the old place then exits. It copies nothing, and refuses a store that shows no commit of the tree.
 // It waits out an election, or a register that is slow to answer, until ctx ends.
 func Relocate(ctx context.Context, reg register.Register, store objstore.Store, to commitlog.Location) error {
+	var doubt error // Once a swap's outcome is unknown, the lack of a quorum no longer means that nothing happened.
 	for {
 		err := relocate(ctx, reg, store, to)
-		if !errors.Is(err, register.ErrUnavailable) || !retry.Sleep(ctx, 100*time.Millisecond) {
+		if errors.Is(err, register.ErrUnknown) {
+			doubt = err
+		} else if !errors.Is(err, register.ErrUnavailable) {
 			return err
+		}
+		if !retry.Sleep(ctx, 100*time.Millisecond) {
+			return cmp.Or(doubt, err)
 		}
 	}
 }
