@@ -35,6 +35,7 @@ type Remote struct {
 	ballot   uint64                        // of the newest group heard of
 	watching map[string]context.CancelFunc // its members, and the seeds
 	views    map[string]*pb.View           // from the nodes that are being heard
+	untried  map[string]bool               // Those of the watched that have neither answered nor failed to.
 	known    *pb.State
 	leader   string
 	changed  signal
@@ -48,6 +49,7 @@ func NewRemote(cfg RemoteConfig) *Remote {
 		seeds:    union(cfg.Peers),
 		peers:    newPeers(cfg.Dial, newClock(cfg.Tick)),
 		watching: make(map[string]context.CancelFunc),
+		untried:  make(map[string]bool),
 		views:    make(map[string]*pb.View),
 	}
 	r.alive, r.stop = context.WithCancel(context.Background())
@@ -133,7 +135,7 @@ func (r *Remote) readOnce() (*pb.State, error) {
 }
 
 // readOrder puts the leader first, which saves a hop, and leaves out the silent
-// unless no leader has been heard of yet.
+// unless no leader has been heard of yet. A node whose first answer is still due is not silent.
 func (r *Remote) readOrder() []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -144,7 +146,7 @@ func (r *Remote) readOrder() []string {
 	if i := slices.Index(order, r.leader); i > 0 {
 		order[0], order[i] = order[i], order[0]
 	}
-	return order
+	return append(order, without(slices.Sorted(maps.Keys(r.untried)), order...)...)
 }
 
 // follow watches the members and the seeds, and nobody else. The caller holds r.mu.
@@ -154,12 +156,14 @@ func (r *Remote) follow(members []string) {
 		if !slices.Contains(wanted, address) {
 			cancel()
 			delete(r.watching, address)
+			delete(r.untried, address)
 		}
 	}
 	for _, address := range wanted {
 		if r.watching[address] == nil && r.alive.Err() == nil {
 			ctx, cancel := context.WithCancel(r.alive)
 			r.watching[address] = cancel
+			r.untried[address] = true
 			r.tasks.Go(func() { r.keepWatching(ctx, address) })
 		}
 	}
@@ -199,6 +203,7 @@ func (r *Remote) hear(address string, view *pb.View) bool {
 	if r.identity == "" && view.GetState() != nil {
 		r.identity = view.GetIdentity()
 	}
+	delete(r.untried, address)
 	ours := r.identity != "" && view.GetIdentity() == r.identity
 	if delete(r.views, address); ours {
 		r.learn(address, view)

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -177,6 +179,9 @@ func (p *piece) store(ctx context.Context) (externals []*commit.ExternalSubtree,
 	return externals, errors.Join(err, packer.Wait())
 }
 
+// commitGrace is how long an import that is ending waits for the outcome of a commit.
+const commitGrace = 2 * time.Second
+
 // commit adds a piece to the tree, and replaces the row of its span with those of the rest.
 func (j *job) commit(ctx context.Context, p *piece, was span, rest []span) error {
 	externals, err := p.store(ctx)
@@ -190,7 +195,14 @@ func (j *job) commit(ctx context.Context, p *piece, was span, rest []span) error
 		}
 	}
 	amendment := &commit.Amendment{Expect: commit.RowsOf(j.row(was)), Change: commit.RowsOf(rows...)}
-	version, err := j.Commit(ctx, &commit.Request{Externals: externals, Amendment: amendment}, p.ops...)
+	// A commit that is left on its way could land after the import has been started again, and conflict with that.
+	lingering, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		retry.Sleep(lingering, commitGrace)
+		cancel()
+	})()
+	version, err := j.Commit(lingering, &commit.Request{Externals: externals, Amendment: amendment}, p.ops...)
 	if errors.Is(err, api.Code_CONFLICT) {
 		return api.Errorf(api.Code_CONFLICT, j.req.GetPath(), "it was replaced, or another import is filling it")
 	}

@@ -95,6 +95,13 @@ type outcome struct {
 	err  error
 }
 
+// An outage may swallow every attempt at a Put, and the budget too. So one that is still unanswered
+// after firstRescue is sent again all the same, and then at doubling intervals.
+const (
+	firstRescue = 3 * time.Second
+	maxRescues  = 8
+)
+
 // A race is the attempts at one request.
 type race struct {
 	policy   *hedgePolicy
@@ -123,7 +130,7 @@ func (h *Hedged) race(ctx context.Context, r *race, attempt func(context.Context
 	unhook := context.AfterFunc(h.closed, cancel)
 	end := func() { unhook(); cancel() }
 
-	r.outcomes = make(chan outcome, maxAttempts)
+	r.outcomes = make(chan outcome, maxAttempts+maxRescues)
 	r.launch = func() {
 		r.started++
 		r.running++
@@ -164,6 +171,9 @@ func (r *race) run(ctx context.Context) outcome {
 	ticker := time.NewTicker(delay)
 	defer ticker.Stop()
 	r.launch()
+	rescue := time.NewTimer(firstRescue)
+	defer rescue.Stop()
+	rescues := 0
 	late, throttled := false, false
 	for {
 		select {
@@ -189,6 +199,14 @@ func (r *race) run(ctx context.Context) outcome {
 			}
 			if !throttled {
 				r.repeat()
+			}
+		case <-rescue.C:
+			if r.link != nil && r.newest.WorthRepeating() {
+				r.launch()
+				rescues++
+			}
+			if rescues < maxRescues {
+				rescue.Reset(firstRescue << rescues)
 			}
 		case <-ctx.Done():
 			return outcome{err: ctx.Err()}
