@@ -265,3 +265,13 @@ These were found by reading, and each test failed first. All are in `client/clus
 |---|---|---|
 | A save, and a move that replaced its file, fell into one commit. The writer took the other file for its own, and its next save gave wrong bytes without an error. | The committer applies a save after whatever in its batch may displace the file. | `clustertest.TestTheVersionOfASaveShowsThatSave` |
 | A writer that took its name back copied its file from a version in which it was marked, so it stayed unfinished. | The mount resumes the copy before it finishes. | `mount.TestAWriterThatTakesItsNameBackLeavesAWholeFile` |
+
+## Found by running the whole suite over and over
+
+| what happened | the fix | test |
+|---|---|---|
+| A store outage swallowed every attempt at a checkpoint's PUT. Checkpoints have no timeout, so none was made from then on. | A PUT with no answer after 3 s is sent again whatever the budget says, then at doubling intervals. | Seed 2915 of the simulation: 25 failures in 1,307 runs before, none in 1,362 after. |
+| A server that is not a member had heard from only the leader when it was cut off from it, and refused a read that a follower could serve. | It also asks the members whose first answer is still due. | `register.TestRemoteReadsThroughAFollowerWhenItMust`, which failed in 2 runs of 33. |
+| An import that was started again got a conflict, in 1 run of 23. The likely cause, from reading, is a commit that the failed run had left on its way. | An import that ends waits up to 2 s for its commits. | `ingest.TestInterruptedImportTakesEveryKeyOnce` |
+| `relocate` gave up on a register that was slow to answer. | It asks again, and reads the root to learn what became of a swap. | `server.TestRelocate` |
+| Once, the planted `vote-from-old-disk` showed as 153 s of silence and no wrong answer; 16 other runs caught it. The logs were not kept. Probably the root went back to a version that had been collected. | That case now keeps 10 minutes of history. It still demands a wrong answer. | `.ci/planted` |

@@ -50,7 +50,8 @@ func TestTortureCatchesEachPlantedBug(t *testing.T) {
 		{planted.DropDeleteGuard, "--faults none", wrongAnswer},
 		{planted.ApplyRetryTwice, "--faults lost-answers", wrongAnswer},
 		{planted.IgnorePins, "--faults none --store calm --duration 40s", "^(audit|hold|progress):"},
-		{planted.VoteFromOldDisk, "--faults old-disk-in-quorum", wrongAnswer},
+		// A root that went back to a collected version would end all answers, right or wrong, so nothing is collected here.
+		{planted.VoteFromOldDisk, "--faults old-disk-in-quorum --history 10m", wrongAnswer},
 		{planted.ReadWhenDeposed, "--faults partition", wrongAnswer},
 		{planted.MissingIsEmpty, "--faults kill,store-404-minute", wrongAnswer},
 	} {

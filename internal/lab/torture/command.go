@@ -37,6 +37,7 @@ logs, and the command that repeats it. The kinds of fault are:
 	c.define(cmd)
 	flags := cmd.Flags()
 	flags.IntVar(&c.Servers, "servers", 0, "3 or 5 (default: 3 for an odd seed)")
+	flags.DurationVar(&c.History, "history", 0, "how long old versions are kept (default: a few seconds, by the seed)")
 	flags.IntVar(&c.Fanout, "fanout", 0, "entries in a node of a directory: with 4, small ones take the paths of huge ones (default: as always)")
 	flags.StringSliceVar(&c.Faults, "faults", nil, "only these `KIND`s of fault, or "+noFaults)
 	flags.StringVar(&c.Store, "store", c.Store, "the store between faults: hostile, or calm, on which far more collections finish")

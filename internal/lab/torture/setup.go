@@ -20,6 +20,7 @@ type config struct {
 	Timeout  time.Duration
 	Servers  int
 	Fanout   int
+	History  time.Duration // If it is 0, the seed decides.
 	Tracks   int
 	Rate     int
 	Faults   []string
@@ -62,6 +63,9 @@ func (c config) validate() error {
 func (c config) command() string {
 	text := fmt.Sprintf("coppice torture --seed %d --duration %v --servers %d --tracks %d --rate %d", c.Seed, c.Duration, c.setup().Servers, c.Tracks, c.Rate)
 	text += fmt.Sprintf(" --store %s --mounts=%v --timeout %v", c.Store, c.Mounts, c.Timeout)
+	if c.History > 0 {
+		text += fmt.Sprint(" --history ", c.History)
+	}
 	if c.Fanout > 0 {
 		text += fmt.Sprint(" --fanout ", c.Fanout)
 	}
@@ -89,6 +93,9 @@ func (c config) setup() setup {
 		Servers: cmp.Or(c.Servers, 3+2*int(1-c.Seed%2)), Rival: c.Seed%7 == 0, Clocks: c.Seed%3 != 0,
 		History: time.Duration(3+dice.IntN(6)) * time.Second, Trash: time.Duration(2+dice.IntN(6)) * time.Second,
 		CheckpointEvery: []time.Duration{300, 600, 1000, 2000, 4000}[dice.IntN(5)] * time.Millisecond,
+	}
+	if c.History > 0 {
+		s.History = c.History
 	}
 	for range s.Servers {
 		// What is tiny depends on the load: about a second of it.
