@@ -1,0 +1,59 @@
+package clustertest
+
+import (
+	"testing"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// appendInDoubt returns the Writer of a new file, whose first save was applied and ended in ErrUnknown.
+func appendInDoubt(t *testing.T, path string) (*client.Client, *client.Writer) {
+	t.Parallel()
+	var s saboteur
+	c := dialWith(t, servertest.Start(t, 1, servertest.WithKeys(t)), s.use)
+	w := openWriter(t, c, path)
+	ok(t, second(w.Append([]byte("results"))))
+	saveInDoubt(t, w, &s, false)
+	return c, w
+}
+
+func TestARepeatedFirstSaveDoesNotTakeUpAnotherFile(t *testing.T) {
+	known.Bug(t)
+	c, w := appendInDoubt(t, "/f")
+	must(t)(c.Move(t.Context(), "/f", "/moved", client.MoveOptions{}))
+	must(t)(c.Put(t.Context(), "/f", []byte("another's"), client.PutOptions{}))
+	if _, err := w.Sync(); err == nil {
+		if _, err := w.WriteAt([]byte("RES"), 0); err == nil {
+			_, _ = w.Sync() // It has to be refused.
+		}
+	}
+	wantFile(t, c, "/f", []byte("another's"))
+}
+
+func TestASaveElsewhereThatSucceedsAfterOneInDoubtIsNotEmpty(t *testing.T) {
+	known.Bug(t)
+	c, w := appendInDoubt(t, "/f")
+	saved, err := w.SaveTo(c.Begin(), "/elsewhere", client.SaveOptions{Create: true})
+	if err == nil {
+		wantFile(t, c, saved.Path, []byte("results"))
+	}
+}
+
+func TestAnOrphanedWriterKeepsWhatFollowsASaveInDoubt(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	var s saboteur
+	c := dialWith(t, servertest.Start(t, 1, servertest.WithKeys(t)), s.use)
+	w := openWriter(t, c, "/f")
+	ok(t, w.Orphan())
+	ok(t, second(w.Append([]byte("x"))))
+	saveInDoubt(t, w, &s, false)
+	want := "x"
+	if _, err := w.Append([]byte("y")); err == nil {
+		want = "xy"
+	}
+	ok(t, second(w.Sync()))
+	wantFile(t, c, "/f", []byte(want))
+}

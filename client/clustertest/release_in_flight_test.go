@@ -1,0 +1,75 @@
+package clustertest
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// slowPut keeps a Put on its way, while other requests pass it.
+type slowPut struct {
+	grpc.ClientStream
+	mu     sync.Mutex
+	caught atomic.Bool
+	held   chan *api.Request
+}
+
+func (s *slowPut) SendMsg(m any) error {
+	encoded, _ := proto.Marshal(m.(*api.Requests)) // The SDK hands over its requests already encoded.
+	var in, out api.Requests
+	_ = proto.Unmarshal(encoded, &in)
+	for _, r := range in.GetRequests() {
+		if ops := r.GetWrite().GetOps(); len(ops) > 0 && ops[0].GetPut() != nil && !s.caught.Swap(true) {
+			s.held <- r
+		} else {
+			out.Requests = append(out.Requests, r)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ClientStream.SendMsg(&out)
+}
+
+func TestAWriteThatIsOnItsWayDoesNotCommitAfterItsLockIsReleased(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	slow := &slowPut{held: make(chan *api.Request, 1)}
+	c := dialWith(t, cluster, func(c *client.Config) {
+		c.DialOptions = append(c.DialOptions, grpc.WithStreamInterceptor(func(
+			ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
+		) (stream grpc.ClientStream, err error) {
+			slow.ClientStream, err = open(ctx, desc, conn, method, o...)
+			return slow, err
+		}))
+	})
+	other := cluster.Client()
+	put(t, other, "/f")
+	lock := c.NewLock(client.Flock)
+	ok(t, lock.Acquire(ctx, "/f", client.LockOptions{}))
+	written := make(chan error)
+	go func() { written <- second(c.Put(ctx, "/f", []byte("first holder"), client.PutOptions{Replace: true})) }()
+	request := <-slow.held
+
+	go lock.Close(ctx) // It may wait for the write.
+	next := other.NewLock(client.Flock)
+	granted := next.Acquire(within(t, 5*time.Second), "/f", client.LockOptions{Wait: true}) == nil
+	if granted {
+		must(t)(other.Put(ctx, "/f", []byte("second holder"), client.PutOptions{Replace: true}))
+	}
+	ok(t, slow.SendMsg(&api.Requests{Requests: []*api.Request{request}}))
+	<-written
+	if granted {
+		wantFile(t, other, "/f", []byte("second holder"))
+	}
+}

@@ -1,0 +1,87 @@
+package client_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/lab/known"
+)
+
+// thinDownlink is a store of zeros behind a link that all downloads share in turn.
+type thinDownlink struct {
+	bytesPerSecond int
+	turn           chan struct{}
+}
+
+type thinBody struct {
+	link    *thinDownlink
+	request *http.Request
+	left    int
+}
+
+func (l *thinDownlink) RoundTrip(r *http.Request) (*http.Response, error) {
+	var first, last int
+	fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+	size := last + 1 - first
+	return &http.Response{
+		StatusCode: http.StatusPartialContent, ContentLength: int64(size), Header: http.Header{"Etag": {"tag"}},
+		Body: io.NopCloser(&thinBody{l, r, size}),
+	}, nil
+}
+
+func (b *thinBody) Read(p []byte) (int, error) {
+	if b.left == 0 {
+		return 0, io.EOF
+	}
+	ctx := b.request.Context()
+	select {
+	case b.link.turn <- struct{}{}:
+		defer func() { <-b.link.turn }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	n := min(len(p), b.left, 64<<10)
+	if !retry.Sleep(ctx, time.Duration(n)*time.Second/time.Duration(b.link.bytesPerSecond)) {
+		return 0, ctx.Err()
+	}
+	clear(p[:n])
+	b.left -= n
+	return n, nil
+}
+
+// The link never stalls, and could carry the file in under five minutes.
+func TestALargeFileArrivesOverAThinLink(t *testing.T) {
+	known.Bug(t)
+	synctest.Test(t, func(t *testing.T) {
+		const size, partSize = 512 << 20, 4 << 20
+		link := &thinDownlink{bytesPerSecond: 2 << 20, turn: make(chan struct{}, 1)}
+		s := newStage(t, "a")
+		s.answer = func(_ *actor, request *api.Request) *api.Response {
+			read := request.GetRead()
+			if read == nil {
+				return applied(11)
+			}
+			c := &api.Content{Version: 7, Entry: &api.Entry{Size: size}}
+			for offset, end := read.Offset, min(read.Offset+read.Length, size); offset < end; {
+				length := min(end-offset, partSize-offset%partSize)
+				get := &api.SignedRequest{Url: "http://store/f", Header: map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)}}
+				c.Parts = append(c.Parts, &api.Part{Offset: offset, Size: length, ObjectOffset: offset, Etag: "tag", Get: get})
+				offset += length
+			}
+			return content(c)
+		}
+		c := s.dial(func(c *client.Config) { c.HTTPClient = &http.Client{Transport: link} })
+		started := time.Now()
+		n, err := open(t, c, "/f").WriteTo(io.Discard)
+		if err != nil {
+			t.Fatalf("at 2 MiB a second, %d bytes of %d came in %v, and then: %v", n, size, time.Since(started), err)
+		}
+	})
+}

@@ -1,0 +1,48 @@
+package access_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+	"github.com/coppicefs/coppice/internal/lab/known"
+)
+
+// A write may hold the committer for about half a second before it is refused as too costly. So all its work on claims has to count.
+func TestAllOfAWritesWorkOnClaimsCounts(t *testing.T) {
+	known.Bug(t)
+	lock := &api.Op{Op: &api.Op_Lock{Lock: &api.Lock{Claim: 1, Path: "/p/d/f", Ranges: []*api.LockRange{{Last: 9}}}}}
+	var marks []*api.Op
+	for claim := range uint64(4000) {
+		marks = append(marks, &api.Op{Op: &api.Op_Mark{Mark: &api.Mark{Claim: claim, Path: "/p/d/f"}}})
+	}
+	deep := "/p/e" + strings.Repeat("/e", 4000)
+	for name, c := range map[string]struct {
+		before []*api.Op
+		again  *api.Op
+	}{
+		"each replacement reads all the sender's own marks": {marks, optest.Parse("put /p/d/f -replace")},
+		"each change of a lock reads its whole path":        {append(optest.Ops("mkdir %s -p", deep), lock, optest.Parse("mv /p/d "+deep+"/d")), lock},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLab(t)
+			l.prepare("mkdir /p/d -p; put /p/d/f")
+			h := l.holder("rwd:/p")
+			version, err := h.Apply(l.Context(), &api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: &api.TakeClaimLease{Nonce: 7, Seconds: 60}}})
+			l.ok(err)
+			fence := &api.Fence{Lease: &api.Lease{Version: version, Nonce: 7}}
+			t.Log("the claims:", l.ask(h, rawWrite(version, fence, c.before...)).GetOutcome().GetError().GetCode())
+
+			costly := rawWrite(version, fence, slices.Repeat([]*api.Op{c.again}, api.MaxOps/2)...)
+			costly.GetWrite().Sequence = 2
+			began := time.Now()
+			code := l.ask(h, costly).GetOutcome().GetError().GetCode()
+			if took := time.Since(began); took > 6*time.Second {
+				t.Errorf("one write held the committer for %v, and was answered: %v", took, code)
+			}
+		})
+	}
+}

@@ -1,0 +1,48 @@
+package commit_test
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/lab/known"
+)
+
+// A write that would displace a directory visits all that its own client has marked there, even if it is then refused.
+// A burst of those must not make another token's write wait for all of them. The wait is counted in
+// allocations, which a busy machine does not change.
+func TestRefusedWritesOverOwnMarksDoNotHoldUpOtherTokens(t *testing.T) {
+	known.Bug(t)
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		puts, marks := []string{"mkdir /d"}, []*api.Op(nil)
+		for i := range uint64(api.MaxClaims) {
+			puts = append(puts, fmt.Sprintf("put /d/%d", i))
+			marks = append(marks, mark(&api.Mark{Claim: i + 1, Path: fmt.Sprintf("/d/%d", i)}))
+		}
+		n.Do("%s", strings.Join(puts, ";"))
+		greedy := newClaimant(t, n, "one", 60)
+		greedy.want(api.Code_OK, marks...)
+
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		var calls []*Call
+		for range 1000 {
+			calls = append(calls, greedy.send(Write("put /d -replace").GetOps()...))
+		}
+		time.Sleep(time.Millisecond)
+		wantCode(t, n.SendRequest(&commit.Request{Write: Write("put /other"), Who: "another"}), api.Code_OK)
+		runtime.ReadMemStats(&after)
+		if allocations := after.Mallocs - before.Mallocs; allocations > 20e6 {
+			t.Errorf("another token's write waited for %d million allocations", allocations/1e6)
+		}
+		for _, call := range calls {
+			call.Outcome()
+		}
+	})
+}

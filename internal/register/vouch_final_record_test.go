@@ -1,0 +1,46 @@
+package register_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/internal/register/registertest"
+)
+
+// b stops cleanly and leaves its record with a, which is then cut off. An operator vouches, truly, for b's
+// disk, and b and c go on writing. Later b's disk is lost, and c is down when a comes back.
+// The record that a still holds is out of date, so a and b must wait for c.
+func TestAFinalRecordIsVoidOnceItsNodeHasBeenVouchedFor(t *testing.T) {
+	known.Bug(t)
+	play(t, 3, func(s *scenario) {
+		s.write("a")
+		s.stopCleanly("b")
+		s.Separate("a", "b", "c")
+		s.Boot("b")
+		s.pass(10 * time.Second)
+		if s.vouch("b") != nil {
+			return // To refuse is safe too.
+		}
+		s.wantServing("b", "c")
+
+		s.Crash("b", "c")
+		s.Disk("b").Restore(nil)
+		s.pass(time.Minute)
+		// The calls that were made into the cut are lost, as they are when no connection can be made.
+		s.Intercept(func(registertest.Call) { retry.Sleep(s.t.Context(), time.Hour) })
+		s.Heal()
+		s.pass(time.Second)
+		s.Intercept(nil)
+		s.Boot("b")
+		s.pass(10 * time.Second)
+		for _, address := range []string{"a", "b"} {
+			value, err := s.Node(address).Read(s.t.Context())
+			if err == nil && string(value) != strconv.Itoa(s.count) {
+				s.t.Errorf("%s reads %q, though %d was acknowledged", address, value, s.count)
+			}
+		}
+	})
+}
