@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -158,9 +157,10 @@ func (w *Writer) stream(r io.Reader, h hash.Hash) error {
 		block := &blocks[i%2]
 		block.Reset()
 		block.Grow(copyBytes + bytes.MinRead)
-		_, err := io.CopyN(block, r, copyBytes)
+		// Unlike io.CopyN, this drops no error that comes with the last bytes, and takes only io.EOF itself for the end.
+		_, err := block.ReadFrom(io.LimitReader(r, copyBytes))
 		switch {
-		case err != nil && !errors.Is(err, io.EOF):
+		case err != nil:
 			return err
 		case w.uploader.failed.Load():
 			return w.uploader.wait()
