@@ -60,7 +60,7 @@ type Config struct {
 	DiskCache *DiskCache
 
 	DialOptions []grpc.DialOption // applied after the SDK's own
-	HTTPClient  *http.Client      // carries large bodies to and from the store
+	HTTPClient  *http.Client      // carries large bodies to and from the store, and follows no redirect
 }
 
 // FromEnv reads COPPICE_SERVER (addresses, comma-separated), COPPICE_TOKEN and COPPICE_CA.

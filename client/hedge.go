@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/bits"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// Until one of its size has been timed, a transfer is given firstDelay, and its bytes' time at firstSpeed.
 	firstDelay = 100 * time.Millisecond
 	firstSpeed = 32 << 20 // bytes a second
+	// A GET whose answer has brought nothing new for quietAfter is not merely sharing a thin link.
+	quietAfter = 3 * time.Second
 )
 
 // paces holds a running mean of the time that transfers take, for each power of two of their size.
@@ -43,49 +46,76 @@ func (p *paces) observe(size int64, took time.Duration) {
 	mean.Store(usual + (int64(took)-usual)/16)
 }
 
+// headway is how far the furthest attempt of a transfer has got. Attempts that fail at the same place again and again make none.
+type headway struct {
+	mu    sync.Mutex
+	bytes int64
+	at    time.Time // It is zero until a body has begun.
+}
+
+// reach reports whether no attempt had got so far before.
+func (h *headway) reach(bytes int64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if bytes <= h.bytes && !h.at.IsZero() {
+		return false
+	}
+	h.bytes = bytes
+	h.at = time.Now()
+	return true
+}
+
+func (h *headway) moving() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return time.Since(h.at) < quietAfter
+}
+
 // hedge makes one attempt, and a second beside it if the first is slow. A second
 // that fails is replaced, or it would be the slow one that has the last word.
-// It gives up when the first has sent nothing for too long, so a thin link only slows it.
+// It gives up when neither has made headway for too long, so a thin link only slows it.
 func (ts *transfers) hedge(ctx context.Context, t transfer) ([]byte, *Error) {
 	ctx, cancel := retry.WhileProgressing(ctx, t.stall())
 	defer cancel()
+	var made headway
+	t.moved = func(bytes int64) {
+		if made.reach(bytes) {
+			retry.Progressed(ctx)
+		}
+	}
+	isPut := t.method == http.MethodPut
+	pace, link := &ts.gets, &ts.downlink
+	if isPut {
+		pace, link = &ts.puts, &ts.uplink
+	}
 	type result struct {
 		data    []byte
 		failure *Error
 	}
 	results := make(chan result, 2)
-	isPut := t.method == http.MethodPut
-	var put uplink.Put
-	start := func(t transfer) {
-		if isPut {
-			put = ts.uplink.Begin(uplink.Bulk, t.size)
-		}
-		go func(put uplink.Put) {
+	start := func() uplink.Put {
+		inFlight := link.Begin(uplink.Bulk, t.size)
+		go func() {
 			data, failure := ts.attempt(ctx, t)
-			if isPut {
-				put.End(failure == nil)
-			}
+			inFlight.End(failure == nil)
 			results <- result{data, failure}
-		}(put)
+		}()
+		return inFlight
 	}
-	pace, started := &ts.gets, time.Now()
-	if isPut {
-		pace = &ts.puts
-	}
-	first := t
-	first.sent = func() { retry.Progressed(ctx) }
-	start(first)
+	started := time.Now()
+	latest := start()
 	twin, pause := time.NewTimer(pace.delay(t.size)), backoff{ceiling: minStoreBackoff}
 	defer twin.Stop()
 	for running := 1; ; {
 		select {
 		case <-twin.C:
-			if isPut && !put.WorthRepeating() {
+			// A GET that has no answer yet takes nothing of the link, so the link cannot be what delays it.
+			if (isPut || made.moving()) && !latest.WorthRepeating() {
 				twin.Reset(leastDelay)
 				continue
 			}
 			running++
-			start(t)
+			latest = start()
 		case r := <-results:
 			if r.failure == nil {
 				pace.observe(t.size, time.Since(started))

@@ -63,7 +63,7 @@ func newLink(config Config) *link {
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.budget = cmp.Or(config.Budget, NewBudget(DefaultBudget))
 	l.copies.link = l
-	l.transfers.http = config.HTTPClient
+	l.transfers.http = withoutRedirects(cmp.Or(config.HTTPClient, sharedHTTP))
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {
 			l.servers = append(l.servers, address)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,13 +12,13 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // thinDownlink is a store of zeros behind a link that all downloads share in turn.
 type thinDownlink struct {
 	bytesPerSecond int
 	turn           chan struct{}
+	carried        atomic.Int64
 }
 
 type thinBody struct {
@@ -53,12 +54,12 @@ func (b *thinBody) Read(p []byte) (int, error) {
 	}
 	clear(p[:n])
 	b.left -= n
+	b.link.carried.Add(int64(n))
 	return n, nil
 }
 
 // The link never stalls, and could carry the file in under five minutes.
 func TestALargeFileArrivesOverAThinLink(t *testing.T) {
-	known.Bug(t)
 	synctest.Test(t, func(t *testing.T) {
 		const size, partSize = 512 << 20, 4 << 20
 		link := &thinDownlink{bytesPerSecond: 2 << 20, turn: make(chan struct{}, 1)}
@@ -82,6 +83,9 @@ func TestALargeFileArrivesOverAThinLink(t *testing.T) {
 		n, err := open(t, c, "/f").WriteTo(io.Discard)
 		if err != nil {
 			t.Fatalf("at 2 MiB a second, %d bytes of %d came in %v, and then: %v", n, size, time.Since(started), err)
+		}
+		if carried := link.carried.Load(); carried > size*5/4 {
+			t.Errorf("the link carried %d bytes for %d", carried, size)
 		}
 	})
 }

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// An attempt is given up once it has sent nothing for stallAfter, and the time of its bytes at leastSpeed.
+	// An attempt is given up once it has moved nothing for stallAfter, and the time of its bytes at leastSpeed.
 	stallAfter = 30 * time.Second
 	leastSpeed = 64 << 10
 
@@ -53,7 +53,8 @@ type transfer struct {
 	sign func(context.Context) (*api.SignedRequest, error)
 
 	body, trailer []byte // A PUT sends the one after the other.
-	sent          func() // If it is set, it is called whenever the connection takes some of them.
+	// moved is told how many bytes of an attempt's body have been sent or received so far.
+	moved func(bytes int64)
 
 	// A GET is of a range of its object. At most one of the other fields says how to check it.
 	offset int64
@@ -67,12 +68,22 @@ type transfers struct {
 	http       *http.Client
 	puts, gets paces
 	uplink     uplink.Link
+	downlink   uplink.Link // It tells for GETs, as the uplink does for PUTs, whether their bytes are queueing.
+}
+
+// withoutRedirects returns a copy of an HTTP client that follows none. Whoever
+// answers at another address is not the store, and a redirected PUT goes on as a GET.
+func withoutRedirects(c *http.Client) *http.Client {
+	direct := *c
+	direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &direct
 }
 
 // run retries a transfer until it succeeds, and returns the bytes of a GET.
 func (ts *transfers) run(ctx context.Context, t transfer) ([]byte, error) {
 	pause := backoff{ceiling: minStoreBackoff}
-	started, signedAt, strikes := time.Now(), time.Now(), 0
+	signedAt, strikes := time.Now(), 0
+	var firstFailed time.Time // The wait counts from here, since on a thin link one attempt may outlast it.
 	for {
 		if t.signed == nil {
 			var err error
@@ -85,10 +96,13 @@ func (ts *transfers) run(ctx context.Context, t transfer) ([]byte, error) {
 		if failure == nil {
 			return data, nil
 		}
+		if firstFailed.IsZero() {
+			firstFailed = time.Now()
+		}
 		if !failure.Code.Transient() {
 			strikes++
 		}
-		if strikes == maxStrikes || time.Since(started) > storeWait+t.stall() || !retry.Sleep(ctx, pause.next(maxStoreBackoff)) {
+		if strikes == maxStrikes || time.Since(firstFailed) > storeWait+t.stall() || !retry.Sleep(ctx, pause.next(maxStoreBackoff)) {
 			if failure.Code == ErrCorrupt && strikes < maxStrikes { // it may have been damaged on the way
 				failure = api.Errorf(ErrUnavailable, "", "time ran out before a second look: %s", failure.Detail)
 			}
@@ -109,7 +123,7 @@ func (ts *transfers) attempt(ctx context.Context, t transfer) ([]byte, *Error) {
 	if err != nil {
 		return nil, errMalformed()
 	}
-	response, err := cmp.Or(ts.http, sharedHTTP).Do(request)
+	response, err := ts.http.Do(request)
 	if err != nil {
 		if e, ok := errors.AsType[*url.Error](err); ok {
 			err = e.Err // without the URL, whose signature is a secret
@@ -127,7 +141,7 @@ func (t transfer) request(ctx context.Context) (*http.Request, error) {
 	}
 	if t.method == http.MethodPut {
 		open := func() io.ReadCloser {
-			return io.NopCloser(watchedReader{io.MultiReader(bytes.NewReader(t.body), bytes.NewReader(t.trailer)), t.sent})
+			return io.NopCloser(&watchedReader{from: io.MultiReader(bytes.NewReader(t.body), bytes.NewReader(t.trailer)), moved: t.moved})
 		}
 		request.ContentLength = t.size
 		request.Body = open()
@@ -140,17 +154,18 @@ func (t transfer) request(ctx context.Context) (*http.Request, error) {
 	return request, nil
 }
 
-// watchedReader calls onRead, unless that is nil, at each Read.
+// watchedReader reports, after each Read, how many bytes it has given in all.
 type watchedReader struct {
-	from   io.Reader
-	onRead func()
+	from  io.Reader
+	moved func(bytes int64)
+	total int64
 }
 
-func (r watchedReader) Read(p []byte) (int, error) {
-	if r.onRead != nil {
-		r.onRead()
-	}
-	return r.from.Read(p)
+func (r *watchedReader) Read(p []byte) (int, error) {
+	n, err := r.from.Read(p)
+	r.total += int64(n)
+	r.moved(r.total)
+	return n, err
 }
 
 // receive judges the store's answer, and reads and checks the body of a GET.
@@ -159,8 +174,9 @@ func (t transfer) receive(response *http.Response) ([]byte, *Error) {
 		_, _ = io.CopyN(io.Discard, response.Body, 4<<10) // so that the connection is kept
 		return nil, failure
 	}
+	t.moved(0)
 	data := make([]byte, t.size)
-	if _, err := io.ReadFull(response.Body, data); err != nil {
+	if _, err := io.ReadFull(&watchedReader{from: response.Body, moved: t.moved}, data); err != nil {
 		if response.ContentLength < 0 && errors.Is(err, io.ErrUnexpectedEOF) {
 			return nil, t.failure(ErrCorrupt, "it is shorter than %d bytes", t.size)
 		}
@@ -207,13 +223,27 @@ func (t transfer) judge(response *http.Response) *Error {
 	case status >= 300:
 		return t.failure(ErrInternal, "the store says %s", response.Status)
 	case t.method == http.MethodPut:
-		return nil
+		return t.judgeStored(response)
 	case t.etag != "" && strings.Trim(etag, `"`) != strings.Trim(t.etag, `"`):
 		return t.failure(ErrCorrupt, "it has changed since it was referred to: its ETag is %s, not %s", etag, t.etag)
 	case t.offset > 0 && status != http.StatusPartialContent:
 		return t.failure(ErrInternal, "the store ignored the range")
 	case response.ContentLength >= 0 && response.ContentLength != t.size:
 		return t.failure(ErrCorrupt, "the store gave %d bytes, not %d", response.ContentLength, t.size)
+	}
+	return nil
+}
+
+// judgeStored tells the store's acknowledgement of a PUT, which has no body, from a gateway's page or its promise to pass the PUT on.
+func (t transfer) judgeStored(response *http.Response) *Error {
+	page, err := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+	switch status := response.StatusCode; {
+	case err != nil:
+		return t.failure(ErrUnavailable, "%v", err)
+	case status != http.StatusOK && status != http.StatusCreated && status != http.StatusNoContent:
+		return t.failure(ErrInternal, "the answer %s does not say that it is stored", response.Status)
+	case len(bytes.TrimSpace(page)) > 0:
+		return t.failure(ErrInternal, "the answer is a page, which the store would not send: %.60q", page)
 	}
 	return nil
 }

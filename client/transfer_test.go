@@ -315,3 +315,27 @@ func TestAnUploadThatKeepsMovingIsNotCutShort(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheStoresOwnAnswerAcknowledgesAChunk(t *testing.T) {
+	redirect := func(status int) store {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/login" {
+				http.Redirect(w, r, "/login", status)
+			}
+		}
+	}
+	for name, gateway := range map[string]store{
+		"a redirect":             redirect(http.StatusFound),
+		"a redirect of the body": redirect(http.StatusTemporaryRedirect),
+		"a page":                 func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<h1>Back soon</h1>") },
+		"a promise":              func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusAccepted) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			writeLease, err := newStage(t, "a").dial(gateway.use).ResumeWriteLease("1-0000000000000001", time.Hour)
+			ok(t, err)
+			if _, err := writeLease.UploadChunk(t.Context(), random(1000)); err == nil {
+				t.Errorf("%s was taken for an acknowledgement", name)
+			}
+		})
+	}
+}
