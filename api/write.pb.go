@@ -23,6 +23,9 @@ const (
 
 // Write is a transaction: all of its operations take effect in one version, or none does.
 //
+// Whatever it removes or replaces goes to the trash, unless the operation says skip_trash. Without force,
+// an operation is refused as BUSY if it would remove or replace a file that another client is writing.
+//
 // It is applied at most once however often it is sent, and every repeat gets
 // the first outcome, as long as client, sequence, since and the token stay the same.
 type Write struct {
@@ -666,7 +669,6 @@ type Put struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Path     string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	Replace  bool                   `protobuf:"varint,2,opt,name=replace" json:"replace,omitempty"` // an existing file or symlink, never a directory
-	Trash    bool                   `protobuf:"varint,3,opt,name=trash" json:"trash,omitempty"`     // what is replaced goes to the trash
 	Metadata *Metadata              `protobuf:"bytes,4,opt,name=metadata" json:"metadata,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//
@@ -674,8 +676,11 @@ type Put struct {
 	//	*Put_Upload
 	//	*Put_Reference
 	//	*Put_Target
-	Content       isPut_Content `protobuf_oneof:"content"`
-	Force         bool          `protobuf:"varint,12,opt,name=force" json:"force,omitempty"` // replace it even if another client is writing it; it then goes to the trash
+	Content isPut_Content `protobuf_oneof:"content"`
+	Force   bool          `protobuf:"varint,12,opt,name=force" json:"force,omitempty"` // replace it even if another client is writing it
+	// What is replaced is left only in the history. This is not heeded for a file that another client
+	// is writing, after a RestoreTrash in the same write, or if the token may not write at the path.
+	SkipTrash     bool `protobuf:"varint,13,opt,name=skip_trash,json=skipTrash" json:"skip_trash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,13 +725,6 @@ func (x *Put) GetPath() string {
 func (x *Put) GetReplace() bool {
 	if x != nil {
 		return x.Replace
-	}
-	return false
-}
-
-func (x *Put) GetTrash() bool {
-	if x != nil {
-		return x.Trash
 	}
 	return false
 }
@@ -784,6 +782,13 @@ func (x *Put) GetTarget() string {
 func (x *Put) GetForce() bool {
 	if x != nil {
 		return x.Force
+	}
+	return false
+}
+
+func (x *Put) GetSkipTrash() bool {
+	if x != nil {
+		return x.SkipTrash
 	}
 	return false
 }
@@ -1352,10 +1357,10 @@ func (x *Patched) GetBaseContent() uint64 {
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from" json:"from,omitempty"`
-	To            string                 `protobuf:"bytes,2,opt,name=to" json:"to,omitempty"`            // the full new path
-	Replace       bool                   `protobuf:"varint,3,opt,name=replace" json:"replace,omitempty"` // a file with a file, or an empty directory with a directory
-	Trash         bool                   `protobuf:"varint,4,opt,name=trash" json:"trash,omitempty"`     // what is replaced goes to the trash
-	Force         bool                   `protobuf:"varint,5,opt,name=force" json:"force,omitempty"`     // as in Put
+	To            string                 `protobuf:"bytes,2,opt,name=to" json:"to,omitempty"`                                 // the full new path
+	Replace       bool                   `protobuf:"varint,3,opt,name=replace" json:"replace,omitempty"`                      // a file with a file, or an empty directory with a directory
+	Force         bool                   `protobuf:"varint,5,opt,name=force" json:"force,omitempty"`                          // as in Put
+	SkipTrash     bool                   `protobuf:"varint,6,opt,name=skip_trash,json=skipTrash" json:"skip_trash,omitempty"` // as in Put
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1411,16 +1416,16 @@ func (x *Move) GetReplace() bool {
 	return false
 }
 
-func (x *Move) GetTrash() bool {
+func (x *Move) GetForce() bool {
 	if x != nil {
-		return x.Trash
+		return x.Force
 	}
 	return false
 }
 
-func (x *Move) GetForce() bool {
+func (x *Move) GetSkipTrash() bool {
 	if x != nil {
-		return x.Force
+		return x.SkipTrash
 	}
 	return false
 }
@@ -1516,14 +1521,13 @@ func (x *Copy) GetForce() bool {
 type Remove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
-	// Remove a directory with all that is in it, into the trash. Needs seen or force.
-	// Without force, it is refused as BUSY while another client is writing a file there.
+	// Remove a directory with all that is in it. Needs seen or force.
 	Recursive bool `protobuf:"varint,2,opt,name=recursive" json:"recursive,omitempty"`
 	// Only if nothing at or beneath the path has changed since this version.
 	Seen          uint64 `protobuf:"varint,3,opt,name=seen" json:"seen,omitempty"`
-	Force         bool   `protobuf:"varint,4,opt,name=force" json:"force,omitempty"`
-	Trash         bool   `protobuf:"varint,5,opt,name=trash" json:"trash,omitempty"`                 // a single file goes to the trash too
-	Only          Kind   `protobuf:"varint,6,opt,name=only,enum=coppice.Kind" json:"only,omitempty"` // DIRECTORY for rmdir, FILE for unlink (symlinks too); unset for either
+	Force         bool   `protobuf:"varint,4,opt,name=force" json:"force,omitempty"`                          // even if another client is writing a file there
+	Only          Kind   `protobuf:"varint,6,opt,name=only,enum=coppice.Kind" json:"only,omitempty"`          // DIRECTORY for rmdir, FILE for unlink (symlinks too); unset for either
+	SkipTrash     bool   `protobuf:"varint,7,opt,name=skip_trash,json=skipTrash" json:"skip_trash,omitempty"` // as in Put; a recursive delete never skips it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1586,18 +1590,18 @@ func (x *Remove) GetForce() bool {
 	return false
 }
 
-func (x *Remove) GetTrash() bool {
-	if x != nil {
-		return x.Trash
-	}
-	return false
-}
-
 func (x *Remove) GetOnly() Kind {
 	if x != nil {
 		return x.Only
 	}
 	return Kind_KIND_UNSPECIFIED
+}
+
+func (x *Remove) GetSkipTrash() bool {
+	if x != nil {
+		return x.SkipTrash
+	}
+	return false
 }
 
 type Update struct {
@@ -2137,18 +2141,19 @@ const file_api_write_proto_rawDesc = "" +
 	"\x05Mkdir\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aparents\x18\x02 \x01(\bR\aparents\x12-\n" +
-	"\bmetadata\x18\x03 \x01(\v2\x11.coppice.MetadataR\bmetadata\"\xa8\x02\n" +
+	"\bmetadata\x18\x03 \x01(\v2\x11.coppice.MetadataR\bmetadata\"\xb7\x02\n" +
 	"\x03Put\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
-	"\areplace\x18\x02 \x01(\bR\areplace\x12\x14\n" +
-	"\x05trash\x18\x03 \x01(\bR\x05trash\x12-\n" +
+	"\areplace\x18\x02 \x01(\bR\areplace\x12-\n" +
 	"\bmetadata\x18\x04 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12\x14\n" +
 	"\x04data\x18\x05 \x01(\fH\x00R\x04data\x12)\n" +
 	"\x06upload\x18\x06 \x01(\v2\x0f.coppice.UploadH\x00R\x06upload\x122\n" +
 	"\treference\x18\a \x01(\v2\x12.coppice.ReferenceH\x00R\treference\x12\x18\n" +
 	"\x06target\x18\b \x01(\tH\x00R\x06target\x12\x14\n" +
-	"\x05force\x18\f \x01(\bR\x05forceB\t\n" +
-	"\acontent\"a\n" +
+	"\x05force\x18\f \x01(\bR\x05force\x12\x1d\n" +
+	"\n" +
+	"skip_trash\x18\r \x01(\bR\tskipTrashB\t\n" +
+	"\acontentJ\x04\b\x03\x10\x04\"a\n" +
 	"\x06Upload\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
@@ -2188,27 +2193,29 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x18\n" +
 	"\atrashed\x18\x03 \x01(\bR\atrashed\x12\x16\n" +
 	"\x06unseen\x18\x04 \x01(\bR\x06unseen\x12!\n" +
-	"\fbase_content\x18\x05 \x01(\x06R\vbaseContent\"p\n" +
+	"\fbase_content\x18\x05 \x01(\x06R\vbaseContent\"\x7f\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
 	"\areplace\x18\x03 \x01(\bR\areplace\x12\x14\n" +
-	"\x05trash\x18\x04 \x01(\bR\x05trash\x12\x14\n" +
-	"\x05force\x18\x05 \x01(\bR\x05force\"\x8b\x01\n" +
+	"\x05force\x18\x05 \x01(\bR\x05force\x12\x1d\n" +
+	"\n" +
+	"skip_trash\x18\x06 \x01(\bR\tskipTrashJ\x04\b\x04\x10\x05\"\x8b\x01\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1b\n" +
 	"\x02at\x18\x03 \x01(\v2\v.coppice.AtR\x02at\x12\x18\n" +
 	"\areplace\x18\x04 \x01(\bR\areplace\x12\x12\n" +
 	"\x04seen\x18\x05 \x01(\x04R\x04seen\x12\x14\n" +
-	"\x05force\x18\x06 \x01(\bR\x05force\"\x9d\x01\n" +
+	"\x05force\x18\x06 \x01(\bR\x05force\"\xac\x01\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x12\n" +
 	"\x04seen\x18\x03 \x01(\x04R\x04seen\x12\x14\n" +
-	"\x05force\x18\x04 \x01(\bR\x05force\x12\x14\n" +
-	"\x05trash\x18\x05 \x01(\bR\x05trash\x12!\n" +
-	"\x04only\x18\x06 \x01(\x0e2\r.coppice.KindR\x04only\"q\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\x12!\n" +
+	"\x04only\x18\x06 \x01(\x0e2\r.coppice.KindR\x04only\x12\x1d\n" +
+	"\n" +
+	"skip_trash\x18\a \x01(\bR\tskipTrashJ\x04\b\x05\x10\x06\"q\n" +
 	"\x06Update\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12$\n" +

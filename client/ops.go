@@ -34,7 +34,7 @@ func (c *Client) Copy(ctx context.Context, from, to string, o CopyOptions) (uint
 	return c.Begin().Copy(from, to, o).Commit(ctx)
 }
 
-// Remove removes a file, a symlink or an empty directory.
+// Remove sends a file, a symlink or an empty directory to the trash.
 func (c *Client) Remove(ctx context.Context, path string, o RemoveOptions) (uint64, error) {
 	return c.Begin().Remove(path, o).Commit(ctx)
 }

@@ -32,22 +32,23 @@ type MkdirOptions struct {
 }
 
 // PutOptions adjusts the making of a file or symlink, which is exclusive by default.
+// What is replaced goes to the trash, and a file that another client is writing is ErrBusy.
 type PutOptions struct {
 	Replace bool // an existing file or symlink, never a directory
 	// IfUnchanged, a version, replaces the file only if it has not changed since.
 	// Nil asks for no guard. Version 0 is a guard that was never filled in, and is ErrInvalid.
 	IfUnchanged *uint64
-	Trash       bool // what is replaced goes to the trash
-	Force       bool // replace it even if another client is writing it; it then goes to the trash
+	Force       bool // replace it even if another client is writing it
+	SkipTrash   bool // what is replaced is left only in the history, unless another client is writing it
 	Parents     bool // make missing parents in the same transaction
 	Metadata
 }
 
-// MoveOptions adjusts Move.
+// MoveOptions adjusts Move. What is replaced is treated as in [PutOptions].
 type MoveOptions struct {
-	Replace bool // a file with a file, or an empty directory with a directory
-	Trash   bool // what is replaced goes to the trash
-	Force   bool // replace it even if another client is writing it; it then goes to the trash
+	Replace   bool // a file with a file, or an empty directory with a directory
+	Force     bool // replace it even if another client is writing it
+	SkipTrash bool // what is replaced is left only in the history, unless another client is writing it
 }
 
 // CopyOptions adjusts Copy.
@@ -61,11 +62,13 @@ type CopyOptions struct {
 	Force   bool
 }
 
-// RemoveOptions adjusts Remove.
+// RemoveOptions adjusts Remove. What is removed goes to the trash, and a file that another client is writing is ErrBusy.
 type RemoveOptions struct {
-	Only  api.Kind // DIRECTORY for rmdir, FILE for unlink (symlinks too); by default either
-	Seen  *uint64  // only if it has not changed since this version, which may not be 0
-	Trash bool
+	Only      api.Kind // DIRECTORY for rmdir, FILE for unlink (symlinks too); by default either
+	Seen      *uint64  // only if it has not changed since this version, which may not be 0
+	Force     bool     // remove it even if another client is writing it
+	SkipTrash bool     // it is left only in the history, unless another client is writing it
+	Trash     bool     // it goes to the trash even with SkipTrash
 }
 
 // Guarded says what protects a directory that is about to be removed or

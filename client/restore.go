@@ -112,7 +112,7 @@ func (c *Client) restoreOverUnfinished(ctx context.Context, id, to string) (uint
 	if err != nil || !info.Unfinished || info.Writer != nil {
 		return c.RestoreWithParents(ctx, id, to)
 	}
-	return c.Begin().Remove(to, RemoveOptions{Seen: &info.Version, Trash: true}).RestoreTrash(id, to).Commit(ctx)
+	return c.Begin().Remove(to, RemoveOptions{Seen: &info.Version}).RestoreTrash(id, to).Commit(ctx)
 }
 
 // RestoreWithParents is RestoreTrash, but it also makes the directories that lead to the item's place, in the same transaction.

@@ -14,9 +14,11 @@ const maxLeaseAge = 10 * time.Minute
 type SaveOptions struct {
 	// Create starts from an empty file if there is none at the path.
 	Create bool
-	// Replace puts the file as the Writer shows it in place of any other, even one that is being written.
+	// Replace puts the file as the Writer shows it in place of any other, which goes to the trash.
 	Replace bool
-	// Trash sends the former file to the trash if it is replaced or loses any bytes.
+	// Force and SkipTrash adjust Replace, as in [PutOptions].
+	Force, SkipTrash bool
+	// Trash sends the former file to the trash if a patch makes it lose any bytes.
 	// Without it, a patch still does so if it overwrites what the Writer has not seen.
 	Trash bool
 	Metadata
@@ -105,7 +107,7 @@ func (w *Writer) resolveDoubt() (Saved, error) {
 
 // addChanges uploads what does not travel in the commit, and adds the operations of a save to tx.
 func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
-	put := PutOptions{Replace: true, Force: true, Trash: o.Trash, Metadata: o.Metadata}
+	put := PutOptions{Replace: true, Force: o.Force, SkipTrash: o.SkipTrash, Metadata: o.Metadata}
 	if o.Replace && w.copying == nil && w.Size() <= api.MaxInline {
 		data := make([]byte, w.Size())
 		if _, err := w.ReadAt(data, 0); err != nil {
@@ -123,7 +125,7 @@ func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
 		if w.baseEnd() == 0 {
 			tx.Put(path, nil, put)
 		} else {
-			tx.Copy(w.base.path, path, CopyOptions{From: w.client.At(w.base.version), Replace: true, Force: true})
+			tx.Copy(w.base.path, path, CopyOptions{From: w.client.At(w.base.version), Replace: true, Force: o.Force})
 		}
 	}
 	tx.Patch(&api.Patch{

@@ -66,14 +66,16 @@ func (t *Tx) put(put *api.Put, o PutOptions) *Tx {
 	if o.IfUnchanged != nil {
 		t.IfUnchanged(put.Path, *o.IfUnchanged)
 	}
-	put.Replace, put.Trash, put.Metadata = o.Replace || o.IfUnchanged != nil, o.Trash, o.message()
+	put.Replace = o.Replace || o.IfUnchanged != nil
 	put.Force = o.Force
+	put.SkipTrash = o.SkipTrash
+	put.Metadata = o.message()
 	return t.Add(&api.Op{Op: &api.Op_Put{Put: put}})
 }
 
 // Move gives an entry a new full path.
 func (t *Tx) Move(from, to string, o MoveOptions) *Tx {
-	return t.Add(&api.Op{Op: &api.Op_Move{Move: &api.Move{From: from, To: to, Replace: o.Replace, Trash: o.Trash, Force: o.Force}}})
+	return t.Add(&api.Op{Op: &api.Op_Move{Move: &api.Move{From: from, To: to, Replace: o.Replace, Force: o.Force, SkipTrash: o.SkipTrash}}})
 }
 
 // Copy clones a file or a whole directory, at the cost of one entry.
@@ -84,10 +86,12 @@ func (t *Tx) Copy(from, to string, o CopyOptions) *Tx {
 	}}})
 }
 
-// Remove removes a file, a symlink or an empty directory.
+// Remove sends a file, a symlink or an empty directory to the trash.
 func (t *Tx) Remove(path string, o RemoveOptions) *Tx {
 	seen := t.guardVersion(path, o.Seen)
-	return t.Add(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, Only: o.Only, Seen: seen, Trash: o.Trash}}})
+	return t.Add(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{
+		Path: path, Only: o.Only, Seen: seen, Force: o.Force, SkipTrash: o.SkipTrash && !o.Trash,
+	}}})
 }
 
 // guardVersion returns an optional guard as the wire has it, where 0 means none. A guard

@@ -32,7 +32,7 @@ func mvCommand() *cobra.Command {
 		Example: "  coppice mv /runs/42 /archive/2027/42",
 		Args:    cobra.ExactArgs(2),
 	}
-	replace := cmd.Flags().Bool("replace", false, "replace a file with a file, or an empty directory with a directory")
+	replace := cmd.Flags().Bool("replace", false, "replace a file with a file, or an empty directory with a directory; what was there goes to the trash")
 	force := cmd.Flags().Bool("force", false, "replace a file even if it is being written; it goes to the trash")
 	return clientCommand(cmd, func(in *invocation) error {
 		version, err := in.client.Move(in.ctx, in.args[0], in.args[1], client.MoveOptions{Replace: *replace, Force: *force})
@@ -74,17 +74,18 @@ func rmCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rm [-r] [--seen VERSION | --force] PATH",
 		Short: "Remove a file or a directory",
-		Long: `Remove a file, a symlink or an empty directory; with -r, send a whole directory to the trash.
+		Long: `Send a file, a symlink or an empty directory to the trash; with -r, a whole directory.
+Without --force, it names any files that are being written, and refuses.
 
 Without --seen, -r looks first and removes only what it saw. If the directory, or
 something in it, was moved there during the last minute, it names that, and then
-asks on a terminal and refuses elsewhere. It also names files that are being written, and refuses.`,
+asks on a terminal and refuses elsewhere.`,
 		Example: "  coppice rm /runs/42/tmp.sam\n  coppice rm -r --seen \"$(coppice stat --json /runs/42 | jq .version)\" /runs/42",
 		Args:    cobra.ExactArgs(1),
 	}
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "remove a directory with all that is in it, into the trash")
 	seen := versionFlag(cmd, "seen", "only if nothing at or beneath the path has changed since this `VERSION`")
-	force := cmd.Flags().Bool("force", false, "skip the guard, but never the trash")
+	force := cmd.Flags().Bool("force", false, "skip the guard, and take files that are being written; it all still goes to the trash")
 	rivalFlags(cmd, "seen", "force")
 	return clientCommand(cmd, func(in *invocation) error {
 		path := in.args[0]
@@ -95,7 +96,7 @@ asks on a terminal and refuses elsewhere. It also names files that are being wri
 		if *recursive {
 			version, err = in.removeAll(path, client.Guarded{Seen: version, Force: *force, LookFirst: version == 0 && !*force})
 		} else {
-			o := client.RemoveOptions{Trash: *force}
+			o := client.RemoveOptions{Force: *force}
 			if version != 0 {
 				o.Seen = new(version)
 			}

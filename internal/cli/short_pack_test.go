@@ -48,7 +48,7 @@ func TestATreeThatFsckPassesCanBeCollectedAndBackedUp(t *testing.T) {
 		_, _ = random.Read(data)
 		puts = append(puts, &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: path, Content: &api.Put_Data{Data: data}}}})
 		if i >= files/2-1 {
-			removes = append(removes, &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path}}})
+			removes = append(removes, &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, SkipTrash: true}}})
 		}
 	}
 	apply(puts)

@@ -25,7 +25,7 @@ to publish them all at once, put them somewhere else and then 'mv' the directory
 		Example: "  coppice put reads.bam /runs/42/reads.bam\n  samtools sort in.bam | coppice put - /runs/42/sorted.bam\n  coppice put -r results /runs/42/results",
 	}
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "copy a directory with all that is in it")
-	replace := cmd.Flags().Bool("replace", false, "replace files that exist")
+	replace := cmd.Flags().Bool("replace", false, "replace files that exist; they go to the trash")
 	force := cmd.Flags().Bool("force", false, "replace a file even if it is being written; it goes to the trash")
 	cmd.Args = cobra.MatchAll(cobra.ExactArgs(2), func(_ *cobra.Command, args []string) error {
 		if *recursive && args[0] == "-" {

@@ -37,7 +37,7 @@ func TestServersCollectByThemselves(t *testing.T) {
 	wrote(c.Put(ctx, "/kept", large, client.PutOptions{}))
 	wrote(c.NameVersion(ctx, "kept", 0))
 	unnamed := wrote(c.Put(ctx, "/lost", large, client.PutOptions{}))
-	wrote(c.Begin().Remove("/kept", client.RemoveOptions{}).Remove("/lost", client.RemoveOptions{Trash: true}).Commit(ctx))
+	wrote(c.Begin().Remove("/kept", client.RemoveOptions{SkipTrash: true}).Remove("/lost", client.RemoveOptions{}).Commit(ctx))
 	awaitUploads(1)
 
 	if _, err := c.At(unnamed).Stat(ctx, "/lost"); !errors.Is(err, api.Code_EXPIRED) {

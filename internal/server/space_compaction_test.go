@@ -70,7 +70,7 @@ func TestCompactionDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 		path := fmt.Sprintf("/%04d", i)
 		puts = append(puts, &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: path, Content: &api.Put_Data{Data: noise(fileBytes)}}}})
 		if i%2 == 0 {
-			removes = append(removes, &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path}}})
+			removes = append(removes, &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, SkipTrash: true}}})
 		}
 		if len(puts) == 32 {
 			_, err = c.Apply(ctx, puts...)

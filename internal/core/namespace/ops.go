@@ -73,7 +73,7 @@ func (e *Editor) put(op *api.Put) (Effect, error) {
 	if err := file.setMetadata(op.GetMetadata()); err != nil {
 		return Effect{}, err
 	}
-	return e.insert(to, file, Change{Type: Put, Path: op.GetPath(), Entry: file, Trash: op.GetTrash()})
+	return e.insert(to, file, Change{Type: Put, Path: op.GetPath(), Entry: file, Trash: !op.GetSkipTrash()})
 }
 
 // insert links entry at to, if the quotas above allow it.
@@ -148,7 +148,7 @@ func (e *Editor) rename(op *api.Move) (Effect, error) {
 		return Effect{}, err
 	}
 	e.move(from, to)
-	return Effect{Change: Change{Type: Move, Path: op.GetTo(), From: op.GetFrom(), Trash: op.GetTrash()}, Displaced: to.entry}, nil
+	return Effect{Change: Change{Type: Move, Path: op.GetTo(), From: op.GetFrom(), Trash: !op.GetSkipTrash()}, Displaced: to.entry}, nil
 }
 
 func replaceable(op *api.Move, moved, old *Entry) error {
@@ -221,7 +221,7 @@ func (e *Editor) remove(op *api.Remove) (Effect, error) {
 		return Effect{}, err
 	}
 	e.link(at, nil)
-	return Effect{Change: Change{Type: Remove, Path: op.GetPath(), Trash: op.GetRecursive() || op.GetTrash()}, Displaced: at.entry}, nil
+	return Effect{Change: Change{Type: Remove, Path: op.GetPath(), Trash: op.GetRecursive() || !op.GetSkipTrash()}, Displaced: at.entry}, nil
 }
 
 func (e *Editor) setMetadata(op *api.Update) (Effect, error) {

@@ -121,6 +121,10 @@ func (p *Pass) Write(w *api.Write) (spared []string, err *api.Error) {
 		if replace, path := p.replacing(op); replace != nil {
 			*replace, spared = false, append(spared, path)
 		}
+		// To skip the trash destroys no more than to truncate the file first, so it takes the same right.
+		if r := op.GetRemove(); r.GetSkipTrash() && !p.has(write, r.GetPath()) {
+			r.SkipTrash = false
+		}
 	}
 	subtle.XORBytes(w.Client, w.Client, p.mask[:])
 	return spared, nil

@@ -37,7 +37,7 @@ func displacementOf(op *api.Op) displacement {
 			return displacement{path: o.Copy.GetTo(), heedsMark: !o.Copy.GetForce()}
 		}
 	case *api.Op_Remove:
-		return displacement{path: o.Remove.GetPath(), heedsMark: o.Remove.GetRecursive() && !o.Remove.GetForce()}
+		return displacement{path: o.Remove.GetPath(), heedsMark: !o.Remove.GetForce()}
 	}
 	return displacement{}
 }
@@ -156,11 +156,11 @@ func intoTrash(op *api.Op) *api.Op {
 	op = proto.CloneOf(op)
 	switch o := op.GetOp().(type) {
 	case *api.Op_Put:
-		o.Put.Trash = true
+		o.Put.SkipTrash = false
 	case *api.Op_Move:
-		o.Move.Trash = true
+		o.Move.SkipTrash = false
 	case *api.Op_Remove:
-		o.Remove.Trash = true
+		o.Remove.SkipTrash = false
 	}
 	return op
 }

@@ -58,7 +58,7 @@ func (tx transaction) patchToTrash(op *api.Patch, copied map[int][]extent.Extent
 	if err := tx.draft.Record(filled, tx.GetWho()); err != nil {
 		return err
 	}
-	if _, err := tx.change(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: file, Replace: true, Trash: true}}}); err != nil {
+	if _, err := tx.change(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: file, Replace: true}}}); err != nil {
 		return err
 	}
 	made := 1
@@ -66,7 +66,7 @@ func (tx transaction) patchToTrash(op *api.Patch, copied map[int][]extent.Extent
 		made += 1 + parents.Parents
 	}
 	for range made {
-		if _, err := tx.change(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: file}}}); err != nil {
+		if _, err := tx.change(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: file, SkipTrash: true}}}); err != nil {
 			return err
 		}
 		file = path.Dir(file)

@@ -191,7 +191,7 @@ func (f *fileSystem) markFile(n *node) error {
 	var mark *client.Mark
 	p, err := f.guarded(n, func(tx *client.Tx, path string) (version uint64, err error) {
 		if empties {
-			tx.Put(path, nil, client.PutOptions{Replace: true, Force: true, Trash: true, Metadata: at.attrs().metadata(f.owner)})
+			tx.Put(path, nil, client.PutOptions{Replace: true, Force: true, Metadata: at.attrs().metadata(f.owner)})
 		}
 		mark, version, err = f.Client.Mark(f.ctx, path, client.MarkOptions{Before: tx, Resume: old != nil && old.Lost() || n.replaces || n.copied})
 		return version, err

@@ -115,12 +115,12 @@ func (f *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name 
 
 // Unlink sends a file to the trash: rm -rf arrives here, and cannot be guarded.
 func (f *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return f.status(f.remove(f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_FILE, Trash: true}))
+	return f.status(f.remove(f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_FILE, Force: true}))
 }
 
 // Rmdir removes a directory that is empty when the commit is made. It goes to the trash, so that an rm -rf can be undone whole.
 func (f *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return f.status(f.remove(f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_DIRECTORY, Trash: true}))
+	return f.status(f.remove(f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_DIRECTORY}))
 }
 
 func (f *fileSystem) remove(dir *node, name string, o client.RemoveOptions) (err error) {
@@ -174,7 +174,7 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 		if err != nil {
 			return f.status(err)
 		}
-		err = f.move(n, to, newName, client.MoveOptions{Replace: in.Flags == 0, Trash: true, Force: true})
+		err = f.move(n, to, newName, client.MoveOptions{Replace: in.Flags == 0, Force: true})
 		f.nodes.forget(n.id, 1)
 		if !misplaced(err) {
 			return f.status(err)

@@ -74,7 +74,7 @@ func (f *fileSystem) trySave(n *node) error {
 	}
 	whole := at.unsaved.metadata(f.owner)
 	if at.pending() {
-		return f.saveUnderName(n, client.SaveOptions{Create: true, Replace: n.replaces, Trash: true, Metadata: whole})
+		return f.saveUnderName(n, client.SaveOptions{Create: true, Replace: n.replaces, Force: true, Trash: true, Metadata: whole})
 	}
 	err := f.saveOwnEntry(n)
 	if err != errOverwritten || f.nodes.stateOf(n).parent == nil {
@@ -84,7 +84,7 @@ func (f *fileSystem) trySave(n *node) error {
 	o := f.saveOptions(n)
 	o.Create = true
 	if !n.writer.OnlyAppended() {
-		o = client.SaveOptions{Replace: true, Trash: true, Metadata: whole}
+		o = client.SaveOptions{Replace: true, Force: true, Trash: true, Metadata: whole}
 	}
 	if err := f.saveUnderName(n, o); err != nil {
 		return err
@@ -101,7 +101,7 @@ func (c *content) wouldBeLost() bool {
 func (f *fileSystem) saveOptions(n *node) client.SaveOptions {
 	at := f.nodes.stateOf(n)
 	if n.replaces && (at.saved.size+at.unsaved.size > 0 || at.unfinished) {
-		return client.SaveOptions{Replace: true, Trash: true, Metadata: at.unsaved.metadata(f.owner)}
+		return client.SaveOptions{Replace: true, Force: true, Trash: true, Metadata: at.unsaved.metadata(f.owner)}
 	}
 	return client.SaveOptions{Trash: !n.ours, Metadata: at.unsaved.changesFrom(at.saved)}
 }
@@ -115,6 +115,7 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 		if at := f.nodes.stateOf(n); o.Replace && at.saved.size == 0 && at.body == at.place {
 			tx.IfUnchanged(at.path, at.seen)
 			attempt.Trash = false // The trash is spared an empty file.
+			attempt.SkipTrash = true
 		}
 		saved, err = n.writer.SaveTo(tx, path, attempt)
 		return saved.Version, err

@@ -66,7 +66,7 @@ func (c content) put(s sight, tx *client.Tx, when conditions, m client.Metadata)
 
 // putFile sends what it replaces to the trash.
 func (c content) putFile(tx *client.Tx, path string, o client.PutOptions) {
-	if o.Trash = true; c.writeLease != nil {
+	if c.writeLease != nil {
 		tx.PutChunks(path, c.writeLease, c.chunks, o)
 	} else {
 		tx.Put(path, c.data, o)

@@ -89,7 +89,7 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 		if p.folder {
 			tx.IfSame(p.path, s.seen).Update(p.path, client.Metadata{Attrs: map[string][]byte{labelAttr: nil, impliedAttr: {1}}})
 		} else {
-			tx.Remove(p.path, client.RemoveOptions{Only: api.Kind_FILE, Trash: true})
+			tx.Remove(p.path, client.RemoveOptions{Only: api.Kind_FILE})
 		}
 		return protocol.EvaluateObjectDeletePreconditions(o.etag, o.modified(), o.size(), when)
 	})
@@ -121,7 +121,7 @@ func (c *call) prune(ctx context.Context, dir place) {
 		}
 		tx := c.client.Begin().IfUnchanged(dead[0], s.seen)
 		for _, path := range dead {
-			tx.Remove(path, client.RemoveOptions{Only: api.Kind_DIRECTORY})
+			tx.Remove(path, client.RemoveOptions{Only: api.Kind_DIRECTORY, SkipTrash: true})
 		}
 		// Look again after a success too: a sibling may have gone at the same time.
 		if _, err := tx.Commit(ctx); errors.Is(err, client.ErrDenied) {

@@ -156,9 +156,9 @@ func removeUpload(tx *client.Tx, dir string, _ uint64, parts []part) {
 		return
 	}
 	for _, p := range parts {
-		tx.Remove(partPath(dir, p.number), client.RemoveOptions{})
+		tx.Remove(partPath(dir, p.number), client.RemoveOptions{SkipTrash: true})
 	}
-	tx.Remove(dir, client.RemoveOptions{})
+	tx.Remove(dir, client.RemoveOptions{SkipTrash: true})
 }
 
 // unlabelUpload also empties as many shared parts as a transaction can name, since they count against quotas.

@@ -275,7 +275,7 @@ func (r *run) deleteScratch(ctx context.Context, batch int) error {
 	tx := r.clientFor(batch).Begin()
 	for file := range r.files {
 		if isScratch(file) {
-			tx.Remove(dir+"/"+r.name(batch, file), client.RemoveOptions{Trash: true})
+			tx.Remove(dir+"/"+r.name(batch, file), client.RemoveOptions{})
 		}
 	}
 	return r.gauges.commit(ctx, tx)

@@ -309,7 +309,7 @@ func readHandedFiles(ctx context.Context, through string, in io.Reader, out io.W
 				f.Failure = err.Error()
 				f.Wrong = ctx.Err() == nil && !api.CodeOf(err).Transient()
 			} else {
-				_, _ = c.Remove(ctx, f.Path, client.RemoveOptions{}) // This only frees the store's disk.
+				_, _ = c.Remove(ctx, f.Path, client.RemoveOptions{SkipTrash: true}) // This only frees the store's disk.
 			}
 			send(f)
 		})

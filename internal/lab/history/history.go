@@ -146,7 +146,7 @@ func (r *Record) request() string {
 		ops := make([]string, len(r.Ops))
 		for i, op := range r.Ops {
 			if put := op.GetPut(); put != nil {
-				ops[i] = fmt.Sprintf("put:{path:%q replace:%v trash:%v tag:%d}", put.GetPath(), put.GetReplace(), put.GetTrash(), put.GetMetadata().GetMtimeNs())
+				ops[i] = fmt.Sprintf("put:{path:%q replace:%v skip_trash:%v tag:%d}", put.GetPath(), put.GetReplace(), put.GetSkipTrash(), put.GetMetadata().GetMtimeNs())
 			} else {
 				ops[i] = op.String()
 			}

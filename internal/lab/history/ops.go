@@ -40,7 +40,7 @@ func (e *edit) put(op *api.Put) api.Code {
 	if target := op.GetTarget(); target != "" {
 		file.Kind, file.Mode, file.Size = api.Kind_SYMLINK, 0o777, uint64(len(target))
 	}
-	return e.place(Event{Type: api.Event_PUT, Path: op.GetPath()}, &node{Entry: file}, op.GetTrash())
+	return e.place(Event{Type: api.Event_PUT, Path: op.GetPath()}, &node{Entry: file}, !op.GetSkipTrash())
 }
 
 // patch knows nothing of the trash, so the patch must have a base that is never stale. It must also give a tag.
@@ -115,7 +115,7 @@ func (e *edit) move(op *api.Move) api.Code {
 	if code != ok {
 		return code
 	}
-	return e.place(Event{Type: api.Event_MOVE, Path: to, From: from}, n, op.GetTrash())
+	return e.place(Event{Type: api.Event_MOVE, Path: to, From: from}, n, !op.GetSkipTrash())
 }
 
 func (e *edit) copy(op *api.Copy) api.Code {
@@ -173,7 +173,7 @@ func (e *edit) remove(op *api.Remove) api.Code {
 	if code != ok {
 		return code
 	}
-	return e.place(Event{Type: api.Event_REMOVE, Path: op.GetPath()}, nil, op.GetRecursive() || op.GetTrash())
+	return e.place(Event{Type: api.Event_REMOVE, Path: op.GetPath()}, nil, op.GetRecursive() || !op.GetSkipTrash())
 }
 
 func (e *edit) update(op *api.Update) api.Code {

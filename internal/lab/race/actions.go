@@ -63,7 +63,7 @@ func (c *racer) put(p *api.Put) *api.Op {
 func (c *racer) create() *api.Op { return c.put(&api.Put{Path: c.fresh()}) }
 
 func (c *racer) replace() *api.Op {
-	return c.put(&api.Put{Path: c.file(), Replace: true, Trash: c.chance(8)})
+	return c.put(&api.Put{Path: c.file(), Replace: true, SkipTrash: !c.chance(8)})
 }
 
 func (c *racer) mkdir() *api.Op {
@@ -74,7 +74,7 @@ func (c *racer) mkdir() *api.Op {
 }
 
 func (c *racer) move() *api.Op {
-	return move(&api.Move{From: c.any(), To: c.fresh(), Replace: c.chance(3), Trash: c.chance(4)})
+	return move(&api.Move{From: c.any(), To: c.fresh(), Replace: c.chance(3), SkipTrash: !c.chance(4)})
 }
 
 func (c *racer) destination(to string) *api.Copy {
@@ -97,7 +97,7 @@ func (c *racer) restore() *api.Op {
 }
 
 func (c *racer) remove() *api.Op {
-	return remove(&api.Remove{Path: c.any(), Only: api.Kind(c.IntN(3)), Trash: c.chance(8)})
+	return remove(&api.Remove{Path: c.any(), Only: api.Kind(c.IntN(3)), SkipTrash: !c.chance(8)})
 }
 
 func (c *racer) removeAll() *api.Op {

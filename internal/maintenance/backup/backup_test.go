@@ -81,7 +81,7 @@ func (w *world) fill(dir string) string {
 	key := w.Register.Root().Tree.Chunk(namespace.WriteLeaseOf(lease), hash)
 	w.must(w.Store.Put(w.t.Context(), key, data))
 	upload := &api.Upload{WriteLease: lease, Chunks: []*api.Chunk{{Sha256: hash[:], Size: uint64(len(data))}}}
-	w.DoOps(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: dir + "/large", Replace: true, Content: &api.Put_Upload{Upload: upload}}}})
+	w.DoOps(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: dir + "/large", Replace: true, SkipTrash: true, Content: &api.Put_Upload{Upload: upload}}}})
 	return key
 }
 

@@ -92,7 +92,7 @@ func (w *world) upload(path string, chunks int) (key string) {
 		w.must(w.Store.Put(w.t.Context(), key, data))
 		u.Chunks = append(u.Chunks, &api.Chunk{Sha256: hash[:], Size: uint64(len(data))})
 	}
-	w.DoOps(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: path, Replace: true, Content: &api.Put_Upload{Upload: u}}}})
+	w.DoOps(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: path, Replace: true, SkipTrash: true, Content: &api.Put_Upload{Upload: u}}}})
 	return key
 }
 

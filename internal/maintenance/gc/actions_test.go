@@ -42,7 +42,7 @@ func mkdir(path string) *api.Op {
 }
 
 func (w *world) put(path string) *api.Op {
-	return &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: path, Replace: true, Content: &api.Put_Data{Data: w.noise(300)}}}}
+	return &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: path, Replace: true, SkipTrash: true, Content: &api.Put_Data{Data: w.noise(300)}}}}
 }
 
 func remove(path string) *api.Op {
@@ -92,7 +92,7 @@ func (w *world) upload(path string, lifetime time.Duration) (string, *api.Op) {
 	key := w.log.BlockStore.Layout.Chunk(namespace.WriteLeaseOf(writeLease), hash)
 	w.must(w.store.Put(w.ctx, key, data))
 	u := &api.Upload{WriteLease: writeLease, Chunks: []*api.Chunk{{Sha256: hash[:], Size: uint64(len(data))}}}
-	return key, &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: path, Replace: true, Content: &api.Put_Upload{Upload: u}}}}
+	return key, &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: path, Replace: true, SkipTrash: true, Content: &api.Put_Upload{Upload: u}}}}
 }
 
 // external prepares an external subtree as a server would, and returns the means to commit op with it later.

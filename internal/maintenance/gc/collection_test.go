@@ -205,7 +205,7 @@ func TestQuietTreeGivesUpWhatAReleasedNameHeld(t *testing.T) {
 		w.running()
 		chunk, large := w.upload("/large", time.Minute)
 		w.do(large, name("held", 0))
-		w.do(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: "/large"}}})
+		w.do(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: "/large", SkipTrash: true}}})
 		time.Sleep(5 * time.Minute)
 		w.do(release("held"))
 		if time.Sleep(5 * time.Minute); w.stored(chunk) {

@@ -20,7 +20,7 @@ func (w *world) trashFiles(files int) {
 	for ; files > 0; files -= 1000 {
 		var ops []*api.Op
 		for range min(files, 1000) {
-			unlink := &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: "/f", Trash: true}}}
+			unlink := &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: "/f"}}}
 			ops = append(ops, w.put("/f"), unlink)
 		}
 		w.do(ops...)

@@ -23,6 +23,8 @@ import (
 //	guard PATH seen=V [-unchanged]
 //	name NAME [at=V]
 //	release NAME
+//
+// Without -trash, a put, mv or rm asks to skip the trash, so that a test says all that it keeps alive.
 func Parse(text string) *api.Op {
 	l := line(strings.Fields(text))
 	switch a, b := l.arg(1), l.arg(2); l.arg(0) {
@@ -30,19 +32,19 @@ func Parse(text string) *api.Op {
 		return &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: a, Parents: l.has("-p")}}}
 	case "put":
 		return &api.Op{Op: &api.Op_Put{Put: &api.Put{
-			Path: a, Content: &api.Put_Data{Data: []byte(b)}, Replace: l.has("-replace"), Trash: l.has("-trash"), Force: l.has("-force"),
+			Path: a, Content: &api.Put_Data{Data: []byte(b)}, Replace: l.has("-replace"), SkipTrash: !l.has("-trash"), Force: l.has("-force"),
 		}}}
 	case "patch":
 		return &api.Op{Op: &api.Op_Patch{Patch: l.patch()}}
 	case "mv":
-		return &api.Op{Op: &api.Op_Move{Move: &api.Move{From: a, To: b, Replace: l.has("-replace"), Trash: l.has("-trash"), Force: l.has("-force")}}}
+		return &api.Op{Op: &api.Op_Move{Move: &api.Move{From: a, To: b, Replace: l.has("-replace"), SkipTrash: !l.has("-trash"), Force: l.has("-force")}}}
 	case "cp":
 		return &api.Op{Op: &api.Op_Copy{Copy: &api.Copy{
 			From: a, To: b, Replace: l.has("-replace"), Force: l.has("-force"), Seen: l.number("seen"),
 		}}}
 	case "rm":
 		return &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{
-			Path: a, Recursive: l.has("-r"), Force: l.has("-force"), Trash: l.has("-trash"), Seen: l.number("seen"),
+			Path: a, Recursive: l.has("-r"), Force: l.has("-force"), SkipTrash: !l.has("-trash"), Seen: l.number("seen"),
 		}}}
 	case "touch":
 		return &api.Op{Op: &api.Op_Update{Update: &api.Update{Path: a, Metadata: &api.Metadata{MtimeNs: new(int64(l.number("mtime")))}}}}
