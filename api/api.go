@@ -133,6 +133,11 @@ func (x *Patch) CopiesRanges() bool {
 	return slices.ContainsFunc(x.GetEdits(), func(edit *Edit) bool { return edit.GetFile() != nil })
 }
 
+// NamesChunks reports whether any edit of the patch takes its content from an uploaded chunk.
+func (x *Patch) NamesChunks() bool {
+	return slices.ContainsFunc(x.GetEdits(), func(edit *Edit) bool { return edit.GetChunk() != nil })
+}
+
 // MaxFailedSaveExamples is how many saves one FailedSaves names.
 const MaxFailedSaveExamples = 3
 

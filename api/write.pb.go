@@ -1135,7 +1135,8 @@ func (*Edit_File) isEdit_Content() {}
 func (*Edit_Size) isEdit_Content() {}
 
 // ChunkRange is some or all of a chunk that was stored under a write lease. The lease must be the
-// sender's and still live. A Patch does not use it up, so one lease serves many saves. Drop it after the last.
+// sender's, unless that is an admin of "/", and still live. A Patch does not use it up,
+// so one lease serves many saves. Drop it after the last.
 type ChunkRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WriteLease    *Lease                 `protobuf:"bytes,1,opt,name=write_lease,json=writeLease" json:"write_lease,omitempty"`
@@ -1439,11 +1440,12 @@ type Copy struct {
 	At    *At                    `protobuf:"bytes,3,opt,name=at" json:"at,omitempty"` // a number, name or time; unset for the tree as it is when the copy commits
 	// Replace whatever is at the destination, which goes to the trash. A
 	// directory that is not empty needs seen or force, as in Remove.
-	Replace       bool   `protobuf:"varint,4,opt,name=replace" json:"replace,omitempty"`
-	Seen          uint64 `protobuf:"varint,5,opt,name=seen" json:"seen,omitempty"`
-	Force         bool   `protobuf:"varint,6,opt,name=force" json:"force,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replace        bool   `protobuf:"varint,4,opt,name=replace" json:"replace,omitempty"`
+	Seen           uint64 `protobuf:"varint,5,opt,name=seen" json:"seen,omitempty"`
+	Force          bool   `protobuf:"varint,6,opt,name=force" json:"force,omitempty"`
+	SpareDirectory bool   `protobuf:"varint,20,opt,name=spare_directory,json=spareDirectory" json:"spare_directory,omitempty"` // replace only a file or symlink, as a Put does
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Copy) Reset() {
@@ -1514,6 +1516,13 @@ func (x *Copy) GetSeen() uint64 {
 func (x *Copy) GetForce() bool {
 	if x != nil {
 		return x.Force
+	}
+	return false
+}
+
+func (x *Copy) GetSpareDirectory() bool {
+	if x != nil {
+		return x.SpareDirectory
 	}
 	return false
 }
@@ -2200,14 +2209,15 @@ const file_api_write_proto_rawDesc = "" +
 	"\areplace\x18\x03 \x01(\bR\areplace\x12\x14\n" +
 	"\x05force\x18\x05 \x01(\bR\x05force\x12\x1d\n" +
 	"\n" +
-	"skip_trash\x18\x06 \x01(\bR\tskipTrashJ\x04\b\x04\x10\x05\"\x8b\x01\n" +
+	"skip_trash\x18\x06 \x01(\bR\tskipTrashJ\x04\b\x04\x10\x05\"\xb4\x01\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1b\n" +
 	"\x02at\x18\x03 \x01(\v2\v.coppice.AtR\x02at\x12\x18\n" +
 	"\areplace\x18\x04 \x01(\bR\areplace\x12\x12\n" +
 	"\x04seen\x18\x05 \x01(\x04R\x04seen\x12\x14\n" +
-	"\x05force\x18\x06 \x01(\bR\x05force\"\xac\x01\n" +
+	"\x05force\x18\x06 \x01(\bR\x05force\x12'\n" +
+	"\x0fspare_directory\x18\x14 \x01(\bR\x0espareDirectory\"\xac\x01\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x12\n" +

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,16 +22,23 @@ import (
 // operation that is always refused. The answer is the save's outcome, if it has one.
 // If not, the refusal takes its place, and the save can never be applied.
 //
+// Outcomes are forgotten after a while, and the save can then never be applied. The file's stamps, or
+// the history, may still show that it was not. If not, the doubt is unsettled. The appends then go into no
+// file that might have them already, but the file as the Writer shows it can be put anywhere as a whole.
+//
 // Any other write that ends in ErrUnknown may still be on its way too, and must not land on top of a
 // later save. That save may have another identity, so the client first makes such writes void.
 
 // doubt identifies a save that may have been applied. Keep writes it to disk.
 type doubt struct {
-	Path     string `json:"path"`
-	Token    string `json:"token"` // The public id. Under another token, the same client id is another client.
-	Client   []byte `json:"client"`
-	Sequence uint64 `json:"sequence"`
-	Since    uint64 `json:"since"`
+	Path     rawName `json:"path"`
+	Token    string  `json:"token"` // The public id. Under another token, the same client id is another client.
+	Client   []byte  `json:"client"`
+	Sequence uint64  `json:"sequence"`
+	Since    uint64  `json:"since"`
+
+	forgotten bool  // The reply cache cannot tell.
+	unsettled error // If it is set, it says why nothing could tell when the doubt was last looked into.
 }
 
 const maxSpareIdentities = 256
@@ -73,18 +81,58 @@ func (w *Writer) sendAppends(ctx context.Context, path string, fence *api.Fence,
 	save := c.newWrite(fence, ops)
 	save.message.Client = fork.id[:]
 	save.sequences = &fork.sequences
-	var d *doubt
+	earlier := slices.Clip(w.doubts)
 	save.numbered = func() error {
-		d = &doubt{Path: path, Token: c.link.config.tokenID(), Client: fork.id[:], Sequence: save.message.Sequence, Since: save.message.Since}
-		return w.kept.noteDoubt(d)
+		w.doubts = append(earlier, &doubt{
+			Path: rawName(path), Token: c.link.config.tokenID(), Client: fork.id[:], Sequence: save.message.Sequence, Since: save.message.Since,
+		})
+		return w.kept.noteDoubts(w.doubts)
 	}
 	outcome, err := save.run(ctx)
 	if outcome == nil && save.inDoubt {
-		w.doubt = d
-	} else {
-		c.identities.put(fork)
+		return nil, err
+	}
+	c.identities.put(fork)
+	if err != nil {
+		w.setDoubts(earlier)
 	}
 	return outcome, err
+}
+
+// setDoubts is for when a save is known not to have been applied.
+func (w *Writer) setDoubts(left []*doubt) {
+	w.doubts = left
+	_ = w.kept.noteDoubts(left) // A doubt that stays in the record only makes Resave more careful.
+}
+
+// resolveDoubts finds out what became of the saves that ended in ErrUnknown. If it succeeds, those that are left are unsettled.
+func (w *Writer) resolveDoubts() error {
+	var left []*doubt
+	for _, d := range w.doubts {
+		outcome, err := w.client.resolve(w.ctx, d)
+		if err != nil {
+			return err
+		}
+		if outcome != nil {
+			w.late = w.saved(string(d.Path), outcome)
+			return nil
+		}
+		if d.unsettled != nil {
+			left = append(left, d)
+		}
+	}
+	if len(left) < len(w.doubts) {
+		w.setDoubts(left)
+	}
+	return nil
+}
+
+// resolveNewDoubts is resolveDoubts for a Writer that is saved only as a whole, and so can live with unsettled ones.
+func (w *Writer) resolveNewDoubts() error {
+	if slices.ContainsFunc(w.doubts, func(d *doubt) bool { return d.unsettled == nil }) {
+		return w.resolveDoubts()
+	}
+	return nil
 }
 
 // refusedOps are those of a write that changes nothing, and still gets an outcome.
@@ -110,35 +158,65 @@ func (c *Client) voidAbandoned(ctx context.Context) error {
 	return err
 }
 
-// resolve returns the outcome of a save that was applied, or nil if it was not and never will be.
+// resolve returns the outcome of a save that was applied. Otherwise it was not and never will be, unless d is now unsettled.
 func (c *Client) resolve(ctx context.Context, d *doubt) (*api.Outcome, error) {
+	path := string(d.Path)
 	if d.Token != c.link.config.tokenID() {
 		// Even if the file has not changed, the save may be on its way, and only its own token can stop it.
-		return nil, api.Errorf(ErrUnknown, d.Path, "an earlier save may append these bytes, or have done so: only its token, %q, can tell", d.Token)
+		d.unsettled = api.Errorf(ErrUnknown, path, "an earlier save may append these bytes, or have done so: only its token, %q, can tell", d.Token)
+		return nil, nil
 	}
-	w := c.newWrite(nil, c.refusedOps())
-	w.message.Client = d.Client
-	w.message.Sequence = d.Sequence
-	w.message.Awaited = d.Sequence
-	w.message.Since = d.Since
-	w.sequences = new(sequences)
-	w.inDoubt = true
-	outcome, err := w.run(ctx)
+	if !d.forgotten {
+		w := c.newWrite(nil, c.refusedOps())
+		w.message.Client = d.Client
+		w.message.Sequence = d.Sequence
+		w.message.Awaited = d.Sequence
+		w.message.Since = d.Since
+		w.sequences = new(sequences)
+		w.inDoubt = true
+		outcome, err := w.run(ctx)
+		switch {
+		case err == nil:
+			return outcome, nil
+		case outcome != nil:
+			return nil, nil
+		case !w.forgotten:
+			return nil, err
+		}
+		d.forgotten = true
+	}
+	untouched, err := c.untouchedSince(ctx, path, d.Since)
+	if api.CodeOf(err).Transient() {
+		return nil, api.Errorf(ErrUnknown, path, "an earlier save may have been applied: %v", err)
+	}
+	d.unsettled = nil
+	if !untouched {
+		d.unsettled = api.Errorf(ErrUnknown, path, "an earlier save may have appended these bytes, and its outcome is forgotten: look at the file")
+	}
+	return nil, nil
+}
+
+// untouchedSince reports whether it is certain that no file was made or patched at path after a version.
+func (c *Client) untouchedSince(ctx context.Context, path string, since uint64) (bool, error) {
+	now, err := c.Stat(ctx, path)
 	switch {
-	case err == nil:
-		return outcome, nil
-	case outcome != nil:
-		return nil, nil
-	case !w.forgotten:
-		return nil, err
+	case err != nil && !Absent(err):
+		return false, err
+	case err == nil && max(now.Changed, now.PathAttached) <= since:
+		return true, nil
+	case since == 0: // A watch would take this for now.
+		return false, nil
 	}
-	// The reply cache cannot tell. But a save that was applied has changed the file.
-	info, err := c.Stat(ctx, d.Path)
-	if err != nil && !Absent(err) {
-		return nil, api.Errorf(ErrUnknown, d.Path, "an earlier save may have been applied: %v", err)
+	writes := func(e *Event) bool {
+		return e.GetPath() == path && (e.GetType() == api.Event_PUT || e.GetType() == api.Event_PATCH)
 	}
-	if err == nil && max(info.Changed, info.PathAttached) <= d.Since {
-		return nil, nil
+	for page, err := range c.WatchPages(ctx, path, since) {
+		if err != nil || slices.ContainsFunc(page.GetEvents(), writes) {
+			return false, err
+		}
+		if page.GetThrough() >= now.Version {
+			break
+		}
 	}
-	return nil, api.Errorf(ErrUnknown, d.Path, "an earlier save may have appended these bytes, and its outcome is forgotten: look at the file")
+	return true, nil
 }

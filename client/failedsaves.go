@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,7 +42,7 @@ func FailedSaves(dir string) (*api.FailedSaves, error) {
 			var record keptRecord
 			encoded, _ := os.ReadFile(filepath.Join(dir, entry.Name()))
 			_ = json.Unmarshal(encoded, &record) // One that cannot be read is reported without its path.
-			report.Examples = append(report.Examples, &api.FailedSave{File: reported(name), Path: reported(record.Path)})
+			report.Examples = append(report.Examples, &api.FailedSave{File: reported(name), Path: reported(string(record.Path))})
 		}
 	}
 	return report, nil
@@ -82,33 +81,4 @@ func DropKept(name string) error {
 		return err
 	}
 	return kept.remove()
-}
-
-// openKept locks a file that Keep made, and reads its record.
-func openKept(name string) (*keptFile, error) {
-	name = strings.TrimSuffix(name, RecordSuffix)
-	file, err := os.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	kept := &keptFile{file: file}
-	if err := kept.load(); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return kept, nil
-}
-
-func (k *keptFile) load() error {
-	name := k.file.Name()
-	if err := k.lock(); err != nil {
-		return fmt.Errorf("%s: the program that wrote it, or another, may still save it: %w", name, err)
-	}
-	encoded, err := os.ReadFile(name + RecordSuffix)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(encoded, &k.record); err != nil {
-		return fmt.Errorf("%s%s: %w", name, RecordSuffix, err)
-	}
-	return nil
 }

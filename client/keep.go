@@ -1,8 +1,6 @@
 package client
 
 import (
-	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,27 +9,52 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 
-	"github.com/coppicefs/coppice/api"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/internal/base/durable"
 )
+
+// Keep leaves two local files: the bytes, and a record that says where they belong.
+//
+// A later Keep must take their place in one step, or a crash would leave two records of the same appends.
+// So it writes its bytes under another name, replaces the record with one that says so, and then
+// renames the bytes. Whoever finds such a record, and those bytes, finishes the renaming.
 
 // RecordSuffix is added to the name of a file that Keep made, for the record that says where its bytes belong.
 const RecordSuffix = ".resave"
 
 // keptRecord describes the unsaved changes of a Writer. It is stored as JSON.
 type keptRecord struct {
-	Path string `json:"path"`
-	// Partial means that the changes make sense only on top of the file that they were made to.
-	Partial bool `json:"partial"`
-	// Base, unless it is 0, is a version at which that file was at Path.
-	Base     uint64     `json:"base,omitempty"`
+	Path rawName `json:"path"`
+	// Seen, unless it is 0, is a version at which the file that the changes were made to was at Path.
+	Seen uint64 `json:"seen,omitempty"`
+	// Base, if it is set, has the bytes that the changes lie over. Otherwise they are the whole file.
+	Base     *place     `json:"over,omitempty"`
 	Cut      int64      `json:"cut"`
 	Least    int64      `json:"least"`
 	Spans    []keptSpan `json:"spans"`
-	Metadata Metadata   `json:"metadata"`
-	Doubt    *doubt     `json:"doubt,omitempty"`
+	Metadata []byte     `json:"metadata"` // This is an encoded api.Metadata.
+	Doubts   []*doubt   `json:"doubts,omitempty"`
+	// Staged names the file, in the same directory, that has the bytes for as long as it exists.
+	Staged rawName `json:"staged,omitempty"`
+}
+
+// rawName is a name or path of any bytes. JSON would replace those that are not UTF-8, so it is written with Go's escapes.
+type rawName string
+
+func (n rawName) MarshalText() ([]byte, error) {
+	quoted := strconv.Quote(string(n))
+	return []byte(quoted[1 : len(quoted)-1]), nil
+}
+
+func (n *rawName) UnmarshalText(text []byte) error {
+	name, err := strconv.Unquote(`"` + string(text) + `"`)
+	*n = rawName(name)
+	return err
 }
 
 // keptSpan has its bytes in a chunk if it names one. If not, they are the next in the kept file.
@@ -47,6 +70,7 @@ type keptSpan struct {
 // keptFile is a local file with unsaved bytes, and its record. The file is
 // locked while it is open, so that only one process can be saving its changes.
 type keptFile struct {
+	name   string
 	file   *os.File
 	record keptRecord
 }
@@ -57,7 +81,8 @@ type keptFile struct {
 // says where those bytes belong, and names the chunks that are in the store
 // already, which stay there for five days or more.
 //
-// A later Keep, or a save that succeeds, removes both. Once the Writer is closed, [Client.Resave] can finish the save.
+// A later Keep takes the place of both, and a save that succeeds removes them.
+// Once the Writer is closed, [Client.Resave] can finish the save.
 func (w *Writer) Keep(dir, treePath string, m Metadata) (name string, err error) {
 	const longest = 200
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
@@ -68,32 +93,66 @@ func (w *Writer) Keep(dir, treePath string, m Metadata) (name string, err error)
 	if err != nil {
 		return "", err
 	}
-	kept := &keptFile{file: file, record: keptRecord{
-		Path: treePath, Partial: w.baseEnd() > 0 && !w.OnlyAppended(), Cut: w.cut, Least: w.least, Metadata: m, Doubt: w.doubt,
-	}}
-	if kept.record.Partial && treePath == w.base.path {
-		kept.record.Base = w.base.version
+	kept := &keptFile{name: file.Name(), file: file}
+	if err := w.fill(kept, treePath, m); err != nil {
+		return "", errors.Join(err, kept.remove())
 	}
-	if err := w.fill(kept); err != nil {
+	if w.kept != nil && filepath.Dir(w.kept.name) == filepath.Dir(kept.name) {
+		return w.kept.name, w.kept.replaceWith(kept)
+	}
+	if err := kept.record.write(kept.name); err != nil {
 		return "", errors.Join(err, kept.remove())
 	}
 	w.dropKept()
 	w.kept = kept
-	return file.Name(), nil
+	return kept.name, nil
 }
 
-func (w *Writer) fill(kept *keptFile) (err error) {
+// fill writes the bytes of a new kept file, and makes its record.
+func (w *Writer) fill(kept *keptFile, treePath string, m Metadata) (err error) {
 	if err := kept.lock(); err != nil {
 		return err
 	}
-	kept.record.Spans, err = w.keepSpans(kept.file)
+	record := &kept.record
+	*record = keptRecord{Path: rawName(treePath), Cut: w.cut, Least: w.least, Doubts: w.doubts}
+	base := place{rawName(w.base.path), w.base.version}
+	for _, p := range []place{base, w.found} {
+		if p.Path == record.Path && base.Version != 0 {
+			record.Seen = max(record.Seen, p.Version)
+		}
+	}
+	if w.baseEnd() > 0 {
+		record.Base = &base
+	}
+	record.Metadata, err = proto.Marshal(m.message())
 	if err != nil {
 		return err
 	}
-	if err := durable.Sync(kept.file); err != nil {
+	record.Spans, err = w.keepSpans(kept.file)
+	if err != nil {
 		return err
 	}
-	return kept.record.write(kept.file.Name())
+	return durable.Sync(kept.file)
+}
+
+// replaceWith gives k the bytes and the record of a kept file in the same directory, whose record has not been written.
+func (k *keptFile) replaceWith(next *keptFile) error {
+	dir := filepath.Dir(k.name)
+	next.record.Staged = rawName(filepath.Base(next.name))
+	if err := durable.SyncDir(dir); err != nil {
+		return errors.Join(err, next.remove())
+	}
+	if err := next.record.put(k.name); err != nil {
+		return errors.Join(err, next.remove())
+	}
+	former := k.file
+	defer former.Close() // Its lock guards the name until the renaming.
+	k.file = next.file
+	k.record = next.record
+	if err := durable.SyncDir(dir); err != nil {
+		return err
+	}
+	return os.Rename(next.name, k.name)
 }
 
 func (w *Writer) dropKept() {
@@ -107,12 +166,16 @@ func (k *keptFile) lock() error {
 	return syscall.Flock(int(k.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 }
 
+// remove takes the record away durably, and only then the bytes.
 func (k *keptFile) remove() error {
-	err := os.Remove(k.file.Name() + RecordSuffix)
-	if errors.Is(err, os.ErrNotExist) {
-		err = nil
+	err := os.Remove(k.name + RecordSuffix)
+	if err == nil {
+		err = durable.SyncDir(filepath.Dir(k.name))
 	}
-	return errors.Join(err, os.Remove(k.file.Name()), k.file.Close())
+	if err == nil || errors.Is(err, os.ErrNotExist) {
+		err = os.Remove(k.name)
+	}
+	return errors.Join(err, k.file.Close())
 }
 
 // needsLease reports whether there is a record that names chunks.
@@ -120,13 +183,13 @@ func (k *keptFile) needsLease() bool {
 	return k != nil && slices.ContainsFunc(k.record.Spans, func(s keptSpan) bool { return s.Chunk != nil })
 }
 
-// noteDoubt records, if there is a record, the identity of a save that is about to be sent.
-func (k *keptFile) noteDoubt(d *doubt) error {
+// noteDoubts records, if there is a record, the saves that may have been applied or are about to be sent.
+func (k *keptFile) noteDoubts(doubts []*doubt) error {
 	if k == nil {
 		return nil
 	}
-	k.record.Doubt = d
-	return k.record.write(k.file.Name())
+	k.record.Doubts = doubts
+	return k.record.write(k.name)
 }
 
 func (w *Writer) keepSpans(file *os.File) (spans []keptSpan, err error) {
@@ -163,6 +226,14 @@ func (w *Writer) copySpan(to io.Writer, o *overlay, s span) error {
 
 // write replaces the record of a kept file, durably and in one step.
 func (r *keptRecord) write(name string) error {
+	if err := r.put(name); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(name))
+}
+
+// put is write without the last sync. If it fails, the record is as it was.
+func (r *keptRecord) put(name string) error {
 	file, err := os.OpenFile(name+RecordSuffix+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -172,72 +243,51 @@ func (r *keptRecord) write(name string) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	if err := os.Rename(file.Name(), name+RecordSuffix); err != nil {
+	return os.Rename(file.Name(), name+RecordSuffix)
+}
+
+// openKept locks a file that Keep made, and reads its record.
+func openKept(name string) (*keptFile, error) {
+	name = strings.TrimSuffix(name, RecordSuffix)
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	kept := &keptFile{name: name, file: file}
+	if err := kept.load(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	if kept.record.Staged == "" {
+		return kept, nil
+	}
+	err = os.Rename(filepath.Join(filepath.Dir(name), filepath.Base(string(kept.record.Staged))), name)
+	if errors.Is(err, os.ErrNotExist) && kept.isCurrent() {
+		return kept, nil
+	}
+	file.Close()
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return openKept(name)
+}
+
+// isCurrent reports whether the name still leads to the file that was opened.
+func (k *keptFile) isCurrent() bool {
+	opened, errOpened := k.file.Stat()
+	named, errNamed := os.Stat(k.name)
+	return errOpened == nil && errNamed == nil && os.SameFile(opened, named)
+}
+
+func (k *keptFile) load() error {
+	if err := k.lock(); err != nil {
+		return fmt.Errorf("%s: the program that wrote it, or another, may still save it: %w", k.name, err)
+	}
+	encoded, err := os.ReadFile(k.name + RecordSuffix)
+	if err != nil {
 		return err
 	}
-	return durable.SyncDir(filepath.Dir(name))
-}
-
-// Resave saves what [Writer.Keep] left in a local file, and then removes that.
-// The changes go to treePath or, if that is empty, where they were meant for. In that
-// case, changes to part of a file fail with ErrConflict if another file has taken its name.
-// Bytes that they overwrite go to the trash. However often Resave is tried, it
-// never appends twice: where it cannot tell, it fails with ErrUnknown.
-func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, error) {
-	kept, err := openKept(name)
-	if err != nil {
-		return Saved{}, err
-	}
-	w := c.NewWriter(ctx, treePath, 0, 0, WriterOptions{})
-	defer w.Close()
-	w.kept = kept
-	record := &kept.record
-	w.doubt = record.Doubt
-	if earlier, err := w.resolveDoubt(); err != nil || earlier.Version != 0 {
-		return earlier, err
-	}
-	if err := w.restore(record, kept.file); err != nil {
-		return Saved{}, err
-	}
-	tx := c.Begin()
-	if treePath == "" && record.Base != 0 {
-		tx.IfSame(record.Path, record.Base)
-	}
-	return w.SaveTo(tx, cmp.Or(treePath, record.Path), SaveOptions{Create: !record.Partial, Trash: true, Metadata: record.Metadata})
-}
-
-// restore gives a new Writer the changes that another one kept.
-func (w *Writer) restore(record *keptRecord, file io.Reader) error {
-	w.cut = record.Cut
-	w.least = record.Least
-	done := make(chan struct{})
-	close(done)
-	buffer := make([]byte, copyBytes)
-	for _, s := range record.Spans {
-		if s.Start < 0 || s.End <= s.Start || s.End > api.MaxFile {
-			return api.Errorf(ErrInvalid, record.Path, "the record is damaged")
-		}
-		o := &w.written
-		if s.Append {
-			o = &w.appended
-		}
-		if s.Chunk != nil {
-			writeLease, err := w.client.ResumeWriteLease(s.WriteLease, api.MaxLease)
-			if err != nil {
-				return err
-			}
-			o.insert(span{start: s.Start, end: s.End, upload: &chunkUpload{done: done, chunk: s.Chunk, writeLease: writeLease}, at: s.At})
-			continue
-		}
-		for at := s.Start; at < s.End; at += copyBytes {
-			part := buffer[:min(copyBytes, s.End-at)]
-			if _, err := io.ReadFull(file, part); err != nil {
-				return fmt.Errorf("the kept bytes: %w", err)
-			}
-			if err := w.write(o, part, at); err != nil {
-				return err
-			}
-		}
+	if err := json.Unmarshal(encoded, &k.record); err != nil {
+		return fmt.Errorf("%s%s: %w", k.name, RecordSuffix, err)
 	}
 	return nil
 }

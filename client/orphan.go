@@ -5,7 +5,7 @@ import "github.com/coppicefs/coppice/api"
 // Orphan is for a file that has been removed while its output is still wanted. From now
 // on the Writer never saves by itself, and holds all its changes ready for SaveToTrash.
 func (w *Writer) Orphan() error {
-	if _, err := w.resolveDoubt(); err != nil {
+	if err := w.resolveNewDoubts(); err != nil {
 		return err
 	}
 	w.orphaned = true

@@ -1,7 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"io"
+	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -14,7 +18,7 @@ const maxLeaseAge = 10 * time.Minute
 type SaveOptions struct {
 	// Create starts from an empty file if there is none at the path.
 	Create bool
-	// Replace puts the file as the Writer shows it in place of any other, which goes to the trash.
+	// Replace puts the file as the Writer shows it in place of any other, which goes to the trash. It never replaces a directory.
 	Replace bool
 	// Force and SkipTrash adjust Replace, as in [PutOptions].
 	Force, SkipTrash bool
@@ -37,15 +41,23 @@ type Saved struct {
 // if the file has been moved, replaced or removed. After a failure the Writer
 // still has the changes: try again, save them elsewhere with SaveTo, or Keep them.
 func (w *Writer) Sync() (Saved, error) {
-	tx := w.client.Begin()
+	if err := w.resolveDoubts(); err != nil {
+		return Saved{}, err
+	}
 	exists := w.base.version != 0
 	if exists && !w.Dirty() {
-		return Saved{Path: w.base.path, Version: w.base.version, Size: w.base.size}, nil
+		saved := cmp.Or(w.late, Saved{Path: w.base.path, Version: w.base.version, Size: w.base.size})
+		w.late = Saved{}
+		return saved, nil
 	}
+	if len(w.doubts) > 0 {
+		return Saved{}, w.doubts[0].unsettled
+	}
+	tx := w.client.Begin()
 	if exists {
 		tx.IfSame(w.base.path, w.base.version)
 	}
-	return w.SaveTo(tx, w.base.path, SaveOptions{Create: !exists})
+	return w.saveTo(tx, w.base.path, SaveOptions{Create: !exists})
 }
 
 // save is for when the Writer cannot go on without one.
@@ -57,21 +69,58 @@ func (w *Writer) save() error {
 	return err
 }
 
-// SaveTo adds the changes to tx as a patch of the file at path, and commits it.
-// From then on the Writer is of that file.
+// SaveTo commits tx, followed by the changes as a patch of the file at path. It leaves
+// tx as it was. From then on the Writer is of that file.
+//
+// If an earlier save that ended in ErrUnknown turns out to have been applied, the changes
+// are in its file, and only Replace puts them in another. Replace also works if nobody can tell any more.
 func (w *Writer) SaveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
-	earlier, err := w.resolveDoubt()
-	if err != nil {
+	if err := w.resolveDoubts(); err != nil {
 		return Saved{}, err
 	}
+	if w.late.Version != 0 && !w.Dirty() {
+		switch {
+		case path == w.late.Path:
+			o.Replace = false // The content is saved, and only the metadata and the rest of tx are left.
+		case !o.Replace && !tx.guards(path): // A caller who guards the path has followed the file there.
+			return Saved{}, api.Errorf(ErrConflict, path, "an earlier save has put the changes in %s after all", w.late.Path)
+		}
+		o.Create = false
+	}
+	if len(w.doubts) > 0 && !o.Replace {
+		return Saved{}, w.doubts[0].unsettled
+	}
+	return w.saveTo(tx, path, o)
+}
+
+// guards reports whether the transaction has a guard on path, or on a directory above it.
+func (t *Tx) guards(path string) bool {
+	return slices.ContainsFunc(t.ops, func(op *api.Op) bool { return op.GetGuard() != nil && api.Within(path, op.GetGuard().GetPath()) })
+}
+
+// saveTo is SaveTo for a caller who has made sure that no doubt stands in the way.
+func (w *Writer) saveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 	if err := w.client.voidAbandoned(w.ctx); err != nil {
 		return Saved{}, err
 	}
-	if earlier.Version != 0 && earlier.Path == path {
-		o.Replace = false // The content is saved, and only the metadata and the rest of tx are left.
+	outcome, err := w.commit(tx, path, o)
+	if errors.Is(err, ErrExpired) && w.uploader.replaceEndedLeases() {
+		outcome, err = w.commit(tx, path, o)
 	}
+	if err != nil {
+		return Saved{Version: outcome.GetVersion()}, err
+	}
+	mergedEarlier := w.late.Merged
+	saved := w.saved(path, outcome)
+	saved.Merged = !o.Replace && (saved.Merged || mergedEarlier)
+	return saved, nil
+}
+
+// commit makes one attempt at a save.
+func (w *Writer) commit(before *Tx, path string, o SaveOptions) (*api.Outcome, error) {
+	tx := &Tx{client: w.client, ops: before.operations()}
 	if err := w.addChanges(tx, path, o); err != nil {
-		return Saved{}, err
+		return nil, err
 	}
 	send := w.client.send
 	if w.appended.end() > 0 {
@@ -79,30 +128,7 @@ func (w *Writer) SaveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 			return w.sendAppends(ctx, path, fence, ops)
 		}
 	}
-	outcome, err := w.client.applyBy(w.ctx, send, tx.ops)
-	if err != nil {
-		return Saved{Version: outcome.GetVersion()}, err
-	}
-	saved := w.saved(path, outcome)
-	saved.Merged = !o.Replace && (saved.Merged || earlier.Merged)
-	return saved, nil
-}
-
-// resolveDoubt returns the save that ended in ErrUnknown, if there is one and it was applied.
-func (w *Writer) resolveDoubt() (Saved, error) {
-	d := w.doubt
-	if d == nil {
-		return Saved{}, nil
-	}
-	outcome, err := w.client.resolve(w.ctx, d)
-	if err != nil {
-		return Saved{}, err
-	}
-	w.doubt = nil
-	if outcome == nil {
-		return Saved{}, nil
-	}
-	return w.saved(d.Path, outcome), nil
+	return w.client.applyBy(w.ctx, send, tx.ops)
 }
 
 // addChanges uploads what does not travel in the commit, and adds the operations of a save to tx.
@@ -110,10 +136,11 @@ func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
 	put := PutOptions{Replace: true, Force: o.Force, SkipTrash: o.SkipTrash, Metadata: o.Metadata}
 	if o.Replace && w.copying == nil && w.Size() <= api.MaxInline {
 		data := make([]byte, w.Size())
-		if _, err := w.ReadAt(data, 0); err != nil {
+		n, err := w.ReadAt(data, 0)
+		if err != nil && err != io.EOF {
 			return err
 		}
-		tx.Put(path, data, put)
+		tx.Put(path, data[:n], put)
 		return nil
 	}
 	edits, err := w.edits()
@@ -125,11 +152,17 @@ func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
 		if w.baseEnd() == 0 {
 			tx.Put(path, nil, put)
 		} else {
-			tx.Copy(w.base.path, path, CopyOptions{From: w.client.At(w.base.version), Replace: true, Force: o.Force})
+			tx.Add(&api.Op{Op: &api.Op_Copy{Copy: &api.Copy{
+				From: w.base.path, At: w.client.At(w.base.version).at, To: path, Replace: true, Force: o.Force, SpareDirectory: true,
+			}}})
 		}
 	}
+	seen := w.seen
+	if path != w.base.path {
+		seen = 0 // That version says nothing of another file. A fingerprint holds for any.
+	}
 	tx.Patch(&api.Patch{
-		Path: path, Edits: edits, Metadata: o.message(), Create: o.Create, Base: w.seen, BaseContent: w.seenContent, Trash: o.Trash,
+		Path: path, Edits: edits, Metadata: o.message(), Create: o.Create, Base: seen, BaseContent: w.seenContent, Trash: o.Trash,
 	})
 	return nil
 }
@@ -205,6 +238,8 @@ func (w *Writer) saved(path string, outcome *api.Outcome) Saved {
 		w.seenContent = patched.GetBaseContent()
 	}
 	w.discard()
+	w.doubts = nil
+	w.late = Saved{}
 	w.setBase(base{path: path, version: s.Version, size: s.Size})
 	w.dropKept()
 	if writeLease := w.uploader.writeLease; writeLease != nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -87,11 +88,7 @@ func (up *uploader) start(u *chunkUpload) {
 	}()
 }
 
-func (up *uploader) send(u *chunkUpload) (err error) {
-	u.writeLease, err = up.lease()
-	if err != nil {
-		return err
-	}
+func (up *uploader) send(u *chunkUpload) error {
 	// The buffer is not reused, because a hedged PUT may still be reading it after its twin has won.
 	data := make([]byte, u.size)
 	if _, err := u.readSpooled(data, 0); err != nil {
@@ -100,7 +97,11 @@ func (up *uploader) send(u *chunkUpload) (err error) {
 	if up.oneTry {
 		u.freeSpool()
 	}
-	u.chunk, err = u.writeLease.UploadChunk(up.ctx, data)
+	err := up.store(u, data)
+	if errors.Is(err, ErrExpired) && !up.oneTry {
+		up.giveUp(u.writeLease)
+		err = up.store(u, data)
+	}
 	if err != nil {
 		return err
 	}
@@ -111,6 +112,15 @@ func (up *uploader) send(u *chunkUpload) (err error) {
 		u.freeSpool()
 	}
 	return nil
+}
+
+func (up *uploader) store(u *chunkUpload, data []byte) (err error) {
+	u.writeLease, err = up.lease()
+	if err != nil {
+		return err
+	}
+	u.chunk, err = u.writeLease.UploadChunk(up.ctx, data)
+	return err
 }
 
 func (up *uploader) lease() (*WriteLease, error) {
@@ -129,7 +139,37 @@ func (up *uploader) lease() (*WriteLease, error) {
 	return writeLease, nil
 }
 
-// endLease stops renewing a lease that the uploader took, and returns it. No upload may be under way.
+// giveUp makes the next chunk take a new lease, if the uploader is still using one that has ended.
+func (up *uploader) giveUp(ended *WriteLease) {
+	up.mu.Lock()
+	defer up.mu.Unlock()
+	if up.writeLease == ended {
+		up.endLease()
+	}
+}
+
+// replaceEndedLeases counts as failed each chunk whose lease has ended and whose bytes
+// are still in the spool. It reports whether there is now any chunk to send again.
+func (up *uploader) replaceEndedLeases() bool {
+	_ = up.wait() // Those that failed are sent again anyway.
+	ends := map[*WriteLease]error{}
+	for _, u := range up.uploads {
+		if u.err != nil || u.bytes == nil {
+			continue
+		}
+		if _, asked := ends[u.writeLease]; !asked {
+			ends[u.writeLease] = u.writeLease.Renew(up.ctx)
+		}
+		if err := ends[u.writeLease]; errors.Is(err, ErrExpired) {
+			up.giveUp(u.writeLease)
+			u.err = err
+			up.failed.Store(true)
+		}
+	}
+	return up.failed.Load()
+}
+
+// endLease stops renewing a lease that the uploader took, and returns it. It needs the mutex if an upload is under way.
 func (up *uploader) endLease() *WriteLease {
 	if up.stopRenewing == nil {
 		return nil

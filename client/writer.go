@@ -29,7 +29,7 @@ import (
 //   - Appended bytes have no offset until they are saved. So before a write or a
 //     truncation that reaches them, the Writer saves.
 //   - While it is unknown whether a save with appends was applied, nothing more is
-//     written, and the appends are not sent again (doubt.go).
+//     written for as long as the answer can be had, and the appends are not sent again (doubt.go).
 
 const (
 	// A Writer saves by itself when it has maxSpans, so that a save always fits in one write.
@@ -78,8 +78,10 @@ type Writer struct {
 	uploader  uploader
 	chunkSize int64 // If 0, chunks grow with their number.
 	detached  bool
-	orphaned  bool // Its file has been removed: see Orphan.
-	doubt     *doubt
+	orphaned  bool      // Its file has been removed: see Orphan.
+	doubts    []*doubt  // All but the last are unsettled.
+	late      Saved     // This save ended in ErrUnknown and was applied, and the caller has yet to be told.
+	found     place     // See FoundAt.
 	kept      *keptFile // It holds the changes since a save failed, until one succeeds.
 }
 
@@ -90,6 +92,12 @@ type base struct {
 	size    int64
 	file    *File  // It is opened by the first read.
 	unpin   func() // It is nil unless PinBase has been called.
+}
+
+// place is a path, and a version at which it led to a file.
+type place struct {
+	Path    rawName `json:"path"`
+	Version uint64  `json:"version"`
 }
 
 // OpenWriter opens a file to change it. The context bounds all that the Writer does. Close it.
@@ -189,13 +197,13 @@ func (w *Writer) prepare(offset, length int64, reachesAppends bool) error {
 	if w.ctx.Err() != nil {
 		return gaveUp(w.ctx, api.Errorf(ErrUnavailable, w.base.path, "the writer has ended"))
 	}
-	if w.detached {
-		if _, err := w.resolveDoubt(); err != nil {
+	if w.detached || w.orphaned {
+		if err := w.resolveNewDoubts(); err != nil {
 			return err
 		}
 	}
 	full := len(w.written.spans)+len(w.appended.spans)+len(w.uploader.uploads) >= maxSpans
-	mustSave := full || w.doubt != nil || reachesAppends && w.appended.end() > 0
+	mustSave := full || len(w.doubts) > 0 || reachesAppends && w.appended.end() > 0
 	if mustSave && !w.detached && !w.orphaned {
 		err := w.save()
 		if !w.orphaned { // The save may have found the file gone.
@@ -288,31 +296,44 @@ func (w *Writer) uploadDirty(retain bool) {
 
 func (w *Writer) overlays() [2]*overlay { return [2]*overlay{&w.written, &w.appended} }
 
-// CopyRange writes length bytes of another file at offset, and saves. The two
-// files then share chunks, so no bytes move. A long range may take several saves.
+// CopyRange writes length bytes of one version of another file at offset, and saves. The two
+// files then share chunks, so no bytes move. A long range may take several saves: if one but
+// the first fails, so does CopyRange, with ErrUnknown.
 func (w *Writer) CopyRange(offset int64, from View, path string, fromOffset, length int64) error {
 	if w.detached || w.orphaned {
 		return api.Errorf(ErrInvalid, w.base.path, "the writer's file has been removed")
 	}
-	if err := w.prepare(offset, length, true); err != nil {
+	if err := w.prepare(offset, length, true); err != nil || length == 0 {
 		return err
 	}
-	for step := length; length > 0; {
-		step = min(step, length)
-		source := &api.FileRange{Path: path, At: from.at, Offset: uint64(fromOffset), Length: uint64(step)}
-		w.copying = &api.Edit{Offset: uint64(offset), Content: &api.Edit_File{File: source}}
+	source, err := from.Stat(w.ctx, path)
+	switch {
+	case err != nil:
+		return err
+	case source.Unfinished && !from.unfinished:
+		return UnfinishedError(path)
+	case !source.IsDir() && (fromOffset < 0 || fromOffset > int64(source.Size)-length):
+		return api.Errorf(ErrInvalid, path, "it has %d bytes, and the range is from %d for %d", source.Size, fromOffset, length)
+	}
+	unpin := w.client.pinLater(source.Version)
+	defer unpin()
+	at := w.client.At(source.Version).at
+	for done, step := int64(0), length; done < length; {
+		step = min(step, length-done)
+		part := &api.FileRange{Path: path, At: at, Offset: uint64(fromOffset + done), Length: uint64(step)}
+		w.copying = &api.Edit{Offset: uint64(offset + done), Content: &api.Edit_File{File: part}}
 		err := w.save()
 		w.copying = nil
-		if errors.Is(err, ErrInvalid) && step > maxSpans {
+		switch {
+		case err == nil:
+			done += step
+		case errors.Is(err, ErrInvalid) && step > maxSpans:
 			step /= 2 // The range may have more extents than fit in one write.
-			continue
-		}
-		if err != nil {
+		case done > 0:
+			return api.Errorf(ErrUnknown, w.base.path, "the first %d bytes were copied, and then: %v", done, err)
+		default:
 			return err
 		}
-		offset += step
-		fromOffset += step
-		length -= step
 	}
 	return nil
 }
@@ -322,10 +343,14 @@ func (w *Writer) ReadAt(data []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, api.Errorf(ErrInvalid, w.base.path, "the offset is negative")
 	}
-	n := min(int64(len(data)), max(w.Size()-offset, 0))
+	size := w.Size()
+	n := min(int64(len(data)), max(size-offset, 0))
 	fixed := min(n, max(w.appendsStart()-offset, 0))
 	if err := w.read(&w.written, data[:fixed], offset); err != nil {
 		return 0, err
+	}
+	if w.Size() < size { // The base has turned out to be shorter.
+		return w.ReadAt(data, offset)
 	}
 	if err := w.read(&w.appended, data[fixed:n], offset+fixed-w.appendsStart()); err != nil {
 		return 0, err
@@ -378,7 +403,8 @@ func (w *Writer) readBase(data []byte, offset int64) (err error) {
 	}
 	_, err = w.base.file.ReadAt(data, offset)
 	if errors.Is(err, io.EOF) {
-		return nil // Somebody else cut the file in the very version that saved it.
+		w.base.size = w.base.file.Size() // Somebody else cut the file in the very version that saved it.
+		return nil
 	}
 	return err
 }
@@ -389,10 +415,14 @@ func (w *Writer) readBase(data []byte, offset int64) (err error) {
 func (w *Writer) Rebase(path string, version uint64, size int64) {
 	// The size may differ at the very version of the last save, if another's patch followed it there.
 	newer := version > w.base.version || version == w.base.version && size != w.base.size
-	if w.doubt == nil && newer {
+	if len(w.doubts) == 0 && newer {
 		w.setBase(base{path: path, version: version, size: size})
 	}
 }
+
+// FoundAt says that the Writer's file was at path in a version, for a caller who
+// follows it through moves. Keep records that, so that Resave can tell it from another of that name.
+func (w *Writer) FoundAt(path string, version uint64) { w.found = place{rawName(path), version} }
 
 func (w *Writer) setBase(b base) {
 	if w.base.file != nil {

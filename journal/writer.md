@@ -45,7 +45,7 @@ shown half a file, and cannot be done for one that is unlinked.
 | Keep its sequence awaited | The reply cache could then forget nothing of that client, and would soon refuse it. |
 | Borrow an identity for each such save, and ask for its outcome by sending a refusal under it | Chosen (`client/doubt.go`). It works from another process too, so `coppice resave` uses it. |
 
-If the reply cache has forgotten, a file that has not changed since proves that the save failed. Otherwise a person has to look.
+If the reply cache has forgotten, a path that has not been written since proves that the save failed. Otherwise the whole file can be put at a new path, and a person has to compare.
 
 ## A file that changes under the kernel
 

@@ -1,10 +1,10 @@
 package clustertest
 
 import (
+	"io"
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -20,7 +20,6 @@ func appendInDoubt(t *testing.T, path string) (*client.Client, *client.Writer) {
 }
 
 func TestARepeatedFirstSaveDoesNotTakeUpAnotherFile(t *testing.T) {
-	known.Bug(t)
 	c, w := appendInDoubt(t, "/f")
 	must(t)(c.Move(t.Context(), "/f", "/moved", client.MoveOptions{}))
 	must(t)(c.Put(t.Context(), "/f", []byte("another's"), client.PutOptions{}))
@@ -33,7 +32,6 @@ func TestARepeatedFirstSaveDoesNotTakeUpAnotherFile(t *testing.T) {
 }
 
 func TestASaveElsewhereThatSucceedsAfterOneInDoubtIsNotEmpty(t *testing.T) {
-	known.Bug(t)
 	c, w := appendInDoubt(t, "/f")
 	saved, err := w.SaveTo(c.Begin(), "/elsewhere", client.SaveOptions{Create: true})
 	if err == nil {
@@ -42,7 +40,6 @@ func TestASaveElsewhereThatSucceedsAfterOneInDoubtIsNotEmpty(t *testing.T) {
 }
 
 func TestAnOrphanedWriterKeepsWhatFollowsASaveInDoubt(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	var s saboteur
 	c := dialWith(t, servertest.Start(t, 1, servertest.WithKeys(t)), s.use)
@@ -56,4 +53,15 @@ func TestAnOrphanedWriterKeepsWhatFollowsASaveInDoubt(t *testing.T) {
 	}
 	ok(t, second(w.Sync()))
 	wantFile(t, c, "/f", []byte(want))
+}
+
+// Another's cut may follow a save in its version. The Writer then has the size of the save, and the version has the shorter file.
+func TestAWriterReadsNoZerosWhereItsBaseWasCut(t *testing.T) {
+	c := start(t)
+	w := c.NewWriter(t.Context(), "/f", put(t, c, "/f"), 10, client.WriterOptions{})
+	defer w.Close()
+	data := make([]byte, 10)
+	if n, err := w.ReadAt(data, 0); string(data[:n]) != "/f" || err != io.EOF {
+		t.Fatalf("read %q, %v", data[:n], err)
+	}
 }

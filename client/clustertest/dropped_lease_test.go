@@ -4,13 +4,11 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // All was saved when the lease ended, so nothing depended on it.
 func TestAWriterOutlivesAWriteLeaseThatHeldNothing(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	c, ctx := servertest.Start(t, 1, servertest.WithKeys(t)).Client(), t.Context()
 	want := random(200_000)
@@ -28,4 +26,18 @@ func TestAWriterOutlivesAWriteLeaseThatHeldNothing(t *testing.T) {
 		}
 	}
 	t.Fatal("the Writer has all the bytes, and can never save them:", err)
+}
+
+// The lease ends after the chunk of a save that was refused is stored under it.
+func TestAChunkThatIsStillInTheSpoolIsSentAgainUnderANewLease(t *testing.T) {
+	t.Parallel()
+	c, ctx := servertest.Start(t, 1, servertest.WithKeys(t)).Client(), t.Context()
+	want := random(200_000)
+	w := openWriter(t, c, "/run/f")
+	ok(t, second(w.Append(want)))
+	wantCode(t, second(w.Sync()), client.ErrNotFound)
+	ok(t, second(c.DropLeases(ctx, &client.LeaseFilter{Token: "admin"})))
+	must(t)(c.Mkdir(ctx, "/run", client.MkdirOptions{}))
+	ok(t, second(w.Sync()))
+	wantFile(t, c, "/run/f", want)
 }

@@ -2,19 +2,23 @@ package clustertest
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// A token runs out while a large file is being written, so its save fails. That token can never
-// be used again, and most of the file is in the store only. Its successor, or else the admin, must be able to finish the save.
+// A token runs out while a large file is being written, so its save fails. That token can never be used
+// again, and most of the file is in the store only. An admin must be able to finish the save, and no other token.
 func TestAKeptFileOutlivesTheTokenThatWroteIt(t *testing.T) {
-	known.Bug(t)
-	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	t.Parallel()
+	var ahead atomic.Int64
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t), func(_ int, cfg *server.NodeConfig) {
+		cfg.Commit.Now = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	})
 	admin, ctx := cluster.Client(), within(t, 100*time.Second)
 	dial := func(name string, lifetime time.Duration) *client.Client {
 		grants := []*client.Grant{{Path: "/", Read: true, Write: true, Delete: true}}
@@ -25,29 +29,25 @@ func TestAKeptFileOutlivesTheTokenThatWroteIt(t *testing.T) {
 		t.Cleanup(func() { c.Close() })
 		return c
 	}
-	const lifetime = 15 * time.Second
+	const lifetime = time.Hour
 	successor, worker := dial("liver-2", 0), dial("liver", lifetime)
-	expired := time.After(lifetime + time.Second)
 
 	w, err := worker.OpenWriter(ctx, "/sorted.bam", client.WriterOptions{Create: true, Spool: t.TempDir()})
 	ok(t, err)
 	want := random(8<<20 + 1000)
 	_, err = w.WriteAt(want, 0)
 	ok(t, err)
-	<-expired
+	dir := t.TempDir()
+	ok(t, second(w.Keep(dir, "/sorted.bam", client.Metadata{}))) // This waits for the upload.
+	ahead.Store(int64(lifetime))
 	_, err = w.Sync()
 	wantCode(t, err, client.ErrDenied)
-	kept, err := w.Keep(t.TempDir(), "/sorted.bam", client.Metadata{})
+	kept, err := w.Keep(dir, "/sorted.bam", client.Metadata{})
 	ok(t, err)
 	ok(t, w.Close())
 
-	if _, err = successor.Resave(ctx, kept, ""); err != nil {
-		t.Log("with the next token:", err)
-		_, err = admin.Resave(ctx, kept, "")
-	}
-	if err != nil {
-		t.Fatal("as the admin:", err)
-	}
+	wantCode(t, second(successor.Resave(ctx, kept, "")), client.ErrDenied)
+	ok(t, second(admin.Resave(ctx, kept, "")))
 	if got, _, err := admin.ReadFile(ctx, "/sorted.bam"); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("%d bytes were saved (%v), want %d", len(got), err, len(want))
 	}

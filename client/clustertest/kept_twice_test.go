@@ -1,17 +1,18 @@
 package clustertest
 
 import (
+	"encoding/json"
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/durable/durabletest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // A mount keeps a file's changes anew after each save that fails.
 func TestAppendsThatWereKeptTwiceBeforeAPowerCutAreMadeOnce(t *testing.T) {
-	known.Bug(t)
 	c := start(t)
 	machine := durabletest.New(t)
 	const dir = "spool/kept"
@@ -28,4 +29,27 @@ func TestAppendsThatWereKeptTwiceBeforeAPowerCutAreMadeOnce(t *testing.T) {
 		_, _ = c.Resave(t.Context(), record, "") // All but one may be refused.
 	}
 	wantFile(t, c, "/log", []byte("line\n"))
+}
+
+// The process is killed after the second Keep has replaced the record, and before it has renamed its bytes.
+func TestAKeepThatWasCutShortIsFinishedByResave(t *testing.T) {
+	c, dir := start(t), t.TempDir()
+	w := openWriter(t, c, "/log")
+	ok(t, second(w.Append([]byte("one\n"))))
+	name, err := w.Keep(dir, "/log", client.Metadata{})
+	ok(t, err)
+	ok(t, second(w.Append([]byte("two\n"))))
+	again, err := w.Keep(dir, "/log", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+	if again != name {
+		t.Fatalf("there was a moment with both %s and %s", name, again)
+	}
+	var record struct{ Staged string }
+	encoded, err := os.ReadFile(name + client.RecordSuffix)
+	ok(t, errors.Join(err, json.Unmarshal(encoded, &record)))
+	ok(t, os.Rename(name, filepath.Join(dir, record.Staged)))
+	ok(t, os.WriteFile(name, []byte("the former bytes"), 0o600))
+
+	ok(t, second(c.Resave(t.Context(), name, "")))
+	wantFile(t, c, "/log", []byte("one\ntwo\n"))
 }

@@ -1,78 +1,67 @@
 package clustertest
 
 import (
-	"bytes"
-	"context"
-	"sync/atomic"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/engine/commit"
-	"github.com/coppicefs/coppice/internal/lab/known"
-	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// The cluster goes down under the first save of a new file, which is never applied. Somebody comes to
-// the kept bytes later than outcomes are remembered. Most of them are in the store, and not in the kept file.
+// The first save of a new file is lost, and somebody comes to the kept bytes later than
+// outcomes are remembered. Most of them are in the store, and not in the kept file.
 func TestAKeptFileCanBeSavedLongAfterTheOutage(t *testing.T) {
-	known.Bug(t)
-	const memory = time.Second
-	var down atomic.Bool
-	reached := make(chan struct{}, 100)
-	cluster := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
-		cfg.Commit.Memory, cfg.Commit.CheckpointEvery = memory, 100*time.Millisecond
-		cfg.Commit.AtPoint = func(ctx context.Context, _ commit.Point) {
-			if down.Load() {
-				reached <- struct{}{}
-				<-ctx.Done()
-			}
-		}
-	})
-	c, ctx := cluster.Client(), within(t, 100*time.Second)
-	writing, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	w, err := c.OpenWriter(writing, "/sorted.bam", client.WriterOptions{Create: true, Spool: t.TempDir()})
-	ok(t, err)
-	want := random(8<<20 + 1000)
-	_, err = w.Write(want)
-	ok(t, err)
-	_, err = w.Keep(t.TempDir(), "/sorted.bam", client.Metadata{}) // This waits for the upload.
-	ok(t, err)
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory)
+	var s saboteur
+	c := dialWith(t, cluster, s.use)
+	want := random(chunkSize + 1000)
+	w := openWriter(t, c, "/sorted.bam")
+	ok(t, second(w.Write(want)))
+	dir := t.TempDir()
+	ok(t, second(w.Keep(dir, "/sorted.bam", client.Metadata{}))) // This waits for the upload.
+	saveInDoubt(t, w, &s, true)
+	kept, err := w.Keep(dir, "/sorted.bam", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
 
-	down.Store(true)
-	go func() {
-		<-reached
-		time.Sleep(time.Second)
-		giveUp()
-	}()
-	_, err = w.Sync()
-	wantCode(t, err, client.ErrUnknown)
-	kept, err := w.Keep(t.TempDir(), "/sorted.bam", client.Metadata{})
-	ok(t, err)
-	ok(t, w.Close())
-	cluster.Kill(0)
-	down.Store(false)
-	cluster.Restart(0)
+	forgetOutcomes(t, cluster)
+	ok(t, second(c.Resave(within(t, time.Minute), kept, "")))
+	s.deliver(t, cluster)
+	wantFile(t, c, "/sorted.bam", want)
+}
 
-	c = cluster.Client()
-	for end := time.Now().Add(5 * memory); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		_, err := cluster.Client().Put(ctx, "/other", nil, client.PutOptions{Replace: true})
-		ok(t, err)
+func TestAppendsOfWhichNobodyCanTellGoOnlyIntoANewFile(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var s saboteur
+	c := dialWith(t, cluster, s.use)
+	writers := map[string]*client.Writer{}
+	for _, path := range []string{"/kept", "/open"} {
+		must(t)(c.Put(ctx, path, []byte("one\n"), client.PutOptions{}))
+		writers[path] = openWriter(t, c, path)
+		ok(t, second(writers[path].Append([]byte("two\n"))))
+		saveInDoubt(t, writers[path], &s, false)
 	}
-	if _, err := c.Stat(ctx, "/sorted.bam"); !client.Absent(err) {
-		t.Skipf("the save was applied after all: %v", err)
+	kept, err := writers["/kept"].Keep(t.TempDir(), "/kept", client.Metadata{})
+	ok(t, errors.Join(err, writers["/kept"].Close()))
+	must(t)(c.Copy(ctx, "/kept", "/clone", client.CopyOptions{}))
+	forgetOutcomes(t, cluster)
+
+	// A refusal of the rescue must not make the record forget its doubt.
+	wantCode(t, second(c.Resave(ctx, kept, "/missing/rescued")), client.ErrNotFound)
+	for _, path := range []string{"", "/kept", "/clone"} {
+		wantCode(t, second(c.Resave(ctx, kept, path)), client.ErrUnknown)
 	}
-	saved, err := c.Resave(ctx, kept, "")
-	if err != nil {
-		t.Log("to its own path:", err)
-		saved, err = c.Resave(ctx, kept, "/rescued.bam")
-	}
-	if err != nil {
-		t.Fatal("to a new path:", err)
-	}
-	if got, _, err := c.ReadFile(ctx, saved.Path); err != nil || !bytes.Equal(got, want) {
-		t.Errorf("%d bytes were saved (%v), want %d", len(got), err, len(want))
+	ok(t, second(c.Resave(ctx, kept, "/rescued")))
+
+	w := writers["/open"]
+	wantCode(t, second(w.Sync()), client.ErrUnknown)
+	wantCode(t, second(w.Append([]byte("three\n"))), client.ErrUnknown)
+	wantCode(t, second(w.SaveTo(c.Begin(), "/missing/copy", client.SaveOptions{Replace: true})), client.ErrNotFound)
+	wantCode(t, second(w.Sync()), client.ErrUnknown)
+	ok(t, second(w.SaveTo(c.Begin(), "/copy", client.SaveOptions{Replace: true})))
+	for _, path := range []string{"/kept", "/clone", "/rescued", "/open", "/copy"} {
+		wantFile(t, c, path, []byte("one\ntwo\n"))
 	}
 }

@@ -4,11 +4,9 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestASaveThatIsTriedAgainWithTheSameTransactionAppendsOnce(t *testing.T) {
-	known.Bug(t)
 	c, ctx := start(t), t.Context()
 	w := openWriter(t, c, "/run/log")
 	ok(t, second(w.Append([]byte("line\n"))))
@@ -16,7 +14,6 @@ func TestASaveThatIsTriedAgainWithTheSameTransactionAppendsOnce(t *testing.T) {
 	save := func() error { return second(w.SaveTo(tx, "/run/log", client.SaveOptions{Create: true})) }
 	wantCode(t, save(), client.ErrNotFound)
 	must(t)(c.Mkdir(ctx, "/run", client.MkdirOptions{}))
-	if save() == nil {
-		wantFile(t, c, "/run/log", []byte("line\n"))
-	}
+	ok(t, save())
+	wantFile(t, c, "/run/log", []byte("line\n"))
 }

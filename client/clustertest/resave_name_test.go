@@ -5,18 +5,16 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // A name is any bytes but a slash and NUL. This one is in Latin-1.
 func TestKeptChangesGoToANameThatIsNotUTF8(t *testing.T) {
-	known.Bug(t)
 	c, ctx := start(t), t.Context()
 	const path = "/r\xe9sultats.log"
 	must(t)(c.Put(ctx, path, []byte("one\n"), client.PutOptions{}))
 	w := openWriter(t, c, path)
 	ok(t, second(w.Append([]byte("two\n"))))
-	kept, err := w.Keep(t.TempDir(), path, client.Metadata{})
+	kept, err := w.Keep(t.TempDir(), path, client.Metadata{Attrs: map[string][]byte{"user.\xe9": {1}}})
 	ok(t, errors.Join(err, w.Close()))
 
 	saved, err := c.Resave(ctx, kept, "")
@@ -25,4 +23,7 @@ func TestKeptChangesGoToANameThatIsNotUTF8(t *testing.T) {
 		t.Errorf("the changes went to %+q, and not to %+q", saved.Path, path)
 	}
 	wantFile(t, c, path, []byte("one\ntwo\n"))
+	if info, err := c.Stat(ctx, path); err != nil || info.GetAttrs()["user.\xe9"] == nil {
+		t.Errorf("the attributes are %q: %v", info.GetAttrs(), err)
+	}
 }

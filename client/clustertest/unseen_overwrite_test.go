@@ -34,7 +34,6 @@ func liveOrTrashed(t *testing.T, c *client.Client, path, text string) bool {
 }
 
 func TestASaveElsewhereSendsWhatItOverwritesToTheTrash(t *testing.T) {
-	known.Bug(t)
 	c, ctx := start(t), t.Context()
 	must(t)(c.Put(ctx, "/rescued", []byte("months of work"), client.PutOptions{}))
 	must(t)(c.Put(ctx, "/f", nil, client.PutOptions{}))

@@ -117,9 +117,12 @@ func resaveCommand() *cobra.Command {
 		Short: "Finish a save that failed in a mount",
 		Long: `Finish a save that failed in a mount. KEPT is the local file that the mount's log, and 'status', name.
 
-The changes go where they were meant for, or to PATH, and KEPT is then removed. What they
-overwrite goes to the trash. Lines are never appended twice, however often this is tried.
-Use the mount's token. The part of a large file that is in the store already is kept for five days.`,
+The changes go where they were meant for, or to PATH, and KEPT is then removed. What they overwrite
+or replace goes to the trash. If nothing is at PATH, the whole file is made there. Lines are never
+appended twice, however often this is tried: if nobody can tell whether they were, give a new PATH.
+
+Use the mount's token or, if that has expired, an admin's. The part of a large file that is in the
+store already is kept for five days, unless the mount's token is revoked.`,
 		Example: "  coppice resave ~/.cache/coppice/kept/sorted.bam.2816\n  coppice resave ~/.cache/coppice/kept/sorted.bam.2816 /rescued/sorted.bam",
 		Args:    cobra.RangeArgs(1, 2),
 	}
@@ -133,8 +136,10 @@ Use the mount's token. The part of a large file that is in the store already is 
 		}
 		saved, err := in.client.Resave(in.ctx, in.args[0], in.arg(1, ""))
 		if err != nil {
-			err = hint(err, client.ErrConflict, "if another file has taken the name, give the PATH of the one to change")
-			return hint(err, client.ErrNotFound, "if the file or its directory has gone, restore it from the trash or give another PATH")
+			err = hint(err, client.ErrConflict, "if another file has taken the name, give the PATH of the one to change, or a new one")
+			err = hint(err, client.ErrUnknown, "try again; if that cannot tell either, give a new PATH, and compare")
+			err = hint(err, client.ErrDenied, "use the mount's token or, if that has expired, an admin's")
+			return hint(err, client.ErrNotFound, "if the file or its directory has gone, restore it from the trash and give its PATH, or give a new one")
 		}
 		in.reportKept(in.args[0])
 		in.print(object{"path": saved.Path, "version": saved.Version}, "saved %s in version %d", saved.Path, saved.Version)

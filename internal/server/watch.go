@@ -38,7 +38,8 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 	told := at
 	pass := access.From(ctx)
 	tell := func(events []*api.Event, through uint64) error {
-		if len(events) == 0 && through < told+watchQuiet {
+		caughtUp := told < state.Number && through >= state.Number // A reader of the history learns so that it has seen all.
+		if len(events) == 0 && through < told+watchQuiet && !caughtUp {
 			return nil
 		}
 		told = through

@@ -187,7 +187,7 @@ func (e *Editor) copyTo(op *api.Copy, entry *Entry, c Change) (Effect, error) {
 	case err != nil || to.entry == nil:
 	case !op.GetReplace():
 		err = refuse(api.Code_EXISTS, c.Path)
-	case len(to.dirs) == 0 && !entry.IsDir():
+	case len(to.dirs) == 0 && !entry.IsDir(), op.GetSpareDirectory() && to.entry.IsDir():
 		err = refuse(api.Code_IS_DIRECTORY, c.Path)
 	case op.GetSeen() != 0:
 		err = e.guard(c.Path, op.GetSeen(), true)

@@ -141,12 +141,17 @@ func (p *Pass) Explain(spared []string, outcome *api.Outcome) *api.Outcome {
 	return &api.Outcome{Version: outcome.GetVersion(), Error: denial}
 }
 
-// ForCommitter returns the token if the committer will need it for CheckTrash or MayLockExclusively, and otherwise nil.
+// ForCommitter returns the token if the committer will need it for CheckTrash, MayLockExclusively or MayUseAnyLease, and otherwise nil.
 func (p *Pass) ForCommitter(w *api.Write) *api.Token {
 	if p != nil && slices.ContainsFunc(w.GetOps(), func(op *api.Op) bool {
-		return op.GetRestoreTrash() != nil || op.GetEmptyTrash() != nil || op.GetLock() != nil
+		return op.GetRestoreTrash() != nil || op.GetEmptyTrash() != nil || op.GetLock() != nil ||
+			op.GetPatch().NamesChunks() && MayUseAnyLease(p.token)
 	}) {
 		return p.token
 	}
 	return nil
 }
+
+// MayUseAnyLease reports whether a token's patches may name chunks that another token has uploaded.
+// That is how an admin finishes the save of a token that has expired.
+func MayUseAnyLease(token *api.Token) bool { return rights{token}.has(admin, "/") }

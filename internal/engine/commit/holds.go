@@ -106,9 +106,12 @@ func (tx transaction) dropLease(id *api.Lease) error {
 	return tx.draft.Set(catalog.EndLease(lease)...)
 }
 
-// writeLease returns the row of a write lease that is live and the sender's. Nobody can have deleted what was stored under it.
-func (tx transaction) writeLease(id *api.Lease) (catalog.Item[*catalog.Lease], error) {
+// writeLease returns the row of a write lease that is live and the sender's, or if so allowed anybody's. Nobody can have deleted what was stored under it.
+func (tx transaction) writeLease(id *api.Lease, anybodys bool) (catalog.Item[*catalog.Lease], error) {
 	lease, err := Lease(tx.draft.Catalog(), id, tx.GetWho())
+	if anybodys && lease.Value != nil {
+		lease, err = Lease(tx.draft.Catalog(), id, lease.Value.GetWho())
+	}
 	if err != nil {
 		return lease, err
 	}
@@ -120,7 +123,7 @@ func (tx transaction) writeLease(id *api.Lease) (catalog.Item[*catalog.Lease], e
 
 // useWriteLease ends a write lease whose objects the commit takes over.
 func (tx transaction) useWriteLease(id *api.Lease) error {
-	lease, err := tx.writeLease(id)
+	lease, err := tx.writeLease(id, false)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/access"
 )
 
 // patch applies a Patch, if the collector cannot have taken any chunk that it names. Each must be
@@ -83,7 +84,7 @@ func (tx transaction) change(op *api.Op) (namespace.Effect, error) {
 	return effect, tx.draft.Record(effect, tx.GetWho())
 }
 
-// checkChunks checks that the sender holds the write lease of each chunk that a patch names.
+// checkChunks checks that the sender holds the write lease of each chunk that a patch names, or may use another's.
 func (tx transaction) checkChunks(op *api.Patch) error {
 	checked := map[block.WriteLease]bool{}
 	for _, edit := range op.GetEdits() {
@@ -91,7 +92,7 @@ func (tx transaction) checkChunks(op *api.Patch) error {
 		if edit.GetChunk() == nil || checked[namespace.WriteLeaseOf(id)] {
 			continue
 		}
-		if _, err := tx.writeLease(id); err != nil {
+		if _, err := tx.writeLease(id, access.MayUseAnyLease(tx.GetRights())); err != nil {
 			return err
 		}
 		checked[namespace.WriteLeaseOf(id)] = true

@@ -202,6 +202,7 @@ func (f *fileSystem) keep(n *node, why error) {
 	if at.pending() || n.replaces {
 		m = at.unsaved.metadata(f.owner)
 	}
+	n.writer.FoundAt(at.path, at.seen)
 	kept, err := n.writer.Keep(f.keptDir(), at.path, m)
 	if err != nil {
 		f.Logger.Error("a file could not be saved, nor its bytes kept", "path", at.path, "error", why, "keeping", err)

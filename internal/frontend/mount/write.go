@@ -125,7 +125,7 @@ func (f *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) 
 		return 0, f.status(err)
 	}
 	w := f.writerOf(n)
-	err := w.CopyRange(int64(in.OffOut), f.Client.At(body.seen), body.path, int64(in.OffIn), int64(length))
+	err := w.CopyRange(int64(in.OffOut), f.Client.At(body.seen).WithUnfinished(), body.path, int64(in.OffIn), int64(length))
 	if err != nil && f.removed(n) {
 		return 0, fuse.ENOTSUP
 	}

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// Resave saves what [Writer.Keep] left in a local file, and then removes that.
+//
+// If treePath is empty, the changes go to the file that they were made to. If that no longer has its name,
+// a file that was written whole is put there, and any other goes to the trash. Changes to part of a file, and
+// appends, then fail with ErrConflict if another file has taken the name.
+//
+// Otherwise they go to treePath. If nothing is there, the whole file is made as its Writer showed it.
+// A file that is there is replaced by one that was written whole, and takes any other changes.
+// Bytes that they overwrite go to the trash.
+//
+// However often Resave is tried, it never appends twice. Where it cannot tell whether an earlier save
+// did, it fails with ErrUnknown, unless treePath is a new file. It needs the Writer's token, or an admin of "/".
+func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, error) {
+	kept, err := openKept(name)
+	if err != nil {
+		return Saved{}, err
+	}
+	w := c.NewWriter(ctx, treePath, 0, 0, WriterOptions{})
+	defer w.Close()
+	w.kept = kept
+	record := &kept.record
+	w.doubts = record.Doubts
+	if err := w.resolveDoubts(); err != nil || w.late.Version != 0 {
+		return w.late, err
+	}
+	m, err := record.metadata()
+	if err != nil {
+		return Saved{}, err
+	}
+	r := resave{Writer: w, record: record, path: cmp.Or(treePath, string(record.Path)), chosen: treePath != "", metadata: m}
+	for _, d := range w.doubts {
+		// A save that is not forgotten may yet arrive at its path.
+		if !r.chosen || !d.forgotten && string(d.Path) == r.path {
+			return Saved{}, d.unsettled
+		}
+	}
+	if err := w.restore(record, kept.file); err != nil {
+		return Saved{}, err
+	}
+	return r.run()
+}
+
+// resave is a Writer that has been given kept changes, and where they are to go.
+type resave struct {
+	*Writer
+	record   *keptRecord
+	path     string
+	chosen   bool // The caller has named the path.
+	metadata Metadata
+}
+
+// run tries what is right for each thing that may be at the path. The committer decides, so there is no gap between a look and a save.
+func (r resave) run() (Saved, error) {
+	if len(r.doubts) > 0 {
+		unsettled := r.doubts[0].unsettled
+		saved, err := r.create()
+		if errors.Is(err, ErrExists) {
+			return saved, unsettled
+		}
+		return saved, err
+	}
+	whole := r.record.Base == nil
+	if r.record.Seen != 0 && r.path == string(r.record.Path) {
+		saved, err := r.patch(r.client.Begin().IfSame(r.path, r.record.Seen))
+		misplaced := errors.Is(err, ErrConflict) || Absent(err)
+		if !misplaced || !whole && !r.chosen {
+			return saved, err
+		}
+	}
+	switch {
+	case whole && !r.OnlyAppended():
+		return r.patch(r.client.Begin().Put(r.path, nil, PutOptions{Replace: true}))
+	case r.chosen:
+		saved, err := r.patch(r.client.Begin())
+		if !errors.Is(err, ErrNotFound) {
+			return saved, err
+		}
+	case !whole:
+		return Saved{}, api.Errorf(ErrConflict, r.path, "the changes were made to %s, which is not known to have had this name", r.record.Base.Path)
+	}
+	saved, err := r.create()
+	if errors.Is(err, ErrExists) {
+		return saved, api.Errorf(ErrConflict, r.path, "another file has taken the name")
+	}
+	return saved, err
+}
+
+// create makes the whole file, where there must be none.
+func (r resave) create() (Saved, error) {
+	tx := r.client.Begin()
+	if base := r.record.Base; base != nil {
+		return r.patch(tx.Copy(string(base.Path), r.path, CopyOptions{From: r.client.At(base.Version)}))
+	}
+	return r.patch(tx.Put(r.path, nil, PutOptions{}))
+}
+
+func (r resave) patch(before *Tx) (Saved, error) {
+	return r.saveTo(before, r.path, SaveOptions{Trash: true, Metadata: r.metadata})
+}
+
+func (r *keptRecord) metadata() (Metadata, error) {
+	var message api.Metadata
+	if err := proto.Unmarshal(r.Metadata, &message); err != nil {
+		return Metadata{}, api.Errorf(ErrInvalid, string(r.Path), "the record is damaged")
+	}
+	m := Metadata{Mode: message.Mode, Attrs: message.Attrs}
+	if message.MtimeNs != nil {
+		m.ModTime = time.Unix(0, *message.MtimeNs)
+	}
+	return m, nil
+}
+
+// restore gives a new Writer the changes that another one kept.
+func (w *Writer) restore(record *keptRecord, file io.Reader) error {
+	w.cut = record.Cut
+	w.least = record.Least
+	done := make(chan struct{})
+	close(done)
+	buffer := make([]byte, copyBytes)
+	for _, s := range record.Spans {
+		if s.Start < 0 || s.End <= s.Start || s.End > api.MaxFile {
+			return api.Errorf(ErrInvalid, string(record.Path), "the record is damaged")
+		}
+		o := &w.written
+		if s.Append {
+			o = &w.appended
+		}
+		if s.Chunk != nil {
+			writeLease, err := w.client.ResumeWriteLease(s.WriteLease, api.MaxLease)
+			if err != nil {
+				return err
+			}
+			o.insert(span{start: s.Start, end: s.End, upload: &chunkUpload{done: done, chunk: s.Chunk, writeLease: writeLease}, at: s.At})
+			continue
+		}
+		for at := s.Start; at < s.End; at += copyBytes {
+			part := buffer[:min(copyBytes, s.End-at)]
+			if _, err := io.ReadFull(file, part); err != nil {
+				return fmt.Errorf("the kept bytes: %w", err)
+			}
+			if err := w.write(o, part, at); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
