@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [planted]
+  build-tags: [planted, scenarios]
 linters:
   default: standard
   enable: [copyloopvar, misspell, usestdlibvars, wastedassign]

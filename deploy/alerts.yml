@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: No server is committing, so every write is refused.
           description: Run 'coppice status'. It tells a lost quorum from a lost store.
+      - alert: CoppiceBucketFull
+        expr: max(coppice_store_full) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The bucket is full, so only deletes are taken.
+          description: See "A full bucket" in docs/operations.md.
       - alert: CoppiceStoreFailing
         expr: coppice_store_failing_seconds > 15
         for: 1m

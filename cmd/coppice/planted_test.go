@@ -50,8 +50,7 @@ func TestTortureCatchesEachPlantedBug(t *testing.T) {
 		{planted.DropDeleteGuard, "--faults none", wrongAnswer},
 		{planted.ApplyRetryTwice, "--faults lost-answers", wrongAnswer},
 		{planted.IgnorePins, "--faults none --store calm --duration 40s", "^(audit|hold|progress):"},
-		// A root that went back to a collected version would end all answers, right or wrong, so nothing is collected here.
-		{planted.VoteFromOldDisk, "--faults old-disk-in-quorum --history 10m", wrongAnswer},
+		{planted.VoteFromOldDisk, "--faults old-disk-in-quorum", wrongAnswer},
 		{planted.ReadWhenDeposed, "--faults partition", wrongAnswer},
 		{planted.MissingIsEmpty, "--faults kill,store-404-minute", wrongAnswer},
 	} {

@@ -18,11 +18,25 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/cli"
 	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"coppice": func() { os.Exit(cli.Main()) }})
+	testscript.Main(apartFromShell{m}, map[string]func(){"coppice": func() { os.Exit(cli.Main()) }})
+}
+
+// apartFromShell runs the tests without the settings for whatever cluster the shell is pointed at.
+type apartFromShell struct{ *testing.M }
+
+func (m apartFromShell) Run() int {
+	for _, variable := range os.Environ() {
+		name, _, _ := strings.Cut(variable, "=")
+		if strings.HasPrefix(name, "COPPICE_") && name != known.Switch {
+			os.Unsetenv(name)
+		}
+	}
+	return m.M.Run()
 }
 
 func TestScripts(t *testing.T) {

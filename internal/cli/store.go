@@ -21,7 +21,7 @@ type storeFlags struct {
 
 func (f *storeFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.url, "store", "", "where the tree lives: `s3://BUCKET/PREFIX`")
-	flags.StringSliceVar(&f.config.Endpoints, "store-endpoint", nil, "the store's `URL`s (default: AWS)")
+	flags.StringSliceVar(&f.config.Endpoints, "store-endpoint", nil, "the store's `URL`s (default: AWS); several share the keys by hash, and none is a spare for another")
 	flags.StringVar(&f.config.Region, "store-region", "", "the store's region")
 	flags.StringVar(&f.config.AccessKey, "store-access-key", "", "default: $COPPICE_STORE_ACCESS_KEY, or the AWS SDK's credentials")
 	flags.StringVar(&f.config.SecretKey, "store-secret-key", "", "default: $COPPICE_STORE_SECRET_KEY; here, other users can read it")

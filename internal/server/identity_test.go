@@ -181,7 +181,7 @@ func TestRelocate(t *testing.T) {
 			}
 		}
 	}
-	remote := register.NewRemote(register.RemoteConfig{Peers: c.Addresses, Dial: server.Dialer(), Tick: time.Second})
+	remote := register.NewRemote(register.RemoteConfig{Peers: c.Addresses, Dial: server.Dialer()})
 	defer remote.Close()
 	mentions(t, server.Relocate(t.Context(), remote, to, server.LocationOf(moved)), "shows no commit")
 	copyAll()

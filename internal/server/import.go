@@ -38,7 +38,7 @@ func (s importer) Import(req *api.ImportRequest, stream api.Importer_ImportServe
 	}
 	last, now := new(api.ImportProgress), rate.NewLimiter(rate.Every(progressEvery), 1)
 	err = ingest.Run(ctx, ingest.Config{
-		Log: t.log, Latest: t.replica.Latest, List: list,
+		Log: t.log, Latest: t.replica.Latest, List: list, Full: s.server.full.Load,
 		Owned: func(key string) bool { return cfg.Owns != nil && cfg.Owns(req.GetBucket(), key) },
 		Commit: func(ctx context.Context, r *commit.Request, ops ...*api.Op) (uint64, error) {
 			r.Who = access.From(ctx).Name()
@@ -50,6 +50,9 @@ func (s importer) Import(req *api.ImportRequest, stream api.Importer_ImportServe
 			}
 		},
 	}, req)
+	if errors.Is(err, objstore.ErrRefused) {
+		return api.Errorf(api.Code_INVALID, "", "the import has stopped, because bucket %q cannot be listed: %v", req.GetBucket(), err)
+	}
 	if err != nil {
 		return api.AsError(err)
 	}

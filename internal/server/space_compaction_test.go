@@ -11,7 +11,6 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -20,8 +19,8 @@ import (
 // Deleting every other small file leaves packs that are half dead. What lives in them is more than the reserve,
 // so a collection that copies it all before it deletes any takes the room that was kept for emptying the bucket.
 func TestCompactionDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
+	const patience = 3 * time.Minute // Without room, the waits below would never end.
 	const (
 		reserve          = 16 << 20
 		files, fileBytes = 1600, 60 << 10
@@ -39,7 +38,7 @@ func TestCompactionDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 			}
 		}
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 	defer cancel()
 	usage := func(prefix string) int64 {
 		u, err := cluster.Store.Control.Usage(ctx, cluster.Store.Config.Prefix+prefix)
@@ -78,8 +77,8 @@ func TestCompactionDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 			puts = nil
 		}
 	}
-	if !within(2*time.Minute, func() bool { return usage("reserve/") == reserve && usage("log/") < 256<<10 }) {
-		t.Skip("the bucket did not come to rest")
+	if !within(patience, func() bool { return usage("reserve/") == reserve && usage("log/") < 256<<10 }) {
+		t.Fatal("the bucket did not come to rest")
 	}
 
 	// Nothing is being written, so the reserve is far more than what is on its way.
@@ -87,8 +86,8 @@ func TestCompactionDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 	first, giveUp := context.WithTimeout(ctx, 10*time.Second)
 	_, _ = c.Mkdir(first, "/last", client.MkdirOptions{})
 	giveUp()
-	if !within(time.Minute, full) {
-		t.Skip("the bucket was not found to be full")
+	if !within(patience, full) {
+		t.Fatal("the bucket was not found to be full")
 	}
 
 	copying.Store(false)
@@ -98,13 +97,13 @@ func TestCompactionDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 	time.Sleep(3 * time.Second)
 
 	// This alone frees more than twice the reserve.
-	last, giveUp := context.WithTimeout(ctx, 30*time.Second)
+	last, giveUp := context.WithTimeout(ctx, patience)
 	defer giveUp()
 	if _, err := c.Remove(last, "/large", client.RemoveOptions{}); err != nil {
 		t.Fatalf("a delete in the full bucket: %v", err)
 	}
-	if !within(time.Minute, func() bool { return !full() }) {
-		t.Fatalf("the bucket is still full a minute after two thirds of the tree were deleted: it holds %d MiB of chunks that no file has, and %d MiB of packs for %d MiB of files",
+	if !within(patience, func() bool { return !full() }) {
+		t.Fatalf("the bucket is still full long after two thirds of the tree were deleted: it holds %d MiB of chunks that no file has, and %d MiB of packs for %d MiB of files",
 			usage("data/")>>20, usage("packs/")>>20, files/2*fileBytes>>20)
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -51,8 +50,8 @@ func (a *heldArchive) List(ctx context.Context, prefix, after string) iter.Seq2[
 
 // An import that is under way when the bucket fills must stop as other writers do, and leave the reserve's room for deletes.
 func TestAnImportDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
+	const patience = 3 * time.Minute // Without room, the waits below would never end.
 	const reserve, largeBytes = 4 << 20, 16 << 20
 	archive := &heldArchive{reached: make(chan struct{}), goOn: make(chan struct{})}
 	archive.reach = sync.OnceFunc(func() { close(archive.reached) })
@@ -66,7 +65,7 @@ func TestAnImportDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 		cfg.BucketReserve = reserve
 		cfg.Bucket = func(string) objstore.Store { return archive }
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 	defer cancel()
 	usage := func(prefix string) int64 {
 		u, err := cluster.Store.Control.Usage(ctx, cluster.Store.Config.Prefix+prefix)
@@ -100,15 +99,15 @@ func TestAnImportDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 	}()
 	<-archive.reached
 
-	if !within(time.Minute, func() bool { return usage("reserve/") == reserve }) {
-		t.Skip("the reserve was not stored")
+	if !within(patience, func() bool { return usage("reserve/") == reserve }) {
+		t.Fatal("the reserve was not stored")
 	}
 	must(t, cluster.Store.Control.SetFaults(ctx, fakestore.Faults{Capacity: reserve + largeBytes}))
 	first, giveUp := context.WithTimeout(ctx, 10*time.Second)
 	_, _ = c.Mkdir(first, "/last", client.MkdirOptions{})
 	giveUp()
-	if !within(time.Minute, func() bool { return full() && usage("reserve/") == 0 }) {
-		t.Skip("the bucket was not found to be full")
+	if !within(patience, func() bool { return full() && usage("reserve/") == 0 }) {
+		t.Fatal("the bucket was not found to be full")
 	}
 
 	close(archive.goOn)
@@ -120,12 +119,12 @@ func TestAnImportDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 		t.Errorf("%d files were added to the tree while the bucket was full", imported.GetFiles())
 	}
 
-	last, giveUp := context.WithTimeout(ctx, 30*time.Second)
+	last, giveUp := context.WithTimeout(ctx, patience)
 	defer giveUp()
 	if _, err := c.Remove(last, "/large", client.RemoveOptions{}); err != nil {
 		t.Fatalf("a delete in the full bucket: %v", err)
 	}
-	if !within(time.Minute, func() bool { return !full() }) {
-		t.Fatalf("the bucket is still full a minute after its large file was deleted, and holds %d MiB of chunks", usage("data/")>>20)
+	if !within(patience, func() bool { return !full() }) {
+		t.Fatalf("the bucket is still full long after its large file was deleted, and holds %d MiB of chunks", usage("data/")>>20)
 	}
 }

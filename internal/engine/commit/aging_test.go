@@ -250,9 +250,10 @@ func TestAFloodOfNewClientsDoesNotHinderATakeover(t *testing.T) {
 		a.Do("rm /f; rm /g")
 		for sent := 0; sent < clients; sent += 2000 {
 			calls := make([]*Call, 2000)
+			since := a.Latest().Number // The replica's current state may lag the answers.
 			for i := range calls {
 				w := Write("rm /missing/%d", i)
-				w.Since = a.Replica.Current().Number
+				w.Since = since
 				calls[i] = a.SendRequest(&commit.Request{Write: w, Who: "flood"})
 			}
 			for _, call := range calls {

@@ -14,7 +14,7 @@ func (c *Committer) SetFull(full bool) { c.full.Store(full) }
 func (seq *sequencer) refuseGrowth(requests []*pending) []*pending {
 	var allowed []*pending
 	for _, p := range requests {
-		if p.GetAmendment() != nil || !slices.ContainsFunc(p.GetWrite().GetOps(), grows) {
+		if !slices.ContainsFunc(p.GetWrite().GetOps(), grows) {
 			allowed = append(allowed, p)
 			continue
 		}

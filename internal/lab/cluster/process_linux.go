@@ -26,3 +26,16 @@ func (p *Process) CPU() time.Duration {
 	system, _ := strconv.Atoi(fields[12])
 	return time.Duration(user+system) * tick
 }
+
+// SurelyMayMount reports whether this process has all that a mount at dir needs. It asks by other means than a mount's own.
+func SurelyMayMount(dir string) bool {
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		return false
+	}
+	defer device.Close()
+	if err := syscall.Mount("probe", dir, "tmpfs", 0, ""); err != nil {
+		return false
+	}
+	return syscall.Unmount(dir, syscall.MNT_DETACH) == nil
+}

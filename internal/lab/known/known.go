@@ -10,11 +10,14 @@ import (
 	"testing"
 )
 
+// Switch is the variable that makes the marked tests run.
+const Switch = "COPPICE_KNOWN_BUGS"
+
 // Bug marks the test as expected to fail. It must be the test's first statement.
 // The README's known issues describe the bug.
 func Bug(t *testing.T) {
 	t.Helper()
-	if os.Getenv("COPPICE_KNOWN_BUGS") == "" {
-		t.Skip("expected to fail; set COPPICE_KNOWN_BUGS=1 to run it")
+	if os.Getenv(Switch) == "" {
+		t.Skipf("expected to fail; set %s=1 to run it", Switch)
 	}
 }

@@ -146,14 +146,11 @@ func expect(err error, there bool) error {
 	return err
 }
 
-// writeFile keeps the file from any process that is started while it is written, as closeAgainstMove does.
 func writeFile(path, text string) error {
 	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC|unix.O_CLOEXEC, 0o644)
 	if err != nil {
 		return err
 	}
-	syscall.ForkLock.RLock()
 	_, err = unix.Write(fd, []byte(text))
-	syscall.ForkLock.RUnlock()
 	return errors.Join(err, unix.Close(fd))
 }

@@ -17,8 +17,7 @@ import (
 const turnsPerMount = 3
 
 // turn raises the counter in $1 under a lock, appends its new value to $2, and prints that. It reads through a
-// descriptor that is older than the lock. It is a process of its own, since a server that this
-// process started would inherit its descriptors, and could not begin until it had closed them.
+// descriptor that is older than the lock.
 const turn = `set -e
 exec 9<>"$1"
 flock 9
@@ -50,7 +49,7 @@ func (r *race) countUnderLock() error {
 	for i, err := range failures {
 		if err == nil {
 			reported = append(reported, values[i])
-		} else if !excused(err) {
+		} else if err := r.note(err); err != nil {
 			return err
 		}
 	}

@@ -23,6 +23,8 @@ type race struct {
 	ctx    context.Context
 	random *rand.Rand
 	dir    string
+
+	failures []Failure
 }
 
 func (r *race) worker(name string) string  { return r.Worker.at(r.dir + "/" + name) }
@@ -52,17 +54,10 @@ func (r *race) closeAgainstMove() error {
 	if err != nil {
 		return err
 	}
-	// A process started now would inherit the file, and could not begin until its
-	// own close had saved it: a long wait, if that process is the missing server.
-	syscall.ForkLock.RLock()
-	closeFile := func() error {
-		syscall.ForkLock.RUnlock()
-		return file.Close()
-	}
 	if _, err := file.Write(body); err != nil {
-		return errors.Join(err, closeFile())
+		return errors.Join(err, file.Close())
 	}
-	closing, moving := r.together(closeFile, func() error {
+	closing, moving := r.together(file.Close, func() error {
 		if err := syscall.Rename(r.analyst("run"), r.analyst("done")); err != nil {
 			return err
 		}
@@ -142,8 +137,10 @@ func (r *race) crossingRenames() error {
 	switch {
 	case err != nil:
 		return err
-	case len(names) == 2 && (excused(err1) || excused(err2)):
-		return errUndecided
+	case len(names) == 2 && troubleFor(err1) != 0:
+		return err1
+	case len(names) == 2 && troubleFor(err2) != 0:
+		return err2
 	case err1 == nil && refused(err2) && slices.Equal(names, []string{"b", "b/a"}),
 		err2 == nil && refused(err1) && slices.Equal(names, []string{"a", "a/b"}):
 		return nil

@@ -9,11 +9,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,87 +21,131 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-// tracks play races at random. One more plays only those with locks, and another only checks freshness.
-const tracks = 4
+// A track plays one race after another. Those before LockTrack choose among the races of moves and removals.
+const (
+	LockTrack  = 4 + iota // plays only races with locks
+	FreshTrack            // only checks freshness
+	Tracks                // is the number of tracks
+)
 
 // Mount is a mounted tree, and its spool.
 type Mount struct{ Dir, Spool string }
 
 func (m Mount) at(path string) string { return filepath.Join(m.Dir, path) }
 
-// Load runs the races.
+// Load is one track of races.
+//
+// It needs a process to itself. Any program that the process starts inherits the files that are open on the mounts,
+// and cannot begin until its own close has saved them. That takes for ever if the program is a missing server.
 type Load struct {
 	Worker, Analyst Mount
 	Client          *client.Client
-	Seed            uint64
+	Seed, Track     uint64
 	// Trash is how long the trash is surely kept: 0 if clocks may jump.
-	Trash  time.Duration
-	Report func(violation string)
-
-	Checked      atomic.Uint64 // races that kept their promise
-	CheckedLocks atomic.Uint64 // those of them that took locks
-	CheckedFresh atomic.Uint64 // and those that checked freshness
-	Undecided    atomic.Uint64 // that a fault left with nothing to check
+	Trash time.Duration
 }
 
-// errUndecided ends a race whose evidence may have expired.
+// Outcome is how one race went.
+type Outcome struct {
+	Dir          string
+	Began, Ended time.Time
+	Checked      bool   // It kept its promise. Otherwise it broke that, or a failure left nothing to check.
+	Violation    string // The wrong answer, if there was one.
+	// Failures are errors that a fault can cause. Each is a violation unless one did.
+	Failures []Failure
+}
+
+// Failure is a call that failed, and the kind of trouble that would explain it.
+type Failure struct {
+	Needs Trouble
+	Error string
+}
+
+// Trouble is a condition under which a call may fail.
+type Trouble int
+
+const (
+	// Outage is any fault: each can keep a mount from the servers, or cost it a lock.
+	Outage Trouble = iota + 1
+	// Expiry is a race that outlasts the history, or any fault, since those bring jumps of the clock and long waits.
+	Expiry
+	// Damage is a store that returns wrong bytes.
+	Damage
+)
+
+// errUndecided ends a race whose evidence may have expired, or whose failures have been noted.
 var errUndecided = errors.New("undecided")
 
-// Run starts races until stop is closed, and returns when all have been checked.
-func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
-	var running sync.WaitGroup
-	for track := range uint64(tracks + 2) {
-		running.Go(func() {
-			random := rand.New(rand.NewPCG(l.Seed, track))
-			for n := 0; ctx.Err() == nil; n++ {
-				select {
-				case <-stop:
-					return
-				default:
-					l.play(&race{l, ctx, random, fmt.Sprintf("/mounts/%d/%d/%d", l.Seed, track, n)}, track)
-				}
-			}
-		})
+// Run plays races until the given time, and reports each.
+func (l *Load) Run(ctx context.Context, until time.Time, report func(Outcome)) {
+	random := rand.New(rand.NewPCG(l.Seed, l.Track))
+	for n := 0; ctx.Err() == nil && time.Now().Before(until); n++ {
+		r := &race{Load: l, ctx: ctx, random: random, dir: fmt.Sprintf("/mounts/%d/%d/%d", l.Seed, l.Track, n)}
+		report(r.play())
 	}
-	running.Wait()
 }
 
-func (l *Load) play(r *race, track uint64) {
-	locks, fresh := track == tracks, track == tracks+1
+func (r *race) play() Outcome {
 	races := []func() error{r.closeAgainstMove, r.removeAgainstMove, r.crossingRenames}
-	if locks {
+	switch r.Track {
+	case LockTrack:
 		races = []func() error{r.countUnderLock}
-	}
-	if fresh {
+	case FreshTrack:
 		races = []func() error{r.freshness}
 	}
-	err := os.MkdirAll(l.Worker.at(r.dir), 0o755)
+	outcome := Outcome{Dir: r.dir, Began: time.Now()}
+	err := os.MkdirAll(r.Worker.at(r.dir), 0o755)
 	if err == nil {
 		err = races[r.random.IntN(len(races))]()
 	}
-	switch {
-	case err == nil:
-		l.Checked.Add(1)
-		if locks {
-			l.CheckedLocks.Add(1)
+	outcome.Ended = time.Now()
+	outcome.Checked = err == nil
+	if err != nil && err != errUndecided {
+		if err := r.note(err); err != nil {
+			outcome.Violation = err.Error()
 		}
-		if fresh {
-			l.CheckedFresh.Add(1)
-		}
-	case excused(err):
-		l.Undecided.Add(1)
-	default:
-		l.Report(fmt.Sprintf("through a mount, in %s: %v", r.dir, err))
 	}
+	outcome.Failures = r.failures
+	return outcome
 }
 
-// excused reports whether err is one that faults may cause, and no wrong answer.
-func excused(err error) bool {
+// note records an error that a fault can cause, and returns any other.
+func (r *race) note(err error) error {
+	needs := troubleFor(err)
+	if needs == 0 {
+		return err
+	}
+	r.failures = append(r.failures, Failure{needs, err.Error()})
+	return nil
+}
+
+// troubleFor returns the trouble that would explain err, or 0 if none could.
+func troubleFor(err error) Trouble {
 	if e, ok := errors.AsType[*api.Error](err); ok {
-		return e.Code.Transient() || e.Code == api.Code_EXPIRED || e.Code == api.Code_CORRUPT
+		switch {
+		case e.Code.Transient():
+			return Outage
+		case e.Code == api.Code_EXPIRED:
+			return Expiry
+		case e.Code == api.Code_CORRUPT:
+			return Damage
+		}
+		return 0
 	}
 	errno, _ := errors.AsType[syscall.Errno](err)
-	return err == errUndecided || errno == syscall.EHOSTDOWN || errno == syscall.ETIMEDOUT || errno == syscall.ESTALE || errno == syscall.EIO
+	switch errno {
+	case syscall.EHOSTDOWN, syscall.ETIMEDOUT:
+		return Outage
+	case syscall.ESTALE:
+		return Expiry
+	case syscall.EIO:
+		// A mount that has lost a lock fails changes with EIO, but not reads.
+		if call, ok := errors.AsType[*fs.PathError](err); ok && call.Op == "read" {
+			return Damage
+		}
+		return Outage
+	}
+	return 0
 }
 
 // together runs both, each after a pause of up to a few commits.

@@ -42,7 +42,7 @@ logs, and the command that repeats it. The kinds of fault are:
 	flags.StringSliceVar(&c.Faults, "faults", nil, "only these `KIND`s of fault, or "+noFaults)
 	flags.StringVar(&c.Store, "store", c.Store, "the store between faults: hostile, or calm, on which far more collections finish")
 	flags.BoolVar(&c.Mounts, "mounts", true, "race through two mounts too, if this machine can make them")
-	cmd.AddCommand(attachCommand(), victimCommand())
+	cmd.AddCommand(attachCommand(), victimCommand(), trackCommand())
 	return cmd
 }
 

@@ -25,7 +25,10 @@ type kind struct {
 	inflict func(*fault)
 }
 
-const clockJump = "clock-jump"
+const (
+	clockJump   = "clock-jump"
+	storeDamage = "store-damage"
+)
 
 var kinds = []kind{
 	{"kill", 12, oneServer, (*fault).kill},
@@ -45,7 +48,7 @@ var kinds = []kind{
 	{"store-brownout", 3, 0, storeFault(1, fakestore.Faults.WithBrownout)},
 	{"store-outage", 3, 0, (*fault).outage},
 	{"store-404-minute", 1, 0, (*fault).hide},
-	{"store-damage", 5, 0, storeFault(3, func(f fakestore.Faults) fakestore.Faults { return f.WithDamage(0.02) })},
+	{storeDamage, 5, 0, storeFault(3, func(f fakestore.Faults) fakestore.Faults { return f.WithDamage(0.02) })},
 }
 
 func (f *fault) kill() {

@@ -50,10 +50,24 @@ type report struct {
 	Repeat    string `json:"repeat,omitempty"`
 }
 
-func (r *run) count(fault string) {
+// spell is the time for which one fault did harm. It has no end while that lasts.
+type spell struct {
+	kind         string
+	began, ended time.Time
+}
+
+// beginSpell counts a fault, and notes when it begins and ends.
+func (r *run) beginSpell(kind string) (end func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.report.Faults[fault]++
+	r.report.Faults[kind]++
+	s := &spell{kind: kind, began: time.Now()}
+	r.spells = append(r.spells, s)
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		s.ended = time.Now()
+	}
 }
 
 // fail ends the run with violations, and reports whether they are its first.

@@ -42,10 +42,11 @@ func (r *run) inflictFaults() {
 		if !f.take(k.needs) {
 			return
 		}
-		r.count(k.name)
+		end := r.beginSpell(k.name)
 		r.log("%s: %s, %v", k.name, f.target.Name, f.lasts.Round(time.Millisecond))
 		under.Go(func() {
 			k.inflict(f)
+			end()
 			f.free(k.needs)
 		})
 	}

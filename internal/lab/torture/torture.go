@@ -24,6 +24,7 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/history"
 	"github.com/coppicefs/coppice/internal/lab/race"
+	"github.com/coppicefs/coppice/internal/lab/syscalls"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -64,6 +65,7 @@ type run struct {
 
 	mu     sync.Mutex
 	report report
+	spells []*spell
 }
 
 // conduct makes a run of steps. It returns an error if they come to no verdict.
@@ -170,11 +172,21 @@ func (r *run) attack() error {
 	if !slices.ContainsFunc(r.kinds, func(k kind) bool { return k.name == clockJump }) {
 		conditions = history.Conditions{History: r.setup.History, Trash: r.setup.Trash}
 	}
+	var mounts []syscalls.Mount
+	stopMounts := func() {}
+	if r.config.Mounts {
+		mounts, stopMounts = r.startMounts()
+	}
+	defer stopMounts()
 	r.offer(connections, conditions, func(ctx context.Context, tasks *sync.WaitGroup) {
 		tasks.Go(r.inflictFaults)
 		tasks.Go(func() { r.raceEndpoints(ctx, connections[1]) })
-		if r.config.Mounts {
-			tasks.Go(func() { r.raceMounts(ctx, connections[0], conditions.Trash) })
+		if mounts != nil {
+			tasks.Go(func() {
+				// A system call has no context, and may outlast a kill. It ends with its mount.
+				defer context.AfterFunc(ctx, stopMounts)()
+				r.raceMounts(ctx, mounts[0], mounts[1], conditions.Trash)
+			})
 		}
 	})
 	return nil

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,6 +19,8 @@ type liar struct {
 	stat  func(path string) (*api.Entry, uint64, error)
 	read  func(data []byte) []byte
 	list  func(e *api.Entry, each func(*api.Entry))
+
+	untold atomic.Bool // The lie needs a race, which has not come about yet.
 }
 
 func (l *liar) Write(ctx context.Context, ops ...*api.Op) (uint64, error) {
@@ -114,11 +117,15 @@ var lies = []struct {
 		}
 	}},
 	{"a delete ignores its guard", []string{"lab"}, "swallowed", func(l *liar, m *model) {
+		l.untold.Store(true) // It is a lie only if a write comes between a look and its delete.
 		l.write = func(ctx context.Context, op *api.Op) (uint64, error) {
-			if remove := op.GetRemove(); remove != nil {
-				op = &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: remove.Path, Force: true}}}
+			version, err := m.Write(ctx, op)
+			if op.GetRemove() == nil || !errors.Is(err, api.Code_CONFLICT) {
+				return version, err
 			}
-			return m.Write(ctx, op)
+			version, err = m.Write(ctx, &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: op.GetRemove().GetPath(), Force: true}}})
+			l.untold.Store(false)
+			return version, err
 		}
 	}},
 	{"a delete is acknowledged and lost", []string{"lab"}, "moved or deleted", func(l *liar, m *model) {
@@ -168,11 +175,19 @@ func TestLiesAreCaught(t *testing.T) {
 		for _, name := range c.workloads {
 			t.Run(c.name+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				r := try(t, name, 6*time.Second, func(m *model) Client {
-					l := &liar{model: m}
-					c.lie(l, m)
-					return l
-				})
+				// The first trial in which the lie is told must catch it.
+				var r trial
+				for range 20 {
+					l := new(liar)
+					r = try(t, name, 6*time.Second, func(m *model) Client {
+						l.model = m
+						c.lie(l, m)
+						return l
+					})
+					if !l.untold.Load() {
+						break
+					}
+				}
 				if !slices.ContainsFunc(r.examples, func(e string) bool { return strings.Contains(e, c.finding) }) {
 					t.Errorf("no finding says %q: %q", c.finding, r.examples)
 				}

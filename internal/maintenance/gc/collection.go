@@ -50,7 +50,7 @@ func (c *collection) run(ctx context.Context) error {
 		if due, err := c.due(ctx, limit); err != nil {
 			return err
 		} else if !due {
-			return c.sweep(ctx) // which commits nothing, so that an idle tree stays idle
+			return c.sweepIdle(ctx)
 		}
 	}
 	if !c.DryRun {

@@ -2,8 +2,9 @@ package gc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,8 @@ const (
 	parallelSources = 8
 	// mergesPerRound is how many new packs wait together for the store to show them.
 	mergesPerRound = 256
+	// roomTimeout is how long a new pack may wait for room in a full bucket.
+	roomTimeout = 30 * time.Second
 )
 
 // merge is a new pack, made of what lives in some sparse ones. No block is
@@ -74,14 +77,18 @@ func (m *merge) edit() (e edit) {
 }
 
 func (c *collection) compact(ctx context.Context, sparse []*candidate) error {
-	for round := range slices.Chunk(merges(sparse), mergesPerRound) {
+	for left := merges(sparse); len(left) > 0; {
+		round := left[:min(len(left), mergesPerRound)]
 		if !c.DryRun {
 			c.cfg.AtPoint(ctx, BeforeCopy)
-			if err := c.copyAll(ctx, round); err != nil {
+			copied, err := c.copySome(ctx, round)
+			if err != nil {
 				return err
 			}
+			round = round[:copied]
 			c.cfg.AtPoint(ctx, BeforeForward)
 		}
+		left = left[len(round):]
 		for _, m := range round {
 			if err := c.amend(ctx, m.edit()); err != nil {
 				return err
@@ -97,23 +104,29 @@ func (c *collection) compact(ctx context.Context, sparse []*candidate) error {
 	return nil
 }
 
-// copyAll returns once the store shows every new pack: no peer has them in memory, so readers would have to wait.
-func (c *collection) copyAll(ctx context.Context, round []*merge) error {
+// copySome copies the first merges of a round, and returns how many. That is all of them unless the bucket is full:
+// the room that is left is for emptying it, so then the sources of each copy must go before the next is made.
+// It returns once the store shows every new pack: no peer has them in memory, so readers would have to wait.
+func (c *collection) copySome(ctx context.Context, round []*merge) (copied int, err error) {
 	g, copying := errgroup.WithContext(ctx)
 	g.SetLimit(parallelMerges)
 	for _, m := range round {
 		m.id = c.writeLease.nextPack(m.id.Kind)
 		g.Go(func() error { return c.copy(copying, m) })
-	}
-	if err := g.Wait(); err != nil {
-		return err
-	}
-	for _, m := range round {
-		if err := c.awaitPack(ctx, m.id); err != nil {
-			return err
+		copied++
+		if c.cfg.Full() {
+			break
 		}
 	}
-	return nil
+	if err := g.Wait(); err != nil {
+		return 0, err
+	}
+	for _, m := range round[:copied] {
+		if err := c.awaitPack(ctx, m.id); err != nil {
+			return 0, err
+		}
+	}
+	return copied, nil
 }
 
 func (c *collection) copy(ctx context.Context, m *merge) error {
@@ -132,8 +145,27 @@ func (c *collection) copy(ctx context.Context, m *merge) error {
 	if err := c.pace(ctx, len(pack)); err != nil {
 		return err
 	}
+	return c.putCopy(ctx, m.id, pack)
+}
+
+var errNoRoom = api.Errorf(api.Code_OVER_QUOTA, "", "the bucket is too full to compact its packs")
+
+// putCopy gives up on a pack that a full bucket does not take. Only a later collection can make room, and it waits for this one.
+func (c *collection) putCopy(ctx context.Context, id block.PackID, pack []byte) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for retry.Sleep(ctx, roomTimeout) {
+			if c.cfg.Full() {
+				cancel(errNoRoom)
+			}
+		}
+	}()
 	blockStore := c.cfg.Log.BlockStore
-	return blockStore.Bulk.Put(ctx, blockStore.Layout.Pack(m.id), pack)
+	if err := blockStore.Bulk.Put(ctx, blockStore.Layout.Pack(id), pack); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // copyLive appends the live pieces of o to into, which has just the room for them.

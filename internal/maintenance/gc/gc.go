@@ -86,6 +86,8 @@ type Config struct {
 	Commit func(context.Context, *commit.Amendment, ...*api.Op) (uint64, error)
 	// OnDuty says whether routine collections fall to this server now. If two think so, only time is lost.
 	OnDuty func(context.Context) bool
+	// Full says whether the bucket is full, and only the room of its reserve is left. It may be nil.
+	Full   func() bool
 	Logger *slog.Logger
 }
 
@@ -99,6 +101,9 @@ func (c Config) withDefaults() Config {
 	c.Rate = cmp.Or(c.Rate, DefaultRate)
 	if c.Now == nil {
 		c.Now = time.Now
+	}
+	if c.Full == nil {
+		c.Full = func() bool { return false }
 	}
 	if c.AtPoint == nil {
 		c.AtPoint = func(context.Context, Point) {}

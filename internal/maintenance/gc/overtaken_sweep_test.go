@@ -3,14 +3,11 @@ package gc
 import (
 	"testing"
 	"time"
-
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
-// A collector that has been overtaken still sweeps, and by a newer catalog than its successor traces by.
-// So it may delete the commits of a version that the successor believes to need them.
+// A collector that has been overtaken would sweep by a newer catalog than its successor traces by.
+// So it could delete the commits of a version that the successor believes to need them.
 func TestACollectionDoesNotWaitForCommitsThatAnOvertakenSweepHasDeleted(t *testing.T) {
-	known.Bug(t)
 	inWorld(t, func(w *world) {
 		held := w.nameBetweenCheckpoints()
 		w.fill(1, "/later")

@@ -29,6 +29,14 @@ func (c *collection) sweep(ctx context.Context) error {
 	if err := c.look(ctx); err != nil {
 		return err
 	}
+	// A collection that is under way may trace by an older snapshot than this, and need commits that this one has let go.
+	overtaken, err := c.anotherIsAtWork()
+	if err != nil {
+		return err
+	}
+	if overtaken && !c.DryRun {
+		return errRevoked
+	}
 	c.cfg.AtPoint(ctx, BeforeSweep)
 	horizon, _, err := c.nextHorizon(0)
 	if err != nil {
@@ -48,6 +56,15 @@ func (c *collection) sweep(ctx context.Context) error {
 		return err
 	}
 	return c.sweepUnder(ctx, layout.PackPrefix(), budget, c.judgePack)
+}
+
+// sweepIdle is a sweep with no collection around it. It commits nothing, so that an idle tree stays idle.
+func (c *collection) sweepIdle(ctx context.Context) error {
+	err := c.sweep(ctx)
+	if err == errRevoked {
+		return nil
+	}
+	return err
 }
 
 // sweepUnder judges up to budget keys from where the last sweep stopped, or all keys if budget is negative.

@@ -7,7 +7,9 @@
 //
 // The spans still to do are rows of the catalog, and a piece changes its row in
 // the same transaction. So every key is taken exactly once, whatever is
-// interrupted, and any server can go on where another stopped.
+// interrupted, and any server can go on where another stopped. Only an import of
+// the same source changes those rows, for as long as their directory stays where
+// it is. So an import whose rows have gone, and whose directory has not, is done.
 package ingest
 
 import (
@@ -43,6 +45,8 @@ type Config struct {
 	List func(ctx context.Context, prefix, after string) iter.Seq2[objstore.Object, error]
 	// Owned reports whether an object is one of the tree's own.
 	Owned func(key string) bool
+	// Full says whether the bucket is full. It may be nil.
+	Full func() bool
 	// Report is called after each piece, one call at a time.
 	Report func(*api.ImportProgress)
 }
@@ -102,6 +106,8 @@ func (j *job) row(s span) catalog.Change {
 	return catalog.Imports.Set(j.rowKey(s.last), &catalog.Import{Source: j.source(), After: s.after, Seen: j.seen})
 }
 
+func (j *job) noRow(s span) catalog.Change { return catalog.Imports.Delete(j.rowKey(s.last)) }
+
 // open returns the spans that an earlier call left, or else begins.
 func (j *job) open(ctx context.Context) (left []span, err error) {
 	s, err := j.Latest(ctx)
@@ -112,7 +118,7 @@ func (j *job) open(ctx context.Context) (left []span, err error) {
 	if err != nil && !namespace.Absent(err) {
 		return nil, err
 	}
-	var stale []catalog.Change
+	var stale []catalog.Item[*catalog.Import]
 	for row, err := range catalog.Imports.Scan(j.Log.Catalog(ctx, s), j.rowKey("")) {
 		if err != nil {
 			return nil, err
@@ -121,10 +127,15 @@ func (j *job) open(ctx context.Context) (left []span, err error) {
 		if !ours {
 			break
 		}
-		if row.Value.GetSource() == j.source() && dir.Entry != nil && dir.PathAttached <= row.Value.GetSeen() {
-			left, j.seen = append(left, span{row.Value.GetAfter(), last}), row.Value.GetSeen()
-		} else {
-			stale = append(stale, catalog.Imports.Delete(row.Key))
+		switch {
+		case dir.Entry == nil || dir.PathAttached > row.Value.GetSeen():
+			stale = append(stale, row)
+		case row.Value.GetSource() != j.source():
+			return nil, api.Errorf(api.Code_EXISTS, j.req.GetPath(),
+				"an import of s3://%s into it is not finished: finish that, or remove the directory", row.Value.GetSource())
+		default:
+			left = append(left, span{row.Value.GetAfter(), last})
+			j.seen = row.Value.GetSeen()
 		}
 	}
 	switch {
@@ -140,17 +151,29 @@ func (j *job) open(ctx context.Context) (left []span, err error) {
 	return j.begin(ctx, stale)
 }
 
-// begin makes the directory, and a row for all the keys in place of any stale ones.
-func (j *job) begin(ctx context.Context, stale []catalog.Change) (_ []span, err error) {
+// begin makes the directory, and a row for all the keys in place of any stale ones. It conflicts with another import that has just begun.
+func (j *job) begin(ctx context.Context, stale []catalog.Item[*catalog.Import]) ([]span, error) {
 	if _, _, err := j.firstAfter(ctx, ""); err != nil {
 		return nil, err // a bucket that cannot be listed should leave nothing behind
 	}
-	if j.seen, err = j.Commit(ctx, new(commit.Request), mkdirAll(j.req.GetPath())); err != nil {
+	var expect, change []catalog.Change
+	for _, row := range stale {
+		expect = append(expect, catalog.Imports.Set(row.Key, row.Value))
+		change = append(change, catalog.Imports.Delete(row.Key))
+	}
+	clearing := &commit.Amendment{Expect: commit.RowsOf(expect...), Change: commit.RowsOf(change...)}
+	seen, err := j.Commit(ctx, &commit.Request{Amendment: clearing}, mkdirAll(j.req.GetPath()))
+	if err != nil {
 		return nil, err
 	}
+	j.seen = seen
 	all := span{last: end}
-	_, err = j.Commit(ctx, &commit.Request{Amendment: &commit.Amendment{Change: commit.RowsOf(append(stale, j.row(all))...)}})
-	return []span{all}, err
+	claim := &commit.Amendment{Expect: commit.RowsOf(j.noRow(all)), Change: commit.RowsOf(j.row(all))}
+	if _, err := j.Commit(ctx, &commit.Request{Amendment: claim}); err != nil {
+		j.seen = 0 // It has not begun.
+		return nil, err
+	}
+	return []span{all}, nil
 }
 
 func mkdirAll(path string) *api.Op {

@@ -179,22 +179,43 @@ func (p *piece) store(ctx context.Context) (externals []*commit.ExternalSubtree,
 	return externals, errors.Join(err, packer.Wait())
 }
 
+// awaitRoom waits while the bucket is full, since a piece's packs would take the room that is kept for emptying it.
+func (j *job) awaitRoom(ctx context.Context) error {
+	for j.Full != nil && j.Full() {
+		if !retry.Sleep(ctx, time.Second) {
+			return api.Errorf(api.Code_OVERLOADED, "", "the bucket is full: see 'coppice status'")
+		}
+	}
+	return nil
+}
+
 // commitGrace is how long an import that is ending waits for the outcome of a commit.
 const commitGrace = 2 * time.Second
 
 // commit adds a piece to the tree, and replaces the row of its span with those of the rest.
 func (j *job) commit(ctx context.Context, p *piece, was span, rest []span) error {
+	if err := j.awaitRoom(ctx); err != nil {
+		return err
+	}
 	externals, err := p.store(ctx)
 	if err != nil {
 		return err
 	}
-	rows := []catalog.Change{catalog.Imports.Delete(j.rowKey(was.last))}
+	expect := []catalog.Change{j.row(was)}
+	change := []catalog.Change{j.noRow(was)}
 	for _, s := range rest {
-		if s.after < s.last {
-			rows = append(rows, j.row(s))
+		if s.after >= s.last {
+			continue
+		}
+		change = append(change, j.row(s))
+		if s.last != was.last {
+			expect = append(expect, j.noRow(s))
 		}
 	}
-	amendment := &commit.Amendment{Expect: commit.RowsOf(j.row(was)), Change: commit.RowsOf(rows...)}
+	amendment := &commit.Amendment{Expect: commit.RowsOf(expect...), Change: commit.RowsOf(change...)}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	// A commit that is left on its way could land after the import has been started again, and conflict with that.
 	lingering, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()

@@ -39,7 +39,7 @@ func TestScrape(t *testing.T) {
 		Store: &api.StoreStatus{ByVerb: map[string]*api.Traffic{"put": {Errors: 3}}},
 	}}, "/metrics")
 	for _, line := range []string{
-		`coppice_committing 1`, `coppice_ready 0`, `coppice_writes_total 7`, `coppice_store_errors_total{verb="put"} 3`,
+		`coppice_committing 1`, `coppice_ready 0`, `coppice_store_full 0`, `coppice_writes_total 7`, `coppice_store_errors_total{verb="put"} 3`,
 		`coppice_request_duration_seconds_bucket{kind="write",le="0.05"} 16`,
 		`coppice_request_duration_seconds_bucket{kind="write",le="10"} 32`,
 		`coppice_request_duration_seconds_count{kind="write"} 48`,

@@ -38,7 +38,7 @@ const (
 type S3 struct {
 	bucket    string
 	prefix    string
-	foreign   bool // see Bucket
+	foreign   func(key string) bool // It tells the keys that others wrote, in what Bucket returns.
 	endpoints []*endpoint
 	// See S3Config.
 	encryption, encryptionKey string

@@ -2,9 +2,9 @@ package objstore
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"iter"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -23,21 +23,43 @@ func (s *S3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, e
 		for i, e := range s.endpoints {
 			listings[i] = s.newListing(e, prefix, after)
 		}
-		if s.foreign { // only our own keys are shared among the endpoints, so any one will do
-			listings = listings[rand.N(len(listings)):][:1]
-		}
 		for {
 			first, err := firstOf(ctx, listings)
 			if err != nil {
 				yield(Object{}, translate("list", s.prefix+prefix, err))
 				return
 			}
-			if first == nil || !yield(first.page[0], nil) {
+			if first == nil {
 				return
 			}
-			first.page = first.page[1:]
+			key := first.page[0].Key
+			object, found := s.take(listings, key)
+			switch {
+			case found:
+				if !yield(object, nil) {
+					return
+				}
+			case s.foreign != nil && s.foreign(key):
+				yield(Object{}, fmt.Errorf("%w: not every endpoint of the store shows s3://%s/%s", ErrRefused, s.bucket, key))
+				return
+			}
 		}
 	}
+}
+
+// take removes a key from the head of each listing. It returns the object as the endpoint at which Get would look for it shows it.
+func (s *S3) take(listings []*listing, key string) (object Object, found bool) {
+	owner := s.owner(s.prefix + key)
+	for _, l := range listings {
+		if len(l.page) == 0 || l.page[0].Key != key {
+			continue
+		}
+		if l.endpoint == owner {
+			object, found = l.page[0], true
+		}
+		l.page = l.page[1:]
+	}
+	return object, found
 }
 
 // firstOf returns the listing whose next key is the least, or nil when all have ended.
@@ -81,13 +103,9 @@ func (l *listing) fetch(ctx context.Context) error {
 	if l.query.Set("continuation-token", p.next); p.next == "" {
 		l.query = nil
 	}
-	l.page = p.objects[:0]
-	for _, o := range p.objects {
-		// An object that every endpoint shows counts once, where Get would look for it.
-		if l.store.foreign || l.store.owner(o.Key) == l.endpoint {
-			o.Key = strings.TrimPrefix(o.Key, l.store.prefix)
-			l.page = append(l.page, o)
-		}
+	l.page = p.objects
+	for i := range l.page {
+		l.page[i].Key = strings.TrimPrefix(l.page[i].Key, l.store.prefix)
 	}
 	return nil
 }
@@ -120,7 +138,9 @@ func (l *listing) request(ctx context.Context) (page, error) {
 	return parsePage(document.String())
 }
 
-// Bucket returns another bucket, whole, under the same credentials. It is good for List alone.
+// Bucket returns a bucket, whole, under the same credentials. It is good for List alone. That fails
+// at an object which could not be read, because the endpoint that its key is assigned to does not have it.
 func (s *S3) Bucket(name string) Store {
-	return &S3{bucket: name, foreign: name != s.bucket, endpoints: s.endpoints, gets: s.gets, others: s.others}
+	foreign := func(key string) bool { return name != s.bucket || !strings.HasPrefix(key, s.prefix) }
+	return &S3{bucket: name, foreign: foreign, endpoints: s.endpoints, gets: s.gets, others: s.others}
 }

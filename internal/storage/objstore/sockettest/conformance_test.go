@@ -4,6 +4,8 @@ package sockettest
 
 import (
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"os"
 	"path"
 	"strings"
@@ -51,6 +53,39 @@ func TestSeveralServersConform(t *testing.T) {
 		if usage, err := server.Usage(t.Context(), "a/prefix/"); err != nil || usage.Objects == 0 {
 			t.Errorf("%s holds %+v, %v: the keys are not shared", server.Address, usage, err)
 		}
+	}
+}
+
+// An import reads each object from the endpoint that its key is assigned to, so it must not pass over those that are elsewhere.
+func TestAListingForAnImportFailsAtObjectsThatOnlySomeEndpointsShow(t *testing.T) {
+	first, second := fakestoretest.Start(t, fakestore.Calm()), fakestoretest.Start(t, fakestore.Calm())
+	store := func(cfg objstore.S3Config) {
+		cfg.Prefix = "raw"
+		raw := fakestoretest.Open(t, cfg)
+		for i := range 40 {
+			if err := raw.Put(t.Context(), fmt.Sprint(i), []byte("x")); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	both := first.Config
+	both.Endpoints, both.Prefix = []string{first.Address, second.Address}, "tree"
+	count := func() (n int, err error) {
+		for _, err := range fakestoretest.Open(t, both).Bucket(both.Bucket).List(t.Context(), "raw/", "") {
+			if err != nil {
+				return n, err
+			}
+			n++
+		}
+		return n, nil
+	}
+	store(first.Config)
+	if n, err := count(); !errors.Is(err, objstore.ErrRefused) {
+		t.Errorf("with the objects at one endpoint, %d of 40 were listed: %v", n, err)
+	}
+	store(second.Config)
+	if n, err := count(); n != 40 || err != nil {
+		t.Errorf("with the objects at both, %d of 40 were listed: %v", n, err)
 	}
 }
 
