@@ -327,7 +327,7 @@ func (x *LockRange) GetExclusive() bool {
 type Mark struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Claim  uint64                 `protobuf:"varint,1,opt,name=claim" json:"claim,omitempty"` // chosen by the client
-	Path   string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`    // unused with finish
+	Path   string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`    // must be empty with finish
 	Finish bool                   `protobuf:"varint,3,opt,name=finish" json:"finish,omitempty"`
 	// Take the place of all the file's dead writers, so that it is whole once the live ones finish.
 	Resume        bool `protobuf:"varint,4,opt,name=resume" json:"resume,omitempty"`

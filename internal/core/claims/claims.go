@@ -184,6 +184,9 @@ func Check(op *api.Op) error {
 		if !o.Mark.GetFinish() {
 			return checkPath(o.Mark.GetPath())
 		}
+		if o.Mark.GetPath() != "" {
+			return api.Errorf(api.Code_INVALID, "", "a mark is finished by its number alone, without a path")
+		}
 	case *api.Op_Lock:
 		if err := checkRanges(o.Lock.GetRanges()); err != nil {
 			return err

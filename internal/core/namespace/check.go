@@ -20,10 +20,12 @@ func Check(op *api.Op) error {
 	case *api.Op_Move:
 		return cmp.Or(checkBelowRoot(op.Move.GetFrom()), checkBelowRoot(op.Move.GetTo()))
 	case *api.Op_Copy:
-		return cmp.Or(api.CheckPath(op.Copy.GetFrom()), api.CheckPath(op.Copy.GetTo()))
+		return cmp.Or(api.CheckPath(op.Copy.GetFrom()), api.CheckPath(op.Copy.GetTo()), checkAt(op.Copy.GetAt()))
 	case *api.Op_Remove:
 		r := op.Remove
+		only := r.GetOnly()
 		return cmp.Or(checkBelowRoot(r.GetPath()),
+			require(only == 0 || only == api.Kind_FILE || only == api.Kind_DIRECTORY, r.GetPath(), "a delete can be limited only to files or to directories"),
 			require(!r.GetRecursive() || r.GetSeen() != 0 || r.GetForce(), r.GetPath(), "a recursive delete needs the version seen, or force"))
 	case *api.Op_Update:
 		return cmp.Or(api.CheckPath(op.Update.GetPath()), checkMetadata(op.Update.GetMetadata()))
@@ -42,6 +44,10 @@ func require(ok bool, path, otherwise string) error {
 
 func checkBelowRoot(path string) error {
 	return cmp.Or(api.CheckPath(path), require(path != "/", path, "the root cannot be moved, replaced or deleted"))
+}
+
+func checkAt(at *api.At) error {
+	return require(len(at.GetName()) <= api.MaxName, "", "a version's name cannot be over 255 bytes")
 }
 
 func checkMetadata(m *api.Metadata) error {
@@ -117,7 +123,8 @@ func checkEdit(edit *api.Edit) error {
 		return cmp.Or(CheckChunks([]*api.Chunk{r.GetChunk()}),
 			require(r.GetOffset() < size && r.GetLength() <= size-r.GetOffset(), "", "a range must lie within its chunk"))
 	case *api.Edit_File:
-		return cmp.Or(api.CheckPath(content.File.GetPath()), require(content.File.GetLength() > 0, "", "a range of a file needs a length"))
+		return cmp.Or(api.CheckPath(content.File.GetPath()), checkAt(content.File.GetAt()),
+			require(content.File.GetLength() > 0, "", "a range of a file needs a length"))
 	case *api.Edit_Hole, *api.Edit_Size:
 		return nil
 	}

@@ -48,7 +48,7 @@ func (r Reader) Lookup(root *Entry, path string) (Found, error) {
 func (r Reader) Room(root *Entry, path string) (bytes, entries uint64, err error) {
 	left := func(have, quota uint64) uint64 {
 		if quota == 0 {
-			quota = maxTotal
+			return maxTotal // Anything less would tell the totals of a directory that the caller may not read.
 		}
 		return quota - min(have, quota)
 	}

@@ -17,15 +17,18 @@ func ScopeOf(path string) Scope { return Scope(strings.TrimSuffix(path, "/")) }
 
 // With widens s to hold another path too.
 func (s Scope) With(path string) Scope {
-	for !s.holds(ScopeOf(path)) {
-		s = s[:strings.LastIndexByte(string(s), '/')]
+	t := ScopeOf(path)
+	common := 0
+	for common < min(len(s), len(t)) && s[common] == t[common] {
+		common++
 	}
-	return s
+	if s.nameEndsAt(common) && t.nameEndsAt(common) {
+		return s[:common]
+	}
+	return s[:strings.LastIndexByte(string(s[:common]), '/')]
 }
 
-func (s Scope) holds(t Scope) bool {
-	return strings.HasPrefix(string(t), string(s)) && (len(t) == len(s) || t[len(s)] == '/')
-}
+func (s Scope) nameEndsAt(i int) bool { return i == len(s) || s[i] == '/' }
 
 // Compare gives the order that Spread needs, in which a scope comes just after all that it holds.
 // That is the reverse of their order as plain bytes, if each had a final slash.

@@ -8,14 +8,12 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 )
 
-// Nothing checks the path of a mark that finishes, but a write that waits for a block has all its paths fetched, on several
-// cores. Paths that differ only in their first byte are taken for different directories, and lead to the same nodes.
+// A write that waits for a block has all its paths fetched, on several cores. If those of finishing marks
+// were let in, two that differ only in their first byte would be taken for different directories, and lead to the same nodes.
 func TestThePathsOfFinishingMarksCannotCrashTheCommitter(t *testing.T) {
-	known.Bug(t)
 	l := newLab(t, func(_ int, cfg *server.NodeConfig) {
 		cfg.CacheBytes, cfg.FreshBytes, cfg.Commit.CheckpointEvery = 256<<10, 1, 50*time.Millisecond
 	})
@@ -29,7 +27,7 @@ func TestThePathsOfFinishingMarksCannotCrashTheCommitter(t *testing.T) {
 	l.cluster.Await(l.cluster.Committer(), func(s *api.ServerStatus) bool { return s.GetCheckpointed() >= version })
 	reader := l.holder("r:/p")
 
-	for round, end := 0, time.Now().Add(30*time.Second); time.Now().Before(end) && round < 1000; round++ {
+	for round := range 5 {
 		ops := optest.Ops("guard /p/%d/d/d seen=%d", 2000+round*3, version) // This is not in memory.
 		for first := range 200 {
 			for i := range 45 {
@@ -37,7 +35,12 @@ func TestThePathsOfFinishingMarksCannotCrashTheCommitter(t *testing.T) {
 				ops = append(ops, &api.Op{Op: &api.Op_Mark{Mark: &api.Mark{Finish: true, Path: path}}})
 			}
 		}
-		_, _ = reader.Apply(l.Context(), ops...) // It has no fence, so it is refused in any case.
+		request := rawWrite(version, nil, ops...)
+		request.GetWrite().Sequence = uint64(round + 1)
+		outcome := l.ask(reader, request).GetOutcome()
+		if outcome.GetError().GetCode() != api.Code_INVALID || outcome.GetVersion() != 0 {
+			t.Fatalf("it was not refused before it reached the committer: %v", outcome)
+		}
 	}
 	l.prepare("put /after")
 }

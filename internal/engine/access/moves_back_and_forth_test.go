@@ -1,22 +1,20 @@
 package access_test
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// A replay that lacks a block works out where each path was before any of the tail's moves, by following it back through all
-// that came before it. Renaming one file back and forth takes the committer a moment, and must not take a replay the square of that.
+// A replay that lacks a block works out where each path was before any of the tail's moves.
+// Renaming one file back and forth takes the committer a moment, and must not take a replay the square of that.
 func TestMovesBackAndForthDoNotKeepAServerFromStarting(t *testing.T) {
-	known.Bug(t)
-	t.Parallel()
 	checkpointEvery := func(d time.Duration) servertest.Option {
 		return func(_ int, cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery = d }
 	}
@@ -28,15 +26,15 @@ func TestMovesBackAndForthDoNotKeepAServerFromStarting(t *testing.T) {
 	l.cluster.Restart(0)
 
 	h := l.holder("rwd:/p")
-	began := time.Now()
-	t.Log("the moves:", failure(h.Apply(l.Context(), slices.Repeat(optest.Ops("mv /p/a /p/b; mv /p/b /p/a"), api.MaxOps/2)...)))
-	moving := time.Since(began)
+	l.ok(failure(h.Apply(l.Context(), slices.Repeat(optest.Ops("mv /p/a /p/b; mv /p/b /p/a"), api.MaxOps/2)...)))
 
+	// The work is counted in allocations, which a busy machine does not change.
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
 	l.cluster.Restart(0)
-	patience := max(12*time.Second, 20*moving)
-	for deadline := time.Now().Add(patience); !l.cluster.Status(0).GetReady(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("one write of moves took %v, and %v after a restart the server has yet to replay it", moving, patience)
-		}
+	l.cluster.Await(0, func(s *api.ServerStatus) bool { return s.GetReady() })
+	runtime.ReadMemStats(&after)
+	if allocations := after.Mallocs - before.Mallocs; allocations > 500*api.MaxOps {
+		t.Errorf("a start took %d allocations for each move", allocations/api.MaxOps)
 	}
 }

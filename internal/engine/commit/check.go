@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"strconv"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
 // Check refuses a write that no tree could accept. It needs no state, so it runs before the queue.
+// It also drops the fields that this binary does not know, so that nothing is held or stored that was not checked.
 func Check(w *api.Write) *api.Error {
 	switch {
 	case len(w.GetClient()) != api.ClientSize || w.GetSequence() == 0 || w.GetAwaited() > w.GetSequence():
@@ -17,6 +20,7 @@ func Check(w *api.Write) *api.Error {
 	case len(w.GetOps()) > api.MaxOps:
 		return api.Errorf(api.Code_INVALID, "", "a write cannot have over %d operations", api.MaxOps)
 	}
+	dropUnknown(w.ProtoReflect())
 	var parents, patches, edits int
 	for _, op := range w.GetOps() {
 		if err := checkOp(op); err != nil {
@@ -34,6 +38,26 @@ func Check(w *api.Write) *api.Error {
 		}
 	}
 	return nil
+}
+
+// dropUnknown removes the unknown fields of m and of every message in it. The maps of a write hold no messages.
+func dropUnknown(m protoreflect.Message) {
+	if len(m.GetUnknown()) > 0 {
+		m.SetUnknown(nil)
+	}
+	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case field.Message() == nil || field.IsMap():
+		case field.IsList():
+			list := value.List()
+			for i := range list.Len() {
+				dropUnknown(list.Get(i).Message())
+			}
+		default:
+			dropUnknown(value.Message())
+		}
+		return true
+	})
 }
 
 // maxParentBytes keeps the events of one commit within api.MaxFrame.

@@ -1,29 +1,18 @@
 package commit_test
 
 import (
+	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // A server that starts must replay the tail. Here that is one transaction, which the committer applies in a few
 // milliseconds: it replaces a directory by its own subdirectory, again and again.
 func TestAServerStartsFromATailWithALongChainOfMoves(t *testing.T) {
-	known.Bug(t)
 	const rounds = 3000
-	finished := make(chan struct{})
-	defer close(finished)
-	go func() { // This is outside the bubble, so its time is real.
-		select {
-		case <-finished:
-		case <-time.After(60 * time.Second):
-			panic("after a minute, the server is still replaying one commit")
-		}
-	}()
 	simulate(t, func(t *testing.T, c *Cluster) {
 		a := c.Lead("a", commit.Options{})
 		a.Do("mkdir /d; mkdir /other; put /other/f")
@@ -31,6 +20,20 @@ func TestAServerStartsFromATailWithALongChainOfMoves(t *testing.T) {
 		a.Do("%s", strings.Repeat("mkdir /d/sub; mv /d/sub /next; mv /next /d -replace;", rounds)+"put /other/g")
 		a.Kill()
 
-		wantPaths(t, c.Lead("b", commit.Options{}), "/d", "/other", "/other/f", "/other/g")
+		replaying := allocatedBy(func() {
+			wantPaths(t, c.Lead("b", commit.Options{}), "/d", "/other", "/other/f", "/other/g")
+		})
+		if replaying > 64<<20 {
+			t.Errorf("the replay allocated %d MiB", replaying>>20)
+		}
 	})
+}
+
+// allocatedBy measures work in the bytes that it allocates, which a busy machine does not change.
+func allocatedBy(work func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	work()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
 }

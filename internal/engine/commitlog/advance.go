@@ -3,8 +3,6 @@ package commitlog
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"sync"
 
 	"github.com/coppicefs/coppice/api"
@@ -24,7 +22,7 @@ func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []
 	var once sync.Once
 	d.quick, d.fetch = l.BlockStore.Passing(), func(cold []string) {
 		// Where some blocks are missing, more will be: get them for all the commits at once.
-		once.Do(func() { cold = append(cold, origins(commits)...) })
+		once.Do(func() { cold = append(cold, originsOf(commits)...) })
 		warm(d.Tree, d.quick, src, cold)
 	}
 	var onceForSpots sync.Once
@@ -56,15 +54,13 @@ func (d *Draft) Replay(c *Commit) error {
 	}
 	displaced := make([]*namespace.Entry, len(c.Changes))
 	left := d.spread(c.Changes, displaced)
-	var paths []string
+	var needed origins
 	var spots []namespace.Spot
 	for _, i := range left {
+		needed.add(&c.Changes[i])
 		spots = append(spots, c.Changes[i].Spots()...)
-		if paths = append(paths, c.Changes[i].Path); c.Changes[i].From != "" {
-			paths = append(paths, c.Changes[i].From)
-		}
 	}
-	if cold := d.Tree.Prepare(paths, d.quick); len(cold) > 0 && d.fetch != nil {
+	if cold := d.Tree.Prepare(needed.paths, d.quick); len(cold) > 0 && d.fetch != nil {
 		d.fetch(cold)
 	}
 	if cold := d.Tree.Lacking(spots, d.quick); len(cold) > 0 && d.fetchSpots != nil {
@@ -121,40 +117,4 @@ func spotsOf(changes []namespace.Change) (spots []namespace.Spot) {
 		spots = append(spots, changes[i].Spots()...)
 	}
 	return spots
-}
-
-// origins returns the paths that commits change, each as it was before any of them moved things about.
-func origins(commits []*Commit) (paths []string) {
-	type arrival struct {
-		index int
-		from  string
-	}
-	arrivals := map[string][]arrival{} // by destination, in order
-	origin := func(path string, before int) string {
-		for {
-			last, at := arrival{index: -1}, 0
-			for end := len(path); end > 0; end = strings.LastIndexByte(path[:end], '/') {
-				here := arrivals[path[:end]]
-				n, _ := slices.BinarySearchFunc(here, before, func(a arrival, index int) int { return a.index - index })
-				if n > 0 && here[n-1].index > last.index {
-					last, at = here[n-1], end
-				}
-			}
-			if last.index < 0 {
-				return path
-			}
-			path, before = last.from+path[at:], last.index
-		}
-	}
-	for _, c := range commits {
-		for i := range c.Changes {
-			change, index := &c.Changes[i], len(paths)
-			paths = append(paths, origin(change.Path, index))
-			if change.From != "" {
-				paths = append(paths, origin(change.From, index))
-				arrivals[change.Path] = append(arrivals[change.Path], arrival{index, strings.TrimSuffix(change.From, "/")})
-			}
-		}
-	}
-	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
 }
