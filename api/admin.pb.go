@@ -76,7 +76,9 @@ type ServerStatus struct {
 	Store             *StoreStatus      `protobuf:"bytes,13,opt,name=store" json:"store,omitempty"`
 	Draining          bool              `protobuf:"varint,14,opt,name=draining" json:"draining,omitempty"` // it is making a planned stop
 	CollectionOff     bool              `protobuf:"varint,15,opt,name=collection_off,json=collectionOff" json:"collection_off,omitempty"`
-	ClockAheadMs      int64             `protobuf:"zigzag64,24,opt,name=clock_ahead_ms,json=clockAheadMs" json:"clock_ahead_ms,omitempty"` // of its own clock, against the time that the members and the store agree on
+	Retention         *Retention        `protobuf:"bytes,70,opt,name=retention" json:"retention,omitempty"`                                 // This is the tree's. It is absent if the server does not have it in memory.
+	AskedRetention    *Retention        `protobuf:"bytes,71,opt,name=asked_retention,json=askedRetention" json:"asked_retention,omitempty"` // This is what the server's own flags ask for.
+	ClockAheadMs      int64             `protobuf:"zigzag64,24,opt,name=clock_ahead_ms,json=clockAheadMs" json:"clock_ahead_ms,omitempty"`  // of its own clock, against the time that the members and the store agree on
 	Checkpoints       *CheckpointStatus `protobuf:"bytes,22,opt,name=checkpoints" json:"checkpoints,omitempty"`
 	Writes            *WriteStatus      `protobuf:"bytes,51,opt,name=writes" json:"writes,omitempty"`
 	Upkeep            []*Upkeep         `protobuf:"bytes,30,rep,name=upkeep" json:"upkeep,omitempty"`
@@ -221,6 +223,20 @@ func (x *ServerStatus) GetCollectionOff() bool {
 		return x.CollectionOff
 	}
 	return false
+}
+
+func (x *ServerStatus) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *ServerStatus) GetAskedRetention() *Retention {
+	if x != nil {
+		return x.AskedRetention
+	}
+	return nil
 }
 
 func (x *ServerStatus) GetClockAheadMs() int64 {
@@ -1545,12 +1561,65 @@ func (x *SwitchCollectionResponse) GetRoot() []byte {
 	return nil
 }
 
+// Retention is how long a tree keeps every version, and what was deleted. A time of 0 is one that is not stated.
+type Retention struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HistoryMs     uint64                 `protobuf:"varint,1,opt,name=history_ms,json=historyMs" json:"history_ms,omitempty"`
+	TrashMs       uint64                 `protobuf:"varint,2,opt,name=trash_ms,json=trashMs" json:"trash_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retention) Reset() {
+	*x = Retention{}
+	mi := &file_api_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retention) ProtoMessage() {}
+
+func (x *Retention) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Retention) GetHistoryMs() uint64 {
+	if x != nil {
+		return x.HistoryMs
+	}
+	return 0
+}
+
+func (x *Retention) GetTrashMs() uint64 {
+	if x != nil {
+		return x.TrashMs
+	}
+	return 0
+}
+
 var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\xdc\a\n" +
+	"\rStatusRequest\"\xcb\b\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -1569,7 +1638,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fread_latency\x18\f \x01(\v2\x10.coppice.LatencyR\vreadLatency\x12*\n" +
 	"\x05store\x18\r \x01(\v2\x14.coppice.StoreStatusR\x05store\x12\x1a\n" +
 	"\bdraining\x18\x0e \x01(\bR\bdraining\x12%\n" +
-	"\x0ecollection_off\x18\x0f \x01(\bR\rcollectionOff\x12$\n" +
+	"\x0ecollection_off\x18\x0f \x01(\bR\rcollectionOff\x120\n" +
+	"\tretention\x18F \x01(\v2\x12.coppice.RetentionR\tretention\x12;\n" +
+	"\x0fasked_retention\x18G \x01(\v2\x12.coppice.RetentionR\x0easkedRetention\x12$\n" +
 	"\x0eclock_ahead_ms\x18\x18 \x01(\x12R\fclockAheadMs\x12;\n" +
 	"\vcheckpoints\x18\x16 \x01(\v2\x19.coppice.CheckpointStatusR\vcheckpoints\x12,\n" +
 	"\x06writes\x183 \x01(\v2\x14.coppice.WriteStatusR\x06writes\x12'\n" +
@@ -1686,11 +1757,16 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x02on\x18\x01 \x01(\bR\x02on\"E\n" +
 	"\x18SwitchCollectionResponse\x12\x15\n" +
 	"\x06was_on\x18\x01 \x01(\bR\x05wasOn\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root2\xdb\x02\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"E\n" +
+	"\tRetention\x12\x1d\n" +
+	"\n" +
+	"history_ms\x18\x01 \x01(\x04R\thistoryMs\x12\x19\n" +
+	"\btrash_ms\x18\x02 \x01(\x04R\atrashMs2\x93\x03\n" +
 	"\x05Admin\x127\n" +
 	"\x06Status\x12\x16.coppice.StatusRequest\x1a\x15.coppice.ServerStatus\x129\n" +
 	"\aCollect\x12\x17.coppice.CollectRequest\x1a\x13.coppice.Collection0\x01\x12W\n" +
 	"\x10SwitchCollection\x12 .coppice.SwitchCollectionRequest\x1a!.coppice.SwitchCollectionResponse\x126\n" +
+	"\fSetRetention\x12\x12.coppice.Retention\x1a\x12.coppice.Retention\x126\n" +
 	"\aDiscard\x12\x17.coppice.DiscardRequest\x1a\x12.coppice.Discarded\x12M\n" +
 	"\x11ReportFailedSaves\x12\x14.coppice.FailedSaves\x1a\".coppice.ReportFailedSavesResponseB'Z github.com/coppicefs/coppice/api\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
@@ -1706,7 +1782,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),             // 0: coppice.StatusRequest
 	(*ServerStatus)(nil),              // 1: coppice.ServerStatus
@@ -1728,39 +1804,44 @@ var file_api_admin_proto_goTypes = []any{
 	(*Collection)(nil),                // 17: coppice.Collection
 	(*SwitchCollectionRequest)(nil),   // 18: coppice.SwitchCollectionRequest
 	(*SwitchCollectionResponse)(nil),  // 19: coppice.SwitchCollectionResponse
-	nil,                               // 20: coppice.ServerStatus.CountersEntry
-	nil,                               // 21: coppice.StoreStatus.ByVerbEntry
+	(*Retention)(nil),                 // 20: coppice.Retention
+	nil,                               // 21: coppice.ServerStatus.CountersEntry
+	nil,                               // 22: coppice.StoreStatus.ByVerbEntry
 }
 var file_api_admin_proto_depIdxs = []int32{
-	20, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
+	21, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
 	9,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
 	9,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
 	10, // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
-	7,  // 4: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
-	3,  // 5: coppice.ServerStatus.writes:type_name -> coppice.WriteStatus
-	12, // 6: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
-	8,  // 7: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
-	4,  // 8: coppice.ServerStatus.failed_saves:type_name -> coppice.FailedSaves
-	2,  // 9: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
-	5,  // 10: coppice.FailedSaves.examples:type_name -> coppice.FailedSave
-	21, // 11: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
-	15, // 12: coppice.Discarded.losses:type_name -> coppice.Loss
-	11, // 13: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
-	0,  // 14: coppice.Admin.Status:input_type -> coppice.StatusRequest
-	16, // 15: coppice.Admin.Collect:input_type -> coppice.CollectRequest
-	18, // 16: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
-	13, // 17: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
-	4,  // 18: coppice.Admin.ReportFailedSaves:input_type -> coppice.FailedSaves
-	1,  // 19: coppice.Admin.Status:output_type -> coppice.ServerStatus
-	17, // 20: coppice.Admin.Collect:output_type -> coppice.Collection
-	19, // 21: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
-	14, // 22: coppice.Admin.Discard:output_type -> coppice.Discarded
-	6,  // 23: coppice.Admin.ReportFailedSaves:output_type -> coppice.ReportFailedSavesResponse
-	19, // [19:24] is the sub-list for method output_type
-	14, // [14:19] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 4: coppice.ServerStatus.retention:type_name -> coppice.Retention
+	20, // 5: coppice.ServerStatus.asked_retention:type_name -> coppice.Retention
+	7,  // 6: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
+	3,  // 7: coppice.ServerStatus.writes:type_name -> coppice.WriteStatus
+	12, // 8: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
+	8,  // 9: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
+	4,  // 10: coppice.ServerStatus.failed_saves:type_name -> coppice.FailedSaves
+	2,  // 11: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
+	5,  // 12: coppice.FailedSaves.examples:type_name -> coppice.FailedSave
+	22, // 13: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
+	15, // 14: coppice.Discarded.losses:type_name -> coppice.Loss
+	11, // 15: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
+	0,  // 16: coppice.Admin.Status:input_type -> coppice.StatusRequest
+	16, // 17: coppice.Admin.Collect:input_type -> coppice.CollectRequest
+	18, // 18: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
+	20, // 19: coppice.Admin.SetRetention:input_type -> coppice.Retention
+	13, // 20: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
+	4,  // 21: coppice.Admin.ReportFailedSaves:input_type -> coppice.FailedSaves
+	1,  // 22: coppice.Admin.Status:output_type -> coppice.ServerStatus
+	17, // 23: coppice.Admin.Collect:output_type -> coppice.Collection
+	19, // 24: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
+	20, // 25: coppice.Admin.SetRetention:output_type -> coppice.Retention
+	14, // 26: coppice.Admin.Discard:output_type -> coppice.Discarded
+	6,  // 27: coppice.Admin.ReportFailedSaves:output_type -> coppice.ReportFailedSavesResponse
+	22, // [22:28] is the sub-list for method output_type
+	16, // [16:22] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1774,7 +1855,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

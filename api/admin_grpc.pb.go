@@ -22,6 +22,7 @@ const (
 	Admin_Status_FullMethodName            = "/coppice.Admin/Status"
 	Admin_Collect_FullMethodName           = "/coppice.Admin/Collect"
 	Admin_SwitchCollection_FullMethodName  = "/coppice.Admin/SwitchCollection"
+	Admin_SetRetention_FullMethodName      = "/coppice.Admin/SetRetention"
 	Admin_Discard_FullMethodName           = "/coppice.Admin/Discard"
 	Admin_ReportFailedSaves_FullMethodName = "/coppice.Admin/ReportFailedSaves"
 )
@@ -38,6 +39,8 @@ type AdminClient interface {
 	Collect(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Collection], error)
 	// SwitchCollection turns all collection off, or on again.
 	SwitchCollection(ctx context.Context, in *SwitchCollectionRequest, opts ...grpc.CallOption) (*SwitchCollectionResponse, error)
+	// SetRetention changes how long the tree keeps its history and its trash.
+	SetRetention(ctx context.Context, in *Retention, opts ...grpc.CallOption) (*Retention, error)
 	// Discard replaces a directory by one without its damaged blocks. The old one goes to the trash.
 	Discard(ctx context.Context, in *DiscardRequest, opts ...grpc.CallOption) (*Discarded, error)
 	// ReportFailedSaves tells one server what a machine holds. Any token that may write can call it.
@@ -91,6 +94,16 @@ func (c *adminClient) SwitchCollection(ctx context.Context, in *SwitchCollection
 	return out, nil
 }
 
+func (c *adminClient) SetRetention(ctx context.Context, in *Retention, opts ...grpc.CallOption) (*Retention, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Retention)
+	err := c.cc.Invoke(ctx, Admin_SetRetention_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Discard(ctx context.Context, in *DiscardRequest, opts ...grpc.CallOption) (*Discarded, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Discarded)
@@ -123,6 +136,8 @@ type AdminServer interface {
 	Collect(*CollectRequest, grpc.ServerStreamingServer[Collection]) error
 	// SwitchCollection turns all collection off, or on again.
 	SwitchCollection(context.Context, *SwitchCollectionRequest) (*SwitchCollectionResponse, error)
+	// SetRetention changes how long the tree keeps its history and its trash.
+	SetRetention(context.Context, *Retention) (*Retention, error)
 	// Discard replaces a directory by one without its damaged blocks. The old one goes to the trash.
 	Discard(context.Context, *DiscardRequest) (*Discarded, error)
 	// ReportFailedSaves tells one server what a machine holds. Any token that may write can call it.
@@ -145,6 +160,9 @@ func (UnimplementedAdminServer) Collect(*CollectRequest, grpc.ServerStreamingSer
 }
 func (UnimplementedAdminServer) SwitchCollection(context.Context, *SwitchCollectionRequest) (*SwitchCollectionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SwitchCollection not implemented")
+}
+func (UnimplementedAdminServer) SetRetention(context.Context, *Retention) (*Retention, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRetention not implemented")
 }
 func (UnimplementedAdminServer) Discard(context.Context, *DiscardRequest) (*Discarded, error) {
 	return nil, status.Error(codes.Unimplemented, "method Discard not implemented")
@@ -220,6 +238,24 @@ func _Admin_SwitchCollection_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SetRetention_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Retention)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetRetention(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetRetention_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetRetention(ctx, req.(*Retention))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Discard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DiscardRequest)
 	if err := dec(in); err != nil {
@@ -270,6 +306,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SwitchCollection",
 			Handler:    _Admin_SwitchCollection_Handler,
+		},
+		{
+			MethodName: "SetRetention",
+			Handler:    _Admin_SetRetention_Handler,
 		},
 		{
 			MethodName: "Discard",

@@ -24,6 +24,7 @@ import (
 // backupFlags say where the tree is, and how the store of its backups differs from that.
 type backupFlags struct {
 	tree, backups storeFlags
+	settle        time.Duration
 }
 
 func (f *backupFlags) add(flags *pflag.FlagSet) {
@@ -34,6 +35,17 @@ func (f *backupFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&b.config.AccessKey, "backup-access-key", "", "its access key (default: as for --store)")
 	flags.StringVar(&b.secretFile, "backup-secret-key-file", "", "a `FILE` that holds its secret key (default: as for --store)")
 	flags.StringVar(&b.config.EncryptionKey, "backup-sse-kms-key", "", "the `ID` of its KMS key (default: as for --store)")
+}
+
+// addSettle is for the commands that copy into a place.
+func (f *backupFlags) addSettle(flags *pflag.FlagSet) {
+	flags.DurationVar(&f.settle, "settle", backup.DefaultSettle, "how long the store may still show a deleted object, or not list a new one")
+}
+
+func (f *backupFlags) newCopier(from, to objstore.Store) *backup.Copier {
+	copier := backup.NewCopier(from, to)
+	copier.Settle = f.settle
+	return copier
 }
 
 // openBackups refuses a place that servers use, where a prune would delete their objects.
@@ -126,6 +138,7 @@ as 'coppice status' says, until 'coppice gc --resume'.`,
 		Args:    cobra.ExactArgs(1),
 	}, func(in *invocation) error { return in.backup(&f) })
 	f.add(cmd.PersistentFlags())
+	f.addSettle(cmd.Flags())
 	cmd.AddCommand(backupListCommand(&f), backupPruneCommand(&f), backupRestoreCommand(&f))
 	return cmd
 }
@@ -180,7 +193,7 @@ func (in *invocation) backupFrom(f *backupFlags, encodedRoot []byte) error {
 	if server.LocationOf(f.backups.config) == root.Store {
 		return usagef("a backup needs another place than the tree's own")
 	}
-	copier := backup.NewCopier(stores.tree, stores.backups)
+	copier := f.newCopier(stores.tree, stores.backups)
 	m, err := copier.Take(in.ctx, root, func(d *api.Damage) {
 		in.printFinding(&api.CheckReport{Report: &api.CheckReport_Damage{Damage: d}})
 	})
@@ -295,6 +308,7 @@ command is cut short, run it again. Collection is off until 'coppice gc --resume
 		},
 	}
 	f.keys.add(cmd.Flags())
+	f.addSettle(cmd.Flags())
 	cmd.Flags().StringVar(&f.id, "id", "", "which backup (default: the newest that is listed)")
 	cmd.Flags().StringSliceVar(&f.members, "peers", nil, "the `ADDRESS`es of the new register's members, running and blank")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 2*time.Minute, "how long to wait for the members")
@@ -326,7 +340,7 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 	if err != nil {
 		return err
 	}
-	copier := backup.NewCopier(stores.backups, stores.tree)
+	copier := f.newCopier(stores.backups, stores.tree)
 	root, err := copier.Restore(ctx, m)
 	if err != nil {
 		return err

@@ -24,7 +24,7 @@ func TestBackupRepairAndRestore(t *testing.T) {
 	run(0, "", "put", "-", "/reads")
 	run(0, "damaged  0", "fsck") // This waits for a checkpoint.
 	run(4, "another place", with("backup", bucket+store.Prefix)...)
-	run(0, "0 were there already", with("backup", bucket+"vault")...)
+	run(0, "0 were there already", with("backup", "--settle", "1ms", bucket+"vault")...)
 	run(0, "horizon", "gc", "--dry-run")
 
 	s3 := fakestoretest.Open(t, store)
@@ -36,11 +36,11 @@ func TestBackupRepairAndRestore(t *testing.T) {
 			committest.FlipBit(t, s3, object.Key, int(object.Size-1))
 		}
 	}
-	run(10, "damage   /reads", with("backup", bucket+"vault")...)
+	run(10, "damage   /reads", with("backup", "--settle", "1ms", bucket+"vault")...)
 	run(0, "repaired packs/", with("fsck", "--repair-from", bucket+"vault", "--store", bucket+store.Prefix, "--visibility-timeout", "100ms")...)
 
 	run(0, "", "gc", "--pause")
-	run(0, "stays off", with("backup", bucket+"vault")...)
+	run(0, "stays off", with("backup", "--settle", "1ms", bucket+"vault")...)
 	run(5, "turned off", "gc")
 	run(0, "deleted 1 backups", with("backup", "prune", "--keep", "1", "--settle", "1ms", bucket+"vault")...)
 	run(0, "version", with("backup", "list", bucket+"vault")...)
@@ -51,8 +51,8 @@ func TestBackupRepairAndRestore(t *testing.T) {
 	c.Wipe(0)
 	c.Configure(0, servertest.On(t, fresh))
 	c.Restart(0)
-	run(4, "another place", with("backup", "restore", bucket+"vault", "--peers", c.Addresses[0], "--store", bucket+store.Prefix)...)
-	run(0, "collection is off", with("backup", "restore", bucket+"vault", "--peers", c.Addresses[0], "--store", bucket+fresh.Prefix)...)
+	run(4, "another place", with("backup", "restore", "--settle", "1ms", bucket+"vault", "--peers", c.Addresses[0], "--store", bucket+store.Prefix)...)
+	run(0, "collection is off", with("backup", "restore", "--settle", "1ms", bucket+"vault", "--peers", c.Addresses[0], "--store", bucket+fresh.Prefix)...)
 	c.Await(0, (*api.ServerStatus).GetReady)
 	run(0, "ACGT", "cat", "/reads")
 	run(0, "damaged  0", "fsck", "--data")

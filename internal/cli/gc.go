@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"time"
+
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
@@ -10,12 +12,16 @@ import (
 
 func gcCommand() *cobra.Command {
 	var dryRun, pause, resume bool
+	var history, trash time.Duration
 	cmd := jobCommand(&cobra.Command{
 		Use:   "gc",
 		Short: "Collect garbage now",
 		Long: `Collect garbage now, tracing the whole tree. Servers collect by themselves, so
 this is seldom needed. It keeps whatever --history, --trash, a name or a pin keeps,
-and never touches an object that a file only refers to.`,
+and never touches an object that a file only refers to.
+
+The tree records how long history and trash are kept. A server's flags can lengthen
+that, and only this command's --history and --trash can shorten it.`,
 		Example: "  coppice gc --dry-run\n  coppice gc",
 		Args:    cobra.NoArgs,
 	}, func(in *invocation, conn *grpc.ClientConn) error {
@@ -23,12 +29,21 @@ and never touches an object that a file only refers to.`,
 		if pause || resume {
 			return in.switchCollection(admin, resume)
 		}
+		if flags := in.cmd.Flags(); flags.Changed("history") || flags.Changed("trash") {
+			if flags.Changed("history") && history < time.Millisecond || flags.Changed("trash") && trash < time.Millisecond {
+				return usagef("--history and --trash are at least 1ms")
+			}
+			return in.setRetention(admin, history, trash)
+		}
 		return in.collect(admin, dryRun)
 	})
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print the plan, and change nothing")
 	cmd.Flags().BoolVar(&pause, "pause", false, "turn all collection off")
 	cmd.Flags().BoolVar(&resume, "resume", false, "turn collection on again, after --pause or 'coppice recover'")
-	rivalFlags(cmd, "dry-run", "pause", "resume")
+	cmd.Flags().DurationVar(&history, "history", 0, "only set how long the tree keeps every version readable")
+	cmd.Flags().DurationVar(&trash, "trash", 0, "only set how long the tree keeps what is deleted in the trash")
+	rivalFlags(cmd, "dry-run", "pause", "resume", "history")
+	rivalFlags(cmd, "dry-run", "pause", "resume", "trash")
 	return cmd
 }
 
@@ -36,9 +51,21 @@ func (in *invocation) switchCollection(admin api.AdminClient, on bool) error {
 	ctx, cancel := in.forOneAnswer()
 	defer cancel()
 	if _, err := admin.SwitchCollection(ctx, &api.SwitchCollectionRequest{On: on}); err != nil {
-		return api.AsError(err)
+		return midway(api.AsError(err))
 	}
 	in.print(object{"collecting": on}, "")
+	return nil
+}
+
+func (in *invocation) setRetention(admin api.AdminClient, history, trash time.Duration) error {
+	ctx, cancel := in.forOneAnswer()
+	defer cancel()
+	kept, err := admin.SetRetention(ctx, &api.Retention{HistoryMs: uint64(history.Milliseconds()), TrashMs: uint64(trash.Milliseconds())})
+	if err != nil {
+		return midway(api.AsError(err))
+	}
+	in.print(fieldsOf(kept.ProtoReflect()), "history  %v\ntrash    %v",
+		time.Duration(kept.GetHistoryMs())*time.Millisecond, time.Duration(kept.GetTrashMs())*time.Millisecond)
 	return nil
 }
 

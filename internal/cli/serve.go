@@ -64,8 +64,8 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.node.Peers, "peers", nil, "the `ADDRESS`es of the register's members")
 	flags.StringVar(&f.node.Dir, "data", "", "the `DIR` for this member's part of the register")
 	flags.BoolVar(&f.node.Follow, "follow", false, "serve clients without being a member of the register")
-	flags.DurationVar(&f.node.History, "history", server.DefaultHistory, "how long every version stays readable")
-	flags.DurationVar(&f.node.Trash, "trash", server.DefaultTrash, "how long the trash keeps what is deleted")
+	flags.DurationVar(&f.node.History, "history", 0, "keep every version readable for at least this long (default: as the tree does, 24h if it is new)")
+	flags.DurationVar(&f.node.Trash, "trash", 0, "keep what is deleted in the trash for at least this long (default: as the tree does, 168h if it is new)")
 	flags.DurationVar(&f.node.Collect.Every, "gc-every", 0, "the time between collections; negative for none (default: half of --history, at most 1h)")
 	flags.IntVar(&f.gcMiB, "gc-rate", gc.DefaultRate>>20, "`MiB` a second that a check may read, and a collection move unless the writers need more; each 100 take about a core")
 	flags.Int64Var(&f.cacheMiB, "cache", server.DefaultCache>>20, "`MiB` of blocks and packs to keep in memory")
@@ -94,6 +94,8 @@ func (f *serveFlags) check() error {
 		return usagef("each --token- limit is at least 1")
 	case len(f.node.Peers) == 0 || f.node.Dir == "" && !f.node.Follow:
 		return usagef("a server needs --peers, and a member needs --data")
+	case f.node.History < 0 || f.node.Trash < 0:
+		return usagef("--history and --trash cannot be negative")
 	case f.handoverMiB < 0:
 		return usagef("--handover-memory cannot be negative")
 	case f.gcMiB < 1:

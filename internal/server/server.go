@@ -59,6 +59,7 @@ type Config struct {
 	Keys        *access.Keys
 	TokenLimits access.Limits
 
+	// History and Trash are the retention of a new tree, and the least of one that exists. Zero asks for nothing.
 	History, Trash time.Duration
 	CacheBytes     int64
 	FreshBytes     int64            // see blockstore.Config; zero for the default
@@ -124,7 +125,6 @@ type core struct {
 
 // New returns a Server that answers UNAVAILABLE until it is Run.
 func New(cfg Config) *Server {
-	cfg.History, cfg.Trash = cmp.Or(cfg.History, DefaultHistory), cmp.Or(cfg.Trash, DefaultTrash)
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, DefaultCache)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{cfg: cfg, meter: objstore.Meter(cfg.Store), serverList: peer.NewServerList(cfg.Peers)}
@@ -213,6 +213,7 @@ func (s *Server) writeUntilStopped(ctx context.Context, t *core, once objstore.S
 	defer cancel()
 	wg.Go(func() { s.commitWhileFit(ctx, t.committer) })
 	wg.Go(func() { t.collector.Run(ctx) })
+	wg.Go(func() { s.lengthenRetention(ctx, t) })
 	wg.Go(func() { s.keepSpace(ctx, t, once) })
 	if t.marker.Run(ctx) {
 		s.cfg.Logger.Error("refusing all requests from now on", "error", stopmarker.ErrStopped)
@@ -251,7 +252,7 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 	t.replica.IndexRequestGap = s.serverList.Gap
 	t.committer = commit.New(commit.Config{
 		Options: cfg.Commit, Log: t.log, Register: cfg.Register, Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,
-		Store: cfg.Location, AllowPublish: t.marker.AllowPublish,
+		Store: cfg.Location, AllowPublish: t.marker.AllowPublish, Founding: s.cfg.foundingRetention().Rows(),
 	})
 	t.collector = s.newCollector(t)
 	return t

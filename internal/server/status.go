@@ -55,6 +55,10 @@ func (s *Server) Describe() *api.ServerStatus {
 		status.Horizon, _ = resident.Horizon()
 		off, _ := catalog.Settings.Get(resident, catalog.CollectionOffKey)
 		status.CollectionOff = off.Value != nil
+		if kept, err := resident.Retention(); err == nil {
+			status.Retention = describeRetention(kept)
+		}
+		status.AskedRetention = describeRetention(s.cfg.askedRetention())
 		status.Upkeep = t.collector.Describe()
 	}
 	return status

@@ -39,6 +39,12 @@ const HorizonKey = "horizon"
 // CollectionOffKey is the setting that, while it is there, stops all collection.
 const CollectionOffKey = "collection-off"
 
+// HistoryKey and TrashKey are the settings for how many milliseconds the tree keeps every version, and what was deleted.
+const (
+	HistoryKey = "history"
+	TrashKey   = "trash"
+)
+
 // BucketFullKey is the setting that, while it is there, has servers refuse whatever adds to the bucket.
 const BucketFullKey = "bucket-full"
 

@@ -42,8 +42,21 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 	if err == nil && c.Number == c.EpochStart {
 		err = b.draft.Set(commitlog.EpochRow(c))
 	}
+	if err == nil && head.Number == 1 {
+		err = b.found()
+	}
 	b.source.Source = b.baseBlocks // from here on, a request that would wait is set aside
 	return b, err
+}
+
+// found gives a new tree the rows that it starts with.
+func (b *batch) found() error {
+	for _, row := range b.sequencer.cfg.Founding {
+		if err := b.draft.Set(row); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fill applies the requests. They are concurrent, so any order will do; it

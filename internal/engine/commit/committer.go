@@ -26,6 +26,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/replica"
 	"github.com/coppicefs/coppice/internal/register"
@@ -85,6 +86,9 @@ func (o Options) withDefaults() Options {
 // Config describes a Committer.
 type Config struct {
 	Options
+	// Founding is the rows that the first commit of a tree sets.
+	Founding []catalog.Change
+
 	Log      commitlog.Log
 	Register register.Register
 	Replica  *replica.Replica

@@ -41,7 +41,7 @@ func (c Cluster) examine() []Finding {
 	}
 	all := []Finding{c.examineSpace(), c.examineRegister()}
 	for _, s := range c.Servers {
-		all = append(all, c.examineServer(s), cmp.Or(c.examineStore(s), examineWrites(s)), examineClock(s), examineCheckpoints(s), examineDamage(s))
+		all = append(all, c.examineServer(s), cmp.Or(c.examineStore(s), examineWrites(s)), examineClock(s), examineRetention(s), examineCheckpoints(s), examineDamage(s))
 	}
 	all = append(all, c.examineUpkeep()...)
 	all = append(all, c.examineTokens()...)
@@ -150,6 +150,23 @@ func examineClock(s Server) Finding {
 		Problem: fmt.Sprintf("the clock of %s is %d s %s the time that the members and the store agree on", s.Address, seconds, direction),
 		Advice:  "Commits are dated by the agreed time, so nothing expires early. Set the clock before a second one goes wrong.",
 	}
+}
+
+// examineRetention names a flag of a server that is not what the tree keeps.
+func examineRetention(s Server) Finding {
+	asked, kept := s.Status.GetAskedRetention(), s.Status.GetRetention()
+	differs := func(flag string, askedMs, keptMs uint64) Finding {
+		if askedMs == 0 || keptMs == 0 || askedMs == keptMs {
+			return fine
+		}
+		want, have := time.Duration(askedMs)*time.Millisecond, time.Duration(keptMs)*time.Millisecond
+		return Finding{
+			Problem: fmt.Sprintf("%s was started with %s %v, but the tree's is %v", s.Address, flag, want, have),
+			Advice: fmt.Sprintf("The tree's holds. Change the flag, or run 'coppice gc %s %v'. "+
+				"A server whose flag is longer lengthens the tree's when it starts.", flag, want),
+		}
+	}
+	return cmp.Or(differs("--trash", asked.GetTrashMs(), kept.GetTrashMs()), differs("--history", asked.GetHistoryMs(), kept.GetHistoryMs()))
 }
 
 func (c Cluster) examineCollection() Finding {

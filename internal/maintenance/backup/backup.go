@@ -5,6 +5,7 @@
 //
 // Invariants:
 //   - A backup exists once its manifest does, which is written after all that it lists.
+//   - A deleted object may linger, so one is skipped only if it shows once the store has settled.
 //   - Nothing is copied unchecked, since no later run would replace it.
 //   - Collection must be off while a backup is taken. If it is not, an object may
 //     go missing, and the backup fails. It never succeeds with a hole in it.

@@ -28,18 +28,25 @@ const (
 	showPause      = 250 * time.Millisecond
 )
 
+// DefaultSettle is how long a store may go on showing an object that has been deleted, or leave a new one out of its listings.
+const DefaultSettle = fsck.DefaultTimeout
+
 // Copier copies a tree's objects from one store to another.
 type Copier struct {
 	// Objects and Bytes count what has been copied so far, and Skipped the objects that were there already.
 	Objects, Bytes, Skipped atomic.Uint64
 
+	// Settle is how long after the Copier was made it believes that an object is there. Somebody may just have emptied the place.
+	Settle time.Duration
+
+	made     time.Time
 	from, to objstore.Store
 	memory   *semaphore.Weighted
 }
 
 // NewCopier returns a Copier between two stores, which must retry failed requests themselves.
 func NewCopier(from, to objstore.Store) *Copier {
-	return &Copier{from: from, to: to, memory: semaphore.NewWeighted(bytesInFlight)}
+	return &Copier{Settle: DefaultSettle, made: time.Now(), from: from, to: to, memory: semaphore.NewWeighted(bytesInFlight)}
 }
 
 // item is one object of a backup.
@@ -48,14 +55,37 @@ type item struct {
 	Size uint64 `json:"size"`
 }
 
+// settle waits until the stores show what was done to them before the Copier was made.
+func (c *Copier) settle(ctx context.Context) error {
+	if wait := c.Settle - time.Since(c.made); wait > 0 && !retry.Sleep(ctx, wait) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// has reports whether the destination holds an object. Only one that shows after the store has settled counts.
+func (c *Copier) has(ctx context.Context, it item) (bool, error) {
+	for {
+		settled := time.Since(c.made) >= c.Settle
+		size, shown, err := head(ctx, c.to, it.Key)
+		if err != nil || !shown || size != it.Size {
+			return false, err
+		}
+		if settled {
+			return true, nil
+		}
+		if err := c.settle(ctx); err != nil {
+			return false, err
+		}
+	}
+}
+
 func (c *Copier) copyIfAbsent(ctx context.Context, from objstore.Store, tree block.Layout, it item) error {
-	limited, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	object, err := c.to.Head(limited, it.Key)
-	if err != nil && !errors.Is(err, objstore.ErrMissing) {
+	there, err := c.has(ctx, it)
+	if err != nil {
 		return err
 	}
-	if err == nil && uint64(object.Size) == it.Size {
+	if there {
 		c.Skipped.Add(1)
 		return nil
 	}
@@ -127,6 +157,16 @@ func read(ctx context.Context, store objstore.Store, key string, good func([]byt
 		}
 	}
 	return nil, api.Errorf(api.Code_CORRUPT, "", "%s is damaged", key)
+}
+
+func head(ctx context.Context, store objstore.Store, key string) (size uint64, shown bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	object, err := store.Head(ctx, key)
+	if errors.Is(err, objstore.ErrMissing) {
+		return 0, false, nil
+	}
+	return uint64(object.Size), err == nil, err
 }
 
 func put(ctx context.Context, store objstore.Store, key string, data []byte) error {

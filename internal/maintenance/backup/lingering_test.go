@@ -8,7 +8,6 @@ import (
 
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -50,19 +49,18 @@ func (w *world) countMissing(place objstore.Store, keys []string) (missing int) 
 }
 
 func TestABackupIntoAPlaceThatWasJustEmptiedHasNoHoles(t *testing.T) {
-	known.Bug(t)
 	withFirstBackup(t, func(w *world, vault objstore.Store, chunks []string) {
 		w.wipe(vault)
 		Pass(2 * time.Second)
 		_, copier, err := w.take(vault)
-		if missing := w.countMissing(vault, chunks); err == nil && missing > 0 {
+		w.must(err)
+		if missing := w.countMissing(vault, chunks); missing > 0 {
 			w.t.Errorf("the backup succeeded, saying that %d objects were there already, and lacks %d of the %d chunks", copier.Skipped.Load(), missing, len(chunks))
 		}
 	})
 }
 
 func TestARestoreIntoAPlaceThatWasJustEmptiedHasNoHoles(t *testing.T) {
-	known.Bug(t)
 	withFirstBackup(t, func(w *world, vault objstore.Store, chunks []string) {
 		m, err := backup.Open(w.t.Context(), vault, "")
 		w.must(err)
@@ -71,7 +69,8 @@ func TestARestoreIntoAPlaceThatWasJustEmptiedHasNoHoles(t *testing.T) {
 		Pass(2 * time.Second)
 		copier := backup.NewCopier(vault, w.Store)
 		_, err = copier.Restore(w.t.Context(), m)
-		if missing := w.countMissing(w.Store, chunks); err == nil && missing > 0 {
+		w.must(err)
+		if missing := w.countMissing(w.Store, chunks); missing > 0 {
 			w.t.Errorf("the restore succeeded, saying that %d objects were there already, and lacks %d of the %d chunks", copier.Skipped.Load(), missing, len(chunks))
 		}
 	})

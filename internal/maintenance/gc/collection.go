@@ -20,10 +20,11 @@ type collection struct {
 	*Collector
 	Request
 	report     *api.Collection
-	state      *commitlog.State // the snapshot
-	catalog    catalog.Catalog  // its catalog
-	writeLease *writeLease      // nil in a dry run
-	doomed     []object         // condemned, and not yet deleted
+	state      *commitlog.State  // the snapshot
+	catalog    catalog.Catalog   // its catalog
+	stated     catalog.Retention // as that has it
+	writeLease *writeLease       // nil in a dry run
+	doomed     []object          // condemned, and not yet deleted
 
 	savedProgress bool        // the catalog has a progress record
 	wouldDelete   *recentKeys // in a dry run
@@ -132,12 +133,15 @@ func (c *collection) look(ctx context.Context) error {
 	for start := time.Now(); api.CodeOf(err).Transient() && time.Since(start) < catalogTimeout && retry.Sleep(ctx, showPause); {
 		s, err = c.cfg.Latest(ctx)
 	}
-	if err == nil {
-		c.state, c.catalog = s, catalog.Open(c.cfg.Log.BlockStore.Scan(ctx, catalogTimeout), s.Catalog)
-		c.clockMu.Lock()
-		defer c.clockMu.Unlock()
-		c.clock.See(s.TimeMs)
+	if err != nil {
+		return err
 	}
+	c.state = s
+	c.catalog = catalog.Open(c.cfg.Log.BlockStore.Scan(ctx, catalogTimeout), s.Catalog)
+	c.clockMu.Lock()
+	c.clock.See(s.TimeMs)
+	c.clockMu.Unlock()
+	c.stated, err = c.catalog.Retention()
 	return err
 }
 

@@ -78,6 +78,7 @@ type Options struct {
 // Config describes a Collector.
 type Config struct {
 	Options
+	// History and Trash set the pace of routine work. They are the retention only of a tree that states none.
 	History, Trash time.Duration
 	Log            commitlog.Log
 	// Latest returns a state that holds every commit acknowledged before the call.

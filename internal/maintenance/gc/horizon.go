@@ -24,8 +24,11 @@ func (c *collection) overdue(from string) (leases []edit, rest string, err error
 		if len(leases) == maxExpiries {
 			return leases, lease.Key, nil
 		}
-		if c.cfg.leaseEndMs(lease.Value) <= now {
+		if c.leaseEndMs(lease.Value) <= now {
 			unrenewed := []catalog.Change{catalog.Leases.Set(lease.Key, lease.Value)}
+			if lease.Value.GetLasting() {
+				unrenewed = append(unrenewed, c.stated.Rows()...)
+			}
 			leases = append(leases, edit{expect: unrenewed, change: catalog.EndLease(lease)})
 		}
 	}
@@ -33,9 +36,9 @@ func (c *collection) overdue(from string) (leases []edit, rest string, err error
 }
 
 // leaseEndMs returns the time from which a lease may be ended.
-func (c Config) leaseEndMs(lease *catalog.Lease) int64 {
+func (c *collection) leaseEndMs(lease *catalog.Lease) int64 {
 	if lease.GetLasting() {
-		return lease.GetExpiresMs() + max(0, c.Trash-api.MaxLease).Milliseconds()
+		return lease.GetExpiresMs() + max(0, c.keep().Trash-api.MaxLease).Milliseconds()
 	}
 	return lease.GetExpiresMs()
 }
@@ -89,7 +92,7 @@ func (c *collection) nextHorizon(limit uint64) (now, next *commitlog.Checkpoint,
 	if now, err = c.checkpointAt(horizon); err != nil {
 		return nil, nil, err
 	}
-	cutoff := c.nowMs() - c.cfg.History.Milliseconds()
+	cutoff := c.nowMs() - c.keep().History.Milliseconds()
 	steps := sort.Search(int(max(limit, horizon)-horizon), func(i int) bool {
 		checkpoint, checkpointErr := c.checkpointAt(horizon + uint64(i) + 1)
 		err = cmp.Or(err, checkpointErr)
@@ -117,7 +120,9 @@ func (c *collection) advanceHorizon(ctx context.Context, limit uint64) (*kept, e
 	}
 	c.cfg.AtPoint(ctx, BeforeHorizon)
 	if next.Number > now.Number {
-		if err := c.amend(ctx, changing(catalog.Settings.Set(catalog.HorizonKey, &catalog.Setting{Value: next.Number}))); err != nil {
+		advance := changing(catalog.Settings.Set(catalog.HorizonKey, &catalog.Setting{Value: next.Number}))
+		advance.expect = c.stated.Rows()
+		if err := c.amend(ctx, advance); err != nil {
 			return nil, err
 		}
 	}

@@ -111,7 +111,7 @@ func (c *collection) fullIsDue(k *kept, last *catalog.Schedule, now census) (boo
 
 // due reports whether a routine collection has anything to gain.
 func (c *collection) due(ctx context.Context, limit uint64) (bool, error) {
-	if c.cfg.trashOverdue(c.state, c.nowMs()) >= 0 {
+	if c.trashOverdue(c.nowMs()) >= 0 {
 		return true, nil
 	}
 	if leases, _, err := c.overdue(""); err != nil || len(leases) > 0 {

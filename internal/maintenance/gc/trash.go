@@ -8,18 +8,17 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
-	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 // checkpointWait is how long a collection waits for a checkpoint that lets go of trash. What that misses is left to the next.
 const checkpointWait = 15 * time.Second
 
 // trashOverdue returns how long ago the oldest item of the trash should have expired. If none should have, it is negative.
-func (c Config) trashOverdue(s *commitlog.State, nowMs int64) time.Duration {
-	if s.Trash.Empty() {
+func (c *collection) trashOverdue(nowMs int64) time.Duration {
+	if c.state.Trash.Empty() {
 		return -1
 	}
-	return time.Duration(nowMs-s.Trash.Floor.TimeMs)*time.Millisecond - c.Trash
+	return time.Duration(nowMs-c.state.Trash.Floor.TimeMs)*time.Millisecond - c.keep().Trash
 }
 
 // tendTrash is the routine expiry of the trash. It commits nothing unless something is overdue.
@@ -28,10 +27,10 @@ func (g *Collector) tendTrash(ctx context.Context) error {
 	if on, err := c.lookIfOn(ctx); err != nil || !on {
 		return err
 	}
-	if c.cfg.trashOverdue(c.state, c.nowMs()) < 0 {
+	if c.trashOverdue(c.nowMs()) < 0 {
 		return nil
 	}
-	if c.cfg.trashOverdue(c.state, c.state.TimeMs) < 0 {
+	if c.trashOverdue(c.state.TimeMs) < 0 {
 		// Only this server's clock says so. An empty commit tells the committer's time.
 		if _, err := c.cfg.Commit(ctx, new(commit.Amendment)); err != nil {
 			return err
@@ -46,7 +45,7 @@ func (g *Collector) tendTrash(ctx context.Context) error {
 // expireTrash ends, in one small commit, all the items that were overdue at the snapshot. It goes by the
 // snapshot's time, which is the committer's, and needs no write lease: a late expiry is still right.
 func (c *collection) expireTrash(ctx context.Context) error {
-	if c.cfg.trashOverdue(c.state, c.nowMs()) < 0 {
+	if c.trashOverdue(c.nowMs()) < 0 {
 		return nil
 	}
 	nowMs := c.state.TimeMs
@@ -54,7 +53,7 @@ func (c *collection) expireTrash(ctx context.Context) error {
 		nowMs = c.nowMs()
 	}
 	old := c.state.Trash.Floor
-	floor, err := c.trashReader(ctx).Cut(c.state.Trash, nowMs-c.cfg.Trash.Milliseconds())
+	floor, err := c.trashReader(ctx).Cut(c.state.Trash, nowMs-c.keep().Trash.Milliseconds())
 	if err != nil {
 		return err
 	}
@@ -66,7 +65,7 @@ func (c *collection) expireTrash(ctx context.Context) error {
 	if c.DryRun {
 		return nil
 	}
-	if _, err := c.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(expectOn), TrashFloor: floor.Append(nil)}); err != nil {
+	if _, err := c.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(append(c.stated.Rows(), expectOn)...), TrashFloor: floor.Append(nil)}); err != nil {
 		return err
 	}
 	c.ExpiredTrash.Add(expired)

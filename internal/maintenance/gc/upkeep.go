@@ -148,7 +148,7 @@ func (g *Collector) watch(ctx context.Context) error {
 		collection.deadline = now.Add(3*max(g.cfg.Every, g.cfg.usualEvery()) + grace)
 	}
 	u.tasks[expiring].deadline = time.Time{}
-	if overdue := g.cfg.trashOverdue(c.state, nowMs); on && overdue >= 0 {
+	if overdue := c.trashOverdue(nowMs); on && overdue >= 0 {
 		u.tasks[expiring].deadline = now.Add(grace - overdue)
 	}
 	u.tasks[writingNames].deadline = time.Time{}

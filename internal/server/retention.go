@@ -1,0 +1,74 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+)
+
+// Retention belongs to the tree. Its first commit takes it from the committer's flags. After that
+// a server's flags can lengthen it, when the server starts, and only SetRetention can shorten it.
+
+// askedRetention returns what the server's flags state.
+func (c Config) askedRetention() catalog.Retention {
+	return catalog.Retention{History: c.History.Truncate(time.Millisecond), Trash: c.Trash.Truncate(time.Millisecond)}
+}
+
+// foundingRetention returns the retention of a tree whose first commit this server makes.
+func (c Config) foundingRetention() catalog.Retention {
+	return catalog.Retention{History: cmp.Or(c.History, DefaultHistory), Trash: cmp.Or(c.Trash, DefaultTrash)}
+}
+
+// lengthenRetention sees to it, once, that the tree keeps at least what this server's flags ask for.
+func (s *Server) lengthenRetention(ctx context.Context, t *core) {
+	asked := s.cfg.askedRetention()
+	if asked == (catalog.Retention{}) {
+		return
+	}
+	for {
+		kept, err := t.retainAtLeast(ctx, asked)
+		if err == nil {
+			s.cfg.Logger.Info("the tree's retention", "history", kept.History, "trash", kept.Trash)
+			return
+		}
+		if !retry.Sleep(ctx, time.Second) {
+			return
+		}
+	}
+}
+
+// retainAtLeast waits for the tree's first commit, so that a tree which nobody has written to stays as it is.
+func (t *core) retainAtLeast(ctx context.Context, asked catalog.Retention) (catalog.Retention, error) {
+	if _, err := t.replica.AtLeast(ctx, 2); err != nil {
+		return catalog.Retention{}, err
+	}
+	return t.collector.RetainAtLeast(ctx, asked)
+}
+
+// SetRetention implements api.AdminServer.
+func (s *Server) SetRetention(ctx context.Context, req *api.Retention) (*api.Retention, error) {
+	t, err := s.ready()
+	if err != nil {
+		return nil, err
+	}
+	if max(req.GetHistoryMs(), req.GetTrashMs()) > uint64(math.MaxInt64/time.Millisecond) {
+		return nil, api.Errorf(api.Code_INVALID, "", "a retention is at most %v", time.Duration(math.MaxInt64))
+	}
+	kept, err := t.collector.Retain(ctx, catalog.Retention{
+		History: time.Duration(req.GetHistoryMs()) * time.Millisecond,
+		Trash:   time.Duration(req.GetTrashMs()) * time.Millisecond,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return describeRetention(kept), nil
+}
+
+func describeRetention(r catalog.Retention) *api.Retention {
+	return &api.Retention{HistoryMs: uint64(r.History.Milliseconds()), TrashMs: uint64(r.Trash.Milliseconds())}
+}
