@@ -49,7 +49,7 @@ func serveWeb(l net.Listener, given string, node *server.Node, cfg server.Config
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxWebHeaders,
 		ConnState: func(c net.Conn, state http.ConnState) {
 			if state == http.StateIdle || state == http.StateActive { // Prometheus keeps one connection, and never signs in
-				lobby.Renew(c.LocalAddr(), 0)
+				lobby.Renew(c.LocalAddr())
 			}
 		},
 		ErrorLog: slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),

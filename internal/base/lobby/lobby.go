@@ -229,9 +229,9 @@ func AdmitRequest(r *http.Request) {
 	Admit(local)
 }
 
-// Renew gives a waiting connection its time and bytes again, and extra bytes beyond. It is for
+// Renew gives a waiting connection its time and bytes again. It is for
 // a server that answers strangers, between their requests. The connection keeps its turn to be evicted.
-func Renew(local net.Addr, extra int64) {
+func Renew(local net.Addr) {
 	a, ok := local.(address)
 	if !ok || a.conn.admitted.Load() {
 		return
@@ -240,7 +240,7 @@ func Renew(local net.Addr, extra int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c.place != nil {
-		c.allowance.Store(l.limits.Bytes + extra)
+		c.allowance.Store(l.limits.Bytes)
 		c.timer.Reset(l.limits.Timeout)
 	}
 }

@@ -44,7 +44,7 @@ func TestAFullLobbyEvictsItsOldestAfterTheGrace(t *testing.T) {
 		admitted := accept(t, l)
 		Admit(admitted.LocalAddr())
 		oldest, younger := accept(t, l), accept(t, l)
-		Renew(oldest.LocalAddr(), 0)
+		Renew(oldest.LocalAddr())
 		newest := accept(t, l)
 		if waited := time.Since(start); waited != time.Second {
 			t.Errorf("the newcomer waited %v", waited)
@@ -76,7 +76,7 @@ func TestOnlyAStrangerRunsOutOfTimeAndBytes(t *testing.T) {
 			t.Errorf("read %d bytes of a stranger", n)
 		}
 		time.Sleep(20 * time.Second)
-		Renew(renewed.LocalAddr(), 0)
+		Renew(renewed.LocalAddr())
 		time.Sleep(20 * time.Second)
 		if isOpen(silent) || !isOpen(renewed) {
 			t.Error("only the connection that was not renewed should have been closed")

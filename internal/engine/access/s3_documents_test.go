@@ -18,7 +18,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/frontend/s3api"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // stallDocument makes one whole request, so that its connection has shown a signature. Then it begins a request whose XML never ends.
@@ -40,31 +39,48 @@ func (l lab) stallDocument(endpoint string, c *api.Credential) net.Conn {
 		_, _ = io.WriteString(conn, head.String()+"\r\n") // The endpoint may have hung up.
 	}
 	send(http.MethodHead, "/own", 0)
-	l.ok(conn.SetReadDeadline(time.Now().Add(time.Second)))
-	_, _ = http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
+	l.ok(conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	head, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
+	l.ok(err)
+	if head.Close { // The token is at its share already.
+		conn, err = net.Dial("tcp", strings.TrimPrefix(endpoint, "http://"))
+		l.ok(err)
+		l.ok(conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	}
 	send(http.MethodPost, "/own/f?uploadId=1", 1<<20)
 	_, _ = conn.Write(make([]byte, 9<<10))
 	return conn
 }
 
-// The gateway reads a request's XML before the endpoint counts the request against its token.
+// A request counts against its token while its XML is on its way, so a token's stalled requests end at its share.
 func TestStalledDocumentsCannotTakeTheS3EndpointFromOtherTokens(t *testing.T) {
-	known.Bug(t)
+	const share, stalled = 40, 60
 	l := newLab(t)
 	l.prepare("mkdir /own; mkdir /other")
-	clientOf := l.endpoint()
+	clientOf := l.endpointWithShare(share)
 	abuser, other := l.credential("r:/own", 0), clientOf(l.credential("r:/other", 0))
-	for range 6200 {
-		l.stallDocument(*other.Options().BaseEndpoint, abuser)
+	statuses := make(chan int, stalled)
+	for range stalled {
+		conn := l.stallDocument(*other.Options().BaseEndpoint, abuser)
+		go func() {
+			status := 0
+			if answer, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
+				status = answer.StatusCode
+			}
+			statuses <- status
+		}()
 	}
-	time.Sleep(time.Second)
+	for range stalled - share {
+		if status := <-statuses; status != http.StatusServiceUnavailable {
+			t.Fatalf("a request beyond the token's share was not told to slow down, but got %d", status)
+		}
+	}
 	if _, err := other.ListObjectsV2(l.Context(), &s3.ListObjectsV2Input{Bucket: new("other")}); err != nil {
 		t.Errorf("one token has all the endpoint's requests, and another is told: %v", err)
 	}
 }
 
 func TestAStalledDocumentEndsWithItsToken(t *testing.T) {
-	known.Bug(t)
 	l := newLab(t)
 	l.prepare("mkdir /own")
 	abuser := l.credential("r:/own", 0)

@@ -19,11 +19,14 @@ import (
 )
 
 // endpoint starts coppice-s3 with the admin's token, and returns a way to make its clients.
-func (l lab) endpoint() func(*api.Credential) *s3.Client {
+func (l lab) endpoint() func(*api.Credential) *s3.Client { return l.endpointWithShare(0) }
+
+// endpointWithShare lets a token have so many requests under way.
+func (l lab) endpointWithShare(share int) func(*api.Credential) *s3.Client {
 	tokens := s3api.NewTokens(l.cluster.Config(l.cluster.Admin), l.admin)
 	ready, done := make(chan string, 1), make(chan error, 1)
 	go func() {
-		done <- s3api.Serve(l.Context(), s3api.Config{Listen: "127.0.0.1:0", Keys: tokens, Ready: func(a string) { ready <- a }})
+		done <- s3api.Serve(l.Context(), s3api.Config{Listen: "127.0.0.1:0", Keys: tokens, TokenRequests: share, Ready: func(a string) { ready <- a }})
 	}()
 	var address string
 	select {

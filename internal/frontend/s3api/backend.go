@@ -5,17 +5,14 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/valyala/fasthttp"
-	"github.com/versity/versitygw/auth"
 	protocol "github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/base/lobby"
 )
 
-// backend is the gateway's way in. This file lists all that is supported.
+// backend is the gateway's way in. It has a method for each row of operations that needs the tree.
 type backend struct {
 	protocol.BackendUnsupported
 
@@ -30,32 +27,22 @@ type call struct {
 	accessKey string
 	http      *fasthttp.RequestCtx
 	release   func() // of the client. A response's body takes it over.
+
+	hoistedMetadata map[string]string // This came as parameters.
+	form            *form             // This is nil unless the request is one.
 }
 
 // serve runs an action for the caller. The gateway's context is recycled when
 // the handler returns, and a body is sent after that, so actions get the endpoint's.
 func serve[In, Out any](ctx context.Context, b *backend, in In, action func(*call, context.Context, In) (Out, error)) (out Out, err error) {
-	account, signed := ctx.Value(string(utils.ContextKeyAccount)).(auth.Account)
-	request, ok := ctx.(*fasthttp.RequestCtx)
-	if !signed || !ok {
+	e, ok := ctx.Value(exchangeKey{}).(*exchange)
+	if !ok {
 		return out, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
-	tree, release, err := b.keys.Client(b.lifetime, account.Access)
+	c, err := e.admit()
 	if err != nil {
-		return out, translate(err)
-	}
-	lobby.Admit(request.LocalAddr())
-	leave, err := b.callers.enter(account.Access, request.Conn())
-	if err != nil {
-		release()
-		request.SetConnectionClose()
 		return out, err
 	}
-	c := &call{tree, account.Access, request, func() {
-		leave()
-		release()
-	}}
-	defer func() { c.release() }()
 	out, err = action(c, b.lifetime, in)
 	return out, translate(err)
 }

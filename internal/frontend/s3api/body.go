@@ -7,9 +7,7 @@ import (
 	"errors"
 	"hash"
 	"io"
-	"net"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3api/middlewares"
@@ -19,11 +17,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-const (
-	unknownLength = -1
-	// clientTimeout is how long a client may keep a body waiting.
-	clientTimeout = time.Minute
-)
+const unknownLength = -1
 
 // body reads an object or a part. It ends in io.EOF only if it is whole and
 // every hash that came with it is right, so nothing is committed before that.
@@ -49,10 +43,10 @@ func (c *call) receive(r io.Reader, length int64, claim checksum) (*body, error)
 	if length < 0 {
 		return nil, s3err.GetAPIError(s3err.ErrMissingContentLength)
 	}
-	if c.http.IsPost() {
-		length = unknownLength // a form tells its own length, not the file's
+	b := newBody(r, length)
+	if c.form != nil {
+		b.length = unknownLength // a form tells its own length, not the file's
 	}
-	b := newBody(timeoutReader{r, c.http.Conn()}, length)
 	if trailer, ok := r.(middlewares.ChecksumReader); ok && trailer.Algorithm() != "" {
 		b.algorithm, b.sum = types.ChecksumAlgorithm(strings.ToUpper(trailer.Algorithm())), trailer.Checksum
 	}
@@ -76,7 +70,6 @@ func (b *body) Read(p []byte) (n int, err error) {
 	}
 	n, b.err = b.r.Read(p)
 	b.size += int64(n)
-	// The gateway's readers can take a broken connection for the end.
 	if b.length != unknownLength && (b.size > b.length || errors.Is(b.err, io.EOF) && b.size < b.length) {
 		b.err = errIncomplete
 	}
@@ -100,20 +93,4 @@ func (b *body) whole() io.Reader { return io.MultiReader(bytes.NewReader(b.head)
 func (b *body) describe(l label) {
 	l[fieldETag] = hex.EncodeToString(b.md5.Sum(nil))
 	l.setChecksum(checksum{b.algorithm, b.sum()})
-}
-
-// timeoutReader reads from a client, and gives up on one that stalls.
-type timeoutReader struct {
-	r    io.Reader
-	conn net.Conn
-}
-
-func (t timeoutReader) Read(p []byte) (int, error) {
-	_ = t.conn.SetReadDeadline(time.Now().Add(clientTimeout)) // a closed connection fails the read
-	n, err := t.r.Read(p)
-	_ = t.conn.SetReadDeadline(time.Time{})
-	if _, refused := errors.AsType[s3err.S3Error](err); err != nil && !errors.Is(err, io.EOF) && !refused {
-		err = errIncomplete
-	}
-	return n, err
 }

@@ -48,6 +48,9 @@ func (c *call) createBucket(ctx context.Context, in *s3.CreateBucketInput) error
 	if aws.ToBool(in.ObjectLockEnabledForBucket) {
 		return notImplemented("Object lock")
 	}
+	if in.CreateBucketConfiguration != nil && len(in.CreateBucketConfiguration.Tags) > 0 {
+		return notImplemented("A bucket with tags")
+	}
 	// Tools create the bucket before they write. As in S3's first region, one that exists is no error.
 	if c.headBucket(ctx, name) == nil {
 		return nil

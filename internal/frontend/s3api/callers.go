@@ -29,6 +29,7 @@ type callers struct {
 // caller is a token with requests under way.
 type caller struct {
 	requests map[*io.Closer]bool // These are their connections.
+	weight   int                 // This is what they count for together.
 	recheck  *time.Timer
 	ended    bool // The last check found that its token has ended.
 }
@@ -40,8 +41,8 @@ func newCallers(lifetime context.Context, config Config) *callers {
 	}
 }
 
-// enter counts a request until leave is called.
-func (cs *callers) enter(accessKey string, conn io.Closer) (leave func(), err error) {
+// enter counts a request as so many, until leave is called. A token's only request may have any weight.
+func (cs *callers) enter(accessKey string, conn io.Closer, weight int) (leave func(), err error) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	c := cs.busy[accessKey]
@@ -50,14 +51,16 @@ func (cs *callers) enter(accessKey string, conn io.Closer) (leave func(), err er
 		c.recheck = time.AfterFunc(recheckEvery, func() { cs.check(accessKey, c) })
 		cs.busy[accessKey] = c
 	}
-	if len(c.requests) >= cs.maxRequests {
+	if c.weight > 0 && c.weight+weight > cs.maxRequests {
 		return nil, slowDown(fmt.Sprintf("This token is at its limit of %d requests under way (--token-requests).", cs.maxRequests))
 	}
 	c.requests[&conn] = true
+	c.weight += weight
 	return func() {
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
 		delete(c.requests, &conn)
+		c.weight -= weight
 		if len(c.requests) == 0 && cs.busy[accessKey] == c {
 			c.recheck.Stop()
 			delete(cs.busy, accessKey)

@@ -59,3 +59,13 @@ func trickle(w io.Writer) {
 		}
 	}
 }
+
+func TestALargeDocumentCountsAsSeveralRequests(t *testing.T) {
+	cs := newCallers(t.Context(), Config{TokenRequests: 10, Keys: OneKey{}})
+	leave := must(cs.enter("id", nil, 8))
+	if _, err := cs.enter("id", nil, 3); err == nil {
+		t.Error("a token has more than its share")
+	}
+	leave()
+	must(cs.enter("id", nil, 64))() // Alone, it may be of any size.
+}

@@ -20,6 +20,7 @@ func (c *call) copyObject(ctx context.Context, in *s3response.CopyObjectInput) (
 	if err != nil {
 		return out, err
 	}
+	in.Metadata = c.metadata(in.Metadata)
 	var l label
 	var m client.Metadata
 	when := conditions{c.etagHeader("If-Match"), c.etagHeader("If-None-Match")}
@@ -69,6 +70,9 @@ func (c *call) source(ctx context.Context, header string, when protocol.PreCondi
 
 // relabel returns the label of a copy.
 func relabel(old label, in *s3response.CopyObjectInput) (label, error) {
+	if in.ChecksumAlgorithm != "" && in.ChecksumAlgorithm != old.checksum().algorithm {
+		return nil, notImplemented("A copy with a checksum that its source lacks")
+	}
 	given, err := headers{
 		in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Tagging, in.Metadata,
 	}.label()

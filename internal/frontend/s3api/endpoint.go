@@ -10,6 +10,8 @@
 //   - A continuation names the version that its listing began at (cursor).
 //   - A multipart upload is a write lease, and a hidden directory of its parts (upload).
 //
+// A request reaches the gateway only if all of it is understood (operations, exchange).
+//
 // A request that changes an object looks at it, decides, and commits a
 // transaction that is refused if what it relied on has changed (call.change).
 package s3api
@@ -22,6 +24,7 @@ import (
 	"errors"
 	"net"
 	"reflect"
+	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
@@ -37,7 +40,8 @@ const DefaultRegion = "us-east-1"
 
 const (
 	maxConnections = 16 << 10
-	maxRequests    = 6 << 10 // at once; more are told to slow down
+	maxRequests    = 6 << 10         // at once; more are told to slow down
+	idleTimeout    = 5 * time.Minute // A connection with no request is closed after this.
 	// DefaultTokenRequests leaves a third of the requests to other tokens.
 	DefaultTokenRequests = 4 << 10
 )
@@ -59,7 +63,8 @@ type Config struct {
 func Serve(ctx context.Context, config Config) error {
 	lifetime, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	server, err := newGateway(lifetime, config)
+	b := &backend{lifetime: lifetime, keys: config.Keys, callers: newCallers(lifetime, config)}
+	server, err := newGateway(b, config)
 	if err != nil {
 		return err
 	}
@@ -74,11 +79,16 @@ func Serve(ctx context.Context, config Config) error {
 	app := appOf(server)
 	// Or a form of any size is spooled to disk before its signature is looked at.
 	app.Server().DisablePreParseMultipartForm = true
+	app.Server().Handler = b.around(app.Server().Handler)
+	app.Server().ReadTimeout, app.Server().IdleTimeout = clientTimeout, idleTimeout
 	report := app.Server().ErrorHandler
 	app.Server().ErrorHandler = func(request *fasthttp.RequestCtx, err error) {
-		if !errors.Is(err, net.ErrClosed) { // or each stranger that the lobby evicts is logged as an internal error
-			report(request, err)
+		// The gateway would log each stalled client, and each stranger that the lobby evicts, as an internal error.
+		if failure, ok := errors.AsType[net.Error](err); errors.Is(err, net.ErrClosed) || ok && failure.Timeout() {
+			refuse(request, errTimeout)
+			return
 		}
+		report(request, err)
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- app.Listener(listener, fiber.ListenConfig{DisableStartupMessage: true}) }()
@@ -107,7 +117,7 @@ func listen(config Config) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l = lobby.Listen(l, lobby.Limits{}) // serve admits a connection, at its first good signature
+	l = lobby.Listen(l, lobby.Limits{}) // An exchange admits a connection, at its first good signature
 	if certificates != nil {
 		l = tls.NewListener(l, &tls.Config{Certificates: certificates})
 	}
@@ -122,19 +132,18 @@ func appOf(server *gateway.S3ApiServer) *fiber.App {
 	return reflect.NewAt(field.Type().Elem(), field.UnsafePointer()).Interface().(*fiber.App)
 }
 
-func newGateway(lifetime context.Context, config Config) (*gateway.S3ApiServer, error) {
+func newGateway(b *backend, config Config) (*gateway.S3ApiServer, error) {
 	options := []gateway.Option{
 		gateway.WithQuiet(),
 		gateway.WithKeepAlive(),
 		gateway.WithConcurrencyLimiter(maxConnections, maxRequests),
 		gateway.WithMpMaxParts(maxParts),
-		gateway.WithMiddleware("/", screen),
+		gateway.WithMiddleware("/", lendBody),
 	}
 	// Any top-level directory can be used. Only a new bucket needs a name that S3 would give.
 	utils.SetBucketNameValidationStrict(false)
 	// The gateway insists on an account that passes every check, so it gets one that nobody knows.
 	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
-	b := &backend{lifetime: lifetime, keys: config.Keys, callers: newCallers(lifetime, config)}
-	iam := accounts{lifetime: lifetime, keys: config.Keys}
+	iam := accounts{lifetime: b.lifetime, keys: config.Keys}
 	return gateway.New(b, root, cmp.Or(config.Region, DefaultRegion), iam, nil, nil, nil, nil, options...)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"time"
 
@@ -66,6 +67,9 @@ func (c *call) describe(ctx context.Context, in *s3.HeadObjectInput) (*s3.HeadOb
 	if err := o.meets(in.IfMatch, in.IfNoneMatch, in.IfModifiedSince, in.IfUnmodifiedSince); err != nil {
 		c.http.Response.Header.Set("ETag", o.etag) // a 304 has one too
 		return nil, excerpt{}, err
+	}
+	if same := c.header("If-Range"); same != nil && *same != o.etag && *same != o.modified().Format(http.TimeFormat) {
+		in.Range = nil // The caller has the start of another object, and must not join this one's end to it.
 	}
 	head, e, ranged := o.head(), excerpt{sight: s, object: o}, false
 	if in.PartNumber == nil {

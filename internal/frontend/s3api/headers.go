@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -61,6 +62,13 @@ func (o object) head() *s3.HeadObjectOutput {
 		head.TagCount = new(int32(tags))
 	}
 	return head
+}
+
+// metadata adds what came as parameters to what came as headers.
+func (c *call) metadata(fromHeaders map[string]string) map[string]string {
+	all := maps.Clone(c.hoistedMetadata)
+	maps.Copy(all, fromHeaders)
+	return all
 }
 
 // header returns nil for one that the request does not have.

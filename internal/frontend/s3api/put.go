@@ -16,10 +16,15 @@ func (c *call) putObject(ctx context.Context, in *s3response.PutObjectInput) (ou
 		return out, err
 	}
 	l, err := headers{
-		in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Tagging, in.Metadata,
+		in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Tagging, c.metadata(in.Metadata),
 	}.label()
 	if err != nil {
 		return out, err
+	}
+	if c.form != nil {
+		if in.Body, err = c.form.open(*in.Bucket, in.Body); err != nil {
+			return out, err
+		}
 	}
 	b, err := c.receive(in.Body, *in.ContentLength, checksumIn(in))
 	if err != nil {

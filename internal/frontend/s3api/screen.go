@@ -1,93 +1,161 @@
 package s3api
 
 import (
-	"bytes"
+	"cmp"
+	"fmt"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 
-	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
-
-	"github.com/coppicefs/coppice/internal/base/lobby"
 )
 
-// maxDocument bounds a request's XML, which the gateway reads whole. The list of 10,000 parts fits.
-const maxDocument = 4 << 20
+const (
+	// maxDocument bounds a request's XML, which the gateway reads whole. The list of 10,000 parts fits.
+	maxDocument = 4 << 20
+	// httpChunked is the length of a body that comes in HTTP's own chunks.
+	httpChunked = -1
+)
 
-// unsupportedHeaders are the prefixes of headers that ask for a promise which
-// the endpoint does not make. The gateway would pass over them in silence.
-var unsupportedHeaders = []string{
-	"x-amz-server-side-encryption",
-	"x-amz-copy-source-server-side-encryption",
-	"x-amz-object-lock-",
-	"x-amz-grant-",
-	"x-amz-write-offset-bytes",
+// screened is a request of which everything is understood.
+type screened struct {
+	operation
+	// hoisted has the headers that came as parameters, which is where SDKs put them in a presigned URL.
+	hoisted map[string]string
 }
 
-// unsupportedActions are ones that the gateway does not know. It would take
-// "PUT ?renameObject" for a put, and leave an empty object.
-var unsupportedActions = []string{"renameObject", "torrent", "encryption", "session", "abac", "metadataConfiguration", "metadataTable"}
-
-// screen runs before the gateway's own handlers.
-func screen(c fiber.Ctx) error {
-	refusal := objection(c.RequestCtx())
-	if refusal == nil {
-		lobby.Renew(c.RequestCtx().LocalAddr(), documentSize(c.RequestCtx()))
-		return c.Next()
+// screen refuses a request that asks for anything that operations does not list.
+func screen(request *fasthttp.RequestCtx) (screened, error) {
+	op, err := operationOf(request)
+	if err != nil {
+		return screened{}, err
 	}
-	c.Response().Header.SetContentType(fiber.MIMEApplicationXML)
-	return c.Status(refusal.StatusCode()).Send(refusal.XMLBody(utils.EnsureRequestIDs(c)))
+	s := screened{operation: op}
+	if s.hoisted, err = op.screenParameters(request); err != nil {
+		return s, err
+	}
+	return s, cmp.Or(op.screenHeaders(request), op.screenBody(request))
 }
 
-func objection(request *fasthttp.RequestCtx) s3err.S3Error {
-	for name := range request.Request.Header.All() {
-		name := strings.ToLower(string(name))
-		for _, prefix := range unsupportedHeaders {
-			if strings.HasPrefix(name, prefix) {
-				return notImplemented("The header " + name)
-			}
+func operationOf(request *fasthttp.RequestCtx) (operation, error) {
+	scope, err := scopeOf(request)
+	if err != nil {
+		return operation{}, err
+	}
+	lacks := func(mark string) bool {
+		if mark == copySource {
+			return len(request.Request.Header.Peek(mark)) == 0
+		}
+		return !request.QueryArgs().Has(mark)
+	}
+	for _, op := range operations {
+		if op.method == string(request.Method()) && op.scope == scope && !slices.ContainsFunc(op.marks, lacks) {
+			return op, nil
 		}
 	}
-	for _, name := range unsupportedActions {
-		if request.QueryArgs().Has(name) {
-			return notImplemented("The action " + name)
+	return operation{}, notImplemented(fmt.Sprintf("This kind of %s", request.Method()))
+}
+
+// scopeOf reads the path as the gateway does, which decodes it first and routes without its last slashes.
+func scopeOf(request *fasthttp.RequestCtx) (scope, error) {
+	path, err := url.PathUnescape(string(request.URI().PathOriginal()))
+	if err != nil || !strings.HasPrefix(path, "/") {
+		return 0, s3err.GetAPIError(s3err.ErrInvalidURI)
+	}
+	bucket, key, _ := strings.Cut(path[1:], "/")
+	switch {
+	case path == "/":
+		return ofService, nil
+	case bucket == "":
+		return 0, s3err.GetBucketErr(s3err.ErrInvalidBucketName, bucket)
+	case key == "":
+		return ofBucket, nil
+	case strings.Trim(key, "/") == "":
+		return 0, invalid("The key cannot be a path: it has only slashes.")
+	}
+	return ofObject, nil
+}
+
+// screenParameters returns those that stand for headers.
+func (op operation) screenParameters(request *fasthttp.RequestCtx) (map[string]string, error) {
+	if request.QueryArgs().Has("AWSAccessKeyId") {
+		return nil, s3err.GetAPIError(s3err.ErrUnsupportedAuthorizationMechanism)
+	}
+	hoisted, seen := map[string]string{}, map[string]bool{}
+	for rawName, rawValue := range request.QueryArgs().All() {
+		name, value := string(rawName), string(rawValue)
+		header := strings.ToLower(name)
+		switch {
+		case seen[header]:
+			return nil, invalid(fmt.Sprintf("The parameter %q is given twice.", name))
+		case among(generalParameters, name), among(op.parameters, name), among(op.marks, name) && name != copySource:
+		case header == contentSHA256 && utils.IsUnsignedPaylod(value):
+		case op.canHoist(header) && request.Request.Header.Peek(header) == nil:
+			hoisted[header] = value
+		default:
+			return nil, notImplemented(fmt.Sprintf("In this request, the parameter %q", name))
 		}
+		if !understood(header, value) {
+			return nil, notImplemented(fmt.Sprintf("%q as the parameter %q", value, name))
+		}
+		seen[header] = true
 	}
-	if acl := request.Request.Header.Peek("X-Amz-Acl"); bytes.HasPrefix(acl, []byte("public-")) || string(acl) == "authenticated-read" {
-		return notImplemented("An ACL that grants access")
+	// The SDK for JavaScript gives a presigned upload the CRC32 of no bytes, since it has seen none.
+	if hoisted["x-amz-checksum-crc32"] == "AAAAAA==" {
+		delete(hoisted, "x-amz-checksum-crc32")
+		delete(hoisted, "x-amz-sdk-checksum-algorithm")
 	}
-	const chunked = -1
-	switch length := request.Request.Header.ContentLength(); {
-	case carriesObject(request):
-	case length > maxDocument:
-		return s3err.GetMaxMessageLengthExceeded(maxDocument)
-	case length == chunked:
-		return s3err.GetAPIError(s3err.ErrMissingContentLength)
+	return hoisted, nil
+}
+
+// canHoist reports whether a parameter can stand for a header. It is made one only once the
+// signature is checked, which is too late for those that choose the operation or check a document.
+func (op operation) canHoist(header string) bool {
+	switch {
+	case !strings.HasPrefix(header, "x-amz-"), op.payload == aForm:
+		return false
+	case header == contentSHA256, among(streaming, header):
+		return false
+	case among(checksums, header) && !among(op.headers, metaHeader):
+		return false
+	}
+	return among(generalHeaders, header) || among(op.headers, header)
+}
+
+// screenHeaders looks at S3's own headers, and at those by which HTTP makes a change conditional or partial.
+func (op operation) screenHeaders(request *fasthttp.RequestCtx) error {
+	changes := op.method != http.MethodGet && op.method != http.MethodHead
+	for rawName, value := range request.Request.Header.All() {
+		name := strings.ToLower(string(rawName))
+		restricts := strings.HasPrefix(name, "if-") || name == "content-range"
+		switch {
+		case !strings.HasPrefix(name, "x-amz-") && (!changes || !restricts):
+		case !among(generalHeaders, name) && !among(op.headers, name) && (name != copySource || !among(op.marks, name)):
+			return notImplemented(fmt.Sprintf("In this request, the header %q", name))
+		case !understood(name, string(value)):
+			return notImplemented(fmt.Sprintf("%q as the header %q", value, name))
+		}
 	}
 	return nil
 }
 
-// documentSize returns the length of a body that the gateway reads whole. It does that
-// after it has found the signature good, but before the backend can admit the connection.
-func documentSize(request *fasthttp.RequestCtx) int64 {
-	if carriesObject(request) {
-		return 0
+// screenBody refuses a body that the gateway would not bound, decode or check as the request says.
+func (op operation) screenBody(request *fasthttp.RequestCtx) error {
+	header := &request.Request.Header
+	hash, length := string(header.Peek(contentSHA256)), header.ContentLength()
+	presigned := request.QueryArgs().Has("X-Amz-Signature")
+	switch {
+	case op.payload != anObject && length == httpChunked:
+		return s3err.GetAPIError(s3err.ErrMissingContentLength)
+	case op.payload == aDocument && length > maxDocument:
+		return s3err.GetMaxMessageLengthExceeded(maxDocument)
+	case op.payload == anObject && presigned && hash != "" && !utils.IsUnsignedPaylod(hash):
+		return notImplemented("With a presigned URL, a signed or streamed body")
+	case len(header.Peek("x-amz-trailer")) > 0 && !strings.HasSuffix(hash, "-TRAILER"):
+		return invalid("The request announces a trailer, but " + contentSHA256 + " does not.")
 	}
-	return int64(max(request.Request.Header.ContentLength(), 0))
-}
-
-// carriesObject reports whether the body is an object's or a part's, and so is streamed.
-func carriesObject(request *fasthttp.RequestCtx) bool {
-	_, key, _ := strings.Cut(strings.TrimPrefix(string(request.URI().PathOriginal()), "/"), "/")
-	query := request.QueryArgs()
-	switch string(request.Method()) {
-	case http.MethodPut:
-		document := query.Has("tagging") || query.Has("acl") || query.Has("retention") || query.Has("legal-hold")
-		return key != "" && !document && len(request.Request.Header.Peek("X-Amz-Copy-Source")) == 0
-	case http.MethodPost:
-		return key == "" && !query.Has("delete")
-	}
-	return false
+	return nil
 }

@@ -79,7 +79,7 @@ func (c *call) createUpload(ctx context.Context, in *s3response.CreateMultipartU
 		return out, s3err.GetAPIError(s3err.ErrDirectoryObjectContainsData)
 	}
 	l, err := headers{
-		in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Tagging, in.Metadata,
+		in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Tagging, c.metadata(in.Metadata),
 	}.label()
 	if err != nil {
 		return out, err

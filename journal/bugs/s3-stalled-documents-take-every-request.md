@@ -1,0 +1,12 @@
+# One token's stalled XML took all of the S3 endpoint's requests
+
+6,144 requests whose XML never ended left every other token with 503. They did not count against `--token-requests`, had no deadline, and outlasted the token.
+
+**Cause.** A request was counted only while the backend served it, and the gateway reads a document before that.
+
+**Fix.** A request is counted once, from the first read of its body or the first call of the backend, until it is answered (`s3api/exchange.go`).
+Every read has a deadline. Each 64 KiB of a document counts as one more request, which bounds a token's documents to 256 MiB.
+
+**Tests.** `TestStalledDocumentsCannotTakeTheS3EndpointFromOtherTokens`, `TestAStalledDocumentEndsWithItsToken`, `TestALargeDocumentCountsAsSeveralRequests`.
+
+**Cost.** A connection that is idle for five minutes is closed.
