@@ -890,7 +890,8 @@ type Patch struct {
 	BaseContent uint64 `protobuf:"fixed64,7,opt,name=base_content,json=baseContent" json:"base_content,omitempty"`
 	// The edits make a new file, which goes straight to the trash. It is for the writer of a file that has been
 	// removed, and needs only the right to write. The path's directory need not exist. If the path is taken,
-	// the item has it with ".~VERSION~" added. It counts as replaced, in the very version that attached it.
+	// the item has it with ".~VERSION~" added, if that is a valid path at which the sender may write. No quota
+	// applies, and watchers are not told. It counts as replaced, in the very version that attached it.
 	ToTrash       bool `protobuf:"varint,8,opt,name=to_trash,json=toTrash" json:"to_trash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

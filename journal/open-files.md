@@ -32,7 +32,7 @@ The inode number does not change, so `-F` would not have reopened it either. Rea
 | Fail the next write, and keep the bytes on the machine. | This was the earlier behaviour. Hours of work end early, on a machine that may be thrown away. |
 | Write into the item in the trash. | Items would have to become mutable, and their tree is only ever appended to. Only argued. |
 | Have the client make the path again, and remove it. | It needs the right to delete, and meets whatever has taken the path. Only argued. |
-| Have the committer do that, for a `Patch` with `to_trash`. | Chosen. The log needs no new kind of change. Watchers see the path come and go in one version. |
+| Have the committer do that, for a `Patch` with `to_trash`. | Chosen. At first it made the file in the tree and removed it again; [now](bugs/a-save-to-the-trash-is-built-in-the-live-tree.md) it is a change of its own. |
 
 ## A save and a replacement in one commit
 

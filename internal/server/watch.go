@@ -71,6 +71,9 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 func eventsOf(c *commitlog.Commit, watched string) (events []*api.Event) {
 	for i := range c.Changes {
 		change := &c.Changes[i]
+		if change.Type == namespace.ToTrash {
+			continue
+		}
 		// Whatever but an update or a patch happens to an ancestor changes what the path leads to.
 		concerns := func(path string) bool {
 			return api.Within(path, watched) || change.Type != namespace.Update && change.Type != namespace.Patch && api.Within(watched, path)

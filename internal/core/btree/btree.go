@@ -38,6 +38,14 @@ func (t Tree[V]) Empty() bool { return t.node == nil && t.ref == nil }
 // Dirty reports whether t has nodes that are not in any block.
 func (t Tree[V]) Dirty() bool { return t.node != nil }
 
+// Share notes that t is now held in two places, so that a copy of its root no longer takes the place of that root in memory.
+// Whoever copies such a node passes that on to the nodes beneath it. Only Editor.Copying depends on it.
+func (t Tree[V]) Share() {
+	if t.node != nil {
+		t.node.shared.Store(true)
+	}
+}
+
 // Same reports whether t and u are certainly equal, without loading either.
 func (t Tree[V]) Same(u Tree[V]) bool {
 	return t == u || t.ref != nil && u.ref != nil && t.ref.Hash == u.ref.Hash
@@ -53,6 +61,7 @@ type node[V any] struct {
 	insertBuffer *insertBuffer[V] // of some nodes of height 1, which may then have more children than keys
 	height       uint8            // 0 for a leaf
 	ownsKeys     bool             // most edits leave the keys alone, so copies share them until one does not
+	shared       atomic.Bool      // See Tree.Share.
 	owner        Owner
 	checkpointed atomic.Pointer[block.Ref] // lets a checkpoint write a node once, however many clones share it
 }

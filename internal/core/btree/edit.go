@@ -15,8 +15,9 @@ var owners atomic.Uint64
 // If an edit fails, its tree holds the same keys and values as before.
 type Editor[V any] struct {
 	Reader[V]
-	// Copying, if it is set, is shown each node that an edit is about to copy. An inner node has no values.
-	Copying func(keys []Key, values []V)
+	// Copying, if it is set, is shown each node that an edit is about to copy. Adds says that the copy is one more dirty
+	// node, since the original is checkpointed or shared. Otherwise it only takes the place of an earlier copy.
+	Copying func(original Node[V], adds bool)
 	owner   Owner
 }
 
@@ -41,7 +42,7 @@ func (e *Editor[V]) thaw(t *Tree[V]) (*node[V], error) {
 		return nil, err
 	}
 	if e.Copying != nil {
-		e.Copying(old.keys, old.values)
+		e.showCopy(old, t.Dirty())
 	}
 	n := &node[V]{keys: old.keys, height: old.height, owner: e.owner}
 	switch {
@@ -54,6 +55,24 @@ func (e *Editor[V]) thaw(t *Tree[V]) (*node[V], error) {
 	}
 	*t = Tree[V]{node: n}
 	return n, nil
+}
+
+// showCopy tells Copying of a node.
+func (e *Editor[V]) showCopy(n *node[V], dirty bool) {
+	original := Node[V]{Keys: n.keys, Values: n.values, Children: n.children}
+	if n.insertBuffer != nil {
+		original.Fingerprints = n.insertBuffer.fingerprints
+	}
+	shared := n.shared.Load()
+	if shared {
+		for _, child := range n.children {
+			child.Share()
+		}
+	}
+	if shared && n.insertBuffer != nil {
+		n.insertBuffer.fresh.Share()
+	}
+	e.Copying(original, shared || !dirty)
 }
 
 // roomy copies s with space for the one insertion that usually follows.

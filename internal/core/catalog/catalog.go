@@ -73,6 +73,15 @@ func (c *Change) Append(b []byte) []byte {
 	return b
 }
 
+// Size returns about how many bytes c takes in its commit.
+func (c *Change) Size() int {
+	size := len(c.Key) + len(c.Row.Value)
+	if c.Row.Entry != nil {
+		size += len(c.Row.Entry.Append(nil))
+	}
+	return size
+}
+
 // Decode reads what Append wrote.
 func (c *Change) Decode(in *codec.Reader) {
 	c.Key = in.Text()
@@ -85,11 +94,42 @@ func (c *Change) Decode(in *codec.Reader) {
 type Catalog struct {
 	Reader btree.Reader[Row]
 	Tree   Tree
+	Meter  *Meter // It may be nil.
+}
+
+// Meter counts the rows that are read through a Table, in the units of namespace.Editor.Work.
+type Meter struct {
+	Work  int
+	Limit int // Reads fail with namespace.ErrTooCostly once Work is beyond this; 0 means no limit.
+}
+
+// read counts one row, or a search for one that is not there.
+func (m *Meter) read(row Row) error {
+	const perRow, perByte = 512, 4
+	if m == nil {
+		return nil
+	}
+	m.Work += perRow + perByte*len(row.Value)
+	if m.Limit != 0 && m.Work > m.Limit {
+		return namespace.ErrTooCostly
+	}
+	return nil
+}
+
+func (b Catalog) get(key string) (row Row, found bool, err error) {
+	row, found, err = b.Reader.Get(b.Tree, key)
+	if err != nil {
+		return Row{}, false, err
+	}
+	if err := b.Meter.read(row); err != nil {
+		return Row{}, false, err
+	}
+	return row, found, nil
 }
 
 // Open reads t through src.
 func Open(src block.Source, t Tree) Catalog {
-	return Catalog{btree.Reader[Row]{Format: Format, Source: src}, t}
+	return Catalog{Reader: btree.Reader[Row]{Format: Format, Source: src}, Tree: t}
 }
 
 // Table is the rows of one kind. M is a pointer to a message.
@@ -116,7 +156,7 @@ func (t Table[M]) item(key string, row Row) (Item[M], error) {
 
 // Get returns one row. If there is none, its Value is nil.
 func (t Table[M]) Get(b Catalog, key string) (Item[M], error) {
-	row, found, err := b.Reader.Get(b.Tree, t.Key(key))
+	row, found, err := b.get(t.Key(key))
 	if !found {
 		return Item[M]{}, err
 	}
@@ -125,7 +165,7 @@ func (t Table[M]) Get(b Catalog, key string) (Item[M], error) {
 
 // Has reports whether there is a row, without decoding it.
 func (t Table[M]) Has(b Catalog, key string) (bool, error) {
-	_, found, err := b.Reader.Get(b.Tree, t.Key(key))
+	_, found, err := b.get(t.Key(key))
 	return found, err
 }
 
@@ -134,6 +174,10 @@ func (t Table[M]) Scan(b Catalog, from string) iter.Seq2[Item[M], error] {
 	return func(yield func(Item[M], error) bool) {
 		c := b.Reader.Seek(b.Tree, t.Key(from))
 		for key, row, ok := c.Next(); ok && strings.HasPrefix(key, t.prefix); key, row, ok = c.Next() {
+			if err := b.Meter.read(row); err != nil {
+				yield(Item[M]{}, err)
+				return
+			}
 			if item, err := t.item(key[len(t.prefix):], row); !yield(item, err) || err != nil {
 				return
 			}

@@ -39,15 +39,6 @@ type Editor struct {
 	Rows
 	// NewKey returns a key that sorts after that of every row which was set before the call.
 	NewKey func() string
-	// Work is added to for each claim that is compared and each level of a path, so that the committer can bound it.
-	Work *int
-}
-
-// These make a unit of work take about as long as a byte of namespace.Editor.Work.
-const workPerClaim, workPerRange, workPerLevel = 1 << 10, 64, 2 << 10
-
-func workOf(c claim) int {
-	return workPerClaim + workPerRange*(len(c.Value.GetHeld())+len(c.Value.GetWanted()))
 }
 
 // claim is a row of catalog.Claims.

@@ -50,7 +50,7 @@ func (e Editor) Lock(lease *api.Lease, op *api.Lock) error {
 			return err
 		}
 	}
-	blocker, err := findBlocker(e.Catalog(), next.GetNode(), next.GetKind(), key, op.GetRanges(), e.Work)
+	blocker, err := findBlocker(e.Catalog(), next.GetNode(), next.GetKind(), key, op.GetRanges())
 	if err != nil {
 		return err
 	}
@@ -72,17 +72,12 @@ func (e Editor) Lock(lease *api.Lease, op *api.Lock) error {
 
 // findBlocker returns a claim, other than the one with the key own, that holds something in the way of wanted.
 // Waiters are in nobody's way, as on Linux: a process that has a shared lock may count on getting a second.
-func findBlocker(b catalog.Catalog, node string, kind catalog.Claim_Kind, own string, wanted []*api.LockRange, work *int) (claim, error) {
-	roles := []string{exclusive}
-	if api.AnyExclusive(wanted) {
-		roles = append(roles, shared)
-	}
-	for _, role := range roles {
+func findBlocker(b catalog.Catalog, node string, kind catalog.Claim_Kind, own string, wanted []*api.LockRange) (claim, error) {
+	for _, role := range rolesAgainst(wanted) {
 		for c, err := range inRole(b, node, kind, role) {
 			if err != nil {
 				return claim{}, err
 			}
-			*work += workOf(c)
 			if c.Key != own && api.Blocking(c.Value.GetHeld(), wanted) != nil {
 				return c, nil
 			}
@@ -91,51 +86,84 @@ func findBlocker(b catalog.Catalog, node string, kind catalog.Claim_Kind, own st
 	return claim{}, nil
 }
 
-// wake grants what it can to a node's waiters, in the order of their arrival, after an owner has
-// ceased to hold freed, or part of it. A waiter that is granted gives up what it held before.
-func (e Editor) wake(node string, kind catalog.Claim_Kind, freed []*api.LockRange) error {
-	for work := [][]*api.LockRange{freed}; len(work) > 0; work = work[1:] {
-		// The catalog cannot be edited during a scan, so each grant ends one, and the next goes on from there.
-		for after := ""; len(work[0]) > 0; {
-			c, err := nextGrant(e.Catalog(), node, kind, after, work[0], e.Work)
-			if err != nil {
-				return err
-			}
-			if c.Value == nil {
-				break
-			}
-			granted := &catalog.Claim{Kind: kind, Node: node, Held: c.Value.GetWanted()}
-			if err := e.rewrite(c.Key, c.Value, granted); err != nil {
-				return err
-			}
-			if excludesAll(granted.GetHeld()) {
-				return nil
-			}
-			after = c.Value.GetTicket()
-			work = append(work, c.Value.GetHeld())
-		}
+// rolesAgainst returns the roles of the holders who could be in the way of wanted.
+func rolesAgainst(wanted []*api.LockRange) []string {
+	if api.AnyExclusive(wanted) {
+		return []string{exclusive, shared}
 	}
-	return nil
+	return []string{exclusive}
 }
 
-// nextGrant returns the first waiter after a ticket that freed was in the way of, and nothing else is.
-func nextGrant(b catalog.Catalog, node string, kind catalog.Claim_Kind, after string, freed []*api.LockRange, work *int) (claim, error) {
-	var blocker claim // Whoever blocks one waiter is likely to block the next.
-	for c, err := range inRoleFrom(b, node, kind, waiting, after) {
+// wake grants what it can to a node's waiters, in the order of their arrival, after an owner has ceased to hold freed, or part of it.
+//
+// A waiter that is granted gives up what it held before, which may let in one that was passed over. So each that is passed
+// over is noted under a holder who is in its way, and is looked at again only if that one is granted.
+func (e Editor) wake(node string, kind catalog.Claim_Kind, freed []*api.LockRange) error {
+	if len(freed) == 0 {
+		return nil
+	}
+	w := waking{Editor: e, holders: newHolders(node, kind), behind: map[string][]string{}}
+	for {
+		c, err := w.nextGrant()
+		if err != nil || c.Value == nil {
+			return err
+		}
+		granted := &catalog.Claim{Kind: kind, Node: node, Held: c.Value.GetWanted()}
+		if err := e.rewrite(c.Key, c.Value, granted); err != nil {
+			return err
+		}
+		if excludesAll(granted.GetHeld()) {
+			return nil
+		}
+		w.holders.set(c.Key, granted.GetHeld())
+		w.again = append(w.again, w.behind[c.Key]...)
+		delete(w.behind, c.Key)
+	}
+}
+
+// waking is one wake under way.
+type waking struct {
+	Editor
+	holders *holders
+	ticket  string              // The waiters before this have been looked at. The catalog cannot be edited during a scan, so each grant ends one.
+	behind  map[string][]string // These are the keys of the waiters that were passed over, by that of a holder in their way.
+	again   []string            // These were behind a holder whose ranges have changed since.
+}
+
+// nextGrant returns the next waiter that nobody is in the way of. If there is none, its Value is nil.
+func (w *waking) nextGrant() (claim, error) {
+	for len(w.again) > 0 {
+		c, err := catalog.Claims.Get(w.Catalog(), w.again[0])
 		if err != nil {
 			return claim{}, err
 		}
-		*work += workOf(c)
-		wanted := c.Value.GetWanted()
-		if api.Blocking(freed, wanted) == nil || blocker.Key != c.Key && api.Blocking(blocker.Value.GetHeld(), wanted) != nil {
-			continue
+		w.again = w.again[1:]
+		passed, err := w.passOver(c)
+		if err != nil || !passed {
+			return c, err
 		}
-		blocker, err = findBlocker(b, node, kind, c.Key, wanted, work)
-		if err != nil || blocker.Value == nil {
+	}
+	for c, err := range inRoleFrom(w.Catalog(), w.holders.node, w.holders.kind, waiting, w.ticket) {
+		if err != nil {
+			return claim{}, err
+		}
+		w.ticket = c.Value.GetTicket() + "~" // This sorts after the waiter's own key, and before the next ticket.
+		passed, err := w.passOver(c)
+		if err != nil || !passed {
 			return c, err
 		}
 	}
 	return claim{}, nil
+}
+
+// passOver reports whether somebody is in the way of a waiter, and notes who.
+func (w *waking) passOver(c claim) (bool, error) {
+	blocker, err := w.holders.blocker(w.Catalog(), c.Key, c.Value.GetWanted())
+	if err != nil || blocker == "" {
+		return false, err
+	}
+	w.behind[blocker] = append(w.behind[blocker], c.Key)
+	return true, nil
 }
 
 func excludesAll(held []*api.LockRange) bool {
@@ -161,7 +189,7 @@ func Test(b catalog.Catalog, req *api.TestLock) (*api.Holder, *api.LockRange, er
 	if err != nil || node == "" {
 		return nil, nil, err
 	}
-	blocker, err := findBlocker(b, node, kindOf(op), claimKey(LeaseKey(req.GetLease()), op.GetClaim()), op.GetRanges(), new(int))
+	blocker, err := findBlocker(b, node, kindOf(op), claimKey(LeaseKey(req.GetLease()), op.GetClaim()), op.GetRanges())
 	if err != nil || blocker.Value == nil {
 		return nil, nil, err
 	}

@@ -69,12 +69,16 @@ func Writer(b catalog.Catalog, path string) (*api.Holder, error) {
 
 // otherWriter returns the holder of a mark on a node that is not under the lease with the key own, or nil.
 func otherWriter(b catalog.Catalog, node, own string) (*api.Holder, error) {
-	for c, err := range inRole(b, node, catalog.Claim_MARK, shared) {
-		if err != nil {
-			return nil, err
-		}
-		if leaseOf(c.Key) != own {
-			return holderOf(b, c)
+	// The marks of one lease lie together, so the first of all and the first after those of own are enough to look at.
+	for _, from := range []string{"", " " + own + "/~"} {
+		for c, err := range inRoleFrom(b, node, catalog.Claim_MARK, shared, from) {
+			if err != nil {
+				return nil, err
+			}
+			if leaseOf(c.Key) != own {
+				return holderOf(b, c)
+			}
+			break
 		}
 	}
 	return nil, nil
@@ -89,10 +93,10 @@ func CheckNoWriters(b catalog.Catalog, path string, own *api.Lease) error {
 	}
 	var named []string
 	type place struct {
-		node, path string
+		node, name string // The first place has the whole path for its name.
 		next       string // The children before this name have been visited.
 	}
-	for stack := []place{{node: node, path: path}}; len(stack) > 0 && len(named) <= maxNamed; {
+	for stack := []place{{node: node, name: path}}; len(stack) > 0 && len(named) <= maxNamed; {
 		top := &stack[len(stack)-1]
 		if top.next == "" {
 			writer, err := otherWriter(b, top.node, LeaseKey(own))
@@ -100,7 +104,11 @@ func CheckNoWriters(b catalog.Catalog, path string, own *api.Lease) error {
 				return err
 			}
 			if writer != nil {
-				named = append(named, fmt.Sprintf("%s is being written by %s", top.path, describe(writer)))
+				names := make([]string, len(stack))
+				for i := range stack {
+					names[i] = strings.TrimSuffix(stack[i].name, "/")
+				}
+				named = append(named, fmt.Sprintf("%s is being written by %s", strings.Join(names, "/"), describe(writer)))
 			}
 		}
 		edge, err := catalog.ClaimEdges.First(b, edgeKey(top.node, top.next))
@@ -113,7 +121,7 @@ func CheckNoWriters(b catalog.Catalog, path string, own *api.Lease) error {
 			continue
 		}
 		top.next = name + "\x00"
-		stack = append(stack, place{node: edge.Value.GetNode(), path: api.Join(top.path, name)})
+		stack = append(stack, place{node: edge.Value.GetNode(), name: name})
 	}
 	if len(named) == 0 {
 		return nil

@@ -77,7 +77,6 @@ func pathOf(b catalog.Catalog, key string) (string, error) {
 func (e Editor) ensure(t Trie, path string) (string, error) {
 	node := string(t)
 	for name := range elements(path) {
-		*e.Work += workPerLevel
 		edge, err := catalog.ClaimEdges.Get(e.Catalog(), edgeKey(node, name))
 		if err != nil {
 			return "", err
@@ -102,7 +101,6 @@ func (e Editor) link(key string, node *catalog.ClaimNode) error {
 // prune removes a node that has no claims at or beneath it, and then each ancestor of which that has become true.
 func (e Editor) prune(key string) error {
 	for key != "" && !isTrie(key) {
-		*e.Work += workPerLevel
 		node, err := getNode(e.Catalog(), key)
 		if err != nil || node.GetClaims() > 0 {
 			return err

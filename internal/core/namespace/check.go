@@ -102,6 +102,9 @@ func checkPatch(op *api.Patch) error {
 	if err := cmp.Or(api.CheckPath(op.GetPath()), checkMetadata(op.GetMetadata())); err != nil {
 		return err
 	}
+	if op.GetToTrash() && op.GetPath() == "/" {
+		return require(false, "/", "a file in the trash cannot have the root's path")
+	}
 	for _, edit := range op.GetEdits() {
 		if err := checkEdit(edit); err != nil {
 			return err

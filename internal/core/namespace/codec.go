@@ -142,7 +142,7 @@ func (c *Change) Append(b []byte) []byte {
 	}
 	b = codec.AppendString(append(b, head), c.Path)
 	switch c.Type {
-	case Put, Update:
+	case Put, Update, ToTrash:
 		b = c.Entry.Append(codec.AppendUint(b, uint64(c.Parents)))
 	case Patch:
 		b = appendEdits(c.Entry.Append(b), c.Edits)
@@ -157,7 +157,7 @@ func (c *Change) Decode(in *codec.Reader) {
 	head := in.Byte()
 	c.Type, c.Trash, c.Path = ChangeType(head>>1), head&1 != 0, in.Text()
 	switch c.Type {
-	case Put, Update:
+	case Put, Update, ToTrash:
 		c.Parents, c.Entry = int(in.Uint32()), new(Entry)
 		c.Entry.Decode(in)
 	case Patch:
@@ -176,7 +176,7 @@ func (c *Change) Decode(in *codec.Reader) {
 func (c *Change) replayable() bool {
 	absolute := func(path string) bool { return strings.HasPrefix(path, "/") }
 	switch c.Type {
-	case Put, Update, Patch:
+	case Put, Update, Patch, ToTrash:
 		return absolute(c.Path) && c.Parents < len(c.Path)
 	case Copy:
 		return absolute(c.Path) && absolute(c.From)

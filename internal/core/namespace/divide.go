@@ -11,6 +11,9 @@ import (
 // branchDepth is how deep dividing goes: paths that have not parted by then may never do.
 const branchDepth = 64
 
+// maxDivideWork bounds the work of dividing, which copies the nodes that lead to each branch before any job can be charged for them.
+const maxDivideWork = 32 << 20
+
 // branchJobs is how few jobs make a branch not worth dividing further: less than a leaf's worth.
 // So a test with small nodes divides small batches too.
 func (e *Editor) branchJobs() int { return e.nodes.Format.Fanout * 3 / 4 }
@@ -35,6 +38,7 @@ func (b *branch) name(s Scope) string {
 // division is jobs being shared out into branches.
 type division struct {
 	*Editor
+	lastWork     int // Nothing more is divided once the Editor's work is beyond this.
 	scopes       []Scope
 	small, large []branch
 	forks        []btree.Fork[*Entry] // parents first
@@ -50,11 +54,12 @@ func (e *Editor) divide(scopes []Scope, growth Totals) *division {
 		return d
 	}
 	root := e.own(&e.root)
+	d.lastWork = e.work + maxDivideWork
 	for d.large = []branch{{0, beneathRoot, []*Entry{root}, &root.Children, 1}}; len(d.large) > 0; {
 		b := d.large[len(d.large)-1]
 		d.large = d.large[:len(d.large)-1]
 		divisible := b.end-b.first > e.branchJobs() && len(b.dirs) <= branchDepth && checkQuota([]*Entry{b.dir()}, growth, "") == nil
-		if !divisible || !d.byRange(b) && !d.byName(b) {
+		if !divisible || d.work > d.lastWork || !d.byRange(b) && !d.byName(b) {
 			d.small = append(d.small, b)
 		}
 	}

@@ -20,6 +20,9 @@ const (
 	Remove = api.Event_REMOVE
 	Move   = api.Event_MOVE
 	Copy   = api.Event_COPY
+
+	// ToTrash puts Entry straight in the trash, as an item that was at Path. The tree stays as it is, so it is no event.
+	ToTrash ChangeType = 64
 )
 
 // Change is an operation with its preconditions resolved. Applying one needs
@@ -41,11 +44,11 @@ type Change struct {
 // find a block missing, but changes no meaning. Only then does it link and
 // unlink, which cannot fail. So a refused operation leaves nothing to undo.
 type Editor struct {
+	meter
 	nodes   btree.Editor[*Entry]
 	root    *Entry
 	version uint64
 	timeMs  int64
-	work    int         // See StartMeter.
 	dirs    [2][]*Entry // reused by the two places that an operation may have
 
 	// An Editor that Spread hands out starts from top, a stand-in for the directory that skip bytes of every path lead to.
@@ -55,7 +58,9 @@ type Editor struct {
 
 // NewEditor starts from root. Call Begin before the first edit.
 func NewEditor(r Reader, root *Entry) *Editor {
-	return &Editor{nodes: btree.NewEditor(r.Reader), root: root}
+	e := &Editor{nodes: btree.NewEditor(r.Reader), root: root}
+	e.nodes.Copying = e.chargeCopy
+	return e
 }
 
 // Begin says which version, made at what time, the edits to come belong to.
@@ -69,6 +74,15 @@ func (e *Editor) Freeze() *Entry {
 
 // Reset goes back to a tree that Freeze returned.
 func (e *Editor) Reset(root *Entry) { e.root = root }
+
+// Mark freezes the tree, and returns a function that goes back to it. The work that is undone still counts.
+func (e *Editor) Mark() (undo func()) {
+	root, kept := e.Freeze(), e.kept
+	return func() {
+		e.Reset(root)
+		e.kept = kept
+	}
+}
 
 func (e *Editor) reader() Reader { return Reader{e.nodes.Reader} }
 
@@ -110,6 +124,9 @@ func (e *Editor) approach(path string, side int) (place, error) {
 // descend follows p.missing from the last of p.dirs, until it ends or meets something that is not a directory.
 func (e *Editor) descend(p *place) error {
 	for dir := p.dirs[len(p.dirs)-1]; ; p.dirs = append(p.dirs, dir) {
+		if e.exhausted() {
+			return ErrTooCostly
+		}
 		p.name, p.missing, _ = strings.Cut(p.missing, "/")
 		slot, err := e.nodes.Slot(&dir.Children, p.name)
 		if slot == nil {
@@ -189,7 +206,7 @@ func (e *Editor) withParents(rest string, entry *Entry) *Entry {
 	for rest != "" {
 		slash := strings.LastIndexByte(rest, '/')
 		dir := e.newEntry(Directory)
-		e.work += nodeWork
+		e.keep(nodeBytes)
 		e.link(place{dirs: []*Entry{dir}, name: rest[slash+1:]}, entry)
 		entry, rest = dir, rest[:max(slash, 0)]
 	}
@@ -245,6 +262,7 @@ func (e *Editor) source(path string) (*Entry, error) {
 	}
 	// From here on two directories share these nodes, so neither may change them in place.
 	e.Freeze()
+	found.Children.Share()
 	return e.attached(found.Entry), nil
 }
 
@@ -253,6 +271,8 @@ func (e *Editor) source(path string) (*Entry, error) {
 func (e *Editor) Replay(c *Change) (displaced *Entry, err error) {
 	entry, from := c.Entry, place{}
 	switch c.Type {
+	case ToTrash:
+		return entry, nil
 	case Patch:
 		return e.replayPatch(c)
 	case Copy:

@@ -39,6 +39,7 @@ func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, e
 		return Effect{}, err
 	}
 	file := e.updated(former, like)
+	e.work += patchWeight(former.Size, edits)
 	lost, err := e.reader().edit(file, edits)
 	if err != nil {
 		return Effect{}, err
@@ -68,6 +69,23 @@ func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, e
 	like.Size = uint64(len(file.Data)) // See Change.Weight.
 	change := Change{Type: Patch, Path: path, Entry: like, Edits: edits, Trash: result.GetTrashed()}
 	return Effect{Change: change, Displaced: former, Patched: result}, nil
+}
+
+// PatchToTrash returns the change that puts the file which a patch makes of nothing in the trash, as an item that was at path.
+func (e *Editor) PatchToTrash(op *api.Patch, path string, copied map[int][]extent.Extent) (Effect, error) {
+	edits, err := resolve(op, 0, copied)
+	if err != nil {
+		return Effect{}, err
+	}
+	file := e.newEntry(Small)
+	if err := file.setMetadata(op.GetMetadata()); err != nil {
+		return Effect{}, err
+	}
+	e.work += patchWeight(0, edits)
+	if _, err := e.reader().edit(file, edits); err != nil {
+		return Effect{}, err
+	}
+	return Effect{Change: Change{Type: ToTrash, Trash: true, Path: path, Entry: file}, Displaced: file}, nil
 }
 
 // unseen reports whether a file may hold changes that the writer of a patch does not know of.
@@ -146,31 +164,36 @@ func (e *Editor) replayPatch(c *Change) (*Entry, error) {
 }
 
 // Weight returns about how much memory applying c takes, beyond c itself and the path to its entry.
-// A patch copies a small file whole, and of a large one the nodes that lead to each edit.
 func (c *Change) Weight() int {
-	const perEdit = 2 << 10
 	if c.Type != Patch {
 		return 0
 	}
-	return int(min(c.Entry.Size, api.MaxInline)) + perEdit*len(c.Edits)
+	return patchWeight(c.Entry.Size, c.Edits)
 }
 
-// Spot is a byte of a file that a patch is going to need the extents of. One past the end means the last.
-type Spot struct {
-	Path   string
-	Offset uint64
+// patchWeight counts what a patch copies: a small file whole, and of a large one the nodes that lead to each edit.
+func patchWeight(size uint64, edits []extent.Edit) int {
+	const perEdit = 2 << 10
+	return int(min(size, api.MaxInline)) + perEdit*len(edits)
+}
+
+// Spots are the bytes of one file that a patch is going to need the extents of. One past the end means the last.
+type Spots struct {
+	Path    string
+	Offsets []uint64
 }
 
 // SpotsOf returns the spots of a patch that has yet to be applied.
-func SpotsOf(op *api.Patch) (spots []Spot) {
+func SpotsOf(op *api.Patch) Spots {
+	var offsets []uint64
 	for _, edit := range op.GetEdits() {
 		offset := max(edit.GetOffset(), edit.GetSize())
 		if edit.GetAppend() {
 			offset = api.MaxFile
 		}
-		spots = append(spots, Spot{op.GetPath(), offset}, Spot{op.GetPath(), offset + max(1, lengthOf(edit)) - 1})
+		offsets = append(offsets, offset, offset+max(1, lengthOf(edit))-1)
 	}
-	return slices.Compact(spots)
+	return Spots{op.GetPath(), slices.Compact(offsets)}
 }
 
 // patchGrowth returns the most that a patch can add to the size of its file.
@@ -194,40 +217,48 @@ func lengthOf(edit *api.Edit) uint64 {
 }
 
 // Spots returns both ends of each of the edits of c.
-func (c *Change) Spots() (spots []Spot) {
+func (c *Change) Spots() Spots {
+	var offsets []uint64
 	for _, edit := range c.Edits {
-		spots = append(spots, Spot{c.Path, edit.Offset})
+		offsets = append(offsets, edit.Offset)
 		if length := extent.Length(edit.Extents); length > 0 {
-			spots = append(spots, Spot{c.Path, edit.Offset + length - 1})
+			offsets = append(offsets, edit.Offset+length-1)
 		}
 	}
-	return spots
+	return Spots{c.Path, offsets}
 }
 
-// Touch loads the blocks that an edit at a spot needs. A patch never shifts bytes, so the
-// same blocks serve after other patches of the file too. If there is no such file, it does nothing.
-func (r Reader) Touch(root *Entry, s Spot) error {
-	file, err := r.Lookup(root, s.Path)
+// StoredContent returns the extents of the file at path, if any of its content may be in a block. Otherwise they are empty.
+func (r Reader) StoredContent(root *Entry, path string) (extent.Tree, error) {
+	file, err := r.Lookup(root, path)
 	if Absent(err) || err == nil && file.Body == nil && file.extents == nil {
+		return extent.Tree{}, nil
+	}
+	if err != nil {
+		return extent.Tree{}, err
+	}
+	return r.Content(file.Entry)
+}
+
+// Touch loads the blocks that an edit at an offset needs. A patch never
+// shifts bytes, so the same blocks serve after other patches of the file too.
+func (r Reader) Touch(content extent.Tree, offset uint64) error {
+	if content.Size == 0 {
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	t, err := r.Content(file.Entry)
-	if err != nil {
-		return err
-	}
-	offset := min(s.Offset, t.Size-1)
-	for _, err := range r.ExtentReader().Range(t, offset, offset+1) {
+	offset = min(offset, content.Size-1)
+	for _, err := range r.ExtentReader().Range(content, offset, offset+1) {
 		return err
 	}
 	return nil
 }
 
-// Lacking returns the spots for which src, which must not wait, lacks a block.
-func (e *Editor) Lacking(spots []Spot, src block.Source) []Spot {
+// Lacking returns the files at whose spots src, which must not wait, lacks a block.
+func (e *Editor) Lacking(files []Spots, src block.Source) []Spots {
 	r := e.reader()
 	r.Source = src
-	return slices.DeleteFunc(spots, func(s Spot) bool { return r.Touch(e.root, s) == nil })
+	return slices.DeleteFunc(files, func(file Spots) bool {
+		content, err := r.StoredContent(e.root, file.Path)
+		return err == nil && !slices.ContainsFunc(file.Offsets, func(offset uint64) bool { return r.Touch(content, offset) != nil })
+	})
 }

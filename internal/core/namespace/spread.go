@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,8 +28,12 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 
 	d := e.divide(scopes, growth)
 	done, outcomes := make([]bool, len(scopes)), make([]outcome, len(d.small))
-	inParallel(len(d.small), len(scopes)/(2*e.branchJobs())+1, func(next func() (int, bool)) {
-		sub := &Editor{nodes: e.nodes, root: e.root, version: e.version, timeMs: e.timeMs, top: new(Entry)}
+	subs := make([]*Editor, min(maxWorkers, len(d.small), len(scopes)/(2*e.branchJobs())+1))
+	for i := range subs {
+		subs[i] = &Editor{meter: e.part(len(subs)), nodes: e.nodes, root: e.root, version: e.version, timeMs: e.timeMs, top: new(Entry)}
+		subs[i].nodes.Copying = subs[i].chargeCopy
+	}
+	inParallel(len(d.small), subs, func(sub *Editor, next func() (int, bool)) {
 		for i, ok := next(); ok; i, ok = next() {
 			outcomes[i] = sub.workOn(&d.small[i], func(job int) bool {
 				done[job] = do(sub, job)
@@ -36,6 +41,10 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 			})
 		}
 	})
+	for _, sub := range subs {
+		e.kept += sub.kept
+		e.work += sub.work
+	}
 	for i, o := range outcomes {
 		if o.changed {
 			e.account(d.small[i].dirs, o.growth)
@@ -86,7 +95,7 @@ func (e *Editor) Prepare(paths []string, src block.Source) (cold []string) {
 	}
 	approach := func(e *Editor, i int) bool {
 		_, err := e.approach(paths[i], 0)
-		lacking[i] = err != nil && !Absent(err)
+		lacking[i] = err != nil && !Absent(err) && !errors.Is(err, ErrTooCostly)
 		return true
 	}
 	defer func(own block.Source) { e.nodes.Source = own }(e.nodes.Source)
@@ -102,17 +111,20 @@ func (e *Editor) Prepare(paths []string, src block.Source) (cold []string) {
 	return cold
 }
 
-// inParallel runs work on at most so many goroutines. Between them they take each of n tasks once.
-func inParallel(n, workers int, work func(next func() (int, bool))) {
+// inParallel runs work with each of the editors, on a goroutine of its own. Between them they take each of n tasks once.
+func inParallel(n int, editors []*Editor, work func(e *Editor, next func() (int, bool))) {
+	if len(editors) == 0 {
+		return
+	}
 	var taken atomic.Int64
 	next := func() (int, bool) {
 		i := int(taken.Add(1)) - 1
 		return i, i < n
 	}
 	var wg sync.WaitGroup
-	for range min(maxWorkers, n, workers) - 1 {
-		wg.Go(func() { work(next) })
+	for _, e := range editors[1:] {
+		wg.Go(func() { work(e, next) })
 	}
-	work(next)
+	work(editors[0], next)
 	wg.Wait()
 }

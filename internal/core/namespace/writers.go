@@ -19,6 +19,15 @@ func (e *Editor) File(path string) (*Entry, error) {
 	return found.Entry, nil
 }
 
+// Exists reports whether there is an entry at path, in the tree as it stands.
+func (e *Editor) Exists(path string) (bool, error) {
+	_, err := e.reader().Lookup(e.root, path)
+	if Absent(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // SetWriters changes what Writers returns for the file at path.
 func (e *Editor) SetWriters(path string, writers uint64) (Effect, error) {
 	at, err := e.walkToEntry(path, 0)

@@ -1,19 +1,17 @@
 package access_test
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // A write may hold the committer for about half a second before it is refused as too costly. So all its work on claims has to count.
 func TestAllOfAWritesWorkOnClaimsCounts(t *testing.T) {
-	known.Bug(t)
 	lock := &api.Op{Op: &api.Op_Lock{Lock: &api.Lock{Claim: 1, Path: "/p/d/f", Ranges: []*api.LockRange{{Last: 9}}}}}
 	var marks []*api.Op
 	for claim := range uint64(4000) {
@@ -38,10 +36,13 @@ func TestAllOfAWritesWorkOnClaimsCounts(t *testing.T) {
 
 			costly := rawWrite(version, fence, slices.Repeat([]*api.Op{c.again}, api.MaxOps/2)...)
 			costly.GetWrite().Sequence = 2
-			began := time.Now()
+			// The work is counted in allocations, which a busy machine does not change.
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
 			code := l.ask(h, costly).GetOutcome().GetError().GetCode()
-			if took := time.Since(began); took > 6*time.Second {
-				t.Errorf("one write held the committer for %v, and was answered: %v", took, code)
+			runtime.ReadMemStats(&after)
+			if allocations := after.Mallocs - before.Mallocs; allocations > 20e6 {
+				t.Errorf("one write held the committer for %d million allocations, and was answered: %v", allocations/1e6, code)
 			}
 		})
 	}

@@ -19,5 +19,5 @@ func (r rights) claim(op *api.Op) *api.Error {
 	return r.need(read, lock.GetPath())
 }
 
-// MayLockExclusively reports whether token may make a lock exclusive, now that its file is at path.
-func MayLockExclusively(token *api.Token, path string) bool { return rights{token}.has(write, path) }
+// MayWrite reports whether token may write at a path that only the committer knows, such as that to which a locked file has moved.
+func MayWrite(token *api.Token, path string) bool { return rights{token}.has(write, path) }

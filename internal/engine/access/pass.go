@@ -137,10 +137,10 @@ func (p *Pass) Explain(spared []string, outcome *api.Outcome) *api.Outcome {
 	return &api.Outcome{Version: outcome.GetVersion(), Error: denial}
 }
 
-// ForCommitter returns the token if the committer will need it for CheckTrash or MayLockExclusively, and otherwise nil.
+// ForCommitter returns the token if the committer will need it for CheckTrash or MayWrite, and otherwise nil.
 func (p *Pass) ForCommitter(w *api.Write) *api.Token {
 	if p != nil && slices.ContainsFunc(w.GetOps(), func(op *api.Op) bool {
-		return op.GetRestoreTrash() != nil || op.GetEmptyTrash() != nil || op.GetLock() != nil
+		return op.GetRestoreTrash() != nil || op.GetEmptyTrash() != nil || op.GetLock() != nil || op.GetPatch().GetToTrash()
 	}) {
 		return p.token
 	}

@@ -23,25 +23,22 @@ type transaction struct {
 
 // apply checks a request against the draft, and applies all of it or none. It returns the result of its last patch, if any.
 func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (patched *api.Patched, err error) {
-	draft.Tree.ResetWork()
-	draft.ClaimWork = 0
+	m := newMeter(draft, req)
+	draft.CountReads = true
+	defer func() { draft.CountReads = false }()
 	if err := checkSender(draft, req); err != nil {
 		return nil, err
 	}
 	if req.GetAmendment() == nil && len(req.GetWrite().GetOps()) == 0 {
 		return nil, nil // It only renews a claim lease.
 	}
-	metered := !oneStep(req) || disturbsClaims(draft, req)
-	if metered {
+	undoable := !oneStep(req) || disturbsClaims(draft, req)
+	if undoable {
 		undo := draft.Mark()
-		draft.Tree.StartMeter()
 		defer func() {
-			draft.Tree.StopMeter()
 			if err != nil {
 				undo()
-				return
 			}
-			c.Work += excessWork(req, draft.Tree.Work())
 		}()
 	}
 	tx := transaction{req, draft, c}
@@ -49,22 +46,23 @@ func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (patched *
 		return nil, err
 	}
 	for i, op := range req.GetWrite().GetOps() {
-		if draft.ClaimWork > maxWriteWork && req.GetWho() != "" {
-			return nil, blame(op, errTooManyClaims)
+		step := func() (err error) {
+			if patch := op.GetPatch(); patch != nil {
+				patched, err = tx.patch(i, patch)
+				return err
+			}
+			return tx.doWithClaims(i, op)
 		}
-		if patch := op.GetPatch(); patch != nil {
-			patched, err = tx.patch(i, patch)
+		if undoable {
+			err = m.bound(req, op, step)
 		} else {
-			err = tx.doWithClaims(i, op)
+			err = step()
 		}
 		if errors.Is(err, block.ErrCold) {
 			return nil, err
 		}
 		if err != nil {
 			return nil, blame(op, err)
-		}
-		if metered && draft.Tree.Work() > maxWriteWork {
-			return nil, blame(op, errTooCostly)
 		}
 	}
 	return patched, nil

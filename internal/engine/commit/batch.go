@@ -25,8 +25,8 @@ type batch struct {
 	answers    []*pending
 	// remembered is how many of the commit's outcomes are in the reply cache.
 	remembered int
-	work       map[string]int    // This is each token's excess work in all that was tried, refused or not.
-	postponed  []*pending        // These are left for the next batch, because of that work or to protect a save.
+	spending   spending
+	postponed  []*pending        // These are left for the next batch, because of that spending or to protect a save.
 	contested  map[*pending]bool // See saves.go.
 	saved      map[string]bool   // These are the files that contested saves have changed, and the directories above them.
 }
@@ -36,7 +36,6 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 	bounded, cancel := context.WithTimeout(ctx, 3*seq.cfg.StoreTimeout)
 	defer cancel()
 	b := &batch{sequencer: seq, ctx: ctx, commit: c, baseBlocks: d.NewBaseBlocks(), source: &loopSource{Source: d.Urgent(bounded)}}
-	b.work = map[string]int{}
 	b.draft = commitlog.NewDraft(b.source, head)
 	err := b.draft.Begin(c)
 	if err == nil && c.Number == c.EpochStart {
@@ -66,13 +65,15 @@ func (b *batch) fill(requests []*pending) {
 	results := make([]result, len(jobs))
 	var left []*pending
 	for _, i := range b.draft.Tree.Spread(scopes, growth, b.baseBlocks, func(e *namespace.Editor, i int) bool {
-		results[i] = b.attempt(e, jobs[i].pending)
+		results[i] = b.attemptAndCharge(e, jobs[i].pending)
 		return results[i].done
 	}) {
 		left = append(left, jobs[i].pending)
 	}
 
+	lift := b.draft.Tree.Limit(maxBatchWork) // Nobody is charged for this.
 	b.draft.Tree.Prepare(pathsOf(left), b.baseBlocks)
+	lift()
 	for i, j := range jobs {
 		if r := &results[i]; r.done {
 			_ = b.draft.Record(r.effect, j.who)
@@ -183,17 +184,16 @@ func (b *batch) add(p *pending) {
 		}
 		return
 	}
-	if b.work[p.who] > maxBatchWork && !p.oneStep || b.saved != nil && anyIn(displacedPaths(p), b.saved) {
+	if b.spending.exhausted(p.who) || b.saved != nil && anyIn(displacedPaths(p), b.saved) {
 		b.postponed = append(b.postponed, p)
 		return
 	}
 	b.source.held = p.held
+	before := costOf(b.draft)
 	patched, err := apply(b.draft, b.commit, p.Request)
+	b.spending.charge(p, costOf(b.draft).since(before))
 	if err == nil && b.contested[p] {
 		b.protect(p)
-	}
-	if !p.oneStep {
-		b.work[p.who] += excessWork(p.Request, b.draft.Tree.Work()+b.draft.ClaimWork)
 	}
 	b.recordOutcome(p, patched, err)
 }

@@ -21,7 +21,7 @@ func Check(w *api.Write) *api.Error {
 		return api.Errorf(api.Code_INVALID, "", "a write cannot have over %d operations", api.MaxOps)
 	}
 	dropUnknown(w.ProtoReflect())
-	var parents, patches, edits int
+	var patches, edits int
 	for _, op := range w.GetOps() {
 		if err := checkOp(op); err != nil {
 			return blame(op, err)
@@ -32,9 +32,6 @@ func Check(w *api.Write) *api.Error {
 		}
 		if patches > api.MaxPatches || edits > api.MaxEdits {
 			return blame(op, api.Errorf(api.Code_INVALID, "", "a write cannot have over %d patches, or %d edits", api.MaxPatches, api.MaxEdits))
-		}
-		if parents += parentBytes(op); parents > maxParentBytes {
-			return blame(op, api.Errorf(api.Code_INVALID, "", "one write cannot make so many parents"))
 		}
 	}
 	return nil
@@ -58,23 +55,6 @@ func dropUnknown(m protoreflect.Message) {
 		}
 		return true
 	})
-}
-
-// maxParentBytes keeps the events of one commit within api.MaxFrame.
-const maxParentBytes = 24 << 20
-
-// parentBytes returns the most that the parents made by op come to, each with
-// its full path, as a watcher is told of them. It grows as the square of the depth.
-func parentBytes(op *api.Op) (n int) {
-	const perEvent = 32
-	if mkdir := op.GetMkdir(); mkdir.GetParents() {
-		for i, c := range []byte(mkdir.GetPath()) {
-			if c == '/' {
-				n += perEvent + i
-			}
-		}
-	}
-	return n
 }
 
 func checkOp(op *api.Op) error {

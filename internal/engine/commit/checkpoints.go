@@ -22,23 +22,16 @@ type checkpoints struct {
 	busy     bool
 	writing  time.Time // This is when the first commit of the checkpoint being written was made, or zero.
 
-	// These describe the commits that no checkpoint has begun on.
-	commits uint64
-	weight  int
-	first   time.Time   // This is when the first was made, or zero if there is none.
-	due     *time.Timer // It fires when the first has waited long enough.
+	// These describe the commits that no checkpoint has begun on. One that changes nothing does not count.
+	first time.Time   // This is when the first was made, or zero if there is none.
+	due   *time.Timer // It fires when the first has waited long enough.
 }
 
 // count notes a commit that was made at a time.
 func (cp *checkpoints) count(c *commitlog.Commit, made time.Time) {
-	if c.Idle() {
-		return
-	}
-	if cp.commits == 0 {
+	if cp.first.IsZero() && !c.Idle() {
 		cp.first = made
 	}
-	cp.commits++
-	cp.weight += c.Weight()
 }
 
 // inheritTail counts the commits that earlier epochs did not write out, and the time that
@@ -57,14 +50,15 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 	cp, head := &seq.checkpoints, seq.head.Load()
 	seq.health.setOldest(cmp.Or(cp.writing, cp.first))
 	left := seq.cfg.CheckpointEvery - time.Since(cp.first)
+	filling := seq.tailFill(head) >= checkpointAt // Commits that change nothing fill the tail too.
 	switch {
 	case cp.busy:
 	case head.Base < head.Checkpoint.Number:
 		cp.busy = true
 		seq.reload(ctx, nil)
-	case cp.commits == 0:
+	case cp.first.IsZero() && !filling:
 		seq.health.reset()
-	case left > 0 && seq.cfg.fill(cp.commits, cp.weight) < checkpointAt:
+	case left > 0 && !filling:
 		if cp.due == nil {
 			cp.due = time.NewTimer(left)
 		}

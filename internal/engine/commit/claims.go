@@ -65,7 +65,7 @@ func disturbsClaims(draft *commitlog.Draft, req *Request) bool {
 
 func (tx transaction) claims() claims.Editor {
 	newKey := func() string { return catalog.ChangeKey(tx.commit.Number, len(tx.commit.Rows)) }
-	return claims.Editor{Rows: tx.draft, NewKey: newKey, Work: &tx.draft.ClaimWork}
+	return claims.Editor{Rows: tx.draft, NewKey: newKey}
 }
 
 // doWithClaims does any operation, and keeps locks and marks with their files.
@@ -196,7 +196,7 @@ func (tx transaction) lock(op *api.Lock) error {
 		}
 	}
 	rights := tx.GetRights()
-	if rights != nil && path != "" && api.AnyExclusive(op.GetRanges()) && !access.MayLockExclusively(rights, path) {
+	if rights != nil && path != "" && api.AnyExclusive(op.GetRanges()) && !access.MayWrite(rights, path) {
 		return api.Errorf(api.Code_DENIED, "", "token %s has no write right to the file", rights.GetName())
 	}
 	return tx.claims().Lock(fence.GetLease(), op)

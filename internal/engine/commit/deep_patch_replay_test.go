@@ -3,27 +3,15 @@ package commit_test
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // The committer walks a patch's path once, however many edits it has, and is done in under a second.
 // A follower, which answers no linearizable read meanwhile, must not take minutes over the same patch.
 func TestAFollowerKeepsUpWithAPatchOfManyEditsAtADeepPath(t *testing.T) {
-	known.Bug(t)
-	finished := make(chan struct{})
-	defer close(finished)
-	go func() { // This is outside the bubble, so its time is real.
-		select {
-		case <-finished:
-		case <-time.After(45 * time.Second):
-			panic("after 45 s, the follower is still replaying the patches")
-		}
-	}()
 	simulate(t, func(t *testing.T, c *Cluster) {
 		a, b := c.Lead("a", commit.Options{}), c.Start("b", commit.Options{})
 		const steps, levels = 10, 3000

@@ -5,15 +5,14 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // A save to the trash need not have its directory. Whether it is refused or taken, a request of 32 KiB
 // must not make a commit that is too large to be sent to a follower or told to a watcher.
 func TestASaveToTheTrashAtADeepPathMakesNoHugeCommit(t *testing.T) {
-	known.Bug(t)
 	simulate(t, func(t *testing.T, c *Cluster) {
 		a := c.Lead("a", commit.Options{})
 		before := a.Do("mkdir /d")
@@ -28,5 +27,12 @@ func TestASaveToTheTrashAtADeepPathMakesNoHugeCommit(t *testing.T) {
 			}
 		}
 		wantPaths(t, a, "/d")
+
+		replayed := c.Start("b", commit.Options{})
+		s := replayed.Latest()
+		item, err := replayed.Log.TrashReader(t.Context()).Get(s.Trash, trash.ID{Version: before + 1})
+		if err != nil || item.Path != save.GetPath() || item.Entry.Data != "late" {
+			t.Errorf("it was answered %q, and the trash of another server has %+v: %v", code, item.Entry, err)
+		}
 	})
 }

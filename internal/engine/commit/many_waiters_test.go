@@ -3,21 +3,17 @@ package commit_test
 import (
 	"runtime"
 	"testing"
-	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // Workers each wait for a range of their own, behind one lock on the whole file. No other write
 // commits while the committer grants them, so that work must not grow as the square of their number.
 // It is counted in allocations, which a busy machine does not change.
 func TestAnUnlockCostsInProportionToItsWaiters(t *testing.T) {
-	known.Bug(t)
 	cost := func(waiters uint64) (allocations uint64) {
-		began := time.Now()
 		simulate(t, func(t *testing.T, c *Cluster) {
 			n := c.Lead("a", commit.Options{})
 			n.Do("put /f")
@@ -36,11 +32,43 @@ func TestAnUnlockCostsInProportionToItsWaiters(t *testing.T) {
 			holder.want(api.Code_OK, lock(1, ""))
 			runtime.ReadMemStats(&after)
 			allocations = after.Mallocs - before.Mallocs
+			for i := range waiters {
+				if workers.waiting(i + 1) {
+					t.Fatalf("waiter %d was not granted", i)
+				}
+			}
 		})
-		t.Logf("%d waiters: %d allocations, %v", waiters, allocations, time.Since(began))
+		t.Logf("%d waiters: %d allocations", waiters, allocations)
 		return allocations
 	}
 	if few, many := cost(500), cost(4000); many > 24*few {
+		t.Errorf("8 times as many waiters cost %d times as much", many/few)
+	}
+}
+
+// Each waiter holds the range that the one before it wants, and gives that up when it is granted. So they are granted from last to first.
+func TestAnUnlockCostsInProportionToAChainOfGrants(t *testing.T) {
+	cost := func(waiters uint64) (bytes uint64) {
+		simulate(t, func(t *testing.T, c *Cluster) {
+			n := c.Lead("a", commit.Options{})
+			n.Do("put /f")
+			owners := newClaimant(t, n, "one", 60)
+			only := func(i uint64) *api.LockRange { return &api.LockRange{First: i, Last: i, Exclusive: true} }
+			for i := range waiters + 1 {
+				owners.want(api.Code_OK, lock(i, "/f", only(i)))
+			}
+			for i := range waiters {
+				owners.want(api.Code_OK, waitFor(i, "/f", only(i+1)))
+			}
+			bytes = allocatedBy(func() { owners.want(api.Code_OK, lock(waiters, "")) })
+			checkLocks(t, n)
+			if owners.waiting(0) {
+				t.Error("the first waiter was not granted")
+			}
+		})
+		return bytes
+	}
+	if few, many := cost(75), cost(600); many > 24*few {
 		t.Errorf("8 times as many waiters cost %d times as much", many/few)
 	}
 }

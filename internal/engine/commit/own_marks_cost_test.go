@@ -10,14 +10,12 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // A write that would displace a directory visits all that its own client has marked there, even if it is then refused.
 // A burst of those must not make another token's write wait for all of them. The wait is counted in
 // allocations, which a busy machine does not change.
 func TestRefusedWritesOverOwnMarksDoNotHoldUpOtherTokens(t *testing.T) {
-	known.Bug(t)
 	simulate(t, func(t *testing.T, c *Cluster) {
 		n := c.Lead("a", commit.Options{})
 		puts, marks := []string{"mkdir /d"}, []*api.Op(nil)
@@ -41,8 +39,8 @@ func TestRefusedWritesOverOwnMarksDoNotHoldUpOtherTokens(t *testing.T) {
 		if allocations := after.Mallocs - before.Mallocs; allocations > 20e6 {
 			t.Errorf("another token's write waited for %d million allocations", allocations/1e6)
 		}
-		for _, call := range calls {
-			call.Outcome()
+		for _, call := range calls[:20] { // They take several batches.
+			wantCode(t, call, api.Code_IS_DIRECTORY)
 		}
 	})
 }

@@ -66,9 +66,11 @@ func (seq *sequencer) rehearse(ctx context.Context, p *pending) *api.Error {
 	if p.count > 1 {
 		seq.cfg.Log.Warm(cold, head.Root, pathsOf([]*pending{p}))
 	}
-	var spots []namespace.Spot
+	var spots []namespace.Spots
 	for _, op := range p.GetWrite().GetOps() {
-		spots = append(spots, namespace.SpotsOf(op.GetPatch())...)
+		if patch := op.GetPatch(); len(patch.GetEdits()) > 0 && !patch.GetToTrash() {
+			spots = append(spots, namespace.SpotsOf(patch))
+		}
 	}
 	commitlog.Touch(cold, head.Root, spots)
 	src := &holdingSource{Source: cold, held: p.held}

@@ -3,7 +3,6 @@ package commit
 import (
 	"errors"
 	"fmt"
-	"path"
 	"sort"
 
 	"github.com/coppicefs/coppice/api"
@@ -11,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/access"
 )
 
 // patch applies a Patch, if the collector cannot have taken any chunk that it names. Each must be
@@ -33,45 +33,33 @@ func (tx transaction) patch(index int, op *api.Patch) (*api.Patched, error) {
 	return effect.Patched, tx.draft.Record(effect, tx.GetWho())
 }
 
-// patchToTrash makes a file, and any directories that lead to it, and takes them all away again. Only the file
-// goes to the trash. An item is whatever a change has displaced, so a log needs no other kind of change for this.
+// patchToTrash puts the file that a patch makes straight in the trash. It is never in the tree, so no quota applies.
 func (tx transaction) patchToTrash(op *api.Patch, copied map[int][]extent.Extent) error {
-	file := op.GetPath()
-	_, err := tx.draft.Tree.File(file)
-	if err == nil || errors.Is(err, api.Code_IS_DIRECTORY) || errors.Is(err, api.Code_INVALID) {
-		file = fmt.Sprintf("%s.~%d~", file, tx.commit.Number)
-	}
-	if err := api.CheckPath(file); err != nil {
-		return err
-	}
-	parents, err := tx.change(&api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path.Dir(file), Parents: true}}})
+	path, err := tx.pathInTrash(op.GetPath())
 	if err != nil {
 		return err
 	}
-	if _, err := tx.change(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: file}}}); err != nil {
-		return err
-	}
-	filled, err := tx.draft.Tree.Patch(&api.Patch{Path: file, Edits: op.GetEdits(), Metadata: op.GetMetadata()}, copied)
+	effect, err := tx.draft.Tree.PatchToTrash(op, path, copied)
 	if err != nil {
 		return err
 	}
-	if err := tx.draft.Record(filled, tx.GetWho()); err != nil {
-		return err
+	return tx.draft.Record(effect, tx.GetWho())
+}
+
+// pathInTrash returns the path for an item that is saved to the trash. If its own is taken it gets a longer one,
+// at which it can be restored, unless that is too long or lies outside the sender's rights.
+func (tx transaction) pathInTrash(path string) (string, error) {
+	taken, err := tx.draft.Tree.Exists(path)
+	if err != nil || !taken {
+		return path, err
 	}
-	if _, err := tx.change(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: file, Replace: true, Trash: true}}}); err != nil {
-		return err
+	beside := fmt.Sprintf("%s.~%d~", path, tx.commit.Number)
+	valid := api.CheckPath(beside) == nil
+	rights := tx.GetRights()
+	if valid && (rights == nil || access.MayWrite(rights, beside)) {
+		return beside, nil
 	}
-	made := 1
-	if parents.Type != 0 {
-		made += 1 + parents.Parents
-	}
-	for range made {
-		if _, err := tx.change(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: file}}}); err != nil {
-			return err
-		}
-		file = path.Dir(file)
-	}
-	return nil
+	return path, nil
 }
 
 // change does and records an operation that concerns only the tree.

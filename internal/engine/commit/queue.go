@@ -59,7 +59,7 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 		if put := op.GetPut(); put != nil && put.GetMetadata() == nil && put.GetData() != nil {
 			p.size += perOp + len(put.GetPath()) + len(put.GetData()) // the usual case, and cheaper
 		} else {
-			p.size += perOp + proto.Size(op) + parentBytes(op)
+			p.size += perOp + proto.Size(op)
 		}
 		if op.GetPatch() != nil {
 			p.size += perPatch

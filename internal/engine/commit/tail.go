@@ -23,14 +23,9 @@ const (
 	maxPause = 2 * time.Second
 )
 
-// fill returns the share of the tail's bound that so many commits, of this weight in all, take.
-func (o Options) fill(commits uint64, weight int) float64 {
-	return max(float64(commits)/float64(o.MaxTailCommits), float64(weight)/float64(o.MaxTailBytes))
-}
-
 // tailFill returns the share of its bound that the tail of s takes.
 func (c *Committer) tailFill(s *commitlog.State) float64 {
-	return c.cfg.fill(s.Number-s.Base, s.TailWeight)
+	return max(float64(s.Number-s.Base)/float64(c.cfg.MaxTailCommits), float64(s.TailWeight)/float64(c.cfg.MaxTailBytes))
 }
 
 // tailPause returns how much longer the next commit must wait because the tail is filling. Once it is full, nothing waits: it is refused.

@@ -1,36 +1,145 @@
 package commit
 
 import (
+	"errors"
 	"strings"
+	"sync"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-// A write is charged for the nodes that it copies and makes (see namespace.Editor.Work), unless it is one step on a short path.
-// What goes beyond an allowance, which ordinary writes stay within, counts in three places:
+// What a write costs is not estimated from its request, but counted where it is spent: as a node is copied, a row is read or
+// set, or a change is added to the commit. That holds for every write, refused or not. The counts are used in three places:
 //
-//   - A write is refused, and undone, once its work passes maxWriteWork.
-//   - A batch takes no further such writes of a token once its own have come to maxBatchWork. They wait for the next.
-//   - It is part of the commit's weight, so it brings the next checkpoint forward, and counts against the bound of the tail.
+//   - A write is refused, and undone, once it has cost too much. One step on a short path cannot, so it needs no undo.
+//   - A batch takes no more writes of a token that has had its share, and none at all once its commit is large. They wait for the next.
+//   - The nodes that stay dirty are part of the tail's weight, so they bring the next checkpoint forward, and count against its bound.
 const (
-	maxWriteWork = 256 << 20
-	maxBatchWork = 32 << 20
-	// Each write copies its paths from the root afresh, and the next one drops those copies. So that much is free.
-	freeWork, freeWorkPerOp = 256 << 10, 4 << 10
-	// shortPath is the most levels that a path may have for its write to go uncounted.
+	// A write may do this much work, and more for each operation, since each of those may well be on a cold path of its own.
+	maxWriteWork, maxWorkPerOp = 256 << 20, 32 << 10
+	// Of a token's work in a batch, only what is beyond that of ordinary writes counts towards maxBatchWork.
+	freeWork, freeWorkPerOp = 16 << 10, 4 << 10
+	maxBatchWork            = 32 << 20
+
+	// One write more than a full commit is still within api.MaxFrame. One write more than a token's share does not fill a commit.
+	maxWriteBytes  = 24 << 20
+	maxTokenBytes  = 8 << 20
+	maxCommitBytes = 36 << 20
+
+	// shortPath is the most levels that the path of a one-step write may have.
 	shortPath = 64
 )
 
-var errTooCostly = api.Errorf(api.Code_INVALID, "",
-	"this write would rewrite over %d MiB of directories: split it into smaller ones", maxWriteWork>>20)
+var (
+	errTooCostly = api.Errorf(api.Code_INVALID, "", "this write would rewrite too many directories, or compare too many locks: split it into smaller ones")
+	errTooLarge  = api.Errorf(api.Code_INVALID, "", "this write would add over %d MiB to its commit: split it into smaller ones", maxWriteBytes>>20)
+)
 
-// Work on claims counts against a batch too, but leaves nothing for a checkpoint. It is checked before each operation, not
-// after, and not in a server's own writes: one unlock, or the end of a lease, must never be refused.
-var errTooManyClaims = api.Errorf(api.Code_INVALID, "", "this write would compare too many locks: split it into smaller ones")
+// cost is what writes have spent.
+type cost struct {
+	work  int // See namespace.Editor.Work.
+	bytes int // These were added to the commit.
+}
 
-// excessWork returns the part of a request's work that is not free.
-func excessWork(req *Request, work int) int {
-	return max(work-freeWork-freeWorkPerOp*len(req.GetWrite().GetOps()), 0)
+// costOf returns what has been spent on a draft so far. Bytes that were undone do not count, but work does.
+func costOf(draft *commitlog.Draft) cost {
+	return cost{work: draft.Tree.Work() + draft.RowMeter.Work, bytes: draft.Logged}
+}
+
+func (c cost) since(start cost) cost { return cost{c.work - start.work, c.bytes - start.bytes} }
+
+// meter holds one write to its limits.
+type meter struct {
+	draft *commitlog.Draft
+	start cost
+	limit int
+}
+
+func newMeter(draft *commitlog.Draft, req *Request) meter {
+	return meter{draft, costOf(draft), maxWriteWork + maxWorkPerOp*len(req.GetWrite().GetOps())}
+}
+
+func (m meter) spent() cost { return costOf(m.draft).since(m.start) }
+
+// check fails if the write has cost too much.
+func (m meter) check() error {
+	switch spent := m.spent(); {
+	case spent.work > m.limit:
+		return errTooCostly
+	case spent.bytes > maxWriteBytes:
+		return errTooLarge
+	}
+	return nil
+}
+
+// bound does one operation of a write that can be undone, and cuts it short if the write comes to cost too much.
+func (m meter) bound(req *Request, op *api.Op, do func() error) error {
+	// A server ends many leases in one write, and would only send it again.
+	if op.GetEndClaimLease() != nil && req.GetWho() == "" {
+		return do()
+	}
+	if err := m.check(); err != nil {
+		return err
+	}
+	// It must be possible to let go of any claim, and an unlock costs only in proportion to the claims that there are.
+	if op.GetLock() != nil || op.GetEndClaimLease() != nil || op.GetMark().GetAbandon() {
+		return do()
+	}
+	left := m.limit - m.spent().work + 1
+	lift := m.draft.Tree.Limit(left)
+	m.draft.RowMeter.Limit = m.draft.RowMeter.Work + left
+	err := do()
+	m.draft.RowMeter.Limit = 0
+	lift()
+	if errors.Is(err, namespace.ErrTooCostly) {
+		return errTooCostly
+	}
+	if err != nil {
+		return err
+	}
+	return m.check()
+}
+
+// spending is what the writes of one batch have cost. Those that are applied side by side share it.
+type spending struct {
+	mu      sync.Mutex
+	byToken map[string]cost
+	bytes   int
+}
+
+func (s *spending) charge(p *pending, spent cost) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byToken == nil {
+		s.byToken = map[string]cost{}
+	}
+	total := s.byToken[p.who]
+	total.work += max(spent.work-freeWork-freeWorkPerOp*p.count, 0)
+	total.bytes += spent.bytes
+	s.byToken[p.who] = total
+	s.bytes += spent.bytes
+}
+
+// exhausted reports whether a token's further writes must wait for the next batch.
+func (s *spending) exhausted(who string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	total := s.byToken[who]
+	return total.work > maxBatchWork || total.bytes > maxTokenBytes || s.bytes > maxCommitBytes
+}
+
+// attemptAndCharge is attempt, for a token that has not had its share of the batch.
+func (b *batch) attemptAndCharge(e *namespace.Editor, p *pending) result {
+	if b.spending.exhausted(p.who) {
+		return result{}
+	}
+	before := e.Work()
+	r := b.attempt(e, p)
+	r.effect.Who = p.who
+	b.spending.charge(p, cost{work: e.Work() - before, bytes: r.effect.Size()})
+	return r
 }
 
 // isDeep reports whether op changes something at the end of a path that is not short.

@@ -3,8 +3,10 @@ package commit_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
@@ -122,6 +124,61 @@ func TestCostlyWritesAreSpreadOverCommitsAndFillTheTail(t *testing.T) {
 		}
 		if codes[api.Code_OK] < 2 || codes[api.Code_OVERLOADED] < 2 {
 			t.Errorf("the answers are %v", codes)
+		}
+	})
+}
+
+// A file's attributes are logged whole, however little of them an update changes.
+func TestSmallWritesThatLogMuchMakeNoHugeCommit(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		a := c.Lead("a", commit.Options{})
+		heavy := &api.Metadata{Attrs: map[string][]byte{"user.a": make([]byte, api.MaxAttrs-16)}}
+		before := a.DoOps(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: "/f", Metadata: heavy}}})
+		update := &api.Op{Op: &api.Op_Update{Update: &api.Update{Path: "/f"}}}
+		wantCode(t, a.Send(WriteOf(slices.Repeat([]*api.Op{update}, api.MaxOps)...)), api.Code_INVALID)
+
+		var calls []*Call
+		for range 6000 {
+			calls = append(calls, a.Send(WriteOf(update)))
+		}
+		for _, call := range calls {
+			wantCode(t, call, api.Code_OK)
+		}
+		for _, made := range a.Latest().Since(before) {
+			if made.Size > 9<<20 {
+				t.Errorf("one token made a commit of %d MiB", made.Size>>20)
+			}
+		}
+	})
+}
+
+// A server that takes over must know as well as the last what the tail takes.
+func TestEveryServerWeighsTheNodesThatATailMakesDirty(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		a := c.Lead("a", commit.Options{})
+		makeChain(a, 2000)
+		Checkpoint()
+		a.DoOps(cloneAndTouch("clone", 10, strings.Repeat("/d", 2000)+"/new")...)
+		for _, n := range []*Node{a, c.Start("b", commit.Options{})} {
+			if weight := n.Latest().TailWeight; weight < 10*2000<<10 {
+				t.Errorf("20,000 dirty nodes weigh %d KiB", weight>>10)
+			}
+		}
+	})
+}
+
+// Each commit copies the path again, but its copies only take the place of the last.
+func TestWritesToOneDirectoryAreNotWeighedForItsPathEachTime(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		a := c.Lead("a", commit.Options{CheckpointEvery: time.Hour})
+		dir := strings.Repeat("/d", 60)
+		a.Do("mkdir -p %s; cp /d /clone; put %[1]s/first", dir)
+		before := a.Latest().TailWeight
+		for i := range 100 {
+			a.Do("put %s/%d", dir, i)
+		}
+		if each := (a.Latest().TailWeight - before) / 100; each > 2<<10 {
+			t.Errorf("each write weighs %d bytes", each)
 		}
 	})
 }

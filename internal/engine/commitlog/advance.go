@@ -26,7 +26,7 @@ func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []
 		warm(d.Tree, d.quick, src, cold)
 	}
 	var onceForSpots sync.Once
-	d.fetchSpots = func(cold []namespace.Spot) {
+	d.fetchSpots = func(cold []namespace.Spots) {
 		onceForSpots.Do(func() {
 			for _, c := range commits[1:] {
 				cold = append(cold, spotsOf(c.Changes)...)
@@ -55,10 +55,10 @@ func (d *Draft) Replay(c *Commit) error {
 	displaced := make([]*namespace.Entry, len(c.Changes))
 	left := d.spread(c.Changes, displaced)
 	var needed origins
-	var spots []namespace.Spot
+	var spots []namespace.Spots
 	for _, i := range left {
 		needed.add(&c.Changes[i])
-		spots = append(spots, c.Changes[i].Spots()...)
+		spots = append(spots, spotsOf(c.Changes[i:i+1])...)
 	}
 	if cold := d.Tree.Prepare(needed.paths, d.quick); len(cold) > 0 && d.fetch != nil {
 		d.fetch(cold)
@@ -112,9 +112,11 @@ func (d *Draft) spread(changes []namespace.Change, displaced []*namespace.Entry)
 	return left
 }
 
-func spotsOf(changes []namespace.Change) (spots []namespace.Spot) {
+func spotsOf(changes []namespace.Change) (spots []namespace.Spots) {
 	for i := range changes {
-		spots = append(spots, changes[i].Spots()...)
+		if len(changes[i].Edits) > 0 {
+			spots = append(spots, changes[i].Spots())
+		}
 	}
 	return spots
 }

@@ -25,17 +25,15 @@ type Commit struct {
 	TrashFloor *trash.Position // If it is set, the items before it expire at the end of the commit.
 	Outcomes   []Outcome
 	Size       int // of the canonical form
-	// Work is what unusually costly writes add to the Weight. It is not stored, so only the committer that made c knows it.
-	Work int
 }
 
 // Idle reports whether c does nothing but announce a checkpoint.
 func (c *Commit) Idle() bool { return len(c.Changes)+len(c.Rows)+len(c.Outcomes) == 0 }
 
-// Weight returns about how much memory c takes as part of a tail, with the nodes that it makes dirty.
+// Weight returns about how much memory c takes as part of a tail, with the entries that it makes. The nodes that it copies are counted by a Draft.
 func (c *Commit) Weight() int {
 	const perChange = 256
-	weight := c.Size + c.Work + perChange*(len(c.Changes)+len(c.Rows)+len(c.Outcomes))
+	weight := c.Size + perChange*(len(c.Changes)+len(c.Rows)+len(c.Outcomes))
 	for i := range c.Changes {
 		weight += c.Changes[i].Weight()
 	}

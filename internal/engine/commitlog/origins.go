@@ -71,6 +71,9 @@ func originsOf(commits []*Commit) []string {
 
 // add notes the paths that the next change needs, and mirrors what it does.
 func (o *origins) add(c *namespace.Change) {
+	if c.Type == namespace.ToTrash {
+		return
+	}
 	if o.root == nil {
 		o.root = &place{origin: new(origin)}
 		o.children = map[edge]*place{}

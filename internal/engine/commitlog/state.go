@@ -29,7 +29,7 @@ type State struct {
 	Catalog      catalog.Tree
 	CatalogSince uint64      // that of the checkpoint Base
 	Checkpoint   *Checkpoint // the newest, which may be newer than Base: see Log.Reload
-	TailWeight   int         // This is the sum of Commit.Weight since Base.
+	TailWeight   int         // This is about the memory that the commits since Base take, with the nodes that they have made dirty.
 	tail         *link
 }
 
@@ -52,19 +52,24 @@ func (s *State) Since(version uint64) []*Commit {
 // Draft is a State being carried forward. The committer and the followers both
 // go through it, so that they cannot disagree on what a commit means.
 type Draft struct {
-	// ClaimWork is the work on claims of the request that is being applied. See claims.Editor.
-	ClaimWork int
+	// RowMeter counts the rows that are set, and those that are read while CountReads is true.
+	RowMeter catalog.Meter
+	// CountReads must be false while several goroutines read the catalog.
+	CountReads bool
+	// Logged is about the size of the changes and rows that Record and Set have added.
+	Logged int
 
 	Tree   *namespace.Editor
 	rows   btree.Editor[catalog.Row]
 	trash  trash.Editor
 	state  State
 	commit *Commit
+	kept   int // So much of Tree.Kept is in state.TailWeight.
 
 	// For Replay: a source that never waits, and what to do about paths on which it lacks a block.
 	quick      block.Source
 	fetch      func(cold []string)
-	fetchSpots func(cold []namespace.Spot)
+	fetchSpots func(cold []namespace.Spots)
 }
 
 // NewDraft starts from s, and reads through src.
@@ -80,7 +85,11 @@ func NewDraft(src block.Source, s *State) *Draft {
 
 // Catalog returns the catalog as it stands. It is good until the next edit.
 func (d *Draft) Catalog() catalog.Catalog {
-	return catalog.Catalog{Reader: d.rows.Reader, Tree: d.state.Catalog}
+	b := catalog.Catalog{Reader: d.rows.Reader, Tree: d.state.Catalog}
+	if d.CountReads {
+		b.Meter = &d.RowMeter
+	}
+	return b
 }
 
 // Begin starts on c, which so far needs only its number, time and checkpoint.
@@ -110,6 +119,11 @@ func (d *Draft) apply(rows ...catalog.Change) (err error) {
 
 // Set changes the catalog, as part of the commit begun.
 func (d *Draft) Set(rows ...catalog.Change) error {
+	const workPerRow = 1 << 10
+	d.RowMeter.Work += workPerRow * len(rows)
+	for i := range rows {
+		d.Logged += rows[i].Size()
+	}
 	d.commit.Rows = append(d.commit.Rows, rows...)
 	return d.apply(rows...)
 }
@@ -120,6 +134,7 @@ func (d *Draft) Record(effect namespace.Effect, who string) error {
 		return nil
 	}
 	effect.Who = who
+	d.Logged += effect.Size()
 	d.commit.Changes = append(d.commit.Changes, effect.Change)
 	d.addToTrash(len(d.commit.Changes)-1, effect.Displaced)
 	return nil
@@ -158,10 +173,12 @@ func (d *Draft) ExpireTrash(floor trash.Position) {
 // It makes the edits that follow copy their paths again, so it is not free.
 func (d *Draft) Mark() (undo func()) {
 	s, c := d.Freeze(), d.commit
+	undoTree, logged := d.Tree.Mark(), d.Logged
 	changes, rows := len(c.Changes), len(c.Rows)
 	untrashed, floor := len(c.Untrashed), c.TrashFloor
 	return func() {
-		d.Tree.Reset(s.Root)
+		undoTree()
+		d.Logged = logged
 		d.state.Trash = s.Trash
 		c.Untrashed = c.Untrashed[:untrashed]
 		c.TrashFloor = floor
@@ -176,7 +193,8 @@ func (d *Draft) End() {
 	}
 	d.state.Head, d.state.tail = d.commit.ID, &link{d.commit, d.state.tail}
 	d.state.Changes += len(d.commit.Changes)
-	d.state.TailWeight += d.commit.Weight()
+	d.state.TailWeight += d.commit.Weight() + d.Tree.Kept() - d.kept
+	d.kept = d.Tree.Kept()
 }
 
 // Freeze returns the state as it stands. Later edits will not change it.

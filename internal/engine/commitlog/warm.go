@@ -11,13 +11,23 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+const (
+	// maxWarmWork bounds the nodes that Warm copies. Beneath clones, a few paths can lead through any number.
+	maxWarmWork = 512 << 20
+	// maxWarmRounds bounds the levels that are fetched side by side, since each round walks its paths from the root again.
+	// Whatever lies deeper comes one block at a time.
+	maxWarmRounds = 128
 )
 
 // Warm returns the equal of root that has the nodes on these paths in memory,
 // for one who would otherwise wait for them one by one. It reorders paths.
 func (l Log) Warm(src block.Source, root *namespace.Entry, paths []string) *namespace.Entry {
 	e := namespace.NewEditor(namespace.NewReader(src), root)
+	e.Limit(maxWarmWork)
 	warm(e, l.BlockStore.Resident(), src, paths)
 	return e.Freeze()
 }
@@ -26,7 +36,7 @@ func (l Log) Warm(src block.Source, root *namespace.Entry, paths []string) *name
 // or else from src. They go straight there, so it does not matter whether the cache could hold them.
 func warm(e *namespace.Editor, quick, src block.Source, paths []string) {
 	level := &levelSource{Source: quick, wanted: map[block.Hash]*block.Ref{}}
-	for {
+	for range maxWarmRounds {
 		if paths = e.Prepare(paths, level); len(paths) == 0 || !level.fetch(src) {
 			return // whoever needs a block that failed will come to it, and report it
 		}
@@ -63,12 +73,22 @@ func rowsOf(s *State, commits []*Commit) (changes []catalog.Change) {
 
 // Touch brings the blocks that patches need at these spots into the cache of src, side by side.
 // It reports no failure: whoever needs a block that failed will come to it.
-func Touch(src block.Source, root *namespace.Entry, spots []namespace.Spot) {
+func Touch(src block.Source, root *namespace.Entry, files []namespace.Spots) {
 	r := namespace.NewReader(src)
+	contents := make([]extent.Tree, len(files))
 	var loads errgroup.Group
 	loads.SetLimit(parallelReads)
-	for _, spot := range spots {
-		loads.Go(func() error { return r.Touch(root, spot) })
+	for i, file := range files {
+		loads.Go(func() error {
+			contents[i], _ = r.StoredContent(root, file.Path)
+			return nil
+		})
+	}
+	_ = loads.Wait()
+	for i, file := range files {
+		for _, offset := range file.Offsets {
+			loads.Go(func() error { return r.Touch(contents[i], offset) })
+		}
 	}
 	_ = loads.Wait()
 }

@@ -89,7 +89,8 @@ func (w *walk) commit(version uint64) (link, error) {
 	w.commits.Add(1)
 	t := w.tasks()
 	for _, change := range c.Changes {
-		if e := change.Entry; change.Type == namespace.Put && (!e.Children.Empty() || e.Body != nil || e.Form == namespace.Large) {
+		whole := change.Type == namespace.Put || change.Type == namespace.ToTrash
+		if e := change.Entry; whole && (!e.Children.Empty() || e.Body != nil || e.Form == namespace.Large) {
 			t.start(func() error { return w.entry(trailOf(change.Path), e, version) })
 		}
 		for _, edit := range change.Edits {
