@@ -4,6 +4,7 @@ package api
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -133,10 +134,21 @@ func (x *Patch) CopiesRanges() bool {
 	return slices.ContainsFunc(x.GetEdits(), func(edit *Edit) bool { return edit.GetFile() != nil })
 }
 
+// StartVersion returns the version of the file that the patch starts from, or nil if it starts from none.
+func (x *Patch) StartVersion() *At {
+	if x.GetFromFile() == nil {
+		return nil
+	}
+	return &At{Which: &At_Number{Number: x.GetFromFile().GetVersion()}}
+}
+
 // NamesChunks reports whether any edit of the patch takes its content from an uploaded chunk.
 func (x *Patch) NamesChunks() bool {
 	return slices.ContainsFunc(x.GetEdits(), func(edit *Edit) bool { return edit.GetChunk() != nil })
 }
+
+// TrashID returns the id of the item that one change of a version has added to the trash.
+func TrashID(version uint64, index uint32) string { return fmt.Sprintf("%016x-%08x", version, index) }
 
 // MaxFailedSaveExamples is how many saves one FailedSaves names.
 const MaxFailedSaveExamples = 3

@@ -897,7 +897,18 @@ type Patch struct {
 	// removed, and needs only the right to write. The path's directory need not exist. If the path is taken,
 	// the item has it with ".~VERSION~" added, if that is a valid path at which the sender may write. No quota
 	// applies, and watchers are not told. It counts as replaced, in the very version that attached it.
-	ToTrash       bool `protobuf:"varint,8,opt,name=to_trash,json=toTrash" json:"to_trash,omitempty"`
+	ToTrash    bool `protobuf:"varint,8,opt,name=to_trash,json=toTrash" json:"to_trash,omitempty"`
+	Unfinished bool `protobuf:"varint,9,opt,name=unfinished" json:"unfinished,omitempty"` // with to_trash: the writer still has the file open, so the item is unfinished
+	// With to_trash, the edits are made to one of these in place of an empty file. None of them may then copy a range.
+	//
+	// Types that are valid to be assigned to Start:
+	//
+	//	*Patch_FromFile
+	//	*Patch_FromDraft
+	Start isPatch_Start `protobuf_oneof:"start"`
+	// With to_trash: the item is a draft, since more edits follow than fit in one write. A draft is
+	// unfinished, and its entry has 0 for changed.
+	Draft         bool `protobuf:"varint,22,opt,name=draft" json:"draft,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,6 +999,114 @@ func (x *Patch) GetToTrash() bool {
 	return false
 }
 
+func (x *Patch) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
+func (x *Patch) GetStart() isPatch_Start {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Patch) GetFromFile() *FileAt {
+	if x != nil {
+		if x, ok := x.Start.(*Patch_FromFile); ok {
+			return x.FromFile
+		}
+	}
+	return nil
+}
+
+func (x *Patch) GetFromDraft() string {
+	if x != nil {
+		if x, ok := x.Start.(*Patch_FromDraft); ok {
+			return x.FromDraft
+		}
+	}
+	return ""
+}
+
+func (x *Patch) GetDraft() bool {
+	if x != nil {
+		return x.Draft
+	}
+	return false
+}
+
+type isPatch_Start interface {
+	isPatch_Start()
+}
+
+type Patch_FromFile struct {
+	FromFile *FileAt `protobuf:"bytes,20,opt,name=from_file,json=fromFile,oneof"` // a file of any size, which the sender may read
+}
+
+type Patch_FromDraft struct {
+	FromDraft string `protobuf:"bytes,21,opt,name=from_draft,json=fromDraft,oneof"` // the id of the sender's own draft, which leaves the trash
+}
+
+func (*Patch_FromFile) isPatch_Start() {}
+
+func (*Patch_FromDraft) isPatch_Start() {}
+
+// FileAt is a file as it was at a version.
+type FileAt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileAt) Reset() {
+	*x = FileAt{}
+	mi := &file_api_write_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileAt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileAt) ProtoMessage() {}
+
+func (x *FileAt) ProtoReflect() protoreflect.Message {
+	mi := &file_api_write_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileAt.ProtoReflect.Descriptor instead.
+func (*FileAt) Descriptor() ([]byte, []int) {
+	return file_api_write_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FileAt) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FileAt) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Edit is one step of a Patch. It either writes content, or sets the size.
 type Edit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1007,7 +1126,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_api_write_proto_msgTypes[8]
+	mi := &file_api_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1138,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[8]
+	mi := &file_api_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1151,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{8}
+	return file_api_write_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Edit) GetOffset() uint64 {
@@ -1150,7 +1269,7 @@ type ChunkRange struct {
 
 func (x *ChunkRange) Reset() {
 	*x = ChunkRange{}
-	mi := &file_api_write_proto_msgTypes[9]
+	mi := &file_api_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1281,7 @@ func (x *ChunkRange) String() string {
 func (*ChunkRange) ProtoMessage() {}
 
 func (x *ChunkRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[9]
+	mi := &file_api_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1294,7 @@ func (x *ChunkRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRange.ProtoReflect.Descriptor instead.
 func (*ChunkRange) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{9}
+	return file_api_write_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChunkRange) GetWriteLease() *Lease {
@@ -1221,7 +1340,7 @@ type FileRange struct {
 
 func (x *FileRange) Reset() {
 	*x = FileRange{}
-	mi := &file_api_write_proto_msgTypes[10]
+	mi := &file_api_write_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1352,7 @@ func (x *FileRange) String() string {
 func (*FileRange) ProtoMessage() {}
 
 func (x *FileRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[10]
+	mi := &file_api_write_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1365,7 @@ func (x *FileRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRange.ProtoReflect.Descriptor instead.
 func (*FileRange) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{10}
+	return file_api_write_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FileRange) GetPath() string {
@@ -1277,7 +1396,7 @@ func (x *FileRange) GetLength() uint64 {
 	return 0
 }
 
-// Patched is the result of a Patch.
+// Patched is the result of a Patch. With to_trash it has only the size, and in base the index of the item in its version.
 type Patched struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Size  uint64                 `protobuf:"varint,1,opt,name=size" json:"size,omitempty"` // of the file just after the patch; so appends of n bytes in all landed at size - n
@@ -1293,7 +1412,7 @@ type Patched struct {
 
 func (x *Patched) Reset() {
 	*x = Patched{}
-	mi := &file_api_write_proto_msgTypes[11]
+	mi := &file_api_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1424,7 @@ func (x *Patched) String() string {
 func (*Patched) ProtoMessage() {}
 
 func (x *Patched) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[11]
+	mi := &file_api_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1437,7 @@ func (x *Patched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patched.ProtoReflect.Descriptor instead.
 func (*Patched) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{11}
+	return file_api_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Patched) GetSize() uint64 {
@@ -1369,7 +1488,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_write_proto_msgTypes[12]
+	mi := &file_api_write_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1500,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[12]
+	mi := &file_api_write_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1513,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{12}
+	return file_api_write_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Move) GetFrom() string {
@@ -1451,7 +1570,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_api_write_proto_msgTypes[13]
+	mi := &file_api_write_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1582,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[13]
+	mi := &file_api_write_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1595,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{13}
+	return file_api_write_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Copy) GetFrom() string {
@@ -1544,7 +1663,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_api_write_proto_msgTypes[14]
+	mi := &file_api_write_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1675,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[14]
+	mi := &file_api_write_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1688,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{14}
+	return file_api_write_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Remove) GetPath() string {
@@ -1625,7 +1744,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_api_write_proto_msgTypes[15]
+	mi := &file_api_write_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1756,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[15]
+	mi := &file_api_write_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1769,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{15}
+	return file_api_write_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Update) GetPath() string {
@@ -1687,7 +1806,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_api_write_proto_msgTypes[16]
+	mi := &file_api_write_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1818,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[16]
+	mi := &file_api_write_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1831,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{16}
+	return file_api_write_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Guard) GetPath() string {
@@ -1747,7 +1866,7 @@ type NameVersion struct {
 
 func (x *NameVersion) Reset() {
 	*x = NameVersion{}
-	mi := &file_api_write_proto_msgTypes[17]
+	mi := &file_api_write_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1878,7 @@ func (x *NameVersion) String() string {
 func (*NameVersion) ProtoMessage() {}
 
 func (x *NameVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[17]
+	mi := &file_api_write_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1891,7 @@ func (x *NameVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameVersion.ProtoReflect.Descriptor instead.
 func (*NameVersion) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{17}
+	return file_api_write_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NameVersion) GetName() string {
@@ -1798,7 +1917,7 @@ type ReleaseVersion struct {
 
 func (x *ReleaseVersion) Reset() {
 	*x = ReleaseVersion{}
-	mi := &file_api_write_proto_msgTypes[18]
+	mi := &file_api_write_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1929,7 @@ func (x *ReleaseVersion) String() string {
 func (*ReleaseVersion) ProtoMessage() {}
 
 func (x *ReleaseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[18]
+	mi := &file_api_write_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1942,7 @@ func (x *ReleaseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseVersion.ProtoReflect.Descriptor instead.
 func (*ReleaseVersion) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{18}
+	return file_api_write_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseVersion) GetName() string {
@@ -1848,7 +1967,7 @@ type TakeLease struct {
 
 func (x *TakeLease) Reset() {
 	*x = TakeLease{}
-	mi := &file_api_write_proto_msgTypes[19]
+	mi := &file_api_write_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1979,7 @@ func (x *TakeLease) String() string {
 func (*TakeLease) ProtoMessage() {}
 
 func (x *TakeLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[19]
+	mi := &file_api_write_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1992,7 @@ func (x *TakeLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeLease.ProtoReflect.Descriptor instead.
 func (*TakeLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{19}
+	return file_api_write_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TakeLease) GetNonce() uint64 {
@@ -1914,7 +2033,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_api_write_proto_msgTypes[20]
+	mi := &file_api_write_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2045,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[20]
+	mi := &file_api_write_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2058,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{20}
+	return file_api_write_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RenewLease) GetLease() *Lease {
@@ -1965,7 +2084,7 @@ type DropLease struct {
 
 func (x *DropLease) Reset() {
 	*x = DropLease{}
-	mi := &file_api_write_proto_msgTypes[21]
+	mi := &file_api_write_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2096,7 @@ func (x *DropLease) String() string {
 func (*DropLease) ProtoMessage() {}
 
 func (x *DropLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[21]
+	mi := &file_api_write_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2109,7 @@ func (x *DropLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLease.ProtoReflect.Descriptor instead.
 func (*DropLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{21}
+	return file_api_write_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DropLease) GetLease() *Lease {
@@ -2010,7 +2129,7 @@ type RestoreTrash struct {
 
 func (x *RestoreTrash) Reset() {
 	*x = RestoreTrash{}
-	mi := &file_api_write_proto_msgTypes[22]
+	mi := &file_api_write_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2141,7 @@ func (x *RestoreTrash) String() string {
 func (*RestoreTrash) ProtoMessage() {}
 
 func (x *RestoreTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[22]
+	mi := &file_api_write_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2154,7 @@ func (x *RestoreTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrash.ProtoReflect.Descriptor instead.
 func (*RestoreTrash) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{22}
+	return file_api_write_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RestoreTrash) GetId() string {
@@ -2062,7 +2181,7 @@ type EmptyTrash struct {
 
 func (x *EmptyTrash) Reset() {
 	*x = EmptyTrash{}
-	mi := &file_api_write_proto_msgTypes[23]
+	mi := &file_api_write_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2193,7 @@ func (x *EmptyTrash) String() string {
 func (*EmptyTrash) ProtoMessage() {}
 
 func (x *EmptyTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[23]
+	mi := &file_api_write_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2206,7 @@ func (x *EmptyTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrash.ProtoReflect.Descriptor instead.
 func (*EmptyTrash) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{23}
+	return file_api_write_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EmptyTrash) GetId() string {
@@ -2167,7 +2286,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06Upload\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xef\x01\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xff\x02\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\x05edits\x18\x02 \x03(\v2\r.coppice.EditR\x05edits\x12-\n" +
@@ -2176,7 +2295,18 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x14\n" +
 	"\x05trash\x18\x06 \x01(\bR\x05trash\x12!\n" +
 	"\fbase_content\x18\a \x01(\x06R\vbaseContent\x12\x19\n" +
-	"\bto_trash\x18\b \x01(\bR\atoTrash\"\xda\x01\n" +
+	"\bto_trash\x18\b \x01(\bR\atoTrash\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\t \x01(\bR\n" +
+	"unfinished\x12.\n" +
+	"\tfrom_file\x18\x14 \x01(\v2\x0f.coppice.FileAtH\x00R\bfromFile\x12\x1f\n" +
+	"\n" +
+	"from_draft\x18\x15 \x01(\tH\x00R\tfromDraft\x12\x14\n" +
+	"\x05draft\x18\x16 \x01(\bR\x05draftB\a\n" +
+	"\x05start\"6\n" +
+	"\x06FileAt\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xda\x01\n" +
 	"\x04Edit\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06append\x18\x02 \x01(\bR\x06append\x12\x14\n" +
@@ -2270,7 +2400,7 @@ func file_api_write_proto_rawDescGZIP() []byte {
 	return file_api_write_proto_rawDescData
 }
 
-var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_write_proto_goTypes = []any{
 	(*Write)(nil),          // 0: coppice.Write
 	(*Outcome)(nil),        // 1: coppice.Outcome
@@ -2280,85 +2410,87 @@ var file_api_write_proto_goTypes = []any{
 	(*Put)(nil),            // 5: coppice.Put
 	(*Upload)(nil),         // 6: coppice.Upload
 	(*Patch)(nil),          // 7: coppice.Patch
-	(*Edit)(nil),           // 8: coppice.Edit
-	(*ChunkRange)(nil),     // 9: coppice.ChunkRange
-	(*FileRange)(nil),      // 10: coppice.FileRange
-	(*Patched)(nil),        // 11: coppice.Patched
-	(*Move)(nil),           // 12: coppice.Move
-	(*Copy)(nil),           // 13: coppice.Copy
-	(*Remove)(nil),         // 14: coppice.Remove
-	(*Update)(nil),         // 15: coppice.Update
-	(*Guard)(nil),          // 16: coppice.Guard
-	(*NameVersion)(nil),    // 17: coppice.NameVersion
-	(*ReleaseVersion)(nil), // 18: coppice.ReleaseVersion
-	(*TakeLease)(nil),      // 19: coppice.TakeLease
-	(*RenewLease)(nil),     // 20: coppice.RenewLease
-	(*DropLease)(nil),      // 21: coppice.DropLease
-	(*RestoreTrash)(nil),   // 22: coppice.RestoreTrash
-	(*EmptyTrash)(nil),     // 23: coppice.EmptyTrash
-	nil,                    // 24: coppice.Metadata.AttrsEntry
-	(*Fence)(nil),          // 25: coppice.Fence
-	(*Error)(nil),          // 26: coppice.Error
-	(*TakeClaimLease)(nil), // 27: coppice.TakeClaimLease
-	(*EndClaimLease)(nil),  // 28: coppice.EndClaimLease
-	(*Lock)(nil),           // 29: coppice.Lock
-	(*Mark)(nil),           // 30: coppice.Mark
-	(*Reference)(nil),      // 31: coppice.Reference
-	(*Lease)(nil),          // 32: coppice.Lease
-	(*Chunk)(nil),          // 33: coppice.Chunk
-	(*At)(nil),             // 34: coppice.At
-	(Kind)(0),              // 35: coppice.Kind
-	(*Quota)(nil),          // 36: coppice.Quota
+	(*FileAt)(nil),         // 8: coppice.FileAt
+	(*Edit)(nil),           // 9: coppice.Edit
+	(*ChunkRange)(nil),     // 10: coppice.ChunkRange
+	(*FileRange)(nil),      // 11: coppice.FileRange
+	(*Patched)(nil),        // 12: coppice.Patched
+	(*Move)(nil),           // 13: coppice.Move
+	(*Copy)(nil),           // 14: coppice.Copy
+	(*Remove)(nil),         // 15: coppice.Remove
+	(*Update)(nil),         // 16: coppice.Update
+	(*Guard)(nil),          // 17: coppice.Guard
+	(*NameVersion)(nil),    // 18: coppice.NameVersion
+	(*ReleaseVersion)(nil), // 19: coppice.ReleaseVersion
+	(*TakeLease)(nil),      // 20: coppice.TakeLease
+	(*RenewLease)(nil),     // 21: coppice.RenewLease
+	(*DropLease)(nil),      // 22: coppice.DropLease
+	(*RestoreTrash)(nil),   // 23: coppice.RestoreTrash
+	(*EmptyTrash)(nil),     // 24: coppice.EmptyTrash
+	nil,                    // 25: coppice.Metadata.AttrsEntry
+	(*Fence)(nil),          // 26: coppice.Fence
+	(*Error)(nil),          // 27: coppice.Error
+	(*TakeClaimLease)(nil), // 28: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 29: coppice.EndClaimLease
+	(*Lock)(nil),           // 30: coppice.Lock
+	(*Mark)(nil),           // 31: coppice.Mark
+	(*Reference)(nil),      // 32: coppice.Reference
+	(*Lease)(nil),          // 33: coppice.Lease
+	(*Chunk)(nil),          // 34: coppice.Chunk
+	(*At)(nil),             // 35: coppice.At
+	(Kind)(0),              // 36: coppice.Kind
+	(*Quota)(nil),          // 37: coppice.Quota
 }
 var file_api_write_proto_depIdxs = []int32{
 	2,  // 0: coppice.Write.ops:type_name -> coppice.Op
-	25, // 1: coppice.Write.fence:type_name -> coppice.Fence
-	26, // 2: coppice.Outcome.error:type_name -> coppice.Error
-	11, // 3: coppice.Outcome.patched:type_name -> coppice.Patched
+	26, // 1: coppice.Write.fence:type_name -> coppice.Fence
+	27, // 2: coppice.Outcome.error:type_name -> coppice.Error
+	12, // 3: coppice.Outcome.patched:type_name -> coppice.Patched
 	4,  // 4: coppice.Op.mkdir:type_name -> coppice.Mkdir
 	5,  // 5: coppice.Op.put:type_name -> coppice.Put
-	12, // 6: coppice.Op.move:type_name -> coppice.Move
-	13, // 7: coppice.Op.copy:type_name -> coppice.Copy
-	14, // 8: coppice.Op.remove:type_name -> coppice.Remove
-	15, // 9: coppice.Op.update:type_name -> coppice.Update
-	16, // 10: coppice.Op.guard:type_name -> coppice.Guard
-	17, // 11: coppice.Op.name_version:type_name -> coppice.NameVersion
-	18, // 12: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
-	19, // 13: coppice.Op.take_lease:type_name -> coppice.TakeLease
-	20, // 14: coppice.Op.renew_lease:type_name -> coppice.RenewLease
-	21, // 15: coppice.Op.drop_lease:type_name -> coppice.DropLease
-	22, // 16: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
-	23, // 17: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
-	27, // 18: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
-	28, // 19: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
-	29, // 20: coppice.Op.lock:type_name -> coppice.Lock
-	30, // 21: coppice.Op.mark:type_name -> coppice.Mark
+	13, // 6: coppice.Op.move:type_name -> coppice.Move
+	14, // 7: coppice.Op.copy:type_name -> coppice.Copy
+	15, // 8: coppice.Op.remove:type_name -> coppice.Remove
+	16, // 9: coppice.Op.update:type_name -> coppice.Update
+	17, // 10: coppice.Op.guard:type_name -> coppice.Guard
+	18, // 11: coppice.Op.name_version:type_name -> coppice.NameVersion
+	19, // 12: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
+	20, // 13: coppice.Op.take_lease:type_name -> coppice.TakeLease
+	21, // 14: coppice.Op.renew_lease:type_name -> coppice.RenewLease
+	22, // 15: coppice.Op.drop_lease:type_name -> coppice.DropLease
+	23, // 16: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
+	24, // 17: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
+	28, // 18: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
+	29, // 19: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
+	30, // 20: coppice.Op.lock:type_name -> coppice.Lock
+	31, // 21: coppice.Op.mark:type_name -> coppice.Mark
 	7,  // 22: coppice.Op.patch:type_name -> coppice.Patch
-	24, // 23: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	25, // 23: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
 	3,  // 24: coppice.Mkdir.metadata:type_name -> coppice.Metadata
 	3,  // 25: coppice.Put.metadata:type_name -> coppice.Metadata
 	6,  // 26: coppice.Put.upload:type_name -> coppice.Upload
-	31, // 27: coppice.Put.reference:type_name -> coppice.Reference
-	32, // 28: coppice.Upload.write_lease:type_name -> coppice.Lease
-	33, // 29: coppice.Upload.chunks:type_name -> coppice.Chunk
-	8,  // 30: coppice.Patch.edits:type_name -> coppice.Edit
+	32, // 27: coppice.Put.reference:type_name -> coppice.Reference
+	33, // 28: coppice.Upload.write_lease:type_name -> coppice.Lease
+	34, // 29: coppice.Upload.chunks:type_name -> coppice.Chunk
+	9,  // 30: coppice.Patch.edits:type_name -> coppice.Edit
 	3,  // 31: coppice.Patch.metadata:type_name -> coppice.Metadata
-	9,  // 32: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	10, // 33: coppice.Edit.file:type_name -> coppice.FileRange
-	32, // 34: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	33, // 35: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	34, // 36: coppice.FileRange.at:type_name -> coppice.At
-	34, // 37: coppice.Copy.at:type_name -> coppice.At
-	35, // 38: coppice.Remove.only:type_name -> coppice.Kind
-	3,  // 39: coppice.Update.metadata:type_name -> coppice.Metadata
-	36, // 40: coppice.Update.quota:type_name -> coppice.Quota
-	32, // 41: coppice.RenewLease.lease:type_name -> coppice.Lease
-	32, // 42: coppice.DropLease.lease:type_name -> coppice.Lease
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	8,  // 32: coppice.Patch.from_file:type_name -> coppice.FileAt
+	10, // 33: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	11, // 34: coppice.Edit.file:type_name -> coppice.FileRange
+	33, // 35: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	34, // 36: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	35, // 37: coppice.FileRange.at:type_name -> coppice.At
+	35, // 38: coppice.Copy.at:type_name -> coppice.At
+	36, // 39: coppice.Remove.only:type_name -> coppice.Kind
+	3,  // 40: coppice.Update.metadata:type_name -> coppice.Metadata
+	37, // 41: coppice.Update.quota:type_name -> coppice.Quota
+	33, // 42: coppice.RenewLease.lease:type_name -> coppice.Lease
+	33, // 43: coppice.DropLease.lease:type_name -> coppice.Lease
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -2395,7 +2527,11 @@ func file_api_write_proto_init() {
 		(*Put_Reference)(nil),
 		(*Put_Target)(nil),
 	}
-	file_api_write_proto_msgTypes[8].OneofWrappers = []any{
+	file_api_write_proto_msgTypes[7].OneofWrappers = []any{
+		(*Patch_FromFile)(nil),
+		(*Patch_FromDraft)(nil),
+	}
+	file_api_write_proto_msgTypes[9].OneofWrappers = []any{
 		(*Edit_Data)(nil),
 		(*Edit_Chunk)(nil),
 		(*Edit_Hole)(nil),
@@ -2408,7 +2544,7 @@ func file_api_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_write_proto_rawDesc), len(file_api_write_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -66,8 +66,11 @@ func (o *overlay) erase(start, end int64) int {
 
 // insert lays s over the other spans, and returns it as it is after joining its dirty neighbours.
 func (o *overlay) insert(s span) span {
-	from := o.erase(s.start, s.end)
-	to := from
+	from, to := o.overlapping(s.start, s.end)
+	if to != from+1 || o.spans[from].start != s.start || o.spans[from].end != s.end { // Otherwise no other span need move.
+		from = o.erase(s.start, s.end)
+		to = from
+	}
 	if s.upload == nil {
 		if from > 0 && o.spans[from-1].upload == nil && o.spans[from-1].end == s.start {
 			from--
@@ -127,7 +130,7 @@ func (o *overlay) ownPage(index int64) (page *spoolPage, err error) {
 func (o *overlay) bytesOf(s span) (bytes spooled) {
 	for at := s.start; at < s.end; {
 		n := min(spoolPageSize-at%spoolPageSize, s.end-at)
-		bytes = append(bytes, spoolRange{o.pages[at/spoolPageSize], at % spoolPageSize, n})
+		bytes = append(bytes, spoolRange{page: o.pages[at/spoolPageSize], offset: at % spoolPageSize, length: n, at: at - s.start})
 		at += n
 	}
 	return bytes
@@ -138,7 +141,10 @@ func (o *overlay) handOver(s span, u *chunkUpload) {
 	bytes := o.bytesOf(s)
 	bytes.hold()
 	o.insert(span{start: s.start, end: s.end, upload: u, at: u.size})
-	u.bytes = append(u.bytes, bytes...)
+	for _, r := range bytes {
+		r.at += u.size
+		u.bytes = append(u.bytes, r)
+	}
 	u.size += s.length()
 	for index := s.start / spoolPageSize; index*spoolPageSize < s.end; index++ {
 		o.dropIfClean(index)

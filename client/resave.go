@@ -75,6 +75,12 @@ func (r resave) run() (Saved, error) {
 		return saved, err
 	}
 	whole := r.record.Base == nil
+	if !r.fitsOneWrite() {
+		if !whole && !r.chosen {
+			return Saved{}, api.Errorf(ErrNotFound, r.path, "it was removed, and has so many changes that they can only make a new file")
+		}
+		return r.createOrConflict()
+	}
 	if r.record.Seen != 0 && r.path == string(r.record.Path) {
 		saved, err := r.patch(r.client.Begin().IfSame(r.path, r.record.Seen))
 		misplaced := errors.Is(err, ErrConflict) || Absent(err)
@@ -93,6 +99,12 @@ func (r resave) run() (Saved, error) {
 	case !whole:
 		return Saved{}, api.Errorf(ErrConflict, r.path, "the changes were made to %s, which is not known to have had this name", r.record.Base.Path)
 	}
+	return r.createOrConflict()
+}
+
+func (r resave) fitsOneWrite() bool { return len(r.written.spans)+len(r.appended.spans) < maxSaveEdits }
+
+func (r resave) createOrConflict() (Saved, error) {
 	saved, err := r.create()
 	if errors.Is(err, ErrExists) {
 		return saved, api.Errorf(ErrConflict, r.path, "another file has taken the name")
@@ -102,11 +114,35 @@ func (r resave) run() (Saved, error) {
 
 // create makes the whole file, where there must be none.
 func (r resave) create() (Saved, error) {
+	if !r.fitsOneWrite() {
+		return r.createInSteps()
+	}
 	tx := r.client.Begin()
 	if base := r.record.Base; base != nil {
 		return r.patch(tx.Copy(string(base.Path), r.path, CopyOptions{From: r.client.At(base.Version)}))
 	}
 	return r.patch(tx.Put(r.path, nil, PutOptions{}))
+}
+
+// createInSteps makes the file in the trash and then restores it, so that it appears whole or not at all.
+func (r resave) createInSteps() (Saved, error) {
+	patch := &api.Patch{Path: r.path, Metadata: r.metadata.message(), ToTrash: true}
+	if base := r.record.Base; base != nil {
+		patch.Start = &api.Patch_FromFile{FromFile: &api.FileAt{Path: string(base.Path), Version: base.Version}}
+	}
+	if _, err := r.client.Stat(r.ctx, r.path); !Absent(err) { // This only spares the trash an item.
+		return Saved{}, cmp.Or[error](err, api.Errorf(ErrExists, r.path, ""))
+	}
+	outcome, err := r.buildItem(patch)
+	if err != nil {
+		return Saved{}, err
+	}
+	version, err := r.client.RestoreTrash(r.ctx, itemID(outcome), r.path)
+	if err != nil {
+		return Saved{Version: version}, err
+	}
+	r.dropKept()
+	return Saved{Path: r.path, Version: version, Size: int64(outcome.GetPatched().GetSize())}, nil
 }
 
 func (r resave) patch(before *Tx) (Saved, error) {

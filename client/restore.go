@@ -160,6 +160,9 @@ func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (
 			if err != nil {
 				return nil, nil, err
 			}
+			if isDraft(item) {
+				continue
+			}
 			if newest == nil && item.Path == dir && !emptyDirectory(item) && (since.IsZero() || item.Entry.GetKind() != api.Kind_DIRECTORY) {
 				return map[string]*TrashItem{dir: item}, late, nil
 			}

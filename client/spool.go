@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -166,6 +167,7 @@ type spooled []spoolRange
 type spoolRange struct {
 	page           *spoolPage
 	offset, length int64
+	at             int64 // The range starts here in the string.
 }
 
 func (s spooled) hold() {
@@ -182,20 +184,17 @@ func (s spooled) release() {
 
 // read fills data from an offset in the string.
 func (s spooled) read(data []byte, offset int64) error {
-	for _, r := range s {
+	first := sort.Search(len(s), func(i int) bool { return s[i].at+s[i].length > offset })
+	for _, r := range s[first:] {
 		if len(data) == 0 {
 			break
 		}
-		if offset >= r.length {
-			offset -= r.length
-			continue
-		}
-		n := min(r.length-offset, int64(len(data)))
-		if err := r.page.read(data[:n], r.offset+offset); err != nil {
+		n := min(r.at+r.length-offset, int64(len(data)))
+		if err := r.page.read(data[:n], r.offset+offset-r.at); err != nil {
 			return err
 		}
 		data = data[n:]
-		offset = 0
+		offset += n
 	}
 	return nil
 }

@@ -34,6 +34,8 @@ import (
 const (
 	// A Writer saves by itself when it has maxSpans, so that a save always fits in one write.
 	maxSpans = 16_000
+	// maxSaveEdits fit in one write, even if each names a chunk. Only a Writer that cannot save by itself comes to have more.
+	maxSaveEdits = 24_000
 	// It uploads all that is dirty when that takes maxDirtyPages, however scattered it is.
 	maxDirtyPages = 256 << 20 / spoolPageSize
 
@@ -209,9 +211,6 @@ func (w *Writer) prepare(offset, length int64, reachesAppends bool) error {
 		if !w.orphaned { // The save may have found the file gone.
 			return err
 		}
-	}
-	if full && w.orphaned {
-		return api.Errorf(ErrNotFound, w.base.path, "it has been removed, and no more changes fit in one save to the trash")
 	}
 	if reachesAppends {
 		if err := w.fixAppends(); err != nil {

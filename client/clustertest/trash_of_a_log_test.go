@@ -5,18 +5,16 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // A log that grows slowly is saved a few lines at a time, so all of its bytes are held inline.
 func TestARemovedLogOfSomeMegabytesIsSavedToTheTrash(t *testing.T) {
-	known.Bug(t)
 	c, ctx := start(t), t.Context()
 	must(t)(c.Mkdir(ctx, "/run", client.MkdirOptions{}))
 	w := openWriter(t, c, "/run/log")
-	want := random(5 << 20)
-	for offset := 0; offset < len(want); offset += 32 << 10 {
-		ok(t, second(w.Append(want[offset:][:32<<10])))
+	want := random(13 << 20)
+	for offset := 0; offset < len(want); offset += 64 << 10 {
+		ok(t, second(w.Append(want[offset:][:64<<10])))
 		ok(t, second(w.Sync()))
 	}
 	must(t)(c.RemoveAll(ctx, "/run", client.Guarded{Force: true}))

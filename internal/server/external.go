@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -17,7 +18,7 @@ const externalLease = 300
 // needsExternal reports whether op takes an entry from outside the live tree. A commit
 // must be replayable on the live tree alone, so the entry has to be checkpointed first.
 func needsExternal(op *api.Op) bool {
-	return op.GetRestoreTrash() != nil || op.GetCopy().GetAt().GetWhich() != nil || op.GetPatch().CopiesRanges()
+	return op.GetRestoreTrash() != nil || op.GetCopy().GetAt().GetWhich() != nil || op.GetPatch().CopiesRanges() || op.GetPatch().GetStart() != nil
 }
 
 // prepareExternals adds the external subtrees that req needs. It fails only in ways that a retry may cure.
@@ -31,7 +32,7 @@ func (t *core) prepareExternals(ctx context.Context, req *commit.Request, charge
 		if !needsExternal(op) {
 			continue
 		}
-		if op.GetPatch() != nil {
+		if op.GetPatch().CopiesRanges() {
 			more, err := ranges.prepare(ctx, req, i)
 			if !more {
 				return err
@@ -44,7 +45,7 @@ func (t *core) prepareExternals(ctx context.Context, req *commit.Request, charge
 			external.Version, external.Base = from.Number, from.Base
 			err = t.replica.Explain(ctx, from.Number, t.checkpointExternal(ctx, req.GetWho(), entry, external))
 		}
-		if op.GetRestoreTrash() != nil && errors.Is(err, api.Code_EXPIRED) { // the version that it was looked up in, not the item
+		if trashSource(op) != "" && errors.Is(err, api.Code_EXPIRED) { // the version that it was looked up in, not the item
 			err = api.Errorf(api.Code_UNAVAILABLE, "", "the collector overtook the preparation of the source")
 		}
 		if size += len(external.GetEntry()); err == nil && size > api.MaxWrite {
@@ -63,20 +64,27 @@ func (t *core) prepareExternals(ctx context.Context, req *commit.Request, charge
 	return nil
 }
 
+// trashSource returns the id of the item that op takes its entry from, if any.
+func trashSource(op *api.Op) string {
+	return cmp.Or(op.GetRestoreTrash().GetId(), op.GetPatch().GetFromDraft())
+}
+
 func (t *core) externalSource(ctx context.Context, op *api.Op) (*namespace.Entry, *commitlog.Version, error) {
-	if c := op.GetCopy(); c != nil {
-		v, err := t.replica.ResolveFor(ctx, c.GetAt(), c.GetFrom())
+	name := trashSource(op)
+	if name == "" {
+		at := cmp.Or(op.GetCopy().GetAt(), op.GetPatch().StartVersion())
+		path := cmp.Or(op.GetCopy().GetFrom(), op.GetPatch().GetFromFile().GetPath())
+		v, err := t.replica.ResolveFor(ctx, at, path)
 		if err != nil {
 			return nil, nil, err
 		}
-		found, err := t.reader(ctx).Lookup(v.Root, c.GetFrom())
+		found, err := t.reader(ctx).Lookup(v.Root, path)
 		return found.Entry, v, t.replica.Explain(ctx, v.Number, err)
 	}
 	s, err := t.replica.Latest(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	name := op.GetRestoreTrash().GetId()
 	item, err := t.trashReader(ctx).Get(s.Trash, trash.IDOf(name))
 	if err == nil && item.Entry == nil {
 		err = api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")

@@ -105,12 +105,29 @@ func checkPatch(op *api.Patch) error {
 	if op.GetToTrash() && op.GetPath() == "/" {
 		return require(false, "/", "a file in the trash cannot have the root's path")
 	}
+	if err := checkStart(op); err != nil {
+		return err
+	}
 	for _, edit := range op.GetEdits() {
 		if err := checkEdit(edit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func checkStart(op *api.Patch) error {
+	switch {
+	case !op.GetToTrash():
+		return require(op.GetStart() == nil && !op.GetDraft(), op.GetPath(), "only a patch to the trash can have a start, or make a draft")
+	case op.GetStart() == nil:
+		return nil
+	case op.CopiesRanges():
+		return require(false, op.GetPath(), "a patch that has a start cannot copy ranges")
+	case op.GetFromFile() != nil:
+		return cmp.Or(api.CheckPath(op.GetFromFile().GetPath()), require(op.GetFromFile().GetVersion() != 0, op.GetPath(), "a start needs a version"))
+	}
+	return api.CheckName(op.GetFromDraft())
 }
 
 func checkEdit(edit *api.Edit) error {

@@ -142,9 +142,9 @@ func (c *Change) Append(b []byte) []byte {
 	}
 	b = codec.AppendString(append(b, head), c.Path)
 	switch c.Type {
-	case Put, Update, ToTrash:
+	case Put, Update:
 		b = c.Entry.Append(codec.AppendUint(b, uint64(c.Parents)))
-	case Patch:
+	case Patch, ToTrash:
 		b = appendEdits(c.Entry.Append(b), c.Edits)
 	case Move, Copy:
 		b = codec.AppendString(b, c.From)
@@ -157,10 +157,10 @@ func (c *Change) Decode(in *codec.Reader) {
 	head := in.Byte()
 	c.Type, c.Trash, c.Path = ChangeType(head>>1), head&1 != 0, in.Text()
 	switch c.Type {
-	case Put, Update, ToTrash:
+	case Put, Update:
 		c.Parents, c.Entry = int(in.Uint32()), new(Entry)
 		c.Entry.Decode(in)
-	case Patch:
+	case Patch, ToTrash:
 		c.Entry = new(Entry)
 		c.Entry.Decode(in)
 		c.Edits = decodeEdits(in)
@@ -176,7 +176,9 @@ func (c *Change) Decode(in *codec.Reader) {
 func (c *Change) replayable() bool {
 	absolute := func(path string) bool { return strings.HasPrefix(path, "/") }
 	switch c.Type {
-	case Put, Update, Patch, ToTrash:
+	case ToTrash:
+		return absolute(c.Path) && checkFile(c.Entry, c.Path) == nil
+	case Put, Update, Patch:
 		return absolute(c.Path) && c.Parents < len(c.Path)
 	case Copy:
 		return absolute(c.Path) && absolute(c.From)

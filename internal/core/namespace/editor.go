@@ -21,7 +21,7 @@ const (
 	Move   = api.Event_MOVE
 	Copy   = api.Event_COPY
 
-	// ToTrash puts Entry straight in the trash, as an item that was at Path. The tree stays as it is, so it is no event.
+	// ToTrash applies Edits to Entry, and puts that straight in the trash, as an item that was at Path. The tree stays as it is, so it is no event.
 	ToTrash ChangeType = 64
 )
 
@@ -272,7 +272,7 @@ func (e *Editor) Replay(c *Change) (displaced *Entry, err error) {
 	entry, from := c.Entry, place{}
 	switch c.Type {
 	case ToTrash:
-		return entry, nil
+		return e.itemOf(c)
 	case Patch:
 		return e.replayPatch(c)
 	case Copy:

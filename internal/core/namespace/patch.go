@@ -71,22 +71,49 @@ func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, e
 	return Effect{Change: change, Displaced: former, Patched: result}, nil
 }
 
-// PatchToTrash returns the change that puts the file which a patch makes of nothing in the trash, as an item that was at path.
-func (e *Editor) PatchToTrash(op *api.Patch, path string, copied map[int][]extent.Extent) (Effect, error) {
-	edits, err := resolve(op, 0, copied)
-	if err != nil {
-		return Effect{}, err
-	}
+// PatchToTrash returns the change that puts the file which a patch makes in the trash, as an item that was at path.
+// The patch starts from a checkpointed file or, if that is nil, from nothing. The item takes only its content.
+func (e *Editor) PatchToTrash(op *api.Patch, path string, start *Entry, copied map[int][]extent.Extent) (Effect, error) {
 	file := e.newEntry(Small)
+	if start != nil {
+		if err := checkFile(start, op.GetFromFile().GetPath()); err != nil {
+			return Effect{}, err
+		}
+		file = e.attached(e.updated(start, file))
+	}
 	if err := file.setMetadata(op.GetMetadata()); err != nil {
 		return Effect{}, err
 	}
-	e.work += patchWeight(0, edits)
-	if _, err := e.reader().edit(file, edits); err != nil {
+	if op.GetUnfinished() || op.GetDraft() {
+		x := file.extra()
+		x.Writers = 1
+		file.setExtra(x)
+	}
+	if op.GetDraft() {
+		file.Changed = 0
+	}
+	edits, err := resolve(op, file.Size, copied)
+	if err != nil {
 		return Effect{}, err
 	}
-	return Effect{Change: Change{Type: ToTrash, Trash: true, Path: path, Entry: file}, Displaced: file}, nil
+	change := Change{Type: ToTrash, Trash: true, Path: path, Entry: file, Edits: edits}
+	item, err := e.itemOf(&change)
+	if err != nil {
+		return Effect{}, err
+	}
+	return Effect{Change: change, Displaced: item}, nil
 }
+
+// itemOf returns the file that a change of the type ToTrash makes.
+func (e *Editor) itemOf(c *Change) (*Entry, error) {
+	file := *c.Entry
+	e.work += c.Weight()
+	_, err := e.reader().edit(&file, c.Edits)
+	return &file, err
+}
+
+// IsDraft reports whether an item of the trash is a step on the way to one that a single patch could not make.
+func (e *Entry) IsDraft() bool { return e.Changed == 0 && e.Writers() > 0 }
 
 // unseen reports whether a file may hold changes that the writer of a patch does not know of.
 func (e *Editor) unseen(op *api.Patch, file *Entry) (bool, error) {
@@ -165,7 +192,7 @@ func (e *Editor) replayPatch(c *Change) (*Entry, error) {
 
 // Weight returns about how much memory applying c takes, beyond c itself and the path to its entry.
 func (c *Change) Weight() int {
-	if c.Type != Patch {
+	if c.Type != Patch && c.Type != ToTrash {
 		return 0
 	}
 	return patchWeight(c.Entry.Size, c.Edits)
@@ -180,6 +207,7 @@ func patchWeight(size uint64, edits []extent.Edit) int {
 // Spots are the bytes of one file that a patch is going to need the extents of. One past the end means the last.
 type Spots struct {
 	Path    string
+	File    *Entry // If it is set, it is the file, which is not in the tree.
 	Offsets []uint64
 }
 
@@ -193,7 +221,7 @@ func SpotsOf(op *api.Patch) Spots {
 		}
 		offsets = append(offsets, offset, offset+max(1, lengthOf(edit))-1)
 	}
-	return Spots{op.GetPath(), slices.Compact(offsets)}
+	return Spots{Path: op.GetPath(), Offsets: slices.Compact(offsets)}
 }
 
 // patchGrowth returns the most that a patch can add to the size of its file.
@@ -225,12 +253,19 @@ func (c *Change) Spots() Spots {
 			offsets = append(offsets, edit.Offset+length-1)
 		}
 	}
-	return Spots{c.Path, offsets}
+	spots := Spots{Path: c.Path, Offsets: offsets}
+	if c.Type == ToTrash {
+		spots.File = c.Entry
+	}
+	return spots
 }
 
-// StoredContent returns the extents of the file at path, if any of its content may be in a block. Otherwise they are empty.
-func (r Reader) StoredContent(root *Entry, path string) (extent.Tree, error) {
-	file, err := r.Lookup(root, path)
+// StoredContent returns the extents of the file that has some spots, if any of its content may be in a block. Otherwise they are empty.
+func (r Reader) StoredContent(root *Entry, s Spots) (extent.Tree, error) {
+	if s.File != nil {
+		return r.Content(s.File)
+	}
+	file, err := r.Lookup(root, s.Path)
 	if Absent(err) || err == nil && file.Body == nil && file.extents == nil {
 		return extent.Tree{}, nil
 	}
@@ -258,7 +293,7 @@ func (e *Editor) Lacking(files []Spots, src block.Source) []Spots {
 	r := e.reader()
 	r.Source = src
 	return slices.DeleteFunc(files, func(file Spots) bool {
-		content, err := r.StoredContent(e.root, file.Path)
+		content, err := r.StoredContent(e.root, file)
 		return err == nil && !slices.ContainsFunc(file.Offsets, func(offset uint64) bool { return r.Touch(content, offset) != nil })
 	})
 }

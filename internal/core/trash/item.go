@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
@@ -18,7 +19,7 @@ type ID struct {
 // Newest is an ID that comes after that of every item.
 var Newest = ID{Version: ^uint64(0)}
 
-func (id ID) String() string { return fmt.Sprintf("%016x-%08x", id.Version, id.Index) }
+func (id ID) String() string { return api.TrashID(id.Version, id.Index) }
 
 // ParseID is the inverse of String.
 func ParseID(s string) (id ID, ok bool) {

@@ -46,10 +46,13 @@ func (r rights) op(op *api.Op) *api.Error {
 	return r.need(admin, "/")
 }
 
-// patch needs the right to read each file that it copies from. The committer checks whose its chunks are.
+// patch needs the right to read each file that it copies from. The committer checks whose its chunks and its draft are.
 func (r rights) patch(op *api.Patch) *api.Error {
 	if err := r.need(write, op.GetPath()); err != nil {
 		return err
+	}
+	if start := op.GetFromFile(); start != nil {
+		return r.need(read, start.GetPath()) // It then copies no ranges.
 	}
 	for _, edit := range op.GetEdits() {
 		if edit.GetFile() == nil {

@@ -152,28 +152,28 @@ func (tx transaction) do(index int, op *api.Op) error {
 // linkIn adds an external subtree, whose blocks the live tree may have let go of. It is safe if
 // the collector could not have, and a row tells the collector from now on.
 func (tx transaction) linkIn(index int, op *api.Copy) error {
-	var g *ExternalSubtree
-	for _, candidate := range tx.GetExternals() {
-		if int(candidate.GetOp()) == index {
-			g = candidate
-		}
-	}
+	g := tx.startOf(index)
 	entry, err := g.decode()
 	if err != nil {
 		return err
 	}
-	if err := tx.secure(g, op); err != nil {
+	if err := tx.secure(g, op.GetAt()); err != nil {
 		return err
 	}
 	effect, err := tx.draft.Tree.External(op, entry)
 	if err != nil {
 		return err
 	}
+	return cmp.Or(tx.adopt(g, entry), tx.draft.Record(effect, tx.GetWho()))
+}
+
+// adopt tells the collector of an external subtree that the next change uses, and of its packs.
+func (tx transaction) adopt(g *ExternalSubtree, entry *namespace.Entry) error {
 	rows := []catalog.Change{catalog.Externals.SetWithEntry(catalog.ChangeKey(tx.commit.Number, len(tx.commit.Changes)), &catalog.ExternalSubtree{}, entry)}
 	for _, pack := range g.GetPacks() {
 		rows = append(rows, catalog.Packs.Set(pack.GetId(), &catalog.Pack{Added: tx.commit.Number, Size: pack.GetSize()}))
 	}
-	return cmp.Or(tx.draft.Set(rows...), tx.draft.Record(effect, tx.GetWho()))
+	return tx.draft.Set(rows...)
 }
 
 // decode returns the source that a server prepared, or the reason why there is none.
@@ -193,14 +193,14 @@ func (g *ExternalSubtree) decode() (*namespace.Entry, error) {
 // secure checks that the collector has left an external subtree's blocks alone. Only a version that
 // the client named is refused as expired. The external subtree's write lease, and the version in which
 // an item of the trash was found, were the server's choice, and a retry chooses afresh.
-func (tx transaction) secure(g *ExternalSubtree, op *api.Copy) (err error) {
-	if err := tx.checkName(op.GetAt().GetName(), g.GetVersion()); err != nil {
+func (tx transaction) secure(g *ExternalSubtree, at *api.At) (err error) {
+	if err := tx.checkName(at.GetName(), g.GetVersion()); err != nil {
 		return err
 	}
 	if g.GetVersion() != 0 {
 		err = tx.draft.Catalog().CheckBase(g.GetVersion(), g.GetBase())
 	}
-	if err != nil && op.GetAt().GetWhich() != nil {
+	if err != nil && at.GetWhich() != nil {
 		return err
 	}
 	if err == nil && g.GetWriteLease() != nil {

@@ -67,9 +67,17 @@ func (seq *sequencer) rehearse(ctx context.Context, p *pending) *api.Error {
 		seq.cfg.Log.Warm(cold, head.Root, pathsOf([]*pending{p}))
 	}
 	var spots []namespace.Spots
-	for _, op := range p.GetWrite().GetOps() {
-		if patch := op.GetPatch(); len(patch.GetEdits()) > 0 && !patch.GetToTrash() {
-			spots = append(spots, namespace.SpotsOf(patch))
+	for i, op := range p.GetWrite().GetOps() {
+		patch := op.GetPatch()
+		if len(patch.GetEdits()) == 0 {
+			continue
+		}
+		s := namespace.SpotsOf(patch)
+		if patch.GetStart() != nil {
+			s.File, _ = p.startOf(i).decode() // The loop reports a failure.
+		}
+		if s.File != nil || !patch.GetToTrash() {
+			spots = append(spots, s)
 		}
 	}
 	commitlog.Touch(cold, head.Root, spots)

@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/access"
 )
 
@@ -19,12 +20,12 @@ func (tx transaction) patch(index int, op *api.Patch) (*api.Patched, error) {
 	if err := tx.checkChunks(op); err != nil {
 		return nil, err
 	}
+	if op.GetToTrash() {
+		return tx.patchToTrash(index, op)
+	}
 	copied, err := tx.copyRanges(index, op)
 	if err != nil {
 		return nil, err
-	}
-	if op.GetToTrash() {
-		return nil, tx.patchToTrash(op, copied)
 	}
 	effect, err := tx.draft.Tree.Patch(op, copied)
 	if err != nil {
@@ -34,16 +35,61 @@ func (tx transaction) patch(index int, op *api.Patch) (*api.Patched, error) {
 }
 
 // patchToTrash puts the file that a patch makes straight in the trash. It is never in the tree, so no quota applies.
-func (tx transaction) patchToTrash(op *api.Patch, copied map[int][]extent.Extent) error {
+func (tx transaction) patchToTrash(index int, op *api.Patch) (*api.Patched, error) {
 	path, err := tx.pathInTrash(op.GetPath())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	effect, err := tx.draft.Tree.PatchToTrash(op, path, copied)
+	var start *namespace.Entry
+	var copied map[int][]extent.Extent
+	if op.GetStart() != nil {
+		start, err = tx.takeStart(index, op)
+	} else {
+		copied, err = tx.copyRanges(index, op)
+	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return tx.draft.Record(effect, tx.GetWho())
+	effect, err := tx.draft.Tree.PatchToTrash(op, path, start, copied)
+	if err != nil {
+		return nil, err
+	}
+	patched := &api.Patched{Size: effect.Displaced.Size, Base: uint64(len(tx.commit.Changes))}
+	return patched, tx.draft.Record(effect, tx.GetWho())
+}
+
+// takeStart returns the file that a patch to the trash starts from. Of the trash's items only the
+// sender's own draft will do, or a token could spoil one that it may not discard.
+func (tx transaction) takeStart(index int, op *api.Patch) (*namespace.Entry, error) {
+	if name := op.GetFromDraft(); name != "" {
+		id := trash.IDOf(name)
+		item, err := tx.draft.Trashed(id)
+		if err != nil {
+			return nil, err
+		}
+		if item.Entry == nil || !item.Entry.IsDraft() || item.Who != tx.GetWho() {
+			return nil, api.Errorf(api.Code_NOT_FOUND, name, "the trash has no such draft")
+		}
+		tx.draft.Untrash(trash.Removal{ID: id})
+	}
+	g := tx.startOf(index)
+	entry, err := g.decode()
+	if err != nil {
+		return nil, err
+	}
+	if err := tx.secure(g, op.StartVersion()); err != nil {
+		return nil, err
+	}
+	return entry, tx.adopt(g, entry)
+}
+
+// startOf returns the one source that was prepared for an operation, or nil.
+func (req *Request) startOf(index int) *ExternalSubtree {
+	all := req.externalsOf(index)
+	if len(all) == 0 {
+		return nil
+	}
+	return all[0]
 }
 
 // pathInTrash returns the path for an item that is saved to the trash. If its own is taken it gets a longer one,
@@ -116,8 +162,8 @@ func (tx transaction) copyRanges(index int, op *api.Patch) (map[int][]extent.Ext
 }
 
 // externalsOf returns the sources that were prepared for one operation. They are in order of operation.
-func (tx transaction) externalsOf(index int) []*ExternalSubtree {
-	all := tx.GetExternals()
+func (req *Request) externalsOf(index int) []*ExternalSubtree {
+	all := req.GetExternals()
 	first := sort.Search(len(all), func(i int) bool { return int(all[i].GetOp()) >= index })
 	end := sort.Search(len(all), func(i int) bool { return int(all[i].GetOp()) > index })
 	return all[first:end]

@@ -116,7 +116,7 @@ func (x *Request) GetLeaseRefusal() *api.Error {
 	return nil
 }
 
-// ExternalSubtree is the source of a Copy from another version, of a RestoreTrash, or of a FileRange, made ready by a server.
+// ExternalSubtree is the source of a Copy from another version, of a RestoreTrash or of a FileRange, or the start of a Patch, made ready by a server.
 type ExternalSubtree struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Op    uint32                 `protobuf:"varint,1,opt,name=op" json:"op,omitempty"`      // its index in the write

@@ -80,7 +80,7 @@ func Touch(src block.Source, root *namespace.Entry, files []namespace.Spots) {
 	loads.SetLimit(parallelReads)
 	for i, file := range files {
 		loads.Go(func() error {
-			contents[i], _ = r.StoredContent(root, file.Path)
+			contents[i], _ = r.StoredContent(root, file)
 			return nil
 		})
 	}
