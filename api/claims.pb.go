@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Count is how the file counts this writer from now on.
+type Mark_Count int32
+
+const (
+	Mark_CLAIMED     Mark_Count = 0
+	Mark_UNCLAIMED   Mark_Count = 1 // as a dead one: it is unfinished, and nobody's delete is refused
+	Mark_NOT_COUNTED Mark_Count = 2 // which, with again or resume, finishes what has no claim
+)
+
+// Enum value maps for Mark_Count.
+var (
+	Mark_Count_name = map[int32]string{
+		0: "CLAIMED",
+		1: "UNCLAIMED",
+		2: "NOT_COUNTED",
+	}
+	Mark_Count_value = map[string]int32{
+		"CLAIMED":     0,
+		"UNCLAIMED":   1,
+		"NOT_COUNTED": 2,
+	}
+)
+
+func (x Mark_Count) Enum() *Mark_Count {
+	p := new(Mark_Count)
+	*p = x
+	return p
+}
+
+func (x Mark_Count) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Mark_Count) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_claims_proto_enumTypes[0].Descriptor()
+}
+
+func (Mark_Count) Type() protoreflect.EnumType {
+	return &file_api_claims_proto_enumTypes[0]
+}
+
+func (x Mark_Count) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Mark_Count.Descriptor instead.
+func (Mark_Count) EnumDescriptor() ([]byte, []int) {
+	return file_api_claims_proto_rawDescGZIP(), []int{5, 0}
+}
+
 // Fence ties a write to a claim lease. The write renews the lease, even if it has no
 // operations, and is refused as FENCED if the lease has ended.
 type Fence struct {
@@ -323,15 +373,19 @@ func (x *LockRange) GetExclusive() bool {
 	return false
 }
 
-// Mark says that a file is being written, or no longer is. It needs Write.fence.
+// Mark says that a file is being written, or no longer is. It needs Write.fence, unless it has no claim to change.
+// A claim that is marked again counts once, and comes to be of the file at the path.
 type Mark struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Claim  uint64                 `protobuf:"varint,1,opt,name=claim" json:"claim,omitempty"` // chosen by the client
 	Path   string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`    // unused with finish
 	Finish bool                   `protobuf:"varint,3,opt,name=finish" json:"finish,omitempty"`
 	// Take the place of all the file's dead writers, so that it is whole once the live ones finish.
-	Resume        bool `protobuf:"varint,4,opt,name=resume" json:"resume,omitempty"`
-	Abandon       bool `protobuf:"varint,5,opt,name=abandon" json:"abandon,omitempty"` // with finish: the file stays unfinished, as if this writer had died
+	Resume  bool `protobuf:"varint,4,opt,name=resume" json:"resume,omitempty"`
+	Abandon bool `protobuf:"varint,5,opt,name=abandon" json:"abandon,omitempty"` // with finish: the file stays unfinished, as if this writer had died
+	// The file may count this writer already, with no claim: its lease ended, or it was UNCLAIMED. It takes that one place.
+	Again         bool       `protobuf:"varint,6,opt,name=again" json:"again,omitempty"`
+	Count         Mark_Count `protobuf:"varint,7,opt,name=count,enum=coppice.Mark_Count" json:"count,omitempty"` // unused with finish
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +453,20 @@ func (x *Mark) GetAbandon() bool {
 		return x.Abandon
 	}
 	return false
+}
+
+func (x *Mark) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
+func (x *Mark) GetCount() Mark_Count {
+	if x != nil {
+		return x.Count
+	}
+	return Mark_CLAIMED
 }
 
 // AwaitLock is a linearizable read that returns when an owner no longer waits, or after a few seconds.
@@ -601,13 +669,19 @@ const file_api_claims_proto_rawDesc = "" +
 	"\tLockRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1c\n" +
-	"\texclusive\x18\x03 \x01(\bR\texclusive\"z\n" +
+	"\texclusive\x18\x03 \x01(\bR\texclusive\"\xf1\x01\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\x04R\x05claim\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
 	"\x06finish\x18\x03 \x01(\bR\x06finish\x12\x16\n" +
 	"\x06resume\x18\x04 \x01(\bR\x06resume\x12\x18\n" +
-	"\aabandon\x18\x05 \x01(\bR\aabandon\"G\n" +
+	"\aabandon\x18\x05 \x01(\bR\aabandon\x12\x14\n" +
+	"\x05again\x18\x06 \x01(\bR\x05again\x12)\n" +
+	"\x05count\x18\a \x01(\x0e2\x13.coppice.Mark.CountR\x05count\"4\n" +
+	"\x05Count\x12\v\n" +
+	"\aCLAIMED\x10\x00\x12\r\n" +
+	"\tUNCLAIMED\x10\x01\x12\x0f\n" +
+	"\vNOT_COUNTED\x10\x02\"G\n" +
 	"\tAwaitLock\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12\x14\n" +
 	"\x05claim\x18\x02 \x01(\x04R\x05claim\"S\n" +
@@ -633,34 +707,37 @@ func file_api_claims_proto_rawDescGZIP() []byte {
 	return file_api_claims_proto_rawDescData
 }
 
+var file_api_claims_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_claims_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_claims_proto_goTypes = []any{
-	(*Fence)(nil),          // 0: coppice.Fence
-	(*TakeClaimLease)(nil), // 1: coppice.TakeClaimLease
-	(*EndClaimLease)(nil),  // 2: coppice.EndClaimLease
-	(*Lock)(nil),           // 3: coppice.Lock
-	(*LockRange)(nil),      // 4: coppice.LockRange
-	(*Mark)(nil),           // 5: coppice.Mark
-	(*AwaitLock)(nil),      // 6: coppice.AwaitLock
-	(*TestLock)(nil),       // 7: coppice.TestLock
-	(*LockState)(nil),      // 8: coppice.LockState
-	(*Lease)(nil),          // 9: coppice.Lease
-	(*Holder)(nil),         // 10: coppice.Holder
+	(Mark_Count)(0),        // 0: coppice.Mark.Count
+	(*Fence)(nil),          // 1: coppice.Fence
+	(*TakeClaimLease)(nil), // 2: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 3: coppice.EndClaimLease
+	(*Lock)(nil),           // 4: coppice.Lock
+	(*LockRange)(nil),      // 5: coppice.LockRange
+	(*Mark)(nil),           // 6: coppice.Mark
+	(*AwaitLock)(nil),      // 7: coppice.AwaitLock
+	(*TestLock)(nil),       // 8: coppice.TestLock
+	(*LockState)(nil),      // 9: coppice.LockState
+	(*Lease)(nil),          // 10: coppice.Lease
+	(*Holder)(nil),         // 11: coppice.Holder
 }
 var file_api_claims_proto_depIdxs = []int32{
-	9,  // 0: coppice.Fence.lease:type_name -> coppice.Lease
-	9,  // 1: coppice.EndClaimLease.lease:type_name -> coppice.Lease
-	4,  // 2: coppice.Lock.ranges:type_name -> coppice.LockRange
-	9,  // 3: coppice.AwaitLock.lease:type_name -> coppice.Lease
-	9,  // 4: coppice.TestLock.lease:type_name -> coppice.Lease
-	3,  // 5: coppice.TestLock.lock:type_name -> coppice.Lock
-	10, // 6: coppice.LockState.blocker:type_name -> coppice.Holder
-	4,  // 7: coppice.LockState.blocked_by:type_name -> coppice.LockRange
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 0: coppice.Fence.lease:type_name -> coppice.Lease
+	10, // 1: coppice.EndClaimLease.lease:type_name -> coppice.Lease
+	5,  // 2: coppice.Lock.ranges:type_name -> coppice.LockRange
+	0,  // 3: coppice.Mark.count:type_name -> coppice.Mark.Count
+	10, // 4: coppice.AwaitLock.lease:type_name -> coppice.Lease
+	10, // 5: coppice.TestLock.lease:type_name -> coppice.Lease
+	4,  // 6: coppice.TestLock.lock:type_name -> coppice.Lock
+	11, // 7: coppice.LockState.blocker:type_name -> coppice.Holder
+	5,  // 8: coppice.LockState.blocked_by:type_name -> coppice.LockRange
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_claims_proto_init() }
@@ -674,13 +751,14 @@ func file_api_claims_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_claims_proto_rawDesc), len(file_api_claims_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_api_claims_proto_goTypes,
 		DependencyIndexes: file_api_claims_proto_depIdxs,
+		EnumInfos:         file_api_claims_proto_enumTypes,
 		MessageInfos:      file_api_claims_proto_msgTypes,
 	}.Build()
 	File_api_claims_proto = out.File

@@ -897,6 +897,7 @@ type Patch struct {
 	// removed, and needs only the right to write. The path's directory need not exist. If the path is taken,
 	// the item has it with ".~VERSION~" added. It counts as replaced, in the very version that attached it.
 	ToTrash       bool `protobuf:"varint,8,opt,name=to_trash,json=toTrash" json:"to_trash,omitempty"`
+	Unfinished    bool `protobuf:"varint,9,opt,name=unfinished" json:"unfinished,omitempty"` // with to_trash: the writer still has the file open, so the item is unfinished
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +984,13 @@ func (x *Patch) GetBaseContent() uint64 {
 func (x *Patch) GetToTrash() bool {
 	if x != nil {
 		return x.ToTrash
+	}
+	return false
+}
+
+func (x *Patch) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
 	}
 	return false
 }
@@ -2157,7 +2165,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06Upload\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xef\x01\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\x8f\x02\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\x05edits\x18\x02 \x03(\v2\r.coppice.EditR\x05edits\x12-\n" +
@@ -2166,7 +2174,10 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x14\n" +
 	"\x05trash\x18\x06 \x01(\bR\x05trash\x12!\n" +
 	"\fbase_content\x18\a \x01(\x06R\vbaseContent\x12\x19\n" +
-	"\bto_trash\x18\b \x01(\bR\atoTrash\"\xda\x01\n" +
+	"\bto_trash\x18\b \x01(\bR\atoTrash\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\t \x01(\bR\n" +
+	"unfinished\"\xda\x01\n" +
 	"\x04Edit\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06append\x18\x02 \x01(\bR\x06append\x12\x14\n" +

@@ -3,7 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
+	"slices"
+	"strings"
 
 	"github.com/coppicefs/coppice/api"
 )
@@ -14,11 +15,16 @@ import (
 //
 // If the client dies, closes, or is out of reach for some seconds, the mark is lost, and the file
 // stays Unfinished, with no Writer. So does any copy or version that was taken while it was marked.
+//
+// A mark can be set and finished in the transaction that changes the file: see [Tx.Mark]. If the servers
+// have no room for its claim, it is as a lost one from the start. A Mark is not safe for concurrent use.
 type Mark struct {
 	client *Client
-	lease  *claimLease
 	number uint64
-	left   sync.Once
+	lease  *claimLease // It is nil unless the servers may have the claim.
+	live   bool        // The servers have the claim, unless the lease has ended.
+	// unclaimed means that the file may count this writer with no claim, as it does a dead one.
+	unclaimed bool
 }
 
 // MarkOptions adjusts a mark.
@@ -30,83 +36,208 @@ type MarkOptions struct {
 	Before *Tx
 }
 
+// NewMark returns a mark that is on no file yet. Once a transaction has had it, it must be finished or abandoned.
+func (c *Client) NewMark() *Mark { return &Mark{client: c, number: c.claims.numbers.Add(1)} }
+
 // Mark marks a file, and returns the version that did so or refused to.
 func (c *Client) Mark(ctx context.Context, path string, o MarkOptions) (*Mark, uint64, error) {
+	m := c.NewMark()
+	change := &markChange{Mark: m, path: path, resume: o.Resume, mustClaim: true}
+	outcome, err := change.commit(ctx, c.send, o.Before.operations())
+	if err != nil {
+		m.Forget()
+		return nil, outcome.GetVersion(), err
+	}
+	return m, outcome.GetVersion(), nil
+}
+
+// Mark leaves the file at path marked by m, after all the transaction's operations, whenever those are added.
+// However many transactions do that, and whatever their outcomes, the file counts m once. Resume is as in [MarkOptions].
+func (t *Tx) Mark(m *Mark, path string, resume bool) *Tx {
+	t.mark = &markChange{Mark: m, path: path, resume: resume}
+	return t
+}
+
+// Finish is the reverse of [Tx.Mark], and works also if the mark has been lost or was never set. It can be set again.
+func (t *Tx) Finish(m *Mark, path string, resume bool) *Tx {
+	t.mark = &markChange{Mark: m, path: path, resume: resume, finish: true}
+	return t
+}
+
+// markChange is what a transaction does to a mark.
+type markChange struct {
+	*Mark
+	path           string
+	resume, finish bool
+	mustClaim      bool // With no room for a claim, the transaction fails.
+}
+
+// commit sends ops and then the change, again if it finds that the lease has ended.
+func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
+	c := m.client
+	claim := m.mustClaim || !m.finish && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
-		lease, err := c.joinLease(ctx)
-		if err != nil {
-			return nil, 0, err
+		if m.Lost() {
+			m.leaveLease()
+			m.unclaimed = true
 		}
-		m := &Mark{client: c, lease: lease, number: c.claims.numbers.Add(1)}
-		ops := append(o.Before.operations(), &api.Op{Op: &api.Op_Mark{Mark: &api.Mark{Claim: m.number, Path: path, Resume: o.Resume}}})
+		if m.lease == nil && !claim {
+			return m.commitUnclaimed(ctx, send, ops)
+		}
 		locking := false
-		c.claims.locked(func() { locking = lease.locks > 0 })
-		outcome, err := c.sendUnder(ctx, lease, ops...)
-		if err == nil {
-			return m, outcome.GetVersion(), nil
-		}
-		if errors.Is(err, ErrUnknown) {
-			c.claims.repairLater(lease, m.number, m.abandon)
-		}
-		c.claims.leave(lease)
-		if locking || !errors.Is(err, ErrFenced) {
-			return nil, outcome.GetVersion(), err
+		c.claims.locked(func() { locking = c.claims.lease != nil && c.claims.lease.locks > 0 })
+		outcome, err := m.commitClaimed(ctx, send, ops)
+		full := errors.Is(err, ErrOverQuota) && api.AsError(err).GetOp() == "mark"
+		switch {
+		case full && claim && !m.mustClaim:
+			claim = false
+		case locking || !errors.Is(err, ErrFenced) || c.Fenced():
+			return outcome, err
 		}
 	}
 }
 
+func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.Op) (outcome *api.Outcome, err error) {
+	first := m.lease == nil
+	if first {
+		m.lease, err = m.client.joinLease(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if m.unclaimed {
+		if err := m.client.voidAbandoned(ctx); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case !m.finish:
+		ops = withMark(ops, &api.Mark{Claim: m.number, Path: m.path, Resume: m.resume, Again: m.unclaimed})
+	case m.resume || m.unclaimed:
+		ops = withMark(ops, &api.Mark{Path: m.path, Resume: m.resume, Again: m.unclaimed, Count: api.Mark_NOT_COUNTED})
+	}
+	if m.finish {
+		ops = withMark(ops, &api.Mark{Claim: m.number, Finish: true})
+	}
+	outcome, err = m.client.sendUnderBy(ctx, send, m.lease, ops)
+	switch {
+	case err == nil:
+		m.live = true
+		m.unclaimed = false
+		if m.finish {
+			m.leaveLease()
+		}
+	case errors.Is(err, ErrUnknown):
+		m.live = false
+	case first:
+		m.leaveLease()
+	}
+	return outcome, err
+}
+
+func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
+	if m.finish && !m.resume && !m.unclaimed {
+		return m.client.applyBy(ctx, send, ops) // The file has never counted it.
+	}
+	// No fence keeps an earlier change of the count from landing after this one.
+	if err := m.client.voidAbandoned(ctx); err != nil {
+		return nil, err
+	}
+	op := &api.Mark{Path: m.path, Resume: m.resume, Again: m.unclaimed, Count: api.Mark_UNCLAIMED}
+	if m.finish {
+		op.Count = api.Mark_NOT_COUNTED
+	}
+	outcome, err := m.client.applyBy(ctx, send, withMark(ops, op))
+	switch {
+	case err == nil:
+		m.unclaimed = !m.finish
+	case errors.Is(err, ErrUnknown):
+		m.unclaimed = m.unclaimed || !m.finish
+	}
+	return outcome, err
+}
+
+func withMark(ops []*api.Op, mark *api.Mark) []*api.Op {
+	return append(slices.Clip(ops), &api.Op{Op: &api.Op_Mark{Mark: mark}})
+}
+
+func (m *Mark) leaveLease() {
+	if m.lease != nil {
+		m.client.claims.leave(m.lease)
+	}
+	m.lease = nil
+	m.live = false
+}
+
+// Set reports whether a file may be unfinished because of the mark.
+func (m *Mark) Set() bool { return m.lease != nil || m.unclaimed }
+
+// Live reports whether, for all that the client knows, the mark keeps others from removing its file.
+func (m *Mark) Live() bool { return m.live && !m.Lost() }
+
 // Lost reports whether the client knows that the mark has ended with its lease.
 func (m *Mark) Lost() (lost bool) {
-	m.client.claims.locked(func() { lost = m.lease.ended })
+	m.client.claims.locked(func() { lost = m.lease != nil && m.lease.ended })
 	return lost
 }
 
 // Finish ends the mark, and says that this writer's work is whole. If before is not nil, it is
-// committed in the same transaction. If the mark was lost, Finish fails with [ErrFenced]: mark the file again,
-// with Resume. After any other failure the mark may remain, so call Finish again, or Abandon.
+// committed in the same transaction. If the mark was lost, Finish fails with [ErrFenced]: use [Tx.Finish],
+// which names the file. After any other failure the mark may remain, so call Finish again, or Abandon.
 func (m *Mark) Finish(ctx context.Context, before *Tx) (uint64, error) {
-	version, err := m.end(ctx, &api.Mark{Claim: m.number, Finish: true}, before)
+	switch {
+	case m.unclaimed:
+		return 0, api.Errorf(ErrFenced, "", "the mark has no claim")
+	case m.lease == nil:
+		return 0, nil
+	}
+	outcome, err := m.client.sendUnder(ctx, m.lease, withMark(before.operations(), &api.Mark{Claim: m.number, Finish: true})...)
 	if err == nil {
-		m.left.Do(func() { m.client.claims.leave(m.lease) })
+		m.leaveLease()
 	}
-	return version, err
-}
-
-// Abandon ends the mark, and leaves the file unfinished. If that cannot be done now, it is done in the background.
-func (m *Mark) Abandon(ctx context.Context) {
-	m.abandon(ctx)
-	m.left.Do(func() { m.client.claims.leave(m.lease) })
-}
-
-func (m *Mark) abandon(ctx context.Context) {
-	_, err := m.end(ctx, &api.Mark{Claim: m.number, Finish: true, Abandon: true}, nil)
-	if api.CodeOf(err).Transient() {
-		m.client.claims.repairLater(m.lease, m.number, m.abandon)
-	}
-}
-
-func (m *Mark) end(ctx context.Context, op *api.Mark, before *Tx) (uint64, error) {
-	outcome, err := m.client.sendUnder(ctx, m.lease, append(before.operations(), &api.Op{Op: &api.Op_Mark{Mark: op}})...)
 	return outcome.GetVersion(), err
 }
 
-// operations returns a slice that may be appended to. A nil Tx has none.
+// Abandon ends the mark, and leaves the file unfinished. If that cannot be done now, it is done in the background.
+// The Mark is then as a new one.
+func (m *Mark) Abandon(ctx context.Context) {
+	if m.lease != nil {
+		m.client.dropMark(ctx, m.lease, m.number)
+	}
+	m.renew()
+}
+
+// Forget is Abandon with no wait: the servers hear of it within a few seconds.
+func (m *Mark) Forget() {
+	c, lease, number := m.client, m.lease, m.number
+	if lease != nil {
+		c.claims.repairLater(lease, number, func(ctx context.Context) { c.dropMark(ctx, lease, number) })
+	}
+	m.renew()
+}
+
+// renew gives m another number, since the end of its claim may still be on its way.
+func (m *Mark) renew() {
+	m.leaveLease()
+	*m = *m.client.NewMark()
+}
+
+func (c *Client) dropMark(ctx context.Context, lease *claimLease, claim uint64) {
+	_, err := c.sendUnder(ctx, lease, withMark(nil, &api.Mark{Claim: claim, Finish: true, Abandon: true})...)
+	if api.CodeOf(err).Transient() {
+		c.claims.repairLater(lease, claim, func(ctx context.Context) { c.dropMark(ctx, lease, claim) })
+	}
+}
+
+// operations returns the transaction's operations. A nil Tx has none.
 func (t *Tx) operations() []*api.Op {
 	if t == nil {
 		return nil
 	}
-	return t.ops[:len(t.ops):len(t.ops)]
+	return t.ops
 }
 
 // DeclareWhole says that a file which dead writers have left unfinished is whole as it is. It stays unfinished while a live one has it marked.
 func (c *Client) DeclareWhole(ctx context.Context, path string) (uint64, error) {
-	m, version, err := c.Mark(ctx, path, MarkOptions{Resume: true})
-	if err != nil {
-		return version, err
-	}
-	version, err = m.Finish(ctx, nil)
-	if err != nil {
-		m.Abandon(ctx)
-	}
-	return version, err
+	return c.Begin().Finish(c.NewMark(), path, true).Commit(ctx)
 }

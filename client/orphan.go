@@ -17,6 +17,15 @@ func (w *Writer) Orphan() error {
 // that was at path. The Writer keeps its changes, so a later call makes another whole item.
 // [Client.RestorePath] brings the newest back with the directory that it was removed from.
 func (w *Writer) SaveToTrash(path string, m Metadata) (uint64, error) {
+	return w.saveToTrash(path, m, false)
+}
+
+// SavePartToTrash is SaveToTrash for a file to which more may be written. The item is Unfinished.
+func (w *Writer) SavePartToTrash(path string, m Metadata) (uint64, error) {
+	return w.saveToTrash(path, m, true)
+}
+
+func (w *Writer) saveToTrash(path string, m Metadata, unfinished bool) (uint64, error) {
 	if err := w.Orphan(); err != nil {
 		return 0, err
 	}
@@ -28,7 +37,7 @@ func (w *Writer) SaveToTrash(path string, m Metadata) (uint64, error) {
 		source := &api.FileRange{Path: w.base.path, At: w.client.At(w.base.version).at, Length: uint64(end)}
 		edits = append([]*api.Edit{{Content: &api.Edit_File{File: source}}}, edits...)
 	}
-	version, err := w.client.Begin().Patch(&api.Patch{Path: path, Edits: edits, Metadata: m.message(), ToTrash: true}).Commit(w.ctx)
+	version, err := w.client.Begin().Patch(&api.Patch{Path: path, Edits: edits, Metadata: m.message(), ToTrash: true, Unfinished: unfinished}).Commit(w.ctx)
 	if err != nil {
 		return version, err
 	}

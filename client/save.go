@@ -18,6 +18,8 @@ type SaveOptions struct {
 	Replace bool
 	// Force and SkipTrash adjust Replace, as in [PutOptions].
 	Force, SkipTrash bool
+	// Exclusive makes Replace fail with ErrExists if there is anything to replace.
+	Exclusive bool
 	// Trash sends the former file to the trash if a patch makes it lose any bytes.
 	// Without it, a patch still does so if it overwrites what the Writer has not seen.
 	Trash bool
@@ -79,7 +81,7 @@ func (w *Writer) SaveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 			return w.sendAppends(ctx, path, fence, ops)
 		}
 	}
-	outcome, err := w.client.applyBy(w.ctx, send, tx.ops)
+	outcome, err := tx.apply(w.ctx, send, tx.ops)
 	if err != nil {
 		return Saved{Version: outcome.GetVersion()}, err
 	}
@@ -107,7 +109,7 @@ func (w *Writer) resolveDoubt() (Saved, error) {
 
 // addChanges uploads what does not travel in the commit, and adds the operations of a save to tx.
 func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
-	put := PutOptions{Replace: true, Force: o.Force, SkipTrash: o.SkipTrash, Metadata: o.Metadata}
+	put := PutOptions{Replace: !o.Exclusive, Force: o.Force, SkipTrash: o.SkipTrash, Metadata: o.Metadata}
 	if o.Replace && w.copying == nil && w.Size() <= api.MaxInline {
 		data := make([]byte, w.Size())
 		if _, err := w.ReadAt(data, 0); err != nil {
@@ -125,7 +127,7 @@ func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
 		if w.baseEnd() == 0 {
 			tx.Put(path, nil, put)
 		} else {
-			tx.Copy(w.base.path, path, CopyOptions{From: w.client.At(w.base.version), Replace: true, Force: o.Force})
+			tx.Copy(w.base.path, path, CopyOptions{From: w.client.At(w.base.version), Replace: !o.Exclusive, Force: o.Force})
 		}
 	}
 	tx.Patch(&api.Patch{

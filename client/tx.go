@@ -12,13 +12,25 @@ import (
 type Tx struct {
 	client *Client
 	ops    []*api.Op
+	mark   *markChange // It follows all the operations.
 }
 
 // Begin starts an empty transaction.
 func (c *Client) Begin() *Tx { return &Tx{client: c} }
 
 // Commit returns the version that applied or refused the transaction, or 0 if none is known to have.
-func (t *Tx) Commit(ctx context.Context) (uint64, error) { return t.client.Apply(ctx, t.ops...) }
+func (t *Tx) Commit(ctx context.Context) (uint64, error) {
+	outcome, err := t.apply(ctx, t.client.send, t.ops)
+	return outcome.GetVersion(), err
+}
+
+// apply commits ops, which start with the transaction's own, and its change of a mark.
+func (t *Tx) apply(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
+	if t.mark != nil {
+		return t.mark.commit(ctx, send, ops)
+	}
+	return t.client.applyBy(ctx, send, ops)
+}
 
 // Len returns the number of operations so far. The limit is api.MaxOps.
 func (t *Tx) Len() int { return len(t.ops) }
@@ -163,6 +175,6 @@ func (wl *WriteLease) Range(chunk *Chunk) *api.ChunkRange {
 
 // CommitPatch is Commit, and also tells what the transaction's last Patch did.
 func (t *Tx) CommitPatch(ctx context.Context) (uint64, *api.Patched, error) {
-	outcome, err := t.client.apply(ctx, t.ops)
+	outcome, err := t.apply(ctx, t.client.send, t.ops)
 	return outcome.GetVersion(), outcome.GetPatched(), err
 }

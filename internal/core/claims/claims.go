@@ -182,7 +182,7 @@ func Check(op *api.Op) error {
 		}
 	case *api.Op_Mark:
 		if !o.Mark.GetFinish() {
-			return checkPath(o.Mark.GetPath())
+			return checkMark(o.Mark)
 		}
 	case *api.Op_Lock:
 		if err := checkRanges(o.Lock.GetRanges()); err != nil {
@@ -193,6 +193,16 @@ func Check(op *api.Op) error {
 		}
 	}
 	return nil
+}
+
+func checkMark(op *api.Mark) error {
+	switch op.GetCount() {
+	case api.Mark_CLAIMED:
+		return checkPath(op.GetPath())
+	case api.Mark_UNCLAIMED, api.Mark_NOT_COUNTED:
+		return api.CheckPath(op.GetPath())
+	}
+	return api.Errorf(api.Code_INVALID, "", "a mark cannot be counted in way %d", op.GetCount())
 }
 
 func checkPath(path string) error {

@@ -11,15 +11,22 @@ import (
 // maxNamed is how many files a refusal names.
 const maxNamed = 5
 
-// Mark adds a mark to the file at op's path, under a lease that has passed CheckFence.
+// Mark adds a mark to the file at op's path, under a lease that has passed CheckFence. If the claim marks that file
+// already, nothing changes. If it marks another, it leaves that one unfinished.
 func (e Editor) Mark(lease *api.Lease, op *api.Mark) error {
 	key := claimKey(LeaseKey(lease), op.GetClaim())
-	taken, err := catalog.Claims.Has(e.Catalog(), key)
+	c, err := catalog.Claims.Get(e.Catalog(), key)
 	if err != nil {
 		return err
 	}
-	if taken {
-		return api.Errorf(api.Code_INVALID, "", "claim %d is in use", op.GetClaim())
+	if c.Value.GetKind() == catalog.Claim_MARK {
+		here, err := Marks.Find(e.Catalog(), op.GetPath())
+		if err != nil || here == c.Value.GetNode() {
+			return err
+		}
+	}
+	if _, err := e.Unmark(lease, op.GetClaim()); err != nil {
+		return err
 	}
 	node, err := e.ensure(Marks, op.GetPath())
 	if err != nil {

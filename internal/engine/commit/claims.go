@@ -202,29 +202,60 @@ func (tx transaction) lock(op *api.Lock) error {
 	return tx.claims().Lock(fence.GetLease(), op)
 }
 
+// mark sets a file's count of writers: one for each live mark, and one for each writer who has no claim.
 func (tx transaction) mark(op *api.Mark) error {
-	fence, err := tx.fence()
-	if err != nil {
-		return err
-	}
 	if op.GetFinish() {
-		return tx.finish(fence.GetLease(), op)
+		return tx.finish(op)
 	}
 	file, err := tx.draft.Tree.File(op.GetPath())
 	if err != nil {
 		return err
 	}
-	if err := tx.claims().Mark(fence.GetLease(), op); err != nil {
+	live, err := claims.LiveMarks(tx.draft.Catalog(), op.GetPath())
+	if err != nil {
 		return err
 	}
-	if op.GetResume() {
-		return tx.countLiveMarks(op.GetPath())
+	unclaimed := max(file.Writers(), live) - live
+	switch {
+	case op.GetResume():
+		unclaimed = 0
+	case op.GetAgain() && unclaimed > 0:
+		unclaimed--
 	}
-	return tx.setWriters(op.GetPath(), file.Writers()+1)
+	switch op.GetCount() {
+	case api.Mark_CLAIMED:
+		live, err = tx.claimMark(op)
+		if err != nil {
+			return err
+		}
+	case api.Mark_UNCLAIMED:
+		unclaimed++
+	case api.Mark_NOT_COUNTED:
+	}
+	if live+unclaimed == file.Writers() {
+		return nil
+	}
+	return tx.setWriters(op.GetPath(), live+unclaimed)
 }
 
-func (tx transaction) finish(lease *api.Lease, op *api.Mark) error {
-	path, err := tx.claims().Unmark(lease, op.GetClaim())
+// claimMark returns how many live marks the file has, with this one.
+func (tx transaction) claimMark(op *api.Mark) (uint64, error) {
+	fence, err := tx.fence()
+	if err != nil {
+		return 0, err
+	}
+	if err := tx.claims().Mark(fence.GetLease(), op); err != nil {
+		return 0, err
+	}
+	return claims.LiveMarks(tx.draft.Catalog(), op.GetPath())
+}
+
+func (tx transaction) finish(op *api.Mark) error {
+	fence, err := tx.fence()
+	if err != nil {
+		return err
+	}
+	path, err := tx.claims().Unmark(fence.GetLease(), op.GetClaim())
 	if err != nil || path == "" || op.GetAbandon() {
 		return err
 	}

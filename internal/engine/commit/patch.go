@@ -58,6 +58,11 @@ func (tx transaction) patchToTrash(op *api.Patch, copied map[int][]extent.Extent
 	if err := tx.draft.Record(filled, tx.GetWho()); err != nil {
 		return err
 	}
+	if op.GetUnfinished() {
+		if err := tx.setWriters(file, 1); err != nil {
+			return err
+		}
+	}
 	if _, err := tx.change(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: file, Replace: true}}}); err != nil {
 		return err
 	}
