@@ -22,6 +22,8 @@ type SaveOptions struct {
 	Replace bool
 	// Force and SkipTrash adjust Replace, as in [PutOptions].
 	Force, SkipTrash bool
+	// Exclusive makes Replace fail with ErrExists if there is anything to replace.
+	Exclusive bool
 	// Trash sends the former file to the trash if a patch makes it lose any bytes.
 	// Without it, a patch still does so if it overwrites what the Writer has not seen.
 	Trash bool
@@ -118,7 +120,7 @@ func (w *Writer) saveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 
 // commit makes one attempt at a save.
 func (w *Writer) commit(before *Tx, path string, o SaveOptions) (*api.Outcome, error) {
-	tx := &Tx{client: w.client, ops: before.operations()}
+	tx := &Tx{client: w.client, ops: slices.Clone(before.ops), mark: before.mark}
 	if err := w.addChanges(tx, path, o); err != nil {
 		return nil, err
 	}
@@ -128,12 +130,12 @@ func (w *Writer) commit(before *Tx, path string, o SaveOptions) (*api.Outcome, e
 			return w.sendAppends(ctx, path, fence, ops)
 		}
 	}
-	return w.client.applyBy(w.ctx, send, tx.ops)
+	return tx.apply(w.ctx, send, tx.ops)
 }
 
 // addChanges uploads what does not travel in the commit, and adds the operations of a save to tx.
 func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
-	put := PutOptions{Replace: true, Force: o.Force, SkipTrash: o.SkipTrash, Metadata: o.Metadata}
+	put := PutOptions{Replace: !o.Exclusive, Force: o.Force, SkipTrash: o.SkipTrash, Metadata: o.Metadata}
 	if o.Replace && w.copying == nil && w.Size() <= api.MaxInline {
 		data := make([]byte, w.Size())
 		n, err := w.ReadAt(data, 0)
@@ -153,7 +155,7 @@ func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
 			tx.Put(path, nil, put)
 		} else {
 			tx.Add(&api.Op{Op: &api.Op_Copy{Copy: &api.Copy{
-				From: w.base.path, At: w.client.At(w.base.version).at, To: path, Replace: true, Force: o.Force, SpareDirectory: true,
+				From: w.base.path, At: w.client.At(w.base.version).at, To: path, Replace: !o.Exclusive, Force: o.Force, SpareDirectory: true,
 			}}})
 		}
 	}
