@@ -5,6 +5,7 @@ package client
 //	File ─▶ body ─▶ buffer ─▶ segment ─▶ the disk cache, or a ranged GET (download.go)
 //
 // A buffer is a range of the file that was asked of a server in one go, and a segment is one part of the answer.
+// If a buffer has very many parts, its last segment stands for all but the first few.
 // A stream is a series of reads that each begin about where the last ended. A read that belongs to no stream gets
 // little more than it asks for. A stream has a window fetched ahead of it, which grows only when the reader has
 // to wait. So a slow reader takes little memory, and a fast one has many requests under way.
@@ -21,6 +22,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -57,6 +59,8 @@ type body struct {
 	// narrowed, unless 0, is the end of a range that is wanted whole.
 	narrowed int64
 
+	etags sync.Map // For each referenced object that has none of its own, this has the ETag that its first range came with.
+
 	buffers []*buffer
 	streams []*stream // The one that was read last comes last.
 	closed  bool
@@ -66,6 +70,7 @@ type body struct {
 type buffer struct {
 	body        *body
 	offset, end int64
+	room        *room // It is set if the buffer is fetched on demand.
 
 	located  chan struct{} // It is closed once the next two fields are set.
 	segments []*segment
@@ -240,17 +245,15 @@ func (b *body) forget(buf *buffer) {
 
 // fetchOnDemand fetches a buffer once the pool has room.
 func (b *body) fetchOnDemand(buf *buffer) {
-	weight := min(buf.size(), b.pool.maxDemanded)
-	if b.pool.demanded.Acquire(b.ctx, weight) == nil {
-		defer b.pool.demanded.Release(weight)
-	}
-	b.fetch(buf) // If the context has ended, this reports it.
+	buf.room = b.pool.takeRoom(b.ctx, buf.size())
+	defer buf.room.giveBack()
+	b.fetch(buf)
 }
 
 func (b *body) fetch(buf *buffer) {
-	buf.segments, buf.err = b.locateAll(buf.offset, buf.end)
+	buf.segments, buf.err = b.locateSome(buf.offset, buf.end)
 	close(buf.located)
-	complete := buf.err == nil && b.downloadAll(buf)
+	complete := buf.err == nil && b.downloadAll(buf.segments, buf.room) == nil
 
 	b.pool.mu.Lock()
 	defer b.pool.mu.Unlock()

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -71,7 +70,7 @@ type record struct {
 	data []byte
 }
 
-// checksum guards the pieces of referenced objects, which have no hash to be checked against.
+// checksum guards the pieces of referenced objects, which have no hashes of their own.
 func (r record) checksum() []byte {
 	return binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(r.data)^xxhash.Sum64(r.key[:]))
 }
@@ -90,8 +89,7 @@ func recordsOf(part *api.Part, data, index []byte) []record {
 		index = data[end:]
 		data = data[:end]
 	}
-	object, _, _ := strings.Cut(part.Get.GetUrl(), "?")
-	name := []byte(object + "?" + part.Etag)
+	name := []byte(objectOf(part.Get) + "?" + part.Etag)
 	key := func(number int64) diskring.Key {
 		return sha256.Sum256(binary.LittleEndian.AppendUint64(name, uint64(number)))
 	}
@@ -150,8 +148,13 @@ func hashesTo(data, hash []byte) bool {
 }
 
 // put adds the range that a part names, in the background. Neither slice may change afterwards.
+// It leaves out what nothing can check, since damage on the way would then outlast its cause.
 func (c *DiskCache) put(part *api.Part, data, index []byte) {
 	if c == nil || !cacheable(part) {
+		return
+	}
+	hashed := len(part.Sha256) > 0 || part.Index != nil
+	if !hashed && (part.ObjectOffset > 0 || !hasMD5(data, part.Etag)) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), backlogTimeout)

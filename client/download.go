@@ -2,8 +2,10 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -12,8 +14,12 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-// segmentsAtOnce bounds the requests for one buffer of a fragmented file.
-const segmentsAtOnce = 16
+const (
+	// segmentsAtOnce bounds the requests for one buffer of a fragmented file.
+	segmentsAtOnce = 16
+	// maxSegments bounds the parts that are held for one buffer. Each has signed requests, and may be of a single byte.
+	maxSegments = api.MaxParts
+)
 
 // zeros is what holes are read from.
 var zeros [256 << 10]byte
@@ -21,21 +27,24 @@ var zeros [256 << 10]byte
 // segment is as much of one part of a file as lies in a buffer.
 type segment struct {
 	offset, end int64
-	part        *api.Part // It is dropped once it has been fetched.
+	part        *api.Part // It is dropped once it has been fetched. It is nil from the start for the rest of a fragmented buffer.
 
 	done chan struct{} // It is closed once the next two fields are set.
 	data []byte        // It is nil for a hole.
 	err  error
 }
 
-// locateAll returns the segments that make up a range of the file.
-func (b *body) locateAll(offset, end int64) ([]*segment, error) {
+// locateSome returns the segments that make up a range of the file. If they are too many, the last is for all the rest, and has no part.
+func (b *body) locateSome(offset, end int64) ([]*segment, error) {
 	var parts []*api.Part
 	if offset == 0 && end == min(jumpBytes, b.size) {
 		parts = b.head
 	}
 	var segments []*segment
 	for offset < end {
+		if len(segments) == maxSegments {
+			return append(segments, &segment{offset: offset, end: end, done: make(chan struct{})}), nil
+		}
 		part := partAt(parts, offset)
 		if part == nil {
 			var err error
@@ -83,30 +92,105 @@ func wellFormed(part *api.Part) bool {
 	return max(part.Size, part.Before, part.After, part.Index.GetSize()) <= api.MaxChunk
 }
 
-// downloadAll fetches the segments of a buffer, and reports whether it got them all.
-func (b *body) downloadAll(buf *buffer) bool {
-	var group errgroup.Group
-	group.SetLimit(segmentsAtOnce)
-	for _, g := range buf.segments {
-		group.Go(func() error {
-			defer close(g.done)
-			g.data, g.err = b.bytesOf(g)
-			g.part = nil
-			return g.err
-		})
+// downloadAll fetches what locateSome has returned, and returns the first failure.
+func (b *body) downloadAll(segments []*segment, r *room) error {
+	last := len(segments) - 1
+	rest := segments[last]
+	if rest.part != nil {
+		return b.downloadParts(segments, r)
 	}
-	return group.Wait() == nil
+	defer close(rest.done)
+	rest.err = b.downloadParts(segments[:last], r)
+	if rest.err == nil {
+		rest.data, rest.err = b.gather(rest.offset, rest.end, r)
+	}
+	return rest.err
 }
 
-func (b *body) bytesOf(g *segment) ([]byte, error) {
-	part := g.part
-	data := part.Data
-	if part.Get != nil {
-		var err error
-		data, err = b.download(part)
+// gather returns the bytes of a range, which it locates and fetches a few parts at a time.
+func (b *body) gather(start, end int64, r *room) ([]byte, error) {
+	data := make([]byte, end-start)
+	for offset := start; offset < end; {
+		segments, err := b.locateSome(offset, end)
 		if err != nil {
 			return nil, err
 		}
+		segments = segments[:min(len(segments), maxSegments)]
+		if err := b.downloadParts(segments, r); err != nil {
+			return nil, err
+		}
+		for _, g := range segments {
+			copy(data[g.offset-start:], g.data)
+			offset = g.end
+		}
+	}
+	return data, nil
+}
+
+// downloadParts fetches segments that have parts. Those that lie in the same range of an object share one GET.
+func (b *body) downloadParts(segments []*segment, r *room) error {
+	var sharers [][]*segment
+	places := map[fetchKey]int{}
+	for _, g := range segments {
+		key := keyOf(g.part)
+		if _, found := places[key]; !found {
+			places[key] = len(sharers)
+			sharers = append(sharers, nil)
+		}
+		sharers[places[key]] = append(sharers[places[key]], g)
+	}
+	var group errgroup.Group
+	group.SetLimit(segmentsAtOnce)
+	for _, same := range sharers {
+		group.Go(func() (failure error) {
+			first := same[0].part
+			download := sync.OnceValues(func() ([]byte, error) { return b.download(first, r) })
+			for _, g := range same {
+				g.data, g.err = b.bytesOf(g, download)
+				g.part = nil
+				failure = cmp.Or(failure, g.err)
+				close(g.done)
+			}
+			return failure
+		})
+	}
+	return group.Wait()
+}
+
+// fetchKey is the same for parts that are fetched and checked alike, and zero for those that need no fetch.
+type fetchKey struct {
+	object, sha256, index, etag string
+	offset, size                uint64
+}
+
+func keyOf(part *api.Part) fetchKey {
+	if part.Get == nil {
+		return fetchKey{}
+	}
+	return fetchKey{
+		object: objectOf(part.Get), sha256: string(part.Sha256), index: string(part.Index.GetSha256()), etag: part.Etag,
+		offset: part.ObjectOffset, size: part.Before + part.Size + part.After,
+	}
+}
+
+// objectOf returns the URL of a request without its signature, which is a secret.
+func objectOf(signed *api.SignedRequest) string {
+	object, _, _ := strings.Cut(signed.GetUrl(), "?")
+	return object
+}
+
+// bytesOf returns the bytes of a segment, from the nearest place that has them. Download returns the range that its part names.
+func (b *body) bytesOf(g *segment, download func() ([]byte, error)) ([]byte, error) {
+	part := g.part
+	data := part.Data
+	if recent, ok := b.view.client.link.recent.readPart(part); ok {
+		data = recent
+	} else if part.Get != nil {
+		fetched, err := download()
+		if err != nil {
+			return nil, err
+		}
+		data = fetched[part.Before:][:part.Size]
 	}
 	if len(data) == 0 {
 		return nil, nil
@@ -118,31 +202,32 @@ func (b *body) bytesOf(g *segment) ([]byte, error) {
 	return data, nil
 }
 
-// download returns the checked bytes of a part, from the nearest place that has them.
-func (b *body) download(part *api.Part) ([]byte, error) {
-	link := b.view.client.link
-	if data, ok := link.recent.readPart(part); ok {
+// download returns the checked range that a part names, from the disk cache or the store.
+func (b *body) download(part *api.Part, r *room) ([]byte, error) {
+	cache := b.view.client.link.config.DiskCache
+	if data, ok := cache.get(part); ok {
 		return data, nil
 	}
-	data, ok := link.config.DiskCache.get(part)
-	if !ok {
-		var index []byte
-		var err error
-		data, index, err = b.fromStore(part)
-		if err != nil {
-			return nil, err
-		}
-		link.config.DiskCache.put(part, data, index)
+	data, index, err := b.fromStore(part, r)
+	if err != nil {
+		return nil, err
 	}
-	return data[part.Before:][:part.Size], nil
+	cache.put(part, data, index)
+	return data, nil
 }
 
 // fromStore fetches and checks the range that a part names. If that takes an index, the two are fetched side by side.
-func (b *body) fromStore(part *api.Part) (data, index []byte, err error) {
+func (b *body) fromStore(part *api.Part, r *room) (data, index []byte, err error) {
 	link := b.view.client.link
 	t := transfer{
-		method: http.MethodGet, signed: part.Get, sign: b.signer(part, (*api.Part).GetGet),
+		method: http.MethodGet, signed: part.Get, sign: b.signer(part, (*api.Part).GetGet), room: r,
 		offset: int64(part.ObjectOffset), size: int64(part.Before + part.Size + part.After), sha256: part.Sha256, etag: part.Etag,
+	}
+	if len(part.Sha256) == 0 && part.Index == nil && part.Etag == "" {
+		t.firstETag = func(etag string) string {
+			first, _ := b.etags.LoadOrStore(objectOf(part.Get), etag)
+			return first.(string)
+		}
 	}
 	if part.Index == nil {
 		data, err = link.get(b.ctx, t)

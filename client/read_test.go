@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/md5"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -24,6 +26,7 @@ const storeLatency = 25 * time.Millisecond
 // Each GET takes storeLatency, which is too short to be hedged.
 type rangedStore struct {
 	data []byte
+	etag string // By default it is one that is no MD5.
 
 	mu      sync.Mutex
 	fetched int
@@ -42,7 +45,7 @@ func (r *rangedStore) dial(t *testing.T, adjust ...func(*client.Config)) *client
 		for offset := read.Offset; offset < end; {
 			size := min(end-offset, 4<<20-offset%(4<<20))
 			get := &api.SignedRequest{Url: "http://store" + read.Path, Header: map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)}}
-			c.Parts = append(c.Parts, &api.Part{Offset: offset, Size: size, ObjectOffset: offset, Etag: "tag", Get: get})
+			c.Parts = append(c.Parts, &api.Part{Offset: offset, Size: size, ObjectOffset: offset, Etag: cmp.Or(r.etag, "tag"), Get: get})
 			offset += size
 		}
 		return content(c)
@@ -62,7 +65,8 @@ func (r *rangedStore) serve(w http.ResponseWriter, request *http.Request) {
 		w.WriteHeader(http.StatusForbidden)
 		return
 	}
-	w.Header().Set("ETag", "tag")
+	w.Header().Set("ETag", cmp.Or(r.etag, "tag"))
+	w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", first, last, len(r.data)))
 	w.WriteHeader(http.StatusPartialContent)
 	w.Write(r.data[first : last+1])
 }
@@ -197,7 +201,7 @@ func TestAFailureAheadHarmsOnlyTheReadThatMeetsIt(t *testing.T) {
 
 func TestAReferencedObjectIsCachedAndItsDamageIsNoticed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rangedStore{data: largeBody()[:2<<20+17]}
+		r := &rangedStore{data: largeBody()[:200<<10+17]}
 		path := filepath.Join(t.TempDir(), "cache")
 		fetches := func() int {
 			cache, err := client.OpenDiskCache(path, 8<<20)
@@ -207,6 +211,11 @@ func TestAReferencedObjectIsCachedAndItsDamageIsNoticed(t *testing.T) {
 			r.read(t, f, 0, len(r.data), 128<<10)
 			return r.take()
 		}
+		fetches()
+		if fetches() == 0 {
+			t.Error("bytes that nothing had checked were cached")
+		}
+		r.etag = fmt.Sprintf("%x", md5.Sum(r.data))
 		fetches()
 		if n := fetches(); n != 0 {
 			t.Errorf("the second reading fetched %d bytes", n)

@@ -2,9 +2,11 @@ package client
 
 import (
 	"container/list"
+	"context"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,7 +17,7 @@ const idleAfter = 10 * time.Second
 
 // readPool is the memory for reads of large files. It has three shares, so that none can starve another:
 //   - 3/4 is for the windows of streams, which get equal parts of it. A stream that finds no room goes without.
-//   - 1/8 is for other fetches under way. A read that finds no room waits.
+//   - 1/8 is for other fetches under way. A read that finds no room waits, but not for one whose object is missing: see room.
 //   - 1/8 keeps what was read last, and the indexes of chunks.
 type readPool struct {
 	maxAhead, maxDemanded, maxKept int64
@@ -35,6 +37,38 @@ func newReadPool(bytes int64) *readPool {
 	p.demanded = semaphore.NewWeighted(p.maxDemanded)
 	p.indexes.limit = bytes / 32
 	return p
+}
+
+// room is what one buffer has of the share for fetches on demand. The buffer gives it back when
+// any of its GETs fails, since the retries may go on for minutes. Each attempt then takes its own.
+// A nil room needs none.
+type room struct {
+	pool *readPool
+	held atomic.Int64
+}
+
+// takeRoom waits for room. If the context ends first, the fetch goes on to report that.
+func (p *readPool) takeRoom(ctx context.Context, bytes int64) *room {
+	r := &room{pool: p}
+	weight := min(bytes, p.maxDemanded)
+	if p.demanded.Acquire(ctx, weight) == nil {
+		r.held.Store(weight)
+	}
+	return r
+}
+
+func (r *room) giveBack() {
+	if r != nil {
+		r.pool.demanded.Release(r.held.Swap(0))
+	}
+}
+
+// forAttempt returns the room of one attempt at a GET, which needs none while its buffer has some.
+func (r *room) forAttempt(ctx context.Context, bytes int64) *room {
+	if r == nil || r.held.Load() > 0 {
+		return nil
+	}
+	return r.pool.takeRoom(ctx, bytes)
 }
 
 // shareFor counts a stream among those that read ahead, and returns how much each may hold.

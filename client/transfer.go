@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -56,11 +58,15 @@ type transfer struct {
 	// moved is told how many bytes of an attempt's body have been sent or received so far.
 	moved func(bytes int64)
 
+	room *room // If it is set, it bounds the memory of a GET.
+
 	// A GET is of a range of its object. At most one of the other fields says how to check it.
 	offset int64
 	sha256 []byte
 	etag   string
 	index  func() ([]byte, error) // This waits for the index of the chunk.
+	// firstETag is told the ETag of an object that was referred to without one, and returns the first that it was told.
+	firstETag func(string) string
 }
 
 // transfers moves bodies between the client and the store.
@@ -92,10 +98,13 @@ func (ts *transfers) run(ctx context.Context, t transfer) ([]byte, error) {
 			}
 			signedAt = time.Now()
 		}
+		own := t.room.forAttempt(ctx, t.size)
 		data, failure := ts.hedge(ctx, t)
+		own.giveBack()
 		if failure == nil {
 			return data, nil
 		}
+		t.room.giveBack()
 		if firstFailed.IsZero() {
 			firstFailed = time.Now()
 		}
@@ -185,7 +194,39 @@ func (t transfer) receive(response *http.Response) ([]byte, *Error) {
 	if failure := t.check(data); failure != nil {
 		return nil, failure
 	}
+	if t.etagIsMD5(response) && !hasMD5(data, t.etag) {
+		return nil, t.failure(ErrCorrupt, "its MD5 is not its ETag, %s", t.etag)
+	}
 	return data, nil
+}
+
+// etagIsMD5 reports whether the answer holds all of a referenced object, whose ETag S3 defines to be its MD5.
+// It does not if the object was uploaded in parts, is encrypted with a key other than S3's own, or is in a directory bucket.
+func (t transfer) etagIsMD5(response *http.Response) bool {
+	header := response.Header
+	whole := response.StatusCode == http.StatusOK || header.Get("Content-Range") == fmt.Sprintf("bytes 0-%d/%d", t.size-1, t.size)
+	plain := cmp.Or(header.Get("X-Amz-Server-Side-Encryption"), "AES256") == "AES256" &&
+		header.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm") == "" &&
+		!strings.HasPrefix(header.Get("X-Amz-Storage-Class"), "EXPRESS")
+	return whole && plain && md5In(t.etag) != nil
+}
+
+// md5In returns what an ETag spells, if it has the form of an MD5.
+func md5In(etag string) []byte {
+	sum, err := hex.DecodeString(strings.Trim(etag, `"`))
+	if err != nil || len(sum) != md5.Size {
+		return nil
+	}
+	return sum
+}
+
+func hasMD5(data []byte, etag string) bool {
+	want := md5In(etag)
+	if want == nil {
+		return false
+	}
+	sum := md5.Sum(data)
+	return bytes.Equal(sum[:], want)
 }
 
 func (t transfer) check(data []byte) *Error {
@@ -226,6 +267,8 @@ func (t transfer) judge(response *http.Response) *Error {
 		return t.judgeStored(response)
 	case t.etag != "" && strings.Trim(etag, `"`) != strings.Trim(t.etag, `"`):
 		return t.failure(ErrCorrupt, "it has changed since it was referred to: its ETag is %s, not %s", etag, t.etag)
+	case t.firstETag != nil && t.firstETag(etag) != etag:
+		return t.failure(ErrCorrupt, "it has changed while it was being read")
 	case t.offset > 0 && status != http.StatusPartialContent:
 		return t.failure(ErrInternal, "the store ignored the range")
 	case response.ContentLength >= 0 && response.ContentLength != t.size:
@@ -258,6 +301,5 @@ func saysFull(response *http.Response) bool {
 }
 
 func (t transfer) failure(code api.Code, format string, args ...any) *Error {
-	object, _, _ := strings.Cut(t.signed.GetUrl(), "?")
-	return api.Errorf(code, "", "object %s: %s", object, fmt.Sprintf(format, args...))
+	return api.Errorf(code, "", "object %s: %s", objectOf(t.signed), fmt.Sprintf(format, args...))
 }

@@ -339,3 +339,41 @@ func TestOnlyTheStoresOwnAnswerAcknowledgesAChunk(t *testing.T) {
 		})
 	}
 }
+
+func TestAnETagIsTakenForAnMD5OnlyWhereS3SaysSo(t *testing.T) {
+	data, etag := random(100_000), strings.Repeat("5a", 16)
+	for header, code := range map[[2]string]api.Code{
+		{"X-Amz-Server-Side-Encryption", "AES256"}:                    client.ErrCorrupt,
+		{"X-Amz-Server-Side-Encryption", "aws:kms"}:                   api.Code_OK,
+		{"X-Amz-Server-Side-Encryption-Customer-Algorithm", "AES256"}: api.Code_OK,
+		{"X-Amz-Storage-Class", "EXPRESS_ONEZONE"}:                    api.Code_OK,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t, "a")
+			oneObject(s, &api.Entry{Size: uint64(len(data)), Reference: &api.Reference{Etag: etag}}, nil)
+			_, _, err := s.dial(store(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("ETag", etag)
+				w.Header().Set(header[0], header[1])
+				http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+			}).use).ReadFile(t.Context(), "/f")
+			wantCode(t, err, code)
+		})
+	}
+}
+
+func TestAReferenceWithNoETagIsReadFromOneObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, data := newStage(t, "a"), random(9<<20)
+		oneObject(s, &api.Entry{Size: uint64(len(data)), Reference: &api.Reference{}}, nil)
+		var overwrites atomic.Int32
+		f := open(t, s.dial(store(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("ETag", fmt.Sprint(overwrites.Load()))
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+		}).use), "/f")
+		_, err := f.ReadAt(make([]byte, 1), 0)
+		ok(t, err)
+		overwrites.Add(1)
+		_, err = f.ReadAt(make([]byte, 1), 8<<20)
+		wantCode(t, err, client.ErrCorrupt)
+	})
+}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -46,7 +45,6 @@ func (a *recordedAnswer) WriteHeader(status int) { a.status = status }
 
 // The object comes in one GET, so there is a hash to check it against.
 func TestDamagedBytesOfAnImportedObjectAreNeitherReturnedNorCached(t *testing.T) {
-	known.Bug(t)
 	ctx, want := t.Context(), random(100_000)
 	sum := md5.Sum(want)
 	object := &oneObject{data: want, etag: hex.EncodeToString(sum[:])}
@@ -66,7 +64,7 @@ func TestDamagedBytesOfAnImportedObjectAreNeitherReturnedNorCached(t *testing.T)
 	if got, _, err := c.ReadFile(within(t, 10*time.Second), "/reads.fq"); err == nil && !bytes.Equal(got, want) {
 		t.Error("while the store flips a bit, a read returns wrong bytes and no error")
 	}
-	time.Sleep(time.Second) // The cache is written in the background.
+	time.Sleep(time.Second) // The cache is written in the background. If it is slower, the test only proves less.
 	object.damaged.Store(false)
 	got, _, err := c.ReadFile(ctx, "/reads.fq")
 	ok(t, err)

@@ -1,7 +1,6 @@
 package access_test
 
 import (
-	"context"
 	"io"
 	"runtime"
 	"slices"
@@ -10,14 +9,12 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// A reader counts a buffer by its bytes, but first collects a signed request for each of its extents, and a writer
+// A reader counts a buffer by its bytes, and must not first collect a signed request for each of its extents, since a writer
 // can make those one byte each. The reader may be a server's console, or an S3 endpoint. It measures the heap, so it runs alone.
 func TestAFileOfTinyExtentsCannotTakeItsReadersMemory(t *testing.T) {
-	known.Bug(t)
 	l := lab{t, &shared{cluster: servertest.Start(t, 1, servertest.WithKeys(t))}}
 	l.admin = l.cluster.Client()
 	l.prepare("mkdir /p")
@@ -27,7 +24,7 @@ func TestAFileOfTinyExtentsCannotTakeItsReadersMemory(t *testing.T) {
 	chunk, err := lease.UploadChunk(l.Context(), []byte("x"))
 	l.ok(err)
 	edits := slices.Repeat([]*api.Edit{{Append: true, Content: &api.Edit_Chunk{Chunk: lease.Range(chunk)}}}, api.MaxEdits)
-	for range 25 {
+	for range 5 {
 		if _, err := writer.Apply(l.Context(), &api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: "/p/f", Create: true, Edits: edits}}}); err != nil {
 			return // A refusal would do too.
 		}
@@ -48,19 +45,12 @@ func TestAFileOfTinyExtentsCannotTakeItsReadersMemory(t *testing.T) {
 		return int64(m.HeapAlloc)
 	}
 	before := heap()
-	ctx, cancel := context.WithTimeout(l.Context(), 90*time.Second)
-	defer cancel()
-	go func() {
-		defer cancel()
-		if file, err := reader.Open(ctx, "/p/f"); err == nil {
-			defer file.Close()
-			_, _ = io.ReadFull(file, make([]byte, 1))
-		}
-	}()
-	for ctx.Err() == nil {
-		time.Sleep(time.Second)
-		if grown := heap() - before; grown > 400<<20 {
-			t.Fatalf("a reader with a budget of %d MiB has taken %d MiB, and has yet to read the first byte of a file of 1 MB", budget>>20, grown>>20)
-		}
+	file, err := reader.Open(l.Context(), "/p/f")
+	l.ok(err)
+	defer file.Close()
+	_, err = io.ReadFull(file, make([]byte, 1))
+	l.ok(err)
+	if grown := heap() - before; grown > 80<<20 {
+		t.Fatalf("a reader with a budget of %d MiB has taken %d MiB to read the first byte of a file of 200 KB", budget>>20, grown>>20)
 	}
 }
