@@ -51,11 +51,12 @@ func Fingerprints(keys []Key) string {
 }
 
 // suspects yields the children of a buffered leaf parent that may hold key. For a new key there is hardly ever one.
-func (n *node[V]) suspects(key string) iter.Seq[int] {
+// Ordered is the one child that is not loose to be considered.
+func (n *node[V]) suspects(key string, ordered int) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		var mark [fingerprintSize]byte
 		binary.BigEndian.PutUint32(mark[:], checksum(key))
-		for i := n.childFor(key); i < len(n.children); i = max(i+1, len(n.keys)) {
+		for i := ordered; i < len(n.children); i = max(i+1, len(n.keys)) {
 			fingerprints := n.insertBuffer.fingerprints[i]
 			if (fingerprints == "" || strings.Contains(fingerprints, string(mark[:]))) && !yield(i) {
 				return
@@ -64,9 +65,25 @@ func (n *node[V]) suspects(key string) iter.Seq[int] {
 	}
 }
 
+// heir returns the child that will have the range of this one after the next checkpoint, which drops the leaves that are empty.
+// An edit is replayed on that checkpoint, and looks in the heir then. So it must now: if that is damaged, the edit could not be replayed.
+func (n *node[V]) heir(child int) int {
+	for i := child; i >= 0; i-- {
+		if !n.children[i].Empty() {
+			return i
+		}
+	}
+	for i := child + 1; i < len(n.keys); i++ {
+		if !n.children[i].Empty() {
+			return i
+		}
+	}
+	return child
+}
+
 // getBuffered is Get, from a buffered leaf parent.
 func (r Reader[V]) getBuffered(n *node[V], key string) (value V, found bool, err error) {
-	for i := range n.suspects(key) {
+	for i := range n.suspects(key, n.childFor(key)) {
 		if value, found, err = r.Get(n.children[i], key); found || err != nil {
 			return value, found, err
 		}
@@ -79,7 +96,7 @@ func (e *Editor[V]) holder(n *node[V], key string) (*Tree[V], error) {
 	if key == n.insertBuffer.newcomer && key != "" {
 		return &n.insertBuffer.fresh, nil
 	}
-	for i := range n.suspects(key) {
+	for i := range n.suspects(key, n.heir(n.childFor(key))) {
 		if !n.insertBuffer.ownsChildren {
 			n.children, n.insertBuffer.ownsChildren = slices.Clone(n.children), true
 		}

@@ -105,7 +105,7 @@ type Meter struct {
 
 // read counts one row, or a search for one that is not there.
 func (m *Meter) read(row Row) error {
-	const perRow, perByte = 512, 4
+	const perRow, perByte = 512, 8 // A lock's ranges are small, and each is decoded and compared.
 	if m == nil {
 		return nil
 	}

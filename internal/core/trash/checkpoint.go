@@ -1,12 +1,9 @@
 package trash
 
 import (
-	"errors"
 	"slices"
+	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/codec"
@@ -19,6 +16,7 @@ const parallelRemovals = 256
 // Checkpointer writes the trash out.
 type Checkpointer struct {
 	Source   block.Source // It waits for the nodes that must change.
+	Brief    block.Source // It waits only a moment, for the nodes of removed items. Those can be left to the next checkpoint.
 	Resident block.Source // It yields neighbours to merge with, which are not worth waiting for.
 	Nodes    *block.Writer
 	Entries  *namespace.Checkpointer
@@ -31,7 +29,9 @@ type editedRun struct {
 }
 
 // Checkpoint applies to the stored tree what has changed since it was stored, and writes the result.
-func (c Checkpointer) Checkpoint(t Trash) (Stored, error) {
+// It also returns the removed items that the result may still hold, because a node could not be read.
+// The caller must remove those again, or they would be back in the trash once the node can be read.
+func (c Checkpointer) Checkpoint(t Trash) (stored Stored, unremoved []ID, err error) {
 	r := NewReader(c.Source)
 	e := btree.NewEditor(r.nodes)
 	var runs []editedRun
@@ -44,35 +44,42 @@ func (c Checkpointer) Checkpoint(t Trash) (Stored, error) {
 		// If the path cannot be read, the floor still hides what has expired, and the next expiry tries again.
 		_ = e.DeleteBefore(&runs[0].tree, t.Floor.ID.prefix())
 	}
-	if err := r.applyRemovals(&e, t, runs); err != nil {
-		return Stored{}, err
-	}
+	unremoved = NewReader(&noRetries{Source: c.Brief}).applyRemovals(&e, t, runs)
 	runs = r.appendRecent(&e, t, runs)
 
 	writer := btree.Checkpointer[*namespace.Entry]{Reader: NewReader(c.Resident).nodes, Writer: c.Nodes, Append: c.Entries.Append}
-	stored := Stored{Summary: t.Summary}
+	stored = Stored{Summary: t.Summary}
 	for _, run := range runs {
 		written, err := writer.Checkpoint(run.tree)
 		if err != nil {
-			return Stored{}, err
+			return Stored{}, nil, err
 		}
 		if !written.Empty() {
 			stored.Runs = append(stored.Runs, Run{Root: written.Ref(), End: run.end})
 		}
 	}
-	return stored, nil
+	return stored, unremoved, nil
 }
 
-// unlessDamaged lets a checkpoint go on without an edit to a node that nobody can read.
-func unlessDamaged(err error) error {
-	if errors.Is(err, api.Code_CORRUPT) {
-		return nil
+// noRetries is a Source that waits only once for a block that it cannot get, however many items are beneath that.
+type noRetries struct {
+	block.Source
+	failed sync.Map // It holds each block.Hash that has failed.
+}
+
+func (s *noRetries) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if _, failed := s.failed.Load(ref.Hash); failed {
+		return nil, block.ErrCold
 	}
-	return err
+	value, err := s.Source.Load(ref, decode)
+	if err != nil {
+		s.failed.Store(ref.Hash, true)
+	}
+	return value, err
 }
 
-// applyRemovals deletes from runs the items that have been restored or discarded.
-func (r Reader) applyRemovals(e *btree.Editor[*namespace.Entry], t Trash, runs []editedRun) error {
+// applyRemovals deletes from runs the items that have been restored or discarded. It returns those whose nodes it could not read.
+func (r Reader) applyRemovals(e *btree.Editor[*namespace.Entry], t Trash, runs []editedRun) (unremoved []ID) {
 	var ids []ID
 	removed := r.nodes.Seek(t.removed, t.Floor.ID.prefix())
 	for key, _, ok := removed.Next(); ok; key, _, ok = removed.Next() {
@@ -80,28 +87,23 @@ func (r Reader) applyRemovals(e *btree.Editor[*namespace.Entry], t Trash, runs [
 	}
 	before := t.base.Open()
 	for batch := range slices.Chunk(ids, parallelRemovals) {
-		items := make([]Item, len(batch))
-		var lookups errgroup.Group
+		items, failures := make([]Item, len(batch)), make([]error, len(batch))
+		var lookups sync.WaitGroup
 		for i, id := range batch {
-			lookups.Go(func() (err error) {
-				items[i], err = r.Get(before, id)
-				return unlessDamaged(err)
-			})
+			lookups.Go(func() { items[i], failures[i] = r.Get(before, id) })
 		}
-		if err := lookups.Wait(); err != nil {
-			return err
-		}
-		for _, item := range items {
-			if item.Entry == nil {
-				continue // It was never stored.
+		lookups.Wait()
+		for i, item := range items {
+			if item.Entry != nil { // Otherwise it was never stored, or could not be looked up.
+				run := slices.IndexFunc(runs, func(run editedRun) bool { return item.ID.Before(run.end.ID) })
+				failures[i] = e.Delete(&runs[run].tree, item.key())
 			}
-			run := slices.IndexFunc(runs, func(run editedRun) bool { return item.ID.Before(run.end.ID) })
-			if err := unlessDamaged(e.Delete(&runs[run].tree, item.key())); err != nil {
-				return err
+			if failures[i] != nil {
+				unremoved = append(unremoved, batch[i])
 			}
 		}
 	}
-	return nil
+	return unremoved
 }
 
 // appendRecent adds the new items to the last of runs, or to a new one if the end of that cannot be read.

@@ -73,11 +73,14 @@ func (r *rig) expire(upTo uint64) {
 func (r *rig) checkpoint() {
 	r.version++
 	w := block.NewWriter(block.PackID{Number: r.version, Kind: block.Nodes}, r.blocks.Store)
-	var err error
-	r.stored, err = Checkpointer{r, r, w, namespace.NewCheckpointer(namespace.NewReader(r), w, w)}.Checkpoint(r.Trash)
+	stored, unremoved, err := Checkpointer{r, r, r, w, namespace.NewCheckpointer(namespace.NewReader(r), w, w)}.Checkpoint(r.Trash)
 	r.must(err)
 	w.Flush()
+	r.stored = stored
 	r.Trash = r.stored.Open()
+	for _, id := range unremoved {
+		r.editor.Remove(&r.Trash, Removal{ID: id})
+	}
 }
 
 // list returns the items that can be read, and how many nodes cannot.

@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 )
@@ -43,6 +44,11 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 	}
 	if err == nil && head.Number == 1 {
 		err = b.found()
+	}
+	if c.Checkpoint != head.Checkpoint {
+		for _, id := range c.Checkpoint.Unremoved {
+			b.draft.Untrash(trash.Removal{ID: id})
+		}
 	}
 	b.source.Source = b.baseBlocks // from here on, a request that would wait is set aside
 	return b, err

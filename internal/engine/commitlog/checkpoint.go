@@ -35,6 +35,10 @@ type Checkpoint struct {
 	// CatalogSince is the lowest number of any pack that holds a block of the catalog or of the reply cache.
 	CatalogSince uint64
 	Renewal      CatalogRenewal
+
+	// Unremoved are the items that have been restored or discarded, but that Trash may still hold, because a node could not
+	// be read. They are not stored here: the commit that announces the checkpoint removes them again, and is in its tail.
+	Unremoved []trash.ID
 }
 
 // Pack is a pack and its size.
@@ -142,6 +146,8 @@ const (
 	// compactTimeout is how long a checkpoint waits, in all, for leaves to compact.
 	// What has not come by then is left to the next.
 	compactTimeout = 2 * time.Second
+	// removalTimeout is how long it waits for a node of the trash, to take an item out of it. That too can be left to the next.
+	removalTimeout = 2 * time.Second
 	// blockTimeout is how long a checkpoint waits for a block that it cannot do without.
 	blockTimeout = 2 * time.Minute
 
@@ -244,12 +250,15 @@ func (p *Packer) CheckpointState(ctx context.Context, s *State, replies *ReplySn
 	if err != nil {
 		return nil, err
 	}
-	trashWriter := trash.Checkpointer{Source: p.blockStore.Scan(ctx, blockTimeout), Resident: p.blockStore.Passing(), Nodes: p.writers[0], Entries: p.Checkpointer}
-	storedTrash, err := trashWriter.Checkpoint(s.Trash)
+	trashWriter := trash.Checkpointer{
+		Source: p.blockStore.Scan(ctx, blockTimeout), Brief: p.blockStore.Scan(ctx, removalTimeout), Resident: p.blockStore.Passing(),
+		Nodes: p.writers[0], Entries: p.Checkpointer,
+	}
+	storedTrash, unremoved, err := trashWriter.Checkpoint(s.Trash)
 	if err != nil {
 		return nil, err
 	}
-	cp := &Checkpoint{Number: s.Number, TimeMs: s.TimeMs, Root: &root, Trash: storedTrash}
+	cp := &Checkpoint{Number: s.Number, TimeMs: s.TimeMs, Root: &root, Trash: storedTrash, Unremoved: unremoved}
 	if err := p.checkpointCatalog(ctx, s, replies, cp); err != nil {
 		return nil, err
 	}
