@@ -38,7 +38,7 @@ The inode number does not change, so `-F` would not have reopened it either. Rea
 
 A writer knows its file by the path and version of its last save. Saves in the background made it likely that a forced replacement shared that
 version, and 3 of 120 replaced jobs then ended with wrong bytes. The writer could check its base by content, but could then only fail; that was only argued.
-Putting the replacement off could starve a move of a busy directory. So the committer applies such a save last (`engine/commit/saves.go`). After that, 0 of 120 were wrong.
+Putting the replacement off could starve a move of a busy directory. So the committer applies such a save last (`engine/commit/saves.go`, since [replaced](exact-versions.md)). After that, 0 of 120 were wrong.
 
 ## Reports of failed saves
 

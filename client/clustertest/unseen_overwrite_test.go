@@ -51,7 +51,6 @@ func TestASaveElsewhereSendsWhatItOverwritesToTheTrash(t *testing.T) {
 
 // The batches are large, so that the append mostly follows the replacement in one version.
 func TestAnAppendInTheVersionOfAReplacingSaveIsNotOverwrittenUnseen(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	cluster := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) { cfg.Commit.Cadence = 300 * time.Millisecond })
 	c, ctx := cluster.Client(), t.Context()

@@ -108,6 +108,29 @@ func (r Reader[V]) Get(t Tree[V], key string) (value V, found bool, err error) {
 	return value, false, nil
 }
 
+// GetDirty is Get, but finds only what is in a dirty leaf. So it loads nothing.
+func (t Tree[V]) GetDirty(key string) (value V, found bool) {
+	n := t.node
+	switch {
+	case n == nil:
+		return value, false
+	case n.insertBuffer != nil:
+		for i := range n.suspects(key) {
+			if value, found = n.children[i].GetDirty(key); found {
+				return value, true
+			}
+		}
+		return n.insertBuffer.fresh.GetDirty(key)
+	case n.height > 0:
+		return n.children[n.childFor(key)].GetDirty(key)
+	}
+	i, found := search(n.keys, key)
+	if !found {
+		return value, false
+	}
+	return n.values[i], true
+}
+
 // Prefetch hints that the roots of these trees will be read soon.
 func (r Reader[V]) Prefetch(trees []Tree[V]) {
 	var refs []*block.Ref

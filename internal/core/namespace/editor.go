@@ -45,12 +45,14 @@ type Editor struct {
 	root    *Entry
 	version uint64
 	timeMs  int64
-	work    int         // See StartMeter.
-	dirs    [2][]*Entry // reused by the two places that an operation may have
+	work    int             // See StartMeter.
+	dirs    [2][]*Entry     // reused by the two places that an operation may have
+	vacated map[string]bool // These paths have lost their entries in this version. See Disturbs.
 
 	// An Editor that Spread hands out starts from top, a stand-in for the directory that skip bytes of every path lead to.
-	top  *Entry
-	skip int
+	top    *Entry
+	skip   int
+	parent *Editor
 }
 
 // NewEditor starts from root. Call Begin before the first edit.
@@ -59,7 +61,10 @@ func NewEditor(r Reader, root *Entry) *Editor {
 }
 
 // Begin says which version, made at what time, the edits to come belong to.
-func (e *Editor) Begin(version uint64, timeMs int64) { e.version, e.timeMs = version, timeMs }
+func (e *Editor) Begin(version uint64, timeMs int64) {
+	e.version, e.timeMs = version, timeMs
+	e.vacated = nil
+}
 
 // Freeze returns the tree as it stands. Later edits will not change it.
 func (e *Editor) Freeze() *Entry {

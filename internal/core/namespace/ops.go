@@ -148,6 +148,7 @@ func (e *Editor) rename(op *api.Move) (Effect, error) {
 		return Effect{}, err
 	}
 	e.move(from, to)
+	e.vacate(op.GetFrom())
 	return Effect{Change: Change{Type: Move, Path: op.GetTo(), From: op.GetFrom(), Trash: !op.GetSkipTrash()}, Displaced: to.entry}, nil
 }
 
@@ -221,6 +222,7 @@ func (e *Editor) remove(op *api.Remove) (Effect, error) {
 		return Effect{}, err
 	}
 	e.link(at, nil)
+	e.vacate(op.GetPath())
 	return Effect{Change: Change{Type: Remove, Path: op.GetPath(), Trash: op.GetRecursive() || !op.GetSkipTrash()}, Displaced: at.entry}, nil
 }
 

@@ -28,7 +28,7 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 	d := e.divide(scopes, growth)
 	done, outcomes := make([]bool, len(scopes)), make([]outcome, len(d.small))
 	inParallel(len(d.small), len(scopes)/(2*e.branchJobs())+1, func(next func() (int, bool)) {
-		sub := &Editor{nodes: e.nodes, root: e.root, version: e.version, timeMs: e.timeMs, top: new(Entry)}
+		sub := &Editor{nodes: e.nodes, root: e.root, version: e.version, timeMs: e.timeMs, top: new(Entry), parent: e}
 		for i, ok := next(); ok; i, ok = next() {
 			outcomes[i] = sub.workOn(&d.small[i], func(job int) bool {
 				done[job] = do(sub, job)
@@ -42,6 +42,9 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 		}
 		if o.modified {
 			e.modify(d.small[i].dir())
+		}
+		for path := range o.vacated {
+			e.vacate(path)
 		}
 	}
 	for _, fork := range slices.Backward(d.forks) {
@@ -59,17 +62,24 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 type outcome struct {
 	growth            Totals
 	changed, modified bool
+	vacated           map[string]bool
 }
 
 // workOn does the jobs of b. Other branches may be in the same directory, so it works on a stand-in for that.
 func (e *Editor) workOn(b *branch, do func(job int) bool) outcome {
 	dir := b.dir()
 	e.skip, *e.top = b.skip, Entry{Size: dir.Size, Files: dir.Files, Dirs: dir.Dirs, Mtime: -1, Extra: dir.Extra, Children: *b.part}
+	for _, above := range b.dirs {
+		if above.Attached == e.version {
+			e.top.Attached = e.version
+		}
+	}
+	e.vacated = nil
 	for job, more := b.first, true; job < b.end && more; job++ {
 		more = do(job)
 		*b.part = e.top.Children // at once: a guard looks its path up from the root
 	}
-	return outcome{e.top.Totals().minus(dir.Totals()), e.top.Changed != 0, e.top.Mtime != -1}
+	return outcome{e.top.Totals().minus(dir.Totals()), e.top.Changed != 0, e.top.Mtime != -1, e.vacated}
 }
 
 // Prepare brings the nodes on these paths into memory, and makes them ours to change.

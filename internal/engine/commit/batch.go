@@ -25,10 +25,13 @@ type batch struct {
 	answers    []*pending
 	// remembered is how many of the commit's outcomes are in the reply cache.
 	remembered int
-	work       map[string]int    // This is each token's excess work in all that was tried, refused or not.
-	postponed  []*pending        // These are left for the next batch, because of that work or to protect a save.
-	contested  map[*pending]bool // See saves.go.
-	saved      map[string]bool   // These are the files that contested saves have changed, and the directories above them.
+	work       map[string]int // This is each token's excess work in all that was tried, refused or not.
+	postponed  []*pending     // These are left for the next batch, because of that work or since they must wait.
+
+	// See exact.go.
+	obstacles map[string]bool // Some write is waiting for each of these paths.
+	closers   []*pending      // These would close the commit, so they come last.
+	closed    bool
 }
 
 func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *commitlog.Commit) (*batch, error) {
@@ -37,6 +40,7 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 	defer cancel()
 	b := &batch{sequencer: seq, ctx: ctx, commit: c, baseBlocks: d.NewBaseBlocks(), source: &loopSource{Source: d.Urgent(bounded)}}
 	b.work = map[string]int{}
+	b.obstacles = map[string]bool{}
 	b.draft = commitlog.NewDraft(b.source, head)
 	err := b.draft.Begin(c)
 	if err == nil && c.Number == c.EpochStart {
@@ -54,10 +58,8 @@ func (b *batch) fill(requests []*pending) {
 	}
 	b.commit.Changes = slices.Grow(b.commit.Changes, len(requests))
 	b.commit.Outcomes = slices.Grow(b.commit.Outcomes, len(requests))
-	b.answers = make([]*pending, 0, len(requests))
+	b.answers = slices.Grow(b.answers, len(requests))
 	jobs, others, repeats := sortOut(requests)
-	b.contested = contestedSaves(requests)
-	jobs, others = b.putContestedLast(jobs, others)
 
 	scopes, growth := make([]namespace.Scope, len(jobs)), namespace.Totals{}
 	for i, j := range jobs {
@@ -74,11 +76,15 @@ func (b *batch) fill(requests []*pending) {
 
 	b.draft.Tree.Prepare(pathsOf(left), b.baseBlocks)
 	for i, j := range jobs {
-		if r := &results[i]; r.done {
+		switch r := &results[i]; {
+		case !r.done:
+			b.add(j.pending)
+		case r.obstacle != "":
+			j.obstacle = r.obstacle
+			b.wait(j.pending)
+		default:
 			_ = b.draft.Record(r.effect, j.who)
 			b.recordOutcome(j.pending, r.effect.Patched, r.err)
-		} else {
-			b.add(j.pending)
 		}
 	}
 	for _, p := range others {
@@ -87,9 +93,6 @@ func (b *batch) fill(requests []*pending) {
 	for _, p := range repeats {
 		b.remember()
 		b.add(p)
-	}
-	if len(b.postponed) > 0 {
-		b.sequencer.queue.giveBack(b.postponed...)
 	}
 }
 
@@ -141,9 +144,10 @@ func sortOut(requests []*pending) (jobs []job, others, repeats []*pending) {
 
 // result is what attempting a job came to.
 type result struct {
-	done   bool
-	effect namespace.Effect
-	err    error
+	done     bool
+	obstacle string // If it is set, the job waits for a later commit. That counts as done, so the rest of its branch goes on.
+	effect   namespace.Effect
+	err      error
 }
 
 // attempt runs beside others, so it only reads the reply cache and the catalog. It leaves all but the plain case to add.
@@ -151,6 +155,9 @@ func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
 	known, certain := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
 	if known != nil || !certain || checkSender(b.draft, p.Request) != nil || disturbsClaims(b.draft, p.Request) {
 		return r
+	}
+	if obstacle := b.obstacle(e, p); obstacle != "" {
+		return result{done: true, obstacle: obstacle}
 	}
 	for _, op := range p.GetWrite().GetOps() {
 		if patch := op.GetPatch(); patch != nil && (transaction{p.Request, b.draft, b.commit}).checkChunks(patch) != nil {
@@ -166,36 +173,58 @@ func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
 	return r
 }
 
+// add tries a request now, unless it has to come last.
 func (b *batch) add(p *pending) {
+	if p.closes {
+		b.closers = append(b.closers, p)
+		return
+	}
+	b.try(p)
+}
+
+// try applies or refuses a request, gives it the outcome that it had before, or leaves it for later.
+func (b *batch) try(p *pending) {
 	known, certain := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
 	if !certain {
 		b.sequencer.parkForReplies(b.ctx, p)
 		return
 	}
 	if known != nil && !planted.On(planted.ApplyRetryTwice) {
-		if known.GetVersion() != 0 {
-			// The commit that it names may not be published yet, but it will be before this one.
-			p.outcome, p.tried, b.answers = known, true, append(b.answers, p)
-		} else if p.tried {
-			p.fail(known.GetError())
-		} else {
-			p.answer(known)
-		}
+		b.answerKnown(p, known)
 		return
 	}
-	if b.work[p.who] > maxBatchWork && !p.oneStep || b.saved != nil && anyIn(displacedPaths(p), b.saved) {
+	if b.work[p.who] > maxBatchWork && !p.oneStep {
 		b.postponed = append(b.postponed, p)
 		return
 	}
 	b.source.held = p.held
-	patched, err := apply(b.draft, b.commit, p.Request)
-	if err == nil && b.contested[p] {
-		b.protect(p)
+	if b.mustWait(p) {
+		b.wait(p)
+		return
 	}
+	patched, err := apply(b.draft, b.commit, p.Request)
 	if !p.oneStep {
 		b.work[p.who] += excessWork(p.Request, b.draft.Tree.Work()+b.draft.ClaimWork)
 	}
 	b.recordOutcome(p, patched, err)
+}
+
+// answerKnown answers a request that the reply cache keeps from being applied.
+func (b *batch) answerKnown(p *pending, known *api.Outcome) {
+	switch {
+	case known.GetVersion() != 0:
+		// The commit that it names may not be published yet, but it will be before this one.
+		p.outcome, p.tried = known, true
+		b.answers = append(b.answers, p)
+	case p.tried:
+		p.fail(known.GetError())
+	case known.GetStale():
+		// The outcome that was forgotten may be of a commit that is not published yet. The client will look at the tree, so it waits for that.
+		p.outcome = known
+		b.answers = append(b.answers, p)
+	default:
+		p.answer(known)
+	}
 }
 
 // recordOutcome records what applying a request returned.

@@ -19,7 +19,7 @@ import (
 func TestOneBadRequestDoesNotFailItsBatch(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
 		n := c.Lead("a", commit.Options{})
-		version := n.Do("put /file; mkdir /dir") + 1
+		version := n.Do("put /file; mkdir /dir; put /taken") + 1
 		want := map[*Call]api.Code{}
 		for _, request := range []struct {
 			ops  string
@@ -29,7 +29,7 @@ func TestOneBadRequestDoesNotFailItsBatch(t *testing.T) {
 			{"put /file/x", api.Code_NOT_DIRECTORY},
 			{"put /dir -replace", api.Code_IS_DIRECTORY},
 			{"mv /dir /dir/in", api.Code_CYCLE},
-			{"put /dir/half; rm /file -trash; name half; cp /dir /copy; put /first", api.Code_EXISTS},
+			{"put /dir/half; rm /file -trash; name half; cp /dir /copy; put /taken", api.Code_EXISTS},
 			{"release half", api.Code_NOT_FOUND},
 			{"name future at=99", api.Code_INVALID},
 			{"put /last", api.Code_OK},
@@ -42,7 +42,7 @@ func TestOneBadRequestDoesNotFailItsBatch(t *testing.T) {
 			}
 		}
 		for _, n := range []*Node{n, c.Start("follower", commit.Options{})} {
-			wantPaths(t, n, "/dir", "/file", "/first", "/last")
+			wantPaths(t, n, "/dir", "/file", "/first", "/last", "/taken")
 			for item, err := range n.Log.TrashReader(t.Context()).Scan(n.Latest().Trash, trash.Range{To: trash.Newest}) {
 				t.Errorf("the trash holds %v: %v", item.Path, err)
 			}

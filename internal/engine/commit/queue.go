@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ const (
 	bulkOps = 32
 	// maxBatchBytes keeps a commit small enough to be stored quickly.
 	maxBatchBytes = 3 << 20
+	// Every commit goes through all the requests that have had to wait, so their lane has only this fraction of another's limit.
+	waitingShare = 8
 )
 
 // pending is a request on its way through the committer.
@@ -31,14 +34,17 @@ type pending struct {
 	who     string
 	count   int // of operations, and at least 1
 
-	size    int
-	arrival int64 // It orders the requests of a lane.
-	oneStep bool
-	scope   namespace.Scope // if oneStep
-	growth  namespace.Totals
-	outcome *api.Outcome       // to be given once its commit is published
-	tried   bool               // some draft has had it
-	held    map[block.Hash]any // blocks fetched for it, which the cache might not keep
+	size     int
+	arrival  int64  // It orders the requests of a lane.
+	ticket   int64  // It orders the requests that have had to wait for a later commit, and is 0 for the others.
+	obstacle string // This is the path that it last had to wait for.
+	closes   bool   // Nothing may follow it in its commit.
+	oneStep  bool
+	scope    namespace.Scope // if oneStep
+	growth   namespace.Totals
+	outcome  *api.Outcome       // to be given once its commit is published
+	tried    bool               // some draft has had it
+	held     map[block.Hash]any // blocks fetched for it, which the cache might not keep
 }
 
 // writeID is the same in every attempt at one write.
@@ -52,7 +58,7 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 	const perPatch = 2 << 10 // A patch may copy a small file whole, so a batch must not hold too many.
 	w := req.GetWrite()
 	p := &pending{
-		Request: req, done: done, size: perOp, oneStep: oneStep(req), count: max(1, len(w.GetOps())),
+		Request: req, done: done, size: perOp, oneStep: oneStep(req), closes: closesCommit(w), count: max(1, len(w.GetOps())),
 		id: writeID{commitlog.ClientID(w.GetClient()), w.GetSequence()}, awaited: w.GetAwaited(), who: req.GetWho(),
 	}
 	for _, op := range w.GetOps() {
@@ -97,9 +103,17 @@ type queue struct {
 
 	mu          sync.Mutex
 	small, bulk lane
+	// The requests that have had to wait have a lane of their own, or they would hold up their tokens' others.
+	waiting lane
+	tickets int64
 }
 
+func (q *queue) empty() bool { return q.small.empty() && q.bulk.empty() && q.waiting.empty() }
+
 func (q *queue) laneOf(p *pending) *lane {
+	if p.ticket != 0 {
+		return &q.waiting
+	}
 	if p.count >= bulkOps {
 		return &q.bulk
 	}
@@ -134,7 +148,7 @@ func (q *queue) signal() {
 func (q *queue) giveBack(taken ...*pending) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, l := range []*lane{&q.small, &q.bulk} {
+	for _, l := range []*lane{&q.small, &q.bulk, &q.waiting} {
 		var front []*pending
 		for _, p := range taken {
 			if q.laneOf(p) == l {
@@ -143,16 +157,37 @@ func (q *queue) giveBack(taken ...*pending) {
 		}
 		l.pushFront(front)
 	}
-	if !q.small.empty() || !q.bulk.empty() {
+	if !q.empty() {
 		q.signal()
 	}
+}
+
+// issueTicket gives a request its place among those that wait for a later commit, unless its token has too many there.
+func (q *queue) issueTicket(p *pending) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.waiting.full(p.who, q.limit/waitingShare) {
+		return false
+	}
+	q.tickets++
+	p.ticket = q.tickets
+	return true
+}
+
+// takeWaiting returns all the requests that have had to wait, oldest first.
+func (q *queue) takeWaiting() []*pending {
+	q.mu.Lock()
+	waiting := q.waiting.drain()
+	q.mu.Unlock()
+	slices.SortFunc(waiting, func(a, b *pending) int { return cmp.Compare(a.ticket, b.ticket) })
+	return waiting
 }
 
 // holdsOneWriteOf reports whether all that waits is one small write, from that client.
 func (q *queue) holdsOneWriteOf(client commitlog.ClientID) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.small.turns) != 1 || !q.bulk.empty() {
+	if len(q.small.turns) != 1 || !q.bulk.empty() || !q.waiting.empty() {
 		return false
 	}
 	waiting := q.small.turns[0].items
@@ -170,7 +205,7 @@ func (q *queue) take(maxOps int) []*pending {
 	} else {
 		batch = q.bulk.take(batch, maxOps, maxBatchBytes)
 	}
-	if !q.small.empty() || !q.bulk.empty() {
+	if !q.empty() {
 		q.signal()
 	}
 	return batch
@@ -192,7 +227,7 @@ func (q *queue) await(ctx context.Context, interrupt <-chan struct{}) bool {
 func (q *queue) close() {
 	q.mu.Lock()
 	q.open.Store(false)
-	waiting := slices.Concat(q.small.drain(), q.bulk.drain())
+	waiting := slices.Concat(q.small.drain(), q.bulk.drain(), q.waiting.drain())
 	q.mu.Unlock()
 	for _, p := range waiting {
 		p.fail(api.Errorf(api.Code_UNAVAILABLE, "", "the committer has changed"))

@@ -21,6 +21,7 @@ type sequencer struct {
 	checkpoints checkpoints
 	lastCommit  time.Time
 	loneWriter  commitlog.ClientID // It sent the only write of the last commit; zero if that had none or several.
+	closedEarly bool               // The last commit was given to one write that closed it.
 
 	loadedReplies chan *commitlog.LoadedSegment
 	repliesMerged chan struct{} // It is closed, and replaced, when a segment has been merged.
@@ -131,7 +132,10 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	if err != nil {
 		return err
 	}
-	b.fill(seq.takeRequests(head))
+	if b.fillWithWaiting(seq.admit(head, seq.queue.takeWaiting())) {
+		b.fill(seq.admit(head, seq.queue.take(seq.cfg.MaxBatch)))
+	}
+	b.close()
 	if len(b.answers) == 0 && checkpoint == nil {
 		return nil
 	}

@@ -42,9 +42,8 @@ func (seq *sequencer) tailPause() time.Duration {
 	return time.Duration((fill-slowAt)/(1-slowAt)*float64(maxPause)) - time.Since(seq.lastCommit)
 }
 
-// takeRequests returns the next batch. If the tail is full it refuses that, and returns none.
-func (seq *sequencer) takeRequests(head *commitlog.State) []*pending {
-	requests := seq.queue.take(seq.cfg.MaxBatch)
+// admit returns the requests that may go in the next commit. If the tail is full it refuses them, and returns none.
+func (seq *sequencer) admit(head *commitlog.State, requests []*pending) []*pending {
 	if seq.full.Load() {
 		requests = seq.refuseGrowth(requests)
 	}

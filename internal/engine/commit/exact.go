@@ -1,0 +1,177 @@
+package commit
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
+)
+
+// A caller knows its file by a path and the version of its write. It reads its own bytes from there, and guards its next write
+// with that. But a version is the end of a commit. If a later write of the same commit moved, replaced or removed the file,
+// that version would show another file or none, and no guard could tell.
+//
+// Invariant: a write's version shows what that write left. Only changes in place, such as appends, may follow one another in a commit.
+//
+// So before a write is applied, all its paths are looked at. It waits for the next commit if one that it changes, or a directory above
+// that, was attached or vacated in this commit, or if something that it moves, replaces or removes has changed in this commit.
+// A transaction that names or pins its own version needs all of that version to be exact, so it closes its commit. A commit is filled thus:
+//
+//	writes that have waited, oldest first ─▶ new writes ─▶ one that closes the commit
+//
+// The oldest write meets a commit in which nothing has changed, so none starves. One that closes cannot go first in that way, or
+// nobody else would commit. Once it has waited, it gets a commit to itself, but never two commits running.
+//
+// The price is that one name is replaced only once in a commit. Finer stamps would lift that, but no read can address the middle of a commit.
+
+// target is a path that a write changes.
+type target struct {
+	path      string
+	displaces bool // What is there is moved, replaced or removed.
+}
+
+// targetsOf yields the targets of an operation, but for a restore to where an item was, which only the trash knows.
+func targetsOf(op *api.Op) iter.Seq[target] {
+	return func(yield func(target) bool) {
+		var t target
+		switch o := op.GetOp().(type) {
+		case *api.Op_Put:
+			t = target{o.Put.GetPath(), o.Put.GetReplace()}
+		case *api.Op_Copy:
+			t = target{o.Copy.GetTo(), o.Copy.GetReplace()}
+		case *api.Op_Move:
+			if !yield(target{o.Move.GetFrom(), true}) {
+				return
+			}
+			t = target{o.Move.GetTo(), o.Move.GetReplace()}
+		case *api.Op_Remove:
+			t = target{o.Remove.GetPath(), true}
+		case *api.Op_Patch:
+			t.path = o.Patch.GetPath()
+		case *api.Op_Mkdir:
+			t.path = o.Mkdir.GetPath()
+		case *api.Op_Update:
+			t.path = o.Update.GetPath()
+		case *api.Op_RestoreTrash:
+			t.path = o.RestoreTrash.GetTo()
+		case *api.Op_Mark:
+			if !o.Mark.GetFinish() {
+				t.path = o.Mark.GetPath()
+			}
+		}
+		if t.path != "" {
+			yield(t)
+		}
+	}
+}
+
+// obstacle returns a path at which p would disturb an earlier write of the commit, or "" if there is none.
+// It is asked before p's first operation, or a transaction would wait for itself.
+func (b *batch) obstacle(e *namespace.Editor, p *pending) string {
+	for _, op := range p.GetWrite().GetOps() {
+		for t := range targetsOf(op) {
+			if e.Disturbs(t.path, t.displaces) {
+				return t.path
+			}
+		}
+		if restore := op.GetRestoreTrash(); restore != nil && restore.GetTo() == "" {
+			if t := b.formerPlace(restore.GetId()); t.path != "" && e.Disturbs(t.path, t.displaces) {
+				return t.path
+			}
+		}
+	}
+	return ""
+}
+
+// formerPlace returns where an item of the trash was. If that cannot be read now, it could be anywhere.
+func (b *batch) formerPlace(id string) target {
+	item, err := b.draft.Trashed(trash.IDOf(id))
+	if err != nil {
+		return target{"/", true}
+	}
+	return target{path: item.Path}
+}
+
+// closesCommit reports whether a write names or pins its own version, and does something else too.
+func closesCommit(w *api.Write) bool {
+	return len(w.GetOps()) > 1 && slices.ContainsFunc(w.GetOps(), func(op *api.Op) bool {
+		name, lease := op.GetNameVersion(), op.GetTakeLease()
+		return name != nil && name.GetVersion() == 0 || lease.GetPin() && lease.GetVersion() == 0
+	})
+}
+
+// mustWait reports whether p has to be left for a later commit, and notes why.
+func (b *batch) mustWait(p *pending) bool {
+	// Writes that wait for one path keep their order, and only the first of them costs a look.
+	if b.closed || b.obstacles[p.obstacle] {
+		return true
+	}
+	p.obstacle = b.obstacle(b.draft.Tree, p)
+	if p.obstacle == "" {
+		return false
+	}
+	b.obstacles[p.obstacle] = true
+	return true
+}
+
+// wait leaves p for a later commit. It keeps its place if it has waited before.
+func (b *batch) wait(p *pending) {
+	if p.ticket == 0 && !b.sequencer.queue.issueTicket(p) {
+		b.sequencer.Shed.Add(1)
+		p.fail(api.Errorf(api.Code_OVERLOADED, "", "too many writes are waiting for their turn at the same paths"))
+		return
+	}
+	b.postponed = append(b.postponed, p)
+}
+
+// fillWithWaiting applies those of the writes that have waited whose turn has come. It reports whether there is room for new ones.
+func (b *batch) fillWithWaiting(waiting []*pending) bool {
+	seq := b.sequencer
+	first := slices.IndexFunc(waiting, func(p *pending) bool { return p.closes })
+	if first >= 0 && !seq.closedEarly {
+		b.addClosing(waiting[first])
+		waiting = slices.Delete(waiting, first, first+1)
+	}
+	seq.closedEarly = b.closed
+
+	ops, bytes := seq.cfg.MaxBatch, maxBatchBytes
+	room := func() bool { return !b.closed && ops > 0 && bytes > 0 }
+	for len(waiting) > 0 && room() {
+		p := waiting[0]
+		waiting = waiting[1:]
+		answers := len(b.answers)
+		b.add(p)
+		if len(b.answers) > answers {
+			b.remember() // A repeat of p may follow.
+			ops -= p.count
+			bytes -= p.size
+		}
+	}
+	// They go back before any new write asks for a ticket, so that they count against their lane's limit.
+	if left := slices.Concat(b.postponed, waiting); len(left) > 0 {
+		seq.queue.giveBack(left...)
+	}
+	b.postponed = nil
+	return room()
+}
+
+// close applies the first of the writes that would close the commit, of those that can be applied.
+// Then it gives back all that is left for later.
+func (b *batch) close() {
+	for _, p := range b.closers {
+		b.remember()
+		b.addClosing(p)
+	}
+	b.sequencer.queue.giveBack(b.postponed...)
+}
+
+func (b *batch) addClosing(p *pending) {
+	outcomes := len(b.commit.Outcomes)
+	b.try(p)
+	if len(b.commit.Outcomes) > outcomes && p.outcome.GetError() == nil {
+		b.closed = true
+		b.remember()
+	}
+}
