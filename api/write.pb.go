@@ -896,7 +896,10 @@ type Patch struct {
 	// The edits make a new file, which goes straight to the trash. It is for the writer of a file that has been
 	// removed, and needs only the right to write. The path's directory need not exist. If the path is taken,
 	// the item has it with ".~VERSION~" added. It counts as replaced, in the very version that attached it.
-	ToTrash       bool `protobuf:"varint,8,opt,name=to_trash,json=toTrash" json:"to_trash,omitempty"`
+	ToTrash bool `protobuf:"varint,8,opt,name=to_trash,json=toTrash" json:"to_trash,omitempty"`
+	// No fingerprint is compared or returned, so base alone decides. A server sets this
+	// for a token that may not read the file, since fingerprints would let it find out the bytes.
+	NoFingerprint bool `protobuf:"varint,21,opt,name=no_fingerprint,json=noFingerprint" json:"no_fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +986,13 @@ func (x *Patch) GetBaseContent() uint64 {
 func (x *Patch) GetToTrash() bool {
 	if x != nil {
 		return x.ToTrash
+	}
+	return false
+}
+
+func (x *Patch) GetNoFingerprint() bool {
+	if x != nil {
+		return x.NoFingerprint
 	}
 	return false
 }
@@ -1284,7 +1294,7 @@ type Patched struct {
 	Base          uint64 `protobuf:"varint,2,opt,name=base" json:"base,omitempty"`
 	Trashed       bool   `protobuf:"varint,3,opt,name=trashed" json:"trashed,omitempty"`                             // the former file went to the trash
 	Unseen        bool   `protobuf:"varint,4,opt,name=unseen" json:"unseen,omitempty"`                               // the file had changed since Patch.base, so what the writer has cached of it is stale
-	BaseContent   uint64 `protobuf:"fixed64,5,opt,name=base_content,json=baseContent" json:"base_content,omitempty"` // goes with base into the next patch: a fingerprint of the content that base stands for
+	BaseContent   uint64 `protobuf:"fixed64,5,opt,name=base_content,json=baseContent" json:"base_content,omitempty"` // goes with base into the next patch: a fingerprint of the content that base stands for, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2157,7 +2167,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06Upload\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xef\x01\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\x96\x02\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\x05edits\x18\x02 \x03(\v2\r.coppice.EditR\x05edits\x12-\n" +
@@ -2166,7 +2176,8 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x14\n" +
 	"\x05trash\x18\x06 \x01(\bR\x05trash\x12!\n" +
 	"\fbase_content\x18\a \x01(\x06R\vbaseContent\x12\x19\n" +
-	"\bto_trash\x18\b \x01(\bR\atoTrash\"\xda\x01\n" +
+	"\bto_trash\x18\b \x01(\bR\atoTrash\x12%\n" +
+	"\x0eno_fingerprint\x18\x15 \x01(\bR\rnoFingerprint\"\xda\x01\n" +
 	"\x04Edit\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06append\x18\x02 \x01(\bR\x06append\x12\x14\n" +

@@ -132,6 +132,10 @@ func (e Editor) Move(t Trie, from, to string) error {
 	if err != nil || key == "" {
 		return err
 	}
+	return e.moveNode(t, key, to)
+}
+
+func (e Editor) moveNode(t Trie, key, to string) error {
 	old, err := getNode(e.Catalog(), key)
 	if err != nil {
 		return err

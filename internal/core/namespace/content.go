@@ -219,7 +219,7 @@ func checkFile(e *Entry, path string) error {
 	case Directory:
 		return refuse(api.Code_IS_DIRECTORY, path)
 	case Symlink:
-		return api.Errorf(api.Code_INVALID, path, "it is a symlink, to %s", e.Data)
+		return api.Errorf(api.Code_INVALID, path, "it is a symlink")
 	}
 	return nil
 }

@@ -44,7 +44,10 @@ func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, e
 		return Effect{}, err
 	}
 
-	result := &api.Patched{Size: file.Size, Base: e.version, BaseContent: file.fingerprint()}
+	result := &api.Patched{Size: file.Size, Base: e.version}
+	if !op.GetNoFingerprint() {
+		result.BaseContent = file.fingerprint()
+	}
 	if at.entry == nil {
 		effect, err := e.insert(at, file, Change{Type: Put, Path: path, Entry: file})
 		effect.Patched = result
@@ -72,7 +75,7 @@ func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, e
 
 // unseen reports whether a file may hold changes that the writer of a patch does not know of.
 func (e *Editor) unseen(op *api.Patch, file *Entry) (bool, error) {
-	if op.GetBaseContent() != 0 {
+	if op.GetBaseContent() != 0 && !op.GetNoFingerprint() {
 		return op.GetBaseContent() != file.fingerprint(), nil
 	}
 	found, err := e.reader().Lookup(e.root, op.GetPath())

@@ -5,6 +5,9 @@ import "github.com/coppicefs/coppice/api"
 // Writers returns how many writers have marked the file and not finished it.
 func (e *Entry) Writers() uint64 { return e.extra().Writers }
 
+// View returns the tree as it stands, to be read before the next edit.
+func (e *Editor) View() (r Reader, root *Entry) { return e.reader(), e.root }
+
 // File returns the regular file at path, in the tree as it stands.
 func (e *Editor) File(path string) (*Entry, error) {
 	found, err := e.reader().Lookup(e.root, path)

@@ -7,12 +7,10 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // The right to write does not include the right to read. So what a patch is answered with must not tell what the file holds.
 func TestAWriterCannotReadAFileByItsFingerprints(t *testing.T) {
-	known.Bug(t)
 	l := newLab(t)
 	const secret = "BRCA1+"
 	since := l.prepare("mkdir /inbox; put /inbox/result %s", secret)
@@ -69,12 +67,24 @@ func TestAWriterCannotReadAFileByItsFingerprints(t *testing.T) {
 }
 
 func TestAWriterIsNotToldTheTargetOfASymlink(t *testing.T) {
-	known.Bug(t)
 	l := newLab(t)
 	l.prepare("mkdir /inbox")
 	const target = "/patients/jane-doe"
 	l.ok(failure(l.admin.Apply(l.Context(), &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: "/inbox/link", Content: &api.Put_Target{Target: target}}}})))
 	if err := l.do(l.holder("w:/inbox").Client, "patch /inbox/link"); err != nil && strings.Contains(err.Error(), target) {
 		t.Errorf("a token that may only write is told: %v", err)
+	}
+}
+
+func TestAWriterCannotConfirmAGuessByItsFingerprint(t *testing.T) {
+	l := newLab(t)
+	l.prepare("mkdir /inbox; mkdir /own; put /inbox/result yes")
+	h := l.holder("w:/inbox rw:/own")
+	_, guess, err := h.Begin().Add(optest.Parse("patch /own/guess yes -create")).CommitPatch(l.Context())
+	l.ok(err)
+	_, got, err := h.Begin().Patch(&api.Patch{Path: "/inbox/result", BaseContent: guess.GetBaseContent()}).CommitPatch(l.Context())
+	l.ok(err)
+	if guess.GetBaseContent() == 0 || !got.GetUnseen() {
+		t.Errorf("the guess {%v} was answered with {%v}", guess, got)
 	}
 }

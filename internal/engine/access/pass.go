@@ -121,6 +121,10 @@ func (p *Pass) Write(w *api.Write) (spared []string, err *api.Error) {
 		if replace, path := p.replacing(op); replace != nil {
 			*replace, spared = false, append(spared, path)
 		}
+		if patch := op.GetPatch(); patch != nil && !p.has(read, patch.GetPath()) {
+			patch.NoFingerprint = true
+			patch.BaseContent = 0
+		}
 		// To skip the trash destroys no more than to truncate the file first, so it takes the same right.
 		if r := op.GetRemove(); r.GetSkipTrash() && !p.has(write, r.GetPath()) {
 			r.SkipTrash = false

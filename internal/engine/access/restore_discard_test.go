@@ -1,18 +1,17 @@
 package access_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // Only an admin may discard an item of the trash. A write that restores one and then empties or removes it leaves no version with
 // its bytes. So once the item is older than the history, that would be a discard, by a token that may not even delete.
 func TestARestoreIsNoWayToDiscardAnItemOfTheTrash(t *testing.T) {
-	known.Bug(t)
 	l := newLab(t)
 	l.prepare("mkdir /p")
 	for name, c := range map[string]struct{ rights, then string }{
@@ -39,6 +38,17 @@ func TestARestoreIsNoWayToDiscardAnItemOfTheTrash(t *testing.T) {
 		}
 		if !kept {
 			t.Errorf("a token with %s has destroyed the item %s: it is neither in the trash nor in any version", c.rights, path)
+		}
+	}
+}
+
+func TestSkippingTheTrashTakesTheRightToWrite(t *testing.T) {
+	l := newLab(t)
+	l.prepare("mkdir /p; put /p/rd x; put /p/wd x")
+	for rights, want := range map[string]error{"rd": nil, "wd": client.ErrNotFound} {
+		l.ok(failure(l.holder(rights+":/p").Remove(l.Context(), "/p/"+rights, client.RemoveOptions{SkipTrash: true})))
+		if _, err := l.admin.FindTrash(l.Context(), "/p/"+rights); !errors.Is(err, want) {
+			t.Errorf("after a token with %s has asked to skip the trash, a search of it gives %v", rights, err)
 		}
 	}
 }

@@ -48,7 +48,12 @@ func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (patched *
 	if err := tx.amend(req.GetAmendment()); err != nil {
 		return nil, err
 	}
+	restored := false
 	for i, op := range req.GetWrite().GetOps() {
+		if restored {
+			op = intoTrash(op) // No version has the item yet, so to destroy it now would be to discard it.
+		}
+		restored = restored || op.GetRestoreTrash() != nil
 		if draft.ClaimWork > maxWriteWork && req.GetWho() != "" {
 			return nil, blame(op, errTooManyClaims)
 		}

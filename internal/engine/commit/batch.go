@@ -32,6 +32,7 @@ type batch struct {
 	obstacles map[string]bool // Some write is waiting for each of these paths.
 	closers   []*pending      // These would close the commit, so they come last.
 	closed    bool
+	lastPatch map[string]*api.Patched // For each file, this is the result of its last patch, if that has no fingerprint.
 }
 
 func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *commitlog.Commit) (*batch, error) {
@@ -41,6 +42,7 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 	b := &batch{sequencer: seq, ctx: ctx, commit: c, baseBlocks: d.NewBaseBlocks(), source: &loopSource{Source: d.Urgent(bounded)}}
 	b.work = map[string]int{}
 	b.obstacles = map[string]bool{}
+	b.lastPatch = map[string]*api.Patched{}
 	b.draft = commitlog.NewDraft(b.source, head)
 	err := b.draft.Begin(c)
 	if err == nil && c.Number == c.EpochStart {
@@ -253,6 +255,9 @@ func (b *batch) recordOutcome(p *pending, patched *api.Patched, err error) {
 	if refusal.GetCode().Transient() {
 		p.fail(refusal)
 		return
+	}
+	if refusal == nil {
+		b.notePatches(p, patched)
 	}
 	outcome := commitlog.Outcome{Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Refusal: refusal, Patched: patched, Who: p.who}
 	b.commit.Outcomes = append(b.commit.Outcomes, outcome)

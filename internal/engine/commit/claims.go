@@ -98,6 +98,7 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 //
 // A Put or Copy of a file over a file leaves the locks in place, and its sender's own marks: that
 // is how a file is rewritten, and a shell rewrites a lock file each time that it opens one with ">".
+// A Copy over a directory, which is how that is restored, rewrites each file that both directories have, as far as locks go.
 func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	busy := claims.CheckNoWriters(tx.draft.Catalog(), d.path, tx.GetWrite().GetFence().GetLease())
 	if busy != nil && !errors.Is(busy, api.Code_BUSY) {
@@ -118,25 +119,29 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	if err != nil {
 		return err
 	}
+	if d.from != "" {
+		return tx.moveClaims(d.from, d.path)
+	}
+	if err := tx.claims().KeepLocksOfFiles(d.path, tx.draft.Tree); err != nil {
+		return err
+	}
 	isFile, err := tx.isFile(d.path)
 	if err != nil {
 		return err
 	}
-	rewrites := wasFile && isFile && d.from == ""
-	switch {
-	case rewrites && busy == nil:
+	if wasFile && isFile && busy == nil {
 		return tx.countLiveMarks(d.path)
-	case rewrites:
-		return tx.claims().Detach(claims.Marks, d.path)
 	}
+	return tx.claims().Detach(claims.Marks, d.path)
+}
+
+// moveClaims has claims follow a move, and cuts loose those of what it has replaced.
+func (tx transaction) moveClaims(from, to string) error {
 	for _, trie := range []claims.Trie{claims.Locks, claims.Marks} {
-		if err := tx.claims().Detach(trie, d.path); err != nil {
+		if err := tx.claims().Detach(trie, to); err != nil {
 			return err
 		}
-		if d.from == "" {
-			continue
-		}
-		if err := tx.claims().Move(trie, d.from, d.path); err != nil {
+		if err := tx.claims().Move(trie, from, to); err != nil {
 			return err
 		}
 	}
@@ -151,7 +156,7 @@ func (tx transaction) isFile(path string) (bool, error) {
 	return err == nil, err
 }
 
-// intoTrash returns op, changed so that what it displaces goes to the trash.
+// intoTrash returns op, changed so that what it displaces or overwrites goes to the trash.
 func intoTrash(op *api.Op) *api.Op {
 	op = proto.CloneOf(op)
 	switch o := op.GetOp().(type) {
@@ -161,6 +166,8 @@ func intoTrash(op *api.Op) *api.Op {
 		o.Move.SkipTrash = false
 	case *api.Op_Remove:
 		o.Remove.SkipTrash = false
+	case *api.Op_Patch:
+		o.Patch.Trash = true
 	}
 	return op
 }

@@ -94,6 +94,23 @@ func (b *batch) formerPlace(id string) target {
 	return target{path: item.Path}
 }
 
+// notePatches is for a write that has been applied. A writer who gets no fingerprint knows by its base alone what it has
+// seen of its file. So if another's patch follows its own in this commit, its base must not be this version.
+func (b *batch) notePatches(p *pending, result *api.Patched) {
+	var last *api.Patch
+	for _, op := range p.GetWrite().GetOps() {
+		if patch := op.GetPatch(); patch != nil {
+			last = patch
+			if earlier := b.lastPatch[patch.GetPath()]; earlier != nil {
+				earlier.Base = min(earlier.GetBase(), b.commit.Number-1)
+			}
+		}
+	}
+	if result != nil && result.GetBaseContent() == 0 {
+		b.lastPatch[last.GetPath()] = result
+	}
+}
+
 // closesCommit reports whether a write names or pins its own version, and does something else too.
 func closesCommit(w *api.Write) bool {
 	return len(w.GetOps()) > 1 && slices.ContainsFunc(w.GetOps(), func(op *api.Op) bool {

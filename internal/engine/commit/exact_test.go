@@ -294,3 +294,27 @@ func TestARestoreToWhereAnItemWasWaitsLikeAnyOtherWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriterWithNoFingerprintStillLearnsOfAPatchBehindItsOwn(t *testing.T) {
+	for _, followed := range []bool{false, true} {
+		simulate(t, func(t *testing.T, c *Cluster) {
+			n := c.Lead("a", commit.Options{})
+			blind := func(base uint64) *api.Write {
+				w := Write("guard / seen=1; patch /f mine base=%d; mkdir -p /d", base)
+				w.GetOps()[1].GetPatch().NoFingerprint = true
+				return w
+			}
+			first := n.Send(blind(n.Do("put /f; mkdir /d")))
+			if followed {
+				other := n.Send(Write("patch /f your; mkdir -p /d"))
+				if other.Outcome().GetVersion() != first.Outcome().GetVersion() {
+					t.Fatal("the two patches were meant to share a commit")
+				}
+			}
+			next := n.Send(blind(first.Outcome().GetPatched().GetBase())).Outcome().GetPatched()
+			if next.GetTrashed() != followed || next.GetBaseContent() != 0 {
+				t.Errorf("with another's patch %v, the next save got {%v}", followed, next)
+			}
+		})
+	}
+}

@@ -1,0 +1,58 @@
+package claims
+
+import (
+	"strings"
+
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+// KeepLocksOfFiles is for a path whose entry has been rewritten or removed in tree.
+// Each lock at or beneath the path stays if its own path still leads to a file. The others are cut loose.
+func (e Editor) KeepLocksOfFiles(path string, tree *namespace.Editor) error {
+	top, err := Locks.Find(e.Catalog(), path)
+	if err != nil || top == "" {
+		return err
+	}
+	r, root := tree.View()
+	now, err := r.Lookup(root, path)
+	if err != nil && !namespace.Absent(err) {
+		return err
+	}
+	type place struct {
+		node  string
+		entry *namespace.Entry
+	}
+	for left := []place{{top, now.Entry}}; len(left) > 0; {
+		at := left[len(left)-1]
+		left = left[:len(left)-1]
+		node, err := getNode(e.Catalog(), at.node)
+		if err != nil {
+			return err
+		}
+		wasFile := node.GetClaims() > 0
+		if at.entry == nil || at.entry.Form == namespace.Symlink || at.entry.IsDir() == wasFile {
+			if err := e.moveNode(Locks, at.node, ""); err != nil {
+				return err
+			}
+			continue
+		}
+		for next := ""; !wasFile; {
+			edge, err := catalog.ClaimEdges.First(e.Catalog(), edgeKey(at.node, next))
+			if err != nil {
+				return err
+			}
+			name, isChild := strings.CutPrefix(edge.Key, edgeKey(at.node, ""))
+			if !isChild {
+				break
+			}
+			child, _, err := r.Get(at.entry.Children, name)
+			if err != nil {
+				return err
+			}
+			left = append(left, place{edge.Value.GetNode(), child})
+			next = name + "\x00"
+		}
+	}
+	return nil
+}
