@@ -40,6 +40,7 @@ type PutOptions struct {
 	IfUnchanged *uint64
 	Force       bool // replace it even if another client is writing it
 	SkipTrash   bool // what is replaced is left only in the history, unless another client is writing it
+	Trash       bool // it goes to the trash even with SkipTrash
 	Parents     bool // make missing parents in the same transaction
 	Metadata
 }
@@ -49,6 +50,7 @@ type MoveOptions struct {
 	Replace   bool // a file with a file, or an empty directory with a directory
 	Force     bool // replace it even if another client is writing it
 	SkipTrash bool // what is replaced is left only in the history, unless another client is writing it
+	Trash     bool // it goes to the trash even with SkipTrash
 }
 
 // CopyOptions adjusts Copy.

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/coppicefs/coppice/api"
 )
 
@@ -35,6 +33,9 @@ type Restored struct {
 	Items    int      // So many have come back.
 	Version  uint64   // The last of them came back in this version.
 	Occupied []string // The items for these paths stay in the trash, since something is in their way.
+	// Left has the items of the same removal that stay in the trash, oldest first. Besides those of Occupied, these are
+	// what was removed from a path that was then used again, or from a directory before that was removed whole.
+	Left []*TrashItem
 }
 
 // RestorePath undoes the last removal at or beneath a path, and makes any parents that are missing.
@@ -43,16 +44,29 @@ type Restored struct {
 // each file. Those count as one removal if one token made them, with no pause of a minute or more.
 // They come back one by one, directories first, and replace nothing. If any finds its place taken, the others
 // are still restored and the error is ErrExists. After another error, RestoreOptions.Since finds what is left.
+// Of several items from one path only the newest can come back. With Since, which asks for all, that is ErrExists too.
 //
 // If a file was being written, what its writer has since saved to the trash comes back in place of the unfinished file.
 func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions) (Restored, error) {
-	items, late, err := c.lastRemoval(ctx, from, o.Since)
+	found, err := c.lastRemoval(ctx, from, o.Since)
 	if err != nil {
 		return Restored{}, err
 	}
+	items := found.items
 	var result Restored
 	target := func(item *TrashItem) string {
 		return path.Join(cmp.Or(o.To, from), strings.TrimPrefix(item.Path, from))
+	}
+	occupied := func(item *TrashItem) {
+		result.Occupied = append(result.Occupied, target(item))
+		result.Left = append(result.Left, item)
+	}
+	for _, item := range found.earlier {
+		if o.Since.IsZero() {
+			result.Left = append(result.Left, item)
+		} else {
+			occupied(item)
+		}
 	}
 	byDepth := map[int][]*TrashItem{}
 	for _, item := range items {
@@ -62,12 +76,10 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 	}
 	var mu sync.Mutex
 	for _, depth := range slices.Sorted(maps.Keys(byDepth)) {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(parallelRestores)
+		writes := newManyWrites(parallelRestores)
 		for _, item := range byDepth[depth] {
-			group.Go(func() error {
-				to := target(item)
-				version, err := c.RestoreWithParents(ctx, item.Id, to)
+			writes.start(func() error {
+				version, err := c.RestoreWithParents(ctx, item.Id, target(item))
 				mu.Lock()
 				defer mu.Unlock()
 				switch {
@@ -77,16 +89,16 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 				case len(items) == 1 || !errors.Is(err, ErrExists) && !errors.Is(err, ErrNotDirectory):
 					return err
 				case !emptyDirectory(item): // What was in a directory can go into the one that has taken its place.
-					result.Occupied = append(result.Occupied, to)
+					occupied(item)
 				}
 				return nil
 			})
 		}
-		if err := group.Wait(); err != nil {
+		if err := writes.wait(); err != nil {
 			return result, err
 		}
 	}
-	for _, item := range late {
+	for _, item := range found.late {
 		version, err := c.restoreOverUnfinished(ctx, item.Id, target(item))
 		switch {
 		case err == nil:
@@ -94,11 +106,12 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 			result.Items++
 			result.Version = version
 		case errors.Is(err, ErrExists) || errors.Is(err, ErrNotDirectory):
-			result.Occupied = append(result.Occupied, target(item))
+			occupied(item)
 		default:
 			return result, err
 		}
 	}
+	slices.SortFunc(result.Left, func(a, b *TrashItem) int { return cmp.Compare(a.Id, b.Id) })
 	if len(result.Occupied) > 0 {
 		slices.Sort(result.Occupied)
 		return result, api.Errorf(ErrExists, result.Occupied[0], "%d items came back, and %d stay in the trash since their places are taken", result.Items, len(result.Occupied))
@@ -144,11 +157,24 @@ func emptyDirectory(item *TrashItem) bool {
 	return e.GetKind() == api.Kind_DIRECTORY && e.GetFiles()+e.GetDirectories() == 0
 }
 
-// lastRemoval returns the items that RestorePath brings back, by path. The late ones were saved to the trash by their writers.
-func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (items, late map[string]*TrashItem, err error) {
-	items = map[string]*TrashItem{}
-	late = map[string]*TrashItem{}
+// standsAlone reports whether an item that was the last to go from a path is all that went. It is not if it is
+// a directory with no file in it: the files may have been removed one by one, just before.
+func standsAlone(item *TrashItem) bool {
+	e := item.GetEntry()
+	return e.GetKind() != api.Kind_DIRECTORY || e.GetFiles() > 0 || item.Replaced && !emptyDirectory(item)
+}
+
+// removal is the items that RestorePath deals with.
+type removal struct {
+	items   map[string]*TrashItem // These come back. They are keyed by path.
+	late    map[string]*TrashItem // So do these, which their writers saved to the trash.
+	earlier []*TrashItem          // These have no place in the tree that the others make.
+}
+
+func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (removal, error) {
+	r := removal{items: map[string]*TrashItem{}, late: map[string]*TrashItem{}}
 	var newest, oldest *TrashItem
+	alone := false // Only the newest item comes back.
 	// Each listing looks back one pause from the oldest item so far, so none reads the rest of the trash.
 	for more := true; more; {
 		more = false
@@ -158,32 +184,38 @@ func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (
 		}
 		for item, err := range c.ListTrash(ctx, window) {
 			if err != nil {
-				return nil, nil, err
+				return removal{}, err
 			}
-			if newest == nil && item.Path == dir && !emptyDirectory(item) && (since.IsZero() || item.Entry.GetKind() != api.Kind_DIRECTORY) {
-				return map[string]*TrashItem{dir: item}, late, nil
+			isDir := item.Entry.GetKind() == api.Kind_DIRECTORY
+			whole := newest == nil && item.Path == dir && standsAlone(item) && (since.IsZero() || !isDir)
+			if whole && !isDir && since.IsZero() {
+				r.items[dir] = item
+				return r, nil
 			}
-			if savedToTrash(item) && late[item.Path] == nil && belongs(item, items) {
-				late[item.Path] = item
+			if !whole && !alone && savedToTrash(item) && r.late[item.Path] == nil && belongs(item, r.items) {
+				r.late[item.Path] = item
 			}
-			if item.Replaced || newest != nil && since.IsZero() && item.Who != newest.Who {
+			if !whole && item.Replaced || newest != nil && since.IsZero() && item.Who != newest.Who {
 				continue
 			}
-			if belongs(item, items) {
-				items[item.Path] = item
+			switch {
+			case !alone && belongs(item, r.items):
+				r.items[item.Path] = item
+			case !emptyDirectory(item):
+				r.earlier = append(r.earlier, item)
 			}
 			oldest = item
 			more = true
 			if newest == nil {
-				newest = item
+				newest, alone = item, whole
 				break
 			}
 		}
 	}
-	if newest == nil && len(late) == 0 {
-		return nil, nil, notInTrash(dir)
+	if newest == nil && len(r.late) == 0 {
+		return removal{}, notInTrash(dir)
 	}
-	return items, late, nil
+	return r, nil
 }
 
 // belongs reports whether an item is part of the same tree as some newer ones. It is not if

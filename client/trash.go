@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -73,16 +72,17 @@ func notInTrash(path string) error {
 }
 
 // EmptyAllTrash discards for good what is in the trash now, and returns how many items that was.
+// It makes many writes, so after an error too it returns how many are known to be gone.
 func (c *Client) EmptyAllTrash(ctx context.Context) (int, error) {
 	var discarded atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelDiscards)
+	writes := newManyWrites(parallelDiscards)
 	for item, err := range c.Trash(ctx) {
+		if err != nil {
+			writes.fail(err)
+			break
+		}
 		// One transaction each: an item may expire or be restored meanwhile.
-		group.Go(func() error {
-			if err != nil {
-				return err
-			}
+		started := writes.start(func() error {
 			_, err := c.EmptyTrash(ctx, item.Id)
 			if err == nil {
 				discarded.Add(1)
@@ -91,7 +91,10 @@ func (c *Client) EmptyAllTrash(ctx context.Context) (int, error) {
 			}
 			return nil
 		})
+		if !started {
+			break
+		}
 	}
-	err := group.Wait()
+	err := writes.wait()
 	return int(discarded.Load()), err
 }

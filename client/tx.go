@@ -68,14 +68,16 @@ func (t *Tx) put(put *api.Put, o PutOptions) *Tx {
 	}
 	put.Replace = o.Replace || o.IfUnchanged != nil
 	put.Force = o.Force
-	put.SkipTrash = o.SkipTrash
+	put.SkipTrash = o.SkipTrash && !o.Trash
 	put.Metadata = o.message()
 	return t.Add(&api.Op{Op: &api.Op_Put{Put: put}})
 }
 
 // Move gives an entry a new full path.
 func (t *Tx) Move(from, to string, o MoveOptions) *Tx {
-	return t.Add(&api.Op{Op: &api.Op_Move{Move: &api.Move{From: from, To: to, Replace: o.Replace, Force: o.Force, SkipTrash: o.SkipTrash}}})
+	return t.Add(&api.Op{Op: &api.Op_Move{Move: &api.Move{
+		From: from, To: to, Replace: o.Replace, Force: o.Force, SkipTrash: o.SkipTrash && !o.Trash,
+	}}})
 }
 
 // Copy clones a file or a whole directory, at the cost of one entry.

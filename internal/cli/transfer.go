@@ -21,7 +21,10 @@ func putCommand() *cobra.Command {
 		Long: `Copy a local file, standard input, or a directory into the tree. PATH is the full new path.
 
 Each file appears whole or not at all. With -r, the files appear one after another;
-to publish them all at once, put them somewhere else and then 'mv' the directory.`,
+to publish them all at once, put them somewhere else and then 'mv' the directory.
+
+Standard input is taken for whole when it ends, unless an interrupt follows within 0.1 s. A pipe does not tell
+whether its producer failed, so if that matters, put the output elsewhere, check the pipeline's status, and then 'mv' it.`,
 		Example: "  coppice put reads.bam /runs/42/reads.bam\n  samtools sort in.bam | coppice put - /runs/42/sorted.bam\n  coppice put -r results /runs/42/results",
 	}
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "copy a directory with all that is in it")

@@ -70,7 +70,9 @@ func trashRestoreCommand() *cobra.Command {
 		Long: `Bring back an item, or what was last removed at or beneath a path. Missing parents are made, and nothing is replaced.
 
 An 'rm -rf' on a mount, or a delete by prefix through S3, leaves an item for each file. They all come back:
-the newest beneath PATH, and those that the same token removed before it with no pause of a minute or more.`,
+the newest beneath PATH, and those that the same token removed before it with no pause of a minute or more.
+Of several items from one path, the newest comes back, and a directory that was removed whole comes back as it was then.
+Each item beneath PATH that so stays in the trash is named, with its ID.`,
 		Example: "  coppice trash restore /runs/42\n  coppice trash restore /runs/42 /scratch/42\n  coppice trash restore --since 2h /runs",
 		Args:    cobra.RangeArgs(1, 2),
 	}
@@ -84,8 +86,11 @@ the newest beneath PATH, and those that the same token removed before it with no
 		}
 		from := cmp.Or(strings.TrimSuffix(what, "/"), "/")
 		done, err := in.client.RestorePath(in.ctx, from, client.RestoreOptions{To: to, Since: since()})
-		if err != nil && done.Items > 0 && len(done.Occupied) == 0 {
-			return fmt.Errorf("after %d items came back (--since finds the rest): %w", done.Items, err)
+		for _, item := range done.Left {
+			in.warn("item %s, from %s, stays in the trash", item.Id, item.Path)
+		}
+		if err != nil && done.Items > 0 && !errors.Is(err, client.ErrExists) {
+			return fmt.Errorf("after %d items came back (--since finds the rest): %w", done.Items, midway(err))
 		}
 		return in.wrote(object{"id": done.ID, "restored": done.Items}, done.Version, hint(err, client.ErrExists, elsewhere))
 	}, otherWord, treePath)
@@ -115,6 +120,9 @@ func emptyAll(in *invocation) error {
 		return errors.New("nothing was discarded")
 	}
 	n, err := in.client.EmptyAllTrash(in.ctx)
+	if err != nil && n > 0 {
+		return fmt.Errorf("after %d items were discarded for good: %w", n, midway(err))
+	}
 	return in.wrote(object{"discarded": n}, in.client.Seen(), err)
 }
 

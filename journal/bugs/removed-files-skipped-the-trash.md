@@ -12,4 +12,4 @@ to write, which could as well truncate the file. For a token without it the requ
 **Test.** `cli/testdata/displaced.txt`, and `TestEveryRouteLeavesTheFormerBytesInTheTrash`.
 
 **Cost.** A change of protocol: the old fields are reserved, and an old client's writes all go to the trash. A program that replaces a file often
-now keeps every copy for a week, unless it says `SkipTrash`. `PutOptions.Trash` and `MoveOptions.Trash` are gone.
+now keeps every copy for a week, unless it says `SkipTrash`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -109,7 +110,8 @@ func (g Getter) replace(root *os.Root, name string, info client.Info, create fun
 }
 
 // Tree copies a directory as it is at one version, so that local holds what
-// it holds. No name or symlink in the tree can make it write outside local.
+// it holds. No name or symlink in the tree can make it write outside local,
+// and it writes through no symlink beneath local.
 func (g Getter) Tree(ctx context.Context, from, local string) error {
 	view, release, err := g.View.Hold(ctx)
 	if err != nil {
@@ -147,7 +149,7 @@ func (g Getter) walk(ctx context.Context, from string, root *os.Root) error {
 	large := make(chan struct{}, parallelLarge)
 	for info, err := range g.View.Walk(ctx, from) {
 		if err == nil && info.IsDir() {
-			err = root.MkdirAll(info.Name, dirMode(info))
+			err = makeDir(root, info)
 		}
 		if err != nil {
 			group.Go(func() error { return err })
@@ -165,6 +167,15 @@ func (g Getter) walk(ctx context.Context, from string, root *os.Root) error {
 		})
 	}
 	return group.Wait()
+}
+
+// makeDir refuses a symlink that is in the way, since what is in the directory would be written through it.
+func makeDir(root *os.Root, dir client.Info) error {
+	old, err := root.Lstat(dir.Name)
+	if err == nil && old.Mode()&fs.ModeSymlink != 0 {
+		return fmt.Errorf("%s is a symlink here, but a directory in the tree: remove the link, and try again", filepath.Join(root.Name(), dir.Name))
+	}
+	return root.MkdirAll(dir.Name, dirMode(dir))
 }
 
 func (g Getter) entry(ctx context.Context, dir string, info client.Info, root *os.Root) error {

@@ -9,11 +9,13 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	batchBytes      = api.MaxWrite / 4
 	parallelBatches = 16
 	defaultDirMode  = 0o755
+	// interruptLag is how much later than the end of a stream a signal may be seen, though it came first.
+	interruptLag = 100 * time.Millisecond
 )
 
 // Putter copies into the tree.
@@ -38,14 +42,26 @@ func (p Putter) Stream(ctx context.Context, r io.Reader, to string) error {
 	if err := p.foresee(ctx, to); err != nil {
 		return err
 	}
+	stream := interruptible(ctx, r)
+	defer stream.Close()
+	return p.stream(ctx, stream, to, client.PutOptions{Replace: p.Replace, Force: p.Force})
+}
+
+// interruptible returns a copy of r that fails when ctx ends, even if that is just after the end of r.
+// Ctrl-C reaches both ends of a pipeline, and the producer's death looks like the end of its output.
+func interruptible(ctx context.Context, r io.Reader) io.ReadCloser {
 	out, in := io.Pipe()
-	defer out.Close()
+	stop := context.AfterFunc(ctx, func() { in.CloseWithError(ctx.Err()) })
 	go func() {
+		defer stop()
 		_, err := io.Copy(in, r)
+		if err == nil {
+			retry.Sleep(ctx, interruptLag)
+			err = ctx.Err()
+		}
 		in.CloseWithError(err)
 	}()
-	defer context.AfterFunc(ctx, func() { in.CloseWithError(ctx.Err()) })()
-	return p.stream(ctx, out, to, client.PutOptions{Replace: p.Replace, Force: p.Force})
+	return out
 }
 
 // foresee fails now if the commit at the end of a long upload would, as things stand.

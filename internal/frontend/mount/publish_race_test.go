@@ -66,12 +66,16 @@ func raceToPublish(t *testing.T, dirA, dirB string, aCreates, aClosesLast bool) 
 	}
 	b := begin(dirB+"/b.tmp", "B")
 
+	restOfA := 10
+	if aCreates {
+		restOfA = 20
+	}
 	var both sync.WaitGroup
 	both.Go(func() {
 		if aCreates {
-			// It is refused if the rename comes first.
+			// The rename looks its file up first, so this gives it a start. The create is refused if it comes second.
+			time.Sleep(10 * time.Millisecond)
 			a, _ = os.OpenFile(dirA+"/out", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-			_, _ = a.WriteString(strings.Repeat("A", 10))
 			return
 		}
 		rename(dirA, "a.tmp")
@@ -80,15 +84,15 @@ func raceToPublish(t *testing.T, dirA, dirB string, aCreates, aClosesLast bool) 
 	both.Wait()
 
 	// The loser may be told that its file has gone.
-	finish := func(f *os.File, letter string) {
-		_, _ = f.WriteString(strings.Repeat(letter, 10))
+	finish := func(f *os.File, letter string, n int) {
+		_, _ = f.WriteString(strings.Repeat(letter, n))
 		_ = f.Close()
 	}
 	if aClosesLast {
-		finish(b, "B")
-		finish(a, "A")
+		finish(b, "B", 10)
+		finish(a, "A", restOfA)
 		return
 	}
-	finish(a, "A")
-	finish(b, "B")
+	finish(a, "A", restOfA)
+	finish(b, "B", 10)
 }
