@@ -102,7 +102,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	}
 	n.Server = New(cfg.Config)
 	n.tokens.server = n.Server
-	n.Attach(n.grpc)
+	n.Attach(access.Registrar{ServiceRegistrar: n.grpc})
 	return n, nil
 }
 

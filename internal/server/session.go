@@ -21,6 +21,9 @@ import (
 // callBytes is about what a request holds beside its own bytes and those of a large answer.
 const callBytes = 1 << 10
 
+// smallRequest is the size up to which a request has too few elements to be worth counting.
+const smallRequest = 256
+
 // session is one stream from one connection, on behalf of any number of clients.
 type session struct {
 	server     *Server
@@ -165,7 +168,8 @@ func (se *session) receive(stream api.Tree_SessionServer) error {
 		se.open.Add(int32(len(frame.GetRequests())))
 		se.server.pacer.requests.Add(int64(len(frame.GetRequests())))
 		se.pass.CountRequests(len(frame.GetRequests()))
-		for _, req := range frame.GetRequests() {
+		for i, req := range frame.GetRequests() {
+			frame.Requests[i] = nil // The frame may have to wait here for longer than this request is charged.
 			size := proto.Size(req)
 			c := &call{session: se, slots: int64(api.SlotsFor(req, size)), began: metrics.Sample()}
 			c.response.Id = req.GetId()
@@ -184,6 +188,11 @@ func (se *session) receive(stream api.Tree_SessionServer) error {
 // begin charges the token for a request, and starts on it. An error ends the session: even refusals have piled up.
 func (c *call) begin(req *api.Request, size int) error {
 	c.charged = callBytes + int64(size)
+	if size > smallRequest && c.session.memory != nil {
+		decoded := elementBytes * int64(elementsOf(req.ProtoReflect()))
+		access.TakeOut(c.session.ctx, decoded)
+		c.charged += decoded
+	}
 	refusal := c.session.memory.Take(c.charged)
 	if refusal == nil {
 		c.dispatch(req, size)

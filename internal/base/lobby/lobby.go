@@ -94,6 +94,7 @@ type conn struct {
 	arrived   time.Time
 	admitted  atomic.Bool
 	allowance atomic.Int64  // the bytes that may still be read
+	expected  atomic.Int64  // So many of its credentials are being looked up.
 	left      chan struct{} // closed when it is admitted or closed
 
 	owner   atomic.Pointer[Owner]
@@ -157,11 +158,7 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 	allowance := c.allowance.Load()
 	if allowance <= 0 {
-		select {
-		case <-c.left:
-		case <-time.After(lastWords):
-			c.evict()
-		}
+		c.awaitAdmission()
 		if !c.admitted.Load() {
 			return 0, net.ErrClosed
 		}
@@ -170,6 +167,20 @@ func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b[:min(int64(len(b)), allowance)])
 	c.allowance.Add(-int64(n))
 	return n, err
+}
+
+// awaitAdmission returns once a connection that has used up its bytes has left the lobby, one way or the other.
+func (c *conn) awaitAdmission() {
+	for {
+		select {
+		case <-c.left:
+			return
+		case <-time.After(lastWords):
+		}
+		if c.expected.Load() == 0 {
+			c.evict()
+		}
+	}
 }
 
 // address leads from a request back to its connection: every server library passes the local address on.
@@ -185,6 +196,17 @@ func Admit(local net.Addr) {
 	if a, ok := local.(address); ok && !a.conn.admitted.Load() {
 		a.conn.leave(true)
 	}
+}
+
+// Expect says that a connection has shown a credential that takes time to look up. Until decided
+// is called, it is not closed for having used up its bytes. The other limits still apply.
+func Expect(local net.Addr) (decided func()) {
+	a, ok := local.(address)
+	if !ok {
+		return func() {}
+	}
+	a.conn.expected.Add(1)
+	return func() { a.conn.expected.Add(-1) }
 }
 
 // Owner answers for an admitted connection.

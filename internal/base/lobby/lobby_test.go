@@ -86,3 +86,20 @@ func TestOnlyAStrangerRunsOutOfTimeAndBytes(t *testing.T) {
 		}
 	})
 }
+
+func TestAConnectionWaitsWhileItsCredentialIsLookedUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := Listen(pipes{}, Limits{Bytes: 1050})
+		found, unknown := accept(t, l), accept(t, l)
+		Expect(found.LocalAddr())
+		time.AfterFunc(5*time.Second, func() { Admit(found.LocalAddr()) })
+		if _, err := io.CopyN(io.Discard, found, 1<<20); err != nil {
+			t.Error(err)
+		}
+		start := time.Now()
+		time.AfterFunc(5*time.Second, Expect(unknown.LocalAddr()))
+		if n, _ := io.CopyN(io.Discard, unknown, 1<<20); n != 1050 || time.Since(start) > 7*time.Second {
+			t.Errorf("read %d bytes of a stranger, and closed it after %v", n, time.Since(start))
+		}
+	})
+}

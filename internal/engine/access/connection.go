@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc/peer"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/lobby"
@@ -64,22 +63,6 @@ func Hold(local net.Addr, bytes int64) error {
 		return refusal
 	}
 	return nil
-}
-
-// chargeFor returns what Hold charged for a message of gRPC. It is 0 on a framed stream, which gives back by itself.
-func (c *connection) chargeFor(m any) int64 {
-	const prefix = 5
-	message, ok := m.(proto.Message)
-	if !ok || c == nil || c.calls.Load() == 0 {
-		return 0
-	}
-	return prefix + int64(proto.Size(message))
-}
-
-func (c *connection) release(bytes int64) {
-	if c != nil {
-		c.incoming.Release(bytes)
-	}
 }
 
 // admit lets a connection out of the lobby, and makes it the token's unless it has an owner.

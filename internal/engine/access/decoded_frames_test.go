@@ -3,13 +3,12 @@ package access_test
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"runtime"
 	"testing"
-	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/access"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -17,7 +16,6 @@ import (
 // A frame of empty requests is two bytes for each on the wire, and over 70 once it is decoded. A session whose
 // client does not read holds the decoded frame for as long as it likes. It measures the heap, so it runs alone.
 func TestADecodedFrameCountsForWhatItTakesInMemory(t *testing.T) {
-	known.Bug(t)
 	const limit = 96 << 20
 	limited := func(_ int, cfg *server.NodeConfig) { cfg.TokenLimits = access.Limits{Memory: limit} }
 	l := lab{t, &shared{cluster: servertest.Start(t, 1, servertest.WithKeys(t), limited)}}
@@ -36,10 +34,10 @@ func TestADecodedFrameCountsForWhatItTakesInMemory(t *testing.T) {
 
 	for range 14 {
 		conn := l.rawConnection("h2")
-		l.ok(conn.SetWriteDeadline(time.Now().Add(2 * time.Second)))
 		_, _ = conn.Write(message) // The server may refuse it, and hang up.
+		// If it does not, these answers show that it has decoded the frame.
+		_, _ = io.CopyN(io.Discard, conn, 10_000)
 	}
-	time.Sleep(5 * time.Second)
 	if grown := heap() - before; grown > 4*limit {
 		t.Errorf("a token with a limit of %d MiB makes the server hold %d MiB, and is charged for %d MiB",
 			limit>>20, grown>>20, l.usage(reader.GetToken().GetName()).GetMemoryBytes()>>20)

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/lobby"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -71,17 +72,37 @@ func (g *Gate) tap(ctx context.Context, info *tap.Info) (context.Context, error)
 		g.note(p, denial)
 		return ctx, status.Error(codes.PermissionDenied, denial.GetDetail())
 	}
+	call := new(callCount)
 	if p == nil {
-		return ctx, nil // The connection stays in the lobby until the token is found.
-	}
-	if refusal := p.beginCall(ctx, info.FullMethodName); refusal != nil {
+		go g.admitLater(ctx, info.FullMethodName, call, lobby.Expect(localAddress(ctx)))
+	} else if refusal := call.begin(ctx, p, info.FullMethodName); refusal != nil {
 		return ctx, refusal
 	}
-	return context.WithValue(ctx, countedKey{}, true), nil
+	return context.WithValue(ctx, callCountKey{}, call), nil
 }
 
-// countedKey marks the context of a call that the tap has counted.
-type countedKey struct{}
+// admitLater looks up a genuine token that is not in memory. That cannot be left to the interceptor of a
+// unary call, which runs once the whole message is here: the lobby takes no large message before the token is found.
+func (g *Gate) admitLater(ctx context.Context, method string, call *callCount, decided func()) {
+	defer decided()
+	p, err := g.livePass(ctx, method)
+	if err == nil {
+		_ = call.begin(ctx, p, method) // The interceptor answers with the refusal.
+	}
+}
+
+// callCount counts one call of gRPC against its token, when the token is first known.
+type callCount struct {
+	once    sync.Once
+	refusal *api.Error
+}
+
+type callCountKey struct{}
+
+func (c *callCount) begin(ctx context.Context, p *Pass, method string) *api.Error {
+	c.once.Do(func() { c.refusal = p.beginCall(ctx, method) })
+	return c.refusal
+}
 
 // note counts a denial, against the strangers if there is no pass.
 func (g *Gate) note(p *Pass, err *api.Error) {
@@ -95,20 +116,19 @@ func (g *Gate) note(p *Pass, err *api.Error) {
 // enter authorizes a call, and counts it if the tap has not. A framed stream is its connection, and counts as that.
 func (g *Gate) enter(ctx context.Context, method string, req any) (*Pass, *api.Error) {
 	p, denial := g.authorize(ctx, method, req)
+	call, overGRPC := ctx.Value(callCountKey{}).(*callCount)
 	switch {
 	case denial != nil:
 		return nil, denial
-	case ctx.Value(countedKey{}) != nil:
-		return p, nil
-	case grpc.ServerTransportStreamFromContext(ctx) == nil:
-		return p, p.admit(localAddress(ctx))
+	case p == uncheckedPass:
+		return p, nil // Nobody could be charged for the connection, so it stays in the lobby.
+	case overGRPC:
+		return p, call.begin(ctx, p, method)
 	}
-	return p, p.beginCall(ctx, method)
+	return p, p.admit(localAddress(ctx))
 }
 
 func (g *Gate) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	conn := connectionAt(localAddress(ctx))
-	defer conn.release(conn.chargeFor(req))
 	p, denial := g.enter(ctx, info.FullMethod, req)
 	if denial != nil {
 		return nil, denial
@@ -126,14 +146,16 @@ func (g *Gate) Stream(service any, s grpc.ServerStream, info *grpc.StreamServerI
 	if betweenServers(info.FullMethod) {
 		return handle(service, s)
 	}
-	guarded := &guardedStream{
-		ServerStream: s, ctx: context.WithValue(ctx, passKey{}, p), pass: p, method: info.FullMethod, conn: connectionAt(localAddress(ctx)),
-	}
-	defer guarded.release()
+	guarded := &guardedStream{ServerStream: s, pass: p, method: info.FullMethod, last: &Incoming{ctx: ctx}}
+	guarded.ctx = context.WithValue(context.WithValue(ctx, passKey{}, p), incomingKey{}, guarded.last)
+	defer guarded.last.release()
 	return handle(service, guarded)
 }
 
 var keyHolderPass = &Pass{rights: rights{almighty("", keyHolder)}}
+
+// uncheckedPass has no rights. It stands for a genuine token while the catalog cannot be read.
+var uncheckedPass = new(Pass)
 
 // identify returns the token whose secret the caller has, or the id keyHolder. It never waits.
 func (g *Gate) identify(ctx context.Context, method string) (identity, *api.Error) {
@@ -163,7 +185,7 @@ func (g *Gate) authorize(ctx context.Context, method string, req any) (*Pass, *a
 	case err == nil && p != keyHolderPass:
 		err = p.call(method, req)
 	case err != nil && err.GetCode() != api.Code_DENIED && diagnostic(method):
-		return new(Pass), nil // the token is genuine, and nothing here can say more
+		return uncheckedPass, nil
 	}
 	g.note(p, err)
 	return p, err

@@ -109,6 +109,20 @@ func (l lab) stallGRPC(token string, size int) net.Conn {
 	return conn
 }
 
+// awaitRead returns once the server has read all that stallGRPC has sent, which it shows by answering a ping.
+func (l lab) awaitRead(conn net.Conn) {
+	l.Helper()
+	frames := http2.NewFramer(conn, conn)
+	l.ok(frames.WritePing(false, [8]byte{}))
+	for {
+		frame, err := frames.ReadFrame()
+		l.ok(err)
+		if ping, ok := frame.(*http2.PingFrame); ok && ping.IsAck() {
+			return
+		}
+	}
+}
+
 // lastWords returns all that the server sends until it closes the connection.
 func (l lab) lastWords(conn net.Conn) string {
 	l.Helper()
@@ -128,6 +142,7 @@ func TestUnfinishedMessagesAreBoundedAndFreedByRevocation(t *testing.T) {
 
 	framed := l.stallFramed(abuser.Bearer(), 3<<20)
 	plain := l.stallGRPC(abuser.Bearer(), 3<<20)
+	l.awaitRead(plain) // Otherwise its last bytes could be the ones that find no room, and leave room for the next.
 	l.until("both are charged", func() bool { return held() > 5<<20+1<<19 })
 
 	l.atLimit(errors.New(l.lastWords(l.stallFramed(abuser.Bearer(), 3<<20))), abuser.name(), "--token-memory")

@@ -2,7 +2,6 @@ package access
 
 import (
 	"context"
-	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -15,8 +14,7 @@ type guardedStream struct {
 	ctx    context.Context
 	pass   *Pass
 	method string
-	conn   *connection  // It may be nil.
-	held   atomic.Int64 // These are the bytes of the last message, which is held until the next is asked for or the call ends.
+	last   *Incoming // The last message is held until the next is asked for or the call ends.
 }
 
 // sendingBytes is about what a listing holds while its caller does not read: a few pages, decoded and encoded.
@@ -24,14 +22,11 @@ const sendingBytes = 512 << 10
 
 func (s *guardedStream) Context() context.Context { return s.ctx }
 
-func (s *guardedStream) release() { s.conn.release(s.held.Swap(0)) }
-
 func (s *guardedStream) RecvMsg(m any) error {
-	s.release()
-	if err := s.ServerStream.RecvMsg(m); err != nil {
+	s.last.release()
+	if err := s.last.receive(m, s.ServerStream.RecvMsg); err != nil {
 		return err
 	}
-	s.held.Store(s.conn.chargeFor(m))
 	if denial := s.pass.call(s.method, m); denial != nil {
 		s.pass.Note(denial)
 		return denial

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/coppicefs/coppice/internal/engine/access"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -17,7 +16,6 @@ import (
 // gRPC keeps each frame of an unfinished message apart, and a token is charged only for the bytes in them.
 // It measures the heap, so it runs alone.
 func TestAMessageInFramesOfOneByteCountsForWhatItTakesInMemory(t *testing.T) {
-	known.Bug(t)
 	const limit = 16 << 20
 	limited := func(_ int, cfg *server.NodeConfig) { cfg.TokenLimits = access.Limits{Memory: limit} }
 	l := lab{t, &shared{cluster: servertest.Start(t, 1, servertest.WithKeys(t), limited)}}
@@ -41,7 +39,9 @@ func TestAMessageInFramesOfOneByteCountsForWhatItTakesInMemory(t *testing.T) {
 		err = frames.WriteData(1, false, []byte{0}) // The server may hang up.
 	}
 	_ = out.Flush()
-	time.Sleep(2 * time.Second)
+	if err == nil {
+		l.awaitRead(conn)
+	}
 	if grown := heap() - before; grown > 6*limit {
 		t.Errorf("a token with a limit of %d MiB makes the server hold %d MiB, and is charged for %d MiB",
 			limit>>20, grown>>20, l.usage(h.name()).GetMemoryBytes()>>20)

@@ -1,0 +1,59 @@
+package framing
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"golang.org/x/net/http2"
+)
+
+func TestTheMeterTellsTinyFramesFromTinyMessages(t *testing.T) {
+	encoded := func(size int) []byte {
+		return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(size)), make([]byte, size)...)
+	}
+	for _, c := range []struct {
+		name          string
+		messages      []byte
+		frame, pad    int
+		wantsRefusing bool
+	}{
+		{name: "tiny messages", messages: bytes.Repeat(encoded(1), 1000), frame: 6},
+		{name: "tiny messages across frames", messages: bytes.Repeat(encoded(9), 1000), frame: 3},
+		{name: "padded tiny messages", messages: bytes.Repeat(encoded(1), 1000), frame: 6, pad: 7},
+		{name: "a large message in segments", messages: encoded(1 << 20), frame: 500},
+		{name: "a large message that looks like tiny ones", messages: encoded(1 << 16), frame: 5, wantsRefusing: true},
+		{name: "a large message behind others", messages: append(bytes.Repeat(encoded(0), 1000), encoded(1<<16)...), frame: 20, pad: 1, wantsRefusing: true},
+	} {
+		wire := bytes.NewBufferString(http2.ClientPreface)
+		frames := http2.NewFramer(wire, nil)
+		var want int64
+		for piece := range slices.Chunk(c.messages, c.frame) {
+			for _, stream := range []uint32{1, 3} {
+				var pad []byte
+				if c.pad > 0 {
+					pad = make([]byte, c.pad)
+				}
+				before := wire.Len()
+				if err := frames.WriteDataPadded(stream, false, piece, pad); err != nil {
+					t.Fatal(err)
+				}
+				want += int64(wire.Len() - before - http2HeaderSize)
+			}
+		}
+		for _, read := range []int{1, 7, 32 << 10} {
+			m := newMetered(nil, nil)
+			var got int64
+			refused := false
+			for b := range slices.Chunk(wire.Bytes(), read) {
+				n, err := m.count(b)
+				got += n
+				refused = refused || err != nil
+			}
+			if refused != c.wantsRefusing || !refused && (got != want || len(m.unfinished) > 0) {
+				t.Errorf("%s, in reads of %d: refused %v, counted %d of %d, and left %d unfinished", c.name, read, refused, got, want, len(m.unfinished))
+			}
+		}
+	}
+}
