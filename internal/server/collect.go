@@ -20,9 +20,10 @@ const progressEvery = 250 * time.Millisecond
 func (s *Server) newCollector(t *core) *gc.Collector {
 	options := s.cfg.Collect
 	options.Now = s.clock.Now
+	keep := s.cfg.foundingRetention()
 	return gc.New(gc.Config{
-		Options: options, History: s.cfg.History, Trash: s.cfg.Trash, Log: t.log, Logger: s.cfg.Logger,
-		Latest: t.replica.Latest, OnDuty: s.collects,
+		Options: options, History: keep.History, Trash: keep.Trash, Log: t.log, Logger: s.cfg.Logger,
+		Latest: t.replica.Latest, OnDuty: s.collects, Full: s.full.Load,
 		Commit: func(ctx context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
 			return t.commit(ctx, "the collector", a, ops...)
 		},

@@ -78,6 +78,7 @@ type Options struct {
 // Config describes a Collector.
 type Config struct {
 	Options
+	// History and Trash set the pace of routine work. They are the retention only of a tree that states none.
 	History, Trash time.Duration
 	Log            commitlog.Log
 	// Latest returns a state that holds every commit acknowledged before the call.
@@ -86,6 +87,8 @@ type Config struct {
 	Commit func(context.Context, *commit.Amendment, ...*api.Op) (uint64, error)
 	// OnDuty says whether routine collections fall to this server now. If two think so, only time is lost.
 	OnDuty func(context.Context) bool
+	// Full says whether the bucket is full, and only the room of its reserve is left. It may be nil.
+	Full   func() bool
 	Logger *slog.Logger
 }
 
@@ -99,6 +102,9 @@ func (c Config) withDefaults() Config {
 	c.Rate = cmp.Or(c.Rate, DefaultRate)
 	if c.Now == nil {
 		c.Now = time.Now
+	}
+	if c.Full == nil {
+		c.Full = func() bool { return false }
 	}
 	if c.AtPoint == nil {
 		c.AtPoint = func(context.Context, Point) {}
