@@ -17,13 +17,14 @@
 // check: pass -DN=5 -DBALLOTS=2
 //
 // With RETIRE, one node may stop on purpose, and leave its final record with others. An operator's
-// true word for a disk needs no step here: it is the same as a node that never restarted.
+// true word for a disk is a step only for that node: any other is then the same as one that never restarted.
 //
 // check: pass -DRETIRE -DN=3 -DBALLOTS=2
 //
 // Broken variants:
 // check: fail -DRETIRE -DKEEP_DEPOSIT            a holder keeps a final record after it has promised
 // check: fail -DRETIRE -DRECLAIM_TWICE           a holder gives a final record to a second incarnation
+// check: fail -DRETIRE -DVOUCH_FREELY            a node is vouched for while its final record may be held
 // check: fail -DTRUST_OLD_DISK                   a restarted node counts like any other
 // check: fail -DRESUME_OLD_GROUP                 a restarted node serves on from its disk, as in plain Raft
 // check: fail -DSERVE_ON                         a report is no promise to leave the old group
@@ -227,6 +228,13 @@ inline reclaim() {
 	sort()
 }
 
+// The final record can never be reclaimed.
+#ifdef VOUCH_FREELY
+#define VOID true
+#else
+#define VOID (holding < asked)
+#endif
+
 #define g (me.serves - 1)
 proctype Member(byte i) {
 end:	do
@@ -267,6 +275,17 @@ end:	do
 		me.owns && holding == QUORUM - 1 ->
 		me.tip = EMPTY; me.promised = 0; me.stage = IDLE; me.serves = 0;
 		reclaim()
+	}
+	:: d_step { // Void it, as a holder
+		me.holds -> dropDeposit(); sort()
+	}
+	:: d_step { // Void it before it has arrived
+		final != EMPTY && !me.owns && !me.holds && asked < QUORUM - 1 -> asked++
+	}
+	:: d_step { // An operator vouches, truly, for the disk of the node that left it
+		me.owns && !me.trusted && !me.spoiled && VOID ->
+		me.trusted = true;
+		sort()
 	}
 #endif
 #ifdef RESUME_OLD_GROUP

@@ -67,6 +67,7 @@ than three: with two, writes stop when either does; with one, a lost or old disk
 func memberVouchCommand() *cobra.Command {
 	var (
 		keys    keyFlags
+		stopped []string
 		timeout time.Duration
 	)
 	cmd := &cobra.Command{
@@ -77,21 +78,26 @@ they serve without a member that is gone. 'coppice status' says when this is nee
 
 First make sure that the missing member is stopped, and that none of these disks was
 restored from a backup or a snapshot, or ignores fsync. If one was, acknowledged writes
-can be lost. No token can be checked without a quorum, so this takes the servers' keys.`,
+can be lost. No token can be checked without a quorum, so this takes the servers' keys.
+
+A member that was stopped cleanly has left its last state in another's memory. If that
+other is the missing one, vouching is refused until you name it with --stopped. It is not
+enough that it cannot be reached: its process must have ended, or it could bring that state back.`,
 		Example: "  coppice member vouch --keys ./keys a:7300 b:7300",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, addresses []string) error {
 			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 			defer cancel()
-			return vouch(ctx, newPrinter(cmd), keys, addresses)
+			return vouch(ctx, newPrinter(cmd), keys, addresses, stopped)
 		},
 	}
 	keys.add(cmd.Flags())
+	cmd.Flags().StringSliceVar(&stopped, "stopped", nil, "the `addresses` of missing members whose processes you know to have ended")
 	cmd.Flags().DurationVar(&timeout, "timeout", answerTimeout, "how long to wait for the members")
 	return cmd
 }
 
-func vouch(ctx context.Context, p *printer, flags keyFlags, addresses []string) error {
+func vouch(ctx context.Context, p *printer, flags keyFlags, addresses, stopped []string) error {
 	if err := checkAddresses("member vouch", addresses); err != nil {
 		return err
 	}
@@ -100,7 +106,10 @@ func vouch(ctx context.Context, p *printer, flags keyFlags, addresses []string) 
 		return err
 	}
 	for _, address := range addresses {
-		err := register.Vouch(ctx, server.Dialer(keys.DialOptions()...), address)
+		err := register.Vouch(ctx, server.Dialer(keys.DialOptions()...), address, stopped...)
+		if errors.Is(err, register.ErrUnavailable) {
+			return hintedError{api.Errorf(api.Code_UNAVAILABLE, "", "%v", err), "bring that member back, or make sure that its process has ended and name it with --stopped"}
+		}
 		if errors.Is(err, register.ErrInvalid) {
 			return api.Errorf(api.Code_INVALID, address, "its disk is empty, so there is nothing to vouch for")
 		}

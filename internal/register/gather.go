@@ -44,13 +44,15 @@ func (p *peers) gather(ctx context.Context, addresses []string,
 }
 
 func (p *peers) describe(ctx context.Context, addresses []string) roll {
-	return p.gather(ctx, addresses, func(ctx context.Context, address string) (report *pb.Report, err error) {
-		err = p.briefly(ctx, address, func(ctx context.Context, c pb.RegisterClient) error {
-			report, err = c.Describe(ctx, &pb.Empty{})
-			return err
-		})
-		return report, err
-	}, nil)
+	return p.gather(ctx, addresses, p.describeOne, nil)
+}
+
+func (p *peers) describeOne(ctx context.Context, address string) (report *pb.Report, err error) {
+	err = p.briefly(ctx, address, func(ctx context.Context, c pb.RegisterClient) error {
+		report, err = c.Describe(ctx, &pb.Empty{})
+		return err
+	})
+	return report, err
 }
 
 // read makes a linearizable read through one node.

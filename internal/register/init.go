@@ -26,6 +26,9 @@ func Init(ctx context.Context, dial Dial, addresses []string, value []byte) erro
 	ours := fresh.GetIdentity() // remembered, since the value may move on before Init returns
 	for {
 		r := p.describe(ctx, members)
+		if err := r.checkNames(members...); err != nil {
+			return err
+		}
 		record, err := r.founding(fresh)
 		if err != nil {
 			return err
@@ -61,7 +64,7 @@ func AwaitBlank(ctx context.Context, dial Dial, addresses []string) error {
 			return ErrExists
 		}
 		if len(r) == len(members) {
-			return nil
+			return r.checkNames(members...)
 		}
 		if !p.clock.sleep(ctx, 1) {
 			return fmt.Errorf("no answer from %v: %w", without(members, r.addresses()...), ctx.Err())

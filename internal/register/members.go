@@ -70,6 +70,9 @@ func (n *Node) change(ctx context.Context, request *pb.ChangeRequest) error {
 	}
 	everyone := union(members, successors)
 	r := n.peers.callRoll(ctx, record.GetIdentity(), everyone).able(everyone)
+	if err := r.checkNames(without(successors, members...)...); err != nil {
+		return err
+	}
 	switch {
 	case !request.GetRemove() && r[request.GetAddress()] == nil:
 		return fmt.Errorf("%w: %s does not answer, or belongs to another register", ErrInvalid, request.GetAddress())

@@ -16,6 +16,7 @@ func (n *Node) describe() *pb.Report {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	report := &pb.Report{
+		Address:     n.address,
 		Record:      n.record,
 		Incarnation: n.incarnation,
 		Trusted:     n.trusted || (planted.On(planted.VoteFromOldDisk) && n.record.GetTip() != nil),

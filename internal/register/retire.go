@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
@@ -27,7 +29,15 @@ import (
 //   - A holder gives a record to one incarnation only, and that needs it from every holder.
 //   - The node chooses its holders once. A second choice could be reclaimed a second time.
 //
-// After a crash there is no such record, and only an operator can vouch for the disk.
+// After a crash there is no such record, and only an operator can vouch for the disk. That would let
+// the node serve without its record or its holders, and a later incarnation reclaim a record that is out of date. So:
+//
+//   - The node notes its holders on its disk before it leaves them anything.
+//   - It accepts the operator's word only once one of them has voided the record, or the operator says that one has stopped.
+
+// retireTries bounds the calls of each kind that a stopping node makes to a member. One that is
+// slow uses up the caller's time first, and one that is not running does not keep the node for long.
+const retireTries = 10
 
 // deposit is another member's final record.
 type deposit struct {
@@ -38,33 +48,70 @@ type deposit struct {
 // Retire ends this incarnation's part in the register, so that the next can rejoin even
 // while another member is down. If it fails, the stop that follows counts as a crash.
 func (n *Node) Retire(ctx context.Context) error {
-	serving := n.callRoll(ctx).serving()
-	final := &pb.FinalRecord{Id: rand.Text(), Address: n.address}
-	n.update(func() {
-		if n.group != nil {
-			final.Record = n.record
-		}
-		n.retired = true
-		n.leave()
-	})
-	if final.GetRecord() == nil {
-		return errors.New("register: this node is in no group")
+	final, revision, err := n.chooseHolders(ctx)
+	for tries := 1; errors.Is(err, ErrUnavailable) && tries < retireTries && n.clock.sleep(ctx, retryTicks); tries++ {
+		final, revision, err = n.chooseHolders(ctx)
 	}
-
-	others := without(serving.addresses(), n.address)
-	needed := quorum(final.GetRecord().GetTip().GetMembers()) - 1
-	if len(others) < needed {
-		return fmt.Errorf("%w: too few members are running to hold this one's record", ErrUnavailable)
+	if err != nil {
+		n.update(n.withdraw)
+		return err
 	}
-	final.Holders = others[:needed]
+	if err := n.awaitSaved(ctx, revision); err != nil {
+		return fmt.Errorf("register: noting who holds the final record: %w", err)
+	}
 	var deposits errgroup.Group
 	for _, address := range final.GetHolders() {
-		deposits.Go(func() error {
-			_, err := n.peers.client(address).Deposit(ctx, final)
-			return err
-		})
+		deposits.Go(func() error { return n.deposit(ctx, address, final) })
 	}
 	return deposits.Wait()
+}
+
+// withdraw ends this incarnation's part for good. The caller holds n.mu.
+func (n *Node) withdraw() {
+	n.retired = true
+	n.leave()
+}
+
+// chooseHolders withdraws the node if enough members of its group answer, and returns the revision
+// of the record that names them. If it fails, the node carries on, and after ErrUnavailable it is worth asking again.
+func (n *Node) chooseHolders(ctx context.Context) (final *pb.FinalRecord, revision uint64, err error) {
+	n.mu.Lock()
+	tip := n.record.GetTip()
+	takesPart := n.trusted && !n.retired
+	n.mu.Unlock()
+	if !takesPart {
+		return nil, 0, errors.New("register: this node is in no group")
+	}
+	needed := quorum(tip.GetMembers()) - 1
+	inGroup := func(r roll) []string {
+		return r.where(func(_ string, report *pb.Report) bool {
+			return report.GetServing() && report.GetRecord().GetTip().GetBallot() == tip.GetBallot()
+		}).addresses()
+	}
+	others := inGroup(n.peers.gather(ctx, without(tip.GetMembers(), n.address), n.peers.describeOne,
+		func(r roll) bool { return len(inGroup(r)) >= needed }))
+	n.update(func() {
+		if len(others) < needed || n.group == nil || n.record.GetTip().GetBallot() != tip.GetBallot() {
+			err = fmt.Errorf("%w: too few members serve with this one to hold its record", ErrUnavailable)
+			return
+		}
+		n.withdraw()
+		last := proto.CloneOf(n.record.GetTip())
+		last.Holders = others[:needed]
+		revision = n.save(n.record.GetIdentity(), n.record.GetPromised(), last)
+		final = &pb.FinalRecord{Id: rand.Text(), Address: n.address, Record: n.record, Holders: last.GetHolders()}
+	})
+	return final, revision, err
+}
+
+// deposit leaves the final record with one holder, and tries again if the connection fails.
+func (n *Node) deposit(ctx context.Context, address string, final *pb.FinalRecord) error {
+	for tries := 1; ; tries++ {
+		_, err := n.peers.client(address).Deposit(ctx, final)
+		if status.Code(err) != codes.Unavailable || tries == retireTries || !n.clock.sleep(ctx, retryTicks) {
+			return err
+		}
+	}
 }
 
 // hold keeps the final record of another member of this node's group.
@@ -95,6 +142,15 @@ func (n *Node) release(request *pb.ReclaimRequest) *pb.FinalRecord {
 	d.claimedBy = request.GetIncarnation()
 	n.deposits[request.GetAddress()] = d
 	return d.final
+}
+
+// void forgets the record that a member left in a group, and takes its place in case it is still on its way.
+func (n *Node) void(request *pb.VoidRequest) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.record.GetPromised() == request.GetBallot() && slices.Contains(n.record.GetTip().GetMembers(), request.GetAddress()) {
+		n.deposits[request.GetAddress()] = deposit{final: new(pb.FinalRecord)}
+	}
 }
 
 // reclaim asks for the record that the last incarnation may have left, until everyone has answered or it is not needed.
@@ -153,11 +209,14 @@ func (n *Node) adopt(record *pb.Record) {
 // Vouch tells the running node at an address that its disk has lost nothing, so that it counts
 // as if it had never restarted. If that is false, acknowledged writes can be lost. It lasts
 // until the node stops, and waits for a node that is still starting.
-func Vouch(ctx context.Context, dial Dial, address string) error {
+//
+// If the node stopped on purpose, and none of the holders of its final record answers, that is ErrUnavailable
+// unless one is among stopped: the members whose processes the caller knows to have ended, and not merely to be out of reach.
+func Vouch(ctx context.Context, dial Dial, address string, stopped ...string) error {
 	p := newPeers(dial, newClock(0))
 	defer p.close()
 	for {
-		result, err := p.client(address).Vouch(ctx, &pb.Empty{})
+		result, err := p.client(address).Vouch(ctx, &pb.VouchRequest{Stopped: stopped})
 		if err == nil {
 			return errorOf(result)
 		}
@@ -167,15 +226,38 @@ func Vouch(ctx context.Context, dial Dial, address string) error {
 	}
 }
 
-func (n *Node) vouch() error {
+func (n *Node) vouch(ctx context.Context, stopped []string) error {
 	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.record.GetTip() == nil {
+	tip, trusted := n.record.GetTip(), n.trusted
+	n.mu.Unlock()
+	switch {
+	case tip == nil:
 		return fmt.Errorf("%w: the disk of %s is empty", ErrInvalid, n.address)
+	case trusted:
+		return nil
+	case !n.voidFinalRecord(ctx, tip, stopped):
+		return fmt.Errorf("%w: %s left its last state with %s, which does not answer and may still hold it",
+			ErrUnavailable, n.address, strings.Join(tip.GetHolders(), " and "))
 	}
-	if !n.trusted {
-		n.logger.Warn("register: an operator has vouched for this node's disk")
-	}
-	n.trusted = true
+	n.logger.Warn("register: an operator has vouched for this node's disk")
+	n.update(func() { n.trusted = true })
 	return nil
+}
+
+// voidFinalRecord reports whether nobody can reclaim a record that this node left at tip. That needs
+// it from every holder, so it is enough that one has lost it.
+func (n *Node) voidFinalRecord(ctx context.Context, tip *pb.Tip, stopped []string) bool {
+	for _, address := range tip.GetHolders() {
+		if slices.Contains(stopped, address) {
+			return true
+		}
+		err := n.peers.briefly(ctx, address, func(ctx context.Context, c pb.RegisterClient) error {
+			_, err := c.Void(ctx, &pb.VoidRequest{Address: n.address, Ballot: tip.GetBallot()})
+			return err
+		})
+		if err == nil {
+			return true
+		}
+	}
+	return len(tip.GetHolders()) == 0
 }

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -88,6 +89,17 @@ func (r roll) serving() roll {
 	return r.where(func(_ string, report *pb.Report) bool {
 		return report.GetServing() && report.GetRecord().GetTip().GetBallot() == ballot
 	})
+}
+
+// checkNames refuses a node that was reached by another name than its own. It would find
+// no seat in a group that names it so, and yet count towards the size of a quorum.
+func (r roll) checkNames(addresses ...string) error {
+	for _, address := range addresses {
+		if report := r[address]; report != nil && report.GetAddress() != address {
+			return fmt.Errorf("%w: the server at %s calls itself %s, and a member must be named as it advertises itself", ErrInvalid, address, report.GetAddress())
+		}
+	}
+	return nil
 }
 
 // any reports whether some report meets a condition.

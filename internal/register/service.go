@@ -109,8 +109,13 @@ func (s service) Reclaim(_ context.Context, request *pb.ReclaimRequest) (*pb.Fin
 	return s.node.release(request), nil
 }
 
-func (s service) Vouch(context.Context, *pb.Empty) (*pb.Result, error) {
-	return resultOf(s.node.vouch()), nil
+func (s service) Void(_ context.Context, request *pb.VoidRequest) (*pb.Empty, error) {
+	s.node.void(request)
+	return &pb.Empty{}, nil
+}
+
+func (s service) Vouch(ctx context.Context, request *pb.VouchRequest) (*pb.Result, error) {
+	return resultOf(s.node.vouch(ctx, request.GetStopped())), nil
 }
 
 func (s service) Deliver(stream pb.Register_DeliverServer) error {

@@ -2,19 +2,18 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // A dead member is replaced as docs/operations.md says. The operator names the new machine by its host name,
-// and it advertises its IP address. Whether or not it is taken in under that name, the cluster must go on serving.
+// and it advertises its IP address. That name is refused, and the cluster goes on serving.
 func TestAddingAMemberByAnotherNameDoesNotStopTheCluster(t *testing.T) {
-	known.Bug(t)
 	c := servertest.Start(t, 3, servertest.RealTick)
 	c.Kill(2)
 	admin := c.Client(0, 1)
@@ -25,12 +24,14 @@ func TestAddingAMemberByAnotherNameDoesNotStopTheCluster(t *testing.T) {
 		return err
 	}
 	if err := write("/before"); err != nil {
-		t.Skip("the cluster does not work to begin with:", err)
+		t.Fatal("the cluster does not work to begin with:", err)
 	}
 	name := strings.Replace(c.Addresses[c.AddServer()], "127.0.0.1", "localhost", 1)
 	_, added := admin.AddMember(t.Context(), name)
 
-	time.Sleep(2 * time.Second)
+	if !errors.Is(added, client.ErrInvalid) {
+		t.Errorf("adding it as %s: %v", name, added)
+	}
 	if err := write("/after"); err != nil {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()

@@ -300,12 +300,14 @@ func (x *Result) GetDetail() string {
 // Tip stands for a whole log: where it ends, and the state after its last
 // entry, committed or not.
 type Tip struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ballot        uint64                 `protobuf:"varint,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Members       []string               `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
-	State         *State                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ballot  uint64                 `protobuf:"varint,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index   uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Members []string               `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	State   *State                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// The members that may hold this tip as a final record. It is empty unless the node stopped on purpose here.
+	Holders       []string `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +373,13 @@ func (x *Tip) GetMembers() []string {
 func (x *Tip) GetState() *State {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *Tip) GetHolders() []string {
+	if x != nil {
+		return x.Holders
 	}
 	return nil
 }
@@ -560,6 +569,103 @@ func (x *ReclaimRequest) GetIncarnation() uint64 {
 	return 0
 }
 
+type VoidRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Ballot        uint64                 `protobuf:"varint,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoidRequest) Reset() {
+	*x = VoidRequest{}
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoidRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoidRequest) ProtoMessage() {}
+
+func (x *VoidRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoidRequest.ProtoReflect.Descriptor instead.
+func (*VoidRequest) Descriptor() ([]byte, []int) {
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *VoidRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *VoidRequest) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
+}
+
+type VouchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The operator also gives their word that the processes of these members have ended.
+	Stopped       []string `protobuf:"bytes,1,rep,name=stopped,proto3" json:"stopped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *VouchRequest) GetStopped() []string {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
+}
+
 // Report is a node's account of itself.
 type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -582,14 +688,16 @@ type Report struct {
 	// Why its disk cannot be written, if it cannot.
 	DiskError string `protobuf:"bytes,9,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// Its group has had time for several elections, and it still knows of no leader.
-	Deadlocked    bool `protobuf:"varint,20,opt,name=deadlocked,proto3" json:"deadlocked,omitempty"`
+	Deadlocked bool `protobuf:"varint,20,opt,name=deadlocked,proto3" json:"deadlocked,omitempty"`
+	// The name by which the node knows itself, whatever name it was reached by.
+	Address       string `protobuf:"bytes,21,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +709,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +722,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{8}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetRecord() *Record {
@@ -687,6 +795,13 @@ func (x *Report) GetDeadlocked() bool {
 	return false
 }
 
+func (x *Report) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // Ballot numbers one attempt to form a group.
 type Ballot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -700,7 +815,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +827,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +840,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{9}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ballot) GetIdentity() string {
@@ -766,7 +881,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +893,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +906,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{10}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Configuration) GetId() uint64 {
@@ -847,7 +962,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +974,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +987,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{11}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Envelope) GetGroup() uint64 {
@@ -905,7 +1020,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1032,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1045,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{12}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *View) GetIdentity() string {
@@ -986,7 +1101,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1113,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1126,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{13}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeRequest) GetAddress() string {
@@ -1062,13 +1177,14 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\x04DONE\x10\x01\x12\f\n" +
 	"\bCONFLICT\x10\x02\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x03\x12\v\n" +
-	"\aINVALID\x10\x04\"\x90\x01\n" +
+	"\aINVALID\x10\x04\"\xaa\x01\n" +
 	"\x03Tip\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x18\n" +
 	"\amembers\x18\x04 \x03(\tR\amembers\x12-\n" +
-	"\x05state\x18\x05 \x01(\v2\x17.coppice.register.StateR\x05state\"i\n" +
+	"\x05state\x18\x05 \x01(\v2\x17.coppice.register.StateR\x05state\x12\x18\n" +
+	"\aholders\x18\x06 \x03(\tR\aholders\"i\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1a\n" +
 	"\bpromised\x18\x02 \x01(\x04R\bpromised\x12'\n" +
@@ -1080,7 +1196,12 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aholders\x18\x04 \x03(\tR\aholders\"L\n" +
 	"\x0eReclaimRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xb3\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"?\n" +
+	"\vVoidRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\"(\n" +
+	"\fVouchRequest\x12\x18\n" +
+	"\astopped\x18\x01 \x03(\tR\astopped\"\xcd\x02\n" +
 	"\x06Report\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.coppice.register.RecordR\x06record\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1094,7 +1215,8 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"disk_error\x18\t \x01(\tR\tdiskError\x12\x1e\n" +
 	"\n" +
 	"deadlocked\x18\x14 \x01(\bR\n" +
-	"deadlocked\"^\n" +
+	"deadlocked\x12\x18\n" +
+	"\aaddress\x18\x15 \x01(\tR\aaddress\"^\n" +
 	"\x06Ballot\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
@@ -1119,7 +1241,7 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\rChangeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force2\x90\x06\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force2\xd7\x06\n" +
 	"\bRegister\x127\n" +
 	"\x04Read\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View\x12>\n" +
 	"\aPropose\x12\x19.coppice.register.Command\x1a\x18.coppice.register.Result\x12:\n" +
@@ -1130,8 +1252,9 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aPromise\x12\x18.coppice.register.Ballot\x1a\x18.coppice.register.Report\x12C\n" +
 	"\aInstall\x12\x1f.coppice.register.Configuration\x1a\x17.coppice.register.Empty\x12A\n" +
 	"\aDeposit\x12\x1d.coppice.register.FinalRecord\x1a\x17.coppice.register.Empty\x12J\n" +
-	"\aReclaim\x12 .coppice.register.ReclaimRequest\x1a\x1d.coppice.register.FinalRecord\x12:\n" +
-	"\x05Vouch\x12\x17.coppice.register.Empty\x1a\x18.coppice.register.Result\x12@\n" +
+	"\aReclaim\x12 .coppice.register.ReclaimRequest\x1a\x1d.coppice.register.FinalRecord\x12>\n" +
+	"\x04Void\x12\x1d.coppice.register.VoidRequest\x1a\x17.coppice.register.Empty\x12A\n" +
+	"\x05Vouch\x12\x1e.coppice.register.VouchRequest\x1a\x18.coppice.register.Result\x12@\n" +
 	"\aDeliver\x12\x1a.coppice.register.Envelope\x1a\x17.coppice.register.Empty(\x01B;Z9github.com/coppicefs/coppice/internal/register/registerpbb\x06proto3"
 
 var (
@@ -1147,7 +1270,7 @@ func file_internal_register_registerpb_register_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_register_registerpb_register_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_register_registerpb_register_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_register_registerpb_register_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_register_registerpb_register_proto_goTypes = []any{
 	(Result_Outcome)(0),    // 0: coppice.register.Result.Outcome
 	(*Empty)(nil),          // 1: coppice.register.Empty
@@ -1158,12 +1281,14 @@ var file_internal_register_registerpb_register_proto_goTypes = []any{
 	(*Record)(nil),         // 6: coppice.register.Record
 	(*FinalRecord)(nil),    // 7: coppice.register.FinalRecord
 	(*ReclaimRequest)(nil), // 8: coppice.register.ReclaimRequest
-	(*Report)(nil),         // 9: coppice.register.Report
-	(*Ballot)(nil),         // 10: coppice.register.Ballot
-	(*Configuration)(nil),  // 11: coppice.register.Configuration
-	(*Envelope)(nil),       // 12: coppice.register.Envelope
-	(*View)(nil),           // 13: coppice.register.View
-	(*ChangeRequest)(nil),  // 14: coppice.register.ChangeRequest
+	(*VoidRequest)(nil),    // 9: coppice.register.VoidRequest
+	(*VouchRequest)(nil),   // 10: coppice.register.VouchRequest
+	(*Report)(nil),         // 11: coppice.register.Report
+	(*Ballot)(nil),         // 12: coppice.register.Ballot
+	(*Configuration)(nil),  // 13: coppice.register.Configuration
+	(*Envelope)(nil),       // 14: coppice.register.Envelope
+	(*View)(nil),           // 15: coppice.register.View
+	(*ChangeRequest)(nil),  // 16: coppice.register.ChangeRequest
 }
 var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	0,  // 0: coppice.register.Result.outcome:type_name -> coppice.register.Result.Outcome
@@ -1176,29 +1301,31 @@ var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	1,  // 7: coppice.register.Register.Read:input_type -> coppice.register.Empty
 	3,  // 8: coppice.register.Register.Propose:input_type -> coppice.register.Command
 	1,  // 9: coppice.register.Register.Watch:input_type -> coppice.register.Empty
-	14, // 10: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
+	16, // 10: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
 	1,  // 11: coppice.register.Register.Describe:input_type -> coppice.register.Empty
 	6,  // 12: coppice.register.Register.Found:input_type -> coppice.register.Record
-	10, // 13: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
-	11, // 14: coppice.register.Register.Install:input_type -> coppice.register.Configuration
+	12, // 13: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
+	13, // 14: coppice.register.Register.Install:input_type -> coppice.register.Configuration
 	7,  // 15: coppice.register.Register.Deposit:input_type -> coppice.register.FinalRecord
 	8,  // 16: coppice.register.Register.Reclaim:input_type -> coppice.register.ReclaimRequest
-	1,  // 17: coppice.register.Register.Vouch:input_type -> coppice.register.Empty
-	12, // 18: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
-	13, // 19: coppice.register.Register.Read:output_type -> coppice.register.View
-	4,  // 20: coppice.register.Register.Propose:output_type -> coppice.register.Result
-	13, // 21: coppice.register.Register.Watch:output_type -> coppice.register.View
-	4,  // 22: coppice.register.Register.Change:output_type -> coppice.register.Result
-	9,  // 23: coppice.register.Register.Describe:output_type -> coppice.register.Report
-	1,  // 24: coppice.register.Register.Found:output_type -> coppice.register.Empty
-	9,  // 25: coppice.register.Register.Promise:output_type -> coppice.register.Report
-	1,  // 26: coppice.register.Register.Install:output_type -> coppice.register.Empty
-	1,  // 27: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
-	7,  // 28: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
-	4,  // 29: coppice.register.Register.Vouch:output_type -> coppice.register.Result
-	1,  // 30: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
-	19, // [19:31] is the sub-list for method output_type
-	7,  // [7:19] is the sub-list for method input_type
+	9,  // 17: coppice.register.Register.Void:input_type -> coppice.register.VoidRequest
+	10, // 18: coppice.register.Register.Vouch:input_type -> coppice.register.VouchRequest
+	14, // 19: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
+	15, // 20: coppice.register.Register.Read:output_type -> coppice.register.View
+	4,  // 21: coppice.register.Register.Propose:output_type -> coppice.register.Result
+	15, // 22: coppice.register.Register.Watch:output_type -> coppice.register.View
+	4,  // 23: coppice.register.Register.Change:output_type -> coppice.register.Result
+	11, // 24: coppice.register.Register.Describe:output_type -> coppice.register.Report
+	1,  // 25: coppice.register.Register.Found:output_type -> coppice.register.Empty
+	11, // 26: coppice.register.Register.Promise:output_type -> coppice.register.Report
+	1,  // 27: coppice.register.Register.Install:output_type -> coppice.register.Empty
+	1,  // 28: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
+	7,  // 29: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
+	1,  // 30: coppice.register.Register.Void:output_type -> coppice.register.Empty
+	4,  // 31: coppice.register.Register.Vouch:output_type -> coppice.register.Result
+	1,  // 32: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
+	20, // [20:33] is the sub-list for method output_type
+	7,  // [7:20] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1215,7 +1342,7 @@ func file_internal_register_registerpb_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_register_registerpb_register_proto_rawDesc), len(file_internal_register_registerpb_register_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	Register_Install_FullMethodName  = "/coppice.register.Register/Install"
 	Register_Deposit_FullMethodName  = "/coppice.register.Register/Deposit"
 	Register_Reclaim_FullMethodName  = "/coppice.register.Register/Reclaim"
+	Register_Void_FullMethodName     = "/coppice.register.Register/Void"
 	Register_Vouch_FullMethodName    = "/coppice.register.Register/Vouch"
 	Register_Deliver_FullMethodName  = "/coppice.register.Register/Deliver"
 )
@@ -59,8 +60,10 @@ type RegisterClient interface {
 	Deposit(ctx context.Context, in *FinalRecord, opts ...grpc.CallOption) (*Empty, error)
 	// Reclaim gives that record to the member's next incarnation. It is empty if there is none to give.
 	Reclaim(ctx context.Context, in *ReclaimRequest, opts ...grpc.CallOption) (*FinalRecord, error)
+	// Void makes sure that this node never gives out the record that a member left in one group.
+	Void(ctx context.Context, in *VoidRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Vouch carries an operator's word that the node's disk has lost nothing.
-	Vouch(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Result, error)
+	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*Result, error)
 	// Deliver carries Raft messages, one way.
 	Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, Empty], error)
 }
@@ -182,7 +185,17 @@ func (c *registerClient) Reclaim(ctx context.Context, in *ReclaimRequest, opts .
 	return out, nil
 }
 
-func (c *registerClient) Vouch(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Result, error) {
+func (c *registerClient) Void(ctx context.Context, in *VoidRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Register_Void_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *registerClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*Result, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Result)
 	err := c.cc.Invoke(ctx, Register_Vouch_FullMethodName, in, out, cOpts...)
@@ -231,8 +244,10 @@ type RegisterServer interface {
 	Deposit(context.Context, *FinalRecord) (*Empty, error)
 	// Reclaim gives that record to the member's next incarnation. It is empty if there is none to give.
 	Reclaim(context.Context, *ReclaimRequest) (*FinalRecord, error)
+	// Void makes sure that this node never gives out the record that a member left in one group.
+	Void(context.Context, *VoidRequest) (*Empty, error)
 	// Vouch carries an operator's word that the node's disk has lost nothing.
-	Vouch(context.Context, *Empty) (*Result, error)
+	Vouch(context.Context, *VouchRequest) (*Result, error)
 	// Deliver carries Raft messages, one way.
 	Deliver(grpc.ClientStreamingServer[Envelope, Empty]) error
 	mustEmbedUnimplementedRegisterServer()
@@ -275,7 +290,10 @@ func (UnimplementedRegisterServer) Deposit(context.Context, *FinalRecord) (*Empt
 func (UnimplementedRegisterServer) Reclaim(context.Context, *ReclaimRequest) (*FinalRecord, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reclaim not implemented")
 }
-func (UnimplementedRegisterServer) Vouch(context.Context, *Empty) (*Result, error) {
+func (UnimplementedRegisterServer) Void(context.Context, *VoidRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Void not implemented")
+}
+func (UnimplementedRegisterServer) Vouch(context.Context, *VouchRequest) (*Result, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
 }
 func (UnimplementedRegisterServer) Deliver(grpc.ClientStreamingServer[Envelope, Empty]) error {
@@ -475,8 +493,26 @@ func _Register_Reclaim_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Register_Void_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VoidRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegisterServer).Void(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Register_Void_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegisterServer).Void(ctx, req.(*VoidRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Register_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(VouchRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -488,7 +524,7 @@ func _Register_Vouch_Handler(srv interface{}, ctx context.Context, dec func(inte
 		FullMethod: Register_Vouch_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RegisterServer).Vouch(ctx, req.(*Empty))
+		return srv.(RegisterServer).Vouch(ctx, req.(*VouchRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -542,6 +578,10 @@ var Register_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Reclaim",
 			Handler:    _Register_Reclaim_Handler,
+		},
+		{
+			MethodName: "Void",
+			Handler:    _Register_Void_Handler,
 		},
 		{
 			MethodName: "Vouch",
