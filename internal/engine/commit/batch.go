@@ -216,7 +216,7 @@ func (b *batch) try(p *pending) {
 		return
 	}
 	if b.spending.exhausted(p.who) {
-		b.postponed = append(b.postponed, p)
+		b.postpone(p)
 		return
 	}
 	b.source.held = p.held

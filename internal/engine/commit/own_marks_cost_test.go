@@ -44,3 +44,29 @@ func TestRefusedWritesOverOwnMarksDoNotHoldUpOtherTokens(t *testing.T) {
 		}
 	})
 }
+
+// A batch applies its one-step writes first. If those keep using up their token's share, its other writes must still get a turn.
+func TestCostlyWritesDoNotStarveAnOlderOneOfTheirToken(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("put /f")
+		patch := &api.Patch{Path: "/f"}
+		for i := range uint64(20_000) {
+			patch.Edits = append(patch.Edits, &api.Edit{Content: &api.Edit_Size{Size: 1<<20 + i}})
+		}
+		hold := n.StopAt(commit.BeforeSwing)
+		n.Send(Write("put /first"))
+		hold.Await() // The next batch is not due yet, so it gets all that follows.
+		older := n.Send(Write("put /g; put /h"))
+		var last *Call
+		for range 12 {
+			last = n.Send(WriteOf(&api.Op{Op: &api.Op_Patch{Patch: patch}}))
+		}
+		hold.Release()
+		wantCode(t, older, api.Code_OK)
+		wantCode(t, last, api.Code_OK)
+		if got, end := older.Outcome().GetVersion(), n.Latest().Number; got > last.Outcome().GetVersion() {
+			t.Errorf("the older write came in version %d of %d, after all the later ones", got, end)
+		}
+	})
+}

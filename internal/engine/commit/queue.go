@@ -38,6 +38,7 @@ type pending struct {
 	arrival  int64  // It orders the requests of a lane.
 	ticket   int64  // It orders the requests that have had to wait for a later commit, and is 0 for the others.
 	obstacle string // This is the path that it last had to wait for.
+	passed   int    // So many batches have had no room left for its token.
 	closes   bool   // Nothing may follow it in its commit.
 	oneStep  bool
 	scope    namespace.Scope // if oneStep

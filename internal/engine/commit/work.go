@@ -130,6 +130,17 @@ func (s *spending) exhausted(who string) bool {
 	return total.work > maxBatchWork || total.bytes > maxTokenBytes || s.bytes > maxCommitBytes
 }
 
+// postpone leaves a write for the next batch. A batch does not go by order of arrival, so later
+// writes may use up the token's share again. After a few times the write joins those that go first.
+func (b *batch) postpone(p *pending) {
+	const patience = 4
+	p.passed++
+	if p.passed >= patience && p.ticket == 0 {
+		b.sequencer.queue.issueTicket(p) // If there is no room there, older writes of its token are draining.
+	}
+	b.postponed = append(b.postponed, p)
+}
+
 // attemptAndCharge is attempt, for a token that has not had its share of the batch.
 func (b *batch) attemptAndCharge(e *namespace.Editor, p *pending) result {
 	if b.spending.exhausted(p.who) {
