@@ -899,6 +899,9 @@ type Patch struct {
 	// applies, and watchers are not told. It counts as replaced, in the very version that attached it.
 	ToTrash    bool `protobuf:"varint,8,opt,name=to_trash,json=toTrash" json:"to_trash,omitempty"`
 	Unfinished bool `protobuf:"varint,9,opt,name=unfinished" json:"unfinished,omitempty"` // with to_trash: the writer still has the file open, so the item is unfinished
+	// No fingerprint is compared or returned, so base alone decides. A server sets this
+	// for a token that may not read the file, since fingerprints would let it find out the bytes.
+	NoFingerprint bool `protobuf:"varint,21,opt,name=no_fingerprint,json=noFingerprint" json:"no_fingerprint,omitempty"`
 	// With to_trash, the edits are made to one of these in place of an empty file. None of them may then copy a range.
 	//
 	// Types that are valid to be assigned to Start:
@@ -1006,6 +1009,13 @@ func (x *Patch) GetUnfinished() bool {
 	return false
 }
 
+func (x *Patch) GetNoFingerprint() bool {
+	if x != nil {
+		return x.NoFingerprint
+	}
+	return false
+}
+
 func (x *Patch) GetStart() isPatch_Start {
 	if x != nil {
 		return x.Start
@@ -1043,11 +1053,11 @@ type isPatch_Start interface {
 }
 
 type Patch_FromFile struct {
-	FromFile *FileAt `protobuf:"bytes,20,opt,name=from_file,json=fromFile,oneof"` // a file of any size, which the sender may read
+	FromFile *FileAt `protobuf:"bytes,23,opt,name=from_file,json=fromFile,oneof"` // a file of any size, which the sender may read
 }
 
 type Patch_FromDraft struct {
-	FromDraft string `protobuf:"bytes,21,opt,name=from_draft,json=fromDraft,oneof"` // the id of the sender's own draft, which leaves the trash
+	FromDraft string `protobuf:"bytes,24,opt,name=from_draft,json=fromDraft,oneof"` // the id of the sender's own draft, which leaves the trash
 }
 
 func (*Patch_FromFile) isPatch_Start() {}
@@ -1405,7 +1415,7 @@ type Patched struct {
 	Base          uint64 `protobuf:"varint,2,opt,name=base" json:"base,omitempty"`
 	Trashed       bool   `protobuf:"varint,3,opt,name=trashed" json:"trashed,omitempty"`                             // the former file went to the trash
 	Unseen        bool   `protobuf:"varint,4,opt,name=unseen" json:"unseen,omitempty"`                               // the file had changed since Patch.base, so what the writer has cached of it is stale
-	BaseContent   uint64 `protobuf:"fixed64,5,opt,name=base_content,json=baseContent" json:"base_content,omitempty"` // goes with base into the next patch: a fingerprint of the content that base stands for
+	BaseContent   uint64 `protobuf:"fixed64,5,opt,name=base_content,json=baseContent" json:"base_content,omitempty"` // goes with base into the next patch: a fingerprint of the content that base stands for, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2286,7 +2296,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06Upload\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xff\x02\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xa6\x03\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\x05edits\x18\x02 \x03(\v2\r.coppice.EditR\x05edits\x12-\n" +
@@ -2298,10 +2308,11 @@ const file_api_write_proto_rawDesc = "" +
 	"\bto_trash\x18\b \x01(\bR\atoTrash\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\t \x01(\bR\n" +
-	"unfinished\x12.\n" +
-	"\tfrom_file\x18\x14 \x01(\v2\x0f.coppice.FileAtH\x00R\bfromFile\x12\x1f\n" +
+	"unfinished\x12%\n" +
+	"\x0eno_fingerprint\x18\x15 \x01(\bR\rnoFingerprint\x12.\n" +
+	"\tfrom_file\x18\x17 \x01(\v2\x0f.coppice.FileAtH\x00R\bfromFile\x12\x1f\n" +
 	"\n" +
-	"from_draft\x18\x15 \x01(\tH\x00R\tfromDraft\x12\x14\n" +
+	"from_draft\x18\x18 \x01(\tH\x00R\tfromDraft\x12\x14\n" +
 	"\x05draft\x18\x16 \x01(\bR\x05draftB\a\n" +
 	"\x05start\"6\n" +
 	"\x06FileAt\x12\x12\n" +

@@ -45,7 +45,10 @@ func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, e
 		return Effect{}, err
 	}
 
-	result := &api.Patched{Size: file.Size, Base: e.version, BaseContent: file.fingerprint()}
+	result := &api.Patched{Size: file.Size, Base: e.version}
+	if !op.GetNoFingerprint() {
+		result.BaseContent = file.fingerprint()
+	}
 	if at.entry == nil {
 		effect, err := e.insert(at, file, Change{Type: Put, Path: path, Entry: file})
 		effect.Patched = result
@@ -117,7 +120,7 @@ func (e *Entry) IsDraft() bool { return e.Changed == 0 && e.Writers() > 0 }
 
 // unseen reports whether a file may hold changes that the writer of a patch does not know of.
 func (e *Editor) unseen(op *api.Patch, file *Entry) (bool, error) {
-	if op.GetBaseContent() != 0 {
+	if op.GetBaseContent() != 0 && !op.GetNoFingerprint() {
 		return op.GetBaseContent() != file.fingerprint(), nil
 	}
 	found, err := e.reader().Lookup(e.root, op.GetPath())
