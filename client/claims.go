@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +21,7 @@ import (
 //   - Every write that can change the tree carries the lease's fence, from before a lock is granted
 //     until the lock has been given up. If the lease ends meanwhile, all those writes fail.
 //   - A write whose outcome is unknown raises the fence's generation. So it cannot land after the next change of a lock.
+//   - A lock is released or weakened only once the writes that were on their way have ended, in one way or the other.
 //   - A claim that the servers may hold and its owner does not is released in the background.
 const (
 	// claimLeaseDuration is how long locks and marks outlive a holder that dies or is cut off.
@@ -44,9 +47,10 @@ type claimLease struct {
 	id         *api.Lease
 	generation uint64
 	claims     int // How many locks and marks use it, including those on their way.
-	locks      int // How many of those are locks that hold something.
+	locks      int // How many of those are locks that hold something, or Fences.
 	ended      bool
 	repairs    map[uint64]func(context.Context) // By claim, what makes the servers agree with this client again.
+	flights    map[chan struct{}]bool           // Each is closed when a write that was sent under a lock has ended.
 }
 
 // ErrLockLost is why the writes of a client that has lost a lock fail. It matches ErrFenced.
@@ -93,6 +97,10 @@ func (c *Client) sendUnder(ctx context.Context, lease *claimLease, ops ...*api.O
 }
 
 func (c *Client) sendUnderBy(ctx context.Context, send sender, lease *claimLease, ops []*api.Op) (*api.Outcome, error) {
+	if slices.ContainsFunc(ops, changesData) {
+		landed := c.claims.takeOff(lease)
+		defer landed()
+	}
 	for {
 		fence := c.claims.fence(lease)
 		if fence == nil {
@@ -109,6 +117,92 @@ func (c *Client) sendUnderBy(ctx context.Context, send sender, lease *claimLease
 			c.claims.locked(func() { c.claims.end(lease) })
 			return outcome, ErrLockLost
 		}
+	}
+}
+
+// changesData reports whether op is one that a lock may be meant to protect.
+func changesData(op *api.Op) bool { return op.GetLock() == nil && op.GetGuard() == nil }
+
+// takeOff notes a write that is about to be sent, if a lock is held. Call landed when it has ended.
+func (t *claimTable) takeOff(lease *claimLease) (landed func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if lease.locks == 0 {
+		return func() {}
+	}
+	flight := make(chan struct{})
+	lease.flights[flight] = true
+	return func() {
+		t.locked(func() { delete(lease.flights, flight) })
+		close(flight)
+	}
+}
+
+// awaitFlights waits for the writes that are on their way now. Each then has an outcome, or has raised the generation.
+// Raising it at once would be quicker, but would fail the writes of all who share the client.
+func (t *claimTable) awaitFlights(ctx context.Context, lease *claimLease) error {
+	var flights []chan struct{}
+	t.locked(func() { flights = slices.Collect(maps.Keys(lease.flights)) })
+	for _, flight := range flights {
+		select {
+		case <-flight:
+		case <-ctx.Done():
+			return gaveUp(ctx, api.Errorf(ErrUnavailable, "", "a write that was sent under the lock is still on its way"))
+		}
+	}
+	return nil
+}
+
+// Fence keeps a client's writes under the lease of a lock that it no longer holds. If the lease ends, they
+// fail with [ErrFenced] until the Fence is closed. It is for a caller who has work left that was done under
+// the lock, and whose Release may go unanswered. It is not safe for concurrent use.
+type Fence struct {
+	client *Client
+	lease  *claimLease // It is nil if there is nothing to keep.
+}
+
+// Fence returns a Fence for what the owner holds now. Close it.
+func (l *Lock) Fence() *Fence {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.held) == 0 {
+		return &Fence{}
+	}
+	t := &l.client.claims
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l.lease.claims++
+	t.countLock(l.lease, +1)
+	return &Fence{client: l.client, lease: l.lease}
+}
+
+// Check asks a server. It returns nil if the lease has lasted until now, and [ErrFenced] if it has not.
+func (f *Fence) Check(ctx context.Context) error {
+	if f.lease == nil {
+		return nil
+	}
+	_, err := f.client.sendUnder(ctx, f.lease)
+	return err
+}
+
+// Close lets the client write again, whatever has become of the lease.
+func (f *Fence) Close() {
+	if f.lease == nil {
+		return
+	}
+	t := &f.client.claims
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f.lease.claims--
+	t.countLock(f.lease, -1)
+	f.lease = nil
+}
+
+// countLock changes the number of locks under a lease. The mutex must be held.
+func (t *claimTable) countLock(lease *claimLease, delta int) {
+	lease.locks += delta
+	if lease.ended {
+		t.lost += delta
 	}
 }
 
@@ -185,7 +279,10 @@ func (c *Client) takeClaimLease(ctx context.Context) (*claimLease, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.lease = &claimLease{id: &api.Lease{Version: outcome.GetVersion(), Nonce: take.GetNonce()}, claims: 1, repairs: map[uint64]func(context.Context){}}
+	t.lease = &claimLease{
+		id: &api.Lease{Version: outcome.GetVersion(), Nonce: take.GetNonce()}, claims: 1,
+		repairs: map[uint64]func(context.Context){}, flights: map[chan struct{}]bool{},
+	}
 	go c.keepClaimLease(t.lease)
 	return t.lease, nil
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -63,7 +64,8 @@ func (l lease) keep() (stop func()) {
 	ctx, cancel := context.WithCancel(l.client.link.ctx)
 	go func() {
 		for retry.Sleep(ctx, max(l.duration, time.Second)/4) {
-			if err := l.renew(ctx); err != nil && !api.CodeOf(err).Transient() {
+			// Any other failure may pass, such as that of a file of certificates which is being replaced.
+			if err := l.renew(ctx); errors.Is(err, ErrExpired) {
 				return
 			}
 		}

@@ -80,7 +80,8 @@ func (l *Lock) Held() []*LockRange {
 }
 
 // Acquire adds a range to what is held, or changes its mode, as fcntl(2) does. It fails with [ErrBusy] if
-// another owner is in the way. After any failure the owner holds what it did before.
+// another owner is in the way. After a failure the owner holds what it did before, except that a change
+// from exclusive to shared that ends in [ErrUnknown] counts as made.
 // Path and o.Seen matter only if it holds nothing yet.
 func (l *Lock) Acquire(ctx context.Context, path string, o LockOptions) error {
 	if !o.Wait {
@@ -133,24 +134,47 @@ func (l *Lock) request(ctx context.Context, path string, o LockOptions) (granted
 			return false, err
 		}
 	}
+	// The servers must never have less than the owner believes. So it first gets all that it lacks, which may fail or wait, and only then gives anything up.
 	wanted := lockranges.With(l.held, o.Range())
-	if err := l.send(ctx, &api.Lock{Path: path, Ranges: wanted, Wait: o.Wait}, o.Seen); err != nil {
-		return false, err
-	}
-	if o.Wait {
-		lease, changes := l.lease, l.changes
-		l.mu.Unlock()
-		err := l.await(ctx, lease)
-		l.mu.Lock()
-		if l.changes != changes {
-			return false, nil
-		}
-		if err != nil {
+	both := lockranges.Strongest(l.held, o.Range())
+	weakens := !lockranges.Equal(both, wanted)
+	if !weakens || !lockranges.Equal(both, l.held) {
+		granted, err := l.obtain(ctx, &api.Lock{Path: path, Ranges: both, Wait: o.Wait}, o.Seen)
+		if !granted {
 			return false, err
 		}
-		l.unsure = false
 	}
-	return true, l.hold(wanted)
+	if !weakens {
+		return true, l.hold(wanted)
+	}
+	err = l.set(ctx, wanted)
+	if err != nil && !errors.Is(err, ErrUnknown) {
+		l.unsure = true
+		return false, err
+	}
+	return true, errors.Join(err, l.hold(wanted))
+}
+
+// obtain asks for at least all that is held, and waits if op says so.
+func (l *Lock) obtain(ctx context.Context, op *api.Lock, seen *uint64) (granted bool, err error) {
+	if err := l.send(ctx, op, seen); err != nil {
+		return false, err
+	}
+	if !op.GetWait() {
+		return true, nil
+	}
+	lease, changes := l.lease, l.changes
+	l.mu.Unlock()
+	err = l.await(ctx, lease)
+	l.mu.Lock()
+	if l.changes != changes {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	l.unsure = false
+	return true, nil
 }
 
 // send sends a change of the lock, and notes whether the servers are now known to agree with this client.
@@ -206,12 +230,9 @@ func (l *Lock) hold(ranges []*LockRange) error {
 	case len(ranges) > 0 && l.lease.ended:
 		return ErrLockLost
 	case len(ranges) > 0 && len(l.held) == 0:
-		l.lease.locks++
+		t.countLock(l.lease, +1)
 	case len(ranges) == 0 && len(l.held) > 0:
-		l.lease.locks--
-		if l.lease.ended {
-			t.lost--
-		}
+		t.countLock(l.lease, -1)
 	}
 	l.held = ranges
 	return nil
@@ -219,6 +240,9 @@ func (l *Lock) hold(ranges []*LockRange) error {
 
 // set has the servers replace what the owner holds with ranges, which are all held already.
 func (l *Lock) set(ctx context.Context, ranges []*LockRange) error {
+	if err := l.client.claims.awaitFlights(ctx, l.lease); err != nil {
+		return err
+	}
 	return l.send(ctx, &api.Lock{Ranges: ranges}, nil)
 }
 
@@ -231,6 +255,7 @@ func (l *Lock) afterCall() {
 	case len(l.held) == 0:
 		l.client.claims.leave(l.lease)
 		l.lease = nil
+		l.changes++ // A wait under that lease has ended too.
 	}
 }
 
@@ -243,12 +268,12 @@ func (l *Lock) repair(ctx context.Context) {
 		return
 	}
 	if err := l.set(ctx, l.held); errors.Is(err, ErrBusy) {
-		// The change gave up part of the lock, and another owner has that by now. Let the lease lapse, and so be fenced.
+		// The servers have less than was held, and another owner has the rest. Let the lease lapse, and so be fenced.
 		l.client.claims.locked(func() { l.client.claims.end(l.lease) })
 	}
 }
 
-// Release gives up a range, where a length of 0 means up to the end. If the lock was lost, it
+// Release gives up a range, where a length of 0 means up to the end. It first waits for the client's writes that are on their way. If the lock was lost, it
 // fails with [ErrFenced] and gives up nothing. After any other failure, the range is released in the background.
 func (l *Lock) Release(ctx context.Context, offset, length uint64) error {
 	l.mu.Lock()
@@ -267,6 +292,7 @@ func (l *Lock) release(ctx context.Context, rest []*LockRange) error {
 	}
 	if err != nil {
 		l.unsure = true
+		l.changes++ // A wait that is granted now would bring the range back.
 	}
 	return errors.Join(err, l.hold(rest))
 }
@@ -284,7 +310,6 @@ func (l *Lock) Close(ctx context.Context) error {
 	err := l.release(ctx, nil)
 	if errors.Is(err, ErrFenced) {
 		l.unsure = false
-		l.changes++
 		_ = l.hold(nil) // Holding nothing cannot fail.
 	}
 	return err

@@ -12,7 +12,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -41,7 +40,6 @@ func (s *slowPut) SendMsg(m any) error {
 }
 
 func TestAWriteThatIsOnItsWayDoesNotCommitAfterItsLockIsReleased(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
 	slow := &slowPut{held: make(chan *api.Request, 1)}
@@ -72,4 +70,5 @@ func TestAWriteThatIsOnItsWayDoesNotCommitAfterItsLockIsReleased(t *testing.T) {
 	if granted {
 		wantFile(t, other, "/f", []byte("second holder"))
 	}
+	ok(t, next.Acquire(ctx, "/f", client.LockOptions{Wait: true}))
 }

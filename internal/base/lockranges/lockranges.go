@@ -38,3 +38,21 @@ func With(held []*api.LockRange, r *api.LockRange) (all []*api.LockRange) {
 	}
 	return all
 }
+
+// Strongest is With, but leaves exclusive whatever was.
+func Strongest(held []*api.LockRange, r *api.LockRange) []*api.LockRange {
+	all := With(held, r)
+	for _, h := range held {
+		if h.GetExclusive() && h.GetFirst() <= r.GetLast() && h.GetLast() >= r.GetFirst() {
+			all = With(all, h)
+		}
+	}
+	return all
+}
+
+// Equal reports whether two lists lock the same bytes in the same modes.
+func Equal(a, b []*api.LockRange) bool {
+	return slices.EqualFunc(a, b, func(x, y *api.LockRange) bool {
+		return x.GetFirst() == y.GetFirst() && x.GetLast() == y.GetLast() && x.GetExclusive() == y.GetExclusive()
+	})
+}

@@ -127,7 +127,7 @@ func (f *fileSystem) list(dir *node) (iter.Seq2[listed, error], error) {
 			}
 		}
 		for info, err := range f.entriesAt(s.place) {
-			if pending[info.GetName()] == nil && !yield(f.dirEntry(dir, s.path, info), err) {
+			if pending[info.GetName()] == nil && !yield(f.dirEntry(dir, s, info), err) {
 				return
 			}
 		}
@@ -186,13 +186,14 @@ func (f *fileSystem) waysDown(dir place, denial error) ([]client.Info, error) {
 	return f.Client.At(dir.seen).StatAll(f.ctx, slices.Compact(paths))
 }
 
-func (f *fileSystem) dirEntry(dir *node, path string, info client.Info) listed {
-	s := f.sighting(api.Join(path, info.GetName()), info)
+func (f *fileSystem) dirEntry(dir *node, at sighting, info client.Info) listed {
+	s := f.sighting(api.Join(at.path, info.GetName()), info)
+	s.above = at.above
 	e := listed{fuse.DirEntry{Name: info.GetName(), Mode: s.saved.kind()}, s}
 	if n := f.nodes.child(dir, e.Name); n != nil && f.nodes.stateOf(n).attached == info.GetAttached() {
 		e.Ino = n.ino
 	} else {
-		e.Ino = inodeNumber(s.path, info.GetAttached())
+		e.Ino = inodeNumber(s.path, max(s.attached, s.above))
 	}
 	return e
 }

@@ -5,14 +5,18 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/lockranges"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // This file answers flock(2) and fcntl(2). Each owner of each file has a client.Lock, so
@@ -20,10 +24,16 @@ import (
 //
 // Invariants:
 //   - When a lock is granted, the file shows all that was saved before the grant (refresh.go).
-//   - When a lock is released, what was written to the file is saved first, or else never.
+//   - When a lock is released, what was written to the file, through any of its nodes, is saved first, or else never.
 //   - A lost lock is given up only after all the mount's unsaved writes have been dropped. Until
 //     then the SDK refuses every write, so nothing that was done under the lock lands after it.
+//     That holds too while it is unknown whether a lock that has been released was lost before.
 //   - No mutex is held while a request waits for a lock, or while the kernel is notified.
+
+// verdictPause is the time between attempts to learn whether a lock had been lost.
+const verdictPause = 100 * time.Millisecond
+
+var errUnconfirmed = fmt.Errorf("the lock will be released, but it may have been lost before: %w", syscall.ETIMEDOUT)
 
 // SetLk takes or releases a lock, and never waits for another owner.
 func (f *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
@@ -69,12 +79,15 @@ func lockOptions(lk fuse.FileLock) client.LockOptions {
 // GetLk gives the process id 0 for the owner that is in the way, as NFS may.
 func (f *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	n := f.nodes.get(in.NodeId)
-	o := f.locks.use(f.Client, n, in, false)
+	o, err := f.ownerOf(n, in, false)
+	if err != nil {
+		return f.status(err)
+	}
 	defer f.locks.done(o)
 	blocker := f.locks.blockerHere(o, lockOptions(in.Lk).Range())
 	if blocker == nil && !f.nodes.stateOf(n).pending() {
 		n.mu.Lock()
-		s, err := f.locateToLock(n)
+		s, err := f.locateFile(n)
 		n.mu.Unlock()
 		if err == nil {
 			_, blocker, err = o.lock.Test(f.ctx, s.path, lockOptions(in.Lk))
@@ -92,9 +105,40 @@ func (f *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fu
 	return fuse.OK
 }
 
+// ownerOf returns the owner that makes a request. Call done afterwards.
+func (f *fileSystem) ownerOf(n *node, in *fuse.LkIn, locking bool) (*owner, error) {
+	if in.LkFlags&fuse.LK_FLOCK != 0 {
+		return f.locks.use(f.Client, n, in, locking), nil
+	}
+	alias, err := f.aliasOf(n, in.Owner)
+	if err != nil {
+		return nil, err
+	}
+	return f.locks.use(f.Client, alias, in, locking), nil
+}
+
+// aliasOf returns the node through which a process has locked n's file, or else n. So the process is one owner through all its descriptors.
+func (f *fileSystem) aliasOf(n *node, process uint64) (*node, error) {
+	same, err := f.sameFile(n, f.locks.lockedBy(process, n))
+	if len(same) == 0 {
+		return n, err
+	}
+	return same[0], nil
+}
+
+// withWriters returns n, and the other nodes of its file that are open for writing. If that fails, it still returns n.
+func (f *fileSystem) withWriters(n *node) ([]*node, error) {
+	others := slices.DeleteFunc(f.nodes.beingWritten(), func(other *node) bool { return other == n })
+	same, err := f.sameFile(n, others)
+	return append(same, n), err
+}
+
 func (f *fileSystem) setLock(ctx context.Context, in *fuse.LkIn, wait bool) error {
 	n := f.nodes.get(in.NodeId)
-	o := f.locks.use(f.Client, n, in, in.Lk.Typ != syscall.F_UNLCK)
+	o, err := f.ownerOf(n, in, in.Lk.Typ != syscall.F_UNLCK)
+	if err != nil {
+		return err
+	}
 	defer f.locks.done(o)
 	want := lockOptions(in.Lk)
 	if in.Lk.Typ == syscall.F_UNLCK {
@@ -122,34 +166,58 @@ func (f *fileSystem) setLock(ctx context.Context, in *fuse.LkIn, wait bool) erro
 // lock takes a range for o, and then shows the file's newest contents.
 func (f *fileSystem) lock(ctx context.Context, n *node, o *owner, want client.LockOptions, holding bool) error {
 	// A change of mode may let others in, and a new file needs a place in the tree.
-	if err := f.saveNow(n); err != nil {
+	nodes, err := f.withWriters(n)
+	if err != nil {
 		return err
 	}
-	err := f.acquire(ctx, n, o, want)
+	for _, each := range nodes {
+		if err := f.saveNow(each); err != nil {
+			return err
+		}
+	}
+	err = f.acquire(ctx, n, o, want)
 	if err == errNameless {
 		return f.locks.lockHere(ctx, o, want)
 	}
 	if err != nil {
 		return err
 	}
-	err = f.refresh(n, f.locks.owners(o) > 1)
+	err = f.refreshFile(n, f.locks.owners(o) > 1)
 	if err != nil && !holding {
 		_ = f.unlock(n, o, client.LockOptions{}) // err says more.
 	}
 	return err
 }
 
+// refreshFile refreshes n, and the other nodes through which its file may be written under the lock.
+func (f *fileSystem) refreshFile(n *node, crowded bool) error {
+	nodes, err := f.withWriters(n)
+	if err != nil {
+		return err
+	}
+	for _, each := range nodes {
+		err := f.refresh(each, crowded)
+		if err != nil && (each == n || err != syscall.EACCES) { // Another's descriptor may have no right to the file's heir.
+			return err
+		}
+	}
+	return nil
+}
+
 // acquire takes a range, wherever the file is now.
 func (f *fileSystem) acquire(ctx context.Context, n *node, o *owner, want client.LockOptions) error {
 	for range maxMoves {
-		if at := f.nodes.stateOf(n); at.gone == nil || len(o.lock.Held()) > 0 {
-			want.Seen = &at.seen
-			if err := o.lock.Acquire(ctx, at.path, want); !misplaced(err) {
+		at := f.nodes.stateOf(n)
+		p := at.filePlace()
+		named := at.gone == nil || at.gone == errOverwritten && p.path != ""
+		if named || len(o.lock.Held()) > 0 {
+			want.Seen = &p.seen
+			if err := o.lock.Acquire(ctx, p.path, want); !misplaced(err) {
 				return err
 			}
 		}
 		n.mu.Lock()
-		_, err := f.locateToLock(n)
+		_, err := f.locateFile(n)
 		n.mu.Unlock()
 		if err != nil {
 			return err
@@ -170,25 +238,65 @@ func (f *fileSystem) unlock(n *node, o *owner, bytes client.LockOptions) error {
 	if len(o.lock.Held()) == 0 {
 		return nil
 	}
-	unsaved := f.saveNow(n)
-	if unsaved != nil {
-		f.drop(n, unsaved)
-	}
+	unsaved := f.saveOrDrop(n)
+	fence := o.lock.Fence()
 	err := o.lock.Release(f.ctx, bytes.Offset, bytes.Length)
+	if api.CodeOf(err).Transient() {
+		go f.awaitVerdict(fence)
+		return errors.Join(unsaved, errUnconfirmed)
+	}
+	defer fence.Close()
 	if !errors.Is(err, client.ErrFenced) {
-		if api.CodeOf(err).Transient() {
-			err = nil // The SDK goes on trying.
-		}
 		return errors.Join(unsaved, err)
 	}
-	for _, written := range f.nodes.beingWritten() {
-		f.drop(written, err)
-	}
+	f.dropAll(err)
 	// An owner that gives up only a part still counts on the rest, so the mount stays fenced.
 	if len(lockranges.Without(o.lock.Held(), bytes.Range())) == 0 {
 		_ = o.lock.Close(f.ctx) // It fails as Release did.
 	}
 	return err
+}
+
+// saveOrDrop sees to it that what has been written to n's file, through any of its nodes, is saved now or never.
+func (f *fileSystem) saveOrDrop(n *node) error {
+	nodes, err := f.withWriters(n)
+	if err != nil {
+		// No server answers, so the others are known only by what was last learnt of them.
+		at := f.nodes.stateOf(n).filePlace()
+		for _, other := range f.nodes.beingWritten() {
+			if other != n && (other.ino == n.ino || f.nodes.stateOf(other).filePlace().path == at.path) {
+				nodes = append(nodes, other)
+			}
+		}
+	}
+	var unsaved error
+	for _, each := range nodes {
+		if err := f.saveNow(each); err != nil {
+			f.drop(each, err)
+			unsaved = err
+		}
+	}
+	return unsaved
+}
+
+// awaitVerdict follows a release that no server has answered. The mount's writes stay fenced until one tells whether the lock had been lost.
+func (f *fileSystem) awaitVerdict(fence *client.Fence) {
+	for retry.Sleep(f.ctx, verdictPause) {
+		err := fence.Check(f.ctx)
+		if errors.Is(err, client.ErrFenced) {
+			f.dropAll(err)
+		} else if err != nil {
+			continue
+		}
+		fence.Close()
+		return
+	}
+}
+
+func (f *fileSystem) dropAll(why error) {
+	for _, written := range f.nodes.beingWritten() {
+		f.drop(written, why)
+	}
 }
 
 // drop sees to it that n's unsaved writes, if it has any, are never saved. They are kept on this machine.
@@ -212,7 +320,8 @@ func (f *fileSystem) drop(n *node, why error) {
 
 // unlockAtClose releases a process's fcntl locks on a file, as POSIX has it do at the close of any descriptor.
 func (f *fileSystem) unlockAtClose(n *node, process uint64) error {
-	o := f.locks.useProcess(n, process)
+	alias, _ := f.aliasOf(n, process) // If no server answers, a lock that was taken through another node lasts until that is closed.
+	o := f.locks.useProcess(alias, process)
 	if o == nil {
 		return nil
 	}
@@ -222,7 +331,7 @@ func (f *fileSystem) unlockAtClose(n *node, process uint64) error {
 
 // unlockHandle releases the locks that belong to an open file, and not to a process: those of flock(2) and F_OFD_SETLK.
 func (f *fileSystem) unlockHandle(n *node, handle uint64) {
-	for _, o := range f.locks.beginClose(n, handle) {
+	for _, o := range f.locks.beginClose(handle) {
 		if err := f.unlock(n, o, client.LockOptions{}); err != nil {
 			f.Logger.Warn("a lock ended badly at a close", "path", f.nodes.stateOf(n).path, "error", err)
 		}

@@ -214,7 +214,7 @@ func TestALateReleaseLeavesTheNextOwnerItsLock(t *testing.T) {
 		return &fuse.LkIn{InHeader: fuse.InHeader{NodeId: n.id}, Fh: handle, Owner: 1, LkFlags: fuse.LK_FLOCK, Lk: lk}
 	}
 	r.ok(m.fs.setLock(t.Context(), request(1000), false))
-	closing := m.fs.locks.beginClose(n, 1000)[0]
+	closing := m.fs.locks.beginClose(1000)[0]
 	r.ok(m.fs.setLock(t.Context(), request(2000), false))
 	r.ok(m.fs.unlock(n, closing, client.LockOptions{}))
 	m.fs.locks.endClose(closing)

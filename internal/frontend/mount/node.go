@@ -24,6 +24,7 @@ func (p place) child(name string) place { return place{api.Join(p.path, name), p
 type sighting struct {
 	place
 	attached   uint64 // the version that put it under its name
+	above      uint64 // This is the last version that put a directory above it in place, if that is later. Only inodeNumber uses it.
 	changed    uint64 // the version that last changed it
 	saved      attrs
 	unfinished bool
@@ -32,7 +33,7 @@ type sighting struct {
 
 func (f *fileSystem) sighting(path string, info client.Info) sighting {
 	return sighting{
-		place: place{path, info.Version}, attached: info.GetAttached(), changed: info.GetChanged(),
+		place: place{path, info.Version}, attached: info.GetAttached(), above: info.PathAttached, changed: info.GetChanged(),
 		saved: attrsOf(info.Entry, f.owner), unfinished: info.GetUnfinished(), allowed: allowanceOf(info),
 	}
 }
@@ -46,6 +47,8 @@ type state struct {
 	gone    error  // why it is no longer in the tree
 	// body is where a version has the content that saved describes. The entry may have changed since.
 	body place
+	// heir is where the file has gone on, if the entry was overwritten (heirs.go).
+	heir place
 	// writers counts the handles that are open for writing.
 	writers int
 	// shared means that the content has changed from elsewhere under this node, so what the kernel has of it is stale.
@@ -76,6 +79,8 @@ type node struct {
 	shrunk   time.Time // This is when a child last lost its name, by a removal or a move.
 
 	split splitAppend
+	// refreshing is held, before mu, while a lock brings the node up to date.
+	refreshing sync.Mutex
 
 	// mu orders the requests that change the node. It is held while they wait for a server.
 	mu sync.Mutex
@@ -83,10 +88,11 @@ type node struct {
 	announcement
 }
 
-// inodeNumber is the same on every mount, until the entry is moved or rewritten.
-func inodeNumber(path string, attached uint64) uint64 {
+// inodeNumber names the entry to which path has led since a version. A node keeps its number when it is moved, so the
+// version has to cover the directories above: a restored directory has entries with the stamps and paths of the former ones.
+func inodeNumber(path string, since uint64) uint64 {
 	h := fnv.New64a()
-	h.Write(strconv.AppendUint([]byte(path+"\x00"), attached, 10))
+	h.Write(strconv.AppendUint([]byte(path+"\x00"), since, 10))
 	return h.Sum64()>>1 | 2
 }
 

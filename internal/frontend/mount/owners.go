@@ -15,6 +15,7 @@ import (
 
 // lockTable holds the owners that have locks, or a request about one under way. Files are
 // known by their inode numbers, since one that has changed from elsewhere has several nodes.
+// A file that was rewritten or moved from elsewhere may have several numbers too: see aliasOf.
 type lockTable struct {
 	mu    sync.Mutex
 	files map[uint64]*lockedFile
@@ -42,6 +43,7 @@ type ownerID struct {
 type owner struct {
 	ownerID
 	file *lockedFile
+	node *node // It made its first request through this one.
 	lock *client.Lock
 
 	// The rest is under the table's mutex.
@@ -67,7 +69,7 @@ func (t *lockTable) use(c *client.Client, n *node, in *fuse.LkIn, locking bool) 
 	}
 	o := file.owners[id]
 	if o == nil {
-		o = &owner{ownerID: id, file: file, lock: c.NewLock(kind)}
+		o = &owner{ownerID: id, file: file, node: n, lock: c.NewLock(kind)}
 		file.owners[id] = o
 	}
 	o.users++
@@ -75,6 +77,23 @@ func (t *lockTable) use(c *client.Client, n *node, in *fuse.LkIn, locking bool) 
 		o.handle = in.Fh
 	}
 	return o
+}
+
+// lockedBy returns a node of each file on which a process has locks, or nil if n is known to be of one of those.
+func (t *lockTable) lockedBy(process uint64, n *node) (nodes []*node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, file := range t.files {
+		o := file.owners[ownerID{id: process}]
+		switch {
+		case o == nil:
+		case file.ino == n.ino:
+			return nil
+		default:
+			nodes = append(nodes, o.node)
+		}
+	}
+	return nodes
 }
 
 // useProcess is use, for a process that may have no lock on n. Then it returns nil.
@@ -119,19 +138,18 @@ func (file *lockedFile) announce() {
 }
 
 // beginClose returns the owners whose locks end with a handle. Call endClose for each.
-func (t *lockTable) beginClose(n *node, handle uint64) (owners []*owner) {
+func (t *lockTable) beginClose(handle uint64) (owners []*owner) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	file := t.files[n.ino]
-	if file == nil {
-		return nil
-	}
-	for _, o := range file.owners {
-		if o.handle == handle {
-			owners = append(owners, o)
+	for _, file := range t.files {
+		for _, o := range file.owners {
+			if o.handle == handle {
+				owners = append(owners, o)
+			}
 		}
 	}
 	for _, o := range owners {
+		file := o.file
 		delete(file.owners, o.ownerID)
 		o.openFile = handle
 		file.owners[o.ownerID] = o

@@ -5,86 +5,100 @@ package mount
 import (
 	"errors"
 	"io"
+	"syscall"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
 )
-
-// errNameless says that a file has been removed, or that another has been moved over it.
-var errNameless = errors.New("the file has no name any more")
-
-// locateToLock is locate, but for a file that was rewritten from elsewhere: then n comes to stand
-// for the new entry, as the file's locks do. It runs under n's mu.
-func (f *fileSystem) locateToLock(n *node) (sighting, error) {
-	s, err := f.locate(n)
-	at := f.nodes.stateOf(n)
-	switch {
-	case err == errUnlinked || err == errRemoved:
-		return s, errNameless
-	case err != errOverwritten:
-		return s, err
-	}
-	// The node's path is the one at which it was overwritten, unless its directory has moved since.
-	if at.parent != nil {
-		dir, err := f.locate(at.parent)
-		if err != nil {
-			return s, err
-		}
-		at.path = api.Join(dir.path, at.name)
-	}
-	info, err := f.view.Stat(f.ctx, at.path)
-	if err != nil && !client.Absent(err) {
-		return s, err
-	}
-	if info.GetKind() != api.Kind_FILE || info.GetMovedS() != 0 {
-		return s, errNameless
-	}
-	s = f.sighting(at.path, info)
-	f.nodes.locked(func() { n.state.gone = nil })
-	f.catchUp(n, s)
-	return s, nil
-}
 
 // refresh makes n, and what the kernel has of it, show the newest version of its file.
 // Crowded says that the file has other owners on this mount.
 //
 // The kernel is told to forget the file's pages and size, and asks again at the next read. But
 // Linux drops the answer if another notification comes while it is on its way, and the read then
-// ends at the old size. So if anybody else may cause one, the kernel is given the size beforehand.
-// The only way to do that is to give it the last byte.
+// ends at the old size. So owners take turns, and only the first after a change notifies. If anybody else
+// may cause a notification, the kernel is also given the size beforehand. The only way to do that is to
+// give it the last byte, which must not be one that a mapping may have changed.
 func (f *fileSystem) refresh(n *node, crowded bool) error {
+	n.refreshing.Lock()
+	defer n.refreshing.Unlock()
 	n.mu.Lock()
-	s, err := f.locateToLock(n)
-	if err != nil {
-		n.mu.Unlock()
-		if err == errNameless {
-			return nil // The lock is on the old file, as it would be on a local disk.
-		}
-		return err
-	}
-	f.catchUp(n, s)
-	if n.writer != nil {
-		n.writer.Accept()
-	}
+	before := f.nodes.stateOf(n)
+	err := f.showNewest(n)
 	at := f.nodes.stateOf(n)
 	stale := at.shared && n.refreshed < at.changed
 	crowded = crowded || n.handles > 1
 	n.mu.Unlock()
-	if !stale {
-		return nil
+	if err == errNameless {
+		return nil // The lock is on the old file, as it would be on a local disk.
+	}
+	if err != nil || !stale {
+		return err
 	}
 
-	if size := int64(at.attrs().size); crowded && size > 0 {
+	size := at.attrs().size
+	unmapped := at.writers == 0 || size > before.attrs().size
+	if crowded && size > 0 && unmapped {
 		last := make([]byte, 1)
-		count, err := f.read(n, last, size-1)
+		count, err := f.read(n, last, int64(size-1))
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		f.kernel.InodeNotifyStoreCache(n.id, size-1, last[:count])
+		f.kernel.InodeNotifyStoreCache(n.id, int64(size-1), last[:count])
 	}
 	f.kernel.InodeNotify(n.id, 0, 0)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.refreshed = max(n.refreshed, at.changed)
 	return nil
+}
+
+// showNewest has n catch up. If its file was rewritten from elsewhere, n comes to stand for its heir. It runs under n's mu.
+func (f *fileSystem) showNewest(n *node) error {
+	s, err := f.locateFile(n)
+	if err != nil {
+		return err
+	}
+	if at := f.nodes.stateOf(n); at.gone != nil {
+		if f.AllowOther && !s.saved.admitsAllOf(at.saved, at.writers > 0) {
+			return syscall.EACCES
+		}
+		f.inherit(n, s)
+	}
+	f.catchUp(n, s)
+	if n.writer != nil {
+		n.writer.Accept()
+	}
+	if n.readers > 0 && f.nodes.stateOf(n).unsaved == nil {
+		_ = f.openStored(n) // That pins the version. If it fails, the next read tries again.
+	}
+	return nil
+}
+
+// inherit brings n back to the tree, as the entry that s shows. It keeps its directory only if that entry still has its name there.
+func (f *fileSystem) inherit(n *node, s sighting) {
+	at := f.nodes.stateOf(n)
+	stayed := false
+	if at.parent != nil {
+		dir, err := f.locate(at.parent)
+		stayed = err == nil && api.Join(dir.path, at.name) == s.path
+	}
+	f.nodes.locked(func() {
+		n.state.gone = nil
+		n.state.place = s.place
+		if !stayed {
+			n.state.parent = nil
+		}
+	})
+}
+
+// admitsAllOf reports whether all who could open a file with the old attributes can open one with these.
+func (a attrs) admitsAllOf(old attrs, writing bool) bool {
+	needed := uint32(0o444)
+	if writing {
+		needed = 0o666
+	}
+	if a.owner == old.owner {
+		needed &= old.mode
+	}
+	return a.mode&needed == needed
 }

@@ -168,7 +168,7 @@ func (t *table) addPending(dir *node, name string, a attrs) *node {
 
 func (t *table) add(dir *node, name string, s sighting) *node {
 	t.lastID++
-	n := &node{id: t.lastID, ino: inodeNumber(s.path, s.attached), state: state{sighting: s, body: s.place}}
+	n := &node{id: t.lastID, ino: inodeNumber(s.path, max(s.attached, s.above)), state: state{sighting: s, body: s.place}}
 	t.nodes[n.id] = n
 	n.link(dir, name)
 	return n

@@ -1,0 +1,189 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// A node stands for an entry, but a lock belongs to a file, which outlasts its entry when it is rewritten.
+// The entry that has the file's locks then is the node's heir. It is found in the history, by the committer's
+// rule, and never by its name: the name may since have been given to any file, of any user.
+//
+//	put /a    move /a /b    put /b     move /b /c    move /x /c
+//	node ───────────────────┤ heir ──────────────────┤ nameless
+//
+// So one file may have several nodes, whose inode numbers differ.
+
+// errNameless says that a file has been removed, or that another has been moved over it.
+var errNameless = errors.New("the file has no name any more")
+
+// filePlace is where the node's file was last known to be. It has no path if the file is known to have no name.
+func (s state) filePlace() place {
+	if s.gone == errOverwritten && s.heir.seen > s.seen {
+		return s.heir
+	}
+	return s.place
+}
+
+// locateFile is locate, but goes on to n's heir. It runs under n's mu, or it could take n's own save for another's.
+func (f *fileSystem) locateFile(n *node) (sighting, error) {
+	s, err := f.locate(n)
+	if err == errOverwritten {
+		s, err = f.locateHeir(n)
+	}
+	if err == errUnlinked || err == errRemoved {
+		return s, errNameless
+	}
+	return s, err
+}
+
+func (f *fileSystem) locateHeir(n *node) (sighting, error) {
+	for range maxMoves {
+		from := f.nodes.stateOf(n).filePlace()
+		if from.path == "" {
+			return sighting{}, errNameless
+		}
+		info, err := f.view.Stat(f.ctx, from.path)
+		if err != nil && !client.Absent(err) {
+			return sighting{}, err
+		}
+		next := place{from.path, info.Version}
+		if !from.holds(info) {
+			next, err = f.traceFile(from, info)
+			if err != nil {
+				return sighting{}, err
+			}
+		}
+		f.nodes.locked(func() { n.state.heir = next })
+		if next.path != from.path || !next.holds(info) || next.seen > info.Version {
+			continue
+		}
+		if info.GetKind() != api.Kind_FILE {
+			return sighting{}, errNameless
+		}
+		return f.sighting(next.path, info), nil
+	}
+	return sighting{}, errLost
+}
+
+// traceFile follows a file from a place, over any number of rewrites, until it is moved, loses its name,
+// or has become the entry that is now at that path.
+func (f *fileSystem) traceFile(from place, now client.Info) (place, error) {
+	ctx, cancel := context.WithTimeout(f.ctx, traceTimeout)
+	defer cancel()
+	start := fate{place: from}
+	version, events, err := f.firstEvents(ctx, from, func(events []*client.Event) bool {
+		return now.Entry != nil && events[0].Version >= now.PathAttached || start.afterRewrites(events) != start
+	})
+	if err == nil && start.afterRewrites(events).path != from.path {
+		events, err = f.eventsAround(ctx, from.path, version)
+	}
+	if errors.Is(err, client.ErrExpired) {
+		return place{}, errLost
+	}
+	if err != nil {
+		return place{}, err
+	}
+	end := start.afterRewrites(events)
+	if end.gone != nil {
+		return place{seen: version}, nil
+	}
+	return place{end.path, version}, nil
+}
+
+// afterRewrites is after, but a file that is put or copied over the file continues it.
+func (ft fate) afterRewrites(events []*client.Event) fate {
+	for i, e := range events {
+		putsFile := e.Type == api.Event_COPY || e.Type == api.Event_PUT && e.Kind == api.Kind_FILE
+		if !putsFile || e.Path != ft.path {
+			ft = ft.after(events[i : i+1])
+		}
+	}
+	return ft
+}
+
+// sameFile returns those of the others that are nodes of n's file. No node's mu may be held.
+func (f *fileSystem) sameFile(n *node, others []*node) ([]*node, error) {
+	if len(others) == 0 {
+		return nil, nil
+	}
+	for range maxMoves {
+		paths, oneVersion, err := f.filePaths(append([]*node{n}, others...))
+		if err != nil || paths[0] == "" {
+			return nil, err
+		}
+		if !oneVersion {
+			after, err := f.filePath(n)
+			if err != nil {
+				return nil, err
+			}
+			if after != paths[0] {
+				continue
+			}
+		}
+		var same []*node
+		for i, other := range others {
+			if paths[i+1] == paths[0] {
+				same = append(same, other)
+			}
+		}
+		return same, nil
+	}
+	return nil, errLost
+}
+
+// filePaths is filePath for several nodes. It takes one request, and so tells of one version, unless some of the files have to be traced.
+func (f *fileSystem) filePaths(nodes []*node) (paths []string, oneVersion bool, err error) {
+	paths = make([]string, len(nodes))
+	var named []int
+	var places []place
+	var asked []string
+	for i, n := range nodes {
+		at := f.nodes.stateOf(n)
+		p := at.filePlace()
+		if !at.pending() && p.path != "" && (at.gone == nil || at.gone == errOverwritten) {
+			named = append(named, i)
+			places = append(places, p)
+			asked = append(asked, p.path)
+		}
+	}
+	if len(named) < 2 || named[0] != 0 {
+		return paths, true, nil // There is nothing to compare.
+	}
+	infos, err := f.view.StatAll(f.ctx, asked)
+	if err != nil {
+		return nil, false, err
+	}
+	oneVersion = true
+	for j, i := range named {
+		if places[j].holds(infos[j]) {
+			paths[i] = places[j].path
+			continue
+		}
+		oneVersion = false
+		paths[i], err = f.filePath(nodes[i])
+		if err != nil {
+			return nil, false, err
+		}
+	}
+	return paths, oneVersion, nil
+}
+
+// filePath returns the path of n's file, or "" if it has none that this mount can learn.
+func (f *fileSystem) filePath(n *node) (string, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s, err := f.locateFile(n)
+	if api.CodeOf(err).Transient() {
+		return "", err
+	}
+	if err != nil {
+		return "", nil //nolint:nilerr // The node's own requests report that.
+	}
+	return s.path, nil
+}
