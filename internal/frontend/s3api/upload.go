@@ -79,7 +79,7 @@ func (c *call) createUpload(ctx context.Context, in *s3response.CreateMultipartU
 		return out, s3err.GetAPIError(s3err.ErrDirectoryObjectContainsData)
 	}
 	l, err := headers{
-		in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Tagging, in.Metadata,
+		in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Tagging, c.metadata(in.Metadata),
 	}.label()
 	if err != nil {
 		return out, err
@@ -156,9 +156,9 @@ func removeUpload(tx *client.Tx, dir string, _ uint64, parts []part) {
 		return
 	}
 	for _, p := range parts {
-		tx.Remove(partPath(dir, p.number), client.RemoveOptions{})
+		tx.Remove(partPath(dir, p.number), client.RemoveOptions{SkipTrash: true})
 	}
-	tx.Remove(dir, client.RemoveOptions{})
+	tx.Remove(dir, client.RemoveOptions{SkipTrash: true})
 }
 
 // unlabelUpload also empties as many shared parts as a transaction can name, since they count against quotas.
