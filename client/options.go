@@ -20,7 +20,7 @@ func (m Metadata) message() *api.Metadata {
 	}
 	message := &api.Metadata{Mode: m.Mode, Attrs: m.Attrs}
 	if !m.ModTime.IsZero() {
-		message.MtimeNs = new(m.ModTime.UnixNano())
+		message.MtimeNs = new(api.Nanoseconds(m.ModTime))
 	}
 	return message
 }

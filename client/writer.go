@@ -423,7 +423,10 @@ func (w *Writer) Accept() {
 
 // Detach is for a file that has been removed and is still in use. From now on
 // the Writer keeps all that is written in its spool, and never saves by itself.
-func (w *Writer) Detach() { w.detached = true }
+func (w *Writer) Detach() {
+	w.detached = true
+	w.PinBase()
+}
 
 // Close drops what has not been saved. It does not save: call Sync first.
 func (w *Writer) Close() error {

@@ -22,7 +22,8 @@ The registers are in `/proc/TID/syscall`, and the path is read with `process_vm_
 the caller. But where that is lacking, the mount only falls back to a request for each element.
 
 **What the check cannot tell.** The path is a guess, and a symlink can make it run on past the call's real end. That remainder could serve a later call only if
-that call is the thread's very next lookup, has the same registers and the same path, and yet starts in the directory at which the first one ended. No test builds that case.
+that call is the thread's very next lookup, has the same registers and the same path, and yet starts in the directory at which the first one ended. That case was
+real, and [has been mended](bugs/a-wrong-guess-answered-the-next-call.md).
 
 **That the tests can fail.** With the check of the call removed, `TestAWrongGuessDoesNotServeTheNextCall` gets a stale `ENOENT`. With the kernel keeping
 directories for a second, `syscalls.CheckFreshness` gets a stale success. `coppice torture` runs that check on two mounts, under its faults: 40 s of seed 1 finished 14 of them, with no violation.

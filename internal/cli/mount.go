@@ -45,6 +45,7 @@ func mountCommand() *cobra.Command {
 		Use:   "mount [--at VERSION] [--root PATH] DIR",
 		Short: "Show the tree as a file system",
 		Long: `Show the tree as a file system on DIR, until it is interrupted or DIR is unmounted.
+It outlasts its terminal.
 
 A file that stays open for writing shows elsewhere as being written, and is saved every few seconds.
 It is certain to be saved when its close or fsync returns. If that fails, its bytes are

@@ -2,11 +2,15 @@ package cli
 
 import (
 	"context"
+	"os/signal"
+	"syscall"
 
 	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
 func runMount(in *invocation, flags mountFlags) error {
+	// Jobs may have files open for longer than the terminal lasts, or the program that reads the log.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	config := mount.Config{
 		Client: in.client, Cache: flags.cache, AllowOther: flags.allowOther, Spool: flags.spool,
 		Root: flags.root, ReadOnly: flags.readOnly, Source: flags.source,

@@ -67,21 +67,33 @@ func OpenFile(path string, size int64) (*os.File, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() != size && info.Size() != 0 {
+	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() != size && info.Size() != 0 {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|noFollow, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := f.Chmod(0o600); err != nil { // This fails on a file that another user has put there.
+	if err := makePrivate(f); err != nil {
 		f.Close()
 		return nil, err
 	}
 	_ = f.Truncate(size) // If this fails, so may writes, and no more than that.
 	return f, nil
+}
+
+// makePrivate refuses a file that another user may have put there, to read what is cached or to have it written elsewhere.
+func makePrivate(f *os.File) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if !isOwn(info) {
+		return &fs.PathError{Op: "open", Path: f.Name(), Err: errors.New("it is another user's, or has another name too")}
+	}
+	return f.Chmod(0o600)
 }
 
 // New returns the ring in a file of this size, at least MinSize. Its table has a slot for every bytesPerSlot of that.

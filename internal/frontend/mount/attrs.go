@@ -79,11 +79,9 @@ func special(kind uint32) bool {
 }
 
 // metadata is the reverse of attrsOf, for a new entry.
-func (a attrs) metadata(mounter fuse.Owner) client.Metadata {
+func (a attrs) metadata(fuse.Owner) client.Metadata {
 	m := client.Metadata{Mode: new(a.mode & permissions), ModTime: time.Unix(0, a.mtime), Attrs: map[string][]byte{}}
-	if a.owner != mounter {
-		m.Attrs[uidAttr], m.Attrs[gidAttr] = decimal(a.owner.Uid), decimal(a.owner.Gid)
-	}
+	m.Attrs[uidAttr], m.Attrs[gidAttr] = decimal(a.owner.Uid), decimal(a.owner.Gid)
 	if special(a.kind()) {
 		m.Attrs[typeAttr], m.Attrs[rdevAttr] = decimal(a.kind()), decimal(a.rdev)
 	}
@@ -160,15 +158,25 @@ func (f *fileSystem) answerEntry(n *node, err error, out *fuse.EntryOut) fuse.St
 	}
 	out.NodeId = n.id
 	f.describe(n, &out.Attr)
-	out.SetEntryTimeout(f.Cache)
-	out.SetAttrTimeout(f.Cache)
+	f.allowCaching(out, f.Cache)
 	return fuse.OK
+}
+
+// allowCaching lets the kernel remember an entry for a while, but not the name of a symlink that can change (recheck.go).
+func (f *fileSystem) allowCaching(out *fuse.EntryOut, while time.Duration) {
+	out.SetAttrTimeout(while)
+	if out.Mode&syscall.S_IFMT != syscall.S_IFLNK || f.Pin != nil {
+		out.SetEntryTimeout(while)
+	}
 }
 
 // GetAttr asks a server only about directories, unfinished files and appends (tail.go). Anything else was either
 // looked up by this very system call, or is open, and close-to-open.
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := f.nodes.get(in.NodeId)
+	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 && f.nodes.superseded(n, in.Fh()) {
+		return f.status(errSuperseded)
+	}
 	if f.nodes.stateOf(n).saved.isDir() {
 		ctx, answered := f.untilKilled(interrupt, in.Pid)
 		defer answered()
@@ -182,7 +190,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		f.awaitAppends(n)
 	}
 	f.describe(n, &out.Attr)
-	out.SetTimeout(f.Cache)
+	if !f.nodes.stateOf(n).shared {
+		out.SetTimeout(f.Cache)
+	}
 	return fuse.OK
 }
 

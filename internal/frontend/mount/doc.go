@@ -27,5 +27,5 @@
 // the rights and the quota (allowance.go) and makes a pending node, Write (write.go)
 // hands the bytes to its Writer, and Flush commits them (save.go).
 //
-// Mutexes are taken in this order: a node's refreshing or split.gate, its mu, then the table's.
+// Mutexes are taken in this order: a node's refreshing, following or split.gate, its mu, then the table's.
 package mount

@@ -135,6 +135,9 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 		}
 	}
 	f.opened(n, in.Flags, writing, out)
+	if !writing {
+		f.nodes.addBystander(n, out.Fh, in.Pid)
+	}
 	if writing {
 		f.announce(n, out.Fh, in.Pid, !mayRead(in.Flags) || in.Flags&syscall.O_TRUNC != 0)
 	}
@@ -142,38 +145,6 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 }
 
 func mayRead(flags uint32) bool { return flags&syscall.O_ACCMODE != syscall.O_WRONLY }
-
-// recheck keeps files close-to-open when the kernel caches lookups: on ESTALE it looks again.
-// It does so only once, so what that lookup finds is taken, even if the file has changed again.
-func (f *fileSystem) recheck(n *node, thread uint32) error {
-	at := f.nodes.stateOf(n)
-	if at.unsaved != nil && n.writer == nil {
-		return at.gone // its bytes were given up after the lookup
-	}
-	if f.Cache == 0 || f.Pin != nil {
-		return nil
-	}
-	found, _ := f.lookingAgain.LoadAndDelete(thread)
-	if found == n || at.pending() || at.parent == nil || at.gone == errUnlinked {
-		return nil
-	}
-	s, err := f.statChild(at.parent, at.name)
-	if err != nil {
-		return err
-	}
-	current := false
-	f.nodes.locked(func() {
-		current = n.is(s) && !n.state.shared
-		if current {
-			n.confirm(s)
-		}
-	})
-	if current {
-		return nil
-	}
-	f.lookingAgain.Store(thread, nil)
-	return errOverwritten
-}
 
 func (f *fileSystem) openStored(n *node) error {
 	if n.stored != nil {
@@ -243,6 +214,9 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 		f.followGrowth(n)
 	}
 	count, err := f.read(n, buf[:in.Size], int64(in.Offset))
+	if f.nodes.superseded(n, in.Fh) {
+		return nil, f.status(errSuperseded)
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		// With a result beside it, the library would drop the error, and the kernel take that for the end of the file.
 		return nil, f.status(err)
@@ -253,15 +227,6 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 // growing reports whether a file may be being written elsewhere. Its readers then see it grow, as tail -f needs.
 func (f *fileSystem) growing(at state) bool {
 	return at.unfinished && at.writers == 0 && at.gone == nil && f.Pin == nil
-}
-
-// followGrowth brings n up to date. If that fails, its readers keep what they have.
-func (f *fileSystem) followGrowth(n *node) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if s, err := f.locate(n); err == nil {
-		f.catchUp(n, s)
-	}
 }
 
 // read waits for a file that has nothing to save with the node unlocked, so that such reads run in parallel.
@@ -340,6 +305,7 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	n := f.nodes.get(in.NodeId)
 	f.unlockHandle(n, in.Fh)
+	f.nodes.dropBystander(n, in.Fh)
 	n.mu.Lock()
 	n.handles--
 	delete(n.unclosed, in.Fh)

@@ -158,6 +158,8 @@ func (f *fileSystem) keepTrack(n *node) {
 	if !at.pending() {
 		if s, err := f.locate(n); err == nil {
 			f.catchUp(n, s)
+		} else if f.nodes.stateOf(n).gone != nil && f.nodes.stateOf(n).writers > 0 {
+			f.writerOf(n).PinBase() // No later version has its bytes.
 		}
 	}
 	if at.parent != nil {

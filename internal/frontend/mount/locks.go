@@ -155,7 +155,7 @@ func (f *fileSystem) setLock(ctx context.Context, in *fuse.LkIn, wait bool) erro
 	want.Wait = wait
 	for {
 		closes := f.locks.closesDone(o)
-		err := f.lock(ctx, n, o, want, len(held) > 0)
+		err := f.lock(ctx, in, o, want, len(held) > 0)
 		// The kernel does not wait for the release at a last close, so the process that closed may have started this one.
 		if !errors.Is(err, client.ErrBusy) || !f.locks.awaitCloses(o, closes) {
 			return err
@@ -164,7 +164,8 @@ func (f *fileSystem) setLock(ctx context.Context, in *fuse.LkIn, wait bool) erro
 }
 
 // lock takes a range for o, and then shows the file's newest contents.
-func (f *fileSystem) lock(ctx context.Context, n *node, o *owner, want client.LockOptions, holding bool) error {
+func (f *fileSystem) lock(ctx context.Context, in *fuse.LkIn, o *owner, want client.LockOptions, holding bool) error {
+	n := f.nodes.get(in.NodeId)
 	// A change of mode may let others in, and a new file needs a place in the tree.
 	nodes, err := f.withWriters(n)
 	if err != nil {
@@ -181,6 +182,10 @@ func (f *fileSystem) lock(ctx context.Context, n *node, o *owner, want client.Lo
 	}
 	if err != nil {
 		return err
+	}
+	f.nodes.dropBystander(n, in.Fh)
+	if !o.flock {
+		f.nodes.dropBystandersOf(n, in.Pid)
 	}
 	err = f.refreshFile(n, f.locks.owners(o) > 1)
 	if err != nil && !holding {

@@ -76,8 +76,9 @@ type fileSystem struct {
 	lastHandle atomic.Uint64
 	keptMore   chan struct{} // It wakes reportFailedSaves.
 	listings   sync.Map      // by handle
-	// lookingAgain has the threads whose open was told to look the file up again, and the last node that each has found since.
+	// lookingAgain has a secondOpen for each thread whose open was told to look the file up again.
 	lookingAgain sync.Map
+	seesCallers  bool
 }
 
 // Start mounts the tree on dir, and returns once it can be used. The context bounds only that.
@@ -96,10 +97,12 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	if f.kernel, err = fuse.NewServer(f, dir, f.options()); err != nil {
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
-	f.walks.enabled = f.Cache == 0 && maySeeCallers(f.kernel.KernelSettings().Minor)
+	f.device.Store(deviceOf(f.dir))
+	f.seesCallers = maySeeCallers(f.kernel.KernelSettings().Minor)
+	f.walks.enabled = f.Cache == 0 && f.seesCallers
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
-	m := &Mount{dir: dir, fs: f, done: make(chan struct{})}
+	m := &Mount{dir: f.dir, fs: f, done: make(chan struct{})}
 	go func() {
 		defer close(m.done)
 		var tending sync.WaitGroup
@@ -116,7 +119,6 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 		_ = m.Stop() // err says more
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
-	f.device.Store(deviceOf(dir))
 	return m, nil
 }
 
@@ -125,7 +127,17 @@ func (m *Mount) Done() <-chan struct{} { return m.done }
 
 // Stop unmounts. If the mount is in use it is detached: files that are open
 // can still be written and saved, and Done waits for them.
+//
+// Linux unmounts by path. So a mount that its directory no longer shows, since it has been detached or covered, is left as it is.
 func (m *Mount) Stop() error {
+	if m.fs.ctx.Err() != nil {
+		<-m.done
+		return nil // Its device number may be another's by now.
+	}
+	if deviceOf(m.dir) != m.fs.device.Load() {
+		m.fs.Logger.Warn("the directory no longer shows this mount, which ends when it is unmounted and its files are closed", "dir", m.dir)
+		return nil
+	}
 	if err := m.fs.kernel.Unmount(); err != nil {
 		return detach(m.dir)
 	}

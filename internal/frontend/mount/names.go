@@ -17,14 +17,14 @@ import (
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	ctx, answered := f.untilKilled(interrupt, in.Pid)
 	defer answered()
-	n, err := f.walkTo(ctx, in.Pid, f.nodes.get(in.NodeId), name)
-	if _, again := f.lookingAgain.Load(in.Pid); again {
-		if err != nil {
-			f.lookingAgain.Delete(in.Pid)
-		} else {
-			f.lookingAgain.Store(in.Pid, n)
-		}
+	dir := f.nodes.get(in.NodeId)
+	// The kernel asks again in any case about a name that it had, and would not pass an error on.
+	unknown := f.nodes.child(dir, name) == nil
+	n, err := f.walkTo(ctx, in.Pid, dir, name)
+	if err == syscall.ENOENT && unknown && f.looksInTheWrongPlace(in.Pid, dir) {
+		return f.status(errOverwritten)
 	}
+	f.noteLookup(in.Pid, n)
 	return f.answerEntry(n, err, out)
 }
 

@@ -72,15 +72,18 @@ type node struct {
 	id, ino uint64
 
 	// Under the table's lock.
-	state    state
-	lookups  uint64
-	children map[string]*node
-	tailing  tailing
-	shrunk   time.Time // This is when a child last lost its name, by a removal or a move.
+	state      state
+	lookups    uint64
+	children   map[string]*node
+	tailing    tailing
+	known      kernelName
+	misled     map[uint32]systemCall // These threads have been told to walk their paths again, in these calls (recheck.go).
+	bystanders map[uint64]*bystander // These are by handle.
+	shrunk     time.Time             // This is when a child last lost its name, by a removal or a move.
 
 	split splitAppend
-	// refreshing is held, before mu, while a lock brings the node up to date.
-	refreshing sync.Mutex
+	// These are held, before mu, while a lock or a reader brings the node up to date. A lock may wait for a reader.
+	refreshing, following sync.Mutex
 
 	// mu orders the requests that change the node. It is held while they wait for a server.
 	mu sync.Mutex
@@ -139,6 +142,7 @@ func (n *node) link(dir *node, name string) {
 		n.loseName()
 	}
 	n.state.parent, n.state.name = dir, name
+	n.known = kernelName{dir, name}
 	if dir.children == nil {
 		dir.children = map[string]*node{}
 	}

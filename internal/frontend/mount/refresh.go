@@ -58,13 +58,16 @@ func (f *fileSystem) showNewest(n *node) error {
 	if err != nil {
 		return err
 	}
-	if at := f.nodes.stateOf(n); at.gone != nil {
-		if f.AllowOther && !s.saved.admitsAllOf(at.saved, at.writers > 0) {
-			return syscall.EACCES
-		}
+	at := f.nodes.stateOf(n)
+	if at.gone != nil && f.AllowOther && !s.saved.admitsAllOf(at.saved, at.writers > 0) {
+		return syscall.EACCES
+	}
+	f.supersede(n, s)
+	if at.gone != nil {
 		f.inherit(n, s)
 	}
 	f.catchUp(n, s)
+	f.nodes.locked(func() { n.tailing.diverged = false })
 	if n.writer != nil {
 		n.writer.Accept()
 	}

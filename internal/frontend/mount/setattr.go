@@ -3,8 +3,11 @@
 package mount
 
 import (
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -56,7 +59,8 @@ func changed(a attrs, in *fuse.SetAttrIn) (attrs, client.Metadata) {
 		m.Mode = new(a.mode & permissions)
 	}
 	if mtime, ok := in.GetMTime(); ok {
-		a.mtime, m.ModTime = mtime.UnixNano(), mtime
+		a.mtime = api.Nanoseconds(mtime)
+		m.ModTime = time.Unix(0, a.mtime)
 	}
 	if uid, ok := in.GetUID(); ok && uid != a.owner.Uid {
 		a.owner.Uid, m.Attrs[uidAttr] = uid, decimal(uid)

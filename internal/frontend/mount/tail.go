@@ -42,10 +42,9 @@ func (f *fileSystem) awaitAppends(n *node) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		diverged := f.followAppends(n)
+		f.followGrowth(n)
 		f.nodes.locked(func() {
 			n.tailing.looking = false
-			n.tailing.diverged = diverged
 			if !n.tailing.looked.IsZero() {
 				n.tailing.looked = time.Now()
 			}
@@ -57,28 +56,34 @@ func (f *fileSystem) awaitAppends(n *node) {
 	}
 }
 
-// followAppends brings n up to date unless the file has diverged. If that fails, its readers keep what they have.
-func (f *fileSystem) followAppends(n *node) (diverged bool) {
+// followGrowth brings n up to date unless the file has diverged. If that fails, its readers keep what they have.
+func (f *fileSystem) followGrowth(n *node) {
+	n.following.Lock()
+	defer n.following.Unlock()
+	diverged := false
+	f.nodes.locked(func() { diverged = n.tailing.diverged })
+	if diverged {
+		return
+	}
 	s, err := f.locate(n)
 	before := f.nodes.stateOf(n)
-	if err != nil || before.sameContent(s) || s.changed <= before.body.seen {
-		return false
+	if err != nil || before.sameContent(s) {
+		return
 	}
-	intact, err := f.leftIntact(before.body, before.saved.size, s.changed)
-	if err != nil {
-		return api.CodeOf(err) == api.Code_EXPIRED
-	}
-	if !intact {
-		return true
+	if s.changed > before.body.seen {
+		intact, err := f.leftIntact(before.body, before.saved.size, s.changed)
+		if !intact {
+			f.nodes.locked(func() { n.tailing.diverged = err == nil || api.CodeOf(err) == api.Code_EXPIRED })
+			return
+		}
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if at := f.nodes.stateOf(n); n.readers > 0 && at.writers == 0 && at.gone == nil && at.changed == before.changed {
-		s.unfinished = false // The readers of an unfinished file would follow every change.
+		s.unfinished = s.unfinished && at.unfinished // Those who opened a whole file are not made to wait for a look.
 		f.catchUp(n, s)
 		_ = f.openStored(n) // That pins the version. If it fails, the next read tries again.
 	}
-	return false
 }
 
 // leftIntact reports whether the file at a place kept its first size bytes up to the version until, which changed it.

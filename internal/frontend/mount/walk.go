@@ -28,7 +28,8 @@ import (
 //     At each step the thread must have the same registers and the same path as at the first.
 //   - A walk only goes down, and takes each step once. The same call, made again, starts above it and begins another.
 //   - The path is only a guess at what comes next. A lookup that differs from it, as after a symlink, asks a server.
-//     journal/mount-speed.md has the one sequence of calls in which a wrong guess would go unnoticed.
+//   - A wrong guess may run on past the end of the call, but never has a step with which the same call, made again, could begin.
+//     So it ends before a name that the path has had already, unless the path starts at the top of the mount.
 //   - A walk never brings back a name that this mount has taken away since it began.
 
 const (
@@ -202,25 +203,27 @@ func (f *fileSystem) beginWalk(ctx context.Context, thread uint32, dir *node, na
 
 // namesFrom guesses which names the kernel will look up, from first on. If that is empty, they are all those beneath the mount.
 func (f *fileSystem) namesFrom(path, first string) (names []string) {
-	path = strings.TrimPrefix(path, f.dir+"/")
+	path, fromTop := strings.CutPrefix(path, f.dir+"/")
 	if first == "" && strings.HasPrefix(path, "/") {
 		return nil
 	}
 	elements := strings.Split(path, "/")
+	start := 0
 	if first != "" {
-		start := slices.Index(elements, first)
-		if start < 0 {
-			return nil
-		}
-		elements = elements[start:]
+		start = slices.Index(elements, first)
 	}
-	for _, name := range elements {
-		if name == ".." || len(name) > api.MaxName || len(names) == maxSteps {
+	if start < 0 {
+		return nil
+	}
+	for i, name := range elements[start:] {
+		if name == "" || name == "." {
+			continue
+		}
+		repeated := !fromTop && slices.Contains(elements[:start+i], name)
+		if name == ".." || repeated || len(name) > api.MaxName || len(names) == maxSteps {
 			break
 		}
-		if name != "" && name != "." {
-			names = append(names, name)
-		}
+		names = append(names, name)
 	}
 	return names
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -110,6 +111,29 @@ func TestAWrongGuessDoesNotServeTheNextCall(t *testing.T) {
 	defer unix.Close(dir)
 	r.committed(r.other.Put(t.Context(), "/d/f", nil, client.PutOptions{}))
 	r.ok(unix.Fstatat(dir, "f", new(unix.Stat_t), 0))
+}
+
+// The link makes the mount guess that "a" is followed by "a/l" once more. The second call is the very same, and begins there.
+func TestAWrongGuessDoesNotServeTheSameCallMadeAgain(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.MkdirAll(m.at("a/a/a"), 0o755))
+	r.ok(os.Symlink("a", m.at("a/a/l")))
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	start := r.openToRead(m.dir).Fd()
+	path, err := unix.BytePtrFromString("a/a/l")
+	r.ok(err)
+	runtime.SetFinalizer(path, func(*byte) {}) // That keeps it on the heap, where its address does not change.
+	for range 2 {
+		dir, _, errno := unix.Syscall6(unix.SYS_OPENAT, start, uintptr(unsafe.Pointer(path)), unix.O_PATH|unix.O_CLOEXEC, 0, 0, 0)
+		if errno != 0 {
+			t.Fatal(errno)
+		}
+		r.ok(unix.Dup3(int(dir), int(start), unix.O_CLOEXEC))
+		r.ok(unix.Close(int(dir)))
+		r.committed(r.other.Mkdir(t.Context(), "/a/a/a/a/a/l", client.MkdirOptions{Parents: true}))
+	}
 }
 
 func TestAWalkIsDeniedOnlyWhereALookupWouldBe(t *testing.T) {

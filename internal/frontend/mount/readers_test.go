@@ -1,0 +1,180 @@
+//go:build linux
+
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
+)
+
+// besideALocker returns a reader that has begun on a file, which was then replaced, and locked and read through another descriptor.
+func (r *rig) besideALocker(config Config, before, after string) *os.File {
+	m := r.mount(config)
+	r.replace("/reference", before)
+	reader, locker := r.openToRead(m.at("reference")), r.openToRead(m.at("reference"))
+	_, err := reader.Read(make([]byte, 1000))
+	r.ok(err)
+	r.replace("/reference", after)
+	r.ok(flock(locker, unix.LOCK_SH))
+	r.reads(locker, after)
+	return reader
+}
+
+func TestAReaderBesideALockerNeverEndsWithAMix(t *testing.T) {
+	const size = 1 << 20
+	for _, cache := range []time.Duration{0, time.Hour} {
+		for _, newSize := range []int{10, size, 2 * size} {
+			t.Run(fmt.Sprint(cache, newSize), func(t *testing.T) {
+				r := newRig(t)
+				after := strings.Repeat("B", newSize)
+				reader := r.besideALocker(Config{Cache: cache}, strings.Repeat("A", size), after)
+				rest, err := io.ReadAll(reader)
+				if !errors.Is(err, syscall.ESTALE) {
+					r.same("the rest", rest, err, strings.Repeat("A", size-1000))
+				}
+				r.ok(flock(reader, unix.LOCK_SH))
+				r.reads(reader, after)
+			})
+		}
+	}
+}
+
+func TestAReaderBesideALockerKeepsItsVersion(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	before := strings.Repeat("A", 1<<20)
+	r.reads(r.besideALocker(Config{}, before, strings.Repeat("B", 1<<20)), before)
+}
+
+func TestALockDisturbsNeitherItsOwnProcessNorTheReaderOfAGrowingFile(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/f", "old")
+	reader, locker := r.openToRead(m.at("f")), r.openToRead(m.at("f"))
+	r.ok(appendTo(r.mount(Config{}).at("f"), []byte(" and more")))
+	r.ok(flock(locker, unix.LOCK_SH))
+	r.reads(reader, "old and more")
+	r.replace("/f", "new")
+	r.ok(setLk(locker, unix.F_SETLK, unix.F_RDLCK, 0, 0))
+	r.reads(reader, "new")
+}
+
+func TestAReaderOfAnUnfinishedFileFollowsOnlyItsGrowth(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/f", "AAAAA")
+	_, _, err := r.other.Mark(t.Context(), "/f", client.MarkOptions{})
+	r.ok(err)
+	reader := r.openToRead(m.at("f"))
+	w, err := r.other.OpenWriter(t.Context(), "/f", client.WriterOptions{})
+	r.ok(err)
+	defer w.Close()
+	write := func(text string, offset int64) {
+		_, err := w.WriteAt([]byte(text), offset)
+		r.ok(err)
+		_, err = w.Sync()
+		r.ok(err)
+	}
+	write("aaaaa", 5)
+	r.reads(reader, "AAAAAaaaaa")
+	write(strings.Repeat("B", 20), 0)
+	r.reads(reader, "AAAAAaaaaa")
+	r.shows(m.at("f"), strings.Repeat("B", 20))
+}
+
+func TestAnOpenFilePinsTheVersionThatItReads(t *testing.T) {
+	r := newRig(t)
+	m, text := r.mount(Config{}), noise(1<<20)
+	scratch := r.open(m.at("scratch"), os.O_CREATE|os.O_EXCL, text)
+	r.ok(scratch.Sync())
+	r.ok(os.Remove(m.at("scratch")))
+
+	r.replace("/grown", text)
+	mark, _, err := r.other.Mark(t.Context(), "/grown", client.MarkOptions{})
+	r.ok(err)
+	reader := r.openToRead(m.at("grown"))
+	r.committed(mark.Finish(t.Context(), nil))
+	_, err = reader.Stat()
+	r.ok(err)
+
+	for path, file := range map[string]*os.File{"/scratch": scratch, "/grown": reader} {
+		r.await("a version with all of "+path+" is pinned", func() bool {
+			leases, err := r.other.Leases(t.Context(), &client.LeaseFilter{})
+			r.ok(err)
+			return slices.ContainsFunc(leases, func(l *client.HeldLease) bool {
+				info, _ := r.other.At(l.GetPinned()).Stat(t.Context(), path)
+				return l.GetPinned() != 0 && info.GetSize() == uint64(len(text))
+			})
+		})
+		r.ok(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		r.reads(file, text)
+	}
+}
+
+func TestTheOwnerIsStoredEvenIfItIsWhoeverMounted(t *testing.T) {
+	r := newRig(t)
+	laptop := r.mount(Config{})
+	r.ok(os.Mkdir(laptop.at("mine"), 0o700))
+	r.write(laptop.at("mine/f"), "notes")
+	for _, path := range []string{"/mine", "/mine/f"} {
+		info, err := r.other.Stat(t.Context(), path)
+		r.ok(err)
+		if owner := attrsOf(info.Entry, fuse.Owner{Uid: 4711, Gid: 4711}).owner; owner != *fuse.CurrentOwner() {
+			t.Errorf("on another user's mount, %s belongs to %v", path, owner)
+		}
+	}
+}
+
+func TestATimeThatCannotBeStoredIsClamped(t *testing.T) {
+	r := newRig(t)
+	a, b := r.mount(Config{}), r.mount(Config{})
+	r.replace("/f", "")
+	for year, want := range map[int]int{1: 1677, 1601: 1677, 1900: 1900, 2300: 2262} {
+		at := unix.Timespec{Sec: time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC).Unix()}
+		r.ok(unix.UtimesNano(a.at("f"), []unix.Timespec{at, at}))
+		for _, m := range []mounted{a, b} {
+			if got := r.stat(m.at("f")).ModTime().UTC().Year(); got != want {
+				t.Errorf("%d became %d, want %d", year, got, want)
+			}
+		}
+	}
+}
+
+func TestAMountThatStopsUnmountsOnlyItself(t *testing.T) {
+	r := newQuietRig(t)
+	r.mount(Config{}) // This skips the test if this user may not mount.
+	dir := t.TempDir()
+	start := func() *Mount {
+		m, err := Start(t.Context(), dir, Config{Client: r.cluster.Client(), Spool: t.TempDir()})
+		r.ok(err)
+		return m
+	}
+	old := start()
+	job := r.open(dir+"/log", os.O_CREATE, "line")
+	r.ok(detach(dir))
+	next := start()
+	stopped := make(chan error, 1)
+	go func() { stopped <- old.Stop() }()
+	r.await("the old mount has tried", func() bool { return len(stopped) > 0 || deviceOf(dir) != next.fs.device.Load() })
+	r.ok(job.Close())
+	r.ok(<-stopped)
+	<-old.Done()
+	r.write(dir+"/result", "result")
+	r.holds("/result", "result")
+	r.holds("/log", "line")
+	r.ok(next.Stop())
+	<-next.Done()
+}

@@ -1,0 +1,164 @@
+//go:build linux
+
+package mount
+
+import (
+	"path"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// With Cache, the kernel walks a path through names that it remembers, and may arrive in a directory that has been
+// moved aside, or at a file that has changed. Opening a file must not be stale all the same. So an open, and a lookup that finds
+// nothing (as the one before a create does), check the names by which the kernel knows the node. On ESTALE it looks all of them up again.
+//
+// It does so only once, and a path may rightly start in a directory that has been moved. So the second attempt is not refused.
+// A symlink leaves no trace in the node that it leads to, so the kernel may not remember one at all.
+
+// kernelName is the directory and name under which the kernel was last given a node. A move made elsewhere does not change it.
+type kernelName struct {
+	dir  *node
+	name string
+}
+
+// secondOpen is an open that has been told to look its file up again.
+type secondOpen struct {
+	call   systemCall
+	found  *node // This is the last that the thread has come to.
+	missed bool  // One of its lookups has found nothing.
+}
+
+// cachesNames reports whether the kernel may remember names that can change.
+func (f *fileSystem) cachesNames() bool { return f.Cache > 0 && f.Pin == nil }
+
+// misnamed reports whether the names by which the kernel knows n lead elsewhere than to where n was last found.
+func (t *table) misnamed(n *node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	rest := n.state.path
+	for ; n.id != fuse.FUSE_ROOT_ID; n = n.known.dir {
+		if rest == "/" || path.Base(rest) != n.known.name {
+			return true
+		}
+		rest = path.Dir(rest)
+	}
+	return rest != n.state.path
+}
+
+// recheck keeps files close-to-open. It runs under n's mu.
+func (f *fileSystem) recheck(n *node, thread uint32) error {
+	at := f.nodes.stateOf(n)
+	if at.unsaved != nil && n.writer == nil {
+		return at.gone // its bytes were given up after the lookup
+	}
+	if !f.cachesNames() {
+		return nil
+	}
+	open, again := f.secondOpenOf(thread)
+	f.lookingAgain.Delete(thread)
+	if again && open.found == n {
+		return nil
+	}
+	current, err := f.isCurrent(n)
+	if err != nil || current {
+		return err
+	}
+	// No lookup follows if the path is one of /proc/PID/fd.
+	f.lookingAgain.Store(thread, secondOpen{call: f.callOf(thread), found: n})
+	return errOverwritten
+}
+
+// secondOpenOf returns what a thread has been told, unless it is known to have gone on to another call.
+func (f *fileSystem) secondOpenOf(thread uint32) (open secondOpen, again bool) {
+	stored, again := f.lookingAgain.Load(thread)
+	if !again {
+		return open, false
+	}
+	open = stored.(secondOpen)
+	var unseen systemCall
+	if call := f.callOf(thread); call != open.call && call != unseen && open.call != unseen {
+		f.lookingAgain.Delete(thread)
+		return open, false
+	}
+	return open, true
+}
+
+// isCurrent reports whether a walk by the kernel's names would find n now.
+func (f *fileSystem) isCurrent(n *node) (current bool, err error) {
+	at := f.nodes.stateOf(n)
+	if at.parent == nil {
+		return false, nil
+	}
+	s, err := f.statChild(at.parent, at.name)
+	if f.nodes.stateOf(at.parent).gone != nil {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	f.nodes.locked(func() {
+		current = at.pending() || n.is(s) && !n.state.shared
+		if current && !at.pending() {
+			n.confirm(s)
+		}
+	})
+	return current && at.gone == nil && !f.nodes.misnamed(at.parent), nil
+}
+
+// noteLookup tells a thread's second attempt to open a file what its lookup has found.
+//
+// The kernel looks a name up twice if the first answer is that it has gone, and another file may have it by then.
+// But the call may also have ended with that answer, and what a later call finds must not be spared the check.
+func (f *fileSystem) noteLookup(thread uint32, n *node) {
+	open, again := f.secondOpenOf(thread)
+	if !again {
+		return
+	}
+	if open.missed && (n == nil || open.call == systemCall{}) {
+		f.lookingAgain.Delete(thread)
+		return
+	}
+	open.found = n
+	open.missed = open.missed || n == nil
+	f.lookingAgain.Store(thread, open)
+}
+
+// looksInTheWrongPlace reports whether a thread that has found nothing in dir should walk its path again.
+func (f *fileSystem) looksInTheWrongPlace(thread uint32, dir *node) bool {
+	if !f.cachesNames() || !f.nodes.misnamed(dir) {
+		return false
+	}
+	if _, again := f.secondOpenOf(thread); again {
+		return false
+	}
+	call := f.callOf(thread)
+	told := false
+	f.nodes.locked(func() {
+		before, found := dir.misled[thread]
+		told = found && before == call
+		if dir.misled == nil || len(dir.misled) >= maxMisled && !found {
+			dir.misled = map[uint32]systemCall{}
+		}
+		dir.misled[thread] = call
+	})
+	if !told && call != (systemCall{}) {
+		f.lookingAgain.Store(thread, secondOpen{call: call}) // The call may be an open, and has no third attempt.
+	}
+	return !told
+}
+
+// maxMisled bounds the threads that a directory remembers.
+const maxMisled = 1 << 16
+
+// callOf returns the zero value if the thread cannot be seen.
+func (f *fileSystem) callOf(thread uint32) systemCall {
+	if !f.seesCallers {
+		return systemCall{}
+	}
+	c, err := openCaller(thread)
+	if err != nil {
+		return systemCall{}
+	}
+	defer c.close()
+	return c.systemCall()
+}

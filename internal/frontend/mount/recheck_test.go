@@ -1,0 +1,126 @@
+//go:build linux
+
+package mount
+
+import (
+	"os"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+func (r *rig) moves(from, to string) {
+	r.Helper()
+	r.committed(r.other.Move(r.Context(), from, to, client.MoveOptions{Replace: true, Force: true}))
+}
+
+func TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside(t *testing.T) {
+	for name, use := range map[string]func(r *rig, m mounted){
+		"read":             func(r *rig, m mounted) { r.shows(m.at("out/sub/f"), "new") },
+		"read of new name": func(r *rig, m mounted) { r.shows(m.at("out/sub/g"), "new") },
+		"rewrite":          func(r *rig, m mounted) { r.write(m.at("out/sub/f"), "mine"); r.holds("/out/sub/f", "mine") },
+		"create":           func(r *rig, m mounted) { r.write(m.at("out/sub/h"), "mine"); r.holds("/out/sub/h", "mine") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{Cache: time.Hour})
+			r.replace("/out/sub/f", "old")
+			r.shows(m.at("out/sub/f"), "old")
+			r.moves("/out", "/archive")
+			r.replace("/out/sub/f", "new")
+			r.replace("/out/sub/g", "new")
+			use(r, m)
+			r.holds("/archive/sub/f", "old")
+		})
+	}
+}
+
+func TestWithACacheAnOpenDirectoryStillFollowsAMove(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	r.replace("/out/f", "old")
+	dir := r.openToRead(m.at("out"))
+	r.shows(m.at("out/f"), "old")
+	r.moves("/out", "/archive")
+	open := func(name string, flags int) error {
+		fd, err := unix.Openat(int(dir.Fd()), name, flags|unix.O_CLOEXEC, 0o644)
+		if err != nil {
+			return err
+		}
+		return unix.Close(fd)
+	}
+	for range 3 {
+		r.ok(open("f", unix.O_RDONLY))
+		r.fails(open("missing", unix.O_RDONLY), syscall.ENOENT)
+		r.ok(open("new", unix.O_WRONLY|unix.O_CREAT))
+	}
+	r.lists(m.at("archive"), "f", "new")
+}
+
+func TestWithACacheAnOpenSeesARotatedLogAndASwappedSymlink(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	log := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "yesterday")
+	r.ok(log.Sync())
+	r.moves("/log", "/log.1")
+	r.more(log, ", late")
+	r.ok(log.Close())
+	r.write(m.at("log"), "today")
+	r.holds("/log.1", "yesterday, late")
+	r.holds("/log", "today")
+
+	r.replace("/v1/f", "one")
+	r.replace("/v2/f", "two")
+	r.ok(os.Symlink("v1", m.at("current")))
+	r.shows(m.at("current/f"), "one")
+	r.committed(r.other.Begin().Symlink("v2", "/current", client.PutOptions{Replace: true}).Commit(t.Context()))
+	r.shows(m.at("current/f"), "two")
+}
+
+// The test makes the kernel's requests itself, for a thread that waits in a call with a path.
+func TestWithACacheAnOpenOfANameThatOthersKeepReplacingSucceeds(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	if !maySeeCallers(m.fs.kernel.KernelSettings().Minor) || !seesOwnCalls() {
+		r.Skip("the mount may not see its callers here")
+	}
+	fifo := t.TempDir() + "/fifo"
+	r.ok(unix.Mkfifo(fifo, 0o600))
+	threads := make(chan uint32)
+	go func() {
+		runtime.LockOSThread()
+		threads <- uint32(unix.Gettid())
+		_, _ = os.ReadFile(fifo) // It only waits.
+	}()
+	thread := <-threads
+	defer r.write(fifo, "")
+	r.await("the thread waits", func() bool {
+		c, err := openCaller(thread)
+		r.ok(err)
+		defer c.close()
+		return c.systemCall().path == fifo
+	})
+	lookup := func() (uint64, fuse.Status) {
+		var out fuse.EntryOut
+		status := m.fs.Lookup(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: thread}}, "f", &out)
+		return out.NodeId, status
+	}
+
+	r.replace("/f", "1")
+	id, _ := lookup()
+	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{}))
+	r.fails(m.fs.recheck(m.fs.nodes.get(id), thread), syscall.ESTALE)
+	if _, status := lookup(); status != fuse.ENOENT {
+		t.Fatal("the lookup gave", status)
+	}
+	r.replace("/f", "2")
+	id, _ = lookup()
+	r.replace("/f", "3")
+	r.ok(m.fs.recheck(m.fs.nodes.get(id), thread))
+}
