@@ -64,6 +64,7 @@ func (l lease) keep() (stop func()) {
 	ctx, cancel := context.WithCancel(l.client.link.ctx)
 	go func() {
 		for retry.Sleep(ctx, max(l.duration, time.Second)/4) {
+			// Any other failure may pass, such as that of a file of certificates which is being replaced.
 			if err := l.renew(ctx); errors.Is(err, ErrExpired) {
 				return
 			}
