@@ -54,6 +54,9 @@ func (w *Writer) saveToTrash(path string, m Metadata, unfinished bool) (uint64, 
 // buildItem commits a patch to the trash, with the Writer's changes after its own edits. If those are
 // too many for one write, each write but the last makes a draft, which the next one goes on with.
 func (w *Writer) buildItem(patch *api.Patch) (*api.Outcome, error) {
+	if err := w.client.voidAbandoned(w.ctx); err != nil {
+		return nil, err
+	}
 	edits, err := w.edits()
 	if err != nil {
 		return nil, err

@@ -24,7 +24,8 @@ import (
 // Bytes that they overwrite go to the trash.
 //
 // However often Resave is tried, it never appends twice. Where it cannot tell whether an earlier save
-// did, it fails with ErrUnknown, unless treePath is a new file. It needs the Writer's token, or an admin of "/".
+// did, it fails with ErrUnknown, unless treePath is a new or empty file.
+// It needs the Writer's token, or an admin of "/".
 func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, error) {
 	kept, err := openKept(name)
 	if err != nil {
@@ -67,12 +68,7 @@ type resave struct {
 // run tries what is right for each thing that may be at the path. The committer decides, so there is no gap between a look and a save.
 func (r resave) run() (Saved, error) {
 	if len(r.doubts) > 0 {
-		unsettled := r.doubts[0].unsettled
-		saved, err := r.create()
-		if errors.Is(err, ErrExists) {
-			return saved, unsettled
-		}
-		return saved, err
+		return r.besideDoubts()
 	}
 	whole := r.record.Base == nil
 	if !r.fitsOneWrite() {
@@ -89,6 +85,8 @@ func (r resave) run() (Saved, error) {
 		}
 	}
 	switch {
+	case whole && !r.Dirty(): // An empty file is all that was wanted, and an earlier try may have made it.
+		return r.saveTo(r.client.Begin(), r.path, SaveOptions{Create: true, Metadata: r.metadata})
 	case whole && !r.OnlyAppended():
 		return r.patch(r.client.Begin().Put(r.path, nil, PutOptions{Replace: true}))
 	case r.chosen:
@@ -100,6 +98,24 @@ func (r resave) run() (Saved, error) {
 		return Saved{}, api.Errorf(ErrConflict, r.path, "the changes were made to %s, which is not known to have had this name", r.record.Base.Path)
 	}
 	return r.createOrConflict()
+}
+
+// besideDoubts saves only where no earlier save can have put the appends: in a new file, or in an empty one.
+// The latter takes just the changes, and so works after the history has let go of what they lie over.
+func (r resave) besideDoubts() (Saved, error) {
+	unsettled := r.doubts[0].unsettled
+	info, err := r.client.Stat(r.ctx, r.path)
+	if err == nil && info.Size > 0 {
+		return Saved{}, unsettled
+	}
+	if err == nil {
+		return r.patch(r.client.Begin().IfUnchanged(r.path, info.Version))
+	}
+	saved, err := r.create()
+	if errors.Is(err, ErrExists) {
+		return saved, unsettled
+	}
+	return saved, err
 }
 
 func (r resave) fitsOneWrite() bool { return len(r.written.spans)+len(r.appended.spans) < maxSaveEdits }

@@ -65,3 +65,21 @@ func TestAppendsOfWhichNobodyCanTellGoOnlyIntoANewFile(t *testing.T) {
 		wantFile(t, c, path, []byte("one\ntwo\n"))
 	}
 }
+
+func TestAppendsOfWhichNobodyCanTellCanBeHadByThemselves(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var s saboteur
+	c := dialWith(t, cluster, s.use)
+	put(t, c, "/log")
+	w := openWriter(t, c, "/log")
+	ok(t, second(w.Append([]byte("line\n"))))
+	saveInDoubt(t, w, &s, false)
+	kept, err := w.Keep(t.TempDir(), "/log", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+	forgetOutcomes(t, cluster)
+
+	must(t)(c.Put(ctx, "/empty", nil, client.PutOptions{}))
+	ok(t, second(c.Resave(ctx, kept, "/empty")))
+	wantFile(t, c, "/empty", []byte("line\n"))
+}

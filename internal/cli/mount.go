@@ -139,6 +139,7 @@ store already is kept for five days, unless the mount's token is revoked.`,
 		if err != nil {
 			err = hint(err, client.ErrConflict, "if another file has taken the name, give the PATH of the one to change, or a new one")
 			err = hint(err, client.ErrUnknown, "try again; if that cannot tell either, give a new PATH, and compare")
+			err = hint(err, client.ErrExpired, "if it is the rest of the file that has expired, give the PATH of an empty file, to get just the changes")
 			err = hint(err, client.ErrDenied, "use the mount's token or, if that has expired, an admin's")
 			return hint(err, client.ErrNotFound, "if the file or its directory has gone, restore it from the trash and give its PATH, or give a new one")
 		}

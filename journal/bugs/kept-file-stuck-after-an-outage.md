@@ -4,7 +4,7 @@
 
 **Cause.** Only a file that existed and had not changed could prove that the save had failed, and `Resave` insisted on a proof.
 
-**Fix.** The history proves it too, if nothing was written at the path since. For that, a watch says when it has caught up. Without a proof, the whole file can be made at a new path, or replace one with `SaveTo`, or go to the trash. Those cannot append twice.
+**Fix.** The history proves it too, if nothing was written at the path since. For that, a watch says when it has caught up. Without a proof, the whole file can be made at a new path, or replace one with `SaveTo`, or go to the trash; or the changes alone go into an empty file. Those cannot append twice.
 
 **Test.** `client/clustertest/longoutage_test.go`.
 

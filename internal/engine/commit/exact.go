@@ -99,14 +99,17 @@ func (b *batch) formerPlace(id string) target {
 func (b *batch) notePatches(p *pending, result *api.Patched) {
 	var last *api.Patch
 	for _, op := range p.GetWrite().GetOps() {
-		if patch := op.GetPatch(); patch != nil {
+		patch := op.GetPatch()
+		if patch.GetToTrash() {
+			last = nil // It patches no file of the tree, and the base in its result is no version.
+		} else if patch != nil {
 			last = patch
 			if earlier := b.lastPatch[patch.GetPath()]; earlier != nil {
 				earlier.Base = min(earlier.GetBase(), b.commit.Number-1)
 			}
 		}
 	}
-	if result != nil && result.GetBaseContent() == 0 {
+	if last != nil && result != nil && result.GetBaseContent() == 0 {
 		b.lastPatch[last.GetPath()] = result
 	}
 }
