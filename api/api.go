@@ -17,7 +17,7 @@ const (
 	MaxAttrs    = 4 << 10  // bytes in one entry's attributes, names included
 	MaxInline   = 64 << 10 // bytes in a body that travels with its Put
 	MaxChunk    = 5 << 30  // bytes in a chunk
-	MaxChunks   = 80_000   // chunks in a file
+	MaxChunks   = 50_000   // chunks in a Put, which then fits MaxWrite
 	MaxPatches  = 1000     // patches in a Write
 	MaxEdits    = 40_000   // edits in all the patches of a Write
 	MaxFile     = 1 << 50  // bytes in a file
@@ -140,3 +140,6 @@ const MaxFailedSaveExamples = 3
 func (r *FailedSaves) Source() string {
 	return r.GetMachine() + "\x00" + r.GetDirectory() + "\x00" + r.GetWho()
 }
+
+// ContentAttr starts the name of an attribute that is true only of a file's present bytes. A patch that has edits removes it.
+const ContentAttr = "content."

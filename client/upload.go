@@ -19,10 +19,10 @@ import (
 
 const (
 	// Chunks double in size every chunksPerStep, so that api.MaxChunks of them
-	// hold 7.9 TiB although the size of the file is not known beforehand.
+	// hold 5.1 TiB although the size of the file is not known beforehand.
 	firstChunk    = 8 << 20
 	lastChunk     = 128 << 20
-	chunksPerStep = 5000
+	chunksPerStep = 2500
 
 	// copyBytes is how much is read from a stream at a time.
 	copyBytes = 256 << 10

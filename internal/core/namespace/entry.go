@@ -17,6 +17,7 @@ package namespace
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -196,6 +197,18 @@ func (e *Entry) setMetadata(m *api.Metadata) error {
 	x.Attrs = encodeAttrs(attrs)
 	e.setExtra(x)
 	return checkAttrs(attrs)
+}
+
+// dropContentAttrs is for an entry that is not yet shared, and whose bytes change.
+func (e *Entry) dropContentAttrs() {
+	x := e.extra()
+	if !strings.Contains(x.Attrs, api.ContentAttr) {
+		return
+	}
+	attrs := decodeAttrs(x.Attrs)
+	maps.DeleteFunc(attrs, func(name string, _ []byte) bool { return strings.HasPrefix(name, api.ContentAttr) })
+	x.Attrs = encodeAttrs(attrs)
+	e.setExtra(x)
 }
 
 func encodeAttrs(attrs map[string][]byte) string {

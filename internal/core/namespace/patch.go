@@ -34,6 +34,7 @@ func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, e
 	like := &Entry{Mode: former.Mode, Mtime: former.Mtime, Extra: former.Extra}
 	if len(edits) > 0 {
 		e.modify(like)
+		like.dropContentAttrs()
 	}
 	if err := like.setMetadata(op.GetMetadata()); err != nil {
 		return Effect{}, err

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/netip"
+	"net/url"
 	"regexp"
 	"strings"
 
@@ -27,7 +28,11 @@ var (
 func (c *call) listBuckets(ctx context.Context, in s3response.ListBucketsInput) (out s3response.ListAllMyBucketsResult, err error) {
 	out.Owner, out.Prefix = s3response.CanonicalUser{ID: c.accessKey, DisplayName: c.accessKey}, in.Prefix
 	buckets := &out.Buckets.Bucket
-	for info, err := range c.client.List(ctx, "/", client.ListOptions{After: strings.Clone(in.ContinuationToken)}) {
+	after, err := url.PathUnescape(strings.Clone(in.ContinuationToken))
+	if err != nil {
+		return out, errBadCursor
+	}
+	for info, err := range c.client.List(ctx, "/", client.ListOptions{After: after}) {
 		if err != nil {
 			return out, err
 		}
@@ -35,7 +40,7 @@ func (c *call) listBuckets(ctx context.Context, in s3response.ListBucketsInput) 
 			continue
 		}
 		if n := len(*buckets); n > 0 && n >= int(in.MaxBuckets) {
-			out.ContinuationToken = (*buckets)[n-1].Name
+			out.ContinuationToken = url.PathEscape((*buckets)[n-1].Name)
 			break
 		}
 		*buckets = append(*buckets, s3response.ListAllMyBucketsEntry{Name: info.Name, CreationDate: info.ModTime().UTC()})

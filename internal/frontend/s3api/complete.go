@@ -1,14 +1,14 @@
 package s3api
 
 import (
-	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -52,20 +52,25 @@ func (c *call) complete(ctx context.Context, in *s3.CompleteMultipartUploadInput
 	if err != nil {
 		return nil, err
 	}
-	l, err = c.join(ctx, u, in, etag)
+	l, err = c.join(ctx, u, in, etag, "")
 	if !errors.Is(err, client.ErrInvalid) {
 		return l, err
 	}
-	// The shared parts may have more extents than one transaction can copy.
-	unshared, failure := c.unshare(ctx, u)
-	if !unshared {
-		return nil, cmp.Or(failure, err)
+	// The parts may have more chunks or extents than one write can hold.
+	draft := u.dir + "/" + draftPrefix + rand.Text()
+	err = c.writeDraft(ctx, u, in.MultipartUpload.Parts, draft)
+	if err == nil {
+		l, err = c.join(ctx, u, in, etag, draft)
 	}
-	return c.join(ctx, u, in, etag)
+	if err != nil {
+		c.dropDraft(ctx, draft)
+	}
+	return l, err
 }
 
-func (c *call) join(ctx context.Context, u upload, in *s3.CompleteMultipartUploadInput, etag string) (l label, err error) {
-	err = c.endUpload(ctx, u.dir, u.target, func(stored []part, s sight, tx *client.Tx) error {
+// join makes the object of the parts, or of a draft of them if one is given.
+func (c *call) join(ctx context.Context, u upload, in *s3.CompleteMultipartUploadInput, etag, draft string) (l label, err error) {
+	err = c.endUpload(ctx, u, u.target, func(stored []part, s sight, tx *client.Tx) error {
 		parts, err := choose(u.id, stored, in.MultipartUpload.Parts)
 		if err != nil {
 			return err
@@ -82,31 +87,40 @@ func (c *call) join(ctx context.Context, u upload, in *s3.CompleteMultipartUploa
 		}
 		when := conditions{in.IfMatch, in.IfNoneMatch}
 		m := l.seal(size)
-		if !slices.ContainsFunc(parts, func(p part) bool { return p.shared }) {
-			return whole.put(s, tx, when, m)
-		}
-		if err := (content{}).put(s, tx, when, m); err != nil {
+		switch {
+		case draft != "":
+			if !slices.ContainsFunc(stored, func(p part) bool { return p.name == path.Base(draft) && p.size == size }) {
+				return api.Errorf(client.ErrConflict, draft, "it was changed while the upload was being completed")
+			}
+			replace, err := when.check(s, tx)
+			tx.Copy(draft, s.path, client.CopyOptions{From: c.client.At(s.seen), Replace: replace})
+			tx.Update(s.path, m).DropWriteLease(u.writeLease)
+			return err
+		case slices.ContainsFunc(parts, func(p part) bool { return p.shared }):
+			err := content{}.put(s, tx, when, client.Metadata{})
+			patch := u.appending(s.path, parts, s.seen)
+			patch.Metadata = &api.Metadata{MtimeNs: new(m.ModTime.UnixNano()), Attrs: m.Attrs}
+			tx.Patch(patch).DropWriteLease(u.writeLease)
 			return err
 		}
-		u.appendParts(tx, s, parts, m.ModTime)
-		return nil
+		return whole.put(s, tx, when, m)
 	})
 	return l, err
 }
 
-// appendParts adds the parts to an empty file, and gives up the write lease.
-func (u upload) appendParts(tx *client.Tx, s sight, parts []part, modified time.Time) {
-	patch := &api.Patch{Path: s.path, Metadata: &api.Metadata{MtimeNs: new(modified.UnixNano())}}
+// appending returns the patch that adds parts, as they were at a version, to the end of a file.
+func (u upload) appending(file string, parts []part, version uint64) *api.Patch {
+	patch := &api.Patch{Path: file}
 	for _, p := range parts {
 		if p.shared {
-			source := &api.FileRange{Path: partPath(u.dir, p.number), At: &api.At{Which: &api.At_Number{Number: s.seen}}, Length: uint64(p.size)}
+			source := &api.FileRange{Path: partPath(u.dir, p.number), At: &api.At{Which: &api.At_Number{Number: version}}, Length: uint64(p.size)}
 			patch.Edits = append(patch.Edits, &api.Edit{Append: true, Content: &api.Edit_File{File: source}})
 		}
 		for _, chunk := range p.chunks {
 			patch.Edits = append(patch.Edits, &api.Edit{Append: true, Content: &api.Edit_Chunk{Chunk: u.writeLease.Range(chunk)}})
 		}
 	}
-	tx.Patch(patch).DropWriteLease(u.writeLease)
+	return patch
 }
 
 // describe returns the label of the object that the parts make, if it has the checksum claimed.
@@ -140,7 +154,7 @@ func choose(id string, stored []part, wanted []types.CompletedPart) ([]part, err
 			return nil, s3err.GetAPIError(s3err.ErrInvalidPartOrder)
 		}
 		j, ok := slices.BinarySearchFunc(stored, number, func(p part, number int32) int { return int(p.number) - int(number) })
-		if !ok || !protocol.AreEtagsSame(etag, stored[j].label[fieldETag]) || !stored[j].label.checksum().matches(checksumIn(&w)) {
+		if !ok || number < 1 || !protocol.AreEtagsSame(etag, stored[j].label[fieldETag]) || !stored[j].label.checksum().matches(checksumIn(&w)) {
 			return nil, s3err.GetInvalidPartErr(id, number, etag)
 		}
 		if parts[i] = stored[j]; i < len(wanted)-1 && parts[i].size < minPartSize {

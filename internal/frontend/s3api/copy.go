@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/url"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -47,10 +49,14 @@ func (c *call) copyObject(ctx context.Context, in *s3response.CopyObjectInput) (
 
 // source finds the whole of what a copy is of.
 func (c *call) source(ctx context.Context, header string, when protocol.PreConditions) (excerpt, error) {
-	bucket, key, version, err := protocol.ParseCopySource(header)
-	if err != nil {
-		return excerpt{}, err
+	// The version is cut off first, since a key may hold the same words, encoded.
+	path, version, _ := strings.Cut(strings.TrimPrefix(header, "/"), "?versionId=")
+	path, badPath := url.QueryUnescape(path)
+	version, badVersion := url.QueryUnescape(version)
+	if badPath != nil || badVersion != nil {
+		return excerpt{}, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceEncoding, header)
 	}
+	bucket, key, _ := strings.Cut(path, "/")
 	if key == "" {
 		return excerpt{}, errNoSuchKey
 	}

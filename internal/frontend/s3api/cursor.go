@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/coppicefs/coppice/client"
 )
@@ -19,6 +20,7 @@ const (
 
 	// markerJoint comes between a key and the rest of a cursor. No key has it.
 	markerJoint = "//"
+	spellJoint  = "~"
 )
 
 // cursor is where a listing goes on. A forged one shows nothing that its bearer could not read anyway.
@@ -28,8 +30,10 @@ type cursor struct {
 	pinAt   int64  // in Unix seconds
 }
 
-// suffix is a cursor less its key.
-func (k cursor) suffix() string { return fmt.Sprintf("%s%d.%d", markerJoint, k.version, k.pinAt) }
+// suffix is a cursor less its key, unless the key would not come back from the client as it was sent.
+func (k cursor) suffix() string {
+	return fmt.Sprintf("%s%d.%d%s", markerJoint, k.version, k.pinAt, spell(k.after))
+}
 
 // marker is the form for the first kind of listing, which expects a key.
 func (k cursor) marker() string { return k.after + k.suffix() }
@@ -37,12 +41,33 @@ func (k cursor) marker() string { return k.after + k.suffix() }
 // parseMarker takes anything that marker did not make as a key, and begins a listing after it.
 func parseMarker(marker string) cursor {
 	if i := strings.LastIndex(marker, markerJoint); i >= 0 {
-		k := cursor{after: marker[:i]}
-		if _, err := fmt.Sscanf(marker[i:], markerJoint+"%d.%d", &k.version, &k.pinAt); err == nil && k.marker() == marker {
+		var k cursor
+		var numbers string
+		numbers, k.after = unspell(marker[i:], marker[:i])
+		if _, err := fmt.Sscanf(numbers, markerJoint+"%d.%d", &k.version, &k.pinAt); err == nil && k.suffix() == marker[i:] {
 			return k
 		}
 	}
 	return cursor{after: marker}
+}
+
+// spell returns an ending for a marker that holds a key, or nothing if XML can carry the key itself.
+func spell(key string) string {
+	unsafe := func(r rune) bool { return r < ' ' || r == utf8.RuneError || r == 0xfffe || r == 0xffff }
+	if !strings.ContainsFunc(key, unsafe) {
+		return ""
+	}
+	return spellJoint + base64.RawURLEncoding.EncodeToString([]byte(key))
+}
+
+// unspell takes that ending off a marker, and returns its key. With no such ending, the key is the one that was sent.
+func unspell(marker, sent string) (rest, key string) {
+	rest, ending, found := strings.Cut(marker, spellJoint)
+	spelt, err := base64.RawURLEncoding.DecodeString(ending)
+	if !found || err != nil {
+		return marker, sent
+	}
+	return rest, string(spelt)
 }
 
 // token is the form for the second kind.

@@ -78,7 +78,8 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 	if etag := aws.ToString(id.ETag); etag != "" && etag != "*" {
 		when.IfMatch = protocol.TrimEtag(&etag)
 	}
-	_, err = c.change(ctx, p, func(s sight, tx *client.Tx) error {
+	outright := true // An empty folder is removed, which even a full store takes.
+	plan := func(s sight, tx *client.Tx) error {
 		o, ok := s.object()
 		if !ok {
 			return nil
@@ -86,13 +87,21 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 		if when != (protocol.ObjectDeletePreconditions{}) {
 			tx.IfUnchanged(p.path, s.seen)
 		}
-		if p.folder {
-			tx.IfSame(p.path, s.seen).Update(p.path, client.Metadata{Attrs: map[string][]byte{labelAttr: nil, impliedAttr: {1}}})
-		} else {
+		switch {
+		case !p.folder:
 			tx.Remove(p.path, client.RemoveOptions{Only: api.Kind_FILE})
+		case outright && o.Files+o.Directories == 0 && o.Quota == nil:
+			tx.IfUnchanged(p.path, s.seen).Remove(p.path, client.RemoveOptions{Only: api.Kind_DIRECTORY, SkipTrash: true})
+		default:
+			tx.IfSame(p.path, s.seen).Update(p.path, client.Metadata{Attrs: map[string][]byte{labelAttr: nil, impliedAttr: {1}}})
 		}
 		return protocol.EvaluateObjectDeletePreconditions(o.etag, o.modified(), o.size(), when)
-	})
+	}
+	_, err = c.change(ctx, p, plan)
+	if p.folder && errors.Is(err, client.ErrDenied) { // It may be the directory that the caller was granted.
+		outright = false
+		_, err = c.change(ctx, p, plan)
+	}
 	return p, err
 }
 
@@ -104,8 +113,8 @@ func (p place) home() place {
 	return place{path: path.Dir(p.path)}
 }
 
-// prune removes a directory, and those above it, as far as they hold nothing
-// and only a key had implied them. It follows the delete, since deletes that
+// prune removes a directory, and those above it, as far as they hold nothing, have
+// no quota, and only a key had implied them. It follows the delete, since deletes that
 // run side by side each see the others' files. Listings do not show empty
 // directories, so a failure leaves only clutter.
 func (c *call) prune(ctx context.Context, dir place) {
@@ -119,7 +128,7 @@ func (c *call) prune(ctx context.Context, dir place) {
 		if dead = dead[:min(len(dead), most)]; len(dead) == 0 {
 			return
 		}
-		tx := c.client.Begin().IfUnchanged(dead[0], s.seen)
+		tx := c.client.Begin().IfUnchanged(dead[len(dead)-1], s.seen)
 		for _, path := range dead {
 			tx.Remove(path, client.RemoveOptions{Only: api.Kind_DIRECTORY, SkipTrash: true})
 		}
@@ -140,7 +149,8 @@ func (s sight) deadEnd() (dead []string) {
 		if client.Absent(dir.Err) {
 			continue
 		}
-		if !dir.IsDir() || dir.Attrs[impliedAttr] == nil || dir.Attrs[labelAttr] != nil || dir.Files+dir.Directories > uint64(len(dead)) {
+		wanted := dir.GetAttrs()[impliedAttr] == nil || dir.Attrs[labelAttr] != nil || dir.Quota != nil
+		if !dir.IsDir() || wanted || dir.Files+dir.Directories > uint64(len(dead)) {
 			break
 		}
 		dead = append(dead, steps[i])

@@ -17,6 +17,8 @@ import (
 // The attributes that the endpoint gives to entries.
 const (
 	labelAttr = "s3.label"
+	// intactAttr is there until a patch changes the bytes that the label was made for.
+	intactAttr = api.ContentAttr + "s3"
 	// impliedAttr marks a directory that was made only because a key has a "/" in it.
 	impliedAttr = "s3.implied"
 )
@@ -73,7 +75,9 @@ func (l label) attrs() map[string][]byte { return map[string][]byte{labelAttr: l
 func (l label) seal(size int64) client.Metadata {
 	now := time.Now()
 	l[fieldWritten] = written(size, now)
-	return client.Metadata{ModTime: now, Attrs: l.attrs()}
+	attrs := l.attrs()
+	attrs[intactAttr] = []byte("1")
+	return client.Metadata{ModTime: now, Attrs: attrs}
 }
 
 func written(size int64, modified time.Time) string {

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -22,7 +23,7 @@ const maxKeys = 1000
 // list returns a page, and the cursor for the next if there is one.
 func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *string, limit *int32, from cursor) (page, cursor, error) {
 	q := query{aws.ToString(prefix), aws.ToString(delimiter), from.after, min(int(aws.ToInt32(limit)), maxKeys)}
-	p, err := address{bucket: bucket, key: q.prefix[:strings.LastIndexByte(q.prefix, '/')+1]}.place()
+	p, err := address{bucket: bucket, key: q.prefix[:strings.LastIndexByte(q.prefix, '/')+1]}.listable()
 	if err != nil {
 		return page{}, cursor{}, c.headBucket(ctx, bucket) // no key has such a prefix
 	}
@@ -33,6 +34,10 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 	s, err := c.look(ctx, p)
 	if err == nil {
 		found, err = c.walk(ctx, s, q)
+	}
+	// A client that walks by directory sends back what XML has made of a name, and would take this for an empty directory.
+	if err == nil && !s.last().IsDir() && strings.Contains(p.path, string(utf8.RuneError)) {
+		err = invalid("No directory has this name, which may stand for one that XML cannot hold. List with encoding-type=url.")
 	}
 	if from.version != 0 && (errors.Is(err, errNoSuchVersion) || errors.Is(err, client.ErrExpired)) {
 		err = errExpired

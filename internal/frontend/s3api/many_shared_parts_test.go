@@ -10,13 +10,11 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // The aws command copies in parts of 8 MiB, so an object of 8.4 GB has more parts than one write may have patches.
 // A token that may not delete must be able to end such a copy, and completing it must move no bytes.
 func TestATokenThatMayNotDeleteCanEndACopyOfManyParts(t *testing.T) {
-	known.Bug(t)
 	g := newGuarded(t)
 	must(g.put("source", noise(minPartSize)))
 	worker := g.as("worker", &client.Grant{Path: "/runs", Read: true, Write: true})
@@ -45,9 +43,13 @@ func TestATokenThatMayNotDeleteCanEndACopyOfManyParts(t *testing.T) {
 		t.Fatal("the upload cannot be aborted:", err)
 	}
 
+	total := func() string { return fmt.Sprint(must(g.tree.Stat(g.ctx(), "/runs")).Size / minPartSize) }
+	g.expect("the parts' worth in the bucket after the abort", total(), "1")
+
 	stored := func() int64 { return must(g.cluster.Store.Usage(g.ctx(), g.cluster.Store.Config.Prefix+"data/")).Bytes }
 	id, parts := copyParts()
 	before := stored()
 	must(worker.complete(id, parts...))
 	g.expect("what was stored", fmt.Sprint(stored()-before), "0")
+	g.expect("the parts' worth in the bucket", total(), fmt.Sprint(1+len(parts)))
 }

@@ -9,13 +9,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // rclone and s3cmd page by NextMarker, and ask for no encoding. XML cannot hold every byte that
 // a name can, but a page that ends at such a name must still be followed by the next one.
 func TestAListingGoesOnAfterANameThatXMLCannotHold(t *testing.T) {
-	known.Bug(t)
 	for what, odd := range map[string]string{"Latin-1": "m\xfcller", "a control character": "m\x01"} {
 		t.Run(what, func(t *testing.T) {
 			r := newRig(t)
@@ -31,11 +29,7 @@ func TestAListingGoesOnAfterANameThatXMLCannotHold(t *testing.T) {
 				if len(keys) > 20 {
 					t.Fatalf("a listing of four files does not end: %q", keys)
 				}
-				page, err := r.ListObjects(r.ctx(), in)
-				if err != nil {
-					t.Log("refused, which misleads nobody:", err)
-					return
-				}
+				page := must(r.ListObjects(r.ctx(), in))
 				keys = append(keys, lines(page.Contents, nil)...)
 				in.Marker, more = page.NextMarker, aws.ToBool(page.IsTruncated)
 			}

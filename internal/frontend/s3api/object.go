@@ -20,8 +20,12 @@ func objectOf(info client.Info, path string, attached uint64) (object, bool) {
 		return object{}, false
 	}
 	o := object{Info: info, label: labelOf(info.Entry)}
-	if !info.IsDir() && o.label[fieldWritten] != written(o.size(), o.ModTime()) {
-		// It was written another way since, by a tool that keeps attributes.
+	edited := !info.IsDir() && info.Attrs[intactAttr] == nil
+	if edited {
+		o.label.setGroup(metaPrefix, nil) // Tools keep hashes and times there, under any name.
+	}
+	// A tool may also have copied the attributes to other bytes.
+	if edited || !info.IsDir() && o.label[fieldWritten] != written(o.size(), o.ModTime()) {
 		for _, name := range bodyFields {
 			delete(o.label, name)
 		}

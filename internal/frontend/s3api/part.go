@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -26,10 +27,10 @@ const (
 	minPartSize = 5 << 20
 	maxPartSize = 5 << 30
 
-	// A part is cut into chunksPerPart chunks, so that the most parts fit one
-	// file, within these sizes. Small chunks are stored and fetched side by
+	// A part is cut into chunksPerPart chunks, within these sizes.
+	// Small chunks are stored and fetched side by
 	// side. Large ones cost memory, as a sequential reader holds a whole chunk.
-	chunksPerPart = api.MaxChunks / maxParts
+	chunksPerPart = 8
 	leastChunk    = 2 << 20
 	largestChunk  = 128 << 20
 
@@ -40,7 +41,8 @@ const (
 // part is one that has been stored. It is recorded in the attributes of a file, so that one
 // listing of the upload's directory tells all. The file is empty, unless the part is shared.
 type part struct {
-	number   int32
+	name     string
+	number   int32 // This is 0 for a draft.
 	label    label
 	chunks   []*client.Chunk
 	shared   bool // It has no chunks of its own: its file is a copy of a range of another.
@@ -61,12 +63,15 @@ func encodeChunks(chunks []*client.Chunk) (data []byte) {
 }
 
 func partOf(info client.Info) (part, error) {
+	if strings.HasPrefix(info.Name, draftPrefix) {
+		return part{name: info.Name, shared: info.Size > 0, size: int64(info.Size)}, nil
+	}
 	number, err := strconv.ParseInt(info.Name, 10, 32)
 	data := info.Attrs[chunksAttr]
 	if err != nil || len(data)%chunkBytes != 0 || info.Attrs[labelAttr] == nil {
 		return part{}, api.Errorf(client.ErrCorrupt, info.Name, "it is in an upload's directory, but is not a part")
 	}
-	p := part{number: int32(number), label: labelOf(info.Entry), modified: info.ModTime().UTC(), shared: info.Size > 0, size: int64(info.Size)}
+	p := part{name: info.Name, number: int32(number), label: labelOf(info.Entry), modified: info.ModTime().UTC(), shared: info.Size > 0, size: int64(info.Size)}
 	for ; len(data) > 0; data = data[chunkBytes:] {
 		size := binary.BigEndian.Uint32(data[sha256.Size:])
 		p.chunks = append(p.chunks, &client.Chunk{Sha256: data[:sha256.Size], Size: uint64(size), IndexSha256: data[sha256.Size+4 : chunkBytes]})
@@ -75,9 +80,9 @@ func partOf(info client.Info) (part, error) {
 	return p, nil
 }
 
-// parts returns those of an upload at one version, in order.
+// parts returns those of an upload at one version, in order, after any drafts.
 func (c *call) parts(ctx context.Context, version uint64, dir string) (parts []part, err error) {
-	for info, err := range c.client.At(version).List(ctx, dir, client.ListOptions{Limit: maxParts}) {
+	for info, err := range c.client.At(version).List(ctx, dir, client.ListOptions{Limit: maxParts + maxDrafts}) {
 		if client.Absent(err) {
 			return nil, errNoSuchUpload
 		}
@@ -161,34 +166,6 @@ func (c *call) copyBytes(ctx context.Context, u upload, number int32, from excer
 	return c.storePart(ctx, u, number, newBody(source, from.length))
 }
 
-// unshare gives each shared part chunks of its own, and reports whether there was any. The parts keep their ETags.
-func (c *call) unshare(ctx context.Context, u upload) (found bool, err error) {
-	parts, err := c.parts(ctx, u.seen, u.dir)
-	if err != nil {
-		return false, err
-	}
-	for _, p := range parts {
-		if !p.shared {
-			continue
-		}
-		file, err := c.client.At(u.seen).Open(ctx, partPath(u.dir, p.number))
-		if err != nil {
-			return false, err
-		}
-		u.writeLease.ChunkSize = chunkSizeOf(p.size)
-		chunks, err := u.writeLease.Upload(ctx, file)
-		file.Close()
-		if err != nil {
-			return false, err
-		}
-		if err := c.recordPart(ctx, u, p.number, p.label, chunks, nil); err != nil {
-			return false, err
-		}
-		found = true
-	}
-	return found, nil
-}
-
 func chunkSizeOf(partSize int64) int {
 	return int(min(max((partSize+chunksPerPart-1)/chunksPerPart, leastChunk), largestChunk))
 }
@@ -219,7 +196,7 @@ func (c *call) storePart(ctx context.Context, u upload, number int32, b *body) (
 
 // recordPart is the reverse of partOf. It patches, because to replace an earlier part would take the right to delete.
 func (c *call) recordPart(ctx context.Context, u upload, number int32, l label, chunks []*client.Chunk, shared *api.FileRange) error {
-	patch := emptyPart(u.dir, number, u.seen)
+	patch := emptying(partPath(u.dir, number), u.seen)
 	patch.Create = true
 	patch.Metadata = &api.Metadata{Attrs: map[string][]byte{labelAttr: l.encode(), chunksAttr: encodeChunks(chunks)}}
 	if shared != nil {
@@ -232,8 +209,8 @@ func (c *call) recordPart(ctx context.Context, u upload, number int32, l label, 
 	return err
 }
 
-func emptyPart(dir string, number int32, seen uint64) *api.Patch {
-	return &api.Patch{Path: partPath(dir, number), Base: seen, Edits: []*api.Edit{{Content: &api.Edit_Size{}}}}
+func emptying(path string, seen uint64) *api.Patch {
+	return &api.Patch{Path: path, Base: seen, Edits: []*api.Edit{{Content: &api.Edit_Size{}}}}
 }
 
 func (c *call) listParts(ctx context.Context, in *s3.ListPartsInput) (out s3response.ListPartsResult, err error) {
@@ -250,7 +227,7 @@ func (c *call) listParts(ctx context.Context, in *s3.ListPartsInput) (out s3resp
 	out.PartNumberMarker, _ = strconv.Atoi(aws.ToString(in.PartNumberMarker)) // 0 if there is none
 	parts, err := c.parts(ctx, u.seen, u.dir)
 	for _, p := range parts {
-		if int(p.number) <= out.PartNumberMarker {
+		if int(p.number) <= max(out.PartNumberMarker, 0) {
 			continue
 		}
 		if out.IsTruncated = len(out.Parts) == out.MaxParts; out.IsTruncated {

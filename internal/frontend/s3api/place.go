@@ -30,6 +30,18 @@ type place struct {
 
 // place refuses a key that cannot be a path.
 func (a address) place() (place, error) {
+	p, err := a.listable()
+	switch {
+	case len(a.key) > maxKey:
+		return p, s3err.GetKeyTooLongErr(int64(len(a.key)), maxKey)
+	case err == nil && !utf8.ValidString(a.key):
+		return p, invalid("The key is not UTF-8.")
+	}
+	return p, err
+}
+
+// listable also takes a path that S3 would not take for a key, but that a listing shows.
+func (a address) listable() (place, error) {
 	bucket, version, _ := strings.Cut(a.bucket, atVersion)
 	if api.CheckName(bucket) != nil || version == "" && bucket != a.bucket {
 		return place{}, s3err.GetBucketErr(s3err.ErrInvalidBucketName, a.bucket)
@@ -44,7 +56,7 @@ func (a address) place() (place, error) {
 	}
 	below, folder := strings.CutSuffix(a.key, "/")
 	p.path, p.folder = p.path+"/"+below, folder
-	return p, checkKey(a.key, p.path)
+	return p, checkPath(p.path)
 }
 
 // live is place for a request that changes something.
@@ -56,14 +68,10 @@ func (a address) live() (place, error) {
 	return p, err
 }
 
-func checkKey(key, path string) error {
+func checkPath(path string) error {
 	switch err := api.CheckPath(path); {
-	case len(key) > maxKey:
-		return s3err.GetKeyTooLongErr(int64(len(key)), maxKey)
 	case err != nil:
 		return invalid("The key cannot be a path: " + api.AsError(err).GetDetail() + ".")
-	case !utf8.ValidString(key):
-		return invalid("The key is not UTF-8.")
 	case strings.Contains(path, "/"+uploadPrefix):
 		return invalid("Names that start with " + uploadPrefix + " are reserved.")
 	}

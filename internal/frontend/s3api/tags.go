@@ -21,9 +21,10 @@ func (c *call) setTags(ctx context.Context, a address, tags map[string]string) e
 		if !ok {
 			return errNoSuchKey
 		}
-		o.label.setGroup(tagPrefix, tags)
-		tx.IfUnchanged(p.path, s.seen).Update(p.path, client.Metadata{Attrs: o.label.attrs()})
-		return o.label.check()
+		l := labelOf(o.Entry) // What no longer shows is kept too.
+		l.setGroup(tagPrefix, tags)
+		tx.IfUnchanged(p.path, s.seen).Update(p.path, client.Metadata{Attrs: l.attrs()})
+		return l.check()
 	})
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -122,51 +123,82 @@ func (c *call) abortUpload(ctx context.Context, in *s3.AbortMultipartUploadInput
 	if in.IfMatchInitiatedTime != nil && in.IfMatchInitiatedTime.Unix() != u.started.Unix() {
 		return s3err.GetAPIError(s3err.ErrPreconditionFailed)
 	}
-	if err := c.endUpload(ctx, u.dir, place{path: u.dir}, func([]part, sight, *client.Tx) error { return nil }); err != nil {
+	if err := c.endUpload(ctx, u, place{path: u.dir}, func([]part, sight, *client.Tx) error { return nil }); err != nil {
 		return err
 	}
 	_ = u.writeLease.Drop(ctx) // or it expires
 	return nil
 }
 
-// endUpload is a change that also removes an upload's directory, provided that
-// no part is put meanwhile. A caller who may not delete takes its label off
-// instead, and leaves the rest to the sweep of one who may.
-func (c *call) endUpload(ctx context.Context, dir string, p place, plan func([]part, sight, *client.Tx) error) (err error) {
-	for _, end := range []func(*client.Tx, string, uint64, []part){removeUpload, unlabelUpload} {
-		_, err = c.change(ctx, p, func(s sight, tx *client.Tx) error {
-			parts, err := c.parts(ctx, s.seen, dir)
-			if err != nil {
+// endUpload is a change that also removes an upload's directory, provided that the upload
+// is still under way and no part is put meanwhile. A caller who may not delete takes its
+// label off instead, and leaves the rest to the sweep of one who may.
+func (c *call) endUpload(ctx context.Context, u upload, p place, plan func([]part, sight, *client.Tx) error) error {
+	var parts []part
+	endBy := func(end func(sight, *client.Tx)) (uint64, error) {
+		return c.change(ctx, p, func(s sight, tx *client.Tx) (err error) {
+			if parts, err = c.partsUnderWay(ctx, s.seen, u.dir); err != nil {
 				return err
 			}
-			end(tx.IfUnchanged(dir, s.seen), dir, s.seen, parts)
+			end(s, tx.IfUnchanged(u.dir, s.seen))
 			return plan(parts, s, tx)
 		})
-		if !errors.Is(err, client.ErrDenied) {
-			break
+	}
+	_, err := endBy(func(_ sight, tx *client.Tx) { removeUpload(tx, u.dir, parts) })
+	if !errors.Is(err, client.ErrDenied) {
+		return err
+	}
+	var full []part
+	version, err := endBy(func(s sight, tx *client.Tx) {
+		full = emptySome(tx, u.dir, s.seen, parts)
+		tx.Update(u.dir, client.Metadata{Attrs: map[string][]byte{labelAttr: nil}})
+	})
+	for err == nil && len(full) > 0 {
+		tx := c.client.Begin()
+		full = emptySome(tx, u.dir, version, full)
+		if _, err := tx.Commit(ctx); err != nil {
+			break // The upload has ended all the same, and a sweep takes the rest.
 		}
 	}
 	return err
 }
 
+// partsUnderWay fails if the upload had ended by that version, since its parts may have been emptied.
+func (c *call) partsUnderWay(ctx context.Context, version uint64, dir string) ([]part, error) {
+	info, err := c.client.At(version).Stat(ctx, dir)
+	if client.Absent(err) || err == nil && info.Attrs[labelAttr] == nil {
+		return nil, errNoSuchUpload
+	}
+	if err != nil {
+		return nil, translate(err) // If something has expired, it is the version and not the write lease.
+	}
+	return c.parts(ctx, version, dir)
+}
+
+// partsPerWrite returns how many parts of an upload a write can name, and still have room for other things.
+func partsPerWrite(dir string, most int) int {
+	const besidesPath = 64
+	return min(most, api.MaxWrite/4/(len(dir)+besidesPath))
+}
+
 // removeUpload spares the trash, unless the parts are more than a transaction can name.
-func removeUpload(tx *client.Tx, dir string, _ uint64, parts []part) {
-	if len(parts) > api.MaxOps-maxKey {
+func removeUpload(tx *client.Tx, dir string, parts []part) {
+	if len(parts) > partsPerWrite(dir, api.MaxOps-maxKey) {
 		tx.RemoveAll(dir, client.Guarded{Force: true})
 		return
 	}
 	for _, p := range parts {
-		tx.Remove(partPath(dir, p.number), client.RemoveOptions{SkipTrash: true})
+		tx.Remove(api.Join(dir, p.name), client.RemoveOptions{SkipTrash: true})
 	}
 	tx.Remove(dir, client.RemoveOptions{SkipTrash: true})
 }
 
-// unlabelUpload also empties as many shared parts as a transaction can name, since they count against quotas.
-func unlabelUpload(tx *client.Tx, dir string, seen uint64, parts []part) {
-	for _, p := range parts {
-		if p.shared && tx.Len() < api.MaxOps-maxKey {
-			tx.Patch(emptyPart(dir, p.number, seen))
-		}
+// emptySome empties shared parts, which count against quotas, and returns those for which the transaction has no room.
+func emptySome(tx *client.Tx, dir string, seen uint64, parts []part) []part {
+	shared := slices.DeleteFunc(slices.Clone(parts), func(p part) bool { return !p.shared })
+	n := min(len(shared), partsPerWrite(dir, api.MaxPatches-1)) // The object may need a patch too.
+	for _, p := range shared[:n] {
+		tx.Patch(emptying(api.Join(dir, p.name), seen))
 	}
-	tx.Update(dir, client.Metadata{Attrs: map[string][]byte{labelAttr: nil}})
+	return shared[n:]
 }

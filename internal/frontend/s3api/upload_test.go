@@ -131,7 +131,7 @@ func TestACopiedPartSharesItsSourcesChunks(t *testing.T) {
 	r.expect("what was stored", fmt.Sprint(stored()-before), fmt.Sprint(len("last")))
 }
 
-func TestPartsWithTooManyExtentsToShareAreCopied(t *testing.T) {
+func TestPartsWithTooManyExtentsForOneWriteAreJoined(t *testing.T) {
 	r := newRig(t)
 	// Inline data counts against the size of a write, so two parts of these 3 MiB are too many for one.
 	const pieces, piece = 48, api.MaxInline
@@ -153,4 +153,6 @@ func TestPartsWithTooManyExtentsToShareAreCopied(t *testing.T) {
 	}
 	must(r.complete(id, parts...))
 	r.expect("bytes", r.get(*largeKey), text+text)
+	r.expect("its metadata", must(r.head(*largeKey)).Metadata["lab"], "4")
+	r.expect("the tree", r.paths()+r.trash(), "a a/large source")
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	protocol "github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/coppicefs/coppice/api"
@@ -47,7 +46,7 @@ func (c *call) sweep(ctx context.Context, home string) {
 		}
 		if parts, err := c.parts(ctx, dir.Version, path); err == nil {
 			tx := c.client.Begin().IfUnchanged(path, dir.Version)
-			removeUpload(tx, path, dir.Version, parts)
+			removeUpload(tx, path, parts)
 			_, _ = tx.Commit(ctx)
 		}
 	})
@@ -55,27 +54,55 @@ func (c *call) sweep(ctx context.Context, home string) {
 
 // listUploads looks in the bucket, and in the directories that the prefix names.
 func (c *call) listUploads(ctx context.Context, in *s3.ListMultipartUploadsInput) (out s3response.ListMultipartUploadsResult, err error) {
-	out = s3response.ListMultipartUploadsResult{
-		Bucket: *in.Bucket, Prefix: aws.ToString(in.Prefix), Delimiter: aws.ToString(in.Delimiter),
-		KeyMarker: aws.ToString(in.KeyMarker), UploadIDMarker: aws.ToString(in.UploadIdMarker), MaxUploads: int(aws.ToInt32(in.MaxUploads)),
-	}
-	uploads, err := c.uploadsAbove(ctx, address{bucket: out.Bucket, key: out.Prefix[:strings.LastIndexByte(out.Prefix, '/')+1]})
+	q := query{prefix: aws.ToString(in.Prefix), delimiter: aws.ToString(in.Delimiter), limit: int(aws.ToInt32(in.MaxUploads))}
+	var afterID string
+	afterID, q.after = unspell(aws.ToString(in.UploadIdMarker), aws.ToString(in.KeyMarker))
+	uploads, err := c.uploadsAbove(ctx, address{bucket: *in.Bucket, key: q.prefix[:strings.LastIndexByte(q.prefix, '/')+1]})
 	if err != nil {
 		return out, err
 	}
-	uploads = slices.DeleteFunc(uploads, func(u s3response.Upload) bool {
-		return u.Key == "" || !strings.HasPrefix(u.Key, out.Prefix) || u.Key < out.KeyMarker || u.Key == out.KeyMarker && out.UploadIDMarker == ""
-	})
 	slices.SortFunc(uploads, func(a, b s3response.Upload) int {
-		return cmp.Or(cmp.Compare(a.Key, b.Key), a.Initiated.Compare(b.Initiated), cmp.Compare(a.UploadID, b.UploadID))
+		return cmp.Or(cmp.Compare(a.Key, b.Key), compareIDs(a.UploadID, b.UploadID))
 	})
-	page, err := protocol.ListMultipartUploads(uploads, out.Prefix, out.Delimiter, out.KeyMarker, out.UploadIDMarker, out.MaxUploads)
-	if err != nil {
-		return out, err
+	e := c.encoding()
+	out = s3response.ListMultipartUploadsResult{
+		Bucket: *in.Bucket, Prefix: *e.text(q.prefix), Delimiter: *e.text(q.delimiter), EncodingType: string(e),
+		KeyMarker: *e.text(q.after), UploadIDMarker: aws.ToString(in.UploadIdMarker), MaxUploads: q.limit,
 	}
-	out.Uploads, out.CommonPrefixes, out.IsTruncated = page.Uploads, page.CommonPrefixes, page.IsTruncated
-	out.NextKeyMarker, out.NextUploadIDMarker = page.NextKeyMarker, page.NextUploadIDMarker
+	for _, u := range uploads {
+		key, id := u.Key, u.UploadID
+		common, rolled := q.rollUp(key)
+		if rolled {
+			key, id = common, ""
+		}
+		passed := key < q.after || key == q.after && (id == "" || afterID == "" || compareIDs(id, afterID) <= 0)
+		if key == "" || passed || !strings.HasPrefix(key, q.prefix) {
+			continue
+		}
+		if len(out.Uploads)+len(out.CommonPrefixes) >= q.limit {
+			out.IsTruncated = q.limit > 0
+			break
+		}
+		if rolled {
+			out.CommonPrefixes = append(out.CommonPrefixes, s3response.CommonPrefix{Prefix: *e.text(key)})
+		} else {
+			u.Key = *e.text(key)
+			out.Uploads = append(out.Uploads, u)
+		}
+		q.after, afterID = key, id
+	}
+	if out.IsTruncated {
+		out.NextKeyMarker, out.NextUploadIDMarker = *e.text(q.after), afterID+spell(q.after)
+	}
 	return out, nil
+}
+
+// compareIDs orders uploads as they began, since a write lease's id starts with its version.
+// It needs nothing but the ids, so a listing can go on after an upload that has ended.
+func compareIDs(a, b string) int {
+	_, leaseA, _ := strings.Cut(a, ".")
+	_, leaseB, _ := strings.Cut(b, ".")
+	return cmp.Or(cmp.Compare(len(leaseA), len(leaseB)), cmp.Compare(leaseA, leaseB), cmp.Compare(a, b))
 }
 
 func (c *call) uploadsAbove(ctx context.Context, a address) (uploads []s3response.Upload, err error) {

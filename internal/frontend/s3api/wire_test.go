@@ -13,6 +13,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/valyala/fasthttp"
 )
 
 // overTLS starts an endpoint with a certificate, and returns its URL and the settings that trust it.
@@ -136,5 +138,17 @@ func TestATrailerIsBounded(t *testing.T) {
 	read, err := io.Copy(io.Discard, newFrames(strings.NewReader("1\r\nx\r\n0\r\n"+strings.Repeat("t", 1<<20))))
 	if err == nil || read > 2*maxFraming {
 		t.Errorf("the decoder is given %d bytes, and then %v", read, err)
+	}
+}
+
+// The field is not exported, so only this tells plainly that a new release of the HTTP server has changed it.
+func TestARequestsStreamCanBeReplaced(t *testing.T) {
+	if field, ok := reflect.TypeFor[fasthttp.Request]().FieldByName("bodyStream"); !ok || field.Type != reflect.TypeFor[io.Reader]() {
+		t.Fatal("fasthttp.Request no longer has the field that setBodyStream sets")
+	}
+	var request fasthttp.Request
+	setBodyStream(&request, strings.NewReader("results"))
+	if got := string(request.Body()); got != "results" {
+		t.Errorf("the body is %q", got)
 	}
 }
