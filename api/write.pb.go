@@ -1782,6 +1782,7 @@ func (x *NameVersion) GetVersion() uint64 {
 type ReleaseVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"` // If this is not 0, the release is refused as CONFLICT unless the name is of this version.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1821,6 +1822,13 @@ func (x *ReleaseVersion) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ReleaseVersion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // TakeLease grants the lease {Outcome.version, nonce}: a write lease to upload under, or a pin on a version.
@@ -2226,9 +2234,10 @@ const file_api_write_proto_rawDesc = "" +
 	"\tunchanged\x18\x03 \x01(\bR\tunchanged\";\n" +
 	"\vNameVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"$\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\">\n" +
 	"\x0eReleaseVersion\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"g\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"g\n" +
 	"\tTakeLease\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\x12\x10\n" +

@@ -14,14 +14,12 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/frontend/console"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// The console runs inside a server. Each sign-in gets memory of its own to read ahead with, and a download that
-// its browser does not take keeps that, even after its session has been pushed out. It measures the heap, so it runs alone.
+// The console runs inside a server. A download that its browser does not take must not keep
+// memory of its own, least of all after its session has been pushed out. It measures the heap, so it runs alone.
 func TestStalledDownloadsFromTheConsoleCannotTakeAServersMemory(t *testing.T) {
-	known.Bug(t)
 	l := lab{t, &shared{cluster: servertest.Start(t, 1, servertest.WithKeys(t))}}
 	l.admin = l.cluster.Client()
 	data := make([]byte, 48<<20)
@@ -40,12 +38,12 @@ func TestStalledDownloadsFromTheConsoleCannotTakeAServersMemory(t *testing.T) {
 	}
 	before := heap()
 
-	const downloads, bound = 40, 1 << 30 // That is twice the default of --token-memory.
+	const downloads, bound = 20, 256 << 20 // That is more sessions than a token may have, and half the default of --token-memory.
 	for i := range downloads {
 		jar, _ := cookiejar.New(nil)
 		browser := &http.Client{
 			Jar: jar, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-			Transport: &http.Transport{ResponseHeaderTimeout: 2 * time.Second},
+			Transport: &http.Transport{ResponseHeaderTimeout: time.Minute},
 		}
 		signedIn, err := browser.PostForm(site.URL, url.Values{"token": {reader.Bearer()}})
 		if err != nil {
@@ -59,7 +57,7 @@ func TestStalledDownloadsFromTheConsoleCannotTakeAServersMemory(t *testing.T) {
 		if download, err := browser.Get(site.URL + home + "download?path=/reads.bam"); err == nil {
 			defer download.Body.Close()
 		}
-		time.Sleep(300 * time.Millisecond)
+		time.Sleep(150 * time.Millisecond) // This gives it time to read ahead.
 		if grown := heap() - before; grown > bound {
 			t.Fatalf("after %d downloads that it does not read, one token makes the server hold %d MiB, and is charged for %d bytes",
 				i+1, grown>>20, l.usage(reader.GetToken().GetName()).GetMemoryBytes())

@@ -41,13 +41,17 @@ func (tx transaction) name(op *api.NameVersion) error {
 	)
 }
 
-func (tx transaction) release(name string) error {
+func (tx transaction) release(op *api.ReleaseVersion) error {
+	name := op.GetName()
 	old, err := catalog.Names.Get(tx.draft.Catalog(), name)
 	if err != nil {
 		return err
 	}
 	if old.Value == nil {
 		return api.Errorf(api.Code_NOT_FOUND, name, "no version has this name")
+	}
+	if named := old.Value.GetVersion(); op.GetVersion() != 0 && op.GetVersion() != named {
+		return api.Errorf(api.Code_CONFLICT, name, "it is now the name of version %d, not of %d", named, op.GetVersion())
 	}
 	return tx.draft.Set(catalog.Names.Delete(name), catalog.Holds.Delete(catalog.HoldKey(old.Value.GetVersion(), catalog.Names.Key(name))))
 }

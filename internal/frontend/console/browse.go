@@ -27,6 +27,7 @@ type browsePage struct {
 	Later   bool   // this is not the first page
 	Next    string // the name that the next page starts after; empty on the last
 	Preview string
+	Cut     bool // The file goes on after its preview.
 }
 
 // browse shows one entry. A directory's pages all come from the version of the
@@ -42,6 +43,7 @@ func browse(v *visit) error {
 		err = page.list(v, view)
 	case api.Kind_FILE:
 		page.Preview = preview(v.ctx, view, v.path())
+		page.Cut = info.GetSize() > previewBytes
 	default:
 	}
 	if err != nil {
@@ -128,8 +130,17 @@ func download(v *visit) error {
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(v.path())}))
 	h.Set("Content-Security-Policy", "default-src 'none'; sandbox")
 	h.Set("Content-Length", strconv.FormatInt(file.Size(), 10))
-	if _, err := file.WriteTo(v.w); err != nil {
+	// WriteTo would keep a whole buffer of the file, outside the budget, for as long as the browser stalls.
+	if _, err := io.Copy(patientWriter{v.w}, struct{ io.Reader }{file}); err != nil {
 		panic(http.ErrAbortHandler)
 	}
 	return nil
+}
+
+// patientWriter waits for a slow browser, but not for one that takes nothing.
+type patientWriter struct{ w http.ResponseWriter }
+
+func (p patientWriter) Write(data []byte) (int, error) {
+	allowWrite(p.w)
+	return p.w.Write(data)
 }

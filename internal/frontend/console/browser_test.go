@@ -53,11 +53,16 @@ func newBrowser(t *testing.T) *browser {
 	t.Cleanup(cancel)
 	b := &browser{site: s, tab: ctx, home: s.url}
 	b.do(chromedp.EmulateViewport(1280, 800))
+	b.enter(s.cluster.Admin)
+	return b
+}
+
+func (b *browser) enter(token string) {
+	b.home = b.url
 	b.open("/")
-	b.do(chromedp.SendKeys(chromedp.CSS("[name=token]"), s.cluster.Admin))
+	b.do(chromedp.SendKeys(chromedp.CSS("[name=token]"), token))
 	b.click("button", 200)
 	b.home = strings.TrimSuffix(evaluate[string](b, "location.href"), "/")
-	return b
 }
 
 func (b *browser) do(steps ...chromedp.Action[chromedp.Void]) {
@@ -185,6 +190,30 @@ func TestBrowserNamesRestoresAndReleases(t *testing.T) {
 	b.click("#signout", 200)
 	b.open("/browse")
 	b.sees("Sign in")
+}
+
+func TestBrowserWithAProjectsToken(t *testing.T) {
+	b := newBrowser(t)
+	token, old := b.project()
+	b.enter(token)
+	for _, page := range []string{"browse", "space", "diff", "trash"} {
+		b.click(fmt.Sprintf("nav a[href=%s]", page), 200)
+	}
+	b.click("nav a[href=diff]", 200)
+	b.load(chromedp.SendKeys(chromedp.CSS("[name=from]"), fmt.Sprint(old, "\r")), 200)
+	b.sees("/projects/liver/run")
+	b.open(link("/browse", "path", "/projects/liver/run/result", "at", old))
+	b.click("#restore", 200)
+	b.click("#confirm", 200)
+	b.sees("months of work")
+	b.click("#delete", 200)
+	b.click("#confirm", 200)
+	b.click("nav a[href=trash]", 200)
+	b.do(chromedp.Click(chromedp.CSS(".restore summary")))
+	b.click(".restore button", 200)
+	b.expect("/projects/liver/run/result", true)
+	b.click("nav a.home[href*=reference]", 200)
+	b.sees("genome")
 }
 
 func TestBrowserGivesAnotherPortNothing(t *testing.T) {

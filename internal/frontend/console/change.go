@@ -68,16 +68,23 @@ func reviewRestore(v *visit) error {
 	return v.render("restore", page)
 }
 
-// commitRestore replaces something only if the page showed something to replace.
+// commitRestore replaces something only if the page showed something to replace. It makes the parents that have gone.
 func commitRestore(v *visit) error {
 	from, err := v.version("at")
-	o := client.CopyOptions{From: v.client.At(from), Replace: v.query.Has("replace")}
-	if err == nil && o.Replace {
-		o.Seen = new(uint64)
-		*o.Seen, err = v.version("seen")
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = v.client.Copy(v.ctx, v.path(), v.path(), o)
+	o := client.CopyOptions{From: v.client.At(from), Replace: v.query.Has("replace")}
+	if o.Replace {
+		seen, err := v.version("seen")
+		if err != nil {
+			return err
+		}
+		o.Seen = &seen
+	}
+	_, err = v.client.Copy(v.ctx, v.path(), v.path(), o)
+	if errors.Is(err, client.ErrNotFound) && !o.Replace { // Only now, since a token may have no right on the parent.
+		_, err = v.client.Begin().Mkdir(path.Dir(v.path()), client.MkdirOptions{Parents: true}).Copy(v.path(), v.path(), o).Commit(v.ctx)
 	}
 	if err != nil {
 		return err

@@ -22,8 +22,12 @@ import (
 const (
 	// timeout bounds the making of a page.
 	timeout = 15 * time.Second
-	maxForm = 16 << 10
-	policy  = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	// browserTimeout is how long a browser may take to send a form, or to accept a page or the next piece of a download.
+	browserTimeout = time.Minute
+	// readBytes is the memory for reading files, which all sessions share. The console runs inside a server.
+	readBytes = 64 << 20
+	maxForm   = 16 << 10
+	policy    = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 		"form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
 )
 
@@ -46,6 +50,9 @@ type Console struct {
 
 // New returns a Console. Close it.
 func New(cfg Config) *Console {
+	if cfg.Client.Budget == nil {
+		cfg.Client.Budget = client.NewBudget(readBytes)
+	}
 	c, mux := &Console{cfg: cfg}, http.NewServeMux()
 	mux.Handle("GET /static/{file}", http.FileServerFS(static))
 	mux.HandleFunc("GET /{$}", c.askForToken)
@@ -84,7 +91,16 @@ func (c *Console) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h.Set("Referrer-Policy", "same-origin")
 	h.Set("Cache-Control", "no-store")
 	r.Body = http.MaxBytesReader(w, r.Body, maxForm)
+	if r.ContentLength != 0 {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(browserTimeout)) // A closed connection fails the read.
+	}
+	allowWrite(w)
 	c.handler.ServeHTTP(w, r)
+}
+
+// allowWrite gives the browser a while to take what is written next.
+func allowWrite(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(browserTimeout)) // A closed connection fails the write.
 }
 
 // Close ends every session.
@@ -102,13 +118,19 @@ func (c *Console) signedIn(p page) http.HandlerFunc {
 			return
 		}
 		lobby.AdmitRequest(r)
+		ctx, cancel := context.WithTimeout(r.Context(), timeout)
+		defer cancel()
+		v := &visit{ctx: ctx, w: w, r: r, query: r.URL.Query(), session: s}
+		leave, err := c.sessions.enter(s.config.Token)
+		if err != nil {
+			v.fail(err)
+			return
+		}
+		defer leave()
 		if r.Method == http.MethodPost && !s.proves(r.PostFormValue("proof")) {
 			http.Error(w, "this request did not come from a page of the console", http.StatusForbidden)
 			return
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), timeout)
-		defer cancel()
-		v := &visit{ctx: ctx, w: w, r: r, query: r.URL.Query(), session: s}
 		if err := p(v); err != nil {
 			v.fail(err)
 		}

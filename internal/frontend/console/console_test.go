@@ -188,7 +188,8 @@ func TestASessionHasItsTokensRightsAndNoMore(t *testing.T) {
 	u := s.signIn(token.Bearer(), 200)
 	for target, status := range map[string]int{
 		"/": 200, "/browse?path=/liver": 200, "/space?path=/liver": 200, "/trash": 200, "/download?path=/liver/a": 200,
-		"/browse": 403, "/browse?path=/brain": 403, "/space": 403, "/diff?from=1": 403, "/versions": 403, "/delete?path=/brain": 403,
+		"/browse": 200, "/space": 200, "/diff?from=1": 200,
+		"/browse?path=/": 403, "/browse?path=/brain": 403, "/space?path=/": 403, "/diff?from=1&path=/": 403, "/versions": 403, "/delete?path=/brain": 403,
 	} {
 		if page := u.get(target, status); strings.Contains(page, "secret") || strings.Contains(page, "gone") || strings.Contains(page, token.GetSecret()) {
 			t.Errorf("%s tells too much:\n%s", target, page)

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -111,9 +112,15 @@ func nameVersion(v *visit) (err error) {
 	return v.done("versions", "%s is kept until it is released.", show(name))
 }
 
+// releaseVersion is refused if the name has been given to another version since the page showed it.
 func releaseVersion(v *visit) error {
 	name := v.query.Get("name")
-	if _, err := v.client.ReleaseVersion(v.ctx, name); err != nil {
+	shown, err := v.version("version")
+	if err != nil {
+		return err
+	}
+	release := &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: name, Version: shown}}
+	if _, err := v.client.Begin().Add(&api.Op{Op: release}).Commit(v.ctx); err != nil {
 		return err
 	}
 	return v.done("versions", "%s is released.", show(name))
@@ -129,7 +136,27 @@ func restoreTrash(v *visit) error {
 		return err
 	}
 	to = cmp.Or(to, v.path())
-	return v.done(link("browse", "path", to), "%s is back from the trash.", show(to))
+	notice := "%s is back from the trash."
+	if leftBeneath(v) {
+		notice += " Other items from beneath it are still there: rm -rf on a mount, or a delete through S3, leaves one for each file." +
+			" 'coppice trash restore PATH' brings back all of one removal."
+	}
+	return v.done(link("browse", "path", to), notice, show(to))
+}
+
+// leftBeneath reports whether the trash has something that was beneath the visited path.
+func leftBeneath(v *visit) bool {
+	scanned := 0
+	for item, err := range v.client.ListTrash(v.ctx, client.TrashOptions{Path: v.path(), NewestFirst: true}) {
+		scanned++
+		if err != nil || scanned > pageRows {
+			break
+		}
+		if item.GetPath() != v.path() {
+			return true
+		}
+	}
+	return false
 }
 
 func discardTrash(v *visit) error {

@@ -4,13 +4,10 @@ import (
 	"net/http"
 	"net/url"
 	"testing"
-
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // A name such as "nightly" is released and given anew by a script, while somebody has the page of versions open.
 func TestReleaseTakesOnlyTheVersionThatWasShown(t *testing.T) {
-	known.Bug(t)
 	s := newSite(t, 1)
 	s.put("/result", "monday")
 	s.must(s.tree.NameVersion(t.Context(), "nightly", 0))
@@ -26,6 +23,9 @@ func TestReleaseTakesOnlyTheVersionThatWasShown(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusConflict {
+		t.Errorf("the answer is %s", answer.Status)
+	}
 	if _, err := s.tree.ParseView("nightly").Stat(t.Context(), "/result"); err != nil {
 		t.Errorf("the button beside Monday's version has released Tuesday's: %v", err)
 	}

@@ -7,12 +7,10 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
-// A page may decline to restore a file whose directory has gone. If it offers to, and nothing changes meanwhile, the file comes back.
+// A file whose directory has gone comes back, with that directory.
 func TestARestoreThatIsOfferedWorksWithoutTheParent(t *testing.T) {
-	known.Bug(t)
 	s := newSite(t, 1)
 	old := s.put("/runs/42/result", "months of work")
 	s.must(s.tree.RemoveAll(t.Context(), "/runs/42", client.Guarded{Force: true}))
@@ -26,7 +24,7 @@ func TestARestoreThatIsOfferedWorksWithoutTheParent(t *testing.T) {
 	page, _ := io.ReadAll(review.Body)
 	actions := find(string(page), `method="post" action="(restore.*?)"`)
 	if len(actions) == 0 {
-		return
+		t.Fatalf("no restore is offered:\n%s", page)
 	}
 	answer, err := u.http.PostForm(u.home+"/"+actions[0], url.Values{"proof": {u.proof}})
 	if err != nil {

@@ -19,6 +19,8 @@ const (
 	maxSessions     = 1024
 	// maxPerToken keeps one token from pushing everybody else out.
 	maxPerToken = 16
+	// maxVisits bounds the requests that one token has under way, in all its sessions.
+	maxVisits = 32
 )
 
 // session is one signed-in browser. It lives in one server's memory.
@@ -28,6 +30,7 @@ type session struct {
 	config    client.Config
 	expiry    *time.Timer
 	notice    atomic.Pointer[string] // for the next page
+	grants    atomic.Pointer[rights] // This is set with the client. A token's rights never change.
 
 	mu     sync.Mutex
 	client *client.Client // nil until a page needs one: the cluster's health is shown without
@@ -37,6 +40,13 @@ type session struct {
 func same(a, b string) bool { return subtle.ConstantTimeCompare([]byte(a), []byte(b)) == 1 }
 
 func (s *session) proves(proof string) bool { return same(s.proof, proof) }
+
+func (s *session) rights() rights {
+	if known := s.grants.Load(); known != nil {
+		return *known
+	}
+	return allRights
+}
 
 func (s *session) connect(ctx context.Context) (*client.Client, error) {
 	s.mu.Lock()
@@ -48,6 +58,14 @@ func (s *session) connect(ctx context.Context) (*client.Client, error) {
 	c, err := client.Dial(ctx, s.config)
 	if err != nil {
 		return nil, err
+	}
+	if s.config.Token != "" {
+		token, err := c.Whoami(ctx)
+		if err != nil {
+			_ = c.Close()
+			return nil, err
+		}
+		s.grants.Store(new(rights(token.GetGrants())))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -74,8 +92,30 @@ func (s *session) close() {
 
 // sessions are few enough to search one by one.
 type sessions struct {
-	mu  sync.Mutex
-	all []*session // the oldest first
+	mu     sync.Mutex
+	all    []*session     // the oldest first
+	visits map[string]int // These are counted by token, since they can outlast their session.
+}
+
+// enter counts a request of a token until leave is called.
+func (t *sessions) enter(token string) (leave func(), err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.visits[token] >= maxVisits {
+		return nil, api.Errorf(client.ErrOverloaded, "", "this token has %d pages and downloads under way already", maxVisits)
+	}
+	if t.visits == nil {
+		t.visits = map[string]int{}
+	}
+	t.visits[token]++
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.visits[token]--
+		if t.visits[token] == 0 {
+			delete(t.visits, token)
+		}
+	}, nil
 }
 
 func (t *sessions) begin(config client.Config) *session {

@@ -52,6 +52,9 @@ func space(v *visit) error {
 	if err != nil {
 		return err
 	}
+	if !info.IsDir() { // A token's own path may be a file.
+		return browse(v)
+	}
 	page := spacePage{Info: info, By: v.query.Get("by"), Canvas: canvas}
 	m := mapper{view: v.client.At(info.Version), byFiles: page.By == "files"}
 	if page.Tiles, err = m.divide(v.ctx, m.tile(v.path(), info.Entry), canvas, outerScan, outerTiles); err != nil {
@@ -86,20 +89,23 @@ func (m mapper) tile(path string, e *client.Entry) tile {
 
 // divide shares a box out among the heaviest of a directory's first entries, and the rest.
 func (m mapper) divide(ctx context.Context, dir tile, within box, scan uint64, most int) ([]tile, error) {
-	all, err := entries(ctx, m.view, dir.Path, client.ListOptions{Limit: scan})
-	if err != nil {
-		return nil, err
-	}
 	var tiles []tile
-	for _, e := range all {
-		if t := m.tile(api.Join(dir.Path, e.GetName()), e); t.weight > 0 {
-			tiles = append(tiles, t)
+	var scanned uint64
+	for page, err := range m.view.Pages(ctx, dir.Path, client.ListOptions{Limit: scan}) {
+		if err != nil {
+			return nil, err
 		}
+		scanned += uint64(len(page.GetEntries()))
+		for _, e := range page.GetEntries() {
+			if t := m.tile(api.Join(dir.Path, e.GetName()), e); t.weight > 0 {
+				tiles = append(tiles, t)
+			}
+		}
+		slices.SortStableFunc(tiles, func(a, b tile) int { return cmp.Compare(b.weight, a.weight) })
+		tiles = slices.Delete(tiles, min(len(tiles), most), len(tiles))
 	}
-	slices.SortStableFunc(tiles, func(a, b tile) int { return cmp.Compare(b.weight, a.weight) })
-	tiles = tiles[:min(len(tiles), most)]
 	rest := tile{Name: "the rest", weight: dir.weight}
-	if uint64(len(all)) == scan {
+	if scanned == scan {
 		rest.Name = "the rest (only the first " + count(scan) + " entries were compared)"
 	}
 	for _, t := range tiles {

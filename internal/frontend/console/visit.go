@@ -34,10 +34,11 @@ type visit struct {
 type frame struct {
 	Name, Who, Proof, Notice string
 	Path, At                 string // as they were asked for
+	May                      rights
 	Page                     any
 }
 
-func (v *visit) path() string { return cmp.Or(v.query.Get("path"), "/") }
+func (v *visit) path() string { return cmp.Or(v.query.Get("path"), v.session.rights().home()) }
 
 func (v *visit) view() client.View { return v.client.ParseView(v.query.Get("at")) }
 
@@ -56,7 +57,7 @@ func (v *visit) render(name string, page any) error {
 }
 
 func (v *visit) frame(name string, page any) frame {
-	f := frame{Name: name, Who: v.session.who(), Proof: v.session.proof, Path: v.path(), At: v.query.Get("at"), Page: page}
+	f := frame{Name: name, Who: v.session.who(), Proof: v.session.proof, Path: v.path(), At: v.query.Get("at"), May: v.session.rights(), Page: page}
 	if notice := v.session.notice.Swap(nil); notice != nil {
 		f.Notice = *notice
 	}

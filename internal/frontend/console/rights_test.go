@@ -1,0 +1,86 @@
+package console
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+// project returns a project's token, and a version that has a run which has since been deleted.
+func (s *site) project() (token string, old uint64) {
+	s.put("/reference/genome", "ACGT")
+	s.put("/projects/brain/secret", "x")
+	s.put("/projects/liver/notes", "x")
+	old = s.put("/projects/liver/run/result", "months of work")
+	s.must(s.tree.RemoveAll(s.Context(), "/projects/liver/run", client.Guarded{Force: true}))
+	credential, err := s.tree.CreateToken(s.Context(), "liver", client.TokenOptions{Grants: []*client.Grant{
+		{Path: "/reference", Read: true}, {Path: "/projects/liver", Read: true, Write: true, Delete: true},
+	}})
+	if err != nil {
+		s.Fatal(err)
+	}
+	return credential.Bearer(), old
+}
+
+func TestAProjectsTokenIsOfferedNothingThatIsDenied(t *testing.T) {
+	s := newSite(t, 1)
+	token, old := s.project()
+	u := s.signIn(token, http.StatusOK)
+	u.get("/browse", http.StatusOK)                                     // The overview does not wait long to learn the token's rights.
+	newest := regexp.MustCompile(`<a [^>]*>(Go to the newest|Cancel)<`) // A path need not exist any more.
+	seen, offered := map[string]bool{}, ""
+	next := []string{"./", link("browse", "at", old), link("browse", "path", "/reference", "at", old), link("diff", "from", old)}
+	for ; len(next) > 0; next = next[1:] {
+		if seen[next[0]] || strings.HasPrefix(next[0], "/static/") {
+			continue
+		}
+		seen[next[0]] = true
+		page := u.get(strings.TrimPrefix(next[0], "./"), http.StatusOK)
+		page = newest.ReplaceAllString(page, "")
+		next = append(next, find(page, `<a [^>]*href="(.*?)"`)...)
+		offered += strings.Join(find(page, `method="post" action="(.*?)"`), " ") + " "
+	}
+	for action, want := range map[string]bool{
+		"restore-trash": true, "liver%2Fnotes&seen": true, "liver%2Frun&seen": true,
+		"discard-trash": false, "reference": false, "liver&": false, "-version": false,
+	} {
+		if strings.Contains(offered, action) != want {
+			t.Errorf("%q should be offered: %v, but the forms are %s", action, want, offered)
+		}
+	}
+}
+
+func TestARestoreFromTheTrashSaysWhatItLeftThere(t *testing.T) {
+	s := newSite(t, 1)
+	s.put("/run/result", "months of work")
+	for _, path := range []string{"/run/result", "/run"} { // This is what rm -rf does on a mount.
+		s.must(s.tree.Remove(t.Context(), path, client.RemoveOptions{}))
+	}
+	u := s.signIn(s.cluster.Admin, http.StatusOK)
+	for _, left := range []bool{true, false} {
+		newest := find(u.get("/trash", http.StatusOK), `action="(restore-trash.*?)"`)[0]
+		if page := u.post(newest, http.StatusOK); strings.Contains(page, "are still there") != left {
+			t.Errorf("something is left: %v, but the page is\n%s", left, page)
+		}
+	}
+}
+
+func TestATokensRequestsAreBoundedAcrossItsSessions(t *testing.T) {
+	var all sessions
+	var leave func()
+	for range maxVisits {
+		leave, _ = all.enter("greedy")
+	}
+	if _, err := all.enter("greedy"); err == nil {
+		t.Error("a token has more than its share")
+	}
+	leave()
+	for _, token := range []string{"greedy", "other"} {
+		if _, err := all.enter(token); err != nil {
+			t.Errorf("%s: %v", token, err)
+		}
+	}
+}
