@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -40,4 +41,12 @@ func TestAChunkThatIsStillInTheSpoolIsSentAgainUnderANewLease(t *testing.T) {
 	must(t)(c.Mkdir(ctx, "/run", client.MkdirOptions{}))
 	ok(t, second(w.Sync()))
 	wantFile(t, c, "/run/f", want)
+}
+
+func TestAPinThatMayExistIsNotReportedAsRefused(t *testing.T) {
+	t.Parallel()
+	var s saboteur
+	c := dialWith(t, servertest.Start(t, 1), s.use)
+	s.arm(false)
+	wantCode(t, c.PinFor(t.Context(), 0, time.Hour), client.ErrUnknown)
 }

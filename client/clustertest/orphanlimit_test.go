@@ -81,7 +81,10 @@ func TestAPatchToTheTrashStartsOnlyFromWhatIsTheSendersToUse(t *testing.T) {
 	for _, id := range []string{item, anothers} {
 		wantCode(t, second(toTrash(narrow, &api.Patch{Start: &api.Patch_FromDraft{FromDraft: id}})), client.ErrNotFound)
 	}
-	// The draft is newer, and is passed over.
+	own, err := toTrash(narrow, &api.Patch{Draft: true})
+	ok(t, err)
+	ok(t, second(toTrash(narrow, &api.Patch{Start: &api.Patch_FromDraft{FromDraft: own}, Draft: true})))
+	// The drafts are newer, and are passed over.
 	ok(t, second(admin.RestorePath(ctx, "/mine/out", client.RestoreOptions{})))
 	wantFile(t, admin, "/mine/out", []byte("/mine/f"))
 }

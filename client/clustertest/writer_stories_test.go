@@ -312,7 +312,11 @@ func (s *writerStory) deliverLost() {
 	}
 }
 
-func (s *writerStory) sync() { s.try("sync", s.path, s.w.Sync) }
+func (s *writerStory) sync() {
+	if !s.try("sync", s.path, s.w.Sync) && s.rng.IntN(2) == 0 {
+		s.keepAndResave()
+	}
+}
 
 func (s *writerStory) replaceElsewhere() {
 	path := s.newPath()
