@@ -216,7 +216,8 @@ func (b *batch) try(p *pending) {
 		return
 	}
 	if b.spending.exhausted(p.who) {
-		b.postpone(p)
+		p.passed++
+		b.postponed = append(b.postponed, p)
 		return
 	}
 	b.source.held = p.held

@@ -181,7 +181,7 @@ func (b *batch) close() {
 		b.remember()
 		b.addClosing(p)
 	}
-	b.sequencer.queue.giveBack(b.postponed...)
+	b.giveBackPostponed()
 }
 
 func (b *batch) addClosing(p *pending) {

@@ -1,7 +1,9 @@
 package commit
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 
@@ -130,15 +132,17 @@ func (s *spending) exhausted(who string) bool {
 	return total.work > maxBatchWork || total.bytes > maxTokenBytes || s.bytes > maxCommitBytes
 }
 
-// postpone leaves a write for the next batch. A batch does not go by order of arrival, so later
-// writes may use up the token's share again. After a few times the write joins those that go first.
-func (b *batch) postpone(p *pending) {
+// giveBackPostponed leaves writes for the next batch. A batch does not go by order of arrival, so later writes may
+// use up their token's share again. One that has been passed over a few times therefore joins those that go first.
+func (b *batch) giveBackPostponed() {
 	const patience = 4
-	p.passed++
-	if p.passed >= patience && p.ticket == 0 {
-		b.sequencer.queue.issueTicket(p) // If there is no room there, older writes of its token are draining.
+	slices.SortStableFunc(b.postponed, func(p, q *pending) int { return cmp.Compare(p.arrival, q.arrival) })
+	for _, p := range b.postponed {
+		if p.passed >= patience && p.ticket == 0 {
+			b.sequencer.queue.issueTicket(p) // If there is no room there, older writes of its token are draining.
+		}
 	}
-	b.postponed = append(b.postponed, p)
+	b.sequencer.queue.giveBack(b.postponed...)
 }
 
 // attemptAndCharge is attempt, for a token that has not had its share of the batch.
