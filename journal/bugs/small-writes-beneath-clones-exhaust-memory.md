@@ -8,6 +8,7 @@
 checkpointed, or is shared with a clone. A node learns that it is shared from the clone, or from the copy of its parent. A copy that only replaces the last commit's costs time alone,
 so the tail needs no allowance. A token's one-step writes now wait for the next batch too, and the limit on one write stops it in the middle of a path.
 
-**Tests.** `clonework_test.go` and the last two of `work_test.go` in `engine/commit`.
+**Tests.** `clonework_test.go`, `TestEveryServerWeighsTheNodesThatATailMakesDirty` and `TestWritesToOneDirectoryAreNotWeighedForItsPathEachTime` in `engine/commit`.
 
 **Cost.** Writes that are scattered over a cold tree weigh what they really take, so they bring checkpoints forward. Each write takes a lock twice, to be charged.
+At 8,000 operations a second, no batch of `lab`, `moves` or `bigdir` used over a sixtieth of its token's share of work, and a write added 40 to 200 bytes of dirty nodes.

@@ -5,9 +5,9 @@ that had been moved far down for half of that. A thousand refused replacements o
 
 **Cause.** Only some loops of `core/claims` added to the count, and one-step writes were never postponed.
 
-**Fix.** The catalog counts each row that is read or set while a write is applied, and the loops count nothing themselves. Any write can be postponed.
+**Fix.** The catalog counts each row that is read or set while a write is applied, and the loops count nothing themselves. Any write can be postponed, and one that has been four times goes first.
 The search for another's mark skips the sender's own in one step, and builds a path only for a file that it names.
 
-**Tests.** `TestAllOfAWritesWorkOnClaimsCounts` in `engine/access`, and `TestRefusedWritesOverOwnMarksDoNotHoldUpOtherTokens` in `engine/commit`.
+**Tests.** `TestAllOfAWritesWorkOnClaimsCounts` in `engine/access`, and both of `own_marks_cost_test.go` in `engine/commit`.
 
 **Cost.** None that was measured.

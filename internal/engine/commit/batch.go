@@ -130,6 +130,7 @@ func (b *batch) remember() {
 
 // seal ends the batch, and returns its commit's canonical form.
 func (b *batch) seal(sizeHint int) []byte {
+	b.commit.Trim()
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(b.remember)

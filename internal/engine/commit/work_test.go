@@ -182,3 +182,18 @@ func TestWritesToOneDirectoryAreNotWeighedForItsPathEachTime(t *testing.T) {
 		}
 	})
 }
+
+func TestTheTailKeepsNothingOfAWriteThatWasUndone(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		a := c.Lead("a", commit.Options{CheckpointEvery: time.Hour})
+		a.Do("put /f")
+		ops := append(slices.Repeat(optest.Ops("touch /f mtime=1"), api.MaxOps-1), optest.Parse("rm /absent"))
+		before := liveHeap()
+		for range 20 {
+			wantCode(t, a.Send(WriteOf(ops...)), api.Code_NOT_FOUND)
+		}
+		if grown := liveHeap() - before; grown > 8<<20 {
+			t.Errorf("20 refusals keep %d MiB alive", grown>>20)
+		}
+	})
+}

@@ -40,6 +40,21 @@ func (c *Commit) Weight() int {
 	return weight
 }
 
+// Trim lets go of the room that was made for writes which were undone or postponed. A tail would keep it, and Weight does not count it.
+func (c *Commit) Trim() {
+	c.Changes = trim(c.Changes)
+	c.Rows = trim(c.Rows)
+	c.Untrashed = trim(c.Untrashed)
+	c.Outcomes = trim(c.Outcomes)
+}
+
+func trim[T any](s []T) []T {
+	if cap(s) <= 2*len(s) {
+		return s
+	}
+	return append([]T(nil), s...)
+}
+
 // Seal sets c.Hash, and returns the canonical form. SizeHint saves growing it.
 func (c *Commit) Seal(sizeHint int) []byte {
 	b := codec.AppendUint(append(make([]byte, 0, sizeHint), format), c.Number)

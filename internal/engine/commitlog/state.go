@@ -182,7 +182,9 @@ func (d *Draft) Mark() (undo func()) {
 		d.state.Trash = s.Trash
 		c.Untrashed = c.Untrashed[:untrashed]
 		c.TrashFloor = floor
-		d.state.Catalog, c.Changes, c.Rows = s.Catalog, c.Changes[:changes], c.Rows[:rows]
+		d.state.Catalog = s.Catalog
+		c.Changes = slices.Delete(c.Changes, changes, len(c.Changes))
+		c.Rows = slices.Delete(c.Rows, rows, len(c.Rows))
 	}
 }
 
