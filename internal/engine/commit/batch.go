@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 )
@@ -25,8 +26,8 @@ type batch struct {
 	answers    []*pending
 	// remembered is how many of the commit's outcomes are in the reply cache.
 	remembered int
-	work       map[string]int // This is each token's excess work in all that was tried, refused or not.
-	postponed  []*pending     // These are left for the next batch, because of that work or since they must wait.
+	spending   spending
+	postponed  []*pending // These are left for the next batch, because of that spending or since they must wait.
 
 	// See exact.go.
 	obstacles map[string]bool // Some write is waiting for each of these paths.
@@ -40,7 +41,6 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 	bounded, cancel := context.WithTimeout(ctx, 3*seq.cfg.StoreTimeout)
 	defer cancel()
 	b := &batch{sequencer: seq, ctx: ctx, commit: c, baseBlocks: d.NewBaseBlocks(), source: &loopSource{Source: d.Urgent(bounded)}}
-	b.work = map[string]int{}
 	b.obstacles = map[string]bool{}
 	b.lastPatch = map[string]*api.Patched{}
 	b.draft = commitlog.NewDraft(b.source, head)
@@ -50,6 +50,11 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 	}
 	if err == nil && head.Number == 1 {
 		err = b.found()
+	}
+	if c.Checkpoint != head.Checkpoint {
+		for _, id := range c.Checkpoint.Unremoved {
+			b.draft.Untrash(trash.Removal{ID: id})
+		}
 	}
 	b.source.Source = b.baseBlocks // from here on, a request that would wait is set aside
 	return b, err
@@ -83,13 +88,15 @@ func (b *batch) fill(requests []*pending) {
 	results := make([]result, len(jobs))
 	var left []*pending
 	for _, i := range b.draft.Tree.Spread(scopes, growth, b.baseBlocks, func(e *namespace.Editor, i int) bool {
-		results[i] = b.attempt(e, jobs[i].pending)
+		results[i] = b.attemptAndCharge(e, jobs[i].pending)
 		return results[i].done
 	}) {
 		left = append(left, jobs[i].pending)
 	}
 
+	lift := b.draft.Tree.Limit(maxBatchWork) // Nobody is charged for this.
 	b.draft.Tree.Prepare(pathsOf(left), b.baseBlocks)
+	lift()
 	for i, j := range jobs {
 		switch r := &results[i]; {
 		case !r.done:
@@ -123,6 +130,7 @@ func (b *batch) remember() {
 
 // seal ends the batch, and returns its commit's canonical form.
 func (b *batch) seal(sizeHint int) []byte {
+	b.commit.Trim()
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(b.remember)
@@ -208,7 +216,8 @@ func (b *batch) try(p *pending) {
 		b.answerKnown(p, known)
 		return
 	}
-	if b.work[p.who] > maxBatchWork && !p.oneStep {
+	if b.spending.exhausted(p.who) {
+		p.passed++
 		b.postponed = append(b.postponed, p)
 		return
 	}
@@ -217,10 +226,9 @@ func (b *batch) try(p *pending) {
 		b.wait(p)
 		return
 	}
+	before := costOf(b.draft)
 	patched, err := apply(b.draft, b.commit, p.Request)
-	if !p.oneStep {
-		b.work[p.who] += excessWork(p.Request, b.draft.Tree.Work()+b.draft.ClaimWork)
-	}
+	b.spending.charge(p, costOf(b.draft).since(before))
 	b.recordOutcome(p, patched, err)
 }
 
