@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -20,9 +21,9 @@ const progressEvery = 250 * time.Millisecond
 func (s *Server) newCollector(t *core) *gc.Collector {
 	options := s.cfg.Collect
 	options.Now = s.clock.Now
-	keep := s.cfg.foundingRetention()
 	return gc.New(gc.Config{
-		Options: options, History: keep.History, Trash: keep.Trash, Log: t.log, Logger: s.cfg.Logger,
+		Options: options, History: cmp.Or(s.cfg.History, DefaultHistory), Trash: cmp.Or(s.cfg.Trash, DefaultTrash),
+		Log: t.log, Logger: s.cfg.Logger,
 		Latest: t.replica.Latest, OnDuty: s.collects,
 		Commit: func(ctx context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
 			return t.commit(ctx, "the collector", a, ops...)

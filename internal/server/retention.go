@@ -16,12 +16,12 @@ import (
 
 // askedRetention returns what the server's flags state.
 func (c Config) askedRetention() catalog.Retention {
-	return catalog.Retention{History: c.History.Truncate(time.Millisecond), Trash: c.Trash.Truncate(time.Millisecond)}
+	return catalog.Retention{HistoryMs: c.History.Milliseconds(), TrashMs: c.Trash.Milliseconds()}
 }
 
 // foundingRetention returns the retention of a tree whose first commit this server makes.
 func (c Config) foundingRetention() catalog.Retention {
-	return catalog.Retention{History: cmp.Or(c.History, DefaultHistory), Trash: cmp.Or(c.Trash, DefaultTrash)}
+	return catalog.Retention{HistoryMs: cmp.Or(c.History, DefaultHistory).Milliseconds(), TrashMs: cmp.Or(c.Trash, DefaultTrash).Milliseconds()}
 }
 
 // lengthenRetention sees to it, once, that the tree keeps at least what this server's flags ask for.
@@ -33,7 +33,7 @@ func (s *Server) lengthenRetention(ctx context.Context, t *core) {
 	for {
 		kept, err := t.retainAtLeast(ctx, asked)
 		if err == nil {
-			s.cfg.Logger.Info("the tree's retention", "history", kept.History, "trash", kept.Trash)
+			s.cfg.Logger.Info("the tree's retention", "history_ms", kept.HistoryMs, "trash_ms", kept.TrashMs)
 			return
 		}
 		if !retry.Sleep(ctx, time.Second) {
@@ -59,10 +59,7 @@ func (s *Server) SetRetention(ctx context.Context, req *api.Retention) (*api.Ret
 	if max(req.GetHistoryMs(), req.GetTrashMs()) > uint64(math.MaxInt64/time.Millisecond) {
 		return nil, api.Errorf(api.Code_INVALID, "", "a retention is at most %v", time.Duration(math.MaxInt64))
 	}
-	kept, err := t.collector.Retain(ctx, catalog.Retention{
-		History: time.Duration(req.GetHistoryMs()) * time.Millisecond,
-		Trash:   time.Duration(req.GetTrashMs()) * time.Millisecond,
-	})
+	kept, err := t.collector.Retain(ctx, catalog.Retention{HistoryMs: int64(req.GetHistoryMs()), TrashMs: int64(req.GetTrashMs())})
 	if err != nil {
 		return nil, err
 	}
@@ -70,5 +67,5 @@ func (s *Server) SetRetention(ctx context.Context, req *api.Retention) (*api.Ret
 }
 
 func describeRetention(r catalog.Retention) *api.Retention {
-	return &api.Retention{HistoryMs: uint64(r.History.Milliseconds()), TrashMs: uint64(r.Trash.Milliseconds())}
+	return &api.Retention{HistoryMs: uint64(r.HistoryMs), TrashMs: uint64(r.TrashMs)}
 }

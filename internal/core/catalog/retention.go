@@ -1,9 +1,7 @@
 package catalog
 
-import "time"
-
 // Retention is how long a tree keeps every version, and what was deleted. A time of 0 is one that is not stated.
-type Retention struct{ History, Trash time.Duration }
+type Retention struct{ HistoryMs, TrashMs int64 }
 
 // Retention returns the times that the tree states.
 func (b Catalog) Retention() (Retention, error) {
@@ -15,19 +13,16 @@ func (b Catalog) Retention() (Retention, error) {
 	if err != nil {
 		return Retention{}, err
 	}
-	return Retention{
-		History: time.Duration(history.Value.GetValue()) * time.Millisecond,
-		Trash:   time.Duration(trash.Value.GetValue()) * time.Millisecond,
-	}, nil
+	return Retention{HistoryMs: int64(history.Value.GetValue()), TrashMs: int64(trash.Value.GetValue())}, nil
 }
 
 // Rows returns the rows of a tree that states just r.
 func (r Retention) Rows() []Change {
-	row := func(key string, d time.Duration) Change {
-		if d <= 0 {
+	row := func(key string, ms int64) Change {
+		if ms <= 0 {
 			return Settings.Delete(key)
 		}
-		return Settings.Set(key, &Setting{Value: uint64(max(1, d.Milliseconds()))})
+		return Settings.Set(key, &Setting{Value: uint64(ms)})
 	}
-	return []Change{row(HistoryKey, r.History), row(TrashKey, r.Trash)}
+	return []Change{row(HistoryKey, r.HistoryMs), row(TrashKey, r.TrashMs)}
 }

@@ -38,7 +38,7 @@ func (c *collection) overdue(from string) (leases []edit, rest string, err error
 // leaseEndMs returns the time from which a lease may be ended.
 func (c *collection) leaseEndMs(lease *catalog.Lease) int64 {
 	if lease.GetLasting() {
-		return lease.GetExpiresMs() + max(0, c.keep().Trash-api.MaxLease).Milliseconds()
+		return lease.GetExpiresMs() + max(0, c.trashLifetime()-api.MaxLease).Milliseconds()
 	}
 	return lease.GetExpiresMs()
 }
@@ -92,7 +92,7 @@ func (c *collection) nextHorizon(limit uint64) (now, next *commitlog.Checkpoint,
 	if now, err = c.checkpointAt(horizon); err != nil {
 		return nil, nil, err
 	}
-	cutoff := c.nowMs() - c.keep().History.Milliseconds()
+	cutoff := c.nowMs() - c.history().Milliseconds()
 	steps := sort.Search(int(max(limit, horizon)-horizon), func(i int) bool {
 		checkpoint, checkpointErr := c.checkpointAt(horizon + uint64(i) + 1)
 		err = cmp.Or(err, checkpointErr)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
@@ -13,22 +14,27 @@ import (
 // Any server may come to collect, and what it lets go of is gone. So the catalog says how long history and
 // trash are kept, and every commit that ends some of either expects those rows to be as it read them.
 
-// keep returns the retention at the snapshot.
-func (c *collection) keep() catalog.Retention {
-	return catalog.Retention{History: cmp.Or(c.stated.History, c.cfg.History), Trash: cmp.Or(c.stated.Trash, c.cfg.Trash)}
+// history returns how long every version is kept, as of the snapshot.
+func (c *collection) history() time.Duration {
+	return cmp.Or(time.Duration(c.stated.HistoryMs)*time.Millisecond, c.cfg.History)
+}
+
+// trashLifetime returns how long the trash keeps an item, as of the snapshot.
+func (c *collection) trashLifetime() time.Duration {
+	return cmp.Or(time.Duration(c.stated.TrashMs)*time.Millisecond, c.cfg.Trash)
 }
 
 // Retain sets the times that want states, and returns the tree's retention.
 func (g *Collector) Retain(ctx context.Context, want catalog.Retention) (catalog.Retention, error) {
 	return g.changeRetention(ctx, func(old catalog.Retention) catalog.Retention {
-		return catalog.Retention{History: cmp.Or(want.History, old.History), Trash: cmp.Or(want.Trash, old.Trash)}
+		return catalog.Retention{HistoryMs: cmp.Or(want.HistoryMs, old.HistoryMs), TrashMs: cmp.Or(want.TrashMs, old.TrashMs)}
 	})
 }
 
 // RetainAtLeast is Retain, but shortens nothing.
 func (g *Collector) RetainAtLeast(ctx context.Context, want catalog.Retention) (catalog.Retention, error) {
 	return g.changeRetention(ctx, func(old catalog.Retention) catalog.Retention {
-		return catalog.Retention{History: max(want.History, old.History), Trash: max(want.Trash, old.Trash)}
+		return catalog.Retention{HistoryMs: max(want.HistoryMs, old.HistoryMs), TrashMs: max(want.TrashMs, old.TrashMs)}
 	})
 }
 

@@ -18,7 +18,7 @@ func (c *collection) trashOverdue(nowMs int64) time.Duration {
 	if c.state.Trash.Empty() {
 		return -1
 	}
-	return time.Duration(nowMs-c.state.Trash.Floor.TimeMs)*time.Millisecond - c.keep().Trash
+	return time.Duration(nowMs-c.state.Trash.Floor.TimeMs)*time.Millisecond - c.trashLifetime()
 }
 
 // tendTrash is the routine expiry of the trash. It commits nothing unless something is overdue.
@@ -53,7 +53,7 @@ func (c *collection) expireTrash(ctx context.Context) error {
 		nowMs = c.nowMs()
 	}
 	old := c.state.Trash.Floor
-	floor, err := c.trashReader(ctx).Cut(c.state.Trash, nowMs-c.keep().Trash.Milliseconds())
+	floor, err := c.trashReader(ctx).Cut(c.state.Trash, nowMs-c.trashLifetime().Milliseconds())
 	if err != nil {
 		return err
 	}
