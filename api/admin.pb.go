@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type HoldCollectionRequest_Step int32
+
+const (
+	HoldCollectionRequest_TAKE  HoldCollectionRequest_Step = 0
+	HoldCollectionRequest_RENEW HoldCollectionRequest_Step = 1 // This fails with EXPIRED once the lease has ended.
+	HoldCollectionRequest_DROP  HoldCollectionRequest_Step = 2
+)
+
+// Enum value maps for HoldCollectionRequest_Step.
+var (
+	HoldCollectionRequest_Step_name = map[int32]string{
+		0: "TAKE",
+		1: "RENEW",
+		2: "DROP",
+	}
+	HoldCollectionRequest_Step_value = map[string]int32{
+		"TAKE":  0,
+		"RENEW": 1,
+		"DROP":  2,
+	}
+)
+
+func (x HoldCollectionRequest_Step) Enum() *HoldCollectionRequest_Step {
+	p := new(HoldCollectionRequest_Step)
+	*p = x
+	return p
+}
+
+func (x HoldCollectionRequest_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HoldCollectionRequest_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (HoldCollectionRequest_Step) Type() protoreflect.EnumType {
+	return &file_api_admin_proto_enumTypes[0]
+}
+
+func (x HoldCollectionRequest_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HoldCollectionRequest_Step.Descriptor instead.
+func (HoldCollectionRequest_Step) EnumDescriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{20, 0}
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -76,6 +125,7 @@ type ServerStatus struct {
 	Store             *StoreStatus      `protobuf:"bytes,13,opt,name=store" json:"store,omitempty"`
 	Draining          bool              `protobuf:"varint,14,opt,name=draining" json:"draining,omitempty"` // it is making a planned stop
 	CollectionOff     bool              `protobuf:"varint,15,opt,name=collection_off,json=collectionOff" json:"collection_off,omitempty"`
+	Backups           uint32            `protobuf:"varint,72,opt,name=backups" json:"backups,omitempty"`                                    // So many hold collection off.
 	Retention         *Retention        `protobuf:"bytes,70,opt,name=retention" json:"retention,omitempty"`                                 // This is the tree's. It is absent if the server does not have it in memory.
 	AskedRetention    *Retention        `protobuf:"bytes,71,opt,name=asked_retention,json=askedRetention" json:"asked_retention,omitempty"` // This is what the server's own flags ask for.
 	ClockAheadMs      int64             `protobuf:"zigzag64,24,opt,name=clock_ahead_ms,json=clockAheadMs" json:"clock_ahead_ms,omitempty"`  // of its own clock, against the time that the members and the store agree on
@@ -223,6 +273,13 @@ func (x *ServerStatus) GetCollectionOff() bool {
 		return x.CollectionOff
 	}
 	return false
+}
+
+func (x *ServerStatus) GetBackups() uint32 {
+	if x != nil {
+		return x.Backups
+	}
+	return 0
 }
 
 func (x *ServerStatus) GetRetention() *Retention {
@@ -1069,6 +1126,7 @@ type DiscardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	DryRun        bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun" json:"dry_run,omitempty"`
+	TimeoutMs     uint32                 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs" json:"timeout_ms,omitempty"` // The store may hide an object for so long before it counts as missing; 0 is the default.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1175,13 @@ func (x *DiscardRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *DiscardRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
 // Discarded is what the damaged blocks of a directory held.
 type Discarded struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1127,6 +1192,7 @@ type Discarded struct {
 	Files         uint64 `protobuf:"varint,4,opt,name=files" json:"files,omitempty"`
 	Directories   uint64 `protobuf:"varint,5,opt,name=directories" json:"directories,omitempty"`
 	Bytes         uint64 `protobuf:"varint,6,opt,name=bytes" json:"bytes,omitempty"`
+	Rescued       uint64 `protobuf:"varint,7,opt,name=rescued" json:"rescued,omitempty"` // So many more blocks were damaged, but a server still had them, and so nothing of them is lost.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1265,13 @@ func (x *Discarded) GetDirectories() uint64 {
 func (x *Discarded) GetBytes() uint64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Discarded) GetRescued() uint64 {
+	if x != nil {
+		return x.Rescued
 	}
 	return 0
 }
@@ -1512,7 +1585,7 @@ func (x *SwitchCollectionRequest) GetOn() bool {
 type SwitchCollectionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WasOn         bool                   `protobuf:"varint,1,opt,name=was_on,json=wasOn" json:"was_on,omitempty"`
-	Root          []byte                 `protobuf:"bytes,2,opt,name=root" json:"root,omitempty"` // as the register encodes it, with a head at or after the switch; a backup starts from it
+	Root          []byte                 `protobuf:"bytes,2,opt,name=root" json:"root,omitempty"` // as the register encodes it, with a head at or after the switch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1561,6 +1634,110 @@ func (x *SwitchCollectionResponse) GetRoot() []byte {
 	return nil
 }
 
+type HoldCollectionRequest struct {
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Nonce         uint64                     `protobuf:"fixed64,1,opt,name=nonce" json:"nonce,omitempty"` // The caller chooses it, so that a request can be repeated.
+	Step          HoldCollectionRequest_Step `protobuf:"varint,2,opt,name=step,enum=coppice.HoldCollectionRequest_Step" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldCollectionRequest) Reset() {
+	*x = HoldCollectionRequest{}
+	mi := &file_api_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldCollectionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldCollectionRequest) ProtoMessage() {}
+
+func (x *HoldCollectionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldCollectionRequest.ProtoReflect.Descriptor instead.
+func (*HoldCollectionRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *HoldCollectionRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *HoldCollectionRequest) GetStep() HoldCollectionRequest_Step {
+	if x != nil {
+		return x.Step
+	}
+	return HoldCollectionRequest_TAKE
+}
+
+type HoldCollectionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          []byte                 `protobuf:"bytes,1,opt,name=root" json:"root,omitempty"`                                // This is encoded as in the register, and its head is at or after the step. A backup starts from it.
+	LifetimeMs    uint64                 `protobuf:"varint,2,opt,name=lifetime_ms,json=lifetimeMs" json:"lifetime_ms,omitempty"` // The lease may be ended if it is not renewed for so long.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldCollectionResponse) Reset() {
+	*x = HoldCollectionResponse{}
+	mi := &file_api_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldCollectionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldCollectionResponse) ProtoMessage() {}
+
+func (x *HoldCollectionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldCollectionResponse.ProtoReflect.Descriptor instead.
+func (*HoldCollectionResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *HoldCollectionResponse) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *HoldCollectionResponse) GetLifetimeMs() uint64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
+}
+
 // Retention is how long a tree keeps every version, and what was deleted. A time of 0 is one that is not stated.
 type Retention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1572,7 +1749,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1761,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1774,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Retention) GetHistoryMs() uint64 {
@@ -1619,7 +1796,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\xcb\b\n" +
+	"\rStatusRequest\"\xe5\b\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -1638,7 +1815,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fread_latency\x18\f \x01(\v2\x10.coppice.LatencyR\vreadLatency\x12*\n" +
 	"\x05store\x18\r \x01(\v2\x14.coppice.StoreStatusR\x05store\x12\x1a\n" +
 	"\bdraining\x18\x0e \x01(\bR\bdraining\x12%\n" +
-	"\x0ecollection_off\x18\x0f \x01(\bR\rcollectionOff\x120\n" +
+	"\x0ecollection_off\x18\x0f \x01(\bR\rcollectionOff\x12\x18\n" +
+	"\abackups\x18H \x01(\rR\abackups\x120\n" +
 	"\tretention\x18F \x01(\v2\x12.coppice.RetentionR\tretention\x12;\n" +
 	"\x0fasked_retention\x18G \x01(\v2\x12.coppice.RetentionR\x0easkedRetention\x12$\n" +
 	"\x0eclock_ahead_ms\x18\x18 \x01(\x12R\fclockAheadMs\x12;\n" +
@@ -1715,17 +1893,20 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Upkeep\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x17\n" +
 	"\alate_ms\x18\x02 \x01(\x04R\x06lateMs\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\"D\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"c\n" +
 	"\x0eDiscardRequest\x12\x19\n" +
 	"\x04path\x18\x01 \x01(\tB\x05\xaa\x01\x02 \x03R\x04path\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xb2\x01\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xcc\x01\n" +
 	"\tDiscarded\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\x04R\x06blocks\x12%\n" +
 	"\x06losses\x18\x03 \x03(\v2\r.coppice.LossR\x06losses\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12 \n" +
 	"\vdirectories\x18\x05 \x01(\x04R\vdirectories\x12\x14\n" +
-	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\"V\n" +
+	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\x12\x18\n" +
+	"\arescued\x18\a \x01(\x04R\arescued\"V\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\tR\x05block\x12\x19\n" +
 	"\x04from\x18\x02 \x01(\tB\x05\xaa\x01\x02 \x03R\x04from\x12\x1d\n" +
@@ -1757,15 +1938,27 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x02on\x18\x01 \x01(\bR\x02on\"E\n" +
 	"\x18SwitchCollectionResponse\x12\x15\n" +
 	"\x06was_on\x18\x01 \x01(\bR\x05wasOn\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"E\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\x8d\x01\n" +
+	"\x15HoldCollectionRequest\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x127\n" +
+	"\x04step\x18\x02 \x01(\x0e2#.coppice.HoldCollectionRequest.StepR\x04step\"%\n" +
+	"\x04Step\x12\b\n" +
+	"\x04TAKE\x10\x00\x12\t\n" +
+	"\x05RENEW\x10\x01\x12\b\n" +
+	"\x04DROP\x10\x02\"M\n" +
+	"\x16HoldCollectionResponse\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1f\n" +
+	"\vlifetime_ms\x18\x02 \x01(\x04R\n" +
+	"lifetimeMs\"E\n" +
 	"\tRetention\x12\x1d\n" +
 	"\n" +
 	"history_ms\x18\x01 \x01(\x04R\thistoryMs\x12\x19\n" +
-	"\btrash_ms\x18\x02 \x01(\x04R\atrashMs2\x93\x03\n" +
+	"\btrash_ms\x18\x02 \x01(\x04R\atrashMs2\xe6\x03\n" +
 	"\x05Admin\x127\n" +
 	"\x06Status\x12\x16.coppice.StatusRequest\x1a\x15.coppice.ServerStatus\x129\n" +
 	"\aCollect\x12\x17.coppice.CollectRequest\x1a\x13.coppice.Collection0\x01\x12W\n" +
-	"\x10SwitchCollection\x12 .coppice.SwitchCollectionRequest\x1a!.coppice.SwitchCollectionResponse\x126\n" +
+	"\x10SwitchCollection\x12 .coppice.SwitchCollectionRequest\x1a!.coppice.SwitchCollectionResponse\x12Q\n" +
+	"\x0eHoldCollection\x12\x1e.coppice.HoldCollectionRequest\x1a\x1f.coppice.HoldCollectionResponse\x126\n" +
 	"\fSetRetention\x12\x12.coppice.Retention\x1a\x12.coppice.Retention\x126\n" +
 	"\aDiscard\x12\x17.coppice.DiscardRequest\x1a\x12.coppice.Discarded\x12M\n" +
 	"\x11ReportFailedSaves\x12\x14.coppice.FailedSaves\x1a\".coppice.ReportFailedSavesResponseB'Z github.com/coppicefs/coppice/api\x92\x03\x02\b\x02b\beditionsp\xe8\a"
@@ -1782,66 +1975,73 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_admin_proto_goTypes = []any{
-	(*StatusRequest)(nil),             // 0: coppice.StatusRequest
-	(*ServerStatus)(nil),              // 1: coppice.ServerStatus
-	(*TokenUsage)(nil),                // 2: coppice.TokenUsage
-	(*WriteStatus)(nil),               // 3: coppice.WriteStatus
-	(*FailedSaves)(nil),               // 4: coppice.FailedSaves
-	(*FailedSave)(nil),                // 5: coppice.FailedSave
-	(*ReportFailedSavesResponse)(nil), // 6: coppice.ReportFailedSavesResponse
-	(*CheckpointStatus)(nil),          // 7: coppice.CheckpointStatus
-	(*DamagedBlock)(nil),              // 8: coppice.DamagedBlock
-	(*Latency)(nil),                   // 9: coppice.Latency
-	(*StoreStatus)(nil),               // 10: coppice.StoreStatus
-	(*Traffic)(nil),                   // 11: coppice.Traffic
-	(*Upkeep)(nil),                    // 12: coppice.Upkeep
-	(*DiscardRequest)(nil),            // 13: coppice.DiscardRequest
-	(*Discarded)(nil),                 // 14: coppice.Discarded
-	(*Loss)(nil),                      // 15: coppice.Loss
-	(*CollectRequest)(nil),            // 16: coppice.CollectRequest
-	(*Collection)(nil),                // 17: coppice.Collection
-	(*SwitchCollectionRequest)(nil),   // 18: coppice.SwitchCollectionRequest
-	(*SwitchCollectionResponse)(nil),  // 19: coppice.SwitchCollectionResponse
-	(*Retention)(nil),                 // 20: coppice.Retention
-	nil,                               // 21: coppice.ServerStatus.CountersEntry
-	nil,                               // 22: coppice.StoreStatus.ByVerbEntry
+	(HoldCollectionRequest_Step)(0),   // 0: coppice.HoldCollectionRequest.Step
+	(*StatusRequest)(nil),             // 1: coppice.StatusRequest
+	(*ServerStatus)(nil),              // 2: coppice.ServerStatus
+	(*TokenUsage)(nil),                // 3: coppice.TokenUsage
+	(*WriteStatus)(nil),               // 4: coppice.WriteStatus
+	(*FailedSaves)(nil),               // 5: coppice.FailedSaves
+	(*FailedSave)(nil),                // 6: coppice.FailedSave
+	(*ReportFailedSavesResponse)(nil), // 7: coppice.ReportFailedSavesResponse
+	(*CheckpointStatus)(nil),          // 8: coppice.CheckpointStatus
+	(*DamagedBlock)(nil),              // 9: coppice.DamagedBlock
+	(*Latency)(nil),                   // 10: coppice.Latency
+	(*StoreStatus)(nil),               // 11: coppice.StoreStatus
+	(*Traffic)(nil),                   // 12: coppice.Traffic
+	(*Upkeep)(nil),                    // 13: coppice.Upkeep
+	(*DiscardRequest)(nil),            // 14: coppice.DiscardRequest
+	(*Discarded)(nil),                 // 15: coppice.Discarded
+	(*Loss)(nil),                      // 16: coppice.Loss
+	(*CollectRequest)(nil),            // 17: coppice.CollectRequest
+	(*Collection)(nil),                // 18: coppice.Collection
+	(*SwitchCollectionRequest)(nil),   // 19: coppice.SwitchCollectionRequest
+	(*SwitchCollectionResponse)(nil),  // 20: coppice.SwitchCollectionResponse
+	(*HoldCollectionRequest)(nil),     // 21: coppice.HoldCollectionRequest
+	(*HoldCollectionResponse)(nil),    // 22: coppice.HoldCollectionResponse
+	(*Retention)(nil),                 // 23: coppice.Retention
+	nil,                               // 24: coppice.ServerStatus.CountersEntry
+	nil,                               // 25: coppice.StoreStatus.ByVerbEntry
 }
 var file_api_admin_proto_depIdxs = []int32{
-	21, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
-	9,  // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
-	9,  // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
-	10, // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
-	20, // 4: coppice.ServerStatus.retention:type_name -> coppice.Retention
-	20, // 5: coppice.ServerStatus.asked_retention:type_name -> coppice.Retention
-	7,  // 6: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
-	3,  // 7: coppice.ServerStatus.writes:type_name -> coppice.WriteStatus
-	12, // 8: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
-	8,  // 9: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
-	4,  // 10: coppice.ServerStatus.failed_saves:type_name -> coppice.FailedSaves
-	2,  // 11: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
-	5,  // 12: coppice.FailedSaves.examples:type_name -> coppice.FailedSave
-	22, // 13: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
-	15, // 14: coppice.Discarded.losses:type_name -> coppice.Loss
-	11, // 15: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
-	0,  // 16: coppice.Admin.Status:input_type -> coppice.StatusRequest
-	16, // 17: coppice.Admin.Collect:input_type -> coppice.CollectRequest
-	18, // 18: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
-	20, // 19: coppice.Admin.SetRetention:input_type -> coppice.Retention
-	13, // 20: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
-	4,  // 21: coppice.Admin.ReportFailedSaves:input_type -> coppice.FailedSaves
-	1,  // 22: coppice.Admin.Status:output_type -> coppice.ServerStatus
-	17, // 23: coppice.Admin.Collect:output_type -> coppice.Collection
-	19, // 24: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
-	20, // 25: coppice.Admin.SetRetention:output_type -> coppice.Retention
-	14, // 26: coppice.Admin.Discard:output_type -> coppice.Discarded
-	6,  // 27: coppice.Admin.ReportFailedSaves:output_type -> coppice.ReportFailedSavesResponse
-	22, // [22:28] is the sub-list for method output_type
-	16, // [16:22] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	24, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
+	10, // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
+	10, // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
+	11, // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
+	23, // 4: coppice.ServerStatus.retention:type_name -> coppice.Retention
+	23, // 5: coppice.ServerStatus.asked_retention:type_name -> coppice.Retention
+	8,  // 6: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
+	4,  // 7: coppice.ServerStatus.writes:type_name -> coppice.WriteStatus
+	13, // 8: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
+	9,  // 9: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
+	5,  // 10: coppice.ServerStatus.failed_saves:type_name -> coppice.FailedSaves
+	3,  // 11: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
+	6,  // 12: coppice.FailedSaves.examples:type_name -> coppice.FailedSave
+	25, // 13: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
+	16, // 14: coppice.Discarded.losses:type_name -> coppice.Loss
+	0,  // 15: coppice.HoldCollectionRequest.step:type_name -> coppice.HoldCollectionRequest.Step
+	12, // 16: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
+	1,  // 17: coppice.Admin.Status:input_type -> coppice.StatusRequest
+	17, // 18: coppice.Admin.Collect:input_type -> coppice.CollectRequest
+	19, // 19: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
+	21, // 20: coppice.Admin.HoldCollection:input_type -> coppice.HoldCollectionRequest
+	23, // 21: coppice.Admin.SetRetention:input_type -> coppice.Retention
+	14, // 22: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
+	5,  // 23: coppice.Admin.ReportFailedSaves:input_type -> coppice.FailedSaves
+	2,  // 24: coppice.Admin.Status:output_type -> coppice.ServerStatus
+	18, // 25: coppice.Admin.Collect:output_type -> coppice.Collection
+	20, // 26: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
+	22, // 27: coppice.Admin.HoldCollection:output_type -> coppice.HoldCollectionResponse
+	23, // 28: coppice.Admin.SetRetention:output_type -> coppice.Retention
+	15, // 29: coppice.Admin.Discard:output_type -> coppice.Discarded
+	7,  // 30: coppice.Admin.ReportFailedSaves:output_type -> coppice.ReportFailedSavesResponse
+	24, // [24:31] is the sub-list for method output_type
+	17, // [17:24] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1854,13 +2054,14 @@ func file_api_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   23,
+			NumEnums:      1,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_admin_proto_goTypes,
 		DependencyIndexes: file_api_admin_proto_depIdxs,
+		EnumInfos:         file_api_admin_proto_enumTypes,
 		MessageInfos:      file_api_admin_proto_msgTypes,
 	}.Build()
 	File_api_admin_proto = out.File

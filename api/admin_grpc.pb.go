@@ -22,6 +22,7 @@ const (
 	Admin_Status_FullMethodName            = "/coppice.Admin/Status"
 	Admin_Collect_FullMethodName           = "/coppice.Admin/Collect"
 	Admin_SwitchCollection_FullMethodName  = "/coppice.Admin/SwitchCollection"
+	Admin_HoldCollection_FullMethodName    = "/coppice.Admin/HoldCollection"
 	Admin_SetRetention_FullMethodName      = "/coppice.Admin/SetRetention"
 	Admin_Discard_FullMethodName           = "/coppice.Admin/Discard"
 	Admin_ReportFailedSaves_FullMethodName = "/coppice.Admin/ReportFailedSaves"
@@ -39,6 +40,8 @@ type AdminClient interface {
 	Collect(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Collection], error)
 	// SwitchCollection turns all collection off, or on again.
 	SwitchCollection(ctx context.Context, in *SwitchCollectionRequest, opts ...grpc.CallOption) (*SwitchCollectionResponse, error)
+	// HoldCollection takes, renews or drops the lease by which a backup holds collection off.
+	HoldCollection(ctx context.Context, in *HoldCollectionRequest, opts ...grpc.CallOption) (*HoldCollectionResponse, error)
 	// SetRetention changes how long the tree keeps its history and its trash.
 	SetRetention(ctx context.Context, in *Retention, opts ...grpc.CallOption) (*Retention, error)
 	// Discard replaces a directory by one without its damaged blocks. The old one goes to the trash.
@@ -94,6 +97,16 @@ func (c *adminClient) SwitchCollection(ctx context.Context, in *SwitchCollection
 	return out, nil
 }
 
+func (c *adminClient) HoldCollection(ctx context.Context, in *HoldCollectionRequest, opts ...grpc.CallOption) (*HoldCollectionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HoldCollectionResponse)
+	err := c.cc.Invoke(ctx, Admin_HoldCollection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) SetRetention(ctx context.Context, in *Retention, opts ...grpc.CallOption) (*Retention, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Retention)
@@ -136,6 +149,8 @@ type AdminServer interface {
 	Collect(*CollectRequest, grpc.ServerStreamingServer[Collection]) error
 	// SwitchCollection turns all collection off, or on again.
 	SwitchCollection(context.Context, *SwitchCollectionRequest) (*SwitchCollectionResponse, error)
+	// HoldCollection takes, renews or drops the lease by which a backup holds collection off.
+	HoldCollection(context.Context, *HoldCollectionRequest) (*HoldCollectionResponse, error)
 	// SetRetention changes how long the tree keeps its history and its trash.
 	SetRetention(context.Context, *Retention) (*Retention, error)
 	// Discard replaces a directory by one without its damaged blocks. The old one goes to the trash.
@@ -160,6 +175,9 @@ func (UnimplementedAdminServer) Collect(*CollectRequest, grpc.ServerStreamingSer
 }
 func (UnimplementedAdminServer) SwitchCollection(context.Context, *SwitchCollectionRequest) (*SwitchCollectionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SwitchCollection not implemented")
+}
+func (UnimplementedAdminServer) HoldCollection(context.Context, *HoldCollectionRequest) (*HoldCollectionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method HoldCollection not implemented")
 }
 func (UnimplementedAdminServer) SetRetention(context.Context, *Retention) (*Retention, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRetention not implemented")
@@ -238,6 +256,24 @@ func _Admin_SwitchCollection_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_HoldCollection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HoldCollectionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).HoldCollection(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_HoldCollection_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).HoldCollection(ctx, req.(*HoldCollectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_SetRetention_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Retention)
 	if err := dec(in); err != nil {
@@ -306,6 +342,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SwitchCollection",
 			Handler:    _Admin_SwitchCollection_Handler,
+		},
+		{
+			MethodName: "HoldCollection",
+			Handler:    _Admin_HoldCollection_Handler,
 		},
 		{
 			MethodName: "SetRetention",

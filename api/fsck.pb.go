@@ -312,6 +312,8 @@ type CheckTotals struct {
 	Damaged       uint64                 `protobuf:"varint,8,opt,name=damaged" json:"damaged,omitempty"`
 	LeakedObjects uint64                 `protobuf:"varint,9,opt,name=leaked_objects,json=leakedObjects" json:"leaked_objects,omitempty"`
 	LeakedBytes   uint64                 `protobuf:"varint,10,opt,name=leaked_bytes,json=leakedBytes" json:"leaked_bytes,omitempty"`
+	Spared        uint64                 `protobuf:"varint,11,opt,name=spared" json:"spared,omitempty"`         // So much of the damage has a good spare copy.
+	References    uint64                 `protobuf:"varint,12,opt,name=references" json:"references,omitempty"` // So many references to objects outside the tree were met. Those objects are not checked.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,14 +418,33 @@ func (x *CheckTotals) GetLeakedBytes() uint64 {
 	return 0
 }
 
+func (x *CheckTotals) GetSpared() uint64 {
+	if x != nil {
+		return x.Spared
+	}
+	return 0
+}
+
+func (x *CheckTotals) GetReferences() uint64 {
+	if x != nil {
+		return x.References
+	}
+	return 0
+}
+
 // Damage is something that is kept and cannot be read, or contradicts itself.
 // What several paths or versions share is reported once, under the first that was checked.
 type Damage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holder        string                 `protobuf:"bytes,1,opt,name=holder" json:"holder,omitempty"` // what keeps it: the live tree, a name, a pin, the trash, history or the catalog
-	Path          string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
-	Detail        string                 `protobuf:"bytes,3,opt,name=detail" json:"detail,omitempty"`
-	Object        string                 `protobuf:"bytes,4,opt,name=object" json:"object,omitempty"` // the key of the object that is missing or damaged, if one is to blame
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Holder string                 `protobuf:"bytes,1,opt,name=holder" json:"holder,omitempty"` // what keeps it: the live tree, a name, a pin, the trash, history or the catalog
+	Path   string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
+	Detail string                 `protobuf:"bytes,3,opt,name=detail" json:"detail,omitempty"`
+	Object string                 `protobuf:"bytes,4,opt,name=object" json:"object,omitempty"` // the key of the object that is missing or damaged, if one is to blame
+	// If that object is a pack, these are the encoded reference to the block, where the block lies in the pack, and the size that the pack should have.
+	Block         []byte `protobuf:"bytes,5,opt,name=block" json:"block,omitempty"`
+	Offset        uint32 `protobuf:"varint,6,opt,name=offset" json:"offset,omitempty"`
+	ObjectSize    uint64 `protobuf:"varint,7,opt,name=object_size,json=objectSize" json:"object_size,omitempty"`
+	Spared        bool   `protobuf:"varint,8,opt,name=spared" json:"spared,omitempty"` // The block's spare copy is good, so nothing is lost.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +505,34 @@ func (x *Damage) GetObject() string {
 		return x.Object
 	}
 	return ""
+}
+
+func (x *Damage) GetBlock() []byte {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *Damage) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Damage) GetObjectSize() uint64 {
+	if x != nil {
+		return x.ObjectSize
+	}
+	return 0
+}
+
+func (x *Damage) GetSpared() bool {
+	if x != nil {
+		return x.Spared
+	}
+	return false
 }
 
 // Leak is a listed object that the catalog does not know. The collector's sweep deletes those.
@@ -563,7 +612,7 @@ const file_api_fsck_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x01(\x04R\x05files\x12 \n" +
 	"\vdirectories\x18\x06 \x01(\x04R\vdirectories\x12\x18\n" +
 	"\achanged\x18\a \x01(\x04R\achanged\x12\x16\n" +
-	"\x06height\x18\b \x01(\rR\x06height\"\x9e\x02\n" +
+	"\x06height\x18\b \x01(\rR\x06height\"\xd6\x02\n" +
 	"\vCheckTotals\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -576,12 +625,21 @@ const file_api_fsck_proto_rawDesc = "" +
 	"\adamaged\x18\b \x01(\x04R\adamaged\x12%\n" +
 	"\x0eleaked_objects\x18\t \x01(\x04R\rleakedObjects\x12!\n" +
 	"\fleaked_bytes\x18\n" +
-	" \x01(\x04R\vleakedBytes\"d\n" +
+	" \x01(\x04R\vleakedBytes\x12\x16\n" +
+	"\x06spared\x18\v \x01(\x04R\x06spared\x12\x1e\n" +
+	"\n" +
+	"references\x18\f \x01(\x04R\n" +
+	"references\"\xcb\x01\n" +
 	"\x06Damage\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x16\n" +
-	"\x06object\x18\x04 \x01(\tR\x06object\",\n" +
+	"\x06object\x18\x04 \x01(\tR\x06object\x12\x14\n" +
+	"\x05block\x18\x05 \x01(\fR\x05block\x12\x16\n" +
+	"\x06offset\x18\x06 \x01(\rR\x06offset\x12\x1f\n" +
+	"\vobject_size\x18\a \x01(\x04R\n" +
+	"objectSize\x12\x16\n" +
+	"\x06spared\x18\b \x01(\bR\x06spared\",\n" +
 	"\x04Leak\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size2>\n" +

@@ -28,7 +28,7 @@ var ordered = map[string][][]string{
 	"register":    {{"registerpb"}, {""}},
 	"storage":     {{"objstore"}, {"diskcache"}, {"blockstore"}},
 	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker"}, {"commit"}},
-	"maintenance": {{"fsck"}, {"recovery", "backup"}},
+	"maintenance": {{"fsck"}, {"backup"}, {"recovery"}},
 	"server":      {{"handover", "metrics", "peer"}, {""}},
 	"frontend":    {{"health"}, {"mount", "s3api", "console", "mirror"}},
 }

@@ -18,8 +18,7 @@ Every pack in the catalog is copied, even if only history uses it. Leaving those
 ## Holding the source still
 
 A pin keeps a version's blocks, but not its objects: compaction moves blocks, and old packs of the catalog are freed whatever is pinned.
-So a backup turns collection off. The price is that the bucket grows meanwhile, and that a backup which is killed outright leaves collection off.
-A pause that expires like a lease would mend the second, and has not been built.
+So a backup holds collection off, by [a lease of its own](bugs/backups-share-the-operators-switch.md). The price is that the bucket grows meanwhile.
 
 ## Measured
 

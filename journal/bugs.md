@@ -229,7 +229,7 @@ Each took one request. Memory is a server's peak resident size under `coppice de
 | `status` said that all was well while commits stalled or failed. | It reports the oldest commit's wait, the link, and why an epoch ended. | `commit.TestASilentStoreEndsTheEpochWhateverIsInFlight`, `health.TestJudge` |
 | A checkpoint wrote a small file's body again for each clone of its leaf. | It writes it once. | `commit.TestACheckpointWritesWhatClonesShareOnlyOnce` |
 | A few writes that cloned and touched deep chains took each server past 10 GiB. | A write is [charged for its work](costly-writes.md). | `commit.TestACostlyWriteIsRefusedAndChangesNothing` |
-| A chain 2 million deep took `fsck` to 9 GB. | It stops at 65,536 levels, and says so. | `fsck.TestAWalkStopsAtADepthThatNoPathCanReach` |
+| A chain 2 million deep took `fsck` to 9 GB. | What lies deep is [checked later, from an empty stack](bugs/a-deep-tree-counts-as-damaged.md). | `fsck.TestAWalkGoesDeeperThanAnyPathCanReach` |
 | A full bucket could not be emptied. | [A reserve](full-bucket.md) is released. | `server.TestAFullBucketCanBeEmptied` |
 ## Saves in doubt
 

@@ -4,14 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -132,8 +133,11 @@ and so are the objects that imported files refer to.
 The objects pass through this command, which needs an admin's token and the
 credentials of both stores. --store is by default where the servers have it.
 
-Collection is off meanwhile. If the command is killed outright it stays off,
-as 'coppice status' says, until 'coppice gc --resume'.`,
+Collection is off meanwhile. It resumes when the command ends, or within a few
+minutes if the command dies. A place takes the backups of one tree only.
+
+If the tree is damaged, the command names the damage, backs up all the rest, and
+exits with code 10. Such a backup does not count towards 'prune --keep'.`,
 		Example: "  coppice backup s3://vault/tree",
 		Args:    cobra.ExactArgs(1),
 	}, func(in *invocation) error { return in.backup(&f) })
@@ -143,38 +147,13 @@ as 'coppice status' says, until 'coppice gc --resume'.`,
 	return cmd
 }
 
-// setCollection is not cancelled with the command, so that an interrupt cannot leave collection off.
-func (in *invocation) setCollection(on bool) (answer *api.SwitchCollectionResponse, err error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(in.ctx), answerTimeout)
-	defer cancel()
-	err = in.client.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		answer, err = api.NewAdminClient(conn).SwitchCollection(ctx, &api.SwitchCollectionRequest{On: on})
-		return err
-	})
-	return answer, err
-}
-
 func (in *invocation) backup(f *backupFlags) error {
-	paused, err := in.setCollection(false)
-	if err != nil {
-		return err
-	}
-	err = in.backupFrom(f, paused.GetRoot())
-	if !paused.GetWasOn() {
-		in.warn("collection was off already, and stays off until 'coppice gc --resume'")
-		return err
-	}
-	if _, resumeErr := in.setCollection(true); resumeErr != nil {
-		return errors.Join(err, hintedError{resumeErr, "collection may still be off: run 'coppice gc --resume'"})
-	}
-	return err
+	return in.withoutCollection(func(ctx context.Context, root commitlog.Root, confirm func() error) error {
+		return in.backupFrom(ctx, f, root, confirm)
+	})
 }
 
-func (in *invocation) backupFrom(f *backupFlags, encodedRoot []byte) error {
-	root, err := commitlog.DecodeRoot(encodedRoot)
-	if err != nil {
-		return err
-	}
+func (in *invocation) backupFrom(ctx context.Context, f *backupFlags, root commitlog.Root, confirm func() error) error {
 	// The root has only a digest of a long setting, which it marks with a '#'.
 	if at := root.Store; f.tree.url == "" && !strings.Contains(at.Endpoints+at.Bucket+at.Prefix, "#") {
 		f.tree.url = "s3://" + path.Join(at.Bucket, at.Prefix)
@@ -182,7 +161,7 @@ func (in *invocation) backupFrom(f *backupFlags, encodedRoot []byte) error {
 			f.tree.config.Endpoints = strings.Split(at.Endpoints, ",")
 		}
 	}
-	stores, err := f.open(in.ctx, in.args[0])
+	stores, err := f.open(ctx, in.args[0])
 	if err != nil {
 		return err
 	}
@@ -194,31 +173,37 @@ func (in *invocation) backupFrom(f *backupFlags, encodedRoot []byte) error {
 		return usagef("a backup needs another place than the tree's own")
 	}
 	copier := f.newCopier(stores.tree, stores.backups)
-	m, err := copier.Take(in.ctx, root, func(d *api.Damage) {
-		in.printFinding(&api.CheckReport{Report: &api.CheckReport_Damage{Damage: d}})
-	})
-	if err != nil {
-		return err
+	copier.Confirm = confirm
+	m, err := copier.Take(ctx, root, in.printDamage)
+	if m != nil {
+		in.printCopy(m, copier)
 	}
-	in.printCopy(m, copier)
-	return nil
+	return err
 }
 
 func describeBackup(m *backup.Manifest) object {
-	return object{"id": m.ID, "tree": m.Tree, "version": m.Version, "time_ms": m.TimeMs, "objects": m.Objects, "bytes": m.Bytes}
+	return object{"id": m.ID, "tree": m.Tree, "version": m.Version, "time_ms": m.TimeMs, "objects": m.Objects, "bytes": m.Bytes, "damaged": m.Damaged}
+}
+
+// flawsOf is what follows the description of a backup of a damaged tree.
+func flawsOf(m *backup.Manifest) string {
+	if m.Damaged == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; INCOMPLETE, since the tree was damaged in %d places", m.Damaged)
 }
 
 func (p *printer) printCopy(m *backup.Manifest, c *backup.Copier) {
 	fields := describeBackup(m)
 	fields["copied_objects"] = c.Objects.Load()
 	fields["copied_bytes"] = c.Bytes.Load()
-	p.print(fields, "backup   %s: version %d, of %s\ncopied   %d objects, %s; %d were there already",
-		m.ID, m.Version, clock(time.UnixMilli(m.TimeMs)), c.Objects.Load(), humanize.IBytes(c.Bytes.Load()), c.Skipped.Load())
+	p.print(fields, "backup   %s: version %d, of %s%s\ncopied   %d objects, %s; %d were there already",
+		m.ID, m.Version, clock(time.UnixMilli(m.TimeMs)), flawsOf(m), c.Objects.Load(), humanize.IBytes(c.Bytes.Load()), c.Skipped.Load())
 }
 
 func (p *printer) printBackups(all []*backup.Manifest) {
 	for _, m := range all {
-		p.print(describeBackup(m), "%s  version %d, %d objects, %s", m.ID, m.Version, m.Objects, humanize.IBytes(m.Bytes))
+		p.print(describeBackup(m), "%s  version %d, %d objects, %s%s", m.ID, m.Version, m.Objects, humanize.IBytes(m.Bytes), flawsOf(m))
 	}
 }
 
@@ -255,6 +240,8 @@ func backupPruneCommand(f *backupFlags) *cobra.Command {
 		Use:   "prune --keep N s3://BUCKET/PREFIX",
 		Short: "Delete all but the newest backups",
 		Long: `Delete all but the newest backups, and the objects that only they need.
+A backup of a damaged tree does not count towards --keep. Nothing is deleted if
+a backup that stays lacks an object, or if the place has those of two trees.
 Do not run it while a backup is being taken to the same place.`,
 		Example: "  coppice backup prune --keep 7 s3://vault/tree",
 	}, f, func(ctx context.Context, p *printer, store objstore.Store) error {
@@ -263,7 +250,8 @@ Do not run it while a backup is being taken to the same place.`,
 		}
 		pruned, err := backup.Prune(ctx, store, o)
 		if err != nil {
-			return err
+			return hint(err, api.Code_CORRUPT, "a new backup copies again what is missing, if the tree still has it; "+
+				"to give a backup up, delete its object under backups/")
 		}
 		p.printBackups(pruned.Backups)
 		verb := "deleted"
@@ -283,10 +271,11 @@ Do not run it while a backup is being taken to the same place.`,
 // restoreFlags are the flags of the backup restore command.
 type restoreFlags struct {
 	*backupFlags
-	id      string
-	keys    keyFlags
-	members []string
-	timeout time.Duration
+	id         string
+	acceptLoss bool
+	keys       keyFlags
+	members    []string
+	timeout    time.Duration
 }
 
 func backupRestoreCommand(places *backupFlags) *cobra.Command {
@@ -296,7 +285,9 @@ func backupRestoreCommand(places *backupFlags) *cobra.Command {
 		Short: "Start a new cluster from a backup",
 		Long: `Copy a backup into --store, an empty place, and give its tree to running servers
 that have none. They need that --store, and the keys of the old cluster. If the
-command is cut short, run it again. Collection is off until 'coppice gc --resume'.`,
+command is cut short, run it again. Collection is off until 'coppice gc --resume'.
+
+It refuses a place that holds a tree, backups, or part of another backup.`,
 		Example: "  coppice backup restore s3://vault/tree --store s3://new/tree --keys keys --peers a:7300,b:7300,c:7300",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -310,6 +301,7 @@ command is cut short, run it again. Collection is off until 'coppice gc --resume
 	f.keys.add(cmd.Flags())
 	f.addSettle(cmd.Flags())
 	cmd.Flags().StringVar(&f.id, "id", "", "which backup (default: the newest that is listed)")
+	cmd.Flags().BoolVar(&f.acceptLoss, "accept-loss", false, "go on without the objects that are missing or damaged in the backup")
 	cmd.Flags().StringSliceVar(&f.members, "peers", nil, "the `ADDRESS`es of the new register's members, running and blank")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 2*time.Minute, "how long to wait for the members")
 	return cmd
@@ -321,9 +313,6 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 		return err
 	}
 	dial := server.Dialer(keys.DialOptions()...)
-	if err := awaitBlank(ctx, dial, f.members, f.timeout); err != nil {
-		return err
-	}
 	stores, err := f.open(ctx, url)
 	if err != nil {
 		return err
@@ -336,14 +325,26 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 	if err := wantNoTree(ctx, stores.tree, f.tree.url); err != nil {
 		return err
 	}
+	if err := awaitBlank(ctx, dial, f.members, location, f.timeout); err != nil {
+		return err
+	}
 	m, err := backup.Open(ctx, stores.backups, f.id)
 	if err != nil {
 		return err
 	}
 	copier := f.newCopier(stores.backups, stores.tree)
+	if f.acceptLoss {
+		var printing sync.Mutex
+		copier.Lost = func(err error) error {
+			printing.Lock()
+			defer printing.Unlock()
+			p.printDamage(&api.Damage{Holder: "the backup", Detail: api.AsError(err).GetDetail()})
+			return nil
+		}
+	}
 	root, err := copier.Restore(ctx, m)
 	if err != nil {
-		return err
+		return hint(err, api.Code_CORRUPT, "--accept-loss restores the rest of this backup; another --id needs another place")
 	}
 	root.Store = location
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)

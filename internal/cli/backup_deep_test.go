@@ -8,13 +8,11 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// Moves can nest directories without end, and a check calls that damage. One writer must not leave everybody without backups.
+// Moves can nest directories without end. One writer must not leave everybody without backups.
 func TestOneWritersDeepDirectoryDoesNotStopAllBackups(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	c := servertest.Start(t, 1)
 	ctx, tree := t.Context(), c.Client()
@@ -37,7 +35,10 @@ func TestOneWritersDeepDirectoryDoesNotStopAllBackups(t *testing.T) {
 			"--store-endpoint", store.Endpoints[0], "--store-access-key", store.AccessKey, "--store-secret-key", store.SecretKey,
 		})...)
 		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
-		out, _ := cmd.CombinedOutput() // It may well report the directory, and exit with a code that says so.
+		out, err := cmd.CombinedOutput()
+		if err != nil {
+			t.Errorf("a deep tree is sound, and coppice backup %v gives %v", args, err)
+		}
 		return strings.ReplaceAll(string(out), "/d/d/d/d", "")
 	}
 	taking := backup()

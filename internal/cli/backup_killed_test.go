@@ -11,15 +11,22 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // A backup runs for hours, and its terminal may close meanwhile. Collection must come back without an operator.
 func TestCollectionOutlivesABackupWhoseTerminalCloses(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGKILL, syscall.SIGSTOP} {
+		t.Run(signal.String(), func(t *testing.T) {
+			t.Parallel()
+			silenceABackup(t, signal)
+		})
+	}
+}
+
+func silenceABackup(t *testing.T, signal syscall.Signal) {
 	c := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
 		cfg.History = time.Second
 		cfg.Trash = time.Second
@@ -33,15 +40,15 @@ func TestCollectionOutlivesABackupWhoseTerminalCloses(t *testing.T) {
 	reach := sync.OnceFunc(func() { close(reached) })
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	vault := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodPut {
-			proxy.ServeHTTP(w, r)
-			return
+		if r.Method == http.MethodPut {
+			reach()
+			<-released
 		}
-		reach()
-		<-released
+		proxy.ServeHTTP(w, r)
 	}))
 	defer vault.Close()
-	defer close(released)
+	release := sync.OnceFunc(func() { close(released) })
+	defer release()
 	coppice := func(args ...string) *exec.Cmd {
 		cmd := exec.CommandContext(t.Context(), "coppice", args...)
 		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
@@ -55,20 +62,32 @@ func TestCollectionOutlivesABackupWhoseTerminalCloses(t *testing.T) {
 		t.Fatal(err)
 	}
 	<-reached
-	if err := backup.Process.Signal(syscall.SIGHUP); err != nil {
+	run := runner(t, c.Addresses[0])
+	run(5, "turned off", "gc")
+	run(0, "a backup holds collection off", "status")
+	if err := backup.Process.Signal(signal); err != nil {
 		t.Fatal(err)
 	}
-	killer := time.AfterFunc(40*time.Second, func() { _ = backup.Process.Kill() }) // The signal is ignored under nohup.
-	defer killer.Stop()
-	t.Log("the backup ended with:", backup.Wait())
-
-	for start := time.Now(); ; time.Sleep(2 * time.Second) {
+	if signal == syscall.SIGHUP {
+		killer := time.AfterFunc(5*time.Second, func() { _ = backup.Process.Kill() }) // The signal is ignored under nohup.
+		defer killer.Stop()
+	}
+	for start := time.Now(); ; time.Sleep(time.Second) {
 		out, err := coppice("gc").CombinedOutput()
 		if err == nil {
-			return
+			break
 		}
 		if time.Since(start) > 90*time.Second {
-			t.Fatalf("long after the backup has gone, coppice gc gives %v:\n%s", err, out)
+			t.Fatalf("long after the backup fell silent, coppice gc gives %v:\n%s", err, out)
 		}
 	}
+
+	// One that was only stopped must not finish now.
+	release()
+	_ = backup.Process.Signal(syscall.SIGCONT)
+	if err := backup.Wait(); err == nil {
+		t.Error("the backup succeeded, though collection had resumed")
+	}
+	run(3, "no finished backup", "backup", "prune", "--keep", "1", "--settle", "1ms", "s3://"+store.Bucket+"/vault",
+		"--store-endpoint", store.Endpoints[0], "--store-access-key", store.AccessKey, "--store-secret-key", store.SecretKey)
 }

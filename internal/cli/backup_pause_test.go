@@ -1,7 +1,6 @@
 package cli_test
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -59,7 +58,6 @@ func heldBackup(t *testing.T, c *servertest.Cluster, prefix string) (finish func
 
 // An operator who pauses collection to keep what was deleted by mistake need not know that a backup is running.
 func TestABackupDoesNotEndAnOperatorsPause(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	c := servertest.Start(t, 1)
 	run := runner(t, c.Addresses[0])
@@ -72,9 +70,8 @@ func TestABackupDoesNotEndAnOperatorsPause(t *testing.T) {
 	run(5, "", "gc")
 }
 
-// The second backup may be refused while the first runs. If it has begun, it must not be collected from under.
+// The second backup must not be collected from under when the first ends.
 func TestABackupDoesNotEndAnothersPause(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	c := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
 		cfg.History = 200 * time.Millisecond
@@ -98,8 +95,8 @@ func TestABackupDoesNotEndAnothersPause(t *testing.T) {
 		collect.Env = append(collect.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
 		_ = collect.Run() // It is refused for as long as collection is off.
 	}
-	out, err := finishSecond()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 10 {
-		t.Errorf("the second backup of a sound tree calls it damaged:\n%s", out)
+	if out, err := finishSecond(); err != nil {
+		t.Errorf("the second backup: %v\n%s", err, out)
 	}
+	c.Await(0, func(s *api.ServerStatus) bool { return s.GetBackups() == 0 && !s.GetCollectionOff() })
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -18,7 +17,6 @@ import (
 // The tree's bucket is lost, and the operator points blank servers at the only objects that are left.
 // The command may be refused. If it is not, the tree's collections must leave the backups whole.
 func TestNoClusterRuinsAPlaceOfBackups(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	for name, command := range map[string]func(place, endpoint string) []string{
 		"recover": func(place, _ string) []string {
@@ -42,7 +40,7 @@ func TestNoClusterRuinsAPlaceOfBackups(t *testing.T) {
 			for _, file := range []string{"/monday", "/tuesday"} {
 				run(0, "", "put", "-", file)
 				run(0, "damaged  0", "fsck") // This waits for a checkpoint.
-				run(0, "backup", slices.Concat([]string{"backup", place}, flags)...)
+				run(0, "backup", slices.Concat([]string{"backup", "--settle", "1ms", place}, flags)...)
 			}
 			store := fakestoretest.Open(t, vault)
 			keys := func() (keys []string) {

@@ -40,9 +40,10 @@ func TestBackupRepairAndRestore(t *testing.T) {
 	run(0, "repaired packs/", with("fsck", "--repair-from", bucket+"vault", "--store", bucket+store.Prefix, "--visibility-timeout", "100ms")...)
 
 	run(0, "", "gc", "--pause")
-	run(0, "stays off", with("backup", "--settle", "1ms", bucket+"vault")...)
+	run(0, "were there already", with("backup", "--settle", "1ms", bucket+"vault")...)
 	run(5, "turned off", "gc")
-	run(0, "deleted 1 backups", with("backup", "prune", "--keep", "1", "--settle", "1ms", bucket+"vault")...)
+	run(0, "INCOMPLETE", with("backup", "list", bucket+"vault")...)
+	run(0, "deleted 2 backups", with("backup", "prune", "--keep", "1", "--settle", "1ms", bucket+"vault")...)
 	run(0, "version", with("backup", "list", bucket+"vault")...)
 
 	fresh := store

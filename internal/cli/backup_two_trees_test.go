@@ -3,10 +3,10 @@ package cli_test
 import (
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -14,7 +14,6 @@ import (
 // A second tree is given the first one's place of backups, as when a script is copied.
 // Its backup or its prune may be refused, but the first tree must not lose its only backup.
 func TestPruningKeepsTheOnlyBackupOfAnotherTree(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	lab, staging := servertest.Start(t, 1), servertest.Start(t, 1)
 	vault := lab.Store.Config
@@ -36,11 +35,13 @@ func TestPruningKeepsTheOnlyBackupOfAnotherTree(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	for _, args := range [][]string{{"backup"}, {"backup"}, {"backup", "prune", "--keep", "2", "--settle", "1ms"}} {
+	for _, args := range [][]string{{"backup", "--settle", "1ms"}, {"backup", "--settle", "1ms"}, {"backup", "prune", "--keep", "2", "--settle", "1ms"}} {
 		cmd := exec.CommandContext(t.Context(), "coppice", slices.Concat(args, []string{place}, flagsOf(staging))...)
 		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+staging.Addresses[0], "GORACE=atexit_sleep_ms=0")
 		out, err := cmd.CombinedOutput()
-		t.Logf("coppice %v: %v\n%s", args, err, out)
+		if refused := strings.Contains(string(out), "belongs to tree"); refused == (args[1] == "prune") {
+			t.Errorf("coppice %v: %v\n%s", args, err, out)
+		}
 	}
 
 	left, err := backup.List(t.Context(), store)

@@ -10,14 +10,12 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // For a directory whose pack has gone from the bucket, fsck advises discard, as it does for one with a bad hash.
 func TestAMissingBlockCanBeDiscarded(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	c := servertest.Start(t, 1, servertest.RealTick, func(_ int, cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery = 50 * time.Millisecond })
 	s3 := fakestoretest.Open(t, c.Store.Config)
@@ -58,7 +56,7 @@ func TestAMissingBlockCanBeDiscarded(t *testing.T) {
 	run(10, "damage   /d in the live tree", "fsck", "--visibility-timeout", "1s")
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Second)
 	defer cancel()
-	discard := exec.CommandContext(ctx, "coppice", "discard", "/d")
+	discard := exec.CommandContext(ctx, "coppice", "discard", "--visibility-timeout", "1s", "/d")
 	discard.Env = append(discard.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
 	if out, err := discard.CombinedOutput(); err != nil {
 		t.Fatalf("coppice discard: %v\n%s", err, out)

@@ -20,7 +20,7 @@ import (
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 )
 
-// maxRepairsPerCheck bounds the keys that one check collects. The next check finds the rest.
+// maxRepairsPerCheck bounds the findings that one check collects. The next check finds the rest.
 const maxRepairsPerCheck = 1 << 20
 
 func fsckCommand() *cobra.Command {
@@ -39,6 +39,7 @@ func fsckCommand() *cobra.Command {
 versions, the trash and history. A server reads them from the store, past its
 caches, while writes and collections go on. Nothing is repaired, unless
 --repair-from names a place of backups: see 'coppice backup' for the store's flags.
+The objects that imported files refer to are not checked.
 
 Damage is reported by path, and makes the exit code 10. What several paths or
 versions share is reported once. A leak is a pack or commit that nothing keeps:
@@ -65,7 +66,7 @@ same command goes on from there, on any server, and reports all damage again.`,
 	cmd.Flags().BoolVar(&leaks, "leaks", false, "list the leaks, rather than only count them")
 	cmd.Flags().StringVar(&resume, "resume", "", "keep progress in this `FILE`, which is removed at the end")
 	cmd.Flags().DurationVar(&timeout, "visibility-timeout", fsck.DefaultTimeout, "how long the store may hide a fresh object")
-	cmd.Flags().StringVar(&repair, "repair-from", "", "replace missing and damaged objects in --store with those of the backups at `s3://BUCKET/PREFIX`")
+	cmd.Flags().StringVar(&repair, "repair-from", "", "mend missing and damaged objects in --store from the backups at `s3://BUCKET/PREFIX`")
 	places.add(cmd.Flags())
 	rivalFlags(cmd, "resume", "repair-from")
 	return cmd
@@ -109,16 +110,19 @@ func (in *invocation) repair(checker api.FsckClient, req *api.CheckRequest, leak
 	copier := backup.NewCopier(stores.backups, stores.tree)
 	tried := map[string]bool{}
 	for {
-		blamed := map[string]bool{}
-		verdict := in.fsck(checker, req, leaks, io.Discard, func(key string) {
-			if !tried[key] && len(blamed) < maxRepairsPerCheck {
-				blamed[key] = true
+		blamed, count := map[string][]*api.Damage{}, 0
+		verdict := in.fsck(checker, req, leaks, io.Discard, func(d *api.Damage) {
+			what := d.GetObject() + string(d.GetBlock())
+			if tried[what] || count == maxRepairsPerCheck {
+				return
 			}
+			tried[what] = true
+			count++
+			blamed[d.GetObject()] = append(blamed[d.GetObject()], &api.Damage{Block: d.GetBlock(), Offset: d.GetOffset(), ObjectSize: d.GetObjectSize()})
 		})
 		before := copier.Objects.Load()
-		for key := range blamed {
-			tried[key] = true
-			repaired, err := copier.Repair(in.ctx, key)
+		for key, findings := range blamed {
+			repaired, err := copier.Repair(in.ctx, key, findings...)
 			switch {
 			case errors.Is(err, api.Code_CORRUPT):
 				in.warn("in the backups too, %s", api.AsError(err).GetDetail())
@@ -127,7 +131,7 @@ func (in *invocation) repair(checker api.FsckClient, req *api.CheckRequest, leak
 			case repaired:
 				in.print(object{"repaired": key}, "repaired %s", in.name(key))
 			default:
-				in.warn("the backups do not have %s", key)
+				in.warn("the backups have no good copy of what is damaged in %s", key)
 			}
 		}
 		if copier.Objects.Load() == before {
@@ -143,8 +147,8 @@ func (in *invocation) repair(checker api.FsckClient, req *api.CheckRequest, leak
 	}
 }
 
-// fsck makes one check. Unless blame is nil, it is told the key of each missing or damaged object.
-func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks bool, progress io.Writer, blame func(key string)) error {
+// fsck makes one check. Unless blame is nil, it is told of each finding that blames an object.
+func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks bool, progress io.Writer, blame func(*api.Damage)) error {
 	stream, err := checker.Check(in.ctx, req)
 	if err != nil {
 		return api.AsError(err)
@@ -152,8 +156,8 @@ func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks 
 	var totals *api.CheckTotals
 	err = follow(in, stream, func(r *api.CheckReport) (err error) {
 		totals = cmp.Or(r.GetTotals(), totals)
-		if key := r.GetDamage().GetObject(); key != "" && blame != nil {
-			blame(key)
+		if r.GetDamage().GetObject() != "" && blame != nil {
+			blame(r.GetDamage())
 		}
 		switch {
 		case r.GetDamage() != nil || r.GetLeak() != nil && leaks:
@@ -171,6 +175,10 @@ func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks 
 	return in.printCheck(totals)
 }
 
+func (p *printer) printDamage(d *api.Damage) {
+	p.printFinding(&api.CheckReport{Report: &api.CheckReport_Damage{Damage: d}})
+}
+
 func (p *printer) printFinding(r *api.CheckReport) {
 	switch d, l := r.GetDamage(), r.GetLeak(); {
 	case d == nil:
@@ -183,10 +191,17 @@ func (p *printer) printFinding(r *api.CheckReport) {
 }
 
 func (p *printer) printCheck(t *api.CheckTotals) error {
-	p.print(fieldsOf(t.ProtoReflect()), `checked  version %d and all that is held: %d nodes, %d bodies, %d chunks, %d commits
+	skipped := ""
+	if t.GetReferences() > 0 {
+		skipped = fmt.Sprintf("\nskipped  %d references: the objects of imported files were not checked", t.GetReferences())
+	}
+	p.print(fieldsOf(t.ProtoReflect()), `checked  version %d and all that is held: %d nodes, %d bodies, %d chunks, %d commits%s
 leaked   %d objects, %s
 damaged  %d`,
-		t.GetVersion(), t.GetNodes(), t.GetBodies(), t.GetChunks(), t.GetCommits(), t.GetLeakedObjects(), humanize.IBytes(t.GetLeakedBytes()), t.GetDamaged())
+		t.GetVersion(), t.GetNodes(), t.GetBodies(), t.GetChunks(), t.GetCommits(), skipped, t.GetLeakedObjects(), humanize.IBytes(t.GetLeakedBytes()), t.GetDamaged())
+	if t.GetDamaged() > 0 && t.GetDamaged() == t.GetSpared() {
+		return hintedError{api.Errorf(api.Code_CORRUPT, "", "the catalog is damaged, and has good spare copies"), "nothing is lost: checkpoints replace those blocks, and so does --repair-from"}
+	}
 	if t.GetDamaged() > 0 {
 		return hintedError{api.Errorf(api.Code_CORRUPT, "", "the tree is damaged"), "put the objects back with --repair-from, or remove the damaged files, and use 'coppice discard' on the damaged directories"}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server"
@@ -81,21 +82,21 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 		return err
 	}
 	dial := server.Dialer(keys.DialOptions()...)
-	if !f.DryRun {
-		err = awaitBlank(ctx, dial, f.members, f.timeout)
-		if err != nil {
-			return err
-		}
-	}
 	s3, err := f.store.open(ctx)
 	if err != nil {
 		return err
 	}
 	defer s3.Close()
+	if !f.DryRun {
+		err = awaitBlank(ctx, dial, f.members, server.LocationOf(f.store.config), f.timeout)
+		if err != nil {
+			return err
+		}
+	}
 	hedged := objstore.Hedge(s3, objstore.HedgeConfig{})
 	defer hedged.Close()
 	f.Store = objstore.Retry(hedged)
-	f.Damage = func(d *api.Damage) { p.printFinding(&api.CheckReport{Report: &api.CheckReport_Damage{Damage: d}}) }
+	f.Damage = p.printDamage
 	plan, err := recovery.Survey(ctx, f.Config)
 	if errors.Is(err, recovery.ErrLoss) {
 		return hintedError{err, "put the missing objects back if you can; a longer --settle may show them; or else --accept-loss"}
@@ -111,10 +112,7 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 	if f.DryRun {
 		next = "a dry run: nothing was changed"
 	}
-	checked := "the check was complete"
-	if len(plan.Unchecked) > 0 {
-		checked = "the check ran out of time, and did not cover all of: " + strings.Join(plan.Unchecked, ", ")
-	}
+	checked := describeCoverage(plan.Unchecked)
 	p.print(object{
 		"tree": plan.Tree, "version": plan.Head.Number, "time_ms": plan.TimeMs, "stranded": plan.Stranded,
 		"damaged": plan.Damaged, "unchecked": append([]string{}, plan.Unchecked...), "dry_run": f.DryRun,
@@ -123,11 +121,21 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 	return nil
 }
 
-// awaitBlank comes before the work that is slow or cannot be taken back.
-func awaitBlank(ctx context.Context, dial register.Dial, members []string, timeout time.Duration) error {
+func describeCoverage(unchecked []string) string {
+	if len(unchecked) > 0 {
+		return "the check ran out of time, and did not cover all of: " + strings.Join(unchecked, ", ")
+	}
+	return "the check was complete"
+}
+
+// awaitBlank comes before the work that is slow or cannot be taken back. The members must also have their store at this location.
+func awaitBlank(ctx context.Context, dial register.Dial, members []string, at commitlog.Location, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := register.AwaitBlank(ctx, dial, members)
+	if err == nil {
+		err = server.WantBlankAt(ctx, dial, members, at)
+	}
 	if errors.Is(err, register.ErrExists) {
 		return errNotBlank
 	}

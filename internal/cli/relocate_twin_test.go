@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -19,7 +19,6 @@ import (
 // A new store is tried out by restoring a backup there, and that cluster is left running. Later the tree itself moves to the same place.
 // The move may be refused, or stop the other cluster. It must not leave two registers to collect the same objects.
 func TestATreeDoesNotMoveInWithItsRestoredBackup(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	lab := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery = 50 * time.Millisecond })
 	trial := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
@@ -45,7 +44,7 @@ func TestATreeDoesNotMoveInWithItsRestoredBackup(t *testing.T) {
 	trial.Wipe(0)
 	trial.Configure(0, servertest.On(t, fresh))
 	trial.Restart(0)
-	onTrial(0, "", slices.Concat([]string{"backup", "restore", "--peers", trial.Addresses[0]}, vault, newPlace)...)
+	onTrial(0, "", slices.Concat([]string{"backup", "restore", "--settle", "1ms", "--peers", trial.Addresses[0]}, vault, newPlace)...)
 	trial.Await(0, (*api.ServerStatus).GetReady)
 
 	if _, err := lab.Client().Put(t.Context(), "/tuesday", make([]byte, 100<<10), client.PutOptions{}); err != nil {
@@ -69,7 +68,9 @@ func TestATreeDoesNotMoveInWithItsRestoredBackup(t *testing.T) {
 	}
 	copyAll()
 	if out, err := try(lab, slices.Concat([]string{"relocate", "--peers", lab.Addresses[0]}, newPlace)...); err != nil {
-		t.Logf("the move was refused: %s", out)
+		if !strings.Contains(out, "another cluster of this tree") {
+			t.Errorf("the move was refused for another reason: %s", out)
+		}
 		return
 	}
 	_ = lab.Exit(0)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -19,7 +18,6 @@ import (
 // A pack of small files has lost its second half, and the files that were there are removed, as the manual says.
 // If fsck then finds nothing, collections and backups must work again.
 func TestATreeThatFsckPassesCanBeCollectedAndBackedUp(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	c := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
 		cfg.History = 200 * time.Millisecond
@@ -72,13 +70,13 @@ func TestATreeThatFsckPassesCanBeCollectedAndBackedUp(t *testing.T) {
 	run(10, "damage   /19 in the live tree", "fsck")
 
 	apply(removes)
+	_, _ = coppice("trash", "empty")
 	for range 3 { // This lets history pass.
 		time.Sleep(500 * time.Millisecond)
 		_, _ = coppice("gc")
 	}
 	if out, err := coppice("fsck", "--data"); err != nil {
-		t.Logf("fsck names what is still amiss:\n%s", out)
-		return
+		t.Fatalf("the damaged files have gone, and fsck gives %v:\n%s", err, out)
 	}
 	if out, err := coppice("gc"); err != nil {
 		t.Errorf("fsck finds no damage, and every collection fails: %v\n%s", err, out)

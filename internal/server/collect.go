@@ -84,10 +84,34 @@ func (s *Server) SwitchCollection(ctx context.Context, req *api.SwitchCollection
 	if err := t.collector.Switch(ctx, req.GetOn()); err != nil {
 		return nil, err
 	}
-	after, err := t.replica.Latest(ctx)
+	root, err := s.latestRoot(ctx, t)
 	if err != nil {
 		return nil, err
 	}
-	root := commitlog.Root{Tree: t.log.BlockStore.Layout, Epoch: after.Head.Epoch, Head: after.Head, Store: s.cfg.Location}
-	return &api.SwitchCollectionResponse{WasOn: !wasOff, Root: root.Encode()}, nil
+	return &api.SwitchCollectionResponse{WasOn: !wasOff, Root: root}, nil
+}
+
+// HoldCollection implements api.AdminServer.
+func (s *Server) HoldCollection(ctx context.Context, req *api.HoldCollectionRequest) (*api.HoldCollectionResponse, error) {
+	t, err := s.ready()
+	if err != nil {
+		return nil, err
+	}
+	if err := t.collector.HoldForBackup(ctx, req.GetNonce(), req.GetStep()); err != nil {
+		return nil, err
+	}
+	root, err := s.latestRoot(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	return &api.HoldCollectionResponse{Root: root, LifetimeMs: uint64(t.collector.BackupLifetime().Milliseconds())}, nil
+}
+
+// latestRoot returns an encoded root that has every commit acknowledged so far.
+func (s *Server) latestRoot(ctx context.Context, t *core) ([]byte, error) {
+	latest, err := t.replica.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return commitlog.Root{Tree: t.log.BlockStore.Layout, Epoch: latest.Head.Epoch, Head: latest.Head, Store: s.cfg.Location}.Encode(), nil
 }

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 )
 
 const (
@@ -31,25 +33,29 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 	if err != nil {
 		return nil, err
 	}
-	reader := t.streamingReader(ctx)
-	dir, err := reader.Lookup(v.Root, path)
+	dir, err := t.streamingReader(ctx).Lookup(v.Root, path)
 	if err != nil {
 		return nil, err
 	}
 	if !dir.IsDir() {
 		return nil, api.Errorf(api.Code_NOT_DIRECTORY, path, "a damaged file is removed like any other")
 	}
-	salvaged, losses, err := reader.Salvage(dir.Entry)
+	source := &rescuer{
+		Source:    fsck.Source(ctx, s.checkConfig(ctx, t), req.GetTimeoutMs()),
+		elsewhere: func(ref *block.Ref) (string, bool) { return t.log.BlockStore.Rescue(ctx, ref) },
+	}
+	salvaged, losses, err := namespace.NewReader(source).Salvage(dir.Entry)
 	if err != nil {
 		return nil, t.replica.Explain(ctx, v.Number, err)
 	}
 	report := &api.Discarded{
 		Blocks: uint64(len(losses)), Bytes: dir.Size - salvaged.Size, Files: dir.Files - salvaged.Files, Directories: dir.Dirs - salvaged.Dirs,
+		Rescued: source.count,
 	}
 	for _, loss := range losses[:min(len(losses), maxListedLosses)] {
 		report.Losses = append(report.Losses, &api.Loss{Block: loss.Ref.String(), From: loss.From, Before: loss.Before})
 	}
-	if len(losses) == 0 || req.GetDryRun() {
+	if len(losses) == 0 && source.count == 0 || req.GetDryRun() {
 		return report, nil
 	}
 	report.Version, err = t.replaceDirectory(ctx, v, path, salvaged)
@@ -58,6 +64,31 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 	}
 	return report, nil
 }
+
+// rescuer reads blocks from the store, as a check does. One that the store has lost it takes from any server that still has it.
+type rescuer struct {
+	block.Source
+	elsewhere func(*block.Ref) (string, bool)
+	last      *block.Ref // This is the block that was rescued last.
+	count     uint64
+}
+
+func (r *rescuer) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	value, err := r.Source.Load(ref, decode)
+	if !ref.Blamed(err) {
+		return value, err
+	}
+	data, ok := r.elsewhere(ref)
+	if !ok {
+		return nil, err
+	}
+	r.last = ref
+	r.count++
+	return ref.Parse(data, decode)
+}
+
+// Rescued implements btree.Rescuer.
+func (r *rescuer) Rescued(ref *block.Ref) bool { return ref == r.last }
 
 // replaceDirectory puts dir, which was made from the one at path in version v, in its place. It is refused if that has changed since.
 func (t *core) replaceDirectory(ctx context.Context, v *commitlog.Version, path string, dir *namespace.Entry) (uint64, error) {

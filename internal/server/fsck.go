@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
@@ -29,14 +30,26 @@ func (f fsckService) Check(req *api.CheckRequest, stream api.Fsck_CheckServer) e
 		return api.Errorf(api.Code_OVERLOADED, "", "this server is making a check already")
 	}
 	ctx := stream.Context()
-	cfg := fsck.Config{
-		Layout: t.log.BlockStore.Layout, Store: t.log.BlockStore.Bulk, Replica: t.replica, Catalog: t.streamingReader(ctx).Source,
-		Rate:   cmp.Or(f.server.cfg.Collect.Rate, gc.DefaultRate),
-		Commit: func(ctx context.Context, ops ...*api.Op) (uint64, error) { return t.commit(ctx, "(fsck)", nil, ops...) },
+	report := func(r *api.CheckReport) {
+		if ref := fsck.BlockOf(r.GetDamage()); ref != nil {
+			t.log.BlockStore.NoteDamage(ref, r.GetDamage().GetSpared())
+		}
+		_ = stream.Send(r) // A broken stream ends its context, and so the check.
 	}
-	// A broken stream ends its context, and so the check.
-	if err := fsck.Check(ctx, cfg, req, func(r *api.CheckReport) { _ = stream.Send(r) }); err != nil {
+	began := time.Now()
+	if err := fsck.Check(ctx, f.server.checkConfig(ctx, t), req, report); err != nil {
 		return api.AsError(err)
 	}
+	if len(req.GetPassed()) == 0 { // The check has found again whatever is still damaged.
+		t.log.BlockStore.ForgetDamageBefore(began)
+	}
 	return nil
+}
+
+func (s *Server) checkConfig(ctx context.Context, t *core) fsck.Config {
+	return fsck.Config{
+		Layout: t.log.BlockStore.Layout, Store: t.log.BlockStore.Bulk, Replica: t.replica, Catalog: t.streamingReader(ctx).Source,
+		Rate:   cmp.Or(s.cfg.Collect.Rate, gc.DefaultRate),
+		Commit: func(ctx context.Context, ops ...*api.Op) (uint64, error) { return t.commit(ctx, "(fsck)", nil, ops...) },
+	}
 }

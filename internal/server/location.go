@@ -180,14 +180,22 @@ func initEmpty(ctx context.Context, dial register.Dial, members []string, beside
 
 // InitAt makes a register with this root on a set of running, blank members, if their store is the root's.
 func InitAt(ctx context.Context, dial register.Dial, members []string, root commitlog.Root) error {
+	if err := WantBlankAt(ctx, dial, members, root.Store); err != nil {
+		return err
+	}
+	return register.Init(ctx, dial, members, root.Encode())
+}
+
+// WantBlankAt waits for every member, and fails unless all are blank and have their store at one location. It changes nothing.
+func WantBlankAt(ctx context.Context, dial register.Dial, members []string, at commitlog.Location) error {
 	all, err := inspectMembers(ctx, dial, members)
 	if err != nil {
 		return err
 	}
-	if theirs := locationIn(all[0]); theirs != root.Store {
-		return api.Errorf(api.Code_INVALID, "", "the servers have another store than this command: on them, %s", theirs.Differences(root.Store))
+	if theirs := locationIn(all[0]); theirs != at {
+		return api.Errorf(api.Code_INVALID, "", "the servers have another store than this command: on them, %s", theirs.Differences(at))
 	}
-	return register.Init(ctx, dial, members, root.Encode())
+	return nil
 }
 
 func locationIn(found *peer.Inspection) commitlog.Location {
@@ -242,6 +250,7 @@ func inspectMember(ctx context.Context, dial register.Dial, address string) (*pe
 
 // Relocate records that the tree is now in store, whose location is to. Every server that is set up for
 // the old place then exits. It copies nothing, and refuses a store that shows no commit of the tree.
+// Its caller should first look closer, with recovery.CheckCopy.
 // It waits out an election, or a register that is slow to answer, until ctx ends.
 func Relocate(ctx context.Context, reg register.Register, store objstore.Store, to commitlog.Location) error {
 	var doubt error // Once a swap's outcome is unknown, the lack of a quorum no longer means that nothing happened.

@@ -55,6 +55,8 @@ func (s *Server) Describe() *api.ServerStatus {
 		status.Horizon, _ = resident.Horizon()
 		off, _ := catalog.Settings.Get(resident, catalog.CollectionOffKey)
 		status.CollectionOff = off.Value != nil
+		backups, _ := catalog.Backups.Get(resident, "")
+		status.Backups = uint32(len(backups.Value.GetLeases()))
 		if kept, err := resident.Retention(); err == nil {
 			status.Retention = describeRetention(kept)
 		}

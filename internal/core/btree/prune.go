@@ -12,6 +12,12 @@ type Loss struct {
 	From, Before string
 }
 
+// A Rescuer is a Source that may yield blocks which the store has lost. Prune has those nodes written anew.
+type Rescuer interface {
+	// Rescued reports whether the block that has just been loaded is such a one.
+	Rescued(*block.Ref) bool
+}
+
 // Prune returns t without its damaged nodes and all that is beneath them. It reads the whole tree, in memory
 // that grows only with its height and the losses, and calls kept with each value that stays, in no order.
 func (r Reader[V]) Prune(t Tree[V], kept func(V)) (Tree[V], []Loss, error) {
@@ -38,6 +44,8 @@ func (p *pruner[V]) prune(t Tree[V], from, before string) (Tree[V], error) {
 	if err != nil {
 		return t, err
 	}
+	rescuer, ok := p.Source.(Rescuer)
+	rescued := ok && t.node == nil && rescuer.Rescued(t.ref)
 	for _, value := range n.values {
 		p.kept(value)
 	}
@@ -61,7 +69,10 @@ func (p *pruner[V]) prune(t Tree[V], from, before string) (Tree[V], error) {
 			return t, err
 		}
 	}
-	if slices.Equal(children, n.children) {
+	if rescued && n.height == 0 {
+		return Tree[V]{node: &node[V]{keys: n.keys, values: slices.Clone(n.values)}}, nil
+	}
+	if !rescued && slices.Equal(children, n.children) {
 		return t, nil
 	}
 	return n.withChildren(children), nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
 )
 
@@ -60,6 +61,48 @@ func TestPruneLosesExactlyWhatIsBeneathADamagedNode(t *testing.T) {
 		must(t, f.Put(&pruned, lost[0], 2))
 		if value, _, err := f.Get(f.checkpoint(pruned), lost[0]); value != 2 {
 			t.Fatalf("seed %d: a lost key that was put again is %d: %v", seed, value, err)
+		}
+	}
+}
+
+// rescuing is a Source that has had one block from elsewhere than the store.
+type rescuing struct {
+	block.Source
+	hash block.Hash
+}
+
+func (r rescuing) Rescued(ref *block.Ref) bool { return ref.Hash == r.hash }
+
+func TestPruneWritesARescuedNodeAnew(t *testing.T) {
+	for seed := range uint64(200) {
+		f, random := newForest(t, 4+4*int(seed%3)), rand.New(rand.NewPCG(seed, 0))
+		f.Format.Buffers = seed%2 == 0
+		var all numbers
+		for range 1 + random.IntN(6) {
+			for range 1 + random.IntN(60) {
+				must(t, f.Put(&all, key(random.IntN(100_000)), 1))
+			}
+			all = f.checkpoint(all)
+		}
+		f.Freeze()
+		nodes := f.storedNodes(all)
+		rescued, want := *nodes[random.IntN(len(nodes))].Ref(), f.keysFrom(all, "")
+
+		reader := btree.Reader[uint64]{Format: f.Format, Source: rescuing{f.blocks, rescued.Hash}}
+		pruned, losses, err := reader.Prune(all, func(uint64) {})
+		must(t, err)
+		if slices.ContainsFunc(f.storedNodes(pruned), func(n numbers) bool { return *n.Ref() == rescued }) {
+			t.Fatalf("seed %d: the tree still needs the block", seed)
+		}
+		pruned = f.checkpoint(pruned)
+		if got := f.keysFrom(pruned, ""); !slices.Equal(got, want) || len(losses) > 0 {
+			t.Fatalf("seed %d: %v were lost, and it has %v, want %v", seed, losses, got, want)
+		}
+		f.shape(pruned)
+		for _, key := range want {
+			if _, found, err := f.Get(pruned, key); !found {
+				t.Fatalf("seed %d: %s is not found: %v", seed, key, err)
+			}
 		}
 	}
 }

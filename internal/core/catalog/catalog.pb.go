@@ -605,6 +605,104 @@ func (x *Setting) GetValue() uint64 {
 	return 0
 }
 
+// BackupLeases is the backups that hold collection off. The row is absent if there is none.
+type BackupLeases struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leases        []*BackupLease         `protobuf:"bytes,1,rep,name=leases" json:"leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupLeases) Reset() {
+	*x = BackupLeases{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupLeases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupLeases) ProtoMessage() {}
+
+func (x *BackupLeases) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupLeases.ProtoReflect.Descriptor instead.
+func (*BackupLeases) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BackupLeases) GetLeases() []*BackupLease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+// BackupLease lives until a commit removes it, as a Lease does.
+type BackupLease struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce" json:"nonce,omitempty"`
+	ExpiresMs     int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs" json:"expires_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupLease) Reset() {
+	*x = BackupLease{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupLease) ProtoMessage() {}
+
+func (x *BackupLease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupLease.ProtoReflect.Descriptor instead.
+func (*BackupLease) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BackupLease) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *BackupLease) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
 // Schedule is what one collection leaves for the next, to choose how far back to trace.
 type Schedule struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -629,7 +727,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +739,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +752,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Schedule) GetGenerations() []*Generation {
@@ -753,7 +851,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +863,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +876,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Generation) GetFrom() uint64 {
@@ -813,7 +911,7 @@ type TraceProgress struct {
 
 func (x *TraceProgress) Reset() {
 	*x = TraceProgress{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +923,7 @@ func (x *TraceProgress) String() string {
 func (*TraceProgress) ProtoMessage() {}
 
 func (x *TraceProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +936,7 @@ func (x *TraceProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceProgress.ProtoReflect.Descriptor instead.
 func (*TraceProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TraceProgress) GetFrom() uint64 {
@@ -866,7 +964,7 @@ type ChunkSweep struct {
 
 func (x *ChunkSweep) Reset() {
 	*x = ChunkSweep{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +976,7 @@ func (x *ChunkSweep) String() string {
 func (*ChunkSweep) ProtoMessage() {}
 
 func (x *ChunkSweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +989,7 @@ func (x *ChunkSweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkSweep.ProtoReflect.Descriptor instead.
 func (*ChunkSweep) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChunkSweep) GetFrom() uint64 {
@@ -920,7 +1018,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1030,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1043,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Import) GetSource() string {
@@ -1009,7 +1107,13 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x1f\n" +
 	"\aSetting\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\xc5\x03\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"D\n" +
+	"\fBackupLeases\x124\n" +
+	"\x06leases\x18\x01 \x03(\v2\x1c.coppice.catalog.BackupLeaseR\x06leases\"B\n" +
+	"\vBackupLease\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\"\xc5\x03\n" +
 	"\bSchedule\x12=\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x1b.coppice.catalog.GenerationR\vgenerations\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12#\n" +
@@ -1054,7 +1158,7 @@ func file_internal_core_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_core_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Name)(nil),            // 0: coppice.catalog.Name
 	(*NamedTree)(nil),       // 1: coppice.catalog.NamedTree
@@ -1067,19 +1171,22 @@ var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Checkpoint)(nil),      // 8: coppice.catalog.Checkpoint
 	(*Epoch)(nil),           // 9: coppice.catalog.Epoch
 	(*Setting)(nil),         // 10: coppice.catalog.Setting
-	(*Schedule)(nil),        // 11: coppice.catalog.Schedule
-	(*Generation)(nil),      // 12: coppice.catalog.Generation
-	(*TraceProgress)(nil),   // 13: coppice.catalog.TraceProgress
-	(*ChunkSweep)(nil),      // 14: coppice.catalog.ChunkSweep
-	(*Import)(nil),          // 15: coppice.catalog.Import
+	(*BackupLeases)(nil),    // 11: coppice.catalog.BackupLeases
+	(*BackupLease)(nil),     // 12: coppice.catalog.BackupLease
+	(*Schedule)(nil),        // 13: coppice.catalog.Schedule
+	(*Generation)(nil),      // 14: coppice.catalog.Generation
+	(*TraceProgress)(nil),   // 15: coppice.catalog.TraceProgress
+	(*ChunkSweep)(nil),      // 16: coppice.catalog.ChunkSweep
+	(*Import)(nil),          // 17: coppice.catalog.Import
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
-	12, // 0: coppice.catalog.Schedule.generations:type_name -> coppice.catalog.Generation
-	1,  // [1:1] is the sub-list for method output_type
-	1,  // [1:1] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	12, // 0: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
+	14, // 1: coppice.catalog.Schedule.generations:type_name -> coppice.catalog.Generation
+	2,  // [2:2] is the sub-list for method output_type
+	2,  // [2:2] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_catalog_catalog_proto_init() }
@@ -1093,7 +1200,7 @@ func file_internal_core_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_catalog_proto_rawDesc), len(file_internal_core_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

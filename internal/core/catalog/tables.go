@@ -28,6 +28,7 @@ var (
 	NewNames   = Table[*NewName]{"o"}   // Ascending, of a named version that has yet to get a row in NamedTrees
 
 	Imports          = Table[*Import]{"i"}        // the path imported to, a NUL, and the end of the span
+	Backups          = Table[*BackupLeases]{"b"}  // the empty string
 	Schedules        = Table[*Schedule]{"c"}      // the empty string
 	ChunkSweeps      = Table[*ChunkSweep]{"u"}    // the empty string
 	UnfinishedTraces = Table[*TraceProgress]{"q"} // the empty string
@@ -44,6 +45,9 @@ const (
 	HistoryKey = "history"
 	TrashKey   = "trash"
 )
+
+// RestoredFromKey is the setting, in a tree that was restored, for the nonce of its backup's own commit.
+const RestoredFromKey = "restored-from"
 
 // BucketFullKey is the setting that, while it is there, has servers refuse whatever adds to the bucket.
 const BucketFullKey = "bucket-full"

@@ -173,5 +173,8 @@ func (c Cluster) examineCollection() Finding {
 	if c.any(func(s Server) bool { return s.Status.GetCollectionOff() }) {
 		return Finding{Problem: "collection is off, so the bucket only grows", Advice: "Once 'coppice fsck' is clean, run 'coppice gc --resume'."}
 	}
+	if c.any(func(s Server) bool { return s.Status.GetBackups() > 0 }) {
+		return Finding{Problem: "a backup holds collection off, so the bucket only grows", Advice: "Collection resumes by itself when the backup ends, or soon after it dies."}
+	}
 	return fine
 }

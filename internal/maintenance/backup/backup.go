@@ -6,9 +6,11 @@
 // Invariants:
 //   - A backup exists once its manifest does, which is written after all that it lists.
 //   - A deleted object may linger, so one is skipped only if it shows once the store has settled.
-//   - Nothing is copied unchecked, since no later run would replace it.
-//   - Collection must be off while a backup is taken. If it is not, an object may
-//     go missing, and the backup fails. It never succeeds with a hole in it.
+//   - Nothing is copied under its own key unchecked, since no later run would replace it.
+//     A pack with a damaged block is set aside, under a key that belongs to one backup.
+//   - Damage costs only what needs the damaged object. The manifest counts it, so that a prune does not rely on that backup.
+//   - Collection must be held off while a backup is taken, and the manifest is written only once that is confirmed.
+//   - Nothing is written or deleted before the place has been looked at: see place.go.
 //
 // A backup ends with a commit of its own, which the source never sees. That moves the horizon up to the
 // newest checkpoint and ends every lease, so the copy promises no history and no upload that it lacks.
@@ -23,6 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
@@ -36,11 +39,15 @@ const (
 	loadTimeout = 10 * time.Minute
 )
 
-// Take backs up the version at root's head, and tells found of any damage that prevents that.
+// Take backs up the version at root's head. It tells found of any damage, and backs up the rest.
+// If something was lost to damage, it returns both the manifest and an error that is CORRUPT.
 func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.Damage)) (*Manifest, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	log := commitlog.Log{BlockStore: blockstore.New(ctx, blockstore.Config{Layout: root.Tree, Store: c.from, Bulk: c.from, CacheBytes: cacheBytes})}
+	if err := c.claimForBackups(ctx, root.Tree); err != nil {
+		return nil, err
+	}
+	log := openLog(ctx, c.from, root.Tree)
 	state, closing, err := closedState(ctx, log, root.Head)
 	if err != nil {
 		return nil, fmt.Errorf("loading version %d: %w", root.Head.Number, err)
@@ -52,19 +59,63 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 		Tree: root.Tree, Version: root.Head.Number, TimeMs: state.TimeMs,
 	}
 	list := &listWriter{store: c.to, manifest: m}
-	err = fsck.Inventory(ctx, source, log, state, func(ctx context.Context, key string, size uint64) error {
-		if err := c.copyIfAbsent(ctx, source, root.Tree, item{key, size}); err != nil {
+	save := func(ctx context.Context, object fsck.Object) error {
+		it := item{Key: object.Key, Size: object.Size}
+		if object.Flawed {
+			return c.saveFlawed(ctx, list, it)
+		}
+		if err := c.copyIfAbsent(ctx, source, root.Tree, it); err != nil {
 			return err
 		}
-		return list.add(ctx, item{key, size})
-	}, found)
+		return list.add(ctx, it)
+	}
+	err = fsck.Inventory(ctx, source, log, state, save, func(d *api.Damage) {
+		if !d.GetSpared() {
+			m.Damaged++
+		}
+		found(d)
+	})
 	if err != nil {
 		return nil, err
 	}
 	if err := list.flush(ctx); err != nil {
 		return nil, err
 	}
-	return m, m.write(ctx, c.to)
+	if err := c.Confirm(); err != nil {
+		return nil, err
+	}
+	if err := m.write(ctx, c.to); err != nil {
+		return nil, err
+	}
+	if m.Damaged > 0 {
+		return m, api.Errorf(api.Code_CORRUPT, "", "the tree is damaged in %d places: the backup has all the rest", m.Damaged)
+	}
+	return m, nil
+}
+
+// saveFlawed lists the copy of a flawed pack that an earlier backup made, or else sets aside what is left of the pack.
+func (c *Copier) saveFlawed(ctx context.Context, list *listWriter, it item) error {
+	there, err := c.has(ctx, it)
+	if err != nil {
+		return err
+	}
+	if there {
+		c.Skipped.Add(1)
+		return list.add(ctx, it)
+	}
+	size, shown, err := head(ctx, c.from, it.Key)
+	if err != nil || !shown {
+		return err
+	}
+	it = item{Key: it.Key, Size: size, Aside: true}
+	if err := c.copy(ctx, c.from, list.manifest.Tree, it, list.manifest.keyOf(it)); err != nil {
+		return err
+	}
+	return list.add(ctx, it)
+}
+
+func openLog(ctx context.Context, store objstore.Store, tree block.Layout) commitlog.Log {
+	return commitlog.Log{BlockStore: blockstore.New(ctx, blockstore.Config{Layout: tree, Store: store, Bulk: store, CacheBytes: cacheBytes})}
 }
 
 // closedState returns the state after a backup's own commit, which follows head, and the object of that commit.
@@ -84,6 +135,8 @@ func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (*co
 		commitlog.EpochRow(c),
 		catalog.Settings.Set(catalog.HorizonKey, &catalog.Setting{Value: state.Checkpoint.Number}),
 		catalog.Settings.Set(catalog.CollectionOffKey, &catalog.Setting{Value: 1}),
+		catalog.Settings.Set(catalog.RestoredFromKey, &catalog.Setting{Value: c.Epoch.Nonce}),
+		catalog.Backups.Delete(""),
 	}
 	for lease, err := range catalog.Leases.Scan(log.Catalog(ctx, state), "") {
 		if err != nil {
@@ -116,10 +169,13 @@ func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, erro
 	if err != nil {
 		return commitlog.Root{}, err
 	}
+	if err := c.claimForRestore(ctx, m, root); err != nil {
+		return commitlog.Root{}, err
+	}
 	g, copying := errgroup.WithContext(ctx)
 	g.SetLimit(parallelCopies)
 	err = m.eachItem(copying, c.from, func(it item) {
-		g.Go(func() error { return c.copyIfAbsent(copying, c.from, m.Tree, it) })
+		g.Go(func() error { return c.restore(copying, m, it) })
 	})
 	if err := g.Wait(); err != nil {
 		return commitlog.Root{}, err
@@ -131,15 +187,20 @@ func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, erro
 	return root, c.to.Put(ctx, m.Tree.EpochRecord(root.Epoch.Number), record.Encode())
 }
 
-// Repair overwrites one object with its copy from the backups. It reports false if they have none.
-func (c *Copier) Repair(ctx context.Context, key string) (bool, error) {
-	object, err := c.from.Head(ctx, key)
-	if errors.Is(err, objstore.ErrMissing) {
-		return false, nil
+func (c *Copier) restore(ctx context.Context, m *Manifest, it item) error {
+	err := c.copyIfAbsent(ctx, renamed{c.from, m.keyOf(it)}, m.Tree, it)
+	if errors.Is(err, api.Code_CORRUPT) {
+		return c.Lost(err)
 	}
-	if err != nil {
-		return false, err
-	}
-	err = c.copy(ctx, c.from, treeOf(key), item{key, uint64(object.Size)})
-	return err == nil, err
+	return err
+}
+
+// renamed is a store in which Get finds one object, whatever key it is given.
+type renamed struct {
+	objstore.Store
+	key string
+}
+
+func (s renamed) Get(ctx context.Context, _ string, r objstore.Range) ([]byte, error) {
+	return s.Store.Get(ctx, s.key, r)
 }

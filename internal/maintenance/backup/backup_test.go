@@ -202,7 +202,7 @@ func TestABackupThatFailedIsNotListedAndResumes(t *testing.T) {
 	})
 }
 
-func TestDamageIsNotBackedUpAndIsRepaired(t *testing.T) {
+func TestDamageIsReportedByABackupAndIsRepaired(t *testing.T) {
 	for _, of := range []string{"chunk", "directory"} {
 		synctest.Test(t, func(t *testing.T) {
 			w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
@@ -224,7 +224,7 @@ func TestDamageIsNotBackedUpAndIsRepaired(t *testing.T) {
 			if len(found) == 0 {
 				t.Fatalf("the damaged %s was not found", of)
 			}
-			_, err = backup.NewCopier(vault, w.Store).Repair(t.Context(), found[0].GetObject())
+			_, err = backup.NewCopier(vault, w.Store).Repair(t.Context(), found[0].GetObject(), found[0])
 			w.must(err)
 			Pass(time.Minute)
 			w.wantSound(w.Paths())

@@ -38,21 +38,31 @@ type Copier struct {
 
 	// Settle is how long after the Copier was made it believes that an object is there. Somebody may just have emptied the place.
 	Settle time.Duration
+	// Confirm is called before a manifest is written. It must fail unless collection has been held off until then.
+	Confirm func() error
+	// Lost is told of each object that a restore finds missing or damaged in the backup. The restore goes on if it returns nil.
+	Lost func(error) error
 
 	made     time.Time
 	from, to objstore.Store
 	memory   *semaphore.Weighted
+	backups  []*opened // A repair has looked into these, the newest first.
 }
 
 // NewCopier returns a Copier between two stores, which must retry failed requests themselves.
 func NewCopier(from, to objstore.Store) *Copier {
-	return &Copier{Settle: DefaultSettle, made: time.Now(), from: from, to: to, memory: semaphore.NewWeighted(bytesInFlight)}
+	return &Copier{
+		Settle: DefaultSettle, Confirm: func() error { return nil }, Lost: func(err error) error { return err },
+		made: time.Now(), from: from, to: to, memory: semaphore.NewWeighted(bytesInFlight),
+	}
 }
 
 // item is one object of a backup.
 type item struct {
 	Key  string `json:"key"`
 	Size uint64 `json:"size"`
+	// Aside marks a flawed pack, which is not under its own key.
+	Aside bool `json:"aside,omitempty"`
 }
 
 // settle waits until the stores show what was done to them before the Copier was made.
@@ -89,10 +99,11 @@ func (c *Copier) copyIfAbsent(ctx context.Context, from objstore.Store, tree blo
 		c.Skipped.Add(1)
 		return nil
 	}
-	return c.copy(ctx, from, tree, it)
+	return c.copy(ctx, from, tree, it, it.Key)
 }
 
-func (c *Copier) copy(ctx context.Context, from objstore.Store, tree block.Layout, it item) error {
+// copy checks an object, and stores it at the destination under the key as.
+func (c *Copier) copy(ctx context.Context, from objstore.Store, tree block.Layout, it item, as string) error {
 	weight := int64(min(it.Size, bytesInFlight))
 	if err := c.memory.Acquire(ctx, weight); err != nil {
 		return err
@@ -107,7 +118,7 @@ func (c *Copier) copy(ctx context.Context, from objstore.Store, tree block.Layou
 	if err != nil {
 		return err
 	}
-	if err := put(ctx, c.to, it.Key, data); err != nil {
+	if err := put(ctx, c.to, as, data); err != nil {
 		return err
 	}
 	c.Objects.Add(1)

@@ -29,6 +29,8 @@ type Manifest struct {
 	Lists   int          `json:"lists"`
 	Objects uint64       `json:"objects"`
 	Bytes   uint64       `json:"bytes"`
+	// Damaged counts the places at which the tree was damaged. What needed those is not in the backup.
+	Damaged uint64 `json:"damaged,omitempty"`
 }
 
 // putJSON stores a value, followed by the hash of its encoding.
@@ -60,6 +62,14 @@ func (m *Manifest) write(ctx context.Context, store objstore.Store) error {
 
 func (m *Manifest) listKey(index int) string {
 	return fmt.Sprintf("%s%s/%08x", listPrefix, m.ID, index)
+}
+
+// keyOf returns the key of an object in the place of the backups.
+func (m *Manifest) keyOf(it item) string {
+	if it.Aside {
+		return listPrefix + m.ID + "/" + it.Key
+	}
+	return it.Key
 }
 
 // eachItem calls use with every object of the backup. It has one list in memory at a time.

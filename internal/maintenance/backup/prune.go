@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -19,7 +21,7 @@ const (
 
 // PruneOptions say what Prune keeps.
 type PruneOptions struct {
-	Keep   int           // It keeps so many of the newest backups, and at least one.
+	Keep   int           // It keeps so many of the newest backups of a sound tree, and at least one, and all that follow them.
 	Settle time.Duration // This must outlast the store's delays.
 	DryRun bool
 }
@@ -31,6 +33,8 @@ type Pruned struct {
 }
 
 // Prune deletes the older backups, and the objects that no other needs. It must not run beside a backup.
+//
+// It deletes nothing unless the place has the backups of only one tree, and every object of those that it keeps.
 //
 // It waits first, so that the listing shows every backup. It waits last, so that the next backup does
 // not skip an object that has been deleted and still shows. It spares objects that are newer than
@@ -46,29 +50,35 @@ func Prune(ctx context.Context, store objstore.Store, o PruneOptions) (*Pruned, 
 	if len(all) == 0 {
 		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no finished backup is listed there")
 	}
-	first := max(0, len(all)-max(1, o.Keep))
+	tree := all[0].Tree
+	if i := slices.IndexFunc(all, func(m *Manifest) bool { return m.Tree != tree }); i >= 0 {
+		return nil, api.Errorf(api.Code_CONFLICT, "", "that place has backups of two trees, %s and %s, so nothing was deleted: give each a place of its own", tree, all[i].Tree)
+	}
 	newest, err := store.Head(ctx, manifestPrefix+all[len(all)-1].ID)
 	if err != nil {
 		return nil, err
 	}
-	p := &pruner{store: store, dryRun: o.DryRun, kept: all[first:], cutoff: newest.Modified, seed: maphash.MakeSeed(), passes: 1}
+	first := firstKept(all, max(1, o.Keep))
+	p := &pruner{
+		store: store, dryRun: o.DryRun, kept: all[first:], cutoff: newest.Modified, seed: maphash.MakeSeed(),
+		prefixes: []string{listPrefix, tree.DataPrefix(), tree.LogPrefix(), tree.PackPrefix()},
+	}
+	var listed uint64
+	for _, m := range p.kept {
+		listed += m.Objects
+	}
+	p.passes = 1 + listed/keysPerPass
+	for pass := range p.passes {
+		if err := p.check(ctx, pass); err != nil {
+			return nil, fmt.Errorf("nothing was deleted: %w", err)
+		}
+	}
 	p.Backups = all[:first]
 	for _, m := range p.Backups {
 		if err := p.delete(ctx, []string{manifestPrefix + m.ID}); err != nil {
 			return nil, err
 		}
 	}
-	prefixes := []string{listPrefix}
-	for _, m := range all {
-		prefixes = append(prefixes, m.Tree.LogPrefix(), m.Tree.PackPrefix(), m.Tree.DataPrefix())
-	}
-	slices.Sort(prefixes)
-	p.prefixes = slices.Compact(prefixes)
-	var listed uint64
-	for _, m := range p.kept {
-		listed += m.Objects
-	}
-	p.passes += listed / keysPerPass
 	for pass := range p.passes {
 		if err := p.sweep(ctx, pass); err != nil {
 			return nil, err
@@ -78,6 +88,19 @@ func Prune(ctx context.Context, store objstore.Store, o PruneOptions) (*Pruned, 
 		return nil, ctx.Err()
 	}
 	return &p.Pruned, nil
+}
+
+// firstKept returns the index of the oldest backup that stays. One of a damaged tree does not count.
+func firstKept(all []*Manifest, keep int) int {
+	for i, m := range slices.Backward(all) {
+		if m.Damaged == 0 {
+			keep--
+		}
+		if keep == 0 {
+			return i
+		}
+	}
+	return 0
 }
 
 type pruner struct {
@@ -91,22 +114,73 @@ type pruner struct {
 	passes   uint64
 }
 
-// sweep deletes the unneeded objects whose hashes belong to one pass. If two keys share a hash, that only spares one.
-func (p *pruner) sweep(ctx context.Context, pass uint64) error {
-	needed := map[uint64]struct{}{}
-	need := func(it item) {
-		hash := maphash.String(p.seed, it.Key)
-		if hash%p.passes == pass {
-			needed[hash] = struct{}{}
+// hashOf stands for an object's key in memory. If two keys share a hash, that only spares one.
+func (p *pruner) hashOf(key string) uint64 { return maphash.String(p.seed, key) }
+
+// eachKept calls use with the key and the size of each object of the kept backups that belongs to one pass.
+func (p *pruner) eachKept(ctx context.Context, pass uint64, use func(m *Manifest, key string, size uint64)) error {
+	for _, m := range p.kept {
+		err := m.eachItem(ctx, p.store, func(it item) {
+			if key := m.keyOf(it); p.hashOf(key)%p.passes == pass {
+				use(m, key, it.Size)
+			}
+		})
+		if err != nil {
+			return fmt.Errorf("backup %s cannot be restored: %w", m.ID, err)
 		}
 	}
+	return nil
+}
+
+// check fails unless the place has each object of one pass that a kept backup lists, at its size.
+func (p *pruner) check(ctx context.Context, pass uint64) error {
+	unseen := map[uint64]uint64{}
+	err := p.eachKept(ctx, pass, func(_ *Manifest, key string, size uint64) { unseen[p.hashOf(key)] = size })
+	if err != nil {
+		return err
+	}
+	for _, prefix := range p.prefixes {
+		for object, err := range p.store.List(ctx, prefix, "") {
+			if err != nil {
+				return err
+			}
+			if hash := p.hashOf(object.Key); unseen[hash] == uint64(object.Size) {
+				delete(unseen, hash)
+			}
+		}
+	}
+	if len(unseen) == 0 {
+		return nil
+	}
+	// The listing may lag, so each of the rest is asked for by name.
+	var failure error
+	err = p.eachKept(ctx, pass, func(m *Manifest, key string, size uint64) {
+		if _, doubted := unseen[p.hashOf(key)]; doubted && failure == nil {
+			failure = p.want(ctx, m, key, size)
+		}
+	})
+	return cmp.Or(failure, err)
+}
+
+func (p *pruner) want(ctx context.Context, m *Manifest, key string, size uint64) error {
+	found, shown, err := head(ctx, p.store, key)
+	if err != nil || shown && found == size {
+		return err
+	}
+	return api.Errorf(api.Code_CORRUPT, "", "backup %s cannot be restored: %s is missing, or has the wrong size", m.ID, key)
+}
+
+// sweep deletes the unneeded objects whose hashes belong to one pass.
+func (p *pruner) sweep(ctx context.Context, pass uint64) error {
+	needed := map[uint64]struct{}{}
 	for _, m := range p.kept {
 		for i := range m.Lists {
-			need(item{Key: m.listKey(i)})
+			needed[p.hashOf(m.listKey(i))] = struct{}{}
 		}
-		if err := m.eachItem(ctx, p.store, need); err != nil {
-			return err
-		}
+	}
+	err := p.eachKept(ctx, pass, func(_ *Manifest, key string, _ uint64) { needed[p.hashOf(key)] = struct{}{} })
+	if err != nil {
+		return err
 	}
 	var doomed []string
 	for _, prefix := range p.prefixes {
@@ -114,7 +188,7 @@ func (p *pruner) sweep(ctx context.Context, pass uint64) error {
 			if err != nil {
 				return err
 			}
-			hash := maphash.String(p.seed, object.Key)
+			hash := p.hashOf(object.Key)
 			_, isNeeded := needed[hash]
 			if isNeeded || hash%p.passes != pass || object.Modified.After(p.cutoff) {
 				continue

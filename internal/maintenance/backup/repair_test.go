@@ -6,16 +6,16 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // Nothing reads a backup again, so its objects can rot unnoticed. A repair may then fail, but must leave what was sound.
 func TestARepairFromADamagedBackupDestroysNothing(t *testing.T) {
-	known.Bug(t)
 	for _, damage := range []string{"cut short", "another block flipped"} {
 		t.Run(damage, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { repairFromDamaged(t, damage) }) })
 	}
@@ -53,10 +53,100 @@ func repairFromDamaged(t *testing.T, damage string) {
 		return slices.Compact(paths)
 	}
 	before := damagedPaths()
-	_, err = backup.NewCopier(vault, w.Store).Repair(t.Context(), key)
+	_, err = backup.NewCopier(vault, w.Store).Repair(t.Context(), key, w.damage()...)
 	Pass(time.Minute)
+	if after := damagedPaths(); damage == "another block flipped" && len(after) > 0 {
+		t.Errorf("the backup has the damaged block, and %v are still damaged", after)
+	}
 	spoilt := slices.DeleteFunc(damagedPaths(), func(path string) bool { return slices.Contains(before, path) })
 	if len(spoilt) > 0 {
 		t.Errorf("the repair of %v gave %v, and now %d files that were sound are lost: %v", before, err, len(spoilt), spoilt)
 	}
+}
+
+// repairAll repairs what checks find, as the command does.
+func (w *world) repairAll(vault objstore.Store) {
+	copier := backup.NewCopier(vault, w.Store)
+	for repaired := true; repaired; Pass(time.Minute) {
+		repaired = false
+		blamed := map[string][]*api.Damage{}
+		for _, d := range w.damage() {
+			blamed[d.GetObject()] = append(blamed[d.GetObject()], d)
+		}
+		for key, findings := range blamed {
+			wrote, err := copier.Repair(w.t.Context(), key, findings...)
+			w.must(err)
+			repaired = repaired || wrote
+		}
+	}
+}
+
+func (w *world) bodyOf(path string) *block.Ref {
+	found, err := w.Reader().Lookup(w.Latest().Checkpoint.Root, path)
+	w.must(err)
+	return found.Body
+}
+
+// placeOf returns the key of the pack that holds a block now, and the offset of the block's last byte.
+func (w *world) placeOf(ref *block.Ref) (string, int) {
+	pack, offset, err := w.Log.Catalog(w.t.Context(), w.Latest()).Locate(ref)
+	w.must(err)
+	return w.Register.Root().Tree.Pack(pack), int(offset + ref.Length - 1)
+}
+
+// thin removes some of the files that fill made, and collects until compaction has moved the rest.
+func (w *world) thin(dir string, from, to int, kept *block.Ref) {
+	before, _ := w.placeOf(kept)
+	for i := from; i < to; i++ {
+		w.Do("rm %s/%03d", dir, i)
+	}
+	for i := range 3 {
+		w.Do("mkdir %s/tick-%d-%d", dir, from, i)
+		w.collect()
+	}
+	if after, _ := w.placeOf(kept); after == before {
+		w.t.Fatal("compaction has not moved the block")
+	}
+	Pass(time.Minute)
+}
+
+// The backup has the block in its first pack, or in one that compaction wrote. The tree has it in a later one.
+func TestARepairFindsABlockThatCompactionHasMoved(t *testing.T) {
+	for _, movedBefore := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+			w.fill("/a")
+			w.collect()
+			body := w.bodyOf("/a/019")
+			if movedBefore {
+				w.thin("/a", 0, 14, body)
+			}
+			_, _, err := w.take(vault)
+			w.must(err)
+			if movedBefore {
+				w.thin("/a", 14, 19, body)
+			} else {
+				w.thin("/a", 0, 19, body)
+			}
+			key, offset := w.placeOf(body)
+			FlipBit(t, w.Store, key, offset)
+			Pass(time.Minute)
+			if len(w.damage()) == 0 {
+				t.Fatal("the damage was not found")
+			}
+			w.repairAll(vault)
+			w.wantSound(w.Paths())
+		})
+	}
+}
+
+func TestARepairBringsBackAMissingPack(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		nodes, _ := w.placeOf(w.Latest().Checkpoint.Root.Children.Ref())
+		bodies, _ := w.placeOf(w.bodyOf("/3/019"))
+		w.must(w.Store.Delete(w.t.Context(), nodes, bodies))
+		Pass(time.Minute)
+		w.repairAll(vault)
+		w.wantSound(w.Paths())
+	})
 }

@@ -82,7 +82,7 @@ func (w *walk) commit(version uint64) (link, error) {
 	if err != nil {
 		return link{}, w.judge("", err)
 	}
-	err = w.visit(w.ctx, key, uint64(size))
+	err = w.visit(w.ctx, Object{Key: key, Size: uint64(size)})
 	if err != nil {
 		return link{}, err
 	}

@@ -21,6 +21,7 @@ func (w *walk) file(at *trail, e *namespace.Entry, limit uint64) (err error) {
 	found := summary{Totals: namespace.Totals{Bytes: uint64(len(e.Data))}}
 	switch {
 	case e.Form == namespace.Foreign:
+		w.references.Add(1)
 		return nil
 	case e.Form == namespace.Large:
 		return w.extents(at, e.Extents(), limit)
@@ -47,8 +48,11 @@ func (w *walk) extents(at *trail, tree extent.Tree, limit uint64) error {
 		})
 	}
 	tree.Walk(func(x extent.Extent) {
+		if x.Kind == extent.Foreign {
+			w.references.Add(1)
+		}
 		if x.Kind == extent.Stored {
-			once(identity{pack: x.Chunk.Lease.Pack(0), chunk: x.Chunk.Hash}, func() error { return w.chunk(x.Chunk) })
+			once(identity{pack: x.Chunk.Lease.Pack(0), chunk: x.Chunk.Hash, size: x.Chunk.Size}, func() error { return w.chunk(x.Chunk) })
 		}
 	}, func(stored extent.Tree) {
 		once(identity{pack: stored.Ref.Pack, offset: stored.Ref.Offset}, func() error { return w.extentNode(at, stored, limit) })
@@ -87,7 +91,7 @@ func (w *walk) chunk(chunk *extent.Chunk) error {
 			return objectError{key, err}
 		}
 	}
-	return w.visit(w.ctx, key, chunk.ObjectSize())
+	return w.visit(w.ctx, Object{Key: key, Size: chunk.ObjectSize()})
 }
 
 // chunkData reads a chunk, and checks it as a reader of all of it would, and as readers of its pieces would.

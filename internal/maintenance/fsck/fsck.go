@@ -67,8 +67,9 @@ type check struct {
 	missed  *otter.Cache[block.PackID, time.Time] // when each compacted pack was first missed
 	memory  *memory
 	visit   Visitor
+	backlog backlog
 
-	nodes, bodies, chunks, commits, read, damaged, leaked, leakedBytes atomic.Uint64
+	nodes, bodies, chunks, commits, read, damaged, spared, references, leaked, leakedBytes atomic.Uint64
 
 	turn   chan struct{} // to report. It is held while a slow client reads, which is too long for a mutex.
 	step   string
@@ -81,7 +82,7 @@ func newCheck(cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) 
 		pace:    rate.NewLimiter(rate.Limit(cfg.Rate), block.PackSize),
 		pages:   pages{held: map[page]*reading{}},
 		missed:  otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
-		visit:   func(context.Context, string, uint64) error { return nil },
+		visit:   func(context.Context, Object) error { return nil },
 		turn:    make(chan struct{}, 1),
 		timeout: cmp.Or(time.Duration(req.GetTimeoutMs())*time.Millisecond, DefaultTimeout),
 	}
@@ -110,7 +111,7 @@ func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*
 		{"trash", c.checkTrash}, {"history", c.checkHistory}, {"leaks", c.findLeaks},
 	} {
 		c.progress(step.name)
-		if err := step.run(ctx); err != nil {
+		if err := c.run(ctx, step.run); err != nil {
 			return err
 		}
 	}
@@ -182,7 +183,7 @@ func (c *check) progress(step string) {
 	c.report(&api.CheckReport{Report: &api.CheckReport_Totals{Totals: &api.CheckTotals{
 		Step: c.step, Version: c.state.Base, Nodes: c.nodes.Load(), Bodies: c.bodies.Load(), Chunks: c.chunks.Load(),
 		Commits: c.commits.Load(), ReadBytes: c.read.Load(), Damaged: c.damaged.Load(),
-		LeakedObjects: c.leaked.Load(), LeakedBytes: c.leakedBytes.Load(),
+		Spared: c.spared.Load(), References: c.references.Load(), LeakedObjects: c.leaked.Load(), LeakedBytes: c.leakedBytes.Load(),
 	}}})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -349,17 +350,29 @@ func TestASlowReaderOfReportsStopsNothingElse(t *testing.T) {
 	})
 }
 
-func TestAWalkStopsAtADepthThatNoPathCanReach(t *testing.T) {
+func TestAWalkGoesDeeperThanAnyPathCanReach(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		w.Do("mkdir -p /chain%s", strings.Repeat("/d", 2099))
 		for depth := 2100; depth < 30_000; depth *= 2 {
 			w.Do("cp /chain /half; mv /half /chain%s", strings.Repeat("/d", depth))
 		}
-		// The chain is now 33,600 deep. It is hung beneath two more, each of half that depth.
+		// The chain is now 33,600 deep. It is hung beneath two more, each of half that depth, and gets a file near its end.
 		w.Do("cp /chain%s /half", strings.Repeat("/d", 16_800))
+		w.Do("put /bottom %s", strings.Repeat("ACGT", 100))
+		Checkpoint()
+		bottom, err := w.Reader().Lookup(w.Latest().Checkpoint.Root, "/bottom")
+		w.must(err)
+		body := bottom.Body
+		w.Do("mv /bottom /chain%s/bottom", strings.Repeat("/d", 32_000))
 		w.Do("cp /half /top; mv /chain /top%s; mv /top /chain", strings.Repeat("/d", 16_800))
 		w.Do("mv /chain /half%s; mv /half /chain", strings.Repeat("/d", 16_800))
 		Checkpoint()
-		w.wantDamage(w.check(nil), "/chain/d/d...was not checked: delete it, or move it up")
+		defer debug.SetMaxStack(debug.SetMaxStack(16 << 20)) // A recursion all the way down would take several times that.
+		w.wantDamage(w.check(nil))
+
+		awaitStore()
+		w.Flip(body)
+		awaitStore()
+		w.wantDamage(w.check(nil), "/chain/d/d...")
 	})
 }

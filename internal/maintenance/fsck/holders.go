@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,7 +94,7 @@ func (c *check) checkLive(ctx context.Context) error {
 	w := &walk{c, ctx, "the live tree", func(b catalog.Catalog) (bool, error) { return keeps(b, c.state.Base) }}
 	checkpoint, err := commitlog.CheckpointAt(c.catalog(), c.state.Base)
 	if err == nil && checkpoint != nil && checkpoint.Number == c.state.Base {
-		err = w.checkpoint(checkpoint)
+		err = cmp.Or(w.checkpoint(checkpoint), c.catchUp(func(err error) error { return err }))
 	} else if err == nil {
 		err = w.judge("", damaged("the catalog does not have the checkpoint of version %d", c.state.Base))
 	}

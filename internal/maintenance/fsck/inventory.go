@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -9,25 +10,47 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-// Visitor is told of an object that the store has shown. It is called from many goroutines, and may be told of one twice.
-type Visitor func(ctx context.Context, key string, size uint64) error
+// Object is one that a state needs.
+type Object struct {
+	Key  string
+	Size uint64 // This is the size that it should have.
+	// Flawed marks a pack that is not as it was written, or is missing. The blocks of it that were not reported are sound.
+	Flawed bool
+}
+
+// Visitor is told of an object. It is called from many goroutines, and may be told of one twice. If it fails with CORRUPT, that is damage.
+type Visitor func(context.Context, Object) error
 
 // Inventory checks a state whose objects are not being collected, and visits each object that a server needs to start from it.
-// The state's horizon must be its newest checkpoint.
+// The state's horizon must be its newest checkpoint. Damage is no error, and hides only what lies beneath it.
 //
-// A pack cannot be checked by itself, so packs are visited last, and only if no damage was found.
+// A pack cannot be checked by itself, so packs are visited last, when it is known which have damaged blocks.
 func Inventory(ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State, visit Visitor, found func(*api.Damage)) error {
-	c := newOfflineCheck(ctx, store, log, s, DefaultTimeout, found)
+	var blamed sync.Map
+	c := newOfflineCheck(ctx, store, log, s, DefaultTimeout, func(d *api.Damage) {
+		if len(d.GetBlock()) > 0 {
+			blamed.Store(d.GetObject(), true)
+		}
+		found(d)
+	})
 	c.visit = visit
-	for _, part := range []func(context.Context) error{c.checkCatalog, c.checkLive, c.checkCommits, c.checkHolds, c.checkTrash, c.checkPacks} {
-		if err := part(ctx); err != nil {
+	for _, part := range []func(context.Context) error{c.checkCatalog, c.checkLive, c.checkCommits, c.checkHolds, c.checkTrash} {
+		if err := c.run(ctx, part); err != nil {
 			return err
 		}
-		if c.damaged.Load() > 0 {
-			return damaged("the tree is damaged")
-		}
 	}
-	return nil
+	return c.eachPack(ctx, func(w *walk, key string, size uint64) error {
+		_, flawed := blamed.Load(key)
+		if flawed {
+			return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: true}))
+		}
+		// Every block that is needed has been read by now, so a pack of the wrong size has lost nothing.
+		found, err := c.sizeOf(ctx, key)
+		if err != nil {
+			return w.judge("", err)
+		}
+		return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: found != size}))
+	})
 }
 
 // newOfflineCheck returns a check of a state that no server is changing. The store may hide an object for as long as timeout.

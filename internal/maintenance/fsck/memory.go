@@ -31,6 +31,7 @@ type identity struct {
 	pack   block.PackID
 	offset uint32
 	chunk  block.Hash
+	size   uint64 // A chunk's size is its writer's word, so one file may have it right and another wrong.
 }
 
 // summary is what a parent needs to know of a subtree.
@@ -64,12 +65,13 @@ func newMemory(req *api.CheckRequest) *memory {
 
 // pass notes that all beneath a node has been checked. Once there is damage
 // the client is told of no more landmarks, since any of them might hide it from the next check.
+// The same holds while there is a backlog.
 func (c *check) pass(id identity, s summary) {
 	if s.Files+s.Dirs < landmarkSize {
 		return
 	}
 	c.memory.landmarks.Set(id, s)
-	if c.damaged.Load() == 0 {
+	if c.damaged.Load() == 0 && !c.backlog.owing() {
 		c.send(&api.CheckReport{Report: &api.CheckReport_Landmark{Landmark: &api.Landmark{
 			Pack: id.pack.String(), Offset: id.offset, Data: c.data,
 			Bytes: s.Bytes, Files: s.Files, Directories: s.Dirs, Changed: s.changed, Height: uint32(s.height),

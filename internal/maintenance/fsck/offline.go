@@ -34,7 +34,7 @@ func CheckOffline(
 		// A part may take two shares of what is left, since most need far less than one.
 		left := limit - time.Since(c.start)
 		share, cancel := context.WithTimeout(ctx, 2*left/time.Duration(len(parts)-i+1))
-		err := part.run(share)
+		err := c.run(share, part.run)
 		late := share.Err() != nil
 		cancel()
 		switch {
@@ -51,25 +51,36 @@ func CheckOffline(
 
 // checkPacks looks for each pack that the catalog keeps, without reading it.
 func (c *check) checkPacks(ctx context.Context) error {
+	return c.eachPack(ctx, func(w *walk, key string, size uint64) error {
+		return w.judge("", c.insist(ctx, key, c.start, func(ctx context.Context) error {
+			object, err := c.Store.Head(ctx, key)
+			if err == nil && uint64(object.Size) != size {
+				return damaged("%s has %d bytes, not %d", key, object.Size, size)
+			}
+			return err
+		}))
+	})
+}
+
+// eachPack calls inspect with the key and the size of each pack that the catalog keeps.
+func (c *check) eachPack(ctx context.Context, inspect func(w *walk, key string, size uint64) error) error {
 	return each(c, catalog.Packs, "", func(row catalog.Item[*catalog.Pack]) error {
 		w := &walk{c, ctx, "the packs", hasRow(catalog.Packs.Key(row.Key))}
 		id, ok := block.ParsePackID(row.Key)
 		if !ok {
 			return w.judge("", damaged("%q does not name a pack", row.Key))
 		}
-		key := c.Layout.Pack(id)
-		err := c.insist(ctx, key, c.start, func(ctx context.Context) error {
-			object, err := c.Store.Head(ctx, key)
-			if err == nil && uint64(object.Size) != row.Value.GetSize() {
-				return damaged("%s has %d bytes, not %d", key, object.Size, row.Value.GetSize())
-			}
-			return err
-		})
-		if err != nil {
-			return w.judge("", err)
-		}
-		return c.visit(ctx, key, row.Value.GetSize())
+		return inspect(w, c.Layout.Pack(id), row.Value.GetSize())
 	})
+}
+
+func (c *check) sizeOf(ctx context.Context, key string) (size uint64, err error) {
+	err = c.insist(ctx, key, c.start, func(ctx context.Context) error {
+		object, err := c.Store.Head(ctx, key)
+		size = uint64(object.Size)
+		return err
+	})
+	return size, err
 }
 
 // unchanging is a Replica that stays at one state.

@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -24,6 +25,16 @@ type objectError struct {
 }
 
 func (e objectError) Unwrap() error { return e.error }
+
+// blockError is an objectError that was met in reading a block from its place.
+type blockError struct {
+	ref    *block.Ref
+	at     place
+	spared bool
+	error
+}
+
+func (e blockError) Unwrap() error { return e.error }
 
 // insist repeats a read of an object that was stored before a time, until it
 // succeeds or the store has had its chance. If not, the error is CORRUPT.
@@ -100,7 +111,35 @@ func (c *check) block(ctx context.Context, ref *block.Ref) (data string, err err
 			return err
 		})
 	}
-	return data, err
+	if _, failed := errors.AsType[objectError](err); !failed {
+		return data, err
+	}
+	return c.spare(ctx, blockError{ref: ref, at: at, error: err})
+}
+
+// spare returns the spare copy of a damaged block, if it has a good one. It then reports the damage itself.
+func (c *check) spare(ctx context.Context, failure blockError) (data string, err error) {
+	ref, key := failure.ref, c.Layout.Pack(failure.at.pack)
+	if ref.Pack.Kind != block.Catalog {
+		return "", failure
+	}
+	err = c.insist(ctx, key, c.start, func(ctx context.Context) error {
+		pack, err := c.get(ctx, key, objstore.Range{})
+		if err != nil {
+			return err
+		}
+		data, err = ref.OpenSpare(pack)
+		return err
+	})
+	if errors.Is(err, api.Code_CORRUPT) {
+		return "", failure
+	}
+	if err != nil {
+		return "", err
+	}
+	failure.spared = true
+	w := &walk{c, ctx, "the catalog", hasRow(catalog.Packs.Key(ref.Pack.String()))}
+	return data, unlessReleased(w.judge("", failure))
 }
 
 // relocate asks the newest catalog about a block that is not at its place. It returns nil if it has moved.
@@ -141,3 +180,38 @@ func (s source) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 }
 
 func (source) Prefetch([]*block.Ref, block.Decoder) {}
+
+// Source returns the blocks of the newest state as a check finds them: in the store alone, and missing only after timeoutMs,
+// which is 0 for the default. It blames a block, in the sense of block.Ref.Blamed, only if the store has lost or damaged it.
+func Source(ctx context.Context, cfg Config, timeoutMs uint32) block.Source {
+	c := newCheck(cfg, &api.CheckRequest{TimeoutMs: timeoutMs}, func(*api.CheckReport) {})
+	c.state = cfg.Replica.Current()
+	c.start = time.Now()
+	return blamingSource{source{c, ctx}}
+}
+
+type blamingSource struct{ source }
+
+func (s blamingSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	data, err := s.block(s.ctx, ref)
+	if _, lost := errors.AsType[blockError](err); lost {
+		return nil, ref.Corrupt(api.AsError(err).GetDetail())
+	}
+	if ref.Blamed(err) { // The catalog has let go of it.
+		return nil, catalog.Collected(ref)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return ref.Parse(data, decode)
+}
+
+// BlockOf returns the block that a finding blames, or nil.
+func BlockOf(d *api.Damage) *block.Ref {
+	ref, in := new(block.Ref), codec.NewReader(string(d.GetBlock()))
+	ref.Decode(in)
+	if in.Close() != nil {
+		return nil
+	}
+	return ref
+}

@@ -15,27 +15,27 @@ import (
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
-// stackDepth is how many directories deep a walk goes on one goroutine's stack.
-const stackDepth = 1024
-
-// maxDepth is twice as deep as any path can reach, though moves can nest directories without end.
-// Each level holds some KiB of stack, so a walk goes no deeper, and says so.
-const maxDepth = api.MaxPath
-
 // trail is a path, kept as a list since it may be very long. Nil is the root.
+// It stops growing once it is longer than any path that can be reported.
 type trail struct {
 	parent *trail
 	name   string
-	depth  int
+	length int // of the path
+	depth  int // So many directories of it are on the walk's stack.
 }
 
-func trailOf(path string) *trail { return &trail{name: strings.TrimPrefix(path, "/")} }
+func trailOf(path string) *trail {
+	return &trail{name: strings.TrimPrefix(path, "/"), length: len(path)}
+}
 
 func (t *trail) child(name string) *trail {
 	if t == nil {
-		return &trail{name: name}
+		return trailOf(name)
 	}
-	return &trail{t, name, t.depth + 1}
+	if t.length > api.MaxPath {
+		return &trail{t.parent, t.name, t.length, t.depth + 1}
+	}
+	return &trail{t, name, t.length + 1 + len(name), t.depth + 1}
 }
 
 func (t *trail) String() string {
@@ -67,10 +67,7 @@ func (w *walk) judge(path string, err error) error {
 	if !errors.Is(err, api.Code_CORRUPT) {
 		return err
 	}
-	damage := &api.Damage{Holder: w.holder, Path: path[:min(len(path), api.MaxPath)], Detail: api.AsError(err).GetDetail()}
-	if failed, ok := errors.AsType[objectError](err); ok {
-		damage.Object = failed.key
-	}
+	damage := describe(w.holder, path, err)
 	b, err := w.latestCatalog(w.ctx)
 	if err != nil {
 		return err
@@ -81,8 +78,29 @@ func (w *walk) judge(path string, err error) error {
 		return released{w}
 	}
 	w.damaged.Add(1)
+	if damage.GetSpared() {
+		w.spared.Add(1)
+	}
 	w.send(&api.CheckReport{Report: &api.CheckReport_Damage{Damage: damage}})
 	return nil
+}
+
+// describe turns an error that is CORRUPT into a finding.
+func describe(holder, path string, err error) *api.Damage {
+	damage := &api.Damage{Holder: holder, Path: path[:min(len(path), api.MaxPath)], Detail: api.AsError(err).GetDetail()}
+	if failed, ok := errors.AsType[objectError](err); ok {
+		damage.Object = failed.key
+	}
+	if failed, ok := errors.AsType[blockError](err); ok {
+		damage.Block = failed.ref.Append(nil)
+		damage.Offset = failed.at.offset
+		damage.ObjectSize = failed.at.size
+		damage.Spared = failed.spared
+	}
+	if damage.GetSpared() {
+		damage.Detail += "; its spare copy is good"
+	}
+	return damage
 }
 
 func (w *walk) complain(at *trail, format string, args ...any) error {
@@ -115,11 +133,12 @@ func (w *walk) entry(at *trail, e *namespace.Entry, limit uint64) error {
 	}
 	var s summary
 	if ref := e.Children.Ref(); ref != nil {
-		if at != nil && at.depth >= maxDepth {
-			return w.complain(at, "directories are nested over %d deep here, and what lies deeper was not checked: delete it, or move it up", maxDepth)
+		if at != nil && at.depth >= stackDepth {
+			w.putOff(at, e, limit)
+			return nil
 		}
 		var err error
-		if s, err = w.descend(at, ref); err != nil {
+		if s, err = w.node(at, ref, span{}); err != nil {
 			return err
 		}
 	}
@@ -130,19 +149,6 @@ func (w *walk) entry(at *trail, e *namespace.Entry, limit uint64) error {
 		return w.complain(at, "it is stamped with version %d, and something in it changed in %d", e.Changed, s.changed)
 	}
 	return nil
-}
-
-func (w *walk) descend(dir *trail, ref *block.Ref) (s summary, err error) {
-	if dir == nil || dir.depth%stackDepth != stackDepth-1 {
-		return w.node(dir, ref, span{})
-	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		s, err = w.node(dir, ref, span{})
-	}()
-	<-done
-	return s, err
 }
 
 // span is the names that a node may hold: from one, up to another unless that

@@ -42,7 +42,9 @@ func dropLease(lease *api.Lease) *api.Op {
 	return &api.Op{Op: &api.Op_DropLease{DropLease: &api.DropLease{Lease: lease}}}
 }
 
-func unlink(path string) *api.Op { return &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, SkipTrash: true}}} }
+func unlink(path string) *api.Op {
+	return &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, SkipTrash: true}}}
+}
 
 // write puts new chunks in some places of a file, under a lease of their own, and returns their keys.
 func (w *world) write(path string, places ...uint64) (keys []string) {

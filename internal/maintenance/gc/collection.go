@@ -30,7 +30,7 @@ type collection struct {
 	wouldDelete   *recentKeys // in a dry run
 }
 
-var errOff = api.Errorf(api.Code_CONFLICT, "", "collection is turned off")
+var errOff = api.Errorf(api.Code_CONFLICT, "", "collection is turned off, by an operator or for a backup: 'coppice status' says which")
 
 func (c *collection) run(ctx context.Context) error {
 	ctx, abandon := context.WithCancelCause(ctx)
@@ -145,13 +145,21 @@ func (c *collection) look(ctx context.Context) error {
 	return err
 }
 
-// lookIfOn takes a new snapshot, and reports whether collection is turned on there.
+// lookIfOn takes a new snapshot, and reports whether collection is turned on there, and no backup holds it off.
 func (c *collection) lookIfOn(ctx context.Context) (bool, error) {
 	if err := c.look(ctx); err != nil {
 		return false, err
 	}
-	off, err := catalog.Settings.Has(c.catalog, catalog.CollectionOffKey)
-	return !off, err
+	if err := c.endSilentBackups(ctx); err != nil {
+		return false, err
+	}
+	for _, row := range expectOn {
+		_, found, err := c.catalog.Reader.Get(c.catalog.Tree, row.Key)
+		if err != nil || found {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // nowMs is the committer's time once there is a write lease: it set the times that are compared with it.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -187,17 +188,33 @@ func (c *collection) copyLive(ctx context.Context, o *candidate, into []byte) er
 
 // readSound reads an object until two reads agree. Damage on the way would
 // outlive the source, and a trace cannot afford to keep each body's hash.
+//
+// What a truncated pack lacks is made up with zeros. A live block there stays as damaged as it was, and the others live on.
 func (c *collection) readSound(ctx context.Context, o *candidate) ([]byte, error) {
 	if data := c.recent(o.id); data != nil {
 		return data, nil
 	}
+	size := int(o.row.GetSize())
 	var last []byte
-	for range 2 * retry.MaxDamaged {
+	for try := range 2 * retry.MaxDamaged {
 		data, err := c.get(ctx, o.id, objstore.Range{})
-		if err != nil || uint64(len(data)) == o.row.GetSize() && bytes.Equal(data, last) {
-			return data, err
+		if err != nil {
+			return nil, err
 		}
-		last = data
+		if try == 0 || !bytes.Equal(data, last) {
+			last = data
+			continue
+		}
+		if len(data) >= size {
+			return data, nil
+		}
+		stored, err := c.sizeOf(ctx, o.id)
+		if err != nil {
+			return nil, err
+		}
+		if stored == len(data) {
+			return slices.Concat(data, make([]byte, size-stored)), nil
+		}
 	}
 	return nil, api.Errorf(api.Code_CORRUPT, "", "no two reads of pack %s agree with each other and its size", o.id)
 }

@@ -65,7 +65,7 @@ func (c *collection) expireTrash(ctx context.Context) error {
 	if c.DryRun {
 		return nil
 	}
-	if _, err := c.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(append(c.stated.Rows(), expectOn)...), TrashFloor: floor.Append(nil)}); err != nil {
+	if _, err := c.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(append(c.stated.Rows(), expectOn...)...), TrashFloor: floor.Append(nil)}); err != nil {
 		return err
 	}
 	c.ExpiredTrash.Add(expired)

@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,7 +35,8 @@ type writeLease struct {
 	last  uint64         // the version of its last commit
 }
 
-var expectOn = catalog.Settings.Delete(catalog.CollectionOffKey)
+// expectOn is the rows that are absent while collection may go on.
+var expectOn = []catalog.Change{catalog.Settings.Delete(catalog.CollectionOffKey), catalog.Backups.Delete("")}
 
 // lastWriteLease returns the last collection's lease, if that is live, and the row that names it.
 func (c *collection) lastWriteLease() (lease catalog.Item[*catalog.Lease], row catalog.Change, err error) {
@@ -83,7 +85,7 @@ func (c *collection) takeWriteLease(ctx context.Context) error {
 // lease takes a write lease, in the same commit as an edit.
 func (c *collection) lease(ctx context.Context, nonce uint64, e edit) error {
 	take := &api.TakeLease{Nonce: nonce, Seconds: uint32(c.cfg.writeLeaseLifetime().Seconds())}
-	begin := &commit.Amendment{Expect: commit.RowsOf(append(e.expect, expectOn)...), Change: commit.RowsOf(e.change...)}
+	begin := &commit.Amendment{Expect: commit.RowsOf(append(e.expect, expectOn...)...), Change: commit.RowsOf(e.change...)}
 	version, err := c.cfg.Commit(ctx, begin, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})
 	taken := time.Now() // before reading the catalog, which may be slow: every renewal would be that much short
 	if err == nil {
@@ -133,7 +135,7 @@ func (l *writeLease) finish(ctx context.Context, e edit) error {
 }
 
 func (l *writeLease) send(ctx context.Context, e edit) error {
-	expect := append(e.expect, expectOn, catalog.Leases.Set(l.String(), l.lease))
+	expect := slices.Concat(e.expect, expectOn, []catalog.Change{catalog.Leases.Set(l.String(), l.lease)})
 	version, err := l.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(expect...), Change: commit.RowsOf(e.change...)})
 	l.last = max(l.last, version)
 	return err

@@ -27,6 +27,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -83,7 +84,7 @@ type Plan struct {
 	// Stranded counts the later commits, which cannot be used since something before them is missing.
 	// A crash leaves a few, none of them acknowledged.
 	Stranded int
-	// Damaged counts the calls of Config.Damage.
+	// Damaged counts the calls of Config.Damage, but for blocks that have a good spare copy.
 	Damaged int
 	// Unchecked names the parts of the tree whose check ran out of time.
 	Unchecked []string
@@ -97,6 +98,9 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	cfg = cfg.withDefaults()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := backup.WantNoBackups(ctx, cfg.Store); err != nil {
+		return nil, err
+	}
 	log, err := findTree(ctx, cfg)
 	if err != nil {
 		return nil, err
@@ -136,7 +140,9 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 		epoch: commitlog.Epoch{Number: (era + 1) * commitlog.EraEpochs, Nonce: commitlog.Nonce()},
 	}
 	report := func(d *api.Damage) {
-		plan.Damaged++
+		if !d.GetSpared() {
+			plan.Damaged++
+		}
 		cfg.Damage(d)
 	}
 	if s.confirmed > state.Number {

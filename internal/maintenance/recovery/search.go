@@ -51,12 +51,16 @@ type search struct {
 }
 
 func newSearch(ctx context.Context, cfg Config, log bucketLog) *search {
-	store := settledStore{cfg.Store}
-	blocks := blockstore.New(ctx, blockstore.Config{Layout: log.tree, Store: store, Bulk: store, CacheBytes: cacheBytes})
 	return &search{
-		log: log, loader: commitlog.Log{BlockStore: blocks}, timeout: max(cfg.Settle, DefaultSettle),
+		log: log, loader: log.loader(ctx), timeout: max(cfg.Settle, DefaultSettle),
 		headers: map[block.PackID]*header{}, unloadable: map[uint64]bool{},
 	}
+}
+
+// loader returns the means to load versions, which fails at once if an object is missing.
+func (l bucketLog) loader(ctx context.Context) commitlog.Log {
+	store := settledStore{l.store}
+	return commitlog.Log{BlockStore: blockstore.New(ctx, blockstore.Config{Layout: l.tree, Store: store, Bulk: store, CacheBytes: cacheBytes})}
 }
 
 // settledStore has had its time to show every object, so nobody should wait for one that is missing.

@@ -62,6 +62,33 @@ func (d *Store) Damage() []Damage {
 	return slices.SortedFunc(maps.Values(l.blocks), func(a, b Damage) int { return cmp.Compare(a.Ref.String(), b.Ref.String()) })
 }
 
+// NoteDamage adds a block that somebody else has found damaged or missing in the store.
+func (d *Store) NoteDamage(ref *block.Ref, spared bool) { d.damage.note(ref, spared) }
+
+// ForgetDamageBefore drops the blocks that have not been found damaged since a time.
+func (d *Store) ForgetDamageBefore(t time.Time) {
+	l := &d.damage
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.blocks, func(_ block.Ref, b Damage) bool { return b.seen.Before(t) })
+}
+
+// Rescue returns a block, checked, from anywhere but the store: from memory, the disk or another server.
+func (d *Store) Rescue(ctx context.Context, ref *block.Ref) (data string, ok bool) {
+	want := Want{ref.Pack, ref}
+	if offered := d.Offer(want); block.Sum(offered) == ref.Hash {
+		return string(offered), true
+	}
+	if data, ok := d.Disk.Get(ref.Hash); ok {
+		return data, true
+	}
+	if d.Peers == nil {
+		return "", false
+	}
+	offered := d.Peers.Ask(ctx, want, true)
+	return string(offered), block.Sum(offered) == ref.Hash
+}
+
 // fetchDamaged is for a block that the store has only given damaged. It notes that, and returns the spare copy if there is a good one.
 func (d *Store) fetchDamaged(ctx context.Context, ref *block.Ref, damage error) (data string, err error) {
 	if ref.Pack.Kind != block.Catalog {

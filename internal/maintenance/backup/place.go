@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// A backup and a restored tree have the keys of the tree itself, and a collector deletes whatever it
+// finds under those and does not need. So each kind of place has a marker, which is written before anything else.
+
+const (
+	backupsMarker = "backup-place"
+	// restoredPrefix starts the key of the marker that a restore leaves.
+	restoredPrefix = "restored/"
+)
+
+// RestoredPrefix starts the key of the marker of each restore of a tree.
+func RestoredPrefix(tree block.Layout) string { return restoredPrefix + string(tree) + "/" }
+
+// RestoredMarker is the key that a restore leaves. The nonce is the restored tree's catalog.RestoredFromKey.
+func RestoredMarker(tree block.Layout, nonce uint64) string {
+	return fmt.Sprintf("%s%016x", RestoredPrefix(tree), nonce)
+}
+
+// WantNoBackups refuses a place of backups as the place of a tree.
+func WantNoBackups(ctx context.Context, store objstore.Store) error {
+	refusal := api.Errorf(api.Code_EXISTS, "", "--store holds backups, which collection would ruin: a tree needs another place, and 'coppice backup restore' fills one")
+	_, marked, err := head(ctx, store, backupsMarker)
+	if err != nil {
+		return err
+	}
+	if marked {
+		return refusal
+	}
+	for _, prefix := range []string{backupsMarker, listPrefix} {
+		for _, err := range store.List(ctx, prefix, "") {
+			if err != nil {
+				return err
+			}
+			return refusal
+		}
+	}
+	return nil
+}
+
+// claimForBackups marks the destination as a place of backups, unless it has those of another tree.
+func (c *Copier) claimForBackups(ctx context.Context, tree block.Layout) error {
+	key, err := c.stranger(ctx, block.AllLogs, func(key string) bool { return strings.HasPrefix(key, tree.LogPrefix()) })
+	if err != nil {
+		return err
+	}
+	if key != "" {
+		return api.Errorf(api.Code_EXISTS, "", "that place belongs to tree %s, and this is tree %s: choose another place", treeOf(key), tree)
+	}
+	return put(ctx, c.to, backupsMarker, []byte("Backups of a Coppice tree are stored here.\n"))
+}
+
+// claimForRestore marks the destination as that of one backup, if it is empty but for an earlier try at the same restore.
+// Any other commits would be collected by the new cluster, or be taken for its own by a recovery.
+func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlog.Root) error {
+	if err := WantNoBackups(ctx, c.to); err != nil {
+		return err
+	}
+	marker := RestoredMarker(m.Tree, root.Head.Epoch.Nonce)
+	ours := map[string]bool{marker: true, m.Tree.EpochRecord(root.Epoch.Number): true}
+	err := m.eachItem(ctx, c.from, func(it item) {
+		if strings.HasPrefix(it.Key, block.AllLogs) {
+			ours[it.Key] = true
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.settle(ctx); err != nil {
+		return err
+	}
+	for _, prefix := range []string{restoredPrefix, block.AllLogs} {
+		key, err := c.stranger(ctx, prefix, func(key string) bool { return ours[key] })
+		if err != nil {
+			return err
+		}
+		if key != "" {
+			return api.Errorf(api.Code_EXISTS, "", "--store is not empty: %s is of a tree, or of the restore of another backup: choose another place", key)
+		}
+	}
+	return put(ctx, c.to, marker, []byte("A backup of a Coppice tree was restored here.\n"))
+}
+
+// stranger returns a key of the destination that has a prefix and is not ours, or "". One that only lingers does not count.
+func (c *Copier) stranger(ctx context.Context, prefix string, ours func(key string) bool) (string, error) {
+	for object, err := range c.to.List(ctx, prefix, "") {
+		if err != nil {
+			return "", err
+		}
+		if ours(object.Key) {
+			continue
+		}
+		there, err := c.has(ctx, item{Key: object.Key, Size: uint64(object.Size)})
+		if err != nil {
+			return "", err
+		}
+		if there {
+			return object.Key, nil
+		}
+	}
+	return "", nil
+}

@@ -1,0 +1,211 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/maintenance/fsck"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// Repair mends one object from the backups, and reports whether it has written anything. Calls must not overlap.
+//
+// A chunk or a commit has a hash, and is replaced whole. A pack has none, and its copy in the backups may
+// have rotted too. So only the blocks that the findings blame are replaced, each by bytes that match its hash.
+func (c *Copier) Repair(ctx context.Context, key string, findings ...*api.Damage) (bool, error) {
+	tree := treeOf(key)
+	if id, ok := tree.ParsePack(key); ok && id.Kind != block.Commit {
+		return c.repairPack(ctx, tree, key, findings)
+	}
+	size, shown, err := head(ctx, c.from, key)
+	if err != nil || !shown {
+		return false, err
+	}
+	err = c.copy(ctx, c.from, tree, item{Key: key, Size: size}, key)
+	return err == nil, err
+}
+
+func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, findings []*api.Damage) (bool, error) {
+	if len(findings) == 0 {
+		return false, nil
+	}
+	pack, err := whole(ctx, c.to, key)
+	if err != nil {
+		return false, err
+	}
+	twin, err := whole(ctx, c.from, key)
+	if err != nil {
+		return false, err
+	}
+	// Where the pack has no bytes there is nothing to spoil. It gets those of its copy, or else zeros, until a check blames them.
+	mended := make([]byte, max(findings[0].GetObjectSize(), uint64(len(pack))))
+	copy(mended, block.PackHeader)
+	copy(mended, twin)
+	copy(mended, pack)
+
+	changed := false
+	for _, d := range findings {
+		ref := fsck.BlockOf(d)
+		if ref == nil || uint64(d.GetOffset())+uint64(ref.Length) > uint64(len(mended)) {
+			continue
+		}
+		stored := blockIn(twin, d.GetOffset(), ref)
+		if stored == nil {
+			stored, err = c.findBlock(ctx, tree, ref)
+			if err != nil {
+				return false, err
+			}
+		}
+		copy(mended[d.GetOffset():], stored)
+		changed = changed || stored != nil
+	}
+	if !changed {
+		return false, nil
+	}
+	if err := put(ctx, c.to, key, mended); err != nil {
+		return false, err
+	}
+	c.Objects.Add(1)
+	c.Bytes.Add(uint64(len(mended)))
+	return true, nil
+}
+
+// whole returns an object as two reads agree on it, or nil if the store does not show it.
+func whole(ctx context.Context, store objstore.Store, key string) ([]byte, error) {
+	size, shown, err := head(ctx, store, key)
+	if err != nil || !shown {
+		return nil, err
+	}
+	var previous []byte
+	return read(ctx, store, key, func(data []byte) bool {
+		good := uint64(len(data)) == size && bytes.Equal(data, previous)
+		previous = data
+		return good
+	})
+}
+
+// blockIn returns the stored form of a block from an offset of a pack, or nil if that does not match its hash.
+func blockIn(pack []byte, offset uint32, ref *block.Ref) []byte {
+	rest := pack[min(int(offset), len(pack)):]
+	if _, err := ref.Open(rest, ref.Offset); err != nil {
+		return nil
+	}
+	return rest[:ref.Length]
+}
+
+// opened is a backup in which a repair looks for blocks.
+type opened struct {
+	*Manifest
+	loaded  bool
+	catalog *catalog.Catalog // This is nil if it could not be loaded.
+}
+
+// findBlock returns the stored form of a block from any backup that has it, or nil.
+// Compaction may have moved it before or after each backup, so each one's own catalog says where it was then.
+func (c *Copier) findBlock(ctx context.Context, tree block.Layout, ref *block.Ref) ([]byte, error) {
+	stored, err := c.blockAt(ctx, tree.Pack(ref.Pack), ref.Offset, ref)
+	if err != nil || stored != nil {
+		return stored, err
+	}
+	if err := c.listBackups(ctx, tree); err != nil {
+		return nil, err
+	}
+	for _, b := range c.backups {
+		pack, offset := b.locate(ctx, c.from, ref)
+		for _, aside := range []bool{false, true} {
+			stored, err := c.blockAt(ctx, b.keyOf(item{Key: tree.Pack(pack), Aside: aside}), offset, ref)
+			if err != nil || stored != nil {
+				return stored, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (c *Copier) listBackups(ctx context.Context, tree block.Layout) error {
+	if c.backups != nil {
+		return nil
+	}
+	all, err := List(ctx, c.from)
+	if err != nil {
+		return err
+	}
+	for _, m := range slices.Backward(all) {
+		if m.Tree == tree {
+			c.backups = append(c.backups, &opened{Manifest: m})
+		}
+	}
+	return nil
+}
+
+// locate returns where a backup would have a block. If its catalog cannot say, that is where the block was first written.
+func (b *opened) locate(ctx context.Context, store objstore.Store, ref *block.Ref) (block.PackID, uint32) {
+	if !b.loaded {
+		b.catalog = b.loadCatalog(ctx, store)
+		b.loaded = true
+	}
+	if b.catalog == nil {
+		return ref.Pack, ref.Offset
+	}
+	pack, offset, err := b.catalog.Locate(ref)
+	if err != nil {
+		return ref.Pack, ref.Offset
+	}
+	return pack, offset
+}
+
+func (b *opened) loadCatalog(ctx context.Context, store objstore.Store) *catalog.Catalog {
+	root, err := commitlog.DecodeRoot(b.Root)
+	if err != nil {
+		return nil
+	}
+	log := openLog(ctx, finished{store, b.Manifest}, b.Tree)
+	state, err := log.StateAt(ctx, nil, root.Head)
+	if err != nil {
+		return nil
+	}
+	return new(log.Catalog(ctx, state))
+}
+
+// finished is the objects of one backup, those that were set aside too. Nobody should wait for one that is missing.
+type finished struct {
+	objstore.Store
+	manifest *Manifest
+}
+
+func (s finished) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	data, err := s.Store.Get(ctx, key, r)
+	if errors.Is(err, objstore.ErrMissing) {
+		data, err = s.Store.Get(ctx, s.manifest.keyOf(item{Key: key, Aside: true}), r)
+	}
+	if errors.Is(err, objstore.ErrMissing) {
+		return nil, errors.New("it is missing")
+	}
+	return data, err
+}
+
+// blockAt returns the stored form of a block from one place in the backups, or nil if no good copy is there.
+func (c *Copier) blockAt(ctx context.Context, key string, offset uint32, ref *block.Ref) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for range retry.MaxDamaged {
+		data, err := c.from.Get(ctx, key, objstore.Range{Offset: int64(offset), Length: int64(ref.Length)})
+		if errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRange) {
+			return nil, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		if stored := blockIn(data, 0, ref); stored != nil {
+			return stored, nil
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,114 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
+	"github.com/coppicefs/coppice/internal/maintenance/fsck"
+)
+
+// maxFindings bounds what is said of an incomplete copy.
+const maxFindings = 100
+
+// CheckCopy refuses cfg.Store as the new place of a running tree, unless it has the version at root's head, and
+// belongs to no backup and no other register. It changes nothing. It returns the parts whose check ran out of time.
+//
+// The store may hide what has just been copied, so something is missing only if it still is after cfg.Settle.
+func CheckCopy(ctx context.Context, cfg Config, root commitlog.Root) (unchecked []string, err error) {
+	cfg = cfg.withDefaults()
+	if err := backup.WantNoBackups(ctx, cfg.Store); err != nil {
+		return nil, err
+	}
+	if err := wantOneRegister(ctx, bucketLog{cfg.Store, root.Tree}, root.Epoch); err != nil {
+		return nil, err
+	}
+	if root.Head.Number == 1 { // Version 1 has no objects.
+		return nil, nil
+	}
+	for start := time.Now(); ; {
+		settled := time.Since(start) >= cfg.Settle
+		var findings []*api.Damage
+		unchecked, err = checkCopyOnce(ctx, cfg, root, func(d *api.Damage) {
+			if !d.GetSpared() && len(findings) < maxFindings {
+				findings = append(findings, d)
+			}
+		})
+		incomplete := errors.Is(err, api.Code_NOT_FOUND) || err == nil && len(findings) > 0
+		if incomplete && !settled && retry.Sleep(ctx, min(cfg.Settle, time.Second)) {
+			continue
+		}
+		for _, d := range findings {
+			cfg.Damage(d)
+		}
+		if err == nil && len(findings) > 0 && !cfg.AcceptLoss {
+			return nil, fmt.Errorf("%w in the new place", ErrLoss)
+		}
+		return unchecked, err
+	}
+}
+
+func checkCopyOnce(ctx context.Context, cfg Config, root commitlog.Root, found func(*api.Damage)) ([]string, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	log := bucketLog{cfg.Store, root.Tree}
+	loader := log.loader(ctx)
+	state, err := loader.StateAt(ctx, nil, root.Head)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if err != nil {
+		return nil, api.Errorf(api.Code_NOT_FOUND, "", "the new place does not have version %d of tree %s: %s", root.Head.Number, root.Tree, api.AsError(err).GetDetail())
+	}
+	loader.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
+	if err := wantNoOtherRestore(ctx, log, loader.Catalog(ctx, state)); err != nil {
+		return nil, err
+	}
+	return fsck.CheckOffline(ctx, cfg.Store, loader, state, cfg.CheckFor, found)
+}
+
+func errTwin(evidence string) error {
+	return api.Errorf(api.Code_EXISTS, "", "another cluster of this tree, such as a restored backup, has used the new place (%s), "+
+		"and each would collect the other's objects: choose an empty place", evidence)
+}
+
+// wantOneRegister refuses epochs that the register cannot have given out, which is now at newest. It uses each number once.
+func wantOneRegister(ctx context.Context, log bucketLog, newest commitlog.Epoch) error {
+	epochs, _, err := log.listEpochs(ctx)
+	if err != nil {
+		return err
+	}
+	nonces := map[uint32]uint64{newest.Number: newest.Nonce}
+	for e := range epochs {
+		nonce, met := nonces[e.Number]
+		recovery := e.Number%commitlog.EraEpochs == 0 // Each try at a recovery makes one.
+		if e.Number > newest.Number || met && nonce != e.Nonce && !recovery {
+			return errTwin(fmt.Sprint("epoch ", e.Number))
+		}
+		nonces[e.Number] = e.Nonce
+	}
+	return nil
+}
+
+// wantNoOtherRestore refuses the marker of any restore but the one that the tree itself came from.
+func wantNoOtherRestore(ctx context.Context, log bucketLog, b catalog.Catalog) error {
+	from, err := catalog.Settings.Get(b, catalog.RestoredFromKey)
+	if err != nil {
+		return err
+	}
+	for object, err := range log.store.List(ctx, backup.RestoredPrefix(log.tree), "") {
+		if err != nil {
+			return err
+		}
+		if object.Key != backup.RestoredMarker(log.tree, from.Value.GetValue()) {
+			return errTwin(object.Key)
+		}
+	}
+	return nil
+}
