@@ -444,7 +444,8 @@ type Damage struct {
 	Block         []byte `protobuf:"bytes,5,opt,name=block" json:"block,omitempty"`
 	Offset        uint32 `protobuf:"varint,6,opt,name=offset" json:"offset,omitempty"`
 	ObjectSize    uint64 `protobuf:"varint,7,opt,name=object_size,json=objectSize" json:"object_size,omitempty"`
-	Spared        bool   `protobuf:"varint,8,opt,name=spared" json:"spared,omitempty"` // The block's spare copy is good, so nothing is lost.
+	Spared        bool   `protobuf:"varint,8,opt,name=spared" json:"spared,omitempty"`   // The block's spare copy is good, so nothing is lost.
+	Missing       bool   `protobuf:"varint,9,opt,name=missing" json:"missing,omitempty"` // The store has not shown the object at all.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +532,13 @@ func (x *Damage) GetObjectSize() uint64 {
 func (x *Damage) GetSpared() bool {
 	if x != nil {
 		return x.Spared
+	}
+	return false
+}
+
+func (x *Damage) GetMissing() bool {
+	if x != nil {
+		return x.Missing
 	}
 	return false
 }
@@ -629,7 +637,7 @@ const file_api_fsck_proto_rawDesc = "" +
 	"\x06spared\x18\v \x01(\x04R\x06spared\x12\x1e\n" +
 	"\n" +
 	"references\x18\f \x01(\x04R\n" +
-	"references\"\xcb\x01\n" +
+	"references\"\xe5\x01\n" +
 	"\x06Damage\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
@@ -639,7 +647,8 @@ const file_api_fsck_proto_rawDesc = "" +
 	"\x06offset\x18\x06 \x01(\rR\x06offset\x12\x1f\n" +
 	"\vobject_size\x18\a \x01(\x04R\n" +
 	"objectSize\x12\x16\n" +
-	"\x06spared\x18\b \x01(\bR\x06spared\",\n" +
+	"\x06spared\x18\b \x01(\bR\x06spared\x12\x18\n" +
+	"\amissing\x18\t \x01(\bR\amissing\",\n" +
 	"\x04Leak\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size2>\n" +

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
@@ -118,7 +119,9 @@ func (in *invocation) repair(checker api.FsckClient, req *api.CheckRequest, leak
 			}
 			tried[what] = true
 			count++
-			blamed[d.GetObject()] = append(blamed[d.GetObject()], &api.Damage{Block: d.GetBlock(), Offset: d.GetOffset(), ObjectSize: d.GetObjectSize()})
+			d = proto.CloneOf(d)
+			d.Path = "" // It may be long, and a repair does not need it.
+			blamed[d.GetObject()] = append(blamed[d.GetObject()], d)
 		})
 		before := copier.Objects.Load()
 		for key, findings := range blamed {

@@ -28,6 +28,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -164,6 +165,8 @@ func (s withObject) Get(ctx context.Context, key string, r objstore.Range) ([]by
 }
 
 // Restore copies the objects of one backup, and returns the root for a new register.
+//
+// That starts a new era, as after a recovery. So the servers that the backup came from stop if they ever share a place with these objects.
 func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, error) {
 	root, err := commitlog.DecodeRoot(m.Root)
 	if err != nil {
@@ -184,7 +187,24 @@ func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, erro
 		return commitlog.Root{}, err
 	}
 	record := commitlog.EpochRecord{Epoch: root.Epoch, First: root.Head.Number}
-	return root, c.to.Put(ctx, m.Tree.EpochRecord(root.Epoch.Number), record.Encode())
+	if err := put(ctx, c.to, m.Tree.EpochRecord(root.Epoch.Number), record.Encode()); err != nil {
+		return commitlog.Root{}, err
+	}
+	for _, key := range stopMarkers(root) {
+		if err := put(ctx, c.to, key, []byte(stopmarker.Content)); err != nil {
+			return commitlog.Root{}, err
+		}
+	}
+	root.Epoch = commitlog.Epoch{Number: (root.Epoch.Era() + 1) * commitlog.EraEpochs, Nonce: commitlog.Nonce()}
+	return root, nil
+}
+
+// stopMarkers returns the keys that stop every register up to the one that a backup was taken from.
+func stopMarkers(root commitlog.Root) (keys []string) {
+	for era := range root.Epoch.Era() + 1 {
+		keys = append(keys, root.Tree.StopMarker(era))
+	}
+	return keys
 }
 
 func (c *Copier) restore(ctx context.Context, m *Manifest, it item) error {

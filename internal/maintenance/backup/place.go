@@ -69,6 +69,9 @@ func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlo
 	}
 	marker := RestoredMarker(m.Tree, root.Head.Epoch.Nonce)
 	ours := map[string]bool{marker: true, m.Tree.EpochRecord(root.Epoch.Number): true}
+	for _, key := range stopMarkers(root) {
+		ours[key] = true
+	}
 	err := m.eachItem(ctx, c.from, func(it item) {
 		if strings.HasPrefix(it.Key, block.AllLogs) {
 			ours[it.Key] = true

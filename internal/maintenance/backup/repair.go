@@ -40,6 +40,9 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 	if err != nil {
 		return false, err
 	}
+	if pack == nil && !slices.ContainsFunc(findings, (*api.Damage).GetMissing) {
+		return false, api.Errorf(api.Code_UNAVAILABLE, "", "the check found %s, and the store does not show it now", key)
+	}
 	twin, err := whole(ctx, c.from, key)
 	if err != nil {
 		return false, err

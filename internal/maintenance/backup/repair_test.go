@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -148,5 +149,30 @@ func TestARepairBringsBackAMissingPack(t *testing.T) {
 		Pass(time.Minute)
 		w.repairAll(vault)
 		w.wantSound(w.Paths())
+	})
+}
+
+// hiding is a store that does not show one object for now.
+type hiding struct {
+	objstore.Store
+	key string
+}
+
+func (s hiding) Head(ctx context.Context, key string) (objstore.Object, error) {
+	if key == s.key {
+		return objstore.Object{}, objstore.ErrMissing
+	}
+	return s.Store.Head(ctx, key)
+}
+
+func TestARepairDoesNotTakeAHiddenPackForEmpty(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		body := w.bodyOf("/3/019")
+		key, _ := w.placeOf(body)
+		w.Flip(body)
+		Pass(time.Minute)
+		if wrote, err := backup.NewCopier(vault, hiding{w.Store, key}).Repair(w.t.Context(), key, w.damage()...); wrote || err == nil {
+			w.t.Errorf("the repair gave %v and %v", wrote, err)
+		}
 	})
 }

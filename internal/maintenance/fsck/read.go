@@ -26,6 +26,11 @@ type objectError struct {
 
 func (e objectError) Unwrap() error { return e.error }
 
+// missingError is within an objectError if the store has had its chance to show the object.
+type missingError struct{ error }
+
+func (e missingError) Unwrap() error { return e.error }
+
 // blockError is an objectError that was met in reading a block from its place.
 type blockError struct {
 	ref    *block.Ref
@@ -53,7 +58,7 @@ func (c *check) insist(ctx context.Context, key string, stored time.Time, read f
 		case !errors.Is(err, objstore.ErrMissing):
 			return err
 		case asked.Sub(stored) > c.timeout:
-			return objectError{key, damaged("%s is missing", key)}
+			return objectError{key, missingError{damaged("%s is missing", key)}}
 		case !pause(ctx):
 			return ctx.Err()
 		}

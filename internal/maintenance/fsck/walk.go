@@ -90,6 +90,7 @@ func describe(holder, path string, err error) *api.Damage {
 	damage := &api.Damage{Holder: holder, Path: path[:min(len(path), api.MaxPath)], Detail: api.AsError(err).GetDetail()}
 	if failed, ok := errors.AsType[objectError](err); ok {
 		damage.Object = failed.key
+		_, damage.Missing = errors.AsType[missingError](err)
 	}
 	if failed, ok := errors.AsType[blockError](err); ok {
 		damage.Block = failed.ref.Append(nil)
