@@ -7,6 +7,6 @@ file had gone to the trash.
 
 **Fix.** The table in "A damaged block" has a row for it, which says how to let collection resume.
 
-**Test.** None: only the document has changed.
+**Test.** `gc.TestCollectionSparesAllUntilADamagedListOfExtentsIsGone` carries that row out. It passed before too, since only the document has changed.
 
 **Cost.** Nothing.

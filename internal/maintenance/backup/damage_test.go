@@ -12,12 +12,19 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
+
+func (w *world) bodyOf(path string) *block.Ref {
+	found, err := w.Reader().Lookup(w.Latest().Checkpoint.Root, path)
+	w.must(err)
+	return found.Body
+}
 
 func (w *world) prune(vault objstore.Store, keep int) (*backup.Pruned, error) {
 	return backup.Prune(w.t.Context(), vault, backup.PruneOptions{Keep: keep, Settle: time.Minute})

@@ -82,12 +82,6 @@ func (w *world) repairAll(vault objstore.Store) {
 	}
 }
 
-func (w *world) bodyOf(path string) *block.Ref {
-	found, err := w.Reader().Lookup(w.Latest().Checkpoint.Root, path)
-	w.must(err)
-	return found.Body
-}
-
 // placeOf returns the key of the pack that holds a block now, and the offset of the block's last byte.
 func (w *world) placeOf(ref *block.Ref) (string, int) {
 	pack, offset, err := w.Log.Catalog(w.t.Context(), w.Latest()).Locate(ref)

@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 )
@@ -29,5 +32,34 @@ func TestCollectionSparesAllUntilADamagedDirectoryIsGone(t *testing.T) {
 			t.Error("nothing was collected")
 		}
 		w.readsBack(w.snapshot())
+	})
+}
+
+// This is what the manual says of such a block: removing the file is not enough while the trash has it.
+func TestCollectionSparesAllUntilADamagedListOfExtentsIsGone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		patch := &api.Patch{Path: "/large", Create: true}
+		for i := range uint64(300) {
+			patch.Edits = append(patch.Edits, &api.Edit{Offset: i * 9000, Content: &api.Edit_Data{Data: w.noise(30)}})
+		}
+		w.do(&api.Op{Op: &api.Op_Patch{Patch: patch}})
+		w.age()
+		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Checkpoint.Root, "/large")
+		w.must(err)
+		var ref *block.Ref
+		found.Extents().Walk(func(extent.Extent) {}, func(stored extent.Tree) { ref = stored.Ref })
+		committest.FlipBit(t, w.store, w.log.BlockStore.Layout.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
+		id := catalog.ChangeKey(w.do(remove("/large")), 0)
+		w.age()
+		if c, err := w.gc.Collect(w.ctx, Request{}); !errors.Is(err, api.Code_CORRUPT) || c.GetDeletedObjects() > 0 {
+			t.Errorf("%d objects were deleted, and the error is %v", c.GetDeletedObjects(), err)
+		}
+
+		w.do(&api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: id}}})
+		w.age()
+		if w.collect(Request{}).GetDeadPacks() == 0 {
+			t.Error("nothing was collected")
+		}
 	})
 }
