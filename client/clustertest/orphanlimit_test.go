@@ -1,7 +1,6 @@
 package clustertest
 
 import (
-	"bytes"
 	"errors"
 	"testing"
 
@@ -10,42 +9,44 @@ import (
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// A job that writes to many places of its output goes on after that has been removed, and all of it comes back from the trash.
-func TestARemovedFileTakesAnyNumberOfScatteredWrites(t *testing.T) {
-	t.Parallel()
-	cluster := servertest.Start(t, 1)
-	c, ctx := cluster.Client(), t.Context()
-	_, err := c.Put(ctx, "/out", []byte("head"), client.PutOptions{})
-	ok(t, err)
-	w, err := c.OpenWriter(ctx, "/out", client.WriterOptions{Spool: t.TempDir()})
-	ok(t, err)
-	defer w.Close()
-	_, err = c.Remove(ctx, "/out", client.RemoveOptions{Trash: true})
-	ok(t, err)
+// scatter writes records to many places of a file that has been removed, and checks that all of it comes back from the trash.
+func scatter(t *testing.T, c *client.Client, records int, record string) (*client.Writer, []byte) {
+	const stride = 16
+	ctx := t.Context()
+	must(t)(c.Put(ctx, "/out", []byte("head"), client.PutOptions{}))
+	w := openWriter(t, c, "/out")
+	must(t)(c.Remove(ctx, "/out", client.RemoveOptions{}))
 	ok(t, w.Orphan())
 
-	const records, stride = 60_000, 16
 	want := make([]byte, (records+1)*stride)
 	copy(want, "head")
 	for i := 1; i <= records; i++ {
-		record := []byte("a record")
-		if _, err := w.WriteAt(record, int64(i*stride+stride-len(record))); err != nil {
+		offset := (i+1)*stride - len(record)
+		if _, err := w.WriteAt([]byte(record), int64(offset)); err != nil {
 			t.Fatalf("write %d of %d: %v", i, records, err)
 		}
-		copy(want[i*stride+stride-len(record):], record)
+		copy(want[offset:], record)
 	}
-	_, err = w.SaveToTrash("/out", client.Metadata{})
-	ok(t, err)
+	must(t)(w.SaveToTrash("/out", client.Metadata{}))
 	items, err := names(c.Trash(ctx), (*client.TrashItem).GetPath)
 	ok(t, err)
-	wantNames(t, items, "/out", "/out")
-	_, err = c.RestorePath(ctx, "/out", client.RestoreOptions{})
-	ok(t, err)
-	got, _, err := c.ReadFile(ctx, "/out")
-	if err != nil || !bytes.Equal(got, want) {
-		t.Errorf("%d bytes came back (%v), which are not the %d that were written", len(got), err, len(want))
-	}
+	wantNames(t, items, "/out", "/out") // No draft is left.
+	ok(t, second(c.RestorePath(ctx, "/out", client.RestoreOptions{})))
+	wantFile(t, c, "/out", want)
+	return w, want
+}
 
+// Each record is a range of a chunk, which is the largest kind of edit.
+func TestARemovedFileTakesAnyNumberOfScatteredWrites(t *testing.T) {
+	scatter(t, start(t), 25_000, "a record")
+}
+
+// These records travel in the commits, and are more than any write may have.
+func TestAKeptFileWithAnyNumberOfChangesIsResaved(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	c, ctx := cluster.Client(), t.Context()
+	w, want := scatter(t, c, 50_000, "r")
 	kept, err := w.Keep(t.TempDir(), "/out", client.Metadata{})
 	ok(t, errors.Join(err, w.Close()))
 	wantCode(t, second(c.Resave(ctx, kept, "/out")), client.ErrConflict)

@@ -6,7 +6,7 @@
 
 **Fix.** The item is built in as many writes as it takes. Each but the last makes a draft, which the next takes out of the trash again. `Resave` builds so many changes in the same way, and then restores the item.
 
-**Test.** `TestARemovedFileTakesAnyNumberOfScatteredWrites`.
+**Test.** `TestARemovedFileTakesAnyNumberOfScatteredWrites`, `TestAKeptFileWithAnyNumberOfChangesIsResaved`.
 
 **Cost.** Two fields in `Patch`. The Writer's memory grows with the number of places that are written after the delete.
 
