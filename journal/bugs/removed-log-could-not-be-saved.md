@@ -6,6 +6,6 @@
 
 **Fix.** A patch to the trash can start from a whole file at a version, which is linked in by reference as a `Copy` is. Its size no longer matters.
 
-**Test.** `TestARemovedLogOfSomeMegabytesIsSavedToTheTrash`, and `TestAPatchToTheTrashStartsOnlyFromWhatIsTheSendersToUse` for the rights.
+**Test.** `TestARemovedLogOfSomeMegabytesIsSavedToTheTrash`, `TestWhatIsSavedToTheTrashOutlivesTheCollectionOfItsBase`, and `TestAPatchToTheTrashStartsOnlyFromWhatIsTheSendersToUse` for the rights.
 
 **Cost.** A new field in `Patch`, and the change "to the trash" has edits in the log. If the base is not checkpointed yet, the save takes one more commit and a pack.

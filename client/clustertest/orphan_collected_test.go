@@ -1,0 +1,51 @@
+package clustertest
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// The item shares the chunks and the tree of extents of a file that nothing else keeps.
+func TestWhatIsSavedToTheTrashOutlivesTheCollectionOfItsBase(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.RealTick, func(_ int, cfg *server.NodeConfig) {
+		cfg.History, cfg.Commit.CheckpointEvery = 200*time.Millisecond, 50*time.Millisecond
+	})
+	c, ctx := cluster.Client(), within(t, 2*time.Minute)
+	want := random(1 << 20)
+	w := openWriter(t, c, "/out")
+	ok(t, second(w.WriteAt(want, 0)))
+	ok(t, second(w.Sync()))
+	for offset := 0; offset < len(want); offset += 1 << 10 {
+		ok(t, second(w.WriteAt([]byte("x"), int64(offset))))
+		want[offset] = 'x'
+	}
+	ok(t, second(w.Sync()))
+	pin, err := c.Pin(ctx, 0)
+	ok(t, err)
+	w.Rebase("/out", pin.Number(), int64(len(want)))
+	must(t)(c.Remove(ctx, "/out", client.RemoveOptions{SkipTrash: true}))
+	ok(t, second(w.Append([]byte("the end"))))
+	must(t)(w.SaveToTrash("/out", client.Metadata{}))
+	ok(t, errors.Join(w.Close(), pin.Release(ctx)))
+
+	stored := storedData(t, cluster)
+	must(t)(c.Put(ctx, "/garbage", random(100_000), client.PutOptions{}))
+	must(t)(c.Remove(ctx, "/garbage", client.RemoveOptions{SkipTrash: true}))
+	for storedData(t, cluster) > stored {
+		if !retry.Sleep(ctx, 20*time.Millisecond) {
+			t.Fatal("nothing was collected")
+		}
+	}
+	cluster.Kill(0)
+	cluster.Restart(0)
+	c = cluster.Client()
+	ok(t, second(c.RestorePath(ctx, "/out", client.RestoreOptions{})))
+	wantFile(t, c, "/out", append(want, "the end"...))
+}
