@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -83,6 +84,7 @@ func (s *session) exchange(ctx context.Context, c *call) (*api.Response, *Error)
 	case <-ctx.Done():
 		s.withdraw(ctx, c)
 	}
+	s.judge(ctx, s.streakOf(&c.request), cmp.Or(c.failure, c.response.GetError(), c.response.GetOutcome().GetError()))
 	return c.response, c.failure
 }
 

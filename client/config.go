@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/framing"
@@ -33,6 +34,10 @@ const (
 	// buffers let one process hold thousands of connections.
 	flowWindow   = 4 << 20
 	socketBuffer = 8 << 10
+
+	// A framed session's pings say nothing of the connection that carries watches, listings and other calls, which a firewall
+	// may forget. So while a call waits, gRPC pings that one, and replaces it if it stays silent. It allows no shorter pause.
+	keepaliveAfter, keepaliveWithin = 10 * time.Second, 15 * time.Second
 )
 
 // Config says how to reach a tree. Only Servers is required.
@@ -89,6 +94,7 @@ func (c Config) connect(address string, extra ...grpc.DialOption) (*grpc.ClientC
 		grpc.WithWriteBufferSize(socketBuffer),
 		grpc.WithDisableRetry(),
 		grpc.WithIdleTimeout(0),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveAfter, Timeout: keepaliveWithin}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(api.MaxFrame), grpc.MaxCallSendMsgSize(api.MaxFrame)),
 	}
 	if c.Token != "" {

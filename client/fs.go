@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -27,7 +28,7 @@ func (t treeFS) Open(name string) (fs.File, error) {
 	if err != nil {
 		return nil, pathError("open", name, err)
 	}
-	view, stat := t.view.client.At(info.Version), fileInfo{info: info, name: path.Base(name)}
+	view, stat := t.view.numbered(info.Version), fileInfo{info: info, name: path.Base(name)}
 	if info.IsDir() {
 		return &fsDir{fs: treeFS{ctx: t.ctx, view: view}, path: resolved, stat: stat}, nil
 	}
@@ -65,19 +66,42 @@ func (t treeFS) resolve(name string, followLast bool) (string, Info, error) {
 	if !fs.ValidPath(name) {
 		return "", Info{}, fs.ErrInvalid
 	}
-	view, resolved := t.view, path.Join("/", name)
-	for range maxLinks {
-		link, info, err := view.firstLink(t.ctx, resolved)
-		if err != nil || info.Kind != api.Kind_SYMLINK || link == resolved && !followLast {
-			return resolved, info, err
+	view, dir, names := t.view, "/", strings.Split(name, "/")
+	for links := 0; links <= maxLinks; {
+		// What ".." means depends on the symlinks before it, so each step goes no further than the next.
+		n := slices.Index(names, "..")
+		if n < 0 {
+			n = len(names)
 		}
-		base := path.Dir(link)
-		if path.IsAbs(info.Target) {
-			base = "/"
+		step, rest := path.Join(dir, path.Join(names[:n]...)), names[n:]
+		found, info, err := view.firstLink(t.ctx, step)
+		if err != nil {
+			return "", Info{}, err
 		}
-		view, resolved = view.client.At(info.Version), path.Join(base, info.Target, resolved[len(link):])
+		view = view.numbered(info.Version)
+		last := found == step && len(rest) == 0
+		switch {
+		case info.Kind == api.Kind_SYMLINK && (followLast || !last):
+			links++
+			dir, names = path.Dir(found), append(strings.Split(info.Target+step[len(found):], "/"), rest...)
+			if path.IsAbs(info.Target) {
+				dir = "/"
+			}
+		case last:
+			return step, info, nil
+		case info.IsDir():
+			dir, names = path.Dir(step), rest[1:]
+		default:
+			return "", Info{}, api.Errorf(ErrNotDirectory, step, "")
+		}
 	}
 	return "", Info{}, api.Errorf(ErrInvalid, "", "too many symlinks")
+}
+
+// numbered returns a view with the same options, of the version with this number.
+func (v View) numbered(version uint64) View {
+	v.at, v.lagging = v.client.At(version).at, false
+	return v
 }
 
 // firstLink returns the first symlink on the way to a path, or else the path itself.

@@ -77,9 +77,17 @@ func (c *Client) WatchPages(ctx context.Context, path string, after uint64) iter
 
 // Versions yields the named versions.
 func (c *Client) Versions(ctx context.Context) iter.Seq2[*NamedVersion, error] {
-	return once(ctx, c.link, func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[NamedVersion], error) {
+	open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[NamedVersion], error) {
 		return tree.ListVersions(ctx, &api.ListVersionsRequest{})
-	})
+	}
+	return func(yield func(*NamedVersion, error) bool) {
+		for named, err := range once(ctx, c.link, open) {
+			c.seen.raise(named.GetVersion())
+			if !yield(named, err) {
+				return
+			}
+		}
+	}
 }
 
 // once is resume for the catalog, which has no versions to resume at: a stream

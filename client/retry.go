@@ -158,6 +158,8 @@ func (p *prober) back() {
 func (c *Client) Call(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
 	return c.link.retry(ctx, func(ctx context.Context, s *session) *Error {
 		defer s.attend()()
-		return api.AsError(call(ctx, s.conn))
+		failure := api.AsError(call(ctx, s.conn))
+		s.judge(ctx, &s.streaks.calls, failure)
+		return failure
 	})
 }

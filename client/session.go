@@ -32,6 +32,7 @@ type session struct {
 	cancel  context.CancelFunc
 
 	over    atomic.Bool
+	streaks streaks
 	wake    chan struct{} // to the sender: there may be something to send
 	doubted chan struct{} // to the link: look for another server
 

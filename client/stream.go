@@ -58,6 +58,7 @@ func (r *reception[T]) start(ctx, attempt context.Context, s *session, open open
 		r.message, r.err = r.stream.Recv()
 	}
 	failure := r.failure()
+	s.judge(attempt, &s.streaks.calls, failure)
 	if failure != nil {
 		r.stop()
 	}

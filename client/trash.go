@@ -51,6 +51,7 @@ func (c *Client) listTrash(ctx context.Context, start *api.ListTrashRequest) ite
 				return
 			}
 			request.After = item.Id
+			c.seen.raise(item.Version)
 			if item.Path != "" && !yield(item, nil) {
 				return
 			}

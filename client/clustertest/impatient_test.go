@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -54,7 +53,6 @@ func (l *firstServersLinks) sever() {
 
 // Each call is over before it alone would give the server up. The client must move on all the same.
 func TestAClientWithShortDeadlinesLeavesAServerThatIsCutOff(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	var links firstServersLinks
 	cluster := servertest.Start(t, 3, servertest.RealTick, links.option)
@@ -77,6 +75,7 @@ func TestAClientWithShortDeadlinesLeavesAServerThatIsCutOff(t *testing.T) {
 	calls := 0
 	for end := time.Now().Add(40 * time.Second); time.Now().Before(end); calls++ {
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		_, _ = impatient.Lagging().Stat(ctx, "/before") // The server still answers this, which must not redeem it.
 		_, err = impatient.Stat(ctx, "/after")
 		cancel()
 		if err == nil {

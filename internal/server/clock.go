@@ -33,8 +33,9 @@ type clock struct {
 
 // agreement is the result of a vote. Times are in milliseconds, since a Duration cannot hold every error.
 type agreement struct {
-	unixMs int64
-	at     time.Time // only its monotonic reading is used
+	unixMs    int64
+	at        time.Time // only its monotonic reading is used
+	ownLeadMs int64     // This machine's clock was so far ahead.
 }
 
 // Now returns the agreed time, or before the first vote this machine's.
@@ -44,6 +45,16 @@ func (c *clock) Now() time.Time {
 		return c.own()
 	}
 	return time.UnixMilli(a.unixMs).Add(time.Since(a.at))
+}
+
+// forTokens returns the time by which tokens are made and end. That is this machine's, which needs
+// no vote and follows a correction at once, unless the last vote found it plainly wrong.
+func (c *clock) forTokens() time.Time {
+	const plainlyWrongMs = 5 * 60 * 1000
+	if a := c.agreed.Load(); a != nil && max(a.ownLeadMs, -a.ownLeadMs) > plainlyWrongMs {
+		return c.Now()
+	}
+	return c.own()
 }
 
 func (c *clock) aheadMs() int64 { return c.own().UnixMilli() - c.Now().UnixMilli() }
@@ -80,7 +91,7 @@ func (c *clock) vote(local func() time.Time, members []int64, store *int64) {
 	if nearOwn(median) && slices.ContainsFunc(others, nearOwn) {
 		median = own
 	}
-	c.agreed.Store(&agreement{unixMs: localMs + median, at: at})
+	c.agreed.Store(&agreement{unixMs: localMs + median, at: at, ownLeadMs: own - median})
 }
 
 // steady returns a clock that cannot be set, to compare the witnesses with.

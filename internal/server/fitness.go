@@ -80,6 +80,7 @@ func (s *Server) checkStore(ctx context.Context, t *core, store objstore.Store) 
 		putErrors = s.meter.Stats().ByVerb[objstore.VerbPut].Errors
 		write := s.fitness.Load().err != nil || putErrors != before
 
+		began := time.Now()
 		attempt, cancel := context.WithTimeout(ctx, timeout)
 		err := s.checkOnce(attempt, t, store, write)
 		cancel()
@@ -96,9 +97,25 @@ func (s *Server) checkStore(ctx context.Context, t *core, store objstore.Store) 
 		pause := checkFitEvery
 		if err != nil {
 			pause = checkUnfitEvery
+			s.unanswered.CompareAndSwap(nil, &began)
+		} else {
+			s.unanswered.Store(nil)
 		}
 		retry.Sleep(ctx, pause)
 	}
+}
+
+// storeSilence returns for how long the store has answered neither the checks nor anything else.
+// The meter cannot tell: it sees no failure in a request that hangs, and an idle server makes none through it.
+func (s *Server) storeSilence() time.Duration {
+	since := s.unanswered.Load()
+	if since == nil {
+		return 0
+	}
+	if quiet := time.Since(s.lastAnswer()); quiet >= firstCheckTimeout {
+		return min(quiet, time.Since(*since))
+	}
+	return 0
 }
 
 // checkOnce tries the store and, if that accepts this server, holds a vote on the time.

@@ -121,7 +121,7 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 		func(d grpc.StreamDesc) bool { return d.StreamName == "Session" })].Handler
 	handle := func(s grpc.ServerStream) error { return session(n.Server, s) }
 	if cfg.Keys != nil {
-		n.gate = access.NewGate(cfg.Keys, &n.tokens, cfg.now)
+		n.gate = access.NewGate(cfg.Keys, &n.tokens, func() time.Time { return n.clock.forTokens() })
 		n.gate.Limits = cfg.TokenLimits
 		options, handle = n.gate.ServerOptions(), func(s grpc.ServerStream) error {
 			return n.gate.Stream(n.Server, s, &grpc.StreamServerInfo{FullMethod: api.Tree_Session_FullMethodName}, session)

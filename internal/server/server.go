@@ -102,7 +102,8 @@ type Server struct {
 	visibility visibility
 	clock      clock
 	fitness    atomic.Pointer[fitness]
-	full       atomic.Bool // The bucket is full.
+	unanswered atomic.Pointer[time.Time] // The checks of the store have failed since then. It is nil if the last did not.
+	full       atomic.Bool               // The bucket is full.
 	voters     atomic.Uint64
 	laxStore   atomic.Bool // It takes headers that were not signed.
 	latency    struct{ write, read metrics.Latency }

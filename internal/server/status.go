@@ -70,7 +70,7 @@ func (s *Server) describeStore() *api.StoreStatus {
 	store := &api.StoreStatus{
 		ByVerb: make(map[string]*api.Traffic),
 		PutUs:  uint64(stats.PutLatency.Microseconds()), GetUs: uint64(stats.GetLatency.Microseconds()),
-		FailingMs: uint64(stats.Failing().Milliseconds()),
+		FailingMs: uint64(max(stats.Failing(), s.storeSilence()).Milliseconds()),
 		Full:      s.full.Load(),
 		Congested: s.link.Congested(uplink.Urgent), BytesInFlight: uint64(inFlight), BytesPerSecond: uint64(delivered),
 	}

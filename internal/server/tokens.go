@@ -70,7 +70,7 @@ func (s tokens) add(ctx context.Context, changes ...catalog.Change) error {
 }
 
 func (s tokens) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*api.Credential, error) {
-	wanted, err := access.NewToken(req, access.From(ctx).Name(), s.server.cfg.now())
+	wanted, err := access.NewToken(req, access.From(ctx).Name(), s.server.clock.forTokens())
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func (s tokens) RevokeToken(ctx context.Context, req *api.RevokeTokenRequest) (*
 		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no token is named %.64q", name)
 	}
 	if token.GetRevokedMs() == 0 {
-		token.RevokedMs = s.server.cfg.now().UnixMilli()
+		token.RevokedMs = s.server.clock.forTokens().UnixMilli()
 		if err := s.add(ctx, catalog.Revoked.Set(name, &catalog.Hold{}), catalog.Tokens.Set(name, token)); err != nil {
 			return nil, err
 		}
@@ -136,7 +136,7 @@ func (s tokens) RevealToken(ctx context.Context, req *api.RevealTokenRequest) (*
 	case token == nil || token.GetId() != req.GetId():
 		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no token has that id")
 	}
-	if err := access.CheckLive(b, token, s.server.cfg.now); err != nil {
+	if err := access.CheckLive(b, token, s.server.clock.forTokens); err != nil {
 		return nil, err
 	}
 	return s.server.cfg.Keys.Credential(token), nil

@@ -3,16 +3,23 @@ package server
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/replica"
 )
 
-// watchQuiet is how many versions may pass before a watcher is told where to resume, events or none.
-const watchQuiet = 64
+const (
+	// watchQuiet is how many versions may pass before a watcher is told where to resume, events or none.
+	watchQuiet = 64
+	// watchPulse is how long it may go untold of fewer, which would in time leave its place behind the horizon.
+	// A watch that has had no commit for this long also makes sure that there is none.
+	watchPulse = time.Second
+)
 
 // Watch implements api.TreeServer.
 func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error {
@@ -35,17 +42,19 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 	if err != nil {
 		return api.AsError(err)
 	}
-	told := at
+	told, toldAt := at, time.Now()
 	pass := access.From(ctx)
 	tell := func(events []*api.Event, through uint64) error {
-		if len(events) == 0 && through < told+watchQuiet {
+		due := through >= told+watchQuiet || through > told && time.Since(toldAt) >= watchPulse
+		if len(events) == 0 && !due {
 			return nil
 		}
-		told = through
+		told, toldAt = through, time.Now()
 		return stream.Send(&api.Events{Events: events, Through: through})
 	}
-	for feed := t.replica.Feed(req.GetPath(), at); ; {
-		commits, through, err := feed.Next(ctx)
+	feed := t.replica.Feed(req.GetPath(), at)
+	for {
+		commits, through, err := t.nextOrPulse(ctx, feed, at)
 		if err != nil {
 			return api.AsError(err)
 		}
@@ -58,6 +67,7 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 				return api.AsError(err)
 			}
 		}
+		at = through
 		err = tell(nil, through)
 		if err != nil {
 			return api.AsError(err)
@@ -66,6 +76,18 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 			retry.Sleep(ctx, rest)
 		}
 	}
+}
+
+// nextOrPulse is Next for a feed that has come to a version, but returns without a commit if none comes soon.
+// Silence may mean that this server is cut off, so it then takes a read index. If that fails, the client goes to another.
+func (t *core) nextOrPulse(ctx context.Context, feed *replica.Feed, at uint64) ([]*commitlog.Commit, uint64, error) {
+	wait, cancel := context.WithTimeout(ctx, watchPulse)
+	defer cancel()
+	if _, err := t.replica.AtLeast(wait, at+1); err == nil {
+		return feed.Next(ctx)
+	}
+	_, err := t.replica.Latest(ctx)
+	return nil, at, cmp.Or(err, ctx.Err())
 }
 
 func eventsOf(c *commitlog.Commit, watched string) (events []*api.Event) {

@@ -73,7 +73,13 @@ func (c Cluster) examineSilence() Finding {
 
 func (c Cluster) examineRegister() Finding {
 	switch {
-	case c.Members == 0 && !c.Serving():
+	case c.Members == 0 && c.any(func(s Server) bool { return s.Status.GetReady() }):
+		return Finding{
+			Grave: true, Problem: "no member of the register answers, so writes and linearizable reads are refused",
+			Advice: "Start the members with their disks as they are, or mend the network. Nothing is lost meanwhile. " +
+				`If they are gone for good, see "A lost quorum" in docs/operations.md, and the sections after it.`,
+		}
+	case c.Members == 0:
 		return Finding{
 			Grave: true, Problem: "the servers have no tree",
 			Advice: "For a new cluster, run 'coppice init --peers'. If the bucket has a tree, do not: " +
@@ -118,9 +124,13 @@ func (c Cluster) examineServer(s Server) Finding {
 	return fine
 }
 
+func (s Server) storeFailing() time.Duration {
+	return time.Duration(s.Status.GetStore().GetFailingMs()) * time.Millisecond
+}
+
 func (c Cluster) examineStore(s Server) Finding {
 	store := s.Status.GetStore()
-	failing := time.Duration(store.GetFailingMs()) * time.Millisecond
+	failing := s.storeFailing()
 	switch {
 	case store.GetTrouble() != "":
 		return Finding{

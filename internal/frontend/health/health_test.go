@@ -46,7 +46,7 @@ func TestJudge(t *testing.T) {
 		{"no server answers", true, false, func(s *scene) { s.fail(client.ErrUnavailable, 0, 1, 2) }},
 		{"refuse this token", true, false, func(s *scene) { s.fail(client.ErrDenied, 0, 1, 2) }},
 		{"no server is committing", true, false, func(s *scene) { s.reports[0].Status.Committing = false }},
-		{"every request of a for 5s", true, true, func(s *scene) { s.reports[0].Status.Store.FailingMs = 5000 }},
+		{"every request of a for 5s", true, false, func(s *scene) { s.reports[0].Status.Store.FailingMs = 5000 }},
 		{"takes 400ms", false, true, func(s *scene) { s.reports[0].Status.Store.PutUs = 400_000 }},
 		{"link from a to the store: it carries about 100 Mbit/s", false, true, func(s *scene) {
 			s.reports[0].Status.Store = &api.StoreStatus{Congested: true, BytesPerSecond: 12_500_000, BytesInFlight: 16 << 20}

@@ -97,6 +97,7 @@ type outcome struct {
 
 // An outage may swallow every attempt at a Put, and the budget too. So one that is still unanswered
 // after firstRescue is sent again all the same, and then at doubling intervals.
+// But one that the store has throttled waits until the store takes another.
 const (
 	firstRescue = 3 * time.Second
 	maxRescues  = 8
@@ -179,13 +180,19 @@ func (r *race) run(ctx context.Context) outcome {
 		select {
 		case o := <-r.outcomes:
 			r.running--
+			if o.err == nil {
+				r.policy.refusing.Store(false)
+			}
 			if isFinal(o.err) {
 				if !late {
 					r.policy.observe(r.size, false)
 				}
 				return o
 			}
-			throttled = throttled || errors.Is(o.err, ErrThrottled) || errors.Is(o.err, ErrFull)
+			if errors.Is(o.err, ErrThrottled) || errors.Is(o.err, ErrFull) {
+				throttled = true
+				r.policy.refusing.Store(true)
+			}
 			if !throttled {
 				r.repeat()
 			}
@@ -201,7 +208,8 @@ func (r *race) run(ctx context.Context) outcome {
 				r.repeat()
 			}
 		case <-rescue.C:
-			if r.link != nil && r.newest.WorthRepeating() {
+			unwelcome := throttled && r.policy.refusing.Load()
+			if r.link != nil && !unwelcome && r.newest.WorthRepeating() {
 				r.launch()
 				rescues++
 			}

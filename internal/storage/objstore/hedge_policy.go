@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -33,6 +34,7 @@ type hedgePolicy struct {
 	quantile float64
 	budget   float64
 	minDelay time.Duration
+	refusing atomic.Bool // The store has asked for less, and no request has succeeded since.
 
 	mu     sync.Mutex
 	tokens float64

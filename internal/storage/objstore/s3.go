@@ -51,7 +51,8 @@ func OpenS3(ctx context.Context, cfg S3Config) (*S3, error) {
 	if cfg.Bucket == "" {
 		return nil, errors.New("open store: no bucket given")
 	}
-	s := &S3{bucket: cfg.Bucket, gets: newHTTPClient(maxGetConnections), others: newHTTPClient(maxOtherConnections)}
+	clock := new(storeClock)
+	s := &S3{bucket: cfg.Bucket, gets: newHTTPClient(maxGetConnections, clock), others: newHTTPClient(maxOtherConnections, clock)}
 	s.encryption = cfg.Encryption
 	s.encryptionKey = cfg.EncryptionKey
 	if prefix := strings.Trim(cfg.Prefix, "/"); prefix != "" {
@@ -70,6 +71,7 @@ func OpenS3(ctx context.Context, cfg S3Config) (*S3, error) {
 		if err != nil {
 			return nil, fmt.Errorf("open store at %s: %w", cmp.Or(address, "AWS"), err)
 		}
+		e.clock = clock
 		s.endpoints = append(s.endpoints, e)
 	}
 	return s, nil
@@ -78,9 +80,9 @@ func OpenS3(ctx context.Context, cfg S3Config) (*S3, error) {
 // newHTTPClient keeps every connection that it opens, and queues requests when
 // all are busy. Without that bound a short stall makes each new request dial,
 // dialling takes the processor, and the stall never ends.
-func newHTTPClient(connections int) *http.Client {
+func newHTTPClient(connections int, clock *storeClock) *http.Client {
 	return &http.Client{
-		Transport: &http.Transport{
+		Transport: datedTransport{clock: clock, Transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
 			TLSHandshakeTimeout: 10 * time.Second,
@@ -88,7 +90,7 @@ func newHTTPClient(connections int) *http.Client {
 			MaxIdleConnsPerHost: connections,
 			IdleConnTimeout:     time.Minute,
 			DisableCompression:  true,
-		},
+		}},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }

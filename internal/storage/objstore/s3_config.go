@@ -64,6 +64,7 @@ func (cfg S3Config) options(ctx context.Context, client *http.Client) (s3.Option
 
 // An endpoint is one server of the store.
 type endpoint struct {
+	clock   *storeClock
 	client  *s3.Client
 	signer  *v4.Signer
 	options s3.Options

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/aws/smithy-go"
 )
@@ -72,7 +71,7 @@ func (e *endpoint) signedGet(ctx context.Context, target *url.URL, r Range) (*ht
 	if r != (Range{}) {
 		request.Header.Set("Range", r.header())
 	}
-	err = e.signer.SignHTTP(ctx, credentials, request, emptyDigest, "s3", e.options.Region, time.Now())
+	err = e.signer.SignHTTP(ctx, credentials, request, emptyDigest, "s3", e.options.Region, e.clock.now())
 	return request.WithContext(ctx), err
 }
 

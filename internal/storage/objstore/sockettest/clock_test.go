@@ -1,0 +1,47 @@
+package sockettest
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// To the signer, a store whose clock is off is the same as a machine whose own is.
+func TestRequestsAreSignedByTheStoresClock(t *testing.T) {
+	for _, lead := range []time.Duration{-20 * time.Minute, 2 * time.Hour, 400 * 24 * time.Hour} {
+		timely := func(date string) bool {
+			signed, err := time.Parse("20060102T150405Z", date)
+			return err == nil && time.Until(signed.Add(-lead)).Abs() < 5*time.Minute
+		}
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Date", time.Now().Add(lead).UTC().Format(http.TimeFormat))
+			if !timely(r.Header.Get("X-Amz-Date")) {
+				w.WriteHeader(http.StatusForbidden)
+				_, _ = w.Write([]byte("<Error><Code>RequestTimeTooSkewed</Code></Error>"))
+			}
+		}))
+		defer server.Close()
+		store := fakestoretest.Open(t, objstore.S3Config{Endpoints: []string{server.URL}, Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
+
+		_, _ = store.Get(t.Context(), "key", objstore.Range{}) // Nothing has told it the time yet.
+		if _, err := store.Get(t.Context(), "key", objstore.Range{}); err != nil {
+			t.Errorf("with the store %v ahead: %v", lead, err)
+		}
+		put, putErr := store.SignPut(t.Context(), "key", 1, [32]byte{})
+		get, getErr := store.SignGet(t.Context(), "key", objstore.Range{Length: 1})
+		if putErr != nil || getErr != nil {
+			t.Fatal(putErr, getErr)
+		}
+		for _, signed := range []objstore.SignedRequest{put, get} {
+			target, err := url.Parse(signed.URL)
+			if err != nil || !timely(target.Query().Get("X-Amz-Date")) {
+				t.Errorf("with the store %v ahead, it signed %s", lead, signed.URL)
+			}
+		}
+	}
+}
