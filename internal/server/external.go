@@ -7,6 +7,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -39,7 +40,7 @@ func (t *core) prepareExternals(ctx context.Context, req *commit.Request, charge
 			continue
 		}
 		external := &commit.ExternalSubtree{Op: uint32(i)}
-		entry, from, err := t.externalSource(ctx, op)
+		entry, from, err := t.externalSource(ctx, req.GetRights(), op)
 		if err == nil {
 			external.Version, external.Base = from.Number, from.Base
 			err = t.replica.Explain(ctx, from.Number, t.checkpointExternal(ctx, req.GetWho(), entry, external))
@@ -63,7 +64,7 @@ func (t *core) prepareExternals(ctx context.Context, req *commit.Request, charge
 	return nil
 }
 
-func (t *core) externalSource(ctx context.Context, op *api.Op) (*namespace.Entry, *commitlog.Version, error) {
+func (t *core) externalSource(ctx context.Context, rights *api.Token, op *api.Op) (*namespace.Entry, *commitlog.Version, error) {
 	if c := op.GetCopy(); c != nil {
 		v, err := t.replica.ResolveFor(ctx, c.GetAt(), c.GetFrom())
 		if err != nil {
@@ -78,6 +79,11 @@ func (t *core) externalSource(ctx context.Context, op *api.Op) (*namespace.Entry
 	}
 	name := op.GetRestoreTrash().GetId()
 	item, err := t.trashReader(ctx).Get(s.Trash, trash.IDOf(name))
+	if err == nil && rights != nil { // The committer checks this too, but by then the preparation has been paid for.
+		if denial := access.CheckTrash(rights, op, item.Path); denial != nil {
+			return nil, nil, denial
+		}
+	}
 	if err == nil && item.Entry == nil {
 		err = api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")
 	}
@@ -88,6 +94,9 @@ func (t *core) checkpointExternal(ctx context.Context, who string, entry *namesp
 	if entry.Checkpointed() {
 		external.Entry = entry.Append(nil)
 		return nil
+	}
+	if refusal := access.From(ctx).CountLeases(1); refusal != nil {
+		return refusal
 	}
 	take := &api.TakeLease{Nonce: commitlog.Nonce(), Seconds: externalLease}
 	version, err := t.commit(ctx, who, nil, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -134,34 +135,58 @@ func (t *core) dropWriteLeases(ctx context.Context, b catalog.Catalog, f *api.Le
 	return count, flush()
 }
 
-// dropClaimLeases fences the holders. The committer removes the claims that one commit leaves.
+// dropClaimLeases fences the holders, and removes their claims. It returns how many had not ended already.
+// One end of a lease removes only some claims, so it goes on until the leases' rows are gone.
 func (t *core) dropClaimLeases(ctx context.Context, b catalog.Catalog, f *api.LeaseFilter) (count uint64, err error) {
-	var ops []*api.Op
-	flush := func() error {
-		if len(ops) == 0 {
-			return nil
-		}
-		_, err := t.commit(ctx, "", nil, ops...)
-		ops = nil
-		return err
-	}
+	var keys []string
 	for row, err := range catalog.ClaimLeases.Scan(b, "") {
 		if err != nil {
 			return 0, err
 		}
-		if row.Value.GetEnded() || !matches(f, row.Key, row.Value.GetWho()) {
+		if !matches(f, row.Key, row.Value.GetWho()) {
 			continue
 		}
-		id, _ := block.ParseWriteLease(row.Key)
-		end := &api.EndClaimLease{Lease: &api.Lease{Version: id.Number, Nonce: id.Nonce}}
-		ops = append(ops, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: end}})
-		count++
-		if count%claimLeasesPerDrop != 0 {
-			continue
+		keys = append(keys, row.Key)
+		if !row.Value.GetEnded() {
+			count++
 		}
-		if err := flush(); err != nil {
+	}
+	for len(keys) > 0 {
+		keys, err = t.endClaimLeases(ctx, keys)
+		if err != nil {
 			return 0, err
 		}
 	}
-	return count, flush()
+	return count, nil
+}
+
+// endClaimLeases ends each lease once, and returns those that still have claims.
+func (t *core) endClaimLeases(ctx context.Context, keys []string) (left []string, err error) {
+	var version uint64
+	for batch := range slices.Chunk(keys, claimLeasesPerDrop) {
+		var ops []*api.Op
+		for _, key := range batch {
+			id, _ := block.ParseWriteLease(key)
+			end := &api.EndClaimLease{Lease: &api.Lease{Version: id.Number, Nonce: id.Nonce}}
+			ops = append(ops, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: end}})
+		}
+		version, err = t.commit(ctx, "", nil, ops...)
+		if err != nil {
+			return nil, err
+		}
+	}
+	state, err := t.replica.AtLeast(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		row, err := catalog.ClaimLeases.Get(t.log.Catalog(ctx, state), key)
+		if err != nil {
+			return nil, err
+		}
+		if row.Value != nil {
+			left = append(left, key)
+		}
+	}
+	return left, nil
 }

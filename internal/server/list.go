@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/readahead"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -56,10 +57,12 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 	if err != nil {
 		return err
 	}
+	memory := access.From(ctx).NewHolding()
+	defer memory.Close()
 	// Sending a page, which encodes it, takes as long as filling one.
 	for page, err := range readahead.By(ctx, 2, func(ctx context.Context) iter.Seq2[*api.Page, error] {
 		return func(yield func(*api.Page, error) bool) {
-			if err := list(t.streamingReader(ctx), v, latest, req, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
+			if err := list(t.streamingReader(ctx), v, latest, req, memory, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
 				yield(nil, err)
 			}
 		}
@@ -87,7 +90,7 @@ func checkCursor(req *api.ListRequest) error {
 	return nil
 }
 
-func list(r namespace.Reader, v *commitlog.Version, latest *commitlog.State, req *api.ListRequest, send func(*api.Page) bool) error {
+func list(r namespace.Reader, v *commitlog.Version, latest *commitlog.State, req *api.ListRequest, budget namespace.Budget, send func(*api.Page) bool) error {
 	dir, err := r.Lookup(v.Root, req.GetPath())
 	if err != nil {
 		return err
@@ -96,7 +99,7 @@ func list(r namespace.Reader, v *commitlog.Version, latest *commitlog.State, req
 		return &api.Error{Code: api.Code_NOT_DIRECTORY, Path: req.GetPath()}
 	}
 	page, size, count := &api.Page{Version: v.Number}, 0, uint64(0)
-	for e, err := range r.List(dir.Entry, namespace.Listing{After: req.GetAfter(), Recursive: req.GetRecursive()}) {
+	for e, err := range r.List(dir.Entry, namespace.Listing{After: req.GetAfter(), Recursive: req.GetRecursive(), Budget: budget}) {
 		if err != nil {
 			return err
 		}
@@ -159,7 +162,9 @@ func diff(r namespace.Reader, from, to *commitlog.Version, path string, stream a
 		return absent
 	}
 	page, size := &api.Differences{From: from.Number, To: to.Number}, 0
-	for d, err := range r.Diff(path, before.Entry, after.Entry) {
+	memory := access.From(stream.Context()).NewHolding()
+	defer memory.Close()
+	for d, err := range r.DiffWithin(memory, path, before.Entry, after.Entry) {
 		if err != nil {
 			return err
 		}

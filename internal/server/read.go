@@ -111,11 +111,18 @@ func (c *call) stat(req *api.Stat) {
 	}
 	c.serve(req.GetAt(), len(paths) <= quickPaths, func(v view) error {
 		stats := &api.Stats{Version: v.Number, Found: make([]*api.Found, len(paths)), NowS: c.session.server.clock.Now().Unix()}
+		ahead := warmer{log: c.session.tree.log, cold: v.Version, paths: paths}
 		if v.mayWait && len(paths) > 1 {
-			v.Version = &commitlog.Version{Number: v.Number, Root: c.session.tree.log.Warm(v.Source, v.Version.Root, validPaths(paths))}
+			ahead.memory = c.session.pass.NewHolding()
+			defer ahead.memory.Close()
+		} else {
+			ahead.next = len(paths)
 		}
 		size := 0
 		for i, path := range paths {
+			if i == ahead.next {
+				v.Version = ahead.warm(v.Source)
+			}
 			found, refusal, err := find(v.Reader, v.Version, path)
 			if err != nil {
 				return err
@@ -175,15 +182,6 @@ func find(r namespace.Reader, v *commitlog.Version, path string) (found namespac
 		return found, api.AsError(err), nil
 	}
 	return found, nil, err
-}
-
-func validPaths(paths []string) (valid []string) {
-	for _, path := range paths {
-		if api.CheckPath(path) == nil {
-			valid = append(valid, path)
-		}
-	}
-	return valid
 }
 
 func (c *call) read(req *api.Read) {

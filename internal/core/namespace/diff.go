@@ -50,6 +50,11 @@ type diffStep struct {
 // which may be nil. It does not enter a directory that only one side has.
 // Now and then it yields a Pulse, so that its caller can stop it.
 func (r Reader) Diff(path string, before, after *Entry) iter.Seq2[Difference, error] {
+	return r.DiffWithin(unlimited{}, path, before, after)
+}
+
+// DiffWithin is Diff, and reads ahead only as far as a budget allows.
+func (r Reader) DiffWithin(budget Budget, path string, before, after *Entry) iter.Seq2[Difference, error] {
 	return func(yield func(Difference, error) bool) {
 		at := &breadcrumbs{starts: []int{0}}
 		ahead := r.appendSteps(nil, diffStep{name: path, before: before, after: after})
@@ -62,8 +67,12 @@ func (r Reader) Diff(path string, before, after *Entry) iter.Seq2[Difference, er
 			}
 			if next.rest != nil {
 				var done int
-				ahead, done = r.diffRound(ahead)
+				ahead, done = r.diffRound(ahead, diffWindowFor(budget, len(ahead), at))
 				work += done
+				if err := budget.Need(int64(len(ahead))*stepBytes + at.bytes()); err != nil {
+					yield(Difference{}, err)
+					return
+				}
 			} else {
 				ahead = ahead[:len(ahead)-1]
 				at.push(next.depth, next.name)
@@ -98,12 +107,20 @@ func (r Reader) appendSteps(steps []diffStep, pair diffStep) []diffStep {
 	return append(steps, pair)
 }
 
-// diffRound goes on with the directories nearest the end of ahead. It also says how much work that was.
-func (r Reader) diffRound(ahead []diffStep) (_ []diffStep, work int) {
-	window := diffWindow
-	if len(ahead) > maxDiffSteps {
-		window = 1
+// diffWindowFor returns how many steps the next round may look at. It adds twice as many at the very most.
+func diffWindowFor(budget Budget, ahead int, at *breadcrumbs) int {
+	if ahead > maxDiffSteps {
+		return 1
 	}
+	window := diffWindow
+	for window > 1 && !budget.Want(int64(ahead+2*window)*stepBytes+at.bytes()) {
+		window /= 8
+	}
+	return window
+}
+
+// diffRound goes on with the directories nearest the end of ahead. It also says how much work that was.
+func (r Reader) diffRound(ahead []diffStep, window int) (_ []diffStep, work int) {
 	var open []int // These are indexes into ahead, from its end backwards.
 	var roots []btree.Tree[*Entry]
 	for i := len(ahead) - 1; i >= max(0, len(ahead)-window) && len(open) < diffDirectories; i-- {

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"iter"
 	"strings"
 
@@ -27,6 +28,7 @@ type Named struct {
 type Listing struct {
 	After     string // a Name to resume after, which need not exist
 	Recursive bool
+	Budget    Budget // It may be nil.
 }
 
 // List yields the entries of dir in name order. If recursive, each directory is followed by what is in it.
@@ -34,7 +36,7 @@ func (r Reader) List(dir *Entry, l Listing) iter.Seq2[Named, error] {
 	return func(yield func(Named, error) bool) {
 		var err error
 		if l.Recursive {
-			err = r.listDeep(dir, l.After, yield)
+			err = r.listDeep(dir, l.After, cmp.Or[Budget](l.Budget, unlimited{}), yield)
 		} else {
 			c := r.cursor(dir, l.After)
 			for name, e, ok := c.Next(); ok; name, e, ok = c.Next() {
@@ -186,18 +188,27 @@ func (r Reader) fetchAll(level []btree.Tree[*Entry]) {
 	}
 }
 
-func (r Reader) listDeep(dir *Entry, after string, yield func(Named, error) bool) error {
+func (r Reader) listDeep(dir *Entry, after string, budget Budget, yield func(Named, error) bool) error {
 	w := walk{reader: r}
 	w.resume(dir, after)
 	path := breadcrumbsOf(after)
 	var ahead []*stretch
 	var sizeAhead uint64
+	holding := func(entries uint64) int64 {
+		return int64(entries)*visitBytes + int64(len(w.open))*stepBytes + path.bytes()
+	}
 	// Start with little: the reader may want only the first few.
 	for window := uint64(1); ; window = min(2*window+stretchEntries, aheadEntries) {
 		for sizeAhead < window {
+			if len(ahead) > 0 && !budget.Want(holding(sizeAhead+stretchEntries+smallEntries)) {
+				break
+			}
 			s := w.cut()
 			if s == nil {
 				break
+			}
+			if err := budget.Need(holding(sizeAhead + s.size)); err != nil {
+				return err
 			}
 			go s.fill(r)
 			ahead, sizeAhead = append(ahead, s), sizeAhead+s.size

@@ -139,6 +139,11 @@ func (p *Pass) LeaseRefusal(w *api.Write) *api.Error {
 			n++
 		}
 	}
+	return p.CountLeases(n)
+}
+
+// CountLeases adds leases that are about to be taken in the token's name, unless that would pass its limit.
+func (p *Pass) CountLeases(n int64) *api.Error {
 	if n == 0 || p == nil || p.account == nil {
 		return nil
 	}
@@ -149,7 +154,7 @@ func (p *Pass) LeaseRefusal(w *api.Write) *api.Error {
 // alwaysAllowed is what a connection may hold even if its token is at the limit. It is enough to ask for the status.
 const alwaysAllowed = 256
 
-// Holding is the memory that one session or connection is charged for. Closing it frees
+// Holding is the memory that one session, connection or call is charged for. Closing it frees
 // all of that, so a request that outlives its session leaks nothing. A nil Holding has no limit.
 type Holding struct {
 	account *account
@@ -188,6 +193,35 @@ func (h *Holding) takeUpTo(bytes, limit int64) *api.Error {
 	}
 	h.bytes += bytes
 	return nil
+}
+
+// Need makes bytes the whole charge of a call, unless that leaves too little for the token's sessions.
+func (h *Holding) Need(bytes int64) error {
+	if h == nil || h.resize(bytes, h.account.bulkLimit()) {
+		return nil
+	}
+	return h.account.refuse(&h.account.memory)
+}
+
+// Want is Need for what the call can do without. All such calls together get half of the token's memory.
+func (h *Holding) Want(bytes int64) bool {
+	return h == nil || h.resize(bytes, h.account.memory.limit/2)
+}
+
+func (h *Holding) resize(bytes, limit int64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.closed {
+		return true
+	}
+	memory, more := &h.account.memory, bytes-h.bytes
+	held := memory.held.Add(more)
+	if more > 0 && held > limit {
+		memory.held.Add(-more)
+		return false
+	}
+	h.bytes = bytes
+	return true
 }
 
 // Force charges bytes that are held already, such as those of a refusal. It

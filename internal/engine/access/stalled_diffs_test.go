@@ -4,21 +4,32 @@ import (
 	"context"
 	"runtime"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/access"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// A diff holds its list of what lies ahead for as long as its caller does not read, and is
-// charged for a few pages. It measures the heap, so it runs alone.
+// A diff holds its list of what lies ahead for as long as its caller does not read. It measures the heap, so it runs alone.
 func TestStalledDiffsStayWithinTheirTokensMemory(t *testing.T) {
-	known.Bug(t)
+	stall(t, 1, func(ctx context.Context, tree api.TreeClient, from, to *api.At) (grpc.ClientStream, error) {
+		return tree.Diff(ctx, &api.DiffRequest{Path: "/p/g", From: from, To: to})
+	})
+}
+
+// So does a recursive listing, once it has got going.
+func TestStalledListingsStayWithinTheirTokensMemory(t *testing.T) {
+	stall(t, 100, func(ctx context.Context, tree api.TreeClient, _, _ *api.At) (grpc.ClientStream, error) {
+		return tree.List(ctx, &api.ListRequest{Path: "/p/g", Recursive: true})
+	})
+}
+
+// stall opens many calls on two versions of a tree of clones, and reads only their first pages.
+func stall(t *testing.T, pages int, open func(ctx context.Context, tree api.TreeClient, from, to *api.At) (grpc.ClientStream, error)) {
 	const limit = 32 << 20
 	limited := func(_ int, cfg *server.NodeConfig) { cfg.TokenLimits = access.Limits{Memory: limit} }
 	l := lab{t, &shared{cluster: servertest.Start(t, 1, servertest.WithKeys(t), limited)}}
@@ -47,13 +58,18 @@ func TestStalledDiffsStayWithinTheirTokensMemory(t *testing.T) {
 	before := heap()
 
 	for i := range 50 {
-		if diff, err := tree.Diff(ctx, &api.DiffRequest{Path: "/p/g", From: versions[0], To: versions[1]}); err == nil {
-			_, _ = diff.Recv() // It may be refused.
+		call, err := open(ctx, tree, versions[0], versions[1])
+		for page := 0; page < pages && err == nil; page++ {
+			err = call.RecvMsg(new(emptypb.Empty))
 		}
-		time.Sleep(100 * time.Millisecond)
-		if grown := heap() - before; grown > 8*limit {
-			t.Fatalf("with %d diffs that it does not read, a token with a limit of %d MiB makes the server hold %d MiB, and is charged for %d MiB",
+		if err != nil && (i < 2 || api.CodeOf(err) != api.Code_OVERLOADED) {
+			t.Fatalf("call %d: %v", i+1, err)
+		}
+		if grown := heap() - before; grown > 4*limit {
+			t.Fatalf("with %d calls that it does not read, a token with a limit of %d MiB makes the server hold %d MiB, and is charged for %d MiB",
 				i+1, limit>>20, grown>>20, l.usage(h.name()).GetMemoryBytes()>>20)
 		}
 	}
+	cancel()
+	l.until("all is freed", func() bool { return l.usage(h.name()).GetMemoryBytes() == 0 })
 }
