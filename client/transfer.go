@@ -218,6 +218,10 @@ func (t transfer) judge(response *http.Response) *Error {
 		return t.failure(ErrUnavailable, "the store says %s", response.Status)
 	case status == http.StatusForbidden, status == http.StatusUnauthorized:
 		return t.failure(ErrDenied, "the store says %s", response.Status)
+	case status == http.StatusPreconditionFailed && t.onlyIfAbsent():
+		return nil // An earlier attempt has stored it. Only this content can be under the key, and the write lease keeps it there.
+	case status == http.StatusConflict && t.onlyIfAbsent():
+		return t.failure(ErrUnavailable, "another attempt is storing it")
 	case status == http.StatusPreconditionFailed, status == http.StatusRequestedRangeNotSatisfiable:
 		return t.failure(ErrCorrupt, "it has changed since it was referred to")
 	case status >= 300:
@@ -232,6 +236,11 @@ func (t transfer) judge(response *http.Response) *Error {
 		return t.failure(ErrCorrupt, "the store gave %d bytes, not %d", response.ContentLength, t.size)
 	}
 	return nil
+}
+
+// onlyIfAbsent reports whether the server has signed a PUT that cannot replace its object.
+func (t transfer) onlyIfAbsent() bool {
+	return t.method == http.MethodPut && t.signed.GetHeader()["If-None-Match"] == "*"
 }
 
 // judgeStored tells the store's acknowledgement of a PUT, which has no body, from a gateway's page or its promise to pass the PUT on.

@@ -130,6 +130,7 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 	cfg.Location = server.LocationOf(f.store.config)
 	cfg.StoreTime = s3.Time
 	cfg.TryUnsignedHeader = s3.TryUnsignedHeader
+	cfg.ForbidOverwrites = s3.ForbidOverwrites
 	if f.diskCache > 0 {
 		if cfg.DiskCache, err = diskcache.Open(filepath.Join(cfg.Dir, "cache"), int64(f.diskCache)); err != nil {
 			return err

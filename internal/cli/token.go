@@ -51,7 +51,7 @@ two parts are an AWS_ACCESS_KEY_ID and an AWS_SECRET_ACCESS_KEY for coppice-s3.
 Rights hold on a path and on all that is beneath it:
 
   read    stat, list, read, diff, watch and copy from, at any version
-  write   create, and change modes and attributes
+  write   create, overwrite, append to and truncate files, and change modes and attributes
   delete  remove, replace, and with read, move away
   admin   all those, quotas and emptying the trash; on /, tokens and the cluster`,
 		Example: "  coppice token create liver --allow read:/reference --allow read,write,delete:/projects/liver --expires 720h",

@@ -167,6 +167,11 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	if err := s.maySign(); err != nil {
 		return nil, err
 	}
+	select {
+	case <-s.signable:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	if s.full.Load() && !req.GetReadBack() {
 		return nil, errBucketFull
 	}

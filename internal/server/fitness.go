@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -136,24 +137,47 @@ func (s *Server) checkOnce(ctx context.Context, t *core, store objstore.Store, w
 }
 
 // checkSignatures finds out, now and then, whether the store lets a worker add headers to an upload.
+// The first uploads wait for its first attempt, since their URLs last for an hour.
 func (s *Server) checkSignatures(ctx context.Context) {
-	const every = time.Hour
+	asked := sync.OnceFunc(func() { close(s.signable) })
+	defer asked()
 	for s.cfg.TryUnsignedHeader != nil && ctx.Err() == nil {
-		if s.fitness.Load().err != nil { // A store that denies this server would seem strict.
-			retry.Sleep(ctx, checkUnfitEvery)
+		if f := s.fitness.Load(); f.err != nil { // A store that denies this server would seem strict.
+			select {
+			case <-f.lifetime.Done():
+			case <-ctx.Done():
+			}
 			continue
 		}
-		accepted, err := s.cfg.TryUnsignedHeader(ctx, markerKey, []byte(markerContent))
-		if err != nil {
-			retry.Sleep(ctx, checkFitEvery)
-			continue
-		}
-		known := s.laxStore.Swap(accepted)
-		if accepted && !known {
-			s.cfg.Logger.Warn("the store accepts headers that an upload's URL did not sign")
-		}
-		retry.Sleep(ctx, every)
+		attempt, cancel := context.WithTimeout(ctx, firstCheckTimeout)
+		pause := s.checkSignaturesOnce(attempt)
+		cancel()
+		asked()
+		retry.Sleep(ctx, pause)
 	}
+}
+
+// checkSignaturesOnce returns how long its finding is good for.
+func (s *Server) checkSignaturesOnce(ctx context.Context) time.Duration {
+	accepted, err := s.cfg.TryUnsignedHeader(ctx, markerKey, []byte(markerContent))
+	if err != nil {
+		return checkFitEvery
+	}
+	known := s.laxStore.Swap(accepted)
+	if !accepted || s.cfg.ForbidOverwrites == nil {
+		return time.Hour
+	}
+	forbidden, err := s.cfg.ForbidOverwrites(ctx, markerKey, []byte(markerContent))
+	if !known {
+		s.cfg.Logger.Warn("the store accepts headers that an upload's URL did not sign", "overwrites_forbidden", forbidden)
+	}
+	switch {
+	case err != nil:
+		return checkFitEvery
+	case !forbidden:
+		return time.Minute // The store may have been busy, or hiding the marker.
+	}
+	return time.Hour
 }
 
 // storeClockLead returns how many milliseconds the store's clock is ahead of local, or nil if it does not tell.

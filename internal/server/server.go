@@ -49,8 +49,8 @@ type Config struct {
 	Location commitlog.Location // of Store, which the root must agree with
 	// StoreTime reads the store's clock, as objstore.S3.Time does. It may be nil.
 	StoreTime func(context.Context) (time.Time, error)
-	// TryUnsignedHeader is that of objstore.S3. It may be nil.
-	TryUnsignedHeader func(ctx context.Context, key string, data []byte) (bool, error)
+	// TryUnsignedHeader and ForbidOverwrites are those of objstore.S3. They may be nil.
+	TryUnsignedHeader, ForbidOverwrites func(ctx context.Context, key string, data []byte) (bool, error)
 	// Owns reports whether an object lies in Store, where the collector may delete it.
 	Owns func(bucket, key string) bool
 	// Bucket opens any bucket of the store, for an import to list. It may be nil.
@@ -105,7 +105,8 @@ type Server struct {
 	unanswered atomic.Pointer[time.Time] // The checks of the store have failed since then. It is nil if the last did not.
 	full       atomic.Bool               // The bucket is full.
 	voters     atomic.Uint64
-	laxStore   atomic.Bool // It takes headers that were not signed.
+	laxStore   atomic.Bool   // It takes headers that were not signed.
+	signable   chan struct{} // It is closed once the store has been asked about that.
 	latency    struct{ write, read metrics.Latency }
 
 	failedSaves failedSaves
@@ -131,6 +132,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, meter: objstore.Meter(cfg.Store), serverList: peer.NewServerList(cfg.Peers)}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.members.Store(&cfg.Peers)
+	s.signable = make(chan struct{})
 	s.handover = handover.New(cmp.Or(cfg.HandoverBytes, DefaultHandover), cfg.Keys)
 	s.link.LastAnswer = s.lastAnswer
 	s.clock.own = cfg.now

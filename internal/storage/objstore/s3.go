@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -44,6 +45,7 @@ type S3 struct {
 	encryption, encryptionKey string
 	// Gets have connections of their own, so that a flood of them cannot hold up a commit.
 	gets, others *http.Client
+	writeOnce    atomic.Bool // See ForbidOverwrites.
 }
 
 // OpenS3 prepares a client. It does not contact the store.

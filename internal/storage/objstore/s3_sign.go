@@ -27,11 +27,18 @@ func newSigner() *v4.Signer {
 // SignPut implements Signer. The digest is signed twice, as the payload's hash
 // and as its checksum, because stores differ in which of the two they enforce.
 func (s *S3) SignPut(ctx context.Context, key string, size int64, sha256 [32]byte) (SignedRequest, error) {
+	return s.signPut(ctx, key, size, sha256, s.writeOnce.Load())
+}
+
+func (s *S3) signPut(ctx context.Context, key string, size int64, sha256 [32]byte, onlyIfAbsent bool) (SignedRequest, error) {
 	digest := hex.EncodeToString(sha256[:])
 	request := &http.Request{Method: http.MethodPut, ContentLength: size, Header: http.Header{
 		"X-Amz-Content-Sha256":  {digest},
 		"X-Amz-Checksum-Sha256": {base64.StdEncoding.EncodeToString(sha256[:])},
 	}}
+	if onlyIfAbsent {
+		request.Header.Set("If-None-Match", "*")
+	}
 	if s.encryption != "" {
 		request.Header.Set("X-Amz-Server-Side-Encryption", s.encryption)
 	}
@@ -44,32 +51,55 @@ func (s *S3) SignPut(ctx context.Context, key string, size int64, sha256 [32]byt
 // TryUnsignedHeader uploads data as a worker would, but with a harmless header that was not
 // signed, and reports whether the store accepted that. An error means that it did not say.
 func (s *S3) TryUnsignedHeader(ctx context.Context, key string, data []byte) (accepted bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	signed, err := s.SignPut(ctx, key, int64(len(data)), sha256.Sum256(data))
+	signed, err := s.signPut(ctx, key, int64(len(data)), sha256.Sum256(data), false)
 	if err != nil {
 		return false, err
 	}
+	signed.Header["X-Amz-Meta-Unsigned"] = "1"
+	switch status, err := s.tryPut(ctx, key, signed, data); {
+	case err != nil:
+		return false, err
+	case status == http.StatusOK:
+		return true, nil
+	case status == http.StatusBadRequest, status == http.StatusForbidden:
+		return false, nil
+	default:
+		return false, fmt.Errorf("put %s: status %d", key, status)
+	}
+}
+
+// ForbidOverwrites reports whether the store refuses to replace key, which must hold data already, if the upload says
+// If-None-Match. If so, SignPut signs that header from then on. It is for a store that accepts unsigned headers: there
+// a worker could send its URL again, and have the chunk encrypted with a key of its own. No other store need know the header.
+func (s *S3) ForbidOverwrites(ctx context.Context, key string, data []byte) (bool, error) {
+	signed, err := s.signPut(ctx, key, int64(len(data)), sha256.Sum256(data), true)
+	if err != nil {
+		return false, err
+	}
+	status, err := s.tryPut(ctx, key, signed, data)
+	if status == http.StatusPreconditionFailed {
+		s.writeOnce.Store(true)
+	}
+	return s.writeOnce.Load(), err
+}
+
+// tryPut uploads data as a worker would, and returns the status of the answer.
+func (s *S3) tryPut(ctx context.Context, key string, signed SignedRequest, data []byte) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut, signed.URL, bytes.NewReader(data))
 	if err != nil {
-		return false, translate("put", key, err)
+		return 0, translate("put", key, err)
 	}
 	for name, value := range signed.Header {
 		request.Header.Set(name, value)
 	}
-	request.Header.Set("X-Amz-Meta-Unsigned", "1")
 	response, err := s.others.Do(request)
 	if err != nil {
-		return false, translate("put", key, err)
+		return 0, translate("put", key, err)
 	}
 	defer response.Body.Close()
-	switch response.StatusCode {
-	case http.StatusOK:
-		return true, nil
-	case http.StatusBadRequest, http.StatusForbidden:
-		return false, nil
-	}
-	return false, fmt.Errorf("put %s: %s", key, response.Status)
+	return response.StatusCode, nil
 }
 
 // SignGet implements Signer.
