@@ -13,7 +13,7 @@ Only the last option was built (91cbbbf). The others were argued.
 | **The median of the members' clocks and the store's.** | The store dates every answer, and a server that can commit can reach it. |
 
 Every 5 s a server takes the median, and between votes it counts on its monotonic clock. If the witnesses are even in number, the time so far is one more.
-At the first vote there is none, and the store counts twice. A server commits nothing before its first vote. `recover` dates its commit as the one before it, and reads no clock.
+At the first vote there is none, and the store counts twice; if the two disagree, a server that has fellow members [waits for one](bugs/a-first-vote-believes-the-store.md). A server commits nothing before its first vote. `recover` dates its commit as the one before it, and reads no clock.
 
 The store tells the time only to the second, so a server's own clock stands for the median while it is within 2 s. The first draft asked no more than that. With
 one member, a clock that gained a second at each vote would have dragged the time along without limit, as the time so far was a witness too. Now another witness must be close as well.

@@ -22,7 +22,7 @@ const closeEnoughMs = 2000
 //   - Between two votes the time advances by the monotonic clock alone.
 //   - After the first vote, no one witness moves it. If the witnesses are even in number,
 //     the time so far is one more, and a lone witness is ignored.
-//   - The server commits nothing before the first vote.
+//   - The server commits nothing before the first vote. If its clock and the store's disagree, that vote waits for another member, if it has any.
 //
 // The newest commit's time is no witness. After a week in which nothing was
 // committed it is a week behind, and looks the same as a clock that is a week ahead.
@@ -58,6 +58,16 @@ func (c *clock) forTokens() time.Time {
 }
 
 func (c *clock) aheadMs() int64 { return c.own().UnixMilli() - c.Now().UnixMilli() }
+
+// needsAThird reports whether a first vote between this machine and the store would rest on the store's word alone.
+func (c *clock) needsAThird(local func() time.Time, store *int64) bool {
+	const disagreementMs = 30_000 // A slow answer does not make the store's date seem so far off.
+	if store == nil || c.agreed.Load() != nil {
+		return false
+	}
+	apart := c.own().UnixMilli() - local().UnixMilli() - *store
+	return max(apart, -apart) > disagreementMs
+}
 
 // vote sets the time. Each witness is given by how far it is ahead of local. The store's is nil if unknown.
 func (c *clock) vote(local func() time.Time, members []int64, store *int64) {

@@ -35,7 +35,10 @@ const (
 	resignEvery = 200 * time.Millisecond
 )
 
-var errUnchecked = errors.New("this server has not heard from the store yet")
+var (
+	errUnchecked      = errors.New("this server has not heard from the store yet")
+	errClocksDisagree = errors.New("this server's clock and the store's disagree, and no other member answers to settle that")
+)
 
 // fitness is the verdict on a server's access to the store.
 type fitness struct {
@@ -132,6 +135,12 @@ func (s *Server) checkOnce(ctx context.Context, t *core, store objstore.Store, w
 		return err
 	}
 	members := t.peers.ClockLeads(ctx, local)
+	for len(members) == 0 && len(s.memberList()) > 1 && s.clock.needsAThird(local, storeLead) {
+		if !retry.Sleep(ctx, resignEvery) {
+			return errClocksDisagree
+		}
+		members = t.peers.ClockLeads(ctx, local)
+	}
 	s.clock.vote(local, slices.Collect(maps.Values(members)), storeLead)
 	return nil
 }
@@ -212,7 +221,7 @@ func (s *Server) judge(result error) {
 		result = explainDenial(result)
 	case old.checked():
 		return
-	default:
+	case !errors.Is(result, errClocksDisagree):
 		result = fmt.Errorf("the store has not answered since this server started: %w", result)
 	}
 	if result != nil && !old.denied() {
