@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -20,9 +21,9 @@ const progressEvery = 250 * time.Millisecond
 func (s *Server) newCollector(t *core) *gc.Collector {
 	options := s.cfg.Collect
 	options.Now = s.clock.Now
-	keep := s.cfg.foundingRetention()
 	return gc.New(gc.Config{
-		Options: options, History: keep.History, Trash: keep.Trash, Log: t.log, Logger: s.cfg.Logger,
+		Options: options, History: cmp.Or(s.cfg.History, DefaultHistory), Trash: cmp.Or(s.cfg.Trash, DefaultTrash),
+		Log: t.log, Logger: s.cfg.Logger,
 		Latest: t.replica.Latest, OnDuty: s.collects, Full: s.full.Load,
 		Commit: func(ctx context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
 			return t.commit(ctx, "the collector", a, ops...)
@@ -83,10 +84,34 @@ func (s *Server) SwitchCollection(ctx context.Context, req *api.SwitchCollection
 	if err := t.collector.Switch(ctx, req.GetOn()); err != nil {
 		return nil, err
 	}
-	after, err := t.replica.Latest(ctx)
+	root, err := s.latestRoot(ctx, t)
 	if err != nil {
 		return nil, err
 	}
-	root := commitlog.Root{Tree: t.log.BlockStore.Layout, Epoch: after.Head.Epoch, Head: after.Head, Store: s.cfg.Location}
-	return &api.SwitchCollectionResponse{WasOn: !wasOff, Root: root.Encode()}, nil
+	return &api.SwitchCollectionResponse{WasOn: !wasOff, Root: root}, nil
+}
+
+// HoldCollection implements api.AdminServer.
+func (s *Server) HoldCollection(ctx context.Context, req *api.HoldCollectionRequest) (*api.HoldCollectionResponse, error) {
+	t, err := s.ready()
+	if err != nil {
+		return nil, err
+	}
+	if err := t.collector.HoldForBackup(ctx, req.GetNonce(), req.GetStep()); err != nil {
+		return nil, err
+	}
+	root, err := s.latestRoot(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	return &api.HoldCollectionResponse{Root: root, LifetimeMs: uint64(t.collector.BackupLifetime().Milliseconds())}, nil
+}
+
+// latestRoot returns an encoded root that has every commit acknowledged so far.
+func (s *Server) latestRoot(ctx context.Context, t *core) ([]byte, error) {
+	latest, err := t.replica.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return commitlog.Root{Tree: t.log.BlockStore.Layout, Epoch: latest.Head.Epoch, Head: latest.Head, Store: s.cfg.Location}.Encode(), nil
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -18,7 +19,7 @@ const externalLease = 300
 // needsExternal reports whether op takes an entry from outside the live tree. A commit
 // must be replayable on the live tree alone, so the entry has to be checkpointed first.
 func needsExternal(op *api.Op) bool {
-	return op.GetRestoreTrash() != nil || op.GetCopy().GetAt().GetWhich() != nil || op.GetPatch().CopiesRanges()
+	return op.GetRestoreTrash() != nil || op.GetCopy().GetAt().GetWhich() != nil || op.GetPatch().CopiesRanges() || op.GetPatch().GetStart() != nil
 }
 
 // prepareExternals adds the external subtrees that req needs. It fails only in ways that a retry may cure.
@@ -32,7 +33,7 @@ func (t *core) prepareExternals(ctx context.Context, req *commit.Request, charge
 		if !needsExternal(op) {
 			continue
 		}
-		if op.GetPatch() != nil {
+		if op.GetPatch().CopiesRanges() {
 			more, err := ranges.prepare(ctx, req, i)
 			if !more {
 				return err
@@ -40,12 +41,12 @@ func (t *core) prepareExternals(ctx context.Context, req *commit.Request, charge
 			continue
 		}
 		external := &commit.ExternalSubtree{Op: uint32(i)}
-		entry, from, err := t.externalSource(ctx, req.GetRights(), op)
+		entry, from, err := t.externalSource(ctx, req, op)
 		if err == nil {
 			external.Version, external.Base = from.Number, from.Base
 			err = t.replica.Explain(ctx, from.Number, t.checkpointExternal(ctx, req.GetWho(), entry, external))
 		}
-		if op.GetRestoreTrash() != nil && errors.Is(err, api.Code_EXPIRED) { // the version that it was looked up in, not the item
+		if trashSource(op) != "" && errors.Is(err, api.Code_EXPIRED) { // the version that it was looked up in, not the item
 			err = api.Errorf(api.Code_UNAVAILABLE, "", "the collector overtook the preparation of the source")
 		}
 		if size += len(external.GetEntry()); err == nil && size > api.MaxWrite {
@@ -64,30 +65,42 @@ func (t *core) prepareExternals(ctx context.Context, req *commit.Request, charge
 	return nil
 }
 
-func (t *core) externalSource(ctx context.Context, rights *api.Token, op *api.Op) (*namespace.Entry, *commitlog.Version, error) {
-	if c := op.GetCopy(); c != nil {
-		v, err := t.replica.ResolveFor(ctx, c.GetAt(), c.GetFrom())
+// trashSource returns the id of the item that op takes its entry from, if any.
+func trashSource(op *api.Op) string {
+	return cmp.Or(op.GetRestoreTrash().GetId(), op.GetPatch().GetFromDraft())
+}
+
+func (t *core) externalSource(ctx context.Context, req *commit.Request, op *api.Op) (*namespace.Entry, *commitlog.Version, error) {
+	name := trashSource(op)
+	if name == "" {
+		at := cmp.Or(op.GetCopy().GetAt(), op.GetPatch().StartVersion())
+		path := cmp.Or(op.GetCopy().GetFrom(), op.GetPatch().GetFromFile().GetPath())
+		v, err := t.replica.ResolveFor(ctx, at, path)
 		if err != nil {
 			return nil, nil, err
 		}
-		found, err := t.reader(ctx).Lookup(v.Root, c.GetFrom())
+		found, err := t.reader(ctx).Lookup(v.Root, path)
 		return found.Entry, v, t.replica.Explain(ctx, v.Number, err)
 	}
 	s, err := t.replica.Latest(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	name := op.GetRestoreTrash().GetId()
 	item, err := t.trashReader(ctx).Get(s.Trash, trash.IDOf(name))
-	if err == nil && rights != nil { // The committer checks this too, but by then the preparation has been paid for.
-		if denial := access.CheckTrash(rights, op, item.Path); denial != nil {
+	if err != nil {
+		return nil, nil, err
+	}
+	// The committer checks whose the item is too, but by then the preparation has been paid for.
+	restores := op.GetRestoreTrash() != nil
+	if restores && req.GetRights() != nil {
+		if denial := access.CheckTrash(req.GetRights(), op, item.Path); denial != nil {
 			return nil, nil, denial
 		}
 	}
-	if err == nil && item.Entry == nil {
-		err = api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")
+	if item.Entry == nil || !restores && (!item.Entry.IsDraft() || item.Who != req.GetWho()) {
+		return nil, nil, api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")
 	}
-	return item.Entry, &s.Version, err
+	return item.Entry, &s.Version, nil
 }
 
 func (t *core) checkpointExternal(ctx context.Context, who string, entry *namespace.Entry, external *commit.ExternalSubtree) error {

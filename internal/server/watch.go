@@ -45,8 +45,9 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 	told, toldAt := at, time.Now()
 	pass := access.From(ctx)
 	tell := func(events []*api.Event, through uint64) error {
+		caughtUp := told < state.Number && through >= state.Number // A reader of the history learns so that it has seen all.
 		due := through >= told+watchQuiet || through > told && time.Since(toldAt) >= watchPulse
-		if len(events) == 0 && !due {
+		if len(events) == 0 && !due && !caughtUp {
 			return nil
 		}
 		told, toldAt = through, time.Now()
@@ -93,6 +94,9 @@ func (t *core) nextOrPulse(ctx context.Context, feed *replica.Feed, at uint64) (
 func eventsOf(c *commitlog.Commit, watched string) (events []*api.Event) {
 	for i := range c.Changes {
 		change := &c.Changes[i]
+		if change.Type == namespace.ToTrash {
+			continue
+		}
 		// Whatever but an update or a patch happens to an ancestor changes what the path leads to.
 		concerns := func(path string) bool {
 			return api.Within(path, watched) || change.Type != namespace.Update && change.Type != namespace.Patch && api.Within(watched, path)
