@@ -21,7 +21,7 @@ type File struct {
 }
 
 // Open opens a file for reading. The context bounds all its reads too. A large
-// file that stays open pins its version, so Close it. One that is unfinished fails with [ErrUnfinished].
+// file that stays open pins its version, so Close it. One that is unfinished fails with [ErrUnfinished], after [View.AwaitFinish].
 func (v View) Open(ctx context.Context, path string) (*File, error) {
 	content, err := v.readStart(ctx, path)
 	if err != nil {
@@ -49,6 +49,9 @@ func (v View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
 // readStart is the first read of a file, which refuses one that is unfinished unless the view allows that.
 func (v View) readStart(ctx context.Context, path string) (*api.Content, error) {
 	content, err := v.read(ctx, path, 0, jumpBytes)
+	if err == nil && content.Entry.Unfinished && !v.unfinished && v.AwaitFinish(ctx, path) {
+		content, err = v.read(ctx, path, 0, jumpBytes)
+	}
 	if err == nil && content.Entry.Unfinished && !v.unfinished {
 		return &api.Content{Version: content.Version, Entry: content.Entry}, UnfinishedError(path)
 	}

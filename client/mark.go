@@ -5,9 +5,14 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
+
+// finishWait is how long a reader waits for a file to be finished. It covers a commit on a slow store.
+const finishWait = 2 * time.Second
 
 // Mark tells others that a file is being written, and follows it when it is moved. While it lasts, the
 // file's entry is Unfinished and has a Writer, and another client's RemoveAll or replacement of the file
@@ -240,4 +245,22 @@ func (t *Tx) operations() []*api.Op {
 // DeclareWhole says that a file which dead writers have left unfinished is whole as it is. It stays unfinished while a live one has it marked.
 func (c *Client) DeclareWhole(ctx context.Context, path string) (uint64, error) {
 	return c.Begin().Finish(c.NewMark(), path, true).Commit(ctx)
+}
+
+// AwaitFinish is for one who is about to refuse an unfinished file. A mount may finish a file just after its last
+// close has returned, so this waits a moment. It reports whether the path no longer leads to an unfinished file.
+// A view of one version does not wait.
+func (v View) AwaitFinish(ctx context.Context, path string) bool {
+	const firstPause, lastPause = 5 * time.Millisecond, 200 * time.Millisecond
+	end := time.Now().Add(finishWait)
+	for pause := firstPause; v.at == nil && time.Now().Before(end); pause = min(2*pause, lastPause) {
+		if !retry.Sleep(ctx, pause) {
+			return false
+		}
+		info, err := v.Stat(ctx, path)
+		if err != nil || !info.Unfinished {
+			return err == nil || Absent(err)
+		}
+	}
+	return false
 }

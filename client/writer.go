@@ -274,11 +274,15 @@ func (w *Writer) uploadDirty(retain bool) {
 	u := &chunkUpload{retain: retain}
 	for _, o := range w.overlays() {
 		for _, s := range o.dirty() {
-			if u.size > 0 && u.size+s.length() > w.nextChunkSize() {
-				w.uploader.add(u)
-				u = &chunkUpload{retain: retain}
+			for s.length() > 0 { // Only a detached Writer has spans that are longer than a chunk.
+				part := s.clip(s.start, s.start+w.nextChunkSize())
+				if u.size > 0 && u.size+part.length() > w.nextChunkSize() {
+					w.uploader.add(u)
+					u = &chunkUpload{retain: retain}
+				}
+				o.handOver(part, u)
+				s.start = part.end
 			}
-			o.handOver(s, u)
 		}
 	}
 	if u.size > 0 {

@@ -67,17 +67,19 @@ func TestAFullQuotaFailsTheOpenOrTheWrite(t *testing.T) {
 func TestAShellsRedirectionIsOneCommit(t *testing.T) {
 	r := newRigOn(t, fakestore.Calm())
 	m := r.mount(Config{})
-	committer := r.cluster.Committer()
-	for _, step := range []struct{ script, want string }{
-		{`: > "$0"`, ""},
-		{`echo x > "$0"`, "x\n"},
-		{`env echo y > "$0"`, "y\n"},
+	for _, step := range []struct {
+		script, want string
+		commits      int
+	}{
+		{`: > "$0"`, "", 1},
+		{`echo x > "$0"`, "x\n", 1},
+		{`rm "$0"; exec env echo y > "$0"`, "y\n", 1},
+		{`rm "$0"; { env echo z; :; } > "$0"`, "z\n", 2}, // The child's close saves it, and the shell's finishes it.
 	} {
-		before := r.cluster.Status(committer).Counters["writes"]
-		r.ok(exec.Command("sh", "-c", step.script, m.at("f")).Run())
-		r.holds("/f", step.want)
-		if n := r.cluster.Status(committer).Counters["writes"] - before; n != 1 {
-			t.Fatalf("%s: %d writes", step.script, n)
+		commits := r.versionsChanging("/f", func() { r.ok(exec.Command("sh", "-c", step.script, m.at("f")).Run()) })
+		r.isWhole("/f", step.want)
+		if commits != step.commits {
+			t.Fatalf("%s: %d commits", step.script, commits)
 		}
 	}
 }

@@ -31,19 +31,25 @@ func useOf(handle uint64) uint64 { return handle & (1<<useBits - 1) }
 // content is where a file's bytes are. It is under the node's mu.
 type content struct {
 	handles int
-	readers int  // The handles that may read.
-	cached  bool // The kernel may have pages of it.
+	openers map[uint64]opener // by handle
+	readers int               // The handles that may read.
+	cached  bool              // The kernel may have pages of it.
 	// refreshed is the last change of the file for which a lock has had the kernel drop its pages.
 	refreshed uint64
 
 	stored *storedFile // It serves reads while there is nothing to save.
 	writer *client.Writer
 
-	replaces bool // It was opened with O_TRUNC, so its next save puts a new file in place of any other.
+	// replaces means that it was opened with O_TRUNC, and has not been saved since. If it has been written
+	// to, other than by appends, its next save puts a new file in place of any other.
+	replaces bool
 	ours     bool // What the file held when it was last opened is in the trash, or was nothing.
-	scratch  bool // It was unlinked while a handle could read it back, so its bytes are not meant to last.
-	failed   bool // The last save failed, and nothing has been written since.
-	inTrash  bool // It was removed, has been saved to the trash, and nothing has been written since.
+	// temporary means that it was unlinked by a process that could write it and read it back. Until it is synced it
+	// is also scratch, and its bytes are not meant to last.
+	temporary, scratch bool
+	failed             bool // The last save failed, and nothing has been written since.
+	inTrash            bool // It was removed, has been saved to the trash, and nothing has been written since.
+	partInTrash        bool // It was still open then, so the item is unfinished.
 }
 
 // storedFile is one version of a file, and the reads of it that are under way.
@@ -57,8 +63,10 @@ type storedFile struct {
 func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	dir := f.nodes.get(in.NodeId)
 	a := f.newAttrs(dir, in.Owner, syscall.S_IFREG|in.Mode&permissions)
-	n, err := f.create(dir, name, a, in.Flags&syscall.O_EXCL != 0)
+	mark := f.Client.NewMark()
+	n, err := f.create(dir, name, a, in.Flags, mark)
 	if err != nil {
+		mark.Forget()
 		return f.status(err)
 	}
 	n.mu.Lock()
@@ -66,19 +74,19 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 	if at := f.nodes.stateOf(n); !at.saved.mayShareContent(a) && !at.pending() {
 		// It has been replaced already, and another thread has seen that.
 		f.nodes.forget(n.id, 1)
+		mark.Forget()
 		return f.status(errOverwritten)
 	}
 	f.opened(n, in.Flags, true, &out.OpenOut) // even one made to be read has to be saved
-	f.announce(n, out.Fh, in.Pid, true)
-	w := f.writerOf(n)
+	n.addOpener(out.Fh, in.Caller, in.Flags)
+	f.announce(n, out.Fh, mayWrite(in.Flags))
+	n.mark = mark
+	f.writerOf(n)
 	n.replaces = in.Flags&syscall.O_TRUNC != 0 && f.nodes.stateOf(n).pending()
-	if n.replaces {
-		_ = w.Truncate(0) // A new Writer cannot fail this. If its bytes are kept, they then replace a file too.
-	}
 	return f.answerEntry(n, nil, &out.EntryOut)
 }
 
-func (f *fileSystem) create(dir *node, name string, a attrs, exclusive bool) (n *node, err error) {
+func (f *fileSystem) create(dir *node, name string, a attrs, flags uint32, mark *client.Mark) (n *node, err error) {
 	if gone := f.nodes.stateOf(dir).gone; gone != nil {
 		return nil, gone
 	}
@@ -89,8 +97,11 @@ func (f *fileSystem) create(dir *node, name string, a attrs, exclusive bool) (n 
 	if err != nil {
 		return nil, err
 	}
-	if exclusive {
-		n, err = f.commitNew(dir, name, a)
+	if !mayWrite(flags) {
+		mark = nil
+	}
+	if flags&syscall.O_EXCL != 0 {
+		n, err = f.commitNew(dir, name, a, mark)
 		if err != nil {
 			return nil, err
 		}
@@ -109,7 +120,7 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	if err := f.recheck(n, in.Pid); err != nil {
 		return f.status(err)
 	}
-	writing := in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY || in.Flags&syscall.O_TRUNC != 0
+	writing := mayWrite(in.Flags) || in.Flags&syscall.O_TRUNC != 0
 	if writing {
 		if f.nodes.stateOf(n).saved.linked {
 			return fuse.EPERM
@@ -121,13 +132,9 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	}
 	switch {
 	case in.Flags&syscall.O_TRUNC != 0:
-		if err := f.resize(n, 0); err != nil {
+		if err := f.truncateAtOpen(n, in.Mode&fuse.OPEN_KILL_SUIDGID != 0); err != nil {
 			return f.status(err)
 		}
-		if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
-			f.dropPrivileges(n)
-		}
-		n.replaces = n.replaces || f.nodes.stateOf(n).allowance.delete
 	case mayRead(in.Flags) && f.nodes.stateOf(n).unsaved == nil:
 		f.takeFetched(in.Pid, n)
 		if err := f.openStored(n); err != nil {
@@ -135,13 +142,15 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 		}
 	}
 	f.opened(n, in.Flags, writing, out)
+	n.addOpener(out.Fh, in.Caller, in.Flags)
 	if writing {
-		f.announce(n, out.Fh, in.Pid, !mayRead(in.Flags) || in.Flags&syscall.O_TRUNC != 0)
+		f.announce(n, out.Fh, !mayRead(in.Flags) || in.Flags&syscall.O_TRUNC != 0)
 	}
 	return fuse.OK
 }
 
-func mayRead(flags uint32) bool { return flags&syscall.O_ACCMODE != syscall.O_WRONLY }
+func mayRead(flags uint32) bool  { return flags&syscall.O_ACCMODE != syscall.O_WRONLY }
+func mayWrite(flags uint32) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
 
 // recheck keeps files close-to-open when the kernel caches lookups: on ESTALE it looks again.
 // It does so only once, so what that lookup finds is taken, even if the file has changed again.
@@ -293,35 +302,29 @@ func (f *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 }
 
 func (f *fileSystem) flush(n *node, in *fuse.FlushIn) fuse.Status {
-	n.lockToSave(in.Pid)
+	found := f.lockToClose(n, in)
 	defer n.mu.Unlock()
-	delete(n.unclosed, in.Fh)
-	id := f.idOf(n)
 	at := f.nodes.stateOf(n)
-	empty := at.unsaved != nil && at.unsaved.size == 0
-	if empty && id.redirected(in.Pid) {
+	switch {
+	case found == closed:
+		f.expectRelease(n)
+	case found == redirected && at.unsaved != nil && at.unsaved.size == 0:
 		return fuse.OK // Another close will follow, so the save can wait for some content.
-	}
-	last := sync.OnceValue(func() bool { return len(n.unclosed) == 0 && !id.stillOpen(in.Pid, n.users) })
-	if f.removed(n) && !last() {
+	case found >= stillOpen && f.removed(n):
 		return fuse.OK // Each save would make another item in the trash.
-	}
-	overdue := n.wanted && time.Since(n.since) > f.timing.mark
-	if n.mark == nil && ((overdue || empty) && !last() || empty && id.handedDown(in.Pid)) {
-		_ = f.markFile(n) // If that fails, so will the save, or the timer tries again.
 	}
 	if err := f.save(n); err != nil {
 		f.nodes.locked(n.unlink) // Release comes too late: the caller may look at once
 		return f.status(err)
 	}
-	if n.mark != nil && !last() {
-		return fuse.OK
+	if found == closed {
+		if err := f.finish(n); err != nil {
+			return f.status(err)
+		}
 	}
-	f.expectRelease(n, in.Pid)
-	if err := f.finishMark(n); err != nil {
-		return f.status(err)
-	}
-	if n.inTrash && last() {
+	// Where /proc shows nothing, a temporary file cannot be told from other files that are being read.
+	temporary := n.temporary || found == maybeOpen && at.gone == errUnlinked && n.readers > 0
+	if n.inTrash && found < stillOpen && !temporary {
 		return f.status(errRemoved) // The program should know that its output is not where it put it.
 	}
 	return fuse.OK
@@ -332,7 +335,7 @@ func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	n := f.nodes.get(in.NodeId)
 	n.lockToSave(in.Pid)
 	defer n.mu.Unlock()
-	return f.status(f.save(n))
+	return f.status(f.sync(n))
 }
 
 // Release saves what was written after the close, through a mapping. Nobody
@@ -343,6 +346,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	n.mu.Lock()
 	n.handles--
 	delete(n.unclosed, in.Fh)
+	delete(n.openers, in.Fh)
 	if mayRead(in.Flags) {
 		n.readers--
 	}

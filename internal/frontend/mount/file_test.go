@@ -22,14 +22,42 @@ func TestASmallFileCostsOneCommit(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
 	committer := r.cluster.Committer()
-	for _, text := range []string{"new", "overwritten"} {
-		before := r.cluster.Status(committer).Counters["writes"]
-		file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, text)
-		r.ok(file.Chmod(0o600))
-		r.ok(file.Close())
-		r.holds("/f", text)
-		if n := r.cluster.Status(committer).Counters["writes"] - before; n != 1 {
-			t.Fatalf("%s: %d writes", text, n)
+	before := r.cluster.Status(committer).Counters["writes"]
+	file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, "new")
+	r.ok(file.Chmod(0o600))
+	r.ok(file.Close())
+	r.holds("/f", "new")
+	if n := r.cluster.Status(committer).Counters["writes"] - before; n != 1 {
+		t.Fatalf("%d writes", n)
+	}
+}
+
+// versionsChanging counts the commits that change a file while do runs. The renewals of a lease are none of those.
+func (r *rig) versionsChanging(path string, do func()) int {
+	r.Helper()
+	before, err := r.other.Version(r.Context())
+	r.ok(err)
+	do()
+	info, err := r.other.Stat(r.Context(), path)
+	r.ok(err)
+	count := 0
+	for ; info.GetChanged() > before; count++ {
+		info, _ = r.other.At(info.Changed-1).Stat(r.Context(), path)
+	}
+	return count
+}
+
+func TestAFileThatCommitsAtItsOpenCostsTwoCommits(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	for _, flags := range []int{os.O_CREATE | os.O_EXCL, os.O_TRUNC} {
+		commits := r.versionsChanging("/f", func() {
+			file := r.open(m.at("f"), flags, "text")
+			r.ok(errors.Join(file.Chmod(0o600), file.Close()))
+		})
+		r.holds("/f", "text")
+		if commits != 2 {
+			t.Fatalf("flags %#x: %d commits", flags, commits)
 		}
 	}
 }
@@ -44,7 +72,7 @@ func TestOnlyAPlainCreateWaitsForClose(t *testing.T) {
 	r.shows(m.at("d/plain"), "1")
 	r.fails(syscall.Rmdir(m.at("d")), syscall.ENOTEMPTY)
 	r.ok(plain.Sync())
-	r.holds("/d/plain", "1")
+	r.holdsUnfinished("/d/plain", "1")
 
 	r.open(m.at("lock"), os.O_CREATE|os.O_EXCL, "")
 	_, err := os.OpenFile(elsewhere.at("lock"), os.O_CREATE|os.O_EXCL, 0o644)
@@ -149,7 +177,7 @@ func TestReadersSeeWritesThatBypassThePageCache(t *testing.T) {
 	r.ok(err)
 	_, err = writer.WriteAt([]byte("TWO"), 0)
 	r.ok(errors.Join(err, reader.Sync()))
-	r.holds("/f", "TWO, Three")
+	r.holdsUnfinished("/f", "TWO, Three")
 }
 
 func TestAWriteTakesTheSetIDBitsOff(t *testing.T) {
@@ -244,7 +272,14 @@ func TestCloseReportsARefusal(t *testing.T) {
 	defer syscall.Close(twin)
 	r.fails(file.Close(), syscall.EDQUOT)
 	r.kept(m, "too long")
-	r.shows(m.at("f"), "old")
+	r.shows(m.at("f"), "")
+	r.holdsUnfinished("/f", "")
+	r.committed(r.other.SetQuota(t.Context(), "/", client.Quota{}))
+	for item, err := range r.other.Trash(t.Context()) {
+		r.ok(err)
+		r.committed(r.other.RestoreTrash(t.Context(), item.Id, "/old"))
+	}
+	r.holds("/old", "old")
 }
 
 func TestCloseFailsWithoutAQuorum(t *testing.T) {

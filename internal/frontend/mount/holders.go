@@ -4,7 +4,10 @@ package mount
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"strconv"
@@ -15,23 +18,66 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Linux takes a descriptor from its process before it sends the flush. So whoever still has a file
-// open for writing then is certain to cause another flush. Only a few likely processes are looked
-// at, since a machine may have a million descriptors. When in doubt, the answer is that nobody has.
+// Linux does not say which close of a file is the last, so the mount tries to prove it from /proc.
+//
+// A descriptor leaves its process before the flush is sent. Copies of it can be only in:
+//   - the process that opened the file, by dup;
+//   - a process that was born since, by fork;
+//   - any process, or a socket on the way to one, if one of those has a Unix socket to send it through;
+//   - a shared mapping in any of them, if the file was opened to be read too.
+//
+// If none has the file, the close is the last. If anything cannot be seen, or not in time, the answer is maybeOpen.
+// What /proc does not show at all, such as a loop device, is left to the timer in marks.go.
+
+// openness is what a search has found out. The greater of two findings stands.
+type openness int
+
 const (
-	maxUsers       = 8
-	maxChildren    = 16
-	maxDescriptors = 256
+	closed openness = iota
+	maybeOpen
+	stillOpen  // Another close will follow.
+	redirected // It is still open as a standard stream, as after a shell's ">".
 )
 
-var standardStreams = []string{"1", "2", "0"}
+const lastStandardStream = 2
 
-// processes has the threads that have opened or written a file, the latest last.
-type processes []uint32
+// census has the inode numbers of the directories in /proc, in order. Unlike a process id, such a number is not used again.
+type census []uint64
 
-func (p *processes) add(thread uint32) {
-	others := slices.DeleteFunc(*p, func(t uint32) bool { return t == thread })
-	*p = append(slices.Delete(others, 0, max(len(others)+1-maxUsers, 0)), thread)
+// takeCensus returns nil if /proc cannot be read, or numbers processes in another way than the kernel's requests do.
+func takeCensus() (c census) {
+	self, _ := os.Readlink("/proc/self")
+	if self != strconv.Itoa(os.Getpid()) {
+		return nil
+	}
+	if eachProcess(func(_ uint32, inode uint64) { c = append(c, inode) }) != nil {
+		return nil
+	}
+	slices.Sort(c)
+	return c
+}
+
+// eachProcess lists /proc by itself, since package os does not give the inode numbers of a listing.
+func eachProcess(visit func(pid uint32, inode uint64)) error {
+	const lengthAt, nameAt = 16, 19 // These are offsets in a linux_dirent64.
+	dir, err := unix.Open("/proc", unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(dir)
+	buffer := make([]byte, 8<<10)
+	for {
+		size, err := unix.Getdents(dir, buffer)
+		if err != nil || size == 0 {
+			return err
+		}
+		for rest := buffer[:size]; len(rest) > 0; rest = rest[binary.NativeEndian.Uint16(rest[lengthAt:]):] {
+			name, _, _ := bytes.Cut(rest[nameAt:], []byte{0})
+			if pid := parsePid(string(name)); pid != 0 {
+				visit(pid, binary.NativeEndian.Uint64(rest))
+			}
+		}
+	}
 }
 
 // fileID is how the kernel tells a file from all others.
@@ -51,88 +97,235 @@ func deviceOf(path string) uint64 {
 	return unix.Mkdev(s.Dev_major, s.Dev_minor)
 }
 
-// redirected reports whether a process that is closing the file, or its parent, still has it as its standard input,
-// output or error. A shell does this for every ">": it opens the file, duplicates the descriptor and closes the original.
-func (id fileID) redirected(closer uint32) bool {
-	return id.promptly(func() bool { return id.heldBy(closer, standardStreams) || id.heldBy(parentOf(closer), standardStreams) })
+// search is a look for whoever has a file open for writing.
+type search struct {
+	fileID
+	older    census   // These processes were there before the file was opened.
+	openers  []uint32 // These have opened it for writing, or closed it. A 0 is one that /proc does not show.
+	mappable bool
+	// sendable is set once a process is found to have a socket through which it could have sent the file.
+	sendable bool
 }
 
-// handedDown reports whether a child of the closer has the file as a standard stream.
-func (id fileID) handedDown(closer uint32) bool {
-	return id.promptly(func() bool { return id.heldByChild(closer) })
+// promptly returns what look does, or else otherwise. A look may wait for a lock that a process holds while it waits for this mount.
+func promptly[T any](timeout time.Duration, otherwise T, look func() T) T {
+	answer := make(chan T, 1)
+	go func() { answer <- look() }()
+	select {
+	case found := <-answer:
+		return found
+	case <-time.After(timeout):
+		return otherwise
+	}
 }
 
-// stillOpen reports whether the closer, its parent, a child of its, or a user of the file still has that open for writing.
-func (id fileID) stillOpen(closer uint32, users processes) bool {
-	users = slices.Clone(users)
-	users.add(closer)
-	return id.promptly(func() bool {
-		holds := func(pid uint32) bool { return id.heldBy(pid, descriptorsOf(pid)) }
-		return slices.ContainsFunc(users, holds) || holds(parentOf(closer)) || id.heldByChild(closer)
+// run looks twice, since a descriptor can move to where the first pass has been: by dup or fork, and then
+// close. It cannot move again until the mount has answered that close, which the caller must watch for.
+func (s search) run() openness {
+	if s.older == nil || s.device == 0 || slices.Contains(s.openers, 0) {
+		return maybeOpen
+	}
+	return promptly(s.timeout, maybeOpen, func() openness {
+		if found := s.pass(); found != closed {
+			return found
+		}
+		return s.pass()
 	})
 }
 
-func (id fileID) promptly(look func() bool) bool {
-	answer := make(chan bool, 1)
-	go func() { answer <- look() }()
-	select {
-	case yes := <-answer:
-		return yes
-	case <-time.After(id.timeout):
+func (s *search) pass() (found openness) {
+	for _, pid := range s.openers {
+		found = max(found, s.inProcess(pid, true))
+	}
+	if found >= stillOpen {
+		return found
+	}
+	var younger, older []uint32
+	err := eachProcess(func(pid uint32, inode uint64) {
+		_, old := slices.BinarySearch(s.older, inode)
+		switch {
+		case slices.Contains(s.openers, pid):
+		case old:
+			older = append(older, pid)
+		default:
+			younger = append(younger, pid)
+		}
+	})
+	if err != nil {
+		return maybeOpen
+	}
+	if s.sendable {
+		younger = append(younger, older...)
+	}
+	for _, pid := range younger {
+		found = max(found, s.inProcess(pid, false))
+		if found >= stillOpen {
+			break
+		}
+	}
+	return found
+}
+
+func (s *search) inProcess(pid uint32, opener bool) openness {
+	p, alive := findProcess(pid)
+	if !alive {
+		return closed
+	}
+	held, err := p.descriptors(s.fileID)
+	if err != nil {
+		return maybeOpen
+	}
+	found := closed
+	for _, d := range held {
+		switch {
+		case d.socket && d.inFlight && (opener || s.sendable):
+			found = max(found, maybeOpen)
+		case d.socket:
+			s.sendable = s.sendable || opener && d.number > lastStandardStream
+		case !d.writes():
+		case d.number <= lastStandardStream:
+			return redirected
+		case !opener && d.flags&syscall.O_CLOEXEC != 0:
+			found = max(found, maybeOpen) // A child has a copy of every descriptor until it runs its own program.
+		default:
+			return stillOpen
+		}
+	}
+	if s.mappable && p.mayMap(s.fileID) {
+		return max(found, maybeOpen)
+	}
+	return found
+}
+
+// usedAsScratch reports whether a thread's process has the file open both for reading and for writing.
+func (id fileID) usedAsScratch(thread uint32) bool {
+	return promptly(id.timeout, false, func() bool {
+		p, alive := findProcess(thread)
+		if !alive {
+			return false
+		}
+		held, _ := p.descriptors(id) // If they cannot be seen, the file is taken for output.
+		return slices.ContainsFunc(held, descriptor.reads) && slices.ContainsFunc(held, descriptor.writes)
+	})
+}
+
+// process is one that can still write.
+type process struct {
+	dir string
+	// starting means that it is in exec. Its mappings are gone, and the links to its files cannot be followed until it has closed some.
+	starting bool
+}
+
+// findProcess passes over a process that has no memory: it is ending, or is the kernel's own.
+func findProcess(pid uint32) (p process, alive bool) {
+	p.dir = fmt.Sprint("/proc/", pid)
+	status := procFields(p.dir + "/status")
+	if status["VmSize"] == "" && parsePid(status["Threads"]) > 1 {
+		threads, _ := os.ReadDir(p.dir + "/task") // Its first thread has ended, and the others may live.
+		for i := 0; i < len(threads) && status["VmSize"] == ""; i++ {
+			p.dir = "/proc/" + threads[i].Name()
+			status = procFields(p.dir + "/status")
+		}
+	}
+	p.starting = status["VmExe"] == "0 kB"
+	return p, status["VmSize"] != ""
+}
+
+// descriptor is one that refers to the file, or to a Unix socket.
+type descriptor struct {
+	number   uint32
+	flags    uint32
+	socket   bool
+	inFlight bool // The socket holds descriptors that have not been received yet.
+}
+
+func (d descriptor) reads() bool  { return !d.socket && mayRead(d.flags) }
+func (d descriptor) writes() bool { return !d.socket && mayWrite(d.flags) }
+
+func (p process) descriptors(id fileID) (found []descriptor, err error) {
+	dir, err := os.Open(p.dir + "/fd")
+	if err != nil {
+		return nil, p.unlessEnded(err)
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(-1)
+	if err != nil {
+		return nil, p.unlessEnded(err)
+	}
+	for _, name := range names {
+		if !p.starting {
+			relevant, err := id.concerns(dir, name)
+			if err != nil {
+				return nil, p.unlessEnded(err)
+			}
+			if !relevant {
+				continue
+			}
+		}
+		info := procFields(p.dir + "/fdinfo/" + name)
+		flags, _ := strconv.ParseUint(info["flags"], 8, 32) // One that has been closed since is then for reading.
+		queued, socket := info["scm_fds"]
+		doomed := p.starting && flags&syscall.O_CLOEXEC != 0
+		if ino := info["ino"]; socket || !doomed && (ino == "" || ino == strconv.FormatUint(id.ino, 10)) {
+			found = append(found, descriptor{number: parsePid(name), flags: uint32(flags), socket: socket, inFlight: socket && queued != "0"})
+		}
+	}
+	return found, nil
+}
+
+// concerns reports whether a link in a process's directory of descriptors leads to the file, or to a Unix socket.
+func (id fileID) concerns(dir *os.File, name string) (bool, error) {
+	var s unix.Statx_t
+	err := unix.Statx(int(dir.Fd()), name, unix.AT_STATX_DONT_SYNC, 0, &s)
+	if errors.Is(err, fs.ErrPermission) {
+		return false, err
+	}
+	if err != nil {
+		return false, nil // It has been closed, or is on a file system that has failed.
+	}
+	if s.Mode&unix.S_IFMT == unix.S_IFSOCK {
+		protocol := make([]byte, 32)
+		_, _ = unix.Getxattr(dir.Name()+"/"+name, "system.sockprotoname", protocol) // It may have been closed.
+		return bytes.HasPrefix(protocol, []byte("UNIX")), nil
+	}
+	return s.Ino == id.ino && unix.Mkdev(s.Dev_major, s.Dev_minor) == id.device, nil
+}
+
+// unlessEnded returns the failure of a look at p, or nil if p has ended since.
+func (p process) unlessEnded(err error) error {
+	if procFields(p.dir + "/status")["VmSize"] == "" {
+		return nil
+	}
+	return err
+}
+
+// mayMap reports whether p has a shared mapping of the file, or its mappings cannot be seen.
+func (p process) mayMap(id fileID) bool {
+	if p.starting {
 		return false
 	}
-}
-
-// heldByChild looks only at standard streams, since a child that is about to exec has a copy of every descriptor.
-func (id fileID) heldByChild(thread uint32) bool {
-	return slices.ContainsFunc(likelyChildren(thread), func(pid uint32) bool { return id.heldBy(pid, standardStreams) })
-}
-
-// likelyChildren returns the latest children of a thread. Where the kernel does not list those, it returns the latest processes.
-func likelyChildren(thread uint32) (pids []uint32) {
-	list, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/children", thread, thread))
+	mappings, err := os.ReadFile(p.dir + "/maps")
 	if err != nil {
-		load, _ := os.ReadFile("/proc/loadavg")
-		latest := parsePid(string(load[bytes.LastIndexByte(load, ' ')+1:]))
-		for i := range min(latest, maxChildren) {
-			pids = append(pids, latest-i)
+		return p.unlessEnded(err) != nil
+	}
+	file := fmt.Sprintf(" %02x:%02x %d ", unix.Major(id.device), unix.Minor(id.device), id.ino)
+	for line := range strings.Lines(string(mappings)) {
+		if strings.Contains(line, file) && strings.HasSuffix(strings.Fields(line)[1], "s") {
+			return true
 		}
-		return pids
 	}
-	for _, child := range strings.Fields(string(list)) {
-		pids = append(pids, parsePid(child))
-	}
-	return pids[max(len(pids)-maxChildren, 0):]
+	return false
+}
+
+// processOf returns the process that a thread is part of, or 0.
+func processOf(thread uint32) uint32 {
+	return parsePid(procFields(fmt.Sprintf("/proc/%d/status", thread))["Tgid"])
 }
 
 // parsePid returns 0, which no process has, if it fails.
 func parsePid(text string) uint32 {
-	pid, _ := strconv.ParseUint(strings.TrimSpace(text), 10, 32)
+	pid, _ := strconv.ParseUint(text, 10, 32)
 	return uint32(pid)
-}
-
-func descriptorsOf(pid uint32) []string {
-	dir, err := os.Open(fmt.Sprintf("/proc/%d/fdinfo", pid))
-	if err != nil {
-		return nil
-	}
-	defer dir.Close()
-	names, _ := dir.Readdirnames(maxDescriptors)
-	return names
-}
-
-func parentOf(pid uint32) uint32 {
-	return parsePid(procFields(fmt.Sprintf("/proc/%d/status", pid))["PPid"])
-}
-
-// heldBy reports whether one of some descriptors of a process has the file open for writing.
-func (id fileID) heldBy(pid uint32, descriptors []string) bool {
-	return slices.ContainsFunc(descriptors, func(fd string) bool {
-		info := procFields(fmt.Sprintf("/proc/%d/fdinfo/%s", pid, fd))
-		flags, err := strconv.ParseUint(info["flags"], 8, 64)
-		return err == nil && flags&syscall.O_ACCMODE != syscall.O_RDONLY && info["ino"] == strconv.FormatUint(id.ino, 10) &&
-			deviceOf(fmt.Sprintf("/proc/%d/fd/%s", pid, fd)) == id.device
-	})
 }
 
 // procFields reads a file of names and values. It returns none if that fails.
@@ -140,8 +333,8 @@ func procFields(path string) map[string]string {
 	text, _ := os.ReadFile(path)
 	fields := map[string]string{}
 	for line := range strings.Lines(string(text)) {
-		name, value, _ := strings.Cut(strings.TrimSpace(line), ":\t")
-		fields[name] = value
+		name, value, _ := strings.Cut(line, ":")
+		fields[name] = strings.TrimSpace(value)
 	}
 	return fields
 }

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"fmt"
 	"regexp"
 	"syscall"
 
@@ -16,10 +17,16 @@ import (
 // has another inode number than its source, but git copies or renames if a link is refused.
 var gitObjects = regexp.MustCompile(`/objects/([0-9a-f]{2}|pack|info)(/|$)`)
 
+var errUnfinished = fmt.Errorf("the clone of an unfinished file would never be finished: %w", syscall.EPERM)
+
 // Link makes a clone, since an entry has only one name. A write to the clone
 // could not reach the source, as it would through a hard link, so it is refused.
 func (f *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	n, err := f.clone(in.Pid, f.nodes.get(in.Oldnodeid), f.nodes.get(in.NodeId), name)
+	source, dir := f.nodes.get(in.Oldnodeid), f.nodes.get(in.NodeId)
+	n, err := f.clone(in.Pid, source, dir, name)
+	if err == errUnfinished && f.view.AwaitFinish(f.ctx, f.nodes.stateOf(source).path) {
+		n, err = f.clone(in.Pid, source, dir, name)
+	}
 	return f.answerEntry(n, err, out)
 }
 
@@ -41,9 +48,11 @@ func (f *fileSystem) clone(thread uint32, source, dir *node, name string) (*node
 		if err != nil {
 			return 0, err
 		}
-		// The clone of an unfinished file would never be finished, and that of a FIFO would be another FIFO.
-		if s.unfinished || special(s.saved.kind()) {
-			return 0, syscall.EPERM
+		if s.unfinished {
+			return 0, errUnfinished
+		}
+		if special(s.saved.kind()) {
+			return 0, syscall.EPERM // The clone of a FIFO would be another FIFO.
 		}
 		a = s.saved
 		path = api.Join(path, name)

@@ -136,7 +136,7 @@ func TestALockShowsWhatTheLastHolderWrote(t *testing.T) {
 	for i := range 4 * turns {
 		want = fmt.Appendln(want, i)
 	}
-	r.holds("/f", string(want))
+	r.holdsUnfinished("/f", string(want))
 }
 
 // Several threads of one mount take shared locks at once, while the file grows. Each one's

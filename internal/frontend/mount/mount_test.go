@@ -138,6 +138,16 @@ func (r *rig) holds(path, want string) {
 	r.same(path, got, err, want)
 }
 
+// holdsUnfinished checks a file in the tree that is still open for writing.
+func (r *rig) holdsUnfinished(path, want string) {
+	r.Helper()
+	got, info, err := r.other.WithUnfinished().ReadFile(r.Context(), path)
+	r.same(path, got, err, want)
+	if !info.Unfinished {
+		r.Fatal(path, "passes for whole")
+	}
+}
+
 func (r *rig) lacks(path string) {
 	r.Helper()
 	_, err := r.other.Stat(r.Context(), path)

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 
@@ -67,8 +68,8 @@ func (f *fileSystem) recordLookup(dir *node, name string, s sighting) (*node, er
 	return n, nil
 }
 
-// commitNew commits a new entry with no content.
-func (f *fileSystem) commitNew(dir *node, name string, a attrs) (*node, error) {
+// commitNew commits a new entry with no content. A file gets the mark, unless that is nil.
+func (f *fileSystem) commitNew(dir *node, name string, a attrs, mark *client.Mark) (*node, error) {
 	p, err := f.commit(dir, func(tx *client.Tx, path string) {
 		path, m := api.Join(path, name), a.metadata(f.owner)
 		switch a.kind() {
@@ -78,6 +79,9 @@ func (f *fileSystem) commitNew(dir *node, name string, a attrs) (*node, error) {
 			tx.Symlink(a.target, path, client.PutOptions{Metadata: m})
 		default:
 			tx.Put(path, nil, client.PutOptions{Metadata: m})
+		}
+		if mark != nil {
+			tx.Mark(mark, path, false)
 		}
 	})
 	if err != nil {
@@ -91,7 +95,7 @@ func (f *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out
 	dir := f.nodes.get(in.NodeId)
 	a := f.newAttrs(dir, in.Owner, syscall.S_IFDIR|in.Mode&permissions)
 	a.size = blockSize
-	n, err := f.commitNew(dir, name, a)
+	n, err := f.commitNew(dir, name, a, nil)
 	return f.answerEntry(n, err, out)
 }
 
@@ -100,7 +104,7 @@ func (f *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out
 	dir := f.nodes.get(in.NodeId)
 	a := f.newAttrs(dir, in.Owner, in.Mode)
 	a.rdev = in.Rdev
-	n, err := f.commitNew(dir, name, a)
+	n, err := f.commitNew(dir, name, a, nil)
 	return f.answerEntry(n, err, out)
 }
 
@@ -109,58 +113,120 @@ func (f *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name 
 	dir := f.nodes.get(in.NodeId)
 	a := f.newAttrs(dir, in.Owner, syscall.S_IFLNK|0o777)
 	a.target, a.size = target, uint64(len(target))
-	n, err := f.commitNew(dir, name, a)
+	n, err := f.commitNew(dir, name, a, nil)
 	return f.answerEntry(n, err, out)
 }
 
 // Unlink sends a file to the trash: rm -rf arrives here, and cannot be guarded.
 func (f *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return f.status(f.remove(f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_FILE, Force: true}))
+	return f.status(f.remove(in.Pid, f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_FILE, Force: true}))
 }
 
 // Rmdir removes a directory that is empty when the commit is made. It goes to the trash, so that an rm -rf can be undone whole.
 func (f *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return f.status(f.remove(f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_DIRECTORY}))
+	return f.status(f.remove(in.Pid, f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_DIRECTORY}))
 }
 
-func (f *fileSystem) remove(dir *node, name string, o client.RemoveOptions) (err error) {
-	n, unlock, err := f.lockVictim(dir, name)
+func (f *fileSystem) remove(thread uint32, dir *node, name string, o client.RemoveOptions) error {
+	v, err := f.lockVictim(dir, name)
 	if err != nil {
 		return err
 	}
-	defer unlock()
-	if n == nil || !f.nodes.stateOf(n).pending() {
-		_, err = f.commit(dir, func(tx *client.Tx, path string) { tx.Remove(api.Join(path, name), o) })
+	defer v.unlock()
+	temporary := v.node != nil && v.readers > 0 && f.nodes.stateOf(v.node).writers > 0 && f.idOf(v.node).usedAsScratch(thread)
+	if !temporary {
+		f.saveVictim(v)
 	}
-	if err == nil && n != nil {
-		f.unlinked(n)
+	if v.node != nil && f.nodes.stateOf(v.node).pending() {
+		f.unlinked(v.node, temporary)
+		return nil
+	}
+	var hit bool
+	_, err = f.guarded(dir, func(tx *client.Tx, path string) (version uint64, err error) {
+		path = api.Join(path, name)
+		version, hit, err = f.displace(v, tx, path, func() { tx.Remove(path, o) })
+		return version, err
+	})
+	if err == nil && hit {
+		f.unlinked(v.node, temporary)
 	}
 	return err
 }
 
 // unlinked records that n, whose mu is held, has lost its name through this mount.
-func (f *fileSystem) unlinked(n *node) {
+func (f *fileSystem) unlinked(n *node, temporary bool) {
 	f.nodes.locked(func() { n.end(errUnlinked) })
-	n.scratch = n.readers > 0
+	n.temporary = temporary
+	n.scratch = temporary
 	if n.writer != nil && n.scratch {
 		n.writer.Detach()
 	}
 }
 
-// lockVictim keeps what is about to lose its name, if the kernel knows it, from being saved meanwhile.
-// A program's output is saved first, so that it goes to the trash with its bytes.
-func (f *fileSystem) lockVictim(dir *node, name string) (n *node, unlock func(), err error) {
-	if n = f.nodes.child(dir, name); n == nil {
-		return nil, func() {}, nil
+// victim is what this mount last knew by a name that is about to be removed or replaced. Its node is locked, or nil.
+type victim struct{ *node }
+
+func (v victim) unlock() {
+	if v.node != nil {
+		v.mu.Unlock()
+	}
+}
+
+// lockVictim keeps what is about to lose its name from being saved meanwhile.
+func (f *fileSystem) lockVictim(dir *node, name string) (victim, error) {
+	n := f.nodes.child(dir, name)
+	if n == nil {
+		return victim{}, nil
 	}
 	if len(f.nodes.pendingIn(n)) > 0 {
-		return nil, nil, syscall.ENOTEMPTY
+		return victim{}, syscall.ENOTEMPTY
 	}
 	n.mu.Lock()
-	if n.readers == 0 && n.wouldBeLost() {
-		_ = f.save(n) // If that fails, it is logged and the bytes are kept.
+	return victim{n}, nil
+}
+
+// saveVictim saves a program's output, so that it goes to the trash with its bytes.
+func (f *fileSystem) saveVictim(v victim) {
+	if v.node != nil && v.wouldBeLost() {
+		_ = f.save(v.node) // If that fails, it is logged and the bytes are kept.
 	}
-	return n, n.mu.Unlock, nil
+}
+
+// displace commits tx with the operation that add appends, which removes or replaces what is at path. It reports whether
+// that was v: another mount may have moved it away. If a guard fails, the caller must bring its own places up to date.
+func (f *fileSystem) displace(v victim, tx *client.Tx, path string, add func()) (version uint64, hit bool, err error) {
+	guarded := false
+	if v.node != nil {
+		if at := f.nodes.stateOf(v.node); at.path != path && v.inUse(at) {
+			if err := f.locateUnlessGone(v.node); err != nil {
+				return 0, false, err
+			}
+		}
+		at := f.nodes.stateOf(v.node)
+		hit = !v.inUse(at) || at.gone == nil && at.path == path
+		guarded = hit && v.inUse(at)
+		if guarded {
+			tx.IfSame(path, at.seen)
+		}
+	}
+	add()
+	version, err = tx.Commit(f.ctx)
+	if guarded && misplaced(err) {
+		err = cmp.Or(f.locateUnlessGone(v.node), err)
+	}
+	return version, hit, err
+}
+
+// inUse reports whether a program may go on using v's entry, wherever that is.
+func (v victim) inUse(at state) bool { return !at.pending() && (v.handles > 0 || at.saved.isDir()) }
+
+// locateUnlessGone is locate for a caller to whom it is no failure that n has left the tree.
+func (f *fileSystem) locateUnlessGone(n *node) error {
+	_, err := f.locate(n)
+	if f.nodes.stateOf(n).gone != nil {
+		return nil
+	}
+	return err
 }
 
 // Rename is one move, whose cycle check is the committer's: no kernel sees the other mounts.
@@ -192,11 +258,12 @@ func (f *fileSystem) move(n, dir *node, name string, o client.MoveOptions) error
 		return nil
 	}
 	// The kernel holds both directories, so no other request locks these two.
-	victim, unlock, err := f.lockVictim(dir, name)
+	v, err := f.lockVictim(dir, name)
 	if err != nil {
 		return err
 	}
-	defer unlock()
+	defer v.unlock()
+	f.saveVictim(v)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err := f.save(n); err != nil {
@@ -204,12 +271,13 @@ func (f *fileSystem) move(n, dir *node, name string, o client.MoveOptions) error
 	}
 	from, to := f.nodes.stateOf(n), f.nodes.stateOf(dir)
 	path := api.Join(to.path, name)
-	version, err := f.Client.Begin().IfSame(from.path, from.seen).IfSame(to.path, to.seen).Move(from.path, path, o).Commit(f.ctx)
+	tx := f.Client.Begin().IfSame(from.path, from.seen).IfSame(to.path, to.seen)
+	version, hit, err := f.displace(v, tx, path, func() { tx.Move(from.path, path, o) })
 	if err != nil {
 		return err
 	}
-	if victim != nil {
-		f.unlinked(victim)
+	if hit {
+		f.unlinked(v.node, false)
 	}
 	f.nodes.locked(func() {
 		n.state.changed = version

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -68,7 +69,7 @@ func TestAnOpenFileFollowsRenamesOnItsOwnMount(t *testing.T) {
 	r.ok(os.Mkdir(m.at("run"), 0o755))
 	file := r.open(m.at("run/f.tmp"), os.O_CREATE, "1")
 	r.ok(os.Rename(m.at("run/f.tmp"), m.at("run/f")))
-	r.holds("/run/f", "1")
+	r.holdsUnfinished("/run/f", "1")
 	r.ok(os.Rename(m.at("run"), m.at("done")))
 	_, err := file.WriteString("2")
 	r.ok(errors.Join(err, file.Close()))
@@ -102,7 +103,7 @@ func TestTheLastCloseWinsAndTheOtherIsInTheTrash(t *testing.T) {
 	r.ok(file.Close())
 	r.shows(m.at("f"), "last")
 	r.shows(elsewhere.at("f"), "last")
-	if got := r.trash()["/f"]; len(got) != 1 || got[0] != uint64(len("earlier")) {
+	if got := r.trash()["/f"]; !slices.Equal(got, []uint64{0, uint64(len("earlier"))}) {
 		t.Fatal("the trash has", got)
 	}
 }

@@ -12,8 +12,8 @@ import (
 // save commits what has been written to n, or keeps it on this machine. It may be called at any time,
 // but only after lockToSave is it sure not to cut an append in two.
 func (f *fileSystem) save(n *node) error {
-	if f.nodes.stateOf(n).gone == errDropped {
-		return errDropped // Its bytes are kept already.
+	if at := f.nodes.stateOf(n); at.gone == errDropped || at.unsaved != nil && n.writer == nil {
+		return at.gone // Its bytes have been given up, and are kept already.
 	}
 	err := f.trySave(n)
 	if err != nil && f.removed(n) {
@@ -24,6 +24,12 @@ func (f *fileSystem) save(n *node) error {
 		f.keep(n, err)
 	}
 	return err
+}
+
+// sync is save for a program that asks for it. What that syncs is meant to last, even in a file that it has unlinked.
+func (f *fileSystem) sync(n *node) error {
+	n.scratch = false
+	return f.save(n)
 }
 
 // removed reports whether n, or the directory that it was to be saved in, has been removed while n's bytes are still wanted.
@@ -38,14 +44,19 @@ func (f *fileSystem) removed(n *node) bool {
 // saveToTrash is save for a file that has been removed.
 func (f *fileSystem) saveToTrash(n *node) error {
 	at := f.nodes.stateOf(n)
-	if n.inTrash || at.attrs().size == 0 && (at.gone == errUnlinked || at.unsaved == nil) {
-		f.abandonMark(n)
+	part := f.beingWritten(n)
+	if n.inTrash && (part || !n.partInTrash) || at.attrs().size == 0 && (at.gone == errUnlinked || at.unsaved == nil) {
+		f.markOf(n).Forget()
 		return nil
 	}
 	if at.pending() {
 		at.path = api.Join(f.nodes.stateOf(at.parent).path, at.name)
 	}
-	_, err := f.writerOf(n).SaveToTrash(at.path, at.attrs().metadata(f.owner))
+	save := f.writerOf(n).SaveToTrash
+	if part {
+		save = n.writer.SavePartToTrash
+	}
+	_, err := save(at.path, at.attrs().metadata(f.owner))
 	n.failed = err != nil
 	if n.failed {
 		if at.unsaved != nil {
@@ -55,7 +66,8 @@ func (f *fileSystem) saveToTrash(n *node) error {
 	}
 	f.Logger.Warn("a file was removed while it was being written, and has been saved to the trash", "path", at.path)
 	n.inTrash = true
-	f.abandonMark(n)
+	n.partInTrash = part
+	f.markOf(n).Forget()
 	return nil
 }
 
@@ -65,32 +77,20 @@ func (f *fileSystem) trySave(n *node) error {
 	switch {
 	case at.unsaved == nil:
 		return nil
-	case at.gone == errDropped:
-		return errDropped
 	case at.gone == errUnlinked && n.wouldBeLost():
 		return errRemoved
 	case at.gone == errUnlinked:
 		return nil
-	}
-	whole := at.unsaved.metadata(f.owner)
-	if at.pending() {
-		return f.saveUnderName(n, client.SaveOptions{Create: true, Replace: n.replaces, Force: true, Trash: true, Metadata: whole})
+	case at.gone != nil && at.gone != errOverwritten:
+		return at.gone
+	case at.pending():
+		return f.saveUnderName(n)
 	}
 	err := f.saveOwnEntry(n)
 	if err != errOverwritten || f.nodes.stateOf(n).parent == nil {
 		return err
 	}
-	// Another file has taken the name. Appends go to that one. Otherwise the last to save wins.
-	o := f.saveOptions(n)
-	o.Create = true
-	if !n.writer.OnlyAppended() {
-		o = client.SaveOptions{Replace: true, Force: true, Trash: true, Metadata: whole}
-	}
-	if err := f.saveUnderName(n, o); err != nil {
-		return err
-	}
-	n.copied = n.copied || n.marked && o.Replace
-	return nil
+	return f.saveUnderName(n)
 }
 
 // wouldBeLost reports whether n has unsaved bytes that no program means to read back after an unlink.
@@ -98,9 +98,14 @@ func (c *content) wouldBeLost() bool {
 	return !c.scratch && c.writer != nil && c.writer.Dirty() && c.writer.Size() > 0
 }
 
+// startsAfresh reports whether a file was opened with O_TRUNC, and has nothing of its earlier writers but their deaths.
+func (c *content) startsAfresh(at state) bool {
+	return c.replaces && at.unfinished && at.saved.size == 0
+}
+
 func (f *fileSystem) saveOptions(n *node) client.SaveOptions {
 	at := f.nodes.stateOf(n)
-	if n.replaces && (at.saved.size+at.unsaved.size > 0 || at.unfinished) {
+	if n.replaces && !n.writer.OnlyAppended() && at.saved.size+at.unsaved.size > 0 {
 		return client.SaveOptions{Replace: true, Force: true, Trash: true, Metadata: at.unsaved.metadata(f.owner)}
 	}
 	return client.SaveOptions{Trash: !n.ours, Metadata: at.unsaved.changesFrom(at.saved)}
@@ -112,12 +117,13 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 	var saved client.Saved
 	_, err := f.guarded(n, func(tx *client.Tx, path string) (version uint64, err error) {
 		attempt := o
-		if at := f.nodes.stateOf(n); o.Replace && at.saved.size == 0 && at.body == at.place {
+		at := f.nodes.stateOf(n)
+		if o.Replace && at.saved.size == 0 && at.body == at.place {
 			tx.IfUnchanged(at.path, at.seen)
 			attempt.Trash = false // The trash is spared an empty file.
 			attempt.SkipTrash = true
 		}
-		saved, err = n.writer.SaveTo(tx, path, attempt)
+		saved, err = n.writer.SaveTo(f.withMark(tx, n, path, n.startsAfresh(at)), path, attempt)
 		return saved.Version, err
 	})
 	if err != nil {
@@ -127,27 +133,10 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 	return nil
 }
 
-// saveUnderName saves n under its name, wherever its directory is now.
-func (f *fileSystem) saveUnderName(n *node, o client.SaveOptions) error {
-	at := f.nodes.stateOf(n)
-	var saved client.Saved
-	_, err := f.guarded(at.parent, func(tx *client.Tx, dir string) (version uint64, err error) {
-		saved, err = n.writer.SaveTo(tx, api.Join(dir, at.name), o)
-		return saved.Version, err
-	})
-	if err != nil {
-		return err
-	}
-	f.recordSave(n, saved, true)
-	f.nodes.locked(func() { n.link(at.parent, at.name) })
-	return nil
-}
-
 // recordSave makes n stand for what a save has left in the tree, which may be a new entry.
 func (f *fileSystem) recordSave(n *node, saved client.Saved, newEntry bool) {
 	n.dropStored()
 	n.replaces = false
-	n.replaced = n.replaced || newEntry
 	f.nodes.locked(func() {
 		at := &n.state
 		n.ours = n.ours || newEntry || saved.Trashed || at.saved.size == 0

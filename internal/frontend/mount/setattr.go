@@ -8,7 +8,7 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-// SetAttr commits, unless the file has writes to save: then the change goes with them.
+// SetAttr commits, unless the file has writes to save: then the change goes with them. A change of size saves them.
 func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := f.nodes.get(in.NodeId)
 	n.mu.Lock()
@@ -34,8 +34,15 @@ func (f *fileSystem) setAttr(n *node, in *fuse.SetAttrIn) error {
 		return f.update(n, a, change)
 	}
 	f.nodes.locked(func() { n.state.unsaved = &a })
-	if open || !resized {
+	if !resized {
 		return nil
+	}
+	if open {
+		err := f.trySave(n)
+		if err != nil && f.removed(n) {
+			return nil // Its close saves it to the trash.
+		}
+		return err
 	}
 	// No close follows a truncate by name.
 	err := f.save(n)

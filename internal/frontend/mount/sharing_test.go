@@ -108,7 +108,7 @@ func TestTwoMountsWriteTwoHalves(t *testing.T) {
 	second := r.open(b.at("f"), os.O_CREATE, "")
 	_, err := second.WriteAt([]byte(text[len(text)/2:]), int64(len(text)/2))
 	r.ok(errors.Join(err, second.Sync(), first.Sync()))
-	r.holds("/f", text)
+	r.holdsUnfinished("/f", text)
 	r.shows(a.at("f"), text) // Both still have it open.
 	r.shows(b.at("f"), text)
 	if trash := r.trash(); len(trash) > 0 {
@@ -243,7 +243,12 @@ func TestRandomChangesFromTwoMountsInTurnMatchALocalFile(t *testing.T) {
 				r.ok(errors.Join(files[0].Close(), files[1].Close()))
 				want, err := os.ReadFile(localPath)
 				r.ok(err)
-				r.holds("/f", string(want))
+				if config.stayOpen {
+					got, _, err := r.other.WithUnfinished().ReadFile(t.Context(), "/f")
+					r.same("/f", got, err, string(want))
+				} else {
+					r.holds("/f", string(want))
+				}
 			}
 		})
 	}

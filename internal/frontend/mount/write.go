@@ -37,10 +37,12 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 		n.split.begin()
 	}
 	n.mu.Lock()
-	n.users.add(in.Pid)
 	offset, err := f.write(n, data, offset, appending)
 	if err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		f.dropPrivileges(n)
+	}
+	if err == nil && pastCache && in.Flags&syscall.O_DSYNC != 0 {
+		err = f.sync(n) // Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
 	}
 	n.mu.Unlock()
 	if maybeSplit {
@@ -124,8 +126,10 @@ func (f *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) 
 	if err := f.permitSize(n, in.OffOut+length); err != nil {
 		return 0, f.status(err)
 	}
-	w := f.writerOf(n)
-	err := w.CopyRange(int64(in.OffOut), f.Client.At(body.seen), body.path, int64(in.OffIn), int64(length))
+	if err := f.startOver(n); err != nil {
+		return 0, f.status(err)
+	}
+	err := f.writerOf(n).CopyRange(int64(in.OffOut), f.Client.At(body.seen), body.path, int64(in.OffIn), int64(length))
 	if err != nil && f.removed(n) {
 		return 0, fuse.ENOTSUP
 	}
@@ -179,8 +183,58 @@ func (f *fileSystem) write(n *node, data []byte, offset int64, appending bool) (
 	if appending {
 		return w.Append(data)
 	}
+	if err := f.startOver(n); err != nil {
+		return offset, err
+	}
 	_, err = w.WriteAt(data, offset)
 	return offset, err
+}
+
+// startOver comes before a write at a fixed offset. If that is the first since O_TRUNC found the file empty or new,
+// the file will hold what this mount writes and nothing else. So will the copy that is kept if its save fails.
+func (f *fileSystem) startOver(n *node) error {
+	if w := f.writerOf(n); n.replaces && !w.Dirty() {
+		return w.Truncate(0)
+	}
+	return nil
+}
+
+// truncateAtOpen commits, unless the file is empty already. If it fails, a file that had nothing to save is as it was.
+func (f *fileSystem) truncateAtOpen(n *node, dropPrivileges bool) error {
+	before := f.nodes.stateOf(n)
+	if err := f.permitSize(n, 0); err != nil {
+		return err
+	}
+	empty := before.attrs().size == 0
+	if empty {
+		f.writerOf(n)
+		f.modified(n)
+	} else if err := f.resize(n, 0); err != nil {
+		return err
+	}
+	if dropPrivileges {
+		f.dropPrivileges(n)
+	}
+	n.replaces = n.replaces || f.nodes.stateOf(n).allowance.delete
+	if empty {
+		return nil
+	}
+	f.nodes.countWriter(n, +1) // The handle is about to be made.
+	err := f.trySave(n)
+	f.nodes.countWriter(n, -1)
+	if err == nil || f.removed(n) {
+		return nil
+	}
+	if before.unsaved == nil {
+		n.writer.Close()
+		n.writer = nil
+		n.replaces = false
+		f.nodes.locked(func() { n.state.unsaved = nil })
+	}
+	if n.timer == nil {
+		f.markOf(n).Forget()
+	}
+	return err
 }
 
 // permitSize refuses a change that reaches up to end, if it is known that the change could not be saved.
@@ -221,6 +275,7 @@ func (f *fileSystem) modified(n *node) {
 	n.inTrash = false
 	n.wanted = true
 	n.awaitRelease = 0
+	n.uses++
 	f.nodes.locked(func() {
 		a := n.state.attrs()
 		a.size = uint64(n.writer.Size())

@@ -54,12 +54,9 @@ func (c *call) source(ctx context.Context, header string, when protocol.PreCondi
 	if key == "" {
 		return excerpt{}, errNoSuchKey
 	}
-	s, o, err := c.find(ctx, address{bucket, key, version})
+	s, o, err := c.findWhole(ctx, address{bucket, key, version})
 	if err != nil {
 		return excerpt{}, err
-	}
-	if o.Unfinished {
-		return excerpt{}, client.UnfinishedError(s.path)
 	}
 	err = o.meets(when.IfMatch, when.IfNoneMatch, when.IfModSince, when.IfUnmodeSince)
 	if errors.Is(err, s3err.GetAPIError(s3err.ErrNotModified)) {

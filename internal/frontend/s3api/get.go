@@ -18,7 +18,6 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
 )
 
 // excerpt is the bytes of an object that a request asks for.
@@ -57,12 +56,9 @@ func (c *call) getObject(ctx context.Context, in *s3.GetObjectInput) (*s3.GetObj
 
 // describe is all of a GET but the body.
 func (c *call) describe(ctx context.Context, in *s3.HeadObjectInput) (*s3.HeadObjectOutput, excerpt, error) {
-	s, o, err := c.find(ctx, address{*in.Bucket, *in.Key, aws.ToString(in.VersionId)})
+	s, o, err := c.findWhole(ctx, address{*in.Bucket, *in.Key, aws.ToString(in.VersionId)})
 	if err != nil {
 		return nil, excerpt{}, err
-	}
-	if o.Unfinished {
-		return nil, excerpt{}, client.UnfinishedError(s.path)
 	}
 	if err := o.meets(in.IfMatch, in.IfNoneMatch, in.IfModifiedSince, in.IfUnmodifiedSince); err != nil {
 		c.http.Response.Header.Set("ETag", o.etag) // a 304 has one too
@@ -116,12 +112,9 @@ func (o object) part(number int32) (offset, length int64, err error) {
 }
 
 func (c *call) getAttributes(ctx context.Context, in *s3.GetObjectAttributesInput) (out s3response.GetObjectAttributesResponse, err error) {
-	s, o, err := c.find(ctx, address{*in.Bucket, *in.Key, aws.ToString(in.VersionId)})
+	_, o, err := c.findWhole(ctx, address{*in.Bucket, *in.Key, aws.ToString(in.VersionId)})
 	if err != nil {
 		return out, err
-	}
-	if o.Unfinished {
-		return out, client.UnfinishedError(s.path)
 	}
 	out.ETag, out.ObjectSize, out.LastModified = protocol.TrimEtag(&o.etag), new(o.size()), new(o.modified())
 	out.StorageClass = types.StorageClassStandard

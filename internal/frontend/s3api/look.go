@@ -55,6 +55,18 @@ func (c *call) find(ctx context.Context, a address) (sight, object, error) {
 	return s, o, nil
 }
 
+// findWhole is find for a reader, who is not given an unfinished file.
+func (c *call) findWhole(ctx context.Context, a address) (sight, object, error) {
+	s, o, err := c.find(ctx, a)
+	if err == nil && o.Unfinished && c.client.ParseView(s.version).AwaitFinish(ctx, s.path) {
+		s, o, err = c.find(ctx, a)
+	}
+	if err == nil && o.Unfinished {
+		return sight{}, object{}, client.UnfinishedError(s.path)
+	}
+	return s, o, err
+}
+
 // last has no Entry if the path leads nowhere.
 func (s sight) last() client.Info { return s.trail[len(s.trail)-1] }
 

@@ -1,0 +1,203 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// A new file, or one that has been replaced, is saved under its name, which another file may have by then: its successor.
+//   - Appends go to the successor. So does all that was written to a new file, unless it was opened with O_TRUNC.
+//   - Otherwise the last to save wins, and the successor goes to the trash.
+//   - If somebody who has the file open could not have opened the successor, that is left alone, and the file counts as removed.
+//
+// All in this file runs under the node's mu.
+
+// opener is who made a handle.
+type opener struct {
+	fuse.Caller
+	process uint32 // It is known only if the handle is for writing.
+	flags   uint32
+}
+
+func (n *node) addOpener(handle uint64, caller fuse.Caller, flags uint32) {
+	o := opener{Caller: caller, flags: flags}
+	if useOf(handle) != forReading {
+		o.process = processOf(caller.Pid)
+	}
+	if n.openers == nil {
+		n.openers = map[uint64]opener{}
+	}
+	n.openers[handle] = o
+}
+
+// mayOpen reports whether o could have opened a file in the same way. Its owner could, after a chmod.
+func (o opener) mayOpen(a attrs) bool {
+	if o.Uid == 0 || o.Uid == a.owner.Uid {
+		return true
+	}
+	granted := a.mode
+	if o.inGroup(a.owner.Gid) {
+		granted >>= 3
+	}
+	return (!mayRead(o.flags) || granted&syscall.S_IROTH != 0) && (!mayWrite(o.flags) || granted&syscall.S_IWOTH != 0)
+}
+
+// inGroup knows of further groups only while the opener lives.
+func (o opener) inGroup(gid uint32) bool {
+	status := procFields(fmt.Sprintf("/proc/%d/status", cmp.Or(o.process, o.Pid)))
+	has := func(field string, id uint32) bool {
+		return slices.Contains(strings.Fields(status[field]), strconv.FormatUint(uint64(id), 10))
+	}
+	return o.Gid == gid || has("Uid", o.Uid) && has("Groups", gid)
+}
+
+// successor returns what has n's name, with no mode if nothing has. If n may not touch that, n is removed.
+func (f *fileSystem) successor(n *node) (sighting, error) {
+	at := f.nodes.stateOf(n)
+	s, err := f.statChild(at.parent, at.name)
+	if err != nil || s.saved.mode == 0 {
+		return s, err
+	}
+	allowed := s.saved.isFile()
+	for _, o := range n.openers {
+		allowed = allowed && (!f.AllowOther || o.mayOpen(s.saved))
+	}
+	if !allowed {
+		f.nodes.locked(func() {
+			n.loseName()
+			n.state.gone = errRemoved
+		})
+		return s, errRemoved
+	}
+	return s, nil
+}
+
+// saveUnderName saves n under its name, wherever its directory is now.
+func (f *fileSystem) saveUnderName(n *node) error {
+	pending := f.nodes.stateOf(n).pending()
+	joins := n.writer.OnlyAppended() || pending && !n.replaces
+	if !joins && !f.AllowOther {
+		return f.putWhole(n, func(*client.Tx, *client.SaveOptions) error { return nil })
+	}
+	if pending {
+		err := f.putWhole(n, func(_ *client.Tx, o *client.SaveOptions) error {
+			o.Exclusive = true
+			return nil
+		})
+		if !errors.Is(err, client.ErrExists) {
+			return err
+		}
+	}
+	take := f.replaceSuccessor
+	if joins {
+		take = f.joinSuccessor
+	}
+	for range maxMoves {
+		err := take(n)
+		if !errors.Is(err, client.ErrExists) && err != errOverwritten || f.nodes.stateOf(n).parent == nil {
+			return err
+		}
+	}
+	return errOverwritten
+}
+
+// replaceSuccessor replaces only the file whose rights it has checked.
+func (f *fileSystem) replaceSuccessor(n *node) error {
+	return f.putWhole(n, func(tx *client.Tx, o *client.SaveOptions) error {
+		s, err := f.successor(n)
+		o.Exclusive = s.saved.mode == 0
+		if !o.Exclusive {
+			tx.IfSame(s.path, s.seen)
+		}
+		return err
+	})
+}
+
+// putWhole puts n under its name as this mount shows it, in place of any other file unless guard says otherwise.
+func (f *fileSystem) putWhole(n *node, guard func(*client.Tx, *client.SaveOptions) error) error {
+	at := f.nodes.stateOf(n)
+	var saved client.Saved
+	_, err := f.guarded(at.parent, func(tx *client.Tx, dir string) (version uint64, err error) {
+		o := client.SaveOptions{Replace: true, Force: true, Metadata: at.unsaved.metadata(f.owner)}
+		if err := guard(tx, &o); err != nil {
+			return 0, err
+		}
+		// A file that was replaced is copied from a version, which counts the writers of that time.
+		path := api.Join(dir, at.name)
+		saved, err = n.writer.SaveTo(f.withMark(tx, n, path, !at.pending()), path, o)
+		return saved.Version, err
+	})
+	if err != nil {
+		return err
+	}
+	f.recordSave(n, saved, true)
+	f.nodes.locked(func() { n.link(at.parent, at.name) })
+	return nil
+}
+
+// joinSuccessor makes n stand for the file that has its name, or else for a new one, and saves its changes there.
+func (f *fileSystem) joinSuccessor(n *node) error {
+	s, err := f.successor(n)
+	if err != nil {
+		return err
+	}
+	at := f.nodes.stateOf(n)
+	if !at.pending() {
+		f.markOf(n).Forget() // It is on the file that was replaced.
+	}
+	if s.saved.mode == 0 {
+		err = f.putEmpty(n)
+	} else {
+		f.catchUp(n, s)
+		n.ours = false
+	}
+	if err != nil {
+		return err
+	}
+	f.nodes.locked(func() {
+		n.state.gone = nil
+		n.link(at.parent, at.name)
+	})
+	return f.saveOwnEntry(n)
+}
+
+// putEmpty makes n stand for a new, empty file under its name, beneath its unsaved writes. The file is marked.
+func (f *fileSystem) putEmpty(n *node) error {
+	at := f.nodes.stateOf(n)
+	dir, err := f.commit(at.parent, func(tx *client.Tx, dir string) {
+		path := api.Join(dir, at.name)
+		tx.Put(path, nil, client.PutOptions{Metadata: at.attrs().metadata(f.owner)}).Mark(f.markOf(n), path, false)
+	})
+	if err != nil {
+		return err
+	}
+	p := dir.child(at.name)
+	n.dropStored()
+	n.ours = true
+	n.replaces = false
+	n.writer.Rebase(p.path, p.seen, 0)
+	f.nodes.locked(func() {
+		at := &n.state
+		at.body = p
+		if p.seen >= at.seen {
+			at.place = p
+		}
+		at.attached = p.seen
+		at.changed = p.seen
+		at.saved = at.attrs()
+		at.saved.size = 0
+	})
+	return nil
+}

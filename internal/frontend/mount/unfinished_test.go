@@ -1,0 +1,355 @@
+//go:build linux
+
+package mount
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+)
+
+// attend runs the timers of a mount's open files now.
+func (m mounted) attend() {
+	for _, n := range m.fs.nodes.beingWritten() {
+		m.fs.attend(n)
+	}
+}
+
+// awaitReleases waits until the mount has dealt with the end of every handle for writing.
+func (r *rig) awaitReleases(m mounted, open ...*node) {
+	r.Helper()
+	r.await("all is released", func() bool { return len(m.fs.nodes.beingWritten()) == 0 })
+	for _, n := range open {
+		n.mu.Lock()
+		timer := n.timer
+		n.mu.Unlock()
+		if timer != nil {
+			r.Fatal("a file is still attended to")
+		}
+	}
+}
+
+// isWhole checks a file without the moment's wait of a reader.
+func (r *rig) isWhole(path, want string) {
+	r.Helper()
+	info, err := r.other.Stat(r.Context(), path)
+	r.ok(err)
+	got, _, err := r.other.At(info.Version).ReadFile(r.Context(), path)
+	r.same(path, got, err, want)
+}
+
+// neverWhole checks that no version since one has left a whole file at path.
+func (r *rig) neverWhole(path string, since uint64) {
+	r.Helper()
+	now, err := r.other.Version(r.Context())
+	r.ok(err)
+	for version := since + 1; version <= now; version++ {
+		if info, err := r.other.At(version).Stat(r.Context(), path); err == nil && info.Changed > since && !info.Unfinished {
+			r.Fatalf("version %d has %d bytes of %s as a whole file", version, info.Size, path)
+		}
+	}
+}
+
+// startWith runs a script that has a file as its descriptor 3, until the returned function ends its input and waits for its output to end.
+func (r *rig) startWith(file *os.File, script string) (end func()) {
+	cmd := exec.Command("sh", "-c", script)
+	cmd.ExtraFiles = []*os.File{file}
+	input, feed, err := os.Pipe()
+	r.ok(err)
+	output, drain, err := os.Pipe()
+	r.ok(err)
+	cmd.Stdin, cmd.Stdout = input, drain
+	r.ok(errors.Join(cmd.Start(), input.Close(), drain.Close()))
+	r.Cleanup(func() { feed.Close() })
+	return func() {
+		feed.Close()
+		_, err := io.ReadAll(output)
+		r.ok(errors.Join(err, cmd.Wait(), output.Close()))
+	}
+}
+
+// No timer runs here. Each story makes a commit for an open file, and returns what lets go of the file.
+func TestNoVersionHasAnOpenFileAsWhole(t *testing.T) {
+	closing := func(r *rig, file *os.File) func() { return func() { r.ok(file.Close()) } }
+	stories := []struct {
+		name  string
+		flags int
+		saved string
+		act   func(r *rig, m mounted, file *os.File) (letGo func())
+	}{
+		{"created exclusively", os.O_EXCL, "", func(r *rig, _ mounted, file *os.File) func() { return closing(r, file) }},
+		{"synced", 0, "header", func(r *rig, _ mounted, file *os.File) func() {
+			r.ok(file.Sync())
+			return closing(r, file)
+		}},
+		{"renamed", 0, "header", func(r *rig, m mounted, file *os.File) func() {
+			r.ok(errors.Join(os.Rename(m.at("f"), m.at("g")), os.Rename(m.at("g"), m.at("f"))))
+			return closing(r, file)
+		}},
+		{"unlocked", 0, "header", func(r *rig, _ mounted, file *os.File) func() {
+			r.ok(errors.Join(flock(file, unix.LOCK_EX), flock(file, unix.LOCK_UN)))
+			return closing(r, file)
+		}},
+		{"forked", 0, "header", func(r *rig, _ mounted, file *os.File) func() {
+			r.ok(exec.Command("true").Run())
+			return closing(r, file)
+		}},
+		{"with a high descriptor", 0, "header", func(r *rig, _ mounted, file *os.File) func() {
+			for range 300 {
+				other, err := os.Open(os.DevNull)
+				r.ok(err)
+				r.Cleanup(func() { other.Close() })
+			}
+			high, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 600)
+			r.ok(errors.Join(err, file.Close()))
+			return func() { r.ok(syscall.Close(high)) }
+		}},
+		{"mapped", 0, "header", func(r *rig, _ mounted, file *os.File) func() {
+			mapping, err := syscall.Mmap(int(file.Fd()), 0, 4, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+			r.ok(errors.Join(err, file.Close()))
+			return func() { r.ok(syscall.Munmap(mapping)) }
+		}},
+		{"left to a grandchild", 0, "header", func(r *rig, _ mounted, file *os.File) func() {
+			end := r.startWith(file, `exec 4<&0; (read x <&4 &) ; exit`)
+			r.ok(file.Close())
+			return end
+		}},
+		{"on its way through a socket", 0, "header", func(r *rig, _ mounted, file *os.File) func() {
+			ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+			r.ok(err)
+			r.ok(unix.Sendmsg(ends[0], []byte{0}, unix.UnixRights(int(file.Fd())), nil, 0))
+			r.ok(file.Close())
+			return func() { r.ok(errors.Join(unix.Close(ends[0]), unix.Close(ends[1]))) }
+		}},
+	}
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	for _, story := range stories {
+		t.Log(story.name)
+		since, err := r.other.Version(t.Context())
+		r.ok(err)
+		file := r.open(m.at("f"), os.O_CREATE|story.flags, "header")
+		letGo := story.act(r, m, file)
+		r.holdsUnfinished("/f", story.saved)
+		r.neverWhole("/f", since)
+		_, err = r.other.Remove(t.Context(), "/f", client.RemoveOptions{})
+		r.fails(err, client.ErrBusy)
+		letGo()
+		r.await("it is whole", func() bool { info, _ := r.other.Stat(t.Context(), "/f"); return !info.GetUnfinished() })
+		r.holds("/f", "header")
+		r.ok(os.Remove(m.at("f")))
+	}
+}
+
+func TestAnOrdinaryLastCloseFinishesItsFileBeforeItReturns(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	for _, script := range []string{
+		`{ /bin/echo one; /bin/echo two; } > "$0"`,
+		`exec 3<> "$0"; /bin/echo one >&3; echo two >&3`,
+		`printf 'one\ntwo\n' | dd conv=excl,fsync status=none of="$0"`,
+	} {
+		r.ok(exec.Command("sh", "-c", script, m.at("f")).Run())
+		r.isWhole("/f", "one\ntwo\n")
+		r.ok(os.Remove(m.at("f")))
+	}
+}
+
+func TestAFileWithNoRoomForAClaimIsUnfinishedAllTheSame(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	c := m.fs.Client
+	r.write(m.at("other"), "")
+	const batch = 128
+	for i := uint64(0); i < api.MaxClaims; i += batch {
+		tx := c.Begin()
+		for claim := range uint64(batch - 1) {
+			tx.Add(&api.Op{Op: &api.Op_Mark{Mark: &api.Mark{Claim: 1<<32 + i + claim, Path: "/other"}}})
+		}
+		r.committed(tx.Mark(c.NewMark(), "/other", false).Commit(t.Context()))
+	}
+	for _, flags := range []int{0, os.O_EXCL} {
+		since, err := r.other.Version(t.Context())
+		r.ok(err)
+		file := r.open(m.at("f"), os.O_CREATE|flags, "one")
+		m.attend()
+		r.more(file, "two")
+		r.ok(file.Sync())
+		r.holdsUnfinished("/f", "onetwo")
+		r.neverWhole("/f", since)
+		r.ok(file.Close())
+		r.holds("/f", "onetwo")
+		r.ok(os.Remove(m.at("f")))
+	}
+}
+
+func TestASyncThatTakesTheNameBackLeavesTheFileUnfinished(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	for _, text := range []string{"small", noise(100_000)} {
+		file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, text)
+		m.attend()
+		replaced, err := r.other.Put(t.Context(), "/f", []byte("other"), client.PutOptions{Replace: true, Force: true})
+		r.ok(err)
+		r.more(file, "more")
+		r.ok(file.Sync())
+		r.holdsUnfinished("/f", text+"more")
+		r.neverWhole("/f", replaced)
+		r.ok(file.Close())
+		r.holds("/f", text+"more")
+	}
+}
+
+func TestAWinnerDoesNotInheritTheMarksOfItsBase(t *testing.T) {
+	r := newRig(t)
+	m, text := r.mount(Config{}), noise(100_000)
+	r.write(m.at("f"), text)
+	_, _, err := r.other.Mark(t.Context(), "/f", client.MarkOptions{})
+	r.ok(err)
+	editor := r.open(m.at("f"), 0, "edited")
+	r.committed(r.other.Put(t.Context(), "/f", []byte("replacement"), client.PutOptions{Replace: true}))
+	r.ok(editor.Close())
+	r.holds("/f", "edited"+text[6:])
+}
+
+func TestAWriterWhoseLeaseEndedDoesNotFinishForOneWhoDied(t *testing.T) {
+	r := newRig(t)
+	c, line := r.cluster.ClientOnLine()
+	m := r.mount(Config{Client: c})
+	r.write(m.at("log"), "half a li")
+	dead, _, err := r.other.Mark(t.Context(), "/log", client.MarkOptions{})
+	r.ok(err)
+	dead.Abandon(t.Context())
+	file := r.open(m.at("log"), os.O_APPEND, "one")
+	m.attend()
+	line.Cut()
+	r.await("its lease has ended", func() bool { info, _ := r.other.Stat(t.Context(), "/log"); return info.Progress() == "unfinished" })
+	line.Mend()
+	r.more(file, "two")
+	r.ok(file.Close())
+	r.holdsUnfinished("/log", "half a lionetwo")
+}
+
+// impatientMount gives up on a request after a time that a busy machine does not reach by chance.
+func (r *rig) impatientMount() mounted {
+	config := r.cluster.Config("")
+	config.Timeout = 5 * time.Second
+	c, err := client.Dial(r.Context(), config)
+	r.ok(err)
+	r.Cleanup(func() { c.Close() })
+	return r.mount(Config{Client: c})
+}
+
+// stall holds up all commits until do returns.
+func (r *rig) stall(do func()) {
+	r.ok(r.cluster.Store.SetFaults(r.Context(), fakestore.Faults{Outage: true, Hang: true}))
+	do()
+	r.ok(r.cluster.Store.SetFaults(r.Context(), fakestore.Calm()))
+	r.await("commits go on", func() bool {
+		_, err := r.other.Put(r.Context(), "/probe", nil, client.PutOptions{Replace: true})
+		return err == nil
+	})
+}
+
+func TestAMarkThatTimedOutIsFinishedByTheClose(t *testing.T) {
+	for name, flags := range map[string]int{"new": os.O_CREATE, "appended": os.O_APPEND, "rewritten": os.O_TRUNC} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.impatientMount()
+			r.committed(r.other.Put(t.Context(), "/other", nil, client.PutOptions{}))
+			_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
+			r.ok(err)
+			if flags != os.O_CREATE {
+				r.committed(r.other.Put(t.Context(), "/f", nil, client.PutOptions{}))
+			}
+			file := r.open(m.at("f"), flags, "first")
+			r.stall(m.attend)
+			m.attend()
+			r.more(file, "last")
+			r.ok(file.Close())
+			r.holds("/f", "firstlast")
+		})
+	}
+}
+
+func TestAPartInTheTrashIsUnfinished(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("run"), 0o755))
+	file, err := os.OpenFile(m.at("run/out"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+	r.ok(err)
+	defer file.Close()
+	r.more(file, "first")
+	r.ok(os.RemoveAll(m.at("run")))
+	r.more(file, "second")
+	r.ok(file.Sync())
+	for item, err := range r.other.ListTrash(t.Context(), client.TrashOptions{Path: "/run/out"}) {
+		if err != nil || !item.Entry.Unfinished {
+			t.Fatal("the trash has", item, err)
+		}
+	}
+	r.fails(file.Close(), syscall.ESTALE)
+	_, err = r.other.RestorePath(t.Context(), "/run", client.RestoreOptions{})
+	r.ok(err)
+	r.holds("/run/out", "firstsecond")
+}
+
+func TestASynchronousWriteIsSavedWhenItReturns(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	for name, flags := range map[string]int{
+		"/written": os.O_WRONLY | syscall.O_SYNC, "/appended": os.O_RDWR | os.O_APPEND | syscall.O_DSYNC, "/cached": os.O_RDWR | syscall.O_SYNC,
+	} {
+		file, err := os.OpenFile(m.at(name), os.O_CREATE|flags, 0o644)
+		r.ok(err)
+		defer file.Close()
+		for i := range 2 {
+			r.more(file, "line")
+			r.holdsUnfinished(name, strings.Repeat("line", i+1))
+		}
+	}
+}
+
+func TestATruncationCutsNothingThatIsWrittenAfterIt(t *testing.T) {
+	for name, truncate := range map[string]func(r *rig, m mounted) *os.File{
+		"by open": func(r *rig, m mounted) *os.File {
+			r.write(m.at("log"), "yesterday")
+			return r.open(m.at("log"), os.O_TRUNC|os.O_APPEND, "")
+		},
+		"of an empty file": func(r *rig, m mounted) *os.File {
+			r.write(m.at("log"), "")
+			return r.open(m.at("log"), os.O_TRUNC|os.O_APPEND, "")
+		},
+		"of a new file": func(r *rig, m mounted) *os.File { return r.open(m.at("log"), os.O_CREATE|os.O_TRUNC|os.O_APPEND, "") },
+		"by ftruncate": func(r *rig, m mounted) *os.File {
+			file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "yesterday")
+			r.ok(errors.Join(file.Sync(), file.Truncate(0)))
+			return file
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m, elsewhere := r.mount(Config{}), r.mount(Config{})
+			file := truncate(r, m)
+			r.ok(appendTo(elsewhere.at("log"), []byte("later")))
+			r.ok(os.Chmod(elsewhere.at("log"), 0o600))
+			r.more(file, "last")
+			r.ok(file.Close())
+			r.holds("/log", "laterlast")
+			if mode := r.stat(elsewhere.at("log")).Mode(); mode != 0o600 {
+				t.Fatal("its mode is", mode)
+			}
+		})
+	}
+}
