@@ -44,6 +44,28 @@ func (f *fileSystem) untilKilled(interrupt <-chan struct{}, thread uint32) (ctx 
 	}
 }
 
+// lockWithin takes n's mu, which a save holds while it waits for the servers, unless ctx ends first.
+func (n *node) lockWithin(ctx context.Context) error {
+	if n.mu.TryLock() {
+		return nil
+	}
+	taken := make(chan struct{})
+	go func() {
+		n.mu.Lock()
+		select {
+		case taken <- struct{}{}:
+		case <-ctx.Done():
+			n.mu.Unlock()
+		}
+	}()
+	select {
+	case <-taken:
+		return nil
+	case <-ctx.Done():
+		return syscall.EINTR
+	}
+}
+
 // beingKilled relies on Linux making SIGKILL pending in every thread of a process that a signal is ending without a core dump.
 func beingKilled(thread uint32) bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))

@@ -40,15 +40,17 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 	if err != nil {
 		return nil, err // on ESTALE, the kernel walks the path again
 	}
-	return f.recordLookup(dir, name, s)
+	return f.recordLookup(ctx, dir, name, s)
 }
 
 // recordLookup counts a lookup of the node that stands for s, which dir has under that name.
-func (f *fileSystem) recordLookup(dir *node, name string, s sighting) (*node, error) {
+func (f *fileSystem) recordLookup(ctx context.Context, dir *node, name string, s sighting) (*node, error) {
 	n, rival := f.nodes.recognise(dir, name, s)
 	if rival != nil {
 		// The difference may be this mount's own commit, whose answer is still on its way.
-		rival.mu.Lock()
+		if err := rival.lockWithin(ctx); err != nil {
+			return nil, err
+		}
 		defer rival.mu.Unlock()
 		// A file that is open for writing keeps its node, so that this machine's processes go on seeing each other's writes.
 		if at := f.nodes.stateOf(rival); at.writers > 0 && at.gone == nil && at.sameEntry(s) && s.seen >= at.attached {

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"hash/fnv"
+	"path"
 	"strconv"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ func (p place) child(name string) place { return place{api.Join(p.path, name), p
 type sighting struct {
 	place
 	attached   uint64 // the version that put it under its name
-	above      uint64 // This is the last version that put a directory above it in place, if that is later. Only inodeNumber uses it.
+	above      uint64 // This is the last version that put a directory above it in place, if that is later.
 	changed    uint64 // the version that last changed it
 	saved      attrs
 	unfinished bool
@@ -101,6 +102,9 @@ func inodeNumber(path string, since uint64) uint64 {
 
 // sameEntry reports whether t, found under the same name, is the same entry. Its content may have changed.
 func (s state) sameEntry(t sighting) bool {
+	if path.Dir(t.path) == "/" && t.above > s.seen {
+		return false // The root keeps its node when it is restored, and what is in it keeps its stamps.
+	}
 	if s.saved.isFile() && t.saved.isFile() {
 		return t.attached <= s.seen
 	}

@@ -59,7 +59,7 @@ func (f *fileSystem) showNewest(n *node) error {
 		return err
 	}
 	at := f.nodes.stateOf(n)
-	if at.gone != nil && f.AllowOther && !s.saved.admitsAllOf(at.saved, at.writers > 0) {
+	if at.gone != nil && !f.admitsOpeners(s.saved, n) {
 		return syscall.EACCES
 	}
 	f.supersede(n, s)
@@ -80,6 +80,7 @@ func (f *fileSystem) showNewest(n *node) error {
 // inherit brings n back to the tree, as the entry that s shows. It keeps its directory only if that entry still has its name there.
 func (f *fileSystem) inherit(n *node, s sighting) {
 	at := f.nodes.stateOf(n)
+	f.markOf(n).Forget() // It is on the entry that was replaced.
 	stayed := false
 	if at.parent != nil {
 		dir, err := f.locate(at.parent)
@@ -92,16 +93,4 @@ func (f *fileSystem) inherit(n *node, s sighting) {
 			n.state.parent = nil
 		}
 	})
-}
-
-// admitsAllOf reports whether all who could open a file with the old attributes can open one with these.
-func (a attrs) admitsAllOf(old attrs, writing bool) bool {
-	needed := uint32(0o444)
-	if writing {
-		needed = 0o666
-	}
-	if a.owner == old.owner {
-		needed &= old.mode
-	}
-	return a.mode&needed == needed
 }

@@ -63,6 +63,16 @@ func (o opener) inGroup(gid uint32) bool {
 	return o.Gid == gid || has("Uid", o.Uid) && has("Groups", gid)
 }
 
+// admitsOpeners reports whether all who have n open could open a file with these attributes.
+func (f *fileSystem) admitsOpeners(a attrs, n *node) bool {
+	for _, o := range n.openers {
+		if f.AllowOther && !o.mayOpen(a) {
+			return false
+		}
+	}
+	return true
+}
+
 // successor returns what has n's name, with no mode if nothing has. If n may not touch that, n is removed.
 func (f *fileSystem) successor(n *node) (sighting, error) {
 	at := f.nodes.stateOf(n)
@@ -70,11 +80,7 @@ func (f *fileSystem) successor(n *node) (sighting, error) {
 	if err != nil || s.saved.mode == 0 {
 		return s, err
 	}
-	allowed := s.saved.isFile()
-	for _, o := range n.openers {
-		allowed = allowed && (!f.AllowOther || o.mayOpen(s.saved))
-	}
-	if !allowed {
+	if !s.saved.isFile() || !f.admitsOpeners(s.saved, n) {
 		f.nodes.locked(func() {
 			n.loseName()
 			n.state.gone = errRemoved

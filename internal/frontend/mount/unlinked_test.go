@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"os/exec"
@@ -228,4 +229,57 @@ func TestALockFileThatAnotherHasMadeMeanwhileNeedsNoRightToDelete(t *testing.T) 
 	r.committed(r.other.Put(t.Context(), "/lock", nil, client.PutOptions{}))
 	r.ok(errors.Join(flock(file, unix.LOCK_EX), file.Close()))
 	r.holds("/lock", "")
+}
+
+func TestAFileThatWasOpenBeforeARestoreOfTheRootIsNotTheRestoredOne(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("run"), 0o755))
+	paths := []string{"/out", "/run/out"}
+	for _, path := range paths {
+		r.write(m.at(path), "monday")
+	}
+	monday, err := r.other.Version(t.Context())
+	r.ok(err)
+	var files []*os.File
+	for _, path := range paths {
+		r.ok(r.open(m.at(path), 0, "aaaaaaaaaa").Close())
+		files = append(files, r.open(m.at(path), 0, ""))
+	}
+	r.committed(r.other.Restore(t.Context(), r.other.At(monday), "/", client.Guarded{Force: true}))
+	for i, path := range paths {
+		r.shows(m.at(path), "monday")
+		_, err := files[i].WriteAt([]byte("b"), 10)
+		r.ok(err)
+		r.fails(files[i].Close(), syscall.ESTALE)
+		r.holds(path, "monday")
+		r.newestInTrash("aaaaaaaaaab")
+	}
+}
+
+// The test holds the file's mutex, as a save does while the store is out.
+func TestALookupThatWaitsForASaveCanBeKilled(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	r.write(m.at("log"), "")
+	r.awaitReleases(m)
+	stat := exec.Command("sh", "-c", `echo; read go; exec stat "$0"`, m.at("log"))
+	begin, err := stat.StdinPipe()
+	r.ok(err)
+	started, err := stat.StdoutPipe()
+	r.ok(errors.Join(err, stat.Start()))
+	_, err = started.Read(make([]byte, 1))
+	r.ok(err)
+	r.open(m.at("log"), os.O_APPEND, "from here")
+	r.ok(appendTo(r.mount(Config{}).at("log"), []byte("from elsewhere")))
+	n := m.fs.nodes.beingWritten()[0]
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	r.ok(begin.Close())
+	stacks := make([]byte, 16<<20)
+	r.await("the lookup waits", func() bool { return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte(".recordLookup(")) })
+	r.ok(stat.Process.Kill())
+	ended := make(chan error, 1)
+	go func() { ended <- stat.Wait() }()
+	r.await("stat has ended", func() bool { return len(ended) > 0 })
 }

@@ -129,7 +129,7 @@ func (f *fileSystem) walkTo(ctx context.Context, thread uint32, dir *node, name 
 		w.drop()
 		return nil, w.last.err
 	}
-	n, err := f.recordLookup(dir, name, w.last.sighting)
+	n, err := f.recordLookup(ctx, dir, name, w.last.sighting)
 	if err != nil || !w.last.saved.isDir() && w.last.file == nil {
 		w.drop()
 		return n, err
