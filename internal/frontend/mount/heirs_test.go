@@ -62,7 +62,7 @@ func TestALockDoesNotOpenARewrittenFileToThoseItShutsOut(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{AllowOther: true})
 	r.write(m.at("f"), "public")
-	early := r.openToRead(m.at("f"))
+	early := r.openAs(1001, m.dir, "f", os.O_RDONLY)
 	r.committed(r.other.Put(t.Context(), "/f", []byte("secret"), client.PutOptions{Replace: true, Metadata: client.Metadata{Mode: new(uint32(0o600))}}))
 	r.fails(flock(early, unix.LOCK_SH), syscall.EACCES)
 	r.reads(early, "public")
