@@ -44,6 +44,13 @@ type MarkOptions struct {
 // NewMark returns a mark that is on no file yet. Once a transaction has had it, it must be finished or abandoned.
 func (c *Client) NewMark() *Mark { return &Mark{client: c, number: c.claims.numbers.Add(1)} }
 
+// ForCopy returns a mark for a copy of m's file that is made while m is set. It takes m's place among the copy's writers.
+func (m *Mark) ForCopy() *Mark {
+	copied := m.client.NewMark()
+	copied.unclaimed = true
+	return copied
+}
+
 // Mark marks a file, and returns the version that did so or refused to.
 func (c *Client) Mark(ctx context.Context, path string, o MarkOptions) (*Mark, uint64, error) {
 	m := c.NewMark()

@@ -43,12 +43,16 @@ func (f *fileSystem) clone(thread uint32, source, dir *node, name string) (*node
 		return nil, err
 	}
 	var a attrs
+	var mark *client.Mark
+	if f.markOf(source).Live() {
+		mark = source.mark.ForCopy()
+	}
 	p, err := f.guarded(dir, func(tx *client.Tx, path string) (uint64, error) {
 		s, err := f.locate(source)
 		if err != nil {
 			return 0, err
 		}
-		if s.unfinished {
+		if s.unfinished && mark == nil {
 			return 0, errUnfinished
 		}
 		if special(s.saved.kind()) {
@@ -61,10 +65,45 @@ func (f *fileSystem) clone(thread uint32, source, dir *node, name string) (*node
 			a.linked = true
 			tx.Update(path, client.Metadata{Attrs: map[string][]byte{linkAttr: decimal(1)}})
 		}
+		if mark != nil {
+			tx.Mark(mark, path, false)
+		}
 		return tx.Commit(f.ctx)
 	})
 	if err != nil {
+		if mark != nil {
+			mark.Forget()
+		}
 		return nil, err
 	}
-	return f.nodes.adopt(dir, name, sighting{place: p.child(name), attached: p.seen, changed: p.seen, saved: a}), nil
+	n := f.nodes.adopt(dir, name, sighting{place: p.child(name), attached: p.seen, changed: p.seen, saved: a})
+	if mark != nil {
+		source.clones = append(source.clones, openClone{n, mark})
+	}
+	return n, nil
+}
+
+// openClone is the clone of a file that this mount is writing. Programs publish a file by linking it before they close it,
+// so the clone is finished with its source, unless that is written to again. It is under the source's mu.
+type openClone struct {
+	node *node
+	mark *client.Mark
+}
+
+func (f *fileSystem) finishClones(source *node) error {
+	for _, c := range source.clones {
+		_, err := f.commit(c.node, func(tx *client.Tx, path string) { tx.Finish(c.mark, path, false) })
+		if err != nil && f.nodes.stateOf(c.node).gone == nil {
+			return err
+		}
+	}
+	source.abandonClones()
+	return nil
+}
+
+func (a *announcement) abandonClones() {
+	for _, c := range a.clones {
+		c.mark.Forget()
+	}
+	a.clones = nil
 }

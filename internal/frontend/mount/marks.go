@@ -58,6 +58,7 @@ type announcement struct {
 	// wanted is false while the file has only been opened to be read and written, as many programs do that change nothing.
 	wanted bool
 	mark   *client.Mark // Use markOf.
+	clones []openClone
 	// unclosed has the handles for writing that have had no flush, and so are certainly still open.
 	unclosed map[uint64]bool
 	older    census // It was taken at the first open.
@@ -219,6 +220,9 @@ func (f *fileSystem) markAhead(n *node) error {
 
 // finish says that n, which has nothing left to save, is whole.
 func (f *fileSystem) finish(n *node) error {
+	if err := f.finishClones(n); err != nil {
+		return err
+	}
 	mark := f.markOf(n)
 	if !mark.Set() {
 		return nil
@@ -236,7 +240,10 @@ func (f *fileSystem) finish(n *node) error {
 	return err
 }
 
-func (f *fileSystem) abandonMark(n *node) { f.markOf(n).Abandon(f.ctx) }
+func (f *fileSystem) abandonMark(n *node) {
+	n.abandonClones()
+	f.markOf(n).Abandon(f.ctx)
+}
 
 // endAnnouncement follows the last release. If no server answers, or the mount has lost a lock, the timer has it try again.
 func (f *fileSystem) endAnnouncement(n *node) {

@@ -353,3 +353,17 @@ func TestATruncationCutsNothingThatIsWrittenAfterIt(t *testing.T) {
 		})
 	}
 }
+
+func TestALinkToAnOpenFileIsWholeOnlyIfItHasAllOfIt(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	source := r.open(m.at("f"), os.O_CREATE|os.O_EXCL, "one")
+	r.ok(os.Link(m.at("f"), m.at("part")))
+	r.more(source, "two")
+	r.ok(errors.Join(os.Link(m.at("f"), m.at("g")), os.Rename(m.at("g"), m.at("all"))))
+	r.holdsUnfinished("/all", "onetwo")
+	r.ok(errors.Join(os.Remove(m.at("f")), source.Close()))
+	r.holds("/all", "onetwo")
+	r.holdsUnfinished("/part", "one")
+	r.fails(os.Link(m.at("part"), m.at("h")), syscall.EPERM)
+}

@@ -276,6 +276,7 @@ func (f *fileSystem) modified(n *node) {
 	n.wanted = true
 	n.awaitRelease = 0
 	n.uses++
+	n.abandonClones()
 	f.nodes.locked(func() {
 		a := n.state.attrs()
 		a.size = uint64(n.writer.Size())

@@ -25,6 +25,7 @@ import (
 const (
 	LockTrack  = 4 + iota // plays only races with locks
 	FreshTrack            // only checks freshness
+	WholeTrack            // only checks that a file is whole just when it has been closed
 	Tracks                // is the number of tracks
 )
 
@@ -92,6 +93,8 @@ func (r *race) play() Outcome {
 		races = []func() error{r.countUnderLock}
 	case FreshTrack:
 		races = []func() error{r.freshness}
+	case WholeTrack:
+		races = []func() error{r.wholeOnceClosed}
 	}
 	outcome := Outcome{Dir: r.dir, Began: time.Now()}
 	err := os.MkdirAll(r.Worker.at(r.dir), 0o755)

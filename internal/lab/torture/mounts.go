@@ -130,6 +130,8 @@ func (r *run) judge(track uint64, o syscalls.Outcome) {
 		r.report.MountLockRaces++
 	case syscalls.FreshTrack:
 		r.report.MountFreshRaces++
+	case syscalls.WholeTrack:
+		r.report.MountWholeRaces++
 	}
 }
 

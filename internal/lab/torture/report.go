@@ -34,6 +34,7 @@ type report struct {
 	MountRaces          uint64 `json:"mount_races"`
 	MountLockRaces      uint64 `json:"mount_lock_races"`  // those of them that took locks
 	MountFreshRaces     uint64 `json:"mount_fresh_races"` // those that checked that one mount sees at once what the other did
+	MountWholeRaces     uint64 `json:"mount_whole_races"` // those that checked that a file is whole just when it has been closed
 	MountRacesUndecided uint64 `json:"mount_races_undecided"`
 	// SilentSeconds had no acknowledged write, and LongestSilence is the most of them in a row.
 	SilentSeconds  int     `json:"silent_seconds"`
