@@ -99,7 +99,8 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 		locking := false
 		c.claims.locked(func() { locking = c.claims.lease != nil && c.claims.lease.locks > 0 })
 		outcome, err := m.commitClaimed(ctx, send, ops)
-		full := errors.Is(err, ErrOverQuota) && api.AsError(err).GetOp() == "mark"
+		refused := api.AsError(err).GetOp()
+		full := errors.Is(err, ErrOverQuota) && (refused == "mark" || refused == "claim lease")
 		switch {
 		case full && claim && !m.mustClaim:
 			claim = false

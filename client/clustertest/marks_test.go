@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -65,4 +66,31 @@ func TestAWriterCountsOnce(t *testing.T) {
 			wantUnfinished(t, other, path, false)
 		})
 	}
+}
+
+// The writer finishes only once the reader has been shown the unfinished file.
+func TestAReaderWaitsAMomentForAFinish(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1), t.Context()
+	writer, reader := cluster.Client(), cluster.Client()
+	m := writer.NewMark()
+	marked, err := writer.Begin().Put("/f", []byte("all"), client.PutOptions{}).Mark(m, "/f", false).Commit(ctx)
+	wantError(t, "mark", err, nil)
+	_, _, err = cluster.Client().At(marked).ReadFile(ctx, "/f")
+	wantError(t, "read the version", err, client.ErrUnfinished)
+	began := time.Now()
+	read := make(chan error, 1)
+	go func() {
+		_, _, err := reader.ReadFile(ctx, "/f")
+		read <- err
+	}()
+	for reader.Seen() < marked {
+		time.Sleep(time.Millisecond)
+	}
+	_, err = m.Finish(ctx, nil)
+	wantError(t, "finish", err, nil)
+	if time.Since(began) > time.Second {
+		t.Skip("the machine is so busy that the reader may have given up")
+	}
+	wantError(t, "read", <-read, nil)
 }

@@ -113,6 +113,14 @@ func (g Getter) replace(root *os.Root, name string, info client.Info, create fun
 // it holds. No name or symlink in the tree can make it write outside local,
 // and it writes through no symlink beneath local.
 func (g Getter) Tree(ctx context.Context, from, local string) error {
+	err := g.tree(ctx, from, local)
+	if errors.Is(err, client.ErrUnfinished) && g.View.AwaitFinish(ctx, api.AsError(err).GetPath()) {
+		return g.tree(ctx, from, local) // The version fell between a file's last close and its finish.
+	}
+	return err
+}
+
+func (g Getter) tree(ctx context.Context, from, local string) error {
 	view, release, err := g.View.Hold(ctx)
 	if err != nil {
 		return err

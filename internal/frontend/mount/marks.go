@@ -101,6 +101,7 @@ func (f *fileSystem) announce(n *node, handle uint64, wanted bool) {
 	}
 	if a.awaitRelease > 0 {
 		a.awaitRelease = 0
+		a.wanted = false
 		a.timer.Reset(f.timing.mark)
 	}
 	a.wanted = a.wanted || wanted
@@ -233,11 +234,23 @@ func (f *fileSystem) finish(n *node) error {
 		return nil
 	case f.removed(n):
 		return f.saveToTrash(n)
-	case f.nodes.stateOf(n).gone != nil: // A file that was replaced has gone to the trash with all its bytes.
-		mark.Forget()
-		return nil
+	case f.nodes.stateOf(n).gone == nil:
+		return err
 	}
-	return err
+	// A file that was replaced has gone to the trash with all its bytes. If this mount replaced it, the new one has the mark.
+	if f.nodes.stateOf(n).gone == errOverwritten {
+		_, _ = mark.Finish(f.ctx, nil) // If that fails, the new file may stay unfinished.
+	}
+	mark.Forget()
+	return nil
+}
+
+// leaveReplaced comes before n stands for the file that has replaced it. A live mark moves there with the next save.
+// Any other is counted by the old file, and must not take a dead writer's place in the new one.
+func (f *fileSystem) leaveReplaced(n *node) {
+	if mark := f.markOf(n); !mark.Live() {
+		mark.Forget()
+	}
 }
 
 func (f *fileSystem) abandonMark(n *node) {

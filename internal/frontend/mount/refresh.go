@@ -80,7 +80,7 @@ func (f *fileSystem) showNewest(n *node) error {
 // inherit brings n back to the tree, as the entry that s shows. It keeps its directory only if that entry still has its name there.
 func (f *fileSystem) inherit(n *node, s sighting) {
 	at := f.nodes.stateOf(n)
-	f.markOf(n).Forget() // It is on the entry that was replaced.
+	f.leaveReplaced(n)
 	stayed := false
 	if at.parent != nil {
 		dir, err := f.locate(at.parent)

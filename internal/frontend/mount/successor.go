@@ -161,7 +161,7 @@ func (f *fileSystem) joinSuccessor(n *node) error {
 	}
 	at := f.nodes.stateOf(n)
 	if !at.pending() {
-		f.markOf(n).Forget() // It is on the file that was replaced.
+		f.leaveReplaced(n)
 	}
 	if s.saved.mode == 0 {
 		err = f.putEmpty(n)

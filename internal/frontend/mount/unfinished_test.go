@@ -367,3 +367,15 @@ func TestALinkToAnOpenFileIsWholeOnlyIfItHasAllOfIt(t *testing.T) {
 	r.holdsUnfinished("/part", "one")
 	r.fails(os.Link(m.at("part"), m.at("h")), syscall.EPERM)
 }
+
+// After the move, the mount has two nodes for the file, and a rewrite leaves a client's own marks in place.
+func TestARewriteOnTheWritersOwnMountEndsUpWhole(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	first := r.open(m.at("f"), os.O_CREATE, "first")
+	r.ok(first.Sync())
+	r.committed(r.other.Move(t.Context(), "/f", "/g", client.MoveOptions{}))
+	r.write(m.at("g"), "second")
+	r.ok(first.Close())
+	r.holds("/g", "second")
+}
