@@ -82,12 +82,13 @@ type markChange struct {
 	path           string
 	resume, finish bool
 	mustClaim      bool // With no room for a claim, the transaction fails.
+	neverClaim     bool // The writer is dead.
 }
 
 // commit sends ops and then the change, again if it finds that the lease has ended.
 func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
 	c := m.client
-	claim := m.mustClaim || !m.finish && strings.Count(m.path, "/") <= api.MaxClaimDepth
+	claim := m.mustClaim || !m.finish && !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
 		if m.Lost() {
 			m.leaveLease()

@@ -66,9 +66,19 @@ func (seq *sequencer) rehearse(ctx context.Context, p *pending) *api.Error {
 	if p.count > 1 {
 		seq.cfg.Log.Warm(cold, head.Root, pathsOf([]*pending{p}))
 	}
-	var spots []namespace.Spot
-	for _, op := range p.GetWrite().GetOps() {
-		spots = append(spots, namespace.SpotsOf(op.GetPatch())...)
+	var spots []namespace.Spots
+	for i, op := range p.GetWrite().GetOps() {
+		patch := op.GetPatch()
+		if len(patch.GetEdits()) == 0 {
+			continue
+		}
+		s := namespace.SpotsOf(patch)
+		if patch.GetStart() != nil {
+			s.File, _ = p.startOf(i).decode() // The loop reports a failure.
+		}
+		if s.File != nil || !patch.GetToTrash() {
+			spots = append(spots, s)
+		}
 	}
 	commitlog.Touch(cold, head.Root, spots)
 	src := &holdingSource{Source: cold, held: p.held}

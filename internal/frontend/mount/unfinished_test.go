@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -378,4 +379,36 @@ func TestARewriteOnTheWritersOwnMountEndsUpWhole(t *testing.T) {
 	r.write(m.at("g"), "second")
 	r.ok(first.Close())
 	r.holds("/g", "second")
+}
+
+func TestAResavedFileIsWholeJustIfItHadBeenClosed(t *testing.T) {
+	r := newRig(t)
+	r.committed(r.other.Mkdir(t.Context(), "/d", client.MkdirOptions{}))
+	for _, closed := range []bool{true, false} {
+		for _, flags := range []int{0, os.O_EXCL} {
+			m := r.mount(Config{})
+			file := r.open(m.at("d/f"), os.O_CREATE|flags, "text")
+			n := m.fs.nodes.beingWritten()[0]
+			r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{Bytes: 1}))
+			want := syscall.EDQUOT
+			if !closed {
+				m.fs.drop(n, client.ErrLockLost)
+				want = syscall.EIO
+			}
+			r.fails(file.Close(), want)
+			r.awaitReleases(m, n)
+			r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{}))
+			kept, _ := filepath.Glob(filepath.Join(m.spool, "kept", "*"))
+			r.await("the mount has let go of it", func() bool {
+				_, err := r.other.Resave(t.Context(), kept[0], "")
+				return !errors.Is(err, syscall.EWOULDBLOCK)
+			})
+			if closed {
+				r.isWhole("/d/f", "text")
+			} else {
+				r.holdsUnfinished("/d/f", "text")
+			}
+			r.committed(r.other.Remove(t.Context(), "/d/f", client.RemoveOptions{}))
+		}
+	}
 }
