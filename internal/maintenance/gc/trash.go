@@ -18,7 +18,7 @@ func (c *collection) trashOverdue(nowMs int64) time.Duration {
 	if c.state.Trash.Empty() {
 		return -1
 	}
-	return time.Duration(nowMs-c.state.Trash.Floor.TimeMs)*time.Millisecond - c.keep().Trash
+	return time.Duration(nowMs-c.state.Trash.Floor.TimeMs)*time.Millisecond - c.trashLifetime()
 }
 
 // tendTrash is the routine expiry of the trash. It commits nothing unless something is overdue.
@@ -53,7 +53,7 @@ func (c *collection) expireTrash(ctx context.Context) error {
 		nowMs = c.nowMs()
 	}
 	old := c.state.Trash.Floor
-	floor, err := c.trashReader(ctx).Cut(c.state.Trash, nowMs-c.keep().Trash.Milliseconds())
+	floor, err := c.trashReader(ctx).Cut(c.state.Trash, nowMs-c.trashLifetime().Milliseconds())
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (c *collection) expireTrash(ctx context.Context) error {
 	if c.DryRun {
 		return nil
 	}
-	if _, err := c.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(append(c.stated.Rows(), expectOn)...), TrashFloor: floor.Append(nil)}); err != nil {
+	if _, err := c.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(append(c.stated.Rows(), expectOn...)...), TrashFloor: floor.Append(nil)}); err != nil {
 		return err
 	}
 	c.ExpiredTrash.Add(expired)
