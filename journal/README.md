@@ -71,6 +71,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [mount-tools.md](mount-tools.md): `ln`, extended attributes and `tail -f`
 - [writer.md](writer.md): one write path, which saves only what changed; appends from many mounts
 - [large-file-checks.md](large-file-checks.md): fsx and fio from two mounts under faults; what a BAM of 2.4 GB costs, and why
+- [last-close.md](last-close.md): a file is unfinished until its last close; proving that a close is the last; what that costs
 - [open-files.md](open-files.md): files that stay open show as being written; which close is the last; output that outlives its directory
 - [reader.md](reader.md): one read path: how far to read ahead, one memory budget, and a cache on the client's disk
 - [handover.md](handover.md): reading a fresh file that the store still hides

@@ -5,6 +5,8 @@
 A program wrote 5 MB to an open file on a mount. Elsewhere the file did not exist, so `coppice rm -r` took its directory without asking.
 The program exited 0, and the trash held an empty directory. [docs/open-files.md](../docs/open-files.md) says what happens now.
 
+The next two sections tell of the first design, which [last-close.md](last-close.md) has replaced in part.
+
 ## When to announce
 
 Marking at `open` would cost every small file two more commits. So a timer marks a file after 0.7 s, and one that is closed sooner pays nothing.

@@ -7,7 +7,8 @@
 //
 // Invariants:
 //   - A request acts on the entry that its node stands for, or fails. It never
-//     acts on whatever has since come to lie at the same path.
+//     acts on whatever has since come to lie at the same path. The exception is the save of a
+//     file that is new or has been replaced, which goes by its name and its openers' rights (successor.go).
 //   - A file that has changed from elsewhere is a new node at the next lookup, so
 //     the page cache cannot be stale, and a reader keeps the bytes that it opened.
 //     It may come to see what is appended to them (tail.go).
@@ -18,7 +19,7 @@
 //     a node catch up, and has to reach the older handles too (refresh.go).
 //   - Writes gather in a client.Writer. A close or fsync saves what has changed in
 //     one commit, or fails and keeps the bytes on this machine.
-//   - A file that stays open for writing is marked as unfinished, and saved now and then (marks.go).
+//   - A file is unfinished until its last close, and is saved now and then meanwhile (marks.go).
 //   - Whatever is unlinked or overwritten goes to the trash, and so does what is written to it afterwards.
 //
 // A system call costs one linearizable read at any depth, and the kernel remembers nothing of it (walk.go).
