@@ -23,7 +23,8 @@ import (
 // A descriptor leaves its process before the flush is sent. Copies of it can be only in:
 //   - the process that opened the file, by dup;
 //   - a process that was born since, by fork;
-//   - any process, or a socket on the way to one, if one of those has a Unix socket to send it through;
+//   - any process, or a socket on the way to one, if the opener or the closer has a Unix socket to send it through;
+//   - a process that has written to the file, however it came by it;
 //   - a shared mapping in any of them, if the file was opened to be read too.
 //
 // If none has the file, the close is the last. If anything cannot be seen, or not in time, the answer is maybeOpen.
@@ -39,7 +40,18 @@ const (
 	redirected // It is still open as a standard stream, as after a shell's ">".
 )
 
-const lastStandardStream = 2
+const (
+	lastStandardStream = 2
+	maxUsers           = 8
+)
+
+// users has the last few threads that have written to a file, the latest last.
+type users []uint32
+
+func (u *users) add(thread uint32) {
+	others := slices.DeleteFunc(*u, func(t uint32) bool { return t == thread })
+	*u = append(slices.Delete(others, 0, max(len(others)+1-maxUsers, 0)), thread)
+}
 
 // census has the inode numbers of the directories in /proc, in order. Unlike a process id, such a number is not used again.
 type census []uint64
@@ -101,7 +113,8 @@ func deviceOf(path string) uint64 {
 type search struct {
 	fileID
 	older    census   // These processes were there before the file was opened.
-	openers  []uint32 // These have opened it for writing, or closed it. A 0 is one that /proc does not show.
+	openers  []uint32 // These have opened it for writing, written to it, or closed it. A 0 is one that /proc does not show.
+	users    users
 	mappable bool
 	// sendable is set once a process is found to have a socket through which it could have sent the file.
 	sendable bool
@@ -126,6 +139,11 @@ func (s search) run() openness {
 		return maybeOpen
 	}
 	return promptly(s.timeout, maybeOpen, func() openness {
+		for _, thread := range s.users {
+			if pid := processOf(thread); pid != 0 && !slices.Contains(s.openers, pid) {
+				s.openers = append(s.openers, pid)
+			}
+		}
 		if found := s.pass(); found != closed {
 			return found
 		}

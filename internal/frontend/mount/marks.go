@@ -62,6 +62,7 @@ type announcement struct {
 	// unclosed has the handles for writing that have had no flush, and so are certainly still open.
 	unclosed map[uint64]bool
 	older    census // It was taken at the first open.
+	users    users
 	uses     uint64 // It counts opens, writes and closes.
 	// awaitRelease is how many more times the timer will take the latest close for the last.
 	awaitRelease int
@@ -123,7 +124,7 @@ func (f *fileSystem) lockToClose(n *node, in *fuse.FlushIn) openness {
 		case !n.wanted:
 			return maybeOpen // It does not matter.
 		}
-		s := search{fileID: f.idOf(n), older: n.older, openers: []uint32{closer}}
+		s := search{fileID: f.idOf(n), older: n.older, openers: []uint32{closer}, users: slices.Clone(n.users)}
 		for handle, o := range n.openers {
 			if useOf(handle) != forReading && !slices.Contains(s.openers, o.process) {
 				s.openers = append(s.openers, o.process)

@@ -3,21 +3,24 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
 // attend runs the timers of a mount's open files now.
@@ -242,32 +245,40 @@ func TestAWriterWhoseLeaseEndedDoesNotFinishForOneWhoDied(t *testing.T) {
 	r.holdsUnfinished("/log", "half a lionetwo")
 }
 
-// impatientMount gives up on a request after a time that a busy machine does not reach by chance.
-func (r *rig) impatientMount() mounted {
+// deafConn drops all that it receives while deaf is set. It is of no use after that.
+type deafConn struct {
+	net.Conn
+	deaf *atomic.Bool
+}
+
+func (c deafConn) Read(data []byte) (int, error) {
+	n, err := c.Conn.Read(data)
+	if c.deaf.Load() {
+		return 0, errors.New("the answer is lost")
+	}
+	return n, err
+}
+
+// impatientMount hears nothing while deaf is set, and gives up after a time that a busy machine does not reach by chance.
+func (r *rig) impatientMount(deaf *atomic.Bool) mounted {
 	config := r.cluster.Config("")
 	config.Timeout = 5 * time.Second
+	config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return deafConn{conn, deaf}, err
+	})}
 	c, err := client.Dial(r.Context(), config)
 	r.ok(err)
 	r.Cleanup(func() { c.Close() })
 	return r.mount(Config{Client: c})
 }
 
-// stall holds up all commits until do returns.
-func (r *rig) stall(do func()) {
-	r.ok(r.cluster.Store.SetFaults(r.Context(), fakestore.Faults{Outage: true, Hang: true}))
-	do()
-	r.ok(r.cluster.Store.SetFaults(r.Context(), fakestore.Calm()))
-	r.await("commits go on", func() bool {
-		_, err := r.other.Put(r.Context(), "/probe", nil, client.PutOptions{Replace: true})
-		return err == nil
-	})
-}
-
 func TestAMarkThatTimedOutIsFinishedByTheClose(t *testing.T) {
 	for name, flags := range map[string]int{"new": os.O_CREATE, "appended": os.O_APPEND, "rewritten": os.O_TRUNC} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			m := r.impatientMount()
+			var deaf atomic.Bool
+			m := r.impatientMount(&deaf)
 			r.committed(r.other.Put(t.Context(), "/other", nil, client.PutOptions{}))
 			_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
 			r.ok(err)
@@ -275,7 +286,10 @@ func TestAMarkThatTimedOutIsFinishedByTheClose(t *testing.T) {
 				r.committed(r.other.Put(t.Context(), "/f", nil, client.PutOptions{}))
 			}
 			file := r.open(m.at("f"), flags, "first")
-			r.stall(m.attend)
+			deaf.Store(true)
+			m.attend()
+			deaf.Store(false)
+			r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(t.Context()); return err == nil })
 			m.attend()
 			r.more(file, "last")
 			r.ok(file.Close())

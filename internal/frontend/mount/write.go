@@ -37,6 +37,7 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 		n.split.begin()
 	}
 	n.mu.Lock()
+	n.users.add(in.Pid)
 	offset, err := f.write(n, data, offset, appending)
 	if err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		f.dropPrivileges(n)

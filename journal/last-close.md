@@ -1,0 +1,53 @@
+# A file is unfinished until its last close
+
+[The first design](open-files.md) marked a file by a timer, in a commit of its own, and took a close for the last if in doubt. So a part of a file
+passed for the whole after any early sync or close, and for good if the mount died then. [docs/open-files.md](../docs/open-files.md) says what happens now.
+
+## One rule
+
+Every save gets its transaction from `withMark`, which marks the file if more may be written to it, and finishes it otherwise.
+For that a mark had to become something that any transaction can carry, whatever became of the earlier ones:
+
+- A file has one claim number from its open to its close, and the committer counts it once. An unknown outcome needs no repair.
+- A writer whose lease has ended says `again`, and takes one place among the dead.
+- Where there is no room for a claim, the entry counts the writer with none. That holds beyond 4,096 files and 256 levels.
+
+A set of writers' ids in the entry would be exact, where `again` is not: a writer who cannot tell whether its mark was applied, and then loses its lease, may
+take the place of another who died. But every mark would log the whole set, and a shared log can have thousands of writers. That was only argued.
+
+## Which close is the last
+
+| option | verdict |
+|---|---|
+| Only the release finishes. | It is exact, but `close` returns first. Readers can wait, and a copy or a named version cannot: `job && coppice version create` would keep a whole file as unfinished, with no fault at all. Only argued. |
+| Look at a few likely processes, and finish if in doubt. | This was the first design. It missed high descriptors, mappings and grandchildren. |
+| Search all of `/proc` at every close. | Its cost grows with all that the machine has open. Only argued. |
+| Search all who can have the descriptor, and leave it to the release if in doubt. | Chosen. |
+
+A descriptor spreads by `dup`, `fork` and Unix sockets, so those who can have it are few, and can be listed. "Born since the open" is told by the inode numbers
+in two listings of `/proc`. Process ids wrap around, and a process's start time is behind a lock that `exec` holds while it waits for the mount to answer a close.
+For the same reason the search runs with the file unlocked.
+
+## The counter-example
+
+Two programs write a header and close a descriptor, and then their mount is killed. The first has no other descriptor. The second has one where the
+mount cannot look, as in a PID namespace above its own. Until the release, which `close` does not wait for, the mount has been told the same of both.
+So it must call the first's whole file unfinished, or the second's part whole. It does the former whenever it knows that it cannot see.
+
+It does the latter, until the timer marks the file again, for a holder of which `/proc` gives no sign at all, such as a loop device. Only the first option above
+would close that window, at the price that it names.
+
+## What it costs
+
+On `coppice dev` with the `hostile` store: 150 files of 2 KB, one after another, two runs each. The machine's load average was 40 to 120, so times are rough.
+
+| for each file | commits before | after | ms before | after |
+|---|---|---|---|---|
+| `tar -x` | 2 | 2 | 80, 92 | 99, 113 |
+| `cp -r` | 2 | 2 | 85, 89 | 91, 112 |
+| `cp -r` over the same files | 1 | 2 | 47, 46 | 96, 102 |
+| `/bin/echo hi > FILE` | 1 | 1 | 85, 62 | 65, 63 |
+
+The mount's own processor time rose from about 4 ms a file to about 10, with some 570 processes on the machine. A mount that marks files also holds a claim lease,
+which adds a commit every 1.6 s when nothing else is committed. A file that is synced, or whose first close is not its last, takes one commit more than it did.
+Refusing an unfinished file now takes 2 s.
