@@ -5,9 +5,14 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
+
+// finishWait is how long a reader waits for a file to be finished. It covers a commit on a slow store.
+const finishWait = 2 * time.Second
 
 // Mark tells others that a file is being written, and follows it when it is moved. While it lasts, the
 // file's entry is Unfinished and has a Writer, and another client's RemoveAll or replacement of the file
@@ -38,6 +43,13 @@ type MarkOptions struct {
 
 // NewMark returns a mark that is on no file yet. Once a transaction has had it, it must be finished or abandoned.
 func (c *Client) NewMark() *Mark { return &Mark{client: c, number: c.claims.numbers.Add(1)} }
+
+// ForCopy returns a mark for a copy of m's file that is made while m is set. It takes m's place among the copy's writers.
+func (m *Mark) ForCopy() *Mark {
+	copied := m.client.NewMark()
+	copied.unclaimed = true
+	return copied
+}
 
 // Mark marks a file, and returns the version that did so or refused to.
 func (c *Client) Mark(ctx context.Context, path string, o MarkOptions) (*Mark, uint64, error) {
@@ -70,12 +82,13 @@ type markChange struct {
 	path           string
 	resume, finish bool
 	mustClaim      bool // With no room for a claim, the transaction fails.
+	neverClaim     bool // The writer is dead.
 }
 
 // commit sends ops and then the change, again if it finds that the lease has ended.
 func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
 	c := m.client
-	claim := m.mustClaim || !m.finish && strings.Count(m.path, "/") <= api.MaxClaimDepth
+	claim := m.mustClaim || !m.finish && !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
 		if m.Lost() {
 			m.leaveLease()
@@ -87,7 +100,8 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 		locking := false
 		c.claims.locked(func() { locking = c.claims.lease != nil && c.claims.lease.locks > 0 })
 		outcome, err := m.commitClaimed(ctx, send, ops)
-		full := errors.Is(err, ErrOverQuota) && api.AsError(err).GetOp() == "mark"
+		refused := api.AsError(err).GetOp()
+		full := errors.Is(err, ErrOverQuota) && (refused == "mark" || refused == "claim lease")
 		switch {
 		case full && claim && !m.mustClaim:
 			claim = false
@@ -240,4 +254,22 @@ func (t *Tx) operations() []*api.Op {
 // DeclareWhole says that a file which dead writers have left unfinished is whole as it is. It stays unfinished while a live one has it marked.
 func (c *Client) DeclareWhole(ctx context.Context, path string) (uint64, error) {
 	return c.Begin().Finish(c.NewMark(), path, true).Commit(ctx)
+}
+
+// AwaitFinish is for one who is about to refuse an unfinished file. A mount may finish a file just after its last
+// close has returned, so this waits a moment. It reports whether the path no longer leads to an unfinished file.
+// A view of one version does not wait.
+func (v View) AwaitFinish(ctx context.Context, path string) bool {
+	const firstPause, lastPause = 5 * time.Millisecond, 200 * time.Millisecond
+	end := time.Now().Add(finishWait)
+	for pause := firstPause; v.at == nil && time.Now().Before(end); pause = min(2*pause, lastPause) {
+		if !retry.Sleep(ctx, pause) {
+			return false
+		}
+		info, err := v.Stat(ctx, path)
+		if err != nil || !info.Unfinished {
+			return err == nil || Absent(err)
+		}
+	}
+	return false
 }
