@@ -1868,7 +1868,7 @@ func (x *Guard) GetUnchanged() bool {
 // NameVersion keeps a version readable until the name is released.
 type NameVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`        // as an entry's name, and not a number
+	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`        // as an entry's name, and neither a number nor a time after "@"
 	Version       uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"` // 0 for the version that this write makes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

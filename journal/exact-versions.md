@@ -19,3 +19,4 @@ the paths that this version has vacated. Without that, a removal's version could
 
 **Cost.** One name is replaced once in a commit, so about 66 times a second. A write beneath a directory that was made in the same commit takes one commit more.
 Writes that have waited are applied on one core. While transactions that name their own version keep coming, others get only every second commit.
+At 5,000 operations a second for 10 s, on a busy machine, `lab` and `moves` both hold. Higher rates were not run.

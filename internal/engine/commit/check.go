@@ -3,6 +3,7 @@ package commit
 import (
 	"cmp"
 	"strconv"
+	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -82,6 +83,9 @@ func checkOp(op *api.Op) error {
 func checkVersionName(name string) error {
 	if _, err := strconv.ParseUint(name, 10, 64); err == nil {
 		return api.Errorf(api.Code_INVALID, name, "a version's name cannot be a number")
+	}
+	if _, err := time.Parse("@"+time.RFC3339, name); err == nil {
+		return api.Errorf(api.Code_INVALID, name, "a version's name cannot be a time")
 	}
 	return api.CheckName(name)
 }
