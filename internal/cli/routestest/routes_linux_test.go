@@ -131,7 +131,7 @@ var routes = []route{
 	{"SDK: a save over what it has not seen", "patch", true, func(s *scene) error {
 		return errorOf(s.writer().SaveTo(s.tree.Begin(), s.file(), client.SaveOptions{}))
 	}},
-	{"SDK: Resave", "patch", true, func(s *scene) error {
+	{"SDK: Resave", "put", false, func(s *scene) error {
 		w := s.writer()
 		kept, err := w.Keep(s.t.TempDir(), s.file(), client.Metadata{})
 		if err := errors.Join(err, w.Close()); err != nil {
