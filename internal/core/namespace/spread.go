@@ -42,8 +42,7 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 		}
 	})
 	for _, sub := range subs {
-		e.kept += sub.kept
-		e.work += sub.work
+		e.join(sub.meter)
 	}
 	for i, o := range outcomes {
 		if o.changed {

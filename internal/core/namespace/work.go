@@ -50,6 +50,15 @@ func (m *meter) part(parts int) meter {
 	return meter{limit: max((m.limit-m.work)/parts, 1)}
 }
 
+// join adds what a part has spent. If that has run out, so has the whole, so that the caller can tell that something was left undone.
+func (m *meter) join(part meter) {
+	m.kept += part.kept
+	m.work += part.work
+	if part.exhausted() {
+		m.work = max(m.work, m.limit+1)
+	}
+}
+
 func (m *meter) keep(bytes int) {
 	m.kept += bytes
 	m.work += bytes

@@ -22,8 +22,11 @@ type transaction struct {
 }
 
 // apply checks a request against the draft, and applies all of it or none. It returns the result of its last patch, if any.
-func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (patched *api.Patched, err error) {
-	m := newMeter(draft, req)
+func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (*api.Patched, error) {
+	return applyMetered(draft, c, req, newMeter(draft, req))
+}
+
+func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *Request, m meter) (patched *api.Patched, err error) {
 	draft.CountReads = true
 	defer func() { draft.CountReads = false }()
 	if err := checkSender(draft, req); err != nil {
@@ -32,7 +35,7 @@ func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (patched *
 	if req.GetAmendment() == nil && len(req.GetWrite().GetOps()) == 0 {
 		return nil, nil // It only renews a claim lease.
 	}
-	undoable := !oneStep(req) || disturbsClaims(draft, req)
+	undoable := m.trial || !oneStep(req) || disturbsClaims(draft, req)
 	if undoable {
 		undo := draft.Mark()
 		defer func() {

@@ -1,7 +1,6 @@
 package commit_test
 
 import (
-	"runtime"
 	"strings"
 	"testing"
 
@@ -27,13 +26,4 @@ func TestAServerStartsFromATailWithALongChainOfMoves(t *testing.T) {
 			t.Errorf("the replay allocated %d MiB", replaying>>20)
 		}
 	})
-}
-
-// allocatedBy measures work in the bytes that it allocates, which a busy machine does not change.
-func allocatedBy(work func()) uint64 {
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	work()
-	runtime.ReadMemStats(&after)
-	return after.TotalAlloc - before.TotalAlloc
 }

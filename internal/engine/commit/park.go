@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -14,6 +15,26 @@ const (
 	maxParked   = 16384
 	parkTimeout = 20 * time.Second
 )
+
+// A rehearsal keeps the nodes that it has copied while it waits for the store, and no batch has been charged for them. So the more
+// work rehearsals may do, the fewer run at once. One that turns out to need more than its class allows starts again in the next.
+var rehearsalClasses = [...]struct{ work, atOnce int }{
+	{256 << 10, maxParked},
+	{2 << 20, 256},
+	{16 << 20, 32},
+	{128 << 20, 4},
+	{math.MaxInt, 2},
+}
+
+// rehearsalSlots has a slot for each rehearsal that is under way, by class.
+type rehearsalSlots [len(rehearsalClasses)]chan struct{}
+
+func newRehearsalSlots() (slots rehearsalSlots) {
+	for i, class := range rehearsalClasses {
+		slots[i] = make(chan struct{}, class.atOnce)
+	}
+	return slots
+}
 
 // loopSource is the batch loop's way to blocks.
 type loopSource struct {
@@ -62,9 +83,32 @@ func (seq *sequencer) rehearse(ctx context.Context, p *pending) *api.Error {
 	if p.held == nil {
 		p.held = map[block.Hash]any{}
 	}
+	for i, class := range rehearsalClasses {
+		if class.work < freeWorkPerOp*p.count {
+			continue
+		}
+		select {
+		case seq.rehearsals[i] <- struct{}{}:
+		case <-ctx.Done():
+			return api.Errorf(api.Code_OVERLOADED, "", "too many large writes are waiting for the store")
+		}
+		enough, err := seq.rehearseWithin(ctx, p, class.work)
+		<-seq.rehearsals[i]
+		if enough || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rehearseWithin is one try at a rehearsal. It reports whether so much work was enough.
+func (seq *sequencer) rehearseWithin(ctx context.Context, p *pending, work int) (bool, *api.Error) {
 	head, cold := seq.head.Load(), seq.cfg.Log.BlockStore.Editing(ctx)
 	if p.count > 1 {
-		seq.cfg.Log.Warm(cold, head.Root, pathsOf([]*pending{p}))
+		_, enough := seq.cfg.Log.WarmWithin(cold, head.Root, pathsOf([]*pending{p}), work)
+		if !enough {
+			return false, nil
+		}
 	}
 	var spots []namespace.Spots
 	for i, op := range p.GetWrite().GetOps() {
@@ -83,14 +127,15 @@ func (seq *sequencer) rehearse(ctx context.Context, p *pending) *api.Error {
 	commitlog.Touch(cold, head.Root, spots)
 	src := &holdingSource{Source: cold, held: p.held}
 	c := &commitlog.Commit{ID: commitlog.ID{Number: head.Number + 1}, TimeMs: head.TimeMs, Checkpoint: head.Checkpoint}
-	if draft := commitlog.NewDraft(src, head); draft.Begin(c) == nil {
-		_, _ = apply(draft, c, p.Request) // the loop will decide; src has what matters
+	draft := commitlog.NewDraft(src, head)
+	if draft.Begin(c) == nil {
+		_, _ = applyMetered(draft, c, p.Request, newMeter(draft, p.Request).within(work)) // the loop will decide; src has what matters
 	}
 	switch err := api.AsError(src.err); {
 	case err == nil || err.GetCode() == api.Code_CORRUPT:
-		return err
+		return costOf(draft).work <= work, err
 	default:
-		return api.Errorf(api.Code_UNAVAILABLE, "", "%s", err.GetDetail())
+		return false, api.Errorf(api.Code_UNAVAILABLE, "", "%s", err.GetDetail())
 	}
 }
 

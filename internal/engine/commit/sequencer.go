@@ -26,17 +26,18 @@ type sequencer struct {
 	loadedReplies chan *commitlog.LoadedSegment
 	repliesMerged chan struct{} // It is closed, and replaced, when a segment has been merged.
 
-	flights  chan *flight
-	parking  chan struct{} // a slot for each request whose blocks are being fetched
-	lastSize int
-	tasks    sync.WaitGroup
-	end      context.CancelCauseFunc
+	flights    chan *flight
+	parking    chan struct{} // a slot for each request whose blocks are being fetched
+	rehearsals rehearsalSlots
+	lastSize   int
+	tasks      sync.WaitGroup
+	end        context.CancelCauseFunc
 }
 
 func newSequencer(c *Committer, root commitlog.Root, head *commitlog.State, replyCache *commitlog.ReplyCache) *sequencer {
 	seq := &sequencer{
 		Committer: c, root: root, epoch: root.Epoch, replyCache: replyCache,
-		flights: make(chan *flight, maxFlights), parking: make(chan struct{}, maxParked),
+		flights: make(chan *flight, maxFlights), parking: make(chan struct{}, maxParked), rehearsals: newRehearsalSlots(),
 		loadedReplies: make(chan *commitlog.LoadedSegment), repliesMerged: make(chan struct{}),
 		checkpoints: checkpoints{stored: make(chan *commitlog.Checkpoint, 1), reloaded: make(chan *commitlog.State, 1)},
 	}

@@ -57,10 +57,18 @@ type meter struct {
 	draft *commitlog.Draft
 	start cost
 	limit int
+	trial bool // The limit is lower than the write's own, and holds for every operation.
 }
 
 func newMeter(draft *commitlog.Draft, req *Request) meter {
-	return meter{draft, costOf(draft), maxWriteWork + maxWorkPerOp*len(req.GetWrite().GetOps())}
+	return meter{draft: draft, start: costOf(draft), limit: maxWriteWork + maxWorkPerOp*len(req.GetWrite().GetOps())}
+}
+
+// within returns m with a limit of work that is no higher than this.
+func (m meter) within(limit int) meter {
+	m.trial = limit < m.limit
+	m.limit = min(m.limit, limit)
+	return m
 }
 
 func (m meter) spent() cost { return costOf(m.draft).since(m.start) }
@@ -79,14 +87,15 @@ func (m meter) check() error {
 // bound does one operation of a write that can be undone, and cuts it short if the write comes to cost too much.
 func (m meter) bound(req *Request, op *api.Op, do func() error) error {
 	// A server ends many leases in one write, and would only send it again.
-	if op.GetEndClaimLease() != nil && req.GetWho() == "" {
+	if !m.trial && op.GetEndClaimLease() != nil && req.GetWho() == "" {
 		return do()
 	}
 	if err := m.check(); err != nil {
 		return err
 	}
 	// It must be possible to let go of any claim, and an unlock costs only in proportion to the claims that there are.
-	if op.GetLock() != nil || op.GetEndClaimLease() != nil || op.GetMark().GetAbandon() {
+	onClaims := op.GetLock() != nil || op.GetEndClaimLease() != nil || op.GetMark().GetAbandon()
+	if onClaims && !m.trial {
 		return do()
 	}
 	left := m.limit - m.spent().work + 1

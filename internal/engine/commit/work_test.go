@@ -1,10 +1,13 @@
 package commit_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // cloneAndTouch returns operations that clone /source, and put a file at a path within each clone.
@@ -196,4 +200,64 @@ func TestTheTailKeepsNothingOfAWriteThatWasUndone(t *testing.T) {
 			t.Errorf("20 refusals keep %d MiB alive", grown>>20)
 		}
 	})
+}
+
+// allocatedBy measures work in the bytes that it allocates, which a busy machine does not change.
+func allocatedBy(work func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	work()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// Each of these is set aside at its first operation, which costs the batch nothing. Its rehearsal then copies a long
+// chain for each clone, and waits for the store. They must not all hold those copies at once.
+func TestWritesThatWaitForTheStoreHoldBoundedMemory(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		const depth, clones, writes = 2000, 20, 40
+		a := c.Lead("a", commit.Options{})
+		a.Do("mkdir /cold; put /cold/f; put /noise")
+		Checkpoint()
+		a.Do("rm /noise") // The root's next block is in another pack than that of /cold.
+		Checkpoint()
+		a.Kill()
+		slow := &heldGets{Store: c.Store}
+		c.Store = slow
+		b := c.Lead("b", commit.Options{CheckpointEvery: time.Hour})
+		makeChain(b, depth)
+		cloneSource(b, clones)
+
+		var ops []*api.Op
+		for i := range clones {
+			ops = append(ops, putOf(fmt.Sprintf("/clone%d%s/new", i, strings.Repeat("/d", depth)), nil))
+		}
+		ops = append(optest.Ops("guard /cold/f seen=%d", b.Latest().Number), ops...)
+		before := liveHeap()
+		slow.held.Store(true)
+		for range writes {
+			b.Send(WriteOf(ops...))
+		}
+		Pass(time.Second)
+		if grown := liveHeap() - before; grown > 200<<20 {
+			t.Errorf("%d writes that are set aside hold %d MiB", writes, grown>>20)
+		}
+		b.Do("put /other")
+		b.Kill()
+		Pass(time.Minute) // Reads that are still under way end.
+	})
+}
+
+// heldGets is a store that can stop answering reads.
+type heldGets struct {
+	objstore.Store
+	held atomic.Bool
+}
+
+func (s *heldGets) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	if s.held.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return s.Store.Get(ctx, key, r)
 }

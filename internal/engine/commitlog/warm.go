@@ -26,10 +26,16 @@ const (
 // Warm returns the equal of root that has the nodes on these paths in memory,
 // for one who would otherwise wait for them one by one. It reorders paths.
 func (l Log) Warm(src block.Source, root *namespace.Entry, paths []string) *namespace.Entry {
+	warmed, _ := l.WarmWithin(src, root, paths, maxWarmWork)
+	return warmed
+}
+
+// WarmWithin is Warm with a lower limit on its work. It reports whether that was enough.
+func (l Log) WarmWithin(src block.Source, root *namespace.Entry, paths []string, limit int) (*namespace.Entry, bool) {
 	e := namespace.NewEditor(namespace.NewReader(src), root)
-	e.Limit(maxWarmWork)
+	e.Limit(min(limit, maxWarmWork))
 	warm(e, l.BlockStore.Resident(), src, paths)
-	return e.Freeze()
+	return e.Freeze(), e.Work() <= limit
 }
 
 // warm brings the nodes on these paths into e, a level at a time: from quick, which never waits,
