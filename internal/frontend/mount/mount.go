@@ -70,6 +70,7 @@ type fileSystem struct {
 	view       client.View
 	owner      fuse.Owner // of entries that name none
 	dir        string     // This is the mount point, as an absolute path.
+	kept       string     // This is where failed saves go, unless the mount is read-only.
 	nodes      *table
 	walks      walkTable
 	locks      lockTable
@@ -172,6 +173,11 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 		if err := os.MkdirAll(f.Spool, 0o700); err != nil {
 			return nil, err
 		}
+		kept, err := makeKeptDir(f.Spool)
+		if err != nil {
+			return nil, err
+		}
+		f.kept = kept
 	}
 	f.Root = cmp.Or(f.Root, "/")
 	root, err := f.view.Stat(ctx, f.Root)

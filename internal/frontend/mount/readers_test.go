@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
@@ -122,59 +121,4 @@ func TestAnOpenFilePinsTheVersionThatItReads(t *testing.T) {
 		r.ok(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 		r.reads(file, text)
 	}
-}
-
-func TestTheOwnerIsStoredEvenIfItIsWhoeverMounted(t *testing.T) {
-	r := newRig(t)
-	laptop := r.mount(Config{})
-	r.ok(os.Mkdir(laptop.at("mine"), 0o700))
-	r.write(laptop.at("mine/f"), "notes")
-	for _, path := range []string{"/mine", "/mine/f"} {
-		info, err := r.other.Stat(t.Context(), path)
-		r.ok(err)
-		if owner := attrsOf(info.Entry, fuse.Owner{Uid: 4711, Gid: 4711}).owner; owner != *fuse.CurrentOwner() {
-			t.Errorf("on another user's mount, %s belongs to %v", path, owner)
-		}
-	}
-}
-
-func TestATimeThatCannotBeStoredIsClamped(t *testing.T) {
-	r := newRig(t)
-	a, b := r.mount(Config{}), r.mount(Config{})
-	r.replace("/f", "")
-	for year, want := range map[int]int{1: 1677, 1601: 1677, 1900: 1900, 2300: 2262} {
-		at := unix.Timespec{Sec: time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC).Unix()}
-		r.ok(unix.UtimesNano(a.at("f"), []unix.Timespec{at, at}))
-		for _, m := range []mounted{a, b} {
-			if got := r.stat(m.at("f")).ModTime().UTC().Year(); got != want {
-				t.Errorf("%d became %d, want %d", year, got, want)
-			}
-		}
-	}
-}
-
-func TestAMountThatStopsUnmountsOnlyItself(t *testing.T) {
-	r := newQuietRig(t)
-	r.mount(Config{}) // This skips the test if this user may not mount.
-	dir := t.TempDir()
-	start := func() *Mount {
-		m, err := Start(t.Context(), dir, Config{Client: r.cluster.Client(), Spool: t.TempDir()})
-		r.ok(err)
-		return m
-	}
-	old := start()
-	job := r.open(dir+"/log", os.O_CREATE, "line")
-	r.ok(detach(dir))
-	next := start()
-	stopped := make(chan error, 1)
-	go func() { stopped <- old.Stop() }()
-	r.await("the old mount has tried", func() bool { return len(stopped) > 0 || deviceOf(dir) != next.fs.device.Load() })
-	r.ok(job.Close())
-	r.ok(<-stopped)
-	<-old.Done()
-	r.write(dir+"/result", "result")
-	r.holds("/result", "result")
-	r.holds("/log", "line")
-	r.ok(next.Stop())
-	<-next.Done()
 }

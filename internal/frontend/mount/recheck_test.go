@@ -4,6 +4,7 @@ package mount
 
 import (
 	"os"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"testing"
@@ -83,14 +84,13 @@ func TestWithACacheAnOpenSeesARotatedLogAndASwappedSymlink(t *testing.T) {
 	r.shows(m.at("current/f"), "two")
 }
 
-// The test makes the kernel's requests itself, for a thread that waits in a call with a path.
-func TestWithACacheAnOpenOfANameThatOthersKeepReplacingSucceeds(t *testing.T) {
-	r := newRig(t)
-	m := r.mount(Config{Cache: time.Hour})
+// waitingThread returns a thread that waits in an open of a local path with this end, so that a test can make the kernel's requests for it.
+func (r *rig) waitingThread(m mounted, end string) uint32 {
 	if !maySeeCallers(m.fs.kernel.KernelSettings().Minor) || !seesOwnCalls() {
 		r.Skip("the mount may not see its callers here")
 	}
-	fifo := t.TempDir() + "/fifo"
+	fifo := r.TempDir() + end
+	r.ok(os.MkdirAll(filepath.Dir(fifo), 0o700))
 	r.ok(unix.Mkfifo(fifo, 0o600))
 	threads := make(chan uint32)
 	go func() {
@@ -99,16 +99,27 @@ func TestWithACacheAnOpenOfANameThatOthersKeepReplacingSucceeds(t *testing.T) {
 		_, _ = os.ReadFile(fifo) // It only waits.
 	}()
 	thread := <-threads
-	defer r.write(fifo, "")
+	r.Cleanup(func() { r.write(fifo, "") })
 	r.await("the thread waits", func() bool {
 		c, err := openCaller(thread)
 		r.ok(err)
 		defer c.close()
 		return c.systemCall().path == fifo
 	})
+	return thread
+}
+
+func (m mounted) lookup(thread uint32, dir uint64, name string) (out fuse.EntryOut, status fuse.Status) {
+	status = m.fs.Lookup(nil, &fuse.InHeader{NodeId: dir, Caller: fuse.Caller{Pid: thread}}, name, &out)
+	return out, status
+}
+
+func TestWithACacheAnOpenOfANameThatOthersKeepReplacingSucceeds(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	thread := r.waitingThread(m, "/f")
 	lookup := func() (uint64, fuse.Status) {
-		var out fuse.EntryOut
-		status := m.fs.Lookup(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: thread}}, "f", &out)
+		out, status := m.lookup(thread, fuse.FUSE_ROOT_ID, "f")
 		return out.NodeId, status
 	}
 

@@ -3,17 +3,44 @@
 package mount
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/durable"
 )
 
 // reportEvery is how often the servers are reminded of saves that failed.
 const reportEvery = 15 * time.Second
 
-func (f *fileSystem) keptDir() string { return filepath.Join(f.Spool, "kept") }
+func (f *fileSystem) keptDir() string { return cmp.Or(f.kept, filepath.Join(f.Spool, "kept")) }
+
+// makeKeptDir returns a directory for failed saves that is this user's own. Users may share a spool, but
+// another's directory would either refuse the bytes, or let that user remove and forge them.
+func makeKeptDir(spool string) (string, error) {
+	for _, name := range []string{"kept", fmt.Sprint("kept-", os.Geteuid())} {
+		dir := filepath.Join(spool, name)
+		if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
+			_ = durable.MkdirAll(dir, 0o700) // Another user may be quicker.
+		}
+		var s unix.Stat_t
+		if err := unix.Lstat(dir, &s); err != nil {
+			return "", fmt.Errorf("cannot make %s: %w", dir, err)
+		}
+		if int(s.Uid) == os.Geteuid() {
+			return dir, nil
+		}
+	}
+	return "", fmt.Errorf("the directories for failed saves in %s belong to another user: choose another spool", spool)
+}
 
 // reportFailedSaves keeps the servers told of all that the spool holds of failed saves, an earlier mount's too.
 func (f *fileSystem) reportFailedSaves() {

@@ -130,7 +130,8 @@ func (f *fileSystem) walkTo(ctx context.Context, thread uint32, dir *node, name 
 		return nil, w.last.err
 	}
 	n, err := f.recordLookup(dir, name, w.last.sighting)
-	if err != nil || !w.last.saved.isDir() && w.last.file == nil {
+	// If n took the name after the walk was read, the steps that are left are those of another directory.
+	if err != nil || !w.last.saved.isDir() && w.last.file == nil || f.nodes.stateOf(n).attached > w.last.seen {
 		w.drop()
 		return n, err
 	}

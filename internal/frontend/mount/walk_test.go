@@ -12,6 +12,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
@@ -133,6 +134,23 @@ func TestAWrongGuessDoesNotServeTheSameCallMadeAgain(t *testing.T) {
 		r.ok(unix.Dup3(int(dir), int(start), unix.O_CLOEXEC))
 		r.ok(unix.Close(int(dir)))
 		r.committed(r.other.Mkdir(t.Context(), "/a/a/a/a/a/l", client.MkdirOptions{Parents: true}))
+	}
+}
+
+func TestAWalkDoesNotGoOnInADirectoryThatHasTakenTheName(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/top/dir/f", "old")
+	r.replace("/other/f", "another file")
+	thread := r.waitingThread(m, "/top/dir/f")
+	top, _ := m.lookup(thread, fuse.FUSE_ROOT_ID, "top")
+	r.moves("/top/dir", "/aside")
+	r.moves("/other", "/top/dir")
+	newer, _ := m.lookup(0, top.NodeId, "dir")
+	dir, _ := m.lookup(thread, top.NodeId, "dir")
+	file, status := m.lookup(thread, dir.NodeId, "f")
+	if dir.NodeId != newer.NodeId || !status.Ok() || file.Size != uint64(len("another file")) {
+		t.Fatalf("the newer directory has a file of %d bytes: %v", file.Size, status)
 	}
 }
 
