@@ -896,7 +896,8 @@ type Patch struct {
 	// The edits make a new file, which goes straight to the trash. It is for the writer of a file that has been
 	// removed, and needs only the right to write. The path's directory need not exist. If the path is taken,
 	// the item has it with ".~VERSION~" added. It counts as replaced, in the very version that attached it.
-	ToTrash bool `protobuf:"varint,8,opt,name=to_trash,json=toTrash" json:"to_trash,omitempty"`
+	ToTrash    bool `protobuf:"varint,8,opt,name=to_trash,json=toTrash" json:"to_trash,omitempty"`
+	Unfinished bool `protobuf:"varint,9,opt,name=unfinished" json:"unfinished,omitempty"` // with to_trash: the writer still has the file open, so the item is unfinished
 	// No fingerprint is compared or returned, so base alone decides. A server sets this
 	// for a token that may not read the file, since fingerprints would let it find out the bytes.
 	NoFingerprint bool `protobuf:"varint,21,opt,name=no_fingerprint,json=noFingerprint" json:"no_fingerprint,omitempty"`
@@ -986,6 +987,13 @@ func (x *Patch) GetBaseContent() uint64 {
 func (x *Patch) GetToTrash() bool {
 	if x != nil {
 		return x.ToTrash
+	}
+	return false
+}
+
+func (x *Patch) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
 	}
 	return false
 }
@@ -2167,7 +2175,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06Upload\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\x96\x02\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xb6\x02\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\x05edits\x18\x02 \x03(\v2\r.coppice.EditR\x05edits\x12-\n" +
@@ -2176,7 +2184,10 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x14\n" +
 	"\x05trash\x18\x06 \x01(\bR\x05trash\x12!\n" +
 	"\fbase_content\x18\a \x01(\x06R\vbaseContent\x12\x19\n" +
-	"\bto_trash\x18\b \x01(\bR\atoTrash\x12%\n" +
+	"\bto_trash\x18\b \x01(\bR\atoTrash\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\t \x01(\bR\n" +
+	"unfinished\x12%\n" +
 	"\x0eno_fingerprint\x18\x15 \x01(\bR\rnoFingerprint\"\xda\x01\n" +
 	"\x04Edit\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
