@@ -222,6 +222,9 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 	if at := f.nodes.stateOf(n); f.growing(at) && at.shared && in.Offset >= at.saved.size {
 		f.followGrowth(n)
 	}
+	if f.nodes.overshoots(n, in) {
+		return nil, fuse.EIO
+	}
 	count, err := f.read(n, buf[:in.Size], int64(in.Offset))
 	if f.nodes.superseded(n, in.Fh) {
 		return nil, f.status(errSuperseded)

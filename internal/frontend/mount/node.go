@@ -76,6 +76,7 @@ type node struct {
 	state      state
 	lookups    uint64
 	children   map[string]*node
+	overshoots overshoots
 	tailing    tailing
 	known      kernelName
 	misled     map[uint32]systemCall // These threads have been told to walk their paths again, in these calls (recheck.go).

@@ -122,3 +122,22 @@ func TestAnOpenFilePinsTheVersionThatItReads(t *testing.T) {
 		r.reads(file, text)
 	}
 }
+
+func TestALockerReadsNothingBeyondTheEndOfAFileThatHasShrunk(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	long := noise(600_000)
+	for i := range 40 {
+		name, short := fmt.Sprint("/", i), noise(17_000+7_001*i)
+		r.replace(name, long)
+		file, other := r.openToRead(m.at(name)), r.openToRead(m.at(name))
+		r.replace(name, short)
+		r.ok(flock(other, unix.LOCK_SH))
+		r.ok(flock(file, unix.LOCK_SH))
+		if i%8 == 0 {
+			_, err := other.ReadAt(make([]byte, 100), int64(len(long)-100))
+			r.fails(err, io.EOF)
+		}
+		r.reads(file, short)
+	}
+}

@@ -5,7 +5,10 @@ package mount
 import (
 	"errors"
 	"io"
+	"slices"
 	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
 )
@@ -93,4 +96,36 @@ func (f *fileSystem) inherit(n *node, s sighting) {
 			n.state.parent = nil
 		}
 	})
+}
+
+// overshoots are reads beyond the end of one version of a file, which have been refused. They are under the table's lock.
+type overshoots struct {
+	changed uint64
+	ranges  [][2]uint64
+}
+
+// overshoots reports whether the kernel is reading ahead beyond the end of a file that has shrunk, and so must get an error.
+//
+// No notification makes a file shorter. The kernel learns the size from a read that comes back short, unless another
+// answer has changed the size since it asked, as that to a read further on does. It then fills the gap with zeros.
+// An error in reading ahead reaches nobody. If a program does want those pages, the kernel asks again, and is answered.
+func (t *table) overshoots(n *node, in *fuse.ReadIn) bool {
+	const maxRanges = 256
+	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+		return false // It bypasses the cache.
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !n.state.shared || in.Offset < n.state.attrs().size {
+		return false
+	}
+	o := &n.overshoots
+	if o.changed != n.state.changed || len(o.ranges) == maxRanges {
+		*o = overshoots{changed: n.state.changed}
+	}
+	if slices.ContainsFunc(o.ranges, func(r [2]uint64) bool { return r[0] <= in.Offset && in.Offset < r[1] }) {
+		return false
+	}
+	o.ranges = append(o.ranges, [2]uint64{in.Offset, in.Offset + uint64(in.Size)})
+	return true
 }
