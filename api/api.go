@@ -4,6 +4,7 @@ package api
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +18,7 @@ const (
 	MaxAttrs    = 4 << 10  // bytes in one entry's attributes, names included
 	MaxInline   = 64 << 10 // bytes in a body that travels with its Put
 	MaxChunk    = 5 << 30  // bytes in a chunk
-	MaxChunks   = 80_000   // chunks in a file
+	MaxChunks   = 50_000   // chunks in a Put, which then fits MaxWrite
 	MaxPatches  = 1000     // patches in a Write
 	MaxEdits    = 40_000   // edits in all the patches of a Write
 	MaxFile     = 1 << 50  // bytes in a file
@@ -133,6 +134,22 @@ func (x *Patch) CopiesRanges() bool {
 	return slices.ContainsFunc(x.GetEdits(), func(edit *Edit) bool { return edit.GetFile() != nil })
 }
 
+// StartVersion returns the version of the file that the patch starts from, or nil if it starts from none.
+func (x *Patch) StartVersion() *At {
+	if x.GetFromFile() == nil {
+		return nil
+	}
+	return &At{Which: &At_Number{Number: x.GetFromFile().GetVersion()}}
+}
+
+// NamesChunks reports whether any edit of the patch takes its content from an uploaded chunk.
+func (x *Patch) NamesChunks() bool {
+	return slices.ContainsFunc(x.GetEdits(), func(edit *Edit) bool { return edit.GetChunk() != nil })
+}
+
+// TrashID returns the id of the item that one change of a version has added to the trash.
+func TrashID(version uint64, index uint32) string { return fmt.Sprintf("%016x-%08x", version, index) }
+
 // MaxFailedSaveExamples is how many saves one FailedSaves names.
 const MaxFailedSaveExamples = 3
 
@@ -140,3 +157,6 @@ const MaxFailedSaveExamples = 3
 func (r *FailedSaves) Source() string {
 	return r.GetMachine() + "\x00" + r.GetDirectory() + "\x00" + r.GetWho()
 }
+
+// ContentAttr starts the name of an attribute that is true only of a file's present bytes. A patch that has edits removes it.
+const ContentAttr = "content."

@@ -44,6 +44,13 @@ type MarkOptions struct {
 // NewMark returns a mark that is on no file yet. Once a transaction has had it, it must be finished or abandoned.
 func (c *Client) NewMark() *Mark { return &Mark{client: c, number: c.claims.numbers.Add(1)} }
 
+// ForCopy returns a mark for a copy of m's file that is made while m is set. It takes m's place among the copy's writers.
+func (m *Mark) ForCopy() *Mark {
+	copied := m.client.NewMark()
+	copied.unclaimed = true
+	return copied
+}
+
 // Mark marks a file, and returns the version that did so or refused to.
 func (c *Client) Mark(ctx context.Context, path string, o MarkOptions) (*Mark, uint64, error) {
 	m := c.NewMark()
@@ -75,12 +82,13 @@ type markChange struct {
 	path           string
 	resume, finish bool
 	mustClaim      bool // With no room for a claim, the transaction fails.
+	neverClaim     bool // The writer is dead.
 }
 
 // commit sends ops and then the change, again if it finds that the lease has ended.
 func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
 	c := m.client
-	claim := m.mustClaim || !m.finish && strings.Count(m.path, "/") <= api.MaxClaimDepth
+	claim := m.mustClaim || !m.finish && !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
 		if m.Lost() {
 			m.leaveLease()
@@ -92,7 +100,8 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 		locking := false
 		c.claims.locked(func() { locking = c.claims.lease != nil && c.claims.lease.locks > 0 })
 		outcome, err := m.commitClaimed(ctx, send, ops)
-		full := errors.Is(err, ErrOverQuota) && api.AsError(err).GetOp() == "mark"
+		refused := api.AsError(err).GetOp()
+		full := errors.Is(err, ErrOverQuota) && (refused == "mark" || refused == "claim lease")
 		switch {
 		case full && claim && !m.mustClaim:
 			claim = false

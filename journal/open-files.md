@@ -5,6 +5,8 @@
 A program wrote 5 MB to an open file on a mount. Elsewhere the file did not exist, so `coppice rm -r` took its directory without asking.
 The program exited 0, and the trash held an empty directory. [docs/open-files.md](../docs/open-files.md) says what happens now.
 
+The next two sections tell of the first design, which [last-close.md](last-close.md) has replaced in part.
+
 ## When to announce
 
 Marking at `open` would cost every small file two more commits. So a timer marks a file after 0.7 s, and one that is closed sooner pays nothing.
@@ -32,7 +34,7 @@ The inode number does not change, so `-F` would not have reopened it either. Rea
 | Fail the next write, and keep the bytes on the machine. | This was the earlier behaviour. Hours of work end early, on a machine that may be thrown away. |
 | Write into the item in the trash. | Items would have to become mutable, and their tree is only ever appended to. Only argued. |
 | Have the client make the path again, and remove it. | It needs the right to delete, and meets whatever has taken the path. Only argued. |
-| Have the committer do that, for a `Patch` with `to_trash`. | Chosen. The log needs no new kind of change. Watchers see the path come and go in one version. |
+| Have the committer do that, for a `Patch` with `to_trash`. | Chosen. At first it made the file in the tree and removed it again; [now](bugs/a-save-to-the-trash-is-built-in-the-live-tree.md) it is a change of its own. |
 
 ## A save and a replacement in one commit
 

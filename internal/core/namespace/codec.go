@@ -144,7 +144,7 @@ func (c *Change) Append(b []byte) []byte {
 	switch c.Type {
 	case Put, Update:
 		b = c.Entry.Append(codec.AppendUint(b, uint64(c.Parents)))
-	case Patch:
+	case Patch, ToTrash:
 		b = appendEdits(c.Entry.Append(b), c.Edits)
 	case Move, Copy:
 		b = codec.AppendString(b, c.From)
@@ -160,7 +160,7 @@ func (c *Change) Decode(in *codec.Reader) {
 	case Put, Update:
 		c.Parents, c.Entry = int(in.Uint32()), new(Entry)
 		c.Entry.Decode(in)
-	case Patch:
+	case Patch, ToTrash:
 		c.Entry = new(Entry)
 		c.Entry.Decode(in)
 		c.Edits = decodeEdits(in)
@@ -176,6 +176,8 @@ func (c *Change) Decode(in *codec.Reader) {
 func (c *Change) replayable() bool {
 	absolute := func(path string) bool { return strings.HasPrefix(path, "/") }
 	switch c.Type {
+	case ToTrash:
+		return absolute(c.Path) && checkFile(c.Entry, c.Path) == nil
 	case Put, Update, Patch:
 		return absolute(c.Path) && c.Parents < len(c.Path)
 	case Copy:

@@ -41,13 +41,17 @@ func (tx transaction) name(op *api.NameVersion) error {
 	)
 }
 
-func (tx transaction) release(name string) error {
+func (tx transaction) release(op *api.ReleaseVersion) error {
+	name := op.GetName()
 	old, err := catalog.Names.Get(tx.draft.Catalog(), name)
 	if err != nil {
 		return err
 	}
 	if old.Value == nil {
 		return api.Errorf(api.Code_NOT_FOUND, name, "no version has this name")
+	}
+	if named := old.Value.GetVersion(); op.GetVersion() != 0 && op.GetVersion() != named {
+		return api.Errorf(api.Code_CONFLICT, name, "it is now the name of version %d, not of %d", named, op.GetVersion())
 	}
 	return tx.draft.Set(catalog.Names.Delete(name), catalog.Holds.Delete(catalog.HoldKey(old.Value.GetVersion(), catalog.Names.Key(name))))
 }
@@ -106,9 +110,12 @@ func (tx transaction) dropLease(id *api.Lease) error {
 	return tx.draft.Set(catalog.EndLease(lease)...)
 }
 
-// writeLease returns the row of a write lease that is live and the sender's. Nobody can have deleted what was stored under it.
-func (tx transaction) writeLease(id *api.Lease) (catalog.Item[*catalog.Lease], error) {
+// writeLease returns the row of a write lease that is live and the sender's, or if so allowed anybody's. Nobody can have deleted what was stored under it.
+func (tx transaction) writeLease(id *api.Lease, anybodys bool) (catalog.Item[*catalog.Lease], error) {
 	lease, err := Lease(tx.draft.Catalog(), id, tx.GetWho())
+	if anybodys && lease.Value != nil {
+		lease, err = Lease(tx.draft.Catalog(), id, lease.Value.GetWho())
+	}
 	if err != nil {
 		return lease, err
 	}
@@ -120,7 +127,7 @@ func (tx transaction) writeLease(id *api.Lease) (catalog.Item[*catalog.Lease], e
 
 // useWriteLease ends a write lease whose objects the commit takes over.
 func (tx transaction) useWriteLease(id *api.Lease) error {
-	lease, err := tx.writeLease(id)
+	lease, err := tx.writeLease(id, false)
 	if err != nil {
 		return err
 	}

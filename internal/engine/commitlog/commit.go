@@ -25,21 +25,34 @@ type Commit struct {
 	TrashFloor *trash.Position // If it is set, the items before it expire at the end of the commit.
 	Outcomes   []Outcome
 	Size       int // of the canonical form
-	// Work is what unusually costly writes add to the Weight. It is not stored, so only the committer that made c knows it.
-	Work int
 }
 
 // Idle reports whether c does nothing but announce a checkpoint.
 func (c *Commit) Idle() bool { return len(c.Changes)+len(c.Rows)+len(c.Outcomes) == 0 }
 
-// Weight returns about how much memory c takes as part of a tail, with the nodes that it makes dirty.
+// Weight returns about how much memory c takes as part of a tail, with the entries that it makes. The nodes that it copies are counted by a Draft.
 func (c *Commit) Weight() int {
 	const perChange = 256
-	weight := c.Size + c.Work + perChange*(len(c.Changes)+len(c.Rows)+len(c.Outcomes))
+	weight := c.Size + perChange*(len(c.Changes)+len(c.Rows)+len(c.Outcomes))
 	for i := range c.Changes {
 		weight += c.Changes[i].Weight()
 	}
 	return weight
+}
+
+// Trim lets go of the room that was made for writes which were undone or postponed. A tail would keep it, and Weight does not count it.
+func (c *Commit) Trim() {
+	c.Changes = trim(c.Changes)
+	c.Rows = trim(c.Rows)
+	c.Untrashed = trim(c.Untrashed)
+	c.Outcomes = trim(c.Outcomes)
+}
+
+func trim[T any](s []T) []T {
+	if cap(s) <= 2*len(s) {
+		return s
+	}
+	return append([]T(nil), s...)
 }
 
 // Seal sets c.Hash, and returns the canonical form. SizeHint saves growing it.

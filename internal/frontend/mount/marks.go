@@ -58,6 +58,7 @@ type announcement struct {
 	// wanted is false while the file has only been opened to be read and written, as many programs do that change nothing.
 	wanted bool
 	mark   *client.Mark // Use markOf.
+	clones []openClone
 	// unclosed has the handles for writing that have had no flush, and so are certainly still open.
 	unclosed map[uint64]bool
 	older    census // It was taken at the first open.
@@ -100,6 +101,7 @@ func (f *fileSystem) announce(n *node, handle uint64, wanted bool) {
 	}
 	if a.awaitRelease > 0 {
 		a.awaitRelease = 0
+		a.wanted = false
 		a.timer.Reset(f.timing.mark)
 	}
 	a.wanted = a.wanted || wanted
@@ -219,6 +221,9 @@ func (f *fileSystem) markAhead(n *node) error {
 
 // finish says that n, which has nothing left to save, is whole.
 func (f *fileSystem) finish(n *node) error {
+	if err := f.finishClones(n); err != nil {
+		return err
+	}
 	mark := f.markOf(n)
 	if !mark.Set() {
 		return nil
@@ -229,14 +234,29 @@ func (f *fileSystem) finish(n *node) error {
 		return nil
 	case f.removed(n):
 		return f.saveToTrash(n)
-	case f.nodes.stateOf(n).gone != nil: // A file that was replaced has gone to the trash with all its bytes.
-		mark.Forget()
-		return nil
+	case f.nodes.stateOf(n).gone == nil:
+		return err
 	}
-	return err
+	// A file that was replaced has gone to the trash with all its bytes. If this mount replaced it, the new one has the mark.
+	if f.nodes.stateOf(n).gone == errOverwritten {
+		_, _ = mark.Finish(f.ctx, nil) // If that fails, the new file may stay unfinished.
+	}
+	mark.Forget()
+	return nil
 }
 
-func (f *fileSystem) abandonMark(n *node) { f.markOf(n).Abandon(f.ctx) }
+// leaveReplaced comes before n stands for the file that has replaced it. A live mark moves there with the next save.
+// Any other is counted by the old file, and must not take a dead writer's place in the new one.
+func (f *fileSystem) leaveReplaced(n *node) {
+	if mark := f.markOf(n); !mark.Live() {
+		mark.Forget()
+	}
+}
+
+func (f *fileSystem) abandonMark(n *node) {
+	n.abandonClones()
+	f.markOf(n).Abandon(f.ctx)
+}
 
 // endAnnouncement follows the last release. If no server answers, or the mount has lost a lock, the timer has it try again.
 func (f *fileSystem) endAnnouncement(n *node) {

@@ -191,6 +191,8 @@ func (f *fileSystem) keep(n *node, why error) {
 	if at.pending() || n.replaces {
 		m = at.unsaved.metadata(f.owner)
 	}
+	n.writer.FoundAt(at.path, at.seen)
+	n.writer.NoteProgress(f.beingWritten(n), f.markOf(n))
 	kept, err := n.writer.Keep(f.keptDir(), at.path, m)
 	if err != nil {
 		f.Logger.Error("a file could not be saved, nor its bytes kept", "path", at.path, "error", why, "keeping", err)

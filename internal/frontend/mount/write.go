@@ -129,7 +129,7 @@ func (f *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) 
 	if err := f.startOver(n); err != nil {
 		return 0, f.status(err)
 	}
-	err := f.writerOf(n).CopyRange(int64(in.OffOut), f.Client.At(body.seen), body.path, int64(in.OffIn), int64(length))
+	err := f.writerOf(n).CopyRange(int64(in.OffOut), f.Client.At(body.seen).WithUnfinished(), body.path, int64(in.OffIn), int64(length))
 	if err != nil && f.removed(n) {
 		return 0, fuse.ENOTSUP
 	}
@@ -276,6 +276,7 @@ func (f *fileSystem) modified(n *node) {
 	n.wanted = true
 	n.awaitRelease = 0
 	n.uses++
+	n.abandonClones()
 	f.nodes.locked(func() {
 		a := n.state.attrs()
 		a.size = uint64(n.writer.Size())
