@@ -5,7 +5,7 @@ same way.
 
 **Cause.** An open checked only the last name, in the directory that it had followed, and nothing for a file that had itself been moved.
 
-**Fix.** Each node remembers the name under which the kernel has it. An open, and a lookup that finds nothing, compare that chain with where the node
+**Fix.** Each node remembers the name under which the kernel has it. An open, and a lookup that finds nothing or a symlink, compare that chain with where the node
 is, and have the kernel walk the path again if they differ (`mount/recheck.go`). The kernel may not remember symlinks.
 
 **Test.** `mount.TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside`, `TestWithACacheAnOpenSeesARotatedLogAndASwappedSymlink` and

@@ -227,6 +227,9 @@ func (w *twins) randomUse(file twinFile) (string, func(*os.File) (any, error)) {
 			return nil, setLk(f, unix.F_OFD_SETLK, mode, int64(offset), int64(len(data)))
 		}
 	case 5:
+		if file.flags == os.O_RDONLY {
+			break // It may have kept an earlier size.
+		}
 		source := w.TempDir() + "/source"
 		w.write(source, string(data))
 		return fmt.Sprint("write through a mapping ", len(data)), func(f *os.File) (any, error) { return w.writeMapped(f, source) }

@@ -19,11 +19,10 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	ctx, answered := f.untilKilled(interrupt, in.Pid)
 	defer answered()
 	dir := f.nodes.get(in.NodeId)
-	// The kernel asks again in any case about a name that it had, and would not pass an error on.
-	unknown := f.nodes.child(dir, name) == nil
+	known := f.nodes.child(dir, name) != nil
 	n, err := f.walkTo(ctx, in.Pid, dir, name)
-	if err == syscall.ENOENT && unknown && f.looksInTheWrongPlace(in.Pid, dir) {
-		return f.status(errOverwritten)
+	if refusal := f.recheckLookup(in.Pid, dir, known, n, err); refusal != nil {
+		return f.status(refusal)
 	}
 	f.noteLookup(in.Pid, n)
 	return f.answerEntry(n, err, out)

@@ -4,13 +4,14 @@ package mount
 
 import (
 	"path"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // With Cache, the kernel walks a path through names that it remembers, and may arrive in a directory that has been
 // moved aside, or at a file that has changed. Opening a file must not be stale all the same. So an open, and a lookup that finds
-// nothing (as the one before a create does), check the names by which the kernel knows the node. On ESTALE it looks all of them up again.
+// nothing (as the one before a create does) or a symlink, check the names by which the kernel knows the node. On ESTALE it looks all of them up again.
 //
 // It does so only once, and a path may rightly start in a directory that has been moved. So the second attempt is not refused.
 // A symlink leaves no trace in the node that it leads to, so the kernel may not remember one at all.
@@ -123,14 +124,36 @@ func (f *fileSystem) noteLookup(thread uint32, n *node) {
 	f.lookingAgain.Store(thread, open)
 }
 
-// looksInTheWrongPlace reports whether a thread that has found nothing in dir should walk its path again.
-func (f *fileSystem) looksInTheWrongPlace(thread uint32, dir *node) bool {
-	if !f.cachesNames() || !f.nodes.misnamed(dir) {
-		return false
+// recheckLookup refuses a lookup in a misnamed directory, if no open will get to check that: one that has found nothing, or a symlink.
+//
+// Known says that the kernel had the name. It then passes no error on, but drops the name and asks again.
+func (f *fileSystem) recheckLookup(thread uint32, dir *node, known bool, found *node, err error) error {
+	if !f.cachesNames() {
+		return nil
+	}
+	missing := err == syscall.ENOENT && !known
+	symlink := err == nil && f.nodes.stateOf(found).saved.kind() == syscall.S_IFLNK
+	if !missing && !symlink || !f.nodes.misnamed(dir) {
+		return nil
 	}
 	if _, again := f.secondOpenOf(thread); again {
-		return false
+		return nil
 	}
+	if !known {
+		first := f.noteMisled(thread, dir)
+		if !first {
+			return nil
+		}
+	}
+	if symlink {
+		f.nodes.locked(found.unlink)
+		f.nodes.forget(found.id, 1)
+	}
+	return errOverwritten
+}
+
+// noteMisled records that a thread is to walk its path to dir again, and reports whether that is the first time in its call.
+func (f *fileSystem) noteMisled(thread uint32, dir *node) (first bool) {
 	call := f.callOf(thread)
 	told := false
 	f.nodes.locked(func() {

@@ -23,18 +23,23 @@ func (r *rig) moves(from, to string) {
 
 func TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside(t *testing.T) {
 	for name, use := range map[string]func(r *rig, m mounted){
-		"read":             func(r *rig, m mounted) { r.shows(m.at("out/sub/f"), "new") },
-		"read of new name": func(r *rig, m mounted) { r.shows(m.at("out/sub/g"), "new") },
-		"rewrite":          func(r *rig, m mounted) { r.write(m.at("out/sub/f"), "mine"); r.holds("/out/sub/f", "mine") },
-		"create":           func(r *rig, m mounted) { r.write(m.at("out/sub/h"), "mine"); r.holds("/out/sub/h", "mine") },
+		"read":                   func(r *rig, m mounted) { r.shows(m.at("out/sub/f"), "new") },
+		"read of new name":       func(r *rig, m mounted) { r.shows(m.at("out/sub/g"), "new") },
+		"read through a symlink": func(r *rig, m mounted) { r.shows(m.at("out/link"), "new") },
+		"rewrite":                func(r *rig, m mounted) { r.write(m.at("out/sub/f"), "mine"); r.holds("/out/sub/f", "mine") },
+		"create":                 func(r *rig, m mounted) { r.write(m.at("out/sub/h"), "mine"); r.holds("/out/sub/h", "mine") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			m := r.mount(Config{Cache: time.Hour})
 			r.replace("/out/sub/f", "old")
+			r.replace("/outside", "old")
+			r.ok(os.Symlink("../outside", m.at("out/link")))
 			r.shows(m.at("out/sub/f"), "old")
+			r.shows(m.at("out/link"), "old")
 			r.moves("/out", "/archive")
 			r.replace("/out/sub/f", "new")
+			r.committed(r.other.Begin().Symlink("sub/f", "/out/link", client.PutOptions{}).Commit(t.Context()))
 			r.replace("/out/sub/g", "new")
 			use(r, m)
 			r.holds("/archive/sub/f", "old")
@@ -46,6 +51,7 @@ func TestWithACacheAnOpenDirectoryStillFollowsAMove(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{Cache: time.Hour})
 	r.replace("/out/f", "old")
+	r.ok(os.Symlink("f", m.at("out/link")))
 	dir := r.openToRead(m.at("out"))
 	r.shows(m.at("out/f"), "old")
 	r.moves("/out", "/archive")
@@ -58,10 +64,11 @@ func TestWithACacheAnOpenDirectoryStillFollowsAMove(t *testing.T) {
 	}
 	for range 3 {
 		r.ok(open("f", unix.O_RDONLY))
+		r.ok(open("link", unix.O_RDONLY))
 		r.fails(open("missing", unix.O_RDONLY), syscall.ENOENT)
 		r.ok(open("new", unix.O_WRONLY|unix.O_CREAT))
 	}
-	r.lists(m.at("archive"), "f", "new")
+	r.lists(m.at("archive"), "f", "link", "new")
 }
 
 func TestWithACacheAnOpenSeesARotatedLogAndASwappedSymlink(t *testing.T) {
