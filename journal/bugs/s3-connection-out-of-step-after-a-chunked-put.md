@@ -9,4 +9,4 @@ Over HTTPS, boto3 and the aws command got `400 BadRequest` for some of the reque
 **Tests.** `TestAConnectionCanBeUsedAgainAfterAChunkedPut`. `TestACurrentClientPutsAndGetsOverHTTPSOnReusedConnections` makes 1,000 puts with trailing
 checksums and 1,000 gets through the Go SDK, with no retries, and counts the connections.
 
-**Cost.** The HTTP server has no way to wrap a request's stream, so one unexported field is set by reflection. Every test of the endpoint fails if that field goes.
+**Cost.** The HTTP server has no way to wrap a request's stream, so one unexported field is set by reflection. `TestARequestsStreamCanBeReplaced` fails if an upgrade changes that field.

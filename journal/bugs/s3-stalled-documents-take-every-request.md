@@ -4,9 +4,11 @@
 
 **Cause.** A request was counted only while the backend served it, and the gateway reads a document before that.
 
-**Fix.** A request is counted once, from the first read of its body or the first call of the backend, until it is answered (`s3api/exchange.go`).
-Every read has a deadline. Each 64 KiB of a document counts as one more request, which bounds a token's documents to 256 MiB.
+**Fix.** A request is counted once, from the first read of its body or the first call of the backend, until its answer has been sent (`s3api/exchange.go`).
+Every read and write has a deadline. A token keeps open only as many connections as it may have requests, since idle ones could fill the endpoint too.
+Each 64 KiB of a document counts as one more request, which bounds a token's documents to 256 MiB.
 
-**Tests.** `TestStalledDocumentsCannotTakeTheS3EndpointFromOtherTokens`, `TestAStalledDocumentEndsWithItsToken`, `TestALargeDocumentCountsAsSeveralRequests`.
+**Tests.** `TestStalledDocumentsCannotTakeTheS3EndpointFromOtherTokens`, `TestAStalledDocumentEndsWithItsToken`, `TestALargeDocumentCountsAsSeveralRequests`,
+`TestIdleConnectionsTakeOnlyTheirTokensShare`, `TestARequestCountsUntilItsAnswerIsTaken`.
 
 **Cost.** A connection that is idle for five minutes is closed.

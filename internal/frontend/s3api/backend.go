@@ -26,7 +26,6 @@ type call struct {
 	client    *client.Client
 	accessKey string
 	http      *fasthttp.RequestCtx
-	release   func() // of the client. A response's body takes it over.
 
 	hoistedMetadata map[string]string // This came as parameters.
 	form            *form             // This is nil unless the request is one.

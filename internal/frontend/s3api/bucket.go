@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/auth"
@@ -50,9 +49,6 @@ func (c *call) listBuckets(ctx context.Context, in s3response.ListBucketsInput) 
 
 func (c *call) createBucket(ctx context.Context, in *s3.CreateBucketInput) error {
 	name := *in.Bucket
-	if aws.ToBool(in.ObjectLockEnabledForBucket) {
-		return notImplemented("Object lock")
-	}
 	if in.CreateBucketConfiguration != nil && len(in.CreateBucketConfiguration.Tags) > 0 {
 		return notImplemented("A bucket with tags")
 	}

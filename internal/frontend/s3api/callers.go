@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/lobby"
 )
 
 // recheckEvery is how often the servers are asked about a token that has requests under way.
@@ -24,6 +26,7 @@ type callers struct {
 
 	mu   sync.Mutex
 	busy map[string]*caller // by access key
+	kept map[string]int     // These count the connections that each token was the first to use.
 }
 
 // caller is a token with requests under way.
@@ -37,7 +40,7 @@ type caller struct {
 func newCallers(lifetime context.Context, config Config) *callers {
 	return &callers{
 		lifetime: lifetime, keys: config.Keys, maxRequests: cmp.Or(config.TokenRequests, DefaultTokenRequests),
-		busy: map[string]*caller{},
+		busy: map[string]*caller{}, kept: map[string]int{},
 	}
 }
 
@@ -66,6 +69,38 @@ func (cs *callers) enter(accessKey string, conn io.Closer, weight int) (leave fu
 			delete(cs.busy, accessKey)
 		}
 	}, nil
+}
+
+// keep admits a connection from the lobby, and reports whether it may stay open after its request.
+// A token may keep as many as it may have requests, so idle ones cannot fill the endpoint.
+func (cs *callers) keep(accessKey string, local net.Addr) bool {
+	lobby.AdmitFor(local, func(io.Closer) lobby.Owner {
+		cs.mu.Lock()
+		defer cs.mu.Unlock()
+		if cs.kept[accessKey] >= cs.maxRequests {
+			return nil
+		}
+		cs.kept[accessKey]++
+		return keeper{cs, accessKey}
+	})
+	lobby.Admit(local)
+	return lobby.OwnerOf(local) != nil
+}
+
+// keeper is the token that a connection counts against.
+type keeper struct {
+	callers   *callers
+	accessKey string
+}
+
+func (k keeper) Closed() {
+	cs := k.callers
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.kept[k.accessKey]--
+	if cs.kept[k.accessKey] == 0 {
+		delete(cs.kept, k.accessKey)
+	}
 }
 
 // check closes the connections of a caller whose token has ended.

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"net"
@@ -68,4 +69,42 @@ func TestALargeDocumentCountsAsSeveralRequests(t *testing.T) {
 	}
 	leave()
 	must(cs.enter("id", nil, 64))() // Alone, it may be of any size.
+}
+
+// ask sends a request for a link on a new connection, and reads no more than the start of the answer.
+func (r *rig) ask(link string) *http.Response {
+	request := must(http.NewRequest(http.MethodGet, link, nil))
+	conn := must(net.Dial("tcp", request.Host))
+	r.t.Cleanup(func() { _ = conn.Close() })
+	must(0, request.Write(conn))
+	return must(http.ReadResponse(bufio.NewReader(conn), request))
+}
+
+func TestIdleConnectionsTakeOnlyTheirTokensShare(t *testing.T) {
+	const share = 8
+	g := newGuarded(t)
+	g.url = startWith(t, Config{Keys: g.tokens, TokenRequests: share})
+	must(g.put("file", ""))
+	for _, name := range []string{"abuser", "other"} {
+		links := s3.NewPresignClient(g.as(name, &client.Grant{Path: "/runs", Read: true}).Client)
+		link, kept := must(links.PresignGetObject(g.ctx(), &s3.GetObjectInput{Bucket: bucket, Key: new("file")})).URL, 0
+		for range 2 * share {
+			if !g.ask(link).Close {
+				kept++
+			}
+		}
+		g.expect("the connections that stay open for "+name, fmt.Sprint(kept), fmt.Sprint(share))
+	}
+}
+
+func TestARequestCountsUntilItsAnswerIsTaken(t *testing.T) {
+	r := newRig(t)
+	must(r.put("large", noise(32<<20))) // This is more than the sockets hold.
+	r.Client = dial(startWith(t, Config{Keys: OneKey{"id", "secret", r.tree}, TokenRequests: 1}), "id", "secret")
+	stalled := r.ask(must(s3.NewPresignClient(r.Client).PresignGetObject(r.ctx(), &s3.GetObjectInput{Bucket: bucket, Key: new("large")})).URL)
+	r.expect("another request", r.get("missing"), "SlowDown")
+	must(io.Copy(io.Discard, stalled.Body))
+	for r.get("missing") != "NoSuchKey" {
+		time.Sleep(time.Millisecond)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
@@ -18,7 +19,7 @@ import (
 // documentShare is how much of a document counts as one more request of its token, since it is held in memory.
 const documentShare = 64 << 10
 
-// exchange is a request, from before the gateway sees it until it is answered.
+// exchange is a request, from before the gateway sees it until its answer has been sent.
 //
 // Invariants:
 //   - The gateway sees only a request that passed screen.
@@ -32,19 +33,23 @@ type exchange struct {
 	// formStart has a form's fields. It is all that the gateway may read of a form before it is admitted.
 	formStart []byte
 
-	call *call // This is set once the request is admitted.
+	call    *call  // This is set once the request is admitted.
+	release func() // This undoes the admission, if there was one.
 	// refusal is the answer, whatever the gateway has made of it. It takes a failed read for a malformed document.
 	refusal error
 }
 
-// exchangeKey finds the exchange among a request's values.
-type exchangeKey struct{}
+// These are the keys of a request's values.
+type (
+	exchangeKey struct{}
+	endKey      struct{}
+)
 
 // around returns the handler of every request.
 func (b *backend) around(gateway fasthttp.RequestHandler) fasthttp.RequestHandler {
 	return func(request *fasthttp.RequestCtx) {
 		lobby.Renew(request.LocalAddr())
-		e := &exchange{backend: b, http: request, wire: takeBody(request)}
+		e := &exchange{backend: b, http: request, wire: takeBody(request), release: func() {}}
 		e.screened, e.refusal = screen(request)
 		if e.refusal == nil && e.payload == aForm {
 			e.formStart, e.refusal = e.wire.readWhole(maxFormStart)
@@ -56,13 +61,24 @@ func (b *backend) around(gateway fasthttp.RequestHandler) fasthttp.RequestHandle
 		if e.refusal != nil {
 			refuse(request, e.refusal)
 		}
-		if e.call != nil {
-			e.call.release()
-		}
 		if !e.wire.drain() {
 			request.SetConnectionClose()
 		}
+		conn := request.Conn()
+		_ = conn.SetWriteDeadline(time.Now().Add(clientTimeout)) // A closed connection fails the write.
+		request.SetUserValue(endKey{}, onceSent(func() {
+			_ = conn.SetWriteDeadline(time.Time{})
+			e.release()
+		}))
 	}
+}
+
+// onceSent is run when the answer has been sent, or has failed: the HTTP server then closes the request's values.
+type onceSent func()
+
+func (f onceSent) Close() error {
+	f()
+	return nil
 }
 
 func refuse(request *fasthttp.RequestCtx, err error) {
@@ -135,7 +151,9 @@ func (e *exchange) begin() (*call, error) {
 	if err != nil {
 		return nil, translate(err)
 	}
-	lobby.Admit(e.http.LocalAddr())
+	if !e.backend.callers.keep(account.Access, e.http.LocalAddr()) {
+		e.http.SetConnectionClose()
+	}
 	weight := 1
 	if e.payload == aDocument {
 		weight += max(e.http.Request.Header.ContentLength(), 0) / documentShare
@@ -147,7 +165,7 @@ func (e *exchange) begin() (*call, error) {
 		return nil, err
 	}
 	c.client = tree
-	c.release = func() {
+	e.release = func() {
 		leave()
 		release()
 	}

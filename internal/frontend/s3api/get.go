@@ -155,8 +155,7 @@ func (c *call) send(ctx context.Context, e excerpt) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &download{Reader: bufio.NewReaderSize(source, 1), source: source, conn: c.http.Conn(), client: c.release}
-	c.release = func() {}
+	d := &download{Reader: bufio.NewReaderSize(source, 1), source: source, conn: c.http.Conn()}
 	if _, err := d.Peek(1); err != nil {
 		_ = d.Close() // err says more
 		return nil, err
@@ -169,7 +168,6 @@ type download struct {
 	*bufio.Reader
 	source io.Closer
 	conn   net.Conn
-	client func() // This gives the client back.
 }
 
 // Read also gives the client a while to take the bytes.
@@ -184,8 +182,4 @@ func (d *download) WriteTo(w io.Writer) (int64, error) {
 	return io.CopyBuffer(struct{ io.Writer }{w}, struct{ io.Reader }{d}, make([]byte, 64<<10))
 }
 
-func (d *download) Close() error {
-	defer d.client()
-	_ = d.conn.SetWriteDeadline(time.Time{})
-	return d.source.Close()
-}
+func (d *download) Close() error { return d.source.Close() }

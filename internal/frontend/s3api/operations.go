@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3api/utils"
@@ -43,6 +44,8 @@ const (
 	copySource    = "x-amz-copy-source"
 	contentSHA256 = "x-amz-content-sha256"
 	metaHeader    = "x-amz-meta-"
+	// moreDetail is how MinIO's clients ask a listing for metadata. They can tell that it has none, and do without.
+	moreDetail = "metadata"
 )
 
 // These are the groups of parameters and headers that several operations have.
@@ -101,11 +104,11 @@ var operations = []operation{
 	},
 	{
 		method: http.MethodGet, scope: ofBucket, marks: []string{"versions"}, headers: listingExtra,
-		parameters: slices.Concat(listing, []string{"max-keys", "key-marker", "version-id-marker"}),
+		parameters: slices.Concat(listing, []string{"max-keys", "key-marker", "version-id-marker", moreDetail}),
 	},
 	{
 		method: http.MethodGet, scope: ofBucket, marks: []string{"list-type"}, headers: listingExtra,
-		parameters: slices.Concat(listing, []string{"max-keys", "continuation-token", "start-after", "fetch-owner"}),
+		parameters: slices.Concat(listing, []string{"max-keys", "continuation-token", "start-after", "fetch-owner", moreDetail}),
 	},
 	{method: http.MethodGet, scope: ofBucket, headers: listingExtra, parameters: slices.Concat(listing, []string{"max-keys", "marker"})},
 	{method: http.MethodPost, scope: ofBucket, marks: []string{"delete"}, headers: slices.Concat(checksums, noRetention)},
@@ -177,8 +180,17 @@ func understood(name, value string) bool {
 		return value == "2"
 	case "encoding-type":
 		return value == "" || value == string(types.EncodingTypeUrl)
-	case copySource, copySource + "-if-match", copySource + "-if-none-match", "if-match", "if-none-match":
-		return utils.TrimQuotes(value) != ""
+	case copySource:
+		return value != ""
+	case copySource + "-if-match", copySource + "-if-none-match", "if-match", "if-none-match":
+		tag := utils.TrimQuotes(value) // A list of tags, or a weak one, would be compared as one tag.
+		return tag != "" && !strings.ContainsAny(tag, `",`)
+	case copySource + "-if-modified-since", copySource + "-if-unmodified-since":
+		_, notHTTP := time.Parse(time.RFC1123, value)
+		_, notISO := time.Parse(time.RFC3339, value)
+		return notHTTP == nil || notISO == nil
+	case "x-amz-bucket-object-lock-enabled":
+		return !strings.EqualFold(value, "true")
 	case "x-amz-if-match-last-modified-time", "x-amz-if-match-initiated-time":
 		return utils.ParsePreconditionDateHeader(value) != nil
 	case "x-amz-if-match-size":

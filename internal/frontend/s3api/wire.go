@@ -88,20 +88,21 @@ func (w *wire) drain() bool {
 
 var errBadFrame = refusal(http.StatusBadRequest, "IncompleteBody", "A chunk of the body does not start with its size.")
 
-// frames passes on a body in the aws-chunked encoding, unchanged, to the gateway's decoders. They check
+// frames passes on a body in the aws-chunked encoding to the gateway's decoders. They check
 // signatures and checksums, but trust the sizes, hold a trailer of any length, and take the end of their
 // input for the last chunk, with the one before it unchecked. So frames never ends in io.EOF.
 type frames struct {
-	r    *bufio.Reader
-	line []byte // This is what is unread of the line that starts the frame.
-	left int64  // This many bytes follow it.
-	last bool
+	r            *bufio.Reader
+	line         []byte // This is what is unread of the line that starts the frame.
+	left         int64  // This many bytes follow it.
+	last         bool   // The last frame has begun, and the lines are now those of the trailer.
+	trailerBytes int
 }
 
 func newFrames(r io.Reader) *frames { return &frames{r: bufio.NewReaderSize(r, maxFraming)} }
 
 func (f *frames) Read(p []byte) (int, error) {
-	if len(f.line) == 0 && f.left == 0 {
+	for len(f.line) == 0 && f.left == 0 {
 		if err := f.next(); err != nil {
 			return 0, err
 		}
@@ -120,12 +121,12 @@ func (f *frames) Read(p []byte) (int, error) {
 }
 
 func (f *frames) next() error {
-	if f.last {
-		return errIncomplete
-	}
 	line, err := f.r.ReadSlice('\n')
 	if err != nil {
 		return errIncomplete
+	}
+	if f.last {
+		return f.trail(line)
 	}
 	digits, _, _ := bytes.Cut(bytes.TrimSpace(line), []byte(";"))
 	size, err := strconv.ParseUint(string(digits), 16, 48)
@@ -134,7 +135,20 @@ func (f *frames) next() error {
 	}
 	f.line, f.left = line, int64(size)+int64(len("\r\n"))
 	if size == 0 {
-		f.left, f.last = maxFraming, true
+		f.left, f.last = 0, true
+	}
+	return nil
+}
+
+// trail passes on a line of the trailer. MinIO's clients put a line feed before its CRLF, which the decoders would take for part of the checksum.
+func (f *frames) trail(line []byte) error {
+	f.trailerBytes += len(line)
+	if f.trailerBytes > maxFraming {
+		return errIncomplete
+	}
+	f.line = line
+	if !bytes.HasSuffix(line, []byte("\r\n")) {
+		f.line = bytes.TrimSuffix(line, []byte("\n"))
 	}
 	return nil
 }

@@ -135,9 +135,19 @@ func TestASignedStreamCountsOnlyWithItsLastChunk(t *testing.T) {
 }
 
 func TestATrailerIsBounded(t *testing.T) {
-	read, err := io.Copy(io.Discard, newFrames(strings.NewReader("1\r\nx\r\n0\r\n"+strings.Repeat("t", 1<<20))))
-	if err == nil || read > 2*maxFraming {
-		t.Errorf("the decoder is given %d bytes, and then %v", read, err)
+	for _, piece := range []string{"t", "t\r\n", "\n"} {
+		source := strings.NewReader("1\r\nx\r\n0\r\n" + strings.Repeat(piece, 1<<20))
+		_, err := io.Copy(io.Discard, newFrames(source))
+		if read := source.Size() - int64(source.Len()); err == nil || read > 3*maxFraming {
+			t.Errorf("%d bytes of %q are read, and then %v", read, piece, err)
+		}
+	}
+}
+
+func TestALineFeedIsNoPartOfATrailingChecksum(t *testing.T) {
+	const start, end = "2\r\nx\n\r\n0\r\nx-amz-checksum-crc32c:4DLBjQ==", "\r\nx-amz-trailer-signature:0\r\n\r\n"
+	if got, _ := io.ReadAll(newFrames(strings.NewReader(start + "\n" + end))); string(got) != start+end {
+		t.Errorf("the decoder is given %q", got)
 	}
 }
 
