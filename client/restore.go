@@ -186,6 +186,9 @@ func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (
 			if err != nil {
 				return removal{}, err
 			}
+			if isDraft(item) {
+				continue
+			}
 			isDir := item.Entry.GetKind() == api.Kind_DIRECTORY
 			whole := newest == nil && item.Path == dir && standsAlone(item) && (since.IsZero() || !isDir)
 			if whole && !isDir && since.IsZero() {

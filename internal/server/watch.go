@@ -38,7 +38,8 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 	told := at
 	pass := access.From(ctx)
 	tell := func(events []*api.Event, through uint64) error {
-		if len(events) == 0 && through < told+watchQuiet {
+		caughtUp := told < state.Number && through >= state.Number // A reader of the history learns so that it has seen all.
+		if len(events) == 0 && through < told+watchQuiet && !caughtUp {
 			return nil
 		}
 		told = through
@@ -71,6 +72,9 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 func eventsOf(c *commitlog.Commit, watched string) (events []*api.Event) {
 	for i := range c.Changes {
 		change := &c.Changes[i]
+		if change.Type == namespace.ToTrash {
+			continue
+		}
 		// Whatever but an update or a patch happens to an ancestor changes what the path leads to.
 		concerns := func(path string) bool {
 			return api.Within(path, watched) || change.Type != namespace.Update && change.Type != namespace.Patch && api.Within(watched, path)

@@ -39,15 +39,6 @@ type Editor struct {
 	Rows
 	// NewKey returns a key that sorts after that of every row which was set before the call.
 	NewKey func() string
-	// Work is added to for each claim that is compared and each level of a path, so that the committer can bound it.
-	Work *int
-}
-
-// These make a unit of work take about as long as a byte of namespace.Editor.Work.
-const workPerClaim, workPerRange, workPerLevel = 1 << 10, 64, 2 << 10
-
-func workOf(c claim) int {
-	return workPerClaim + workPerRange*(len(c.Value.GetHeld())+len(c.Value.GetWanted()))
 }
 
 // claim is a row of catalog.Claims.
@@ -182,7 +173,7 @@ func Check(op *api.Op) error {
 		}
 	case *api.Op_Mark:
 		if !o.Mark.GetFinish() {
-			return checkPath(o.Mark.GetPath())
+			return checkMark(o.Mark)
 		}
 		if o.Mark.GetPath() != "" {
 			return api.Errorf(api.Code_INVALID, "", "a mark is finished by its number alone, without a path")
@@ -196,6 +187,16 @@ func Check(op *api.Op) error {
 		}
 	}
 	return nil
+}
+
+func checkMark(op *api.Mark) error {
+	switch op.GetCount() {
+	case api.Mark_CLAIMED:
+		return checkPath(op.GetPath())
+	case api.Mark_UNCLAIMED, api.Mark_NOT_COUNTED:
+		return api.CheckPath(op.GetPath())
+	}
+	return api.Errorf(api.Code_INVALID, "", "a mark cannot be counted in way %d", op.GetCount())
 }
 
 func checkPath(path string) error {

@@ -3,7 +3,6 @@ package commit
 import (
 	"errors"
 	"fmt"
-	"path"
 	"sort"
 
 	"github.com/coppicefs/coppice/api"
@@ -11,6 +10,8 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
+	"github.com/coppicefs/coppice/internal/engine/access"
 )
 
 // patch applies a Patch, if the collector cannot have taken any chunk that it names. Each must be
@@ -19,12 +20,12 @@ func (tx transaction) patch(index int, op *api.Patch) (*api.Patched, error) {
 	if err := tx.checkChunks(op); err != nil {
 		return nil, err
 	}
+	if op.GetToTrash() {
+		return tx.patchToTrash(index, op)
+	}
 	copied, err := tx.copyRanges(index, op)
 	if err != nil {
 		return nil, err
-	}
-	if op.GetToTrash() {
-		return nil, tx.patchToTrash(op, copied)
 	}
 	effect, err := tx.draft.Tree.Patch(op, copied)
 	if err != nil {
@@ -33,45 +34,78 @@ func (tx transaction) patch(index int, op *api.Patch) (*api.Patched, error) {
 	return effect.Patched, tx.draft.Record(effect, tx.GetWho())
 }
 
-// patchToTrash makes a file, and any directories that lead to it, and takes them all away again. Only the file
-// goes to the trash. An item is whatever a change has displaced, so a log needs no other kind of change for this.
-func (tx transaction) patchToTrash(op *api.Patch, copied map[int][]extent.Extent) error {
-	file := op.GetPath()
-	_, err := tx.draft.Tree.File(file)
-	if err == nil || errors.Is(err, api.Code_IS_DIRECTORY) || errors.Is(err, api.Code_INVALID) {
-		file = fmt.Sprintf("%s.~%d~", file, tx.commit.Number)
-	}
-	if err := api.CheckPath(file); err != nil {
-		return err
-	}
-	parents, err := tx.change(&api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path.Dir(file), Parents: true}}})
+// patchToTrash puts the file that a patch makes straight in the trash. It is never in the tree, so no quota applies.
+func (tx transaction) patchToTrash(index int, op *api.Patch) (*api.Patched, error) {
+	path, err := tx.pathInTrash(op.GetPath())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if _, err := tx.change(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: file}}}); err != nil {
-		return err
+	var start *namespace.Entry
+	var copied map[int][]extent.Extent
+	if op.GetStart() != nil {
+		start, err = tx.takeStart(index, op)
+	} else {
+		copied, err = tx.copyRanges(index, op)
 	}
-	filled, err := tx.draft.Tree.Patch(&api.Patch{Path: file, Edits: op.GetEdits(), Metadata: op.GetMetadata()}, copied)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := tx.draft.Record(filled, tx.GetWho()); err != nil {
-		return err
+	effect, err := tx.draft.Tree.PatchToTrash(op, path, start, copied)
+	if err != nil {
+		return nil, err
 	}
-	if _, err := tx.change(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: file, Replace: true}}}); err != nil {
-		return err
-	}
-	made := 1
-	if parents.Type != 0 {
-		made += 1 + parents.Parents
-	}
-	for range made {
-		if _, err := tx.change(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: file, SkipTrash: true}}}); err != nil {
-			return err
+	patched := &api.Patched{Size: effect.Displaced.Size, Base: uint64(len(tx.commit.Changes))}
+	return patched, tx.draft.Record(effect, tx.GetWho())
+}
+
+// takeStart returns the file that a patch to the trash starts from. Of the trash's items only the
+// sender's own draft will do, or a token could spoil one that it may not discard.
+func (tx transaction) takeStart(index int, op *api.Patch) (*namespace.Entry, error) {
+	if name := op.GetFromDraft(); name != "" {
+		id := trash.IDOf(name)
+		item, err := tx.draft.Trashed(id)
+		if err != nil {
+			return nil, err
 		}
-		file = path.Dir(file)
+		if item.Entry == nil || !item.Entry.IsDraft() || item.Who != tx.GetWho() {
+			return nil, api.Errorf(api.Code_NOT_FOUND, name, "the trash has no such draft")
+		}
+		tx.draft.Untrash(trash.Removal{ID: id})
 	}
-	return nil
+	g := tx.startOf(index)
+	entry, err := g.decode()
+	if err != nil {
+		return nil, err
+	}
+	if err := tx.secure(g, op.StartVersion()); err != nil {
+		return nil, err
+	}
+	return entry, tx.adopt(g, entry)
+}
+
+// startOf returns the one source that was prepared for an operation, or nil.
+func (req *Request) startOf(index int) *ExternalSubtree {
+	all := req.externalsOf(index)
+	if len(all) == 0 {
+		return nil
+	}
+	return all[0]
+}
+
+// pathInTrash returns the path for an item that is saved to the trash. If its own is taken it gets a longer one,
+// at which it can be restored, unless that is too long or lies outside the sender's rights.
+func (tx transaction) pathInTrash(path string) (string, error) {
+	taken, err := tx.draft.Tree.Exists(path)
+	if err != nil || !taken {
+		return path, err
+	}
+	beside := fmt.Sprintf("%s.~%d~", path, tx.commit.Number)
+	valid := api.CheckPath(beside) == nil
+	rights := tx.GetRights()
+	if valid && (rights == nil || access.MayWrite(rights, beside)) {
+		return beside, nil
+	}
+	return path, nil
 }
 
 // change does and records an operation that concerns only the tree.
@@ -83,7 +117,7 @@ func (tx transaction) change(op *api.Op) (namespace.Effect, error) {
 	return effect, tx.draft.Record(effect, tx.GetWho())
 }
 
-// checkChunks checks that the sender holds the write lease of each chunk that a patch names.
+// checkChunks checks that the sender holds the write lease of each chunk that a patch names, or may use another's.
 func (tx transaction) checkChunks(op *api.Patch) error {
 	checked := map[block.WriteLease]bool{}
 	for _, edit := range op.GetEdits() {
@@ -91,7 +125,7 @@ func (tx transaction) checkChunks(op *api.Patch) error {
 		if edit.GetChunk() == nil || checked[namespace.WriteLeaseOf(id)] {
 			continue
 		}
-		if _, err := tx.writeLease(id); err != nil {
+		if _, err := tx.writeLease(id, access.MayUseAnyLease(tx.GetRights())); err != nil {
 			return err
 		}
 		checked[namespace.WriteLeaseOf(id)] = true
@@ -128,8 +162,8 @@ func (tx transaction) copyRanges(index int, op *api.Patch) (map[int][]extent.Ext
 }
 
 // externalsOf returns the sources that were prepared for one operation. They are in order of operation.
-func (tx transaction) externalsOf(index int) []*ExternalSubtree {
-	all := tx.GetExternals()
+func (req *Request) externalsOf(index int) []*ExternalSubtree {
+	all := req.GetExternals()
 	first := sort.Search(len(all), func(i int) bool { return int(all[i].GetOp()) >= index })
 	end := sort.Search(len(all), func(i int) bool { return int(all[i].GetOp()) > index })
 	return all[first:end]
