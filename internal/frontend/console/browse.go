@@ -10,6 +10,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/coppicefs/coppice/api"
@@ -19,6 +20,8 @@ import (
 const (
 	pageRows     = 200
 	previewBytes = 32 << 10
+	// recheckEvery is how often a download asks about its token. Its bytes come from the store, so nothing else would tell that it has ended.
+	recheckEvery = 2 * time.Second
 )
 
 type browsePage struct {
@@ -131,16 +134,26 @@ func download(v *visit) error {
 	h.Set("Content-Security-Policy", "default-src 'none'; sandbox")
 	h.Set("Content-Length", strconv.FormatInt(file.Size(), 10))
 	// WriteTo would keep a whole buffer of the file, outside the budget, for as long as the browser stalls.
-	if _, err := io.Copy(patientWriter{v.w}, struct{ io.Reader }{file}); err != nil {
+	if _, err := io.Copy(&delivery{visit: v, checked: time.Now()}, struct{ io.Reader }{file}); err != nil {
 		panic(http.ErrAbortHandler)
 	}
 	return nil
 }
 
-// patientWriter waits for a slow browser, but not for one that takes nothing.
-type patientWriter struct{ w http.ResponseWriter }
+// delivery writes a download. It waits for a slow browser, but not for one that takes nothing, and it ends with its token.
+type delivery struct {
+	visit   *visit
+	checked time.Time
+}
 
-func (p patientWriter) Write(data []byte) (int, error) {
-	allowWrite(p.w)
-	return p.w.Write(data)
+func (d *delivery) Write(data []byte) (int, error) {
+	v := d.visit
+	if v.session.config.Token != "" && time.Since(d.checked) >= recheckEvery {
+		if _, err := v.client.Whoami(v.r.Context()); err != nil {
+			return 0, err
+		}
+		d.checked = time.Now()
+	}
+	allowWrite(v.w)
+	return v.w.Write(data)
 }

@@ -1,10 +1,12 @@
 package console
 
 import (
+	"io"
 	"net/http"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/client"
 )
@@ -82,5 +84,22 @@ func TestATokensRequestsAreBoundedAcrossItsSessions(t *testing.T) {
 		if _, err := all.enter(token); err != nil {
 			t.Errorf("%s: %v", token, err)
 		}
+	}
+}
+
+func TestADownloadEndsWithItsToken(t *testing.T) {
+	s := newSite(t, 1)
+	token, _ := s.project()
+	s.put("/reference/large", strings.Repeat("ACGT", 8<<20)) // This is more than the sockets hold.
+	u := s.signIn(token, http.StatusOK)
+	answer, err := u.http.Get(u.home + "/download?path=/reference/large")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer answer.Body.Close()
+	s.must(s.tree.RevokeToken(t.Context(), "liver"))
+	time.Sleep(recheckEvery)
+	if n, err := io.Copy(io.Discard, answer.Body); err == nil {
+		t.Errorf("all %d bytes came after the token was revoked", n)
 	}
 }

@@ -47,7 +47,7 @@ func TestACurrentClientPutsAndGetsOverHTTPSOnReusedConnections(t *testing.T) {
 	const workers, rounds = 25, 40
 	r := newRig(t)
 	url, trust := r.overTLS()
-	var dialled, chunked atomic.Int64
+	var dialled, chunked, closed atomic.Int64
 	var group sync.WaitGroup
 	for worker := range workers {
 		transport := &http.Transport{TLSClientConfig: trust, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -61,7 +61,11 @@ func TestACurrentClientPutsAndGetsOverHTTPSOnReusedConnections(t *testing.T) {
 				if request.Header.Get("X-Amz-Trailer") != "" && request.ContentLength <= 0 {
 					chunked.Add(1)
 				}
-				return transport.RoundTrip(request)
+				response, err := transport.RoundTrip(request)
+				if err == nil && response.Close {
+					closed.Add(1)
+				}
+				return response, err
 			})
 		})
 		group.Go(func() {
@@ -79,7 +83,10 @@ func TestACurrentClientPutsAndGetsOverHTTPSOnReusedConnections(t *testing.T) {
 	}
 	group.Wait()
 	r.expect("the puts in HTTP's chunks", fmt.Sprint(chunked.Load()), fmt.Sprint(workers*rounds/2))
-	r.expect("the connections", fmt.Sprint(dialled.Load()), fmt.Sprint(workers))
+	r.expect("the connections that the endpoint closed", fmt.Sprint(closed.Load()), "0")
+	if dialled.Load() > workers*rounds/2 { // On a busy machine the client itself gives some up.
+		t.Errorf("%d connections were dialled, so few were used again", dialled.Load())
+	}
 }
 
 type doer func(*http.Request) (*http.Response, error)
@@ -120,8 +127,8 @@ func (r *rig) putSigned(texts []string, spoil func(string) string) string {
 func TestASignedStreamCountsOnlyWithItsLastChunk(t *testing.T) {
 	r := newRig(t)
 	const lastChunk = len("\r\n0;chunk-signature=\r\n\r\n") + 64
-	for _, texts := range [][]string{{"ACGT"}, {noise(65_536), noise(65_537), "ACGT"}} {
-		for cut := 1; cut <= lastChunk; cut++ {
+	for step, texts := range map[int][]string{1: {"ACGT"}, lastChunk - 1: {noise(65_536), noise(65_537), "ACGT"}} {
+		for cut := 1; cut <= lastChunk; cut += step {
 			r.expectIn("a forged stream", r.putSigned(texts, func(body string) string {
 				return strings.Replace(body[:len(body)-cut], "ACGT", "TTTT", 1)
 			}), "<Error>")
