@@ -23,7 +23,6 @@ func TestRelocateTakesOnlyAWholeCopy(t *testing.T) {
 	if _, err := c.Client().Put(t.Context(), "/large", make([]byte, 100<<10), client.PutOptions{}); err != nil {
 		t.Fatal(err)
 	}
-	run(0, "damaged  0", "fsck") // This waits for a checkpoint.
 
 	moved := c.Store.Config
 	moved.Prefix = "moved"
@@ -48,24 +47,27 @@ func TestRelocateTakesOnlyAWholeCopy(t *testing.T) {
 			}
 		}
 	}
-	// copyAtRest copies once the last write has been checkpointed, after which nothing more is committed.
-	copyAtRest := func(prefixes ...string) {
-		c.Await(0, func(s *api.ServerStatus) bool { return s.GetCheckpointed()+1 >= s.GetVersion() })
-		for _, prefix := range prefixes {
-			copyUnder(prefix)
+	// writeLast makes a write and waits for its checkpoint, after which nothing more is committed.
+	writeLast := func(path string) {
+		version, err := c.Client().Mkdir(t.Context(), path, client.MkdirOptions{})
+		if err != nil {
+			t.Fatal(err)
 		}
+		c.Await(0, func(s *api.ServerStatus) bool { return s.GetCheckpointed() >= version })
 	}
 
 	run(0, "backup", slices.Concat([]string{"backup", "s3://" + moved.Bucket + "/vault"}, flags)...)
+	writeLast("/early")
 	relocate(4, "holds backups", "vault")
-	copyAtRest("log/")
+	copyUnder("log/")
 	relocate(3, "does not have version", "moved")
-	copyAtRest("log/", "packs/")
+	copyUnder("packs/")
 	relocate(10, "damage   /large", "moved")
-	run(0, "", "mkdir", "/late")
+	writeLast("/late")
 	copyUnder("data/")
 	relocate(3, "does not have version", "moved")
-	copyAtRest("log/", "packs/")
+	copyUnder("log/")
+	copyUnder("packs/")
 	relocate(0, "imported files", "moved")
 
 	if err := c.Exit(0); err == nil || !strings.Contains(err.Error(), "moved") {
