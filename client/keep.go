@@ -39,9 +39,20 @@ type keptRecord struct {
 	Spans    []keptSpan `json:"spans"`
 	Metadata []byte     `json:"metadata"` // This is an encoded api.Metadata.
 	Doubts   []*doubt   `json:"doubts,omitempty"`
+	progress
 	// Staged names the file, in the same directory, that has the bytes for as long as it exists.
 	Staged rawName `json:"staged,omitempty"`
 }
+
+// progress is how far the writer of a kept file had come.
+type progress struct {
+	Open   bool `json:"open,omitempty"`   // More was to be written.
+	Marked bool `json:"marked,omitempty"` // The file counts this writer.
+}
+
+// NoteProgress tells the next Keep whether more may be written to the file, and with which mark. [Client.Resave]
+// then leaves the file unfinished if it was open, and otherwise finishes it in that mark's place.
+func (w *Writer) NoteProgress(open bool, m *Mark) { w.progress = progress{Open: open, Marked: m.Set()} }
 
 // rawName is a name or path of any bytes. JSON would replace those that are not UTF-8, so it is written with Go's escapes.
 type rawName string
@@ -114,7 +125,7 @@ func (w *Writer) fill(kept *keptFile, treePath string, m Metadata) (err error) {
 		return err
 	}
 	record := &kept.record
-	*record = keptRecord{Path: rawName(treePath), Cut: w.cut, Least: w.least, Doubts: w.doubts}
+	*record = keptRecord{Path: rawName(treePath), Cut: w.cut, Least: w.least, Doubts: w.doubts, progress: w.progress}
 	base := place{rawName(w.base.path), w.base.version}
 	for _, p := range []place{base, w.found} {
 		if p.Path == record.Path && base.Version != 0 {

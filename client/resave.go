@@ -90,7 +90,7 @@ func (r resave) run() (Saved, error) {
 	case whole && !r.OnlyAppended():
 		return r.patch(r.client.Begin().Put(r.path, nil, PutOptions{Replace: true}))
 	case r.chosen:
-		saved, err := r.patch(r.client.Begin())
+		saved, err := r.patchCounting(r.client.Begin(), false)
 		if !errors.Is(err, ErrNotFound) {
 			return saved, err
 		}
@@ -142,7 +142,7 @@ func (r resave) create() (Saved, error) {
 
 // createInSteps makes the file in the trash and then restores it, so that it appears whole or not at all.
 func (r resave) createInSteps() (Saved, error) {
-	patch := &api.Patch{Path: r.path, Metadata: r.metadata.message(), ToTrash: true}
+	patch := &api.Patch{Path: r.path, Metadata: r.metadata.message(), ToTrash: true, Unfinished: r.record.Open}
 	if base := r.record.Base; base != nil {
 		patch.Start = &api.Patch_FromFile{FromFile: &api.FileAt{Path: string(base.Path), Version: base.Version}}
 	}
@@ -161,7 +161,14 @@ func (r resave) createInSteps() (Saved, error) {
 	return Saved{Path: r.path, Version: version, Size: int64(outcome.GetPatched().GetSize())}, nil
 }
 
-func (r resave) patch(before *Tx) (Saved, error) {
+// patch saves the changes to their own file, or to a new one.
+func (r resave) patch(before *Tx) (Saved, error) { return r.patchCounting(before, r.record.Marked) }
+
+// patchCounting is told whether the file may count the writer who kept the changes.
+func (r resave) patchCounting(before *Tx, counted bool) (Saved, error) {
+	m := r.client.NewMark()
+	m.unclaimed = counted
+	before.mark = &markChange{Mark: m, path: r.path, finish: !r.record.Open, neverClaim: true}
 	return r.saveTo(before, r.path, SaveOptions{Trash: true, Metadata: r.metadata})
 }
 

@@ -22,7 +22,7 @@ const closeEnoughMs = 2000
 //   - Between two votes the time advances by the monotonic clock alone.
 //   - After the first vote, no one witness moves it. If the witnesses are even in number,
 //     the time so far is one more, and a lone witness is ignored.
-//   - The server commits nothing before the first vote.
+//   - The server commits nothing before the first vote. If its clock and the store's disagree, that vote waits for another member, if it has any.
 //
 // The newest commit's time is no witness. After a week in which nothing was
 // committed it is a week behind, and looks the same as a clock that is a week ahead.
@@ -33,8 +33,9 @@ type clock struct {
 
 // agreement is the result of a vote. Times are in milliseconds, since a Duration cannot hold every error.
 type agreement struct {
-	unixMs int64
-	at     time.Time // only its monotonic reading is used
+	unixMs    int64
+	at        time.Time // only its monotonic reading is used
+	ownLeadMs int64     // This machine's clock was so far ahead.
 }
 
 // Now returns the agreed time, or before the first vote this machine's.
@@ -46,7 +47,27 @@ func (c *clock) Now() time.Time {
 	return time.UnixMilli(a.unixMs).Add(time.Since(a.at))
 }
 
+// forTokens returns the time by which tokens are made and end. That is this machine's, which needs
+// no vote and follows a correction at once, unless the last vote found it plainly wrong.
+func (c *clock) forTokens() time.Time {
+	const plainlyWrongMs = 5 * 60 * 1000
+	if a := c.agreed.Load(); a != nil && max(a.ownLeadMs, -a.ownLeadMs) > plainlyWrongMs {
+		return c.Now()
+	}
+	return c.own()
+}
+
 func (c *clock) aheadMs() int64 { return c.own().UnixMilli() - c.Now().UnixMilli() }
+
+// needsAThird reports whether a first vote between this machine and the store would rest on the store's word alone.
+func (c *clock) needsAThird(local func() time.Time, store *int64) bool {
+	const disagreementMs = 30_000 // A slow answer does not make the store's date seem so far off.
+	if store == nil || c.agreed.Load() != nil {
+		return false
+	}
+	apart := c.own().UnixMilli() - local().UnixMilli() - *store
+	return max(apart, -apart) > disagreementMs
+}
 
 // vote sets the time. Each witness is given by how far it is ahead of local. The store's is nil if unknown.
 func (c *clock) vote(local func() time.Time, members []int64, store *int64) {
@@ -80,7 +101,7 @@ func (c *clock) vote(local func() time.Time, members []int64, store *int64) {
 	if nearOwn(median) && slices.ContainsFunc(others, nearOwn) {
 		median = own
 	}
-	c.agreed.Store(&agreement{unixMs: localMs + median, at: at})
+	c.agreed.Store(&agreement{unixMs: localMs + median, at: at, ownLeadMs: own - median})
 }
 
 // steady returns a clock that cannot be set, to compare the witnesses with.

@@ -129,8 +129,9 @@ func (f *fileSystem) walkTo(ctx context.Context, thread uint32, dir *node, name 
 		w.drop()
 		return nil, w.last.err
 	}
-	n, err := f.recordLookup(dir, name, w.last.sighting)
-	if err != nil || !w.last.saved.isDir() && w.last.file == nil {
+	n, err := f.recordLookup(ctx, dir, name, w.last.sighting)
+	// If n took the name after the walk was read, the steps that are left are those of another directory.
+	if err != nil || !w.last.saved.isDir() && w.last.file == nil || f.nodes.stateOf(n).attached > w.last.seen {
 		w.drop()
 		return n, err
 	}
