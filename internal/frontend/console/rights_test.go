@@ -97,7 +97,9 @@ func TestADownloadEndsWithItsToken(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer answer.Body.Close()
-	s.must(s.tree.RevokeToken(t.Context(), "liver"))
+	if _, err := s.tree.RevokeToken(t.Context(), "liver"); err != nil {
+		t.Fatal(err)
+	}
 	time.Sleep(recheckEvery)
 	if n, err := io.Copy(io.Discard, answer.Body); err == nil {
 		t.Errorf("all %d bytes came after the token was revoked", n)
