@@ -4,6 +4,7 @@ package mount
 
 import (
 	"os"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"testing"
@@ -22,18 +23,23 @@ func (r *rig) moves(from, to string) {
 
 func TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside(t *testing.T) {
 	for name, use := range map[string]func(r *rig, m mounted){
-		"read":             func(r *rig, m mounted) { r.shows(m.at("out/sub/f"), "new") },
-		"read of new name": func(r *rig, m mounted) { r.shows(m.at("out/sub/g"), "new") },
-		"rewrite":          func(r *rig, m mounted) { r.write(m.at("out/sub/f"), "mine"); r.holds("/out/sub/f", "mine") },
-		"create":           func(r *rig, m mounted) { r.write(m.at("out/sub/h"), "mine"); r.holds("/out/sub/h", "mine") },
+		"read":                   func(r *rig, m mounted) { r.shows(m.at("out/sub/f"), "new") },
+		"read of new name":       func(r *rig, m mounted) { r.shows(m.at("out/sub/g"), "new") },
+		"read through a symlink": func(r *rig, m mounted) { r.shows(m.at("out/link"), "new") },
+		"rewrite":                func(r *rig, m mounted) { r.write(m.at("out/sub/f"), "mine"); r.holds("/out/sub/f", "mine") },
+		"create":                 func(r *rig, m mounted) { r.write(m.at("out/sub/h"), "mine"); r.holds("/out/sub/h", "mine") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			m := r.mount(Config{Cache: time.Hour})
 			r.replace("/out/sub/f", "old")
+			r.replace("/outside", "old")
+			r.ok(os.Symlink("../outside", m.at("out/link")))
 			r.shows(m.at("out/sub/f"), "old")
+			r.shows(m.at("out/link"), "old")
 			r.moves("/out", "/archive")
 			r.replace("/out/sub/f", "new")
+			r.committed(r.other.Begin().Symlink("sub/f", "/out/link", client.PutOptions{}).Commit(t.Context()))
 			r.replace("/out/sub/g", "new")
 			use(r, m)
 			r.holds("/archive/sub/f", "old")
@@ -45,6 +51,7 @@ func TestWithACacheAnOpenDirectoryStillFollowsAMove(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{Cache: time.Hour})
 	r.replace("/out/f", "old")
+	r.ok(os.Symlink("f", m.at("out/link")))
 	dir := r.openToRead(m.at("out"))
 	r.shows(m.at("out/f"), "old")
 	r.moves("/out", "/archive")
@@ -57,10 +64,11 @@ func TestWithACacheAnOpenDirectoryStillFollowsAMove(t *testing.T) {
 	}
 	for range 3 {
 		r.ok(open("f", unix.O_RDONLY))
+		r.ok(open("link", unix.O_RDONLY))
 		r.fails(open("missing", unix.O_RDONLY), syscall.ENOENT)
 		r.ok(open("new", unix.O_WRONLY|unix.O_CREAT))
 	}
-	r.lists(m.at("archive"), "f", "new")
+	r.lists(m.at("archive"), "f", "link", "new")
 }
 
 func TestWithACacheAnOpenSeesARotatedLogAndASwappedSymlink(t *testing.T) {
@@ -83,14 +91,13 @@ func TestWithACacheAnOpenSeesARotatedLogAndASwappedSymlink(t *testing.T) {
 	r.shows(m.at("current/f"), "two")
 }
 
-// The test makes the kernel's requests itself, for a thread that waits in a call with a path.
-func TestWithACacheAnOpenOfANameThatOthersKeepReplacingSucceeds(t *testing.T) {
-	r := newRig(t)
-	m := r.mount(Config{Cache: time.Hour})
+// waitingThread returns a thread that waits in an open of a local path with this end, so that a test can make the kernel's requests for it.
+func (r *rig) waitingThread(m mounted, end string) uint32 {
 	if !maySeeCallers(m.fs.kernel.KernelSettings().Minor) || !seesOwnCalls() {
 		r.Skip("the mount may not see its callers here")
 	}
-	fifo := t.TempDir() + "/fifo"
+	fifo := r.TempDir() + end
+	r.ok(os.MkdirAll(filepath.Dir(fifo), 0o700))
 	r.ok(unix.Mkfifo(fifo, 0o600))
 	threads := make(chan uint32)
 	go func() {
@@ -99,16 +106,27 @@ func TestWithACacheAnOpenOfANameThatOthersKeepReplacingSucceeds(t *testing.T) {
 		_, _ = os.ReadFile(fifo) // It only waits.
 	}()
 	thread := <-threads
-	defer r.write(fifo, "")
+	r.Cleanup(func() { r.write(fifo, "") })
 	r.await("the thread waits", func() bool {
 		c, err := openCaller(thread)
 		r.ok(err)
 		defer c.close()
 		return c.systemCall().path == fifo
 	})
+	return thread
+}
+
+func (m mounted) lookup(thread uint32, dir uint64, name string) (out fuse.EntryOut, status fuse.Status) {
+	status = m.fs.Lookup(nil, &fuse.InHeader{NodeId: dir, Caller: fuse.Caller{Pid: thread}}, name, &out)
+	return out, status
+}
+
+func TestWithACacheAnOpenOfANameThatOthersKeepReplacingSucceeds(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	thread := r.waitingThread(m, "/f")
 	lookup := func() (uint64, fuse.Status) {
-		var out fuse.EntryOut
-		status := m.fs.Lookup(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: thread}}, "f", &out)
+		out, status := m.lookup(thread, fuse.FUSE_ROOT_ID, "f")
 		return out.NodeId, status
 	}
 
