@@ -20,7 +20,7 @@ import (
 const (
 	pageRows     = 200
 	previewBytes = 32 << 10
-	// recheckEvery is how often a download asks about its token. Its bytes come from the store, so nothing else would tell that it has ended.
+	// recheckEvery is how often a download asks about its token. What it has read ahead needs no server, which would tell that the token has ended.
 	recheckEvery = 2 * time.Second
 )
 

@@ -1,8 +1,8 @@
 package console
 
 import (
-	"io"
 	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
@@ -87,21 +87,30 @@ func TestATokensRequestsAreBoundedAcrossItsSessions(t *testing.T) {
 	}
 }
 
+// What has been read ahead needs no server, so a browser that trickles could keep it long after its token has ended.
 func TestADownloadEndsWithItsToken(t *testing.T) {
 	s := newSite(t, 1)
 	token, _ := s.project()
-	s.put("/reference/large", strings.Repeat("ACGT", 8<<20)) // This is more than the sockets hold.
-	u := s.signIn(token, http.StatusOK)
-	answer, err := u.http.Get(u.home + "/download?path=/reference/large")
-	if err != nil {
+	v := &visit{
+		w: httptest.NewRecorder(), r: httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil),
+		session: &session{config: s.cluster.Config(token)},
+	}
+	var err error
+	if v.client, err = v.session.connect(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	defer answer.Body.Close()
+	defer v.client.Close()
+	nextPiece := func() error {
+		_, err := (&delivery{visit: v, checked: time.Now().Add(-recheckEvery)}).Write([]byte("ACGT"))
+		return err
+	}
+	if err := nextPiece(); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := s.tree.RevokeToken(t.Context(), "liver"); err != nil {
 		t.Fatal(err)
 	}
-	time.Sleep(recheckEvery)
-	if n, err := io.Copy(io.Discard, answer.Body); err == nil {
-		t.Errorf("all %d bytes came after the token was revoked", n)
+	if nextPiece() == nil {
+		t.Error("the download goes on after its token was revoked")
 	}
 }
