@@ -67,7 +67,7 @@ var consoleRequests = map[string]string{
 	"delete":         "POST /delete?path=@/from&seen=#",
 	"restore":        "POST /restore?path=@/from&at=#&seen=#&replace=yes",
 	"name":           "POST /name-version",
-	"release":        "POST /release-version?name=NAME",
+	"release":        "POST /release-version?name=NAME&version=#",
 	"restore trash":  "POST /restore-trash?id=TRASH",
 	"discard trash":  "POST /discard-trash?id=TRASH",
 }
