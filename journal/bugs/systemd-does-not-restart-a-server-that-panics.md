@@ -6,6 +6,6 @@
 
 **Fix.** The unit sets `GOTRACEBACK=crash`, so a crash ends by SIGABRT. It also sets `LimitCORE=0`, since a core would hold the keys.
 
-**Test.** `TestTheUnitRestartsAServerThatPanics` in `deploy`. It reads the unit, and does not run systemd.
+**Test.** `TestTheUnitRestartsAServerThatPanics` in `internal/systemd_test.go`. It reads the unit, and does not run systemd.
 
 **Cost.** A crash logs the stacks of all goroutines.

@@ -1,6 +1,6 @@
 //go:build linux
 
-package deploy_test
+package internal_test
 
 import (
 	"os"
@@ -12,9 +12,9 @@ import (
 	"testing"
 )
 
-// setting returns the words of all the unit's lines that set a name.
-func setting(t *testing.T, name string) (words []string) {
-	unit, err := os.ReadFile("coppice.service")
+// unitSetting returns the words of all the unit's lines that set a name.
+func unitSetting(t *testing.T, name string) (words []string) {
+	unit, err := os.ReadFile("../deploy/coppice.service")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -35,20 +35,20 @@ func TestTheUnitRestartsAServerThatPanics(t *testing.T) {
 		panic("as was asked")
 	}
 	program := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-	program.Env = append(setting(t, "Environment"), "COPPICE_TEST_PANIC=1")
+	program.Env = append(unitSetting(t, "Environment"), "COPPICE_TEST_PANIC=1")
 	output, _ := program.CombinedOutput()
 	if !strings.Contains(string(output), "panic: as was asked") {
 		t.Fatalf("it did not panic: %s", output)
 	}
 
-	final := setting(t, "RestartPreventExitStatus")
+	final := unitSetting(t, "RestartPreventExitStatus")
 	if code := program.ProcessState.ExitCode(); slices.Contains(final, strconv.Itoa(code)) {
 		t.Errorf("a panic exits with %d, after which the unit leaves a server stopped", code)
 	}
 	if !slices.Contains(final, "2") {
 		t.Error("the unit restarts a server that has a wrong setting")
 	}
-	if !slices.Equal(setting(t, "LimitCORE"), []string{"0"}) {
+	if !slices.Equal(unitSetting(t, "LimitCORE"), []string{"0"}) {
 		t.Error("a crash may leave a core, which holds the keys")
 	}
 }
