@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -40,7 +41,7 @@ func (t *core) prepareExternals(ctx context.Context, req *commit.Request, charge
 			continue
 		}
 		external := &commit.ExternalSubtree{Op: uint32(i)}
-		entry, from, err := t.externalSource(ctx, op)
+		entry, from, err := t.externalSource(ctx, req, op)
 		if err == nil {
 			external.Version, external.Base = from.Number, from.Base
 			err = t.replica.Explain(ctx, from.Number, t.checkpointExternal(ctx, req.GetWho(), entry, external))
@@ -69,7 +70,7 @@ func trashSource(op *api.Op) string {
 	return cmp.Or(op.GetRestoreTrash().GetId(), op.GetPatch().GetFromDraft())
 }
 
-func (t *core) externalSource(ctx context.Context, op *api.Op) (*namespace.Entry, *commitlog.Version, error) {
+func (t *core) externalSource(ctx context.Context, req *commit.Request, op *api.Op) (*namespace.Entry, *commitlog.Version, error) {
 	name := trashSource(op)
 	if name == "" {
 		at := cmp.Or(op.GetCopy().GetAt(), op.GetPatch().StartVersion())
@@ -86,16 +87,29 @@ func (t *core) externalSource(ctx context.Context, op *api.Op) (*namespace.Entry
 		return nil, nil, err
 	}
 	item, err := t.trashReader(ctx).Get(s.Trash, trash.IDOf(name))
-	if err == nil && item.Entry == nil {
-		err = api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")
+	if err != nil {
+		return nil, nil, err
 	}
-	return item.Entry, &s.Version, err
+	// The committer checks whose the item is too, but by then the preparation has been paid for.
+	restores := op.GetRestoreTrash() != nil
+	if restores && req.GetRights() != nil {
+		if denial := access.CheckTrash(req.GetRights(), op, item.Path); denial != nil {
+			return nil, nil, denial
+		}
+	}
+	if item.Entry == nil || !restores && (!item.Entry.IsDraft() || item.Who != req.GetWho()) {
+		return nil, nil, api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")
+	}
+	return item.Entry, &s.Version, nil
 }
 
 func (t *core) checkpointExternal(ctx context.Context, who string, entry *namespace.Entry, external *commit.ExternalSubtree) error {
 	if entry.Checkpointed() {
 		external.Entry = entry.Append(nil)
 		return nil
+	}
+	if refusal := access.From(ctx).CountLeases(1); refusal != nil {
+		return refusal
 	}
 	take := &api.TakeLease{Nonce: commitlog.Nonce(), Seconds: externalLease}
 	version, err := t.commit(ctx, who, nil, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})

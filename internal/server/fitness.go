@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -34,7 +35,10 @@ const (
 	resignEvery = 200 * time.Millisecond
 )
 
-var errUnchecked = errors.New("this server has not heard from the store yet")
+var (
+	errUnchecked      = errors.New("this server has not heard from the store yet")
+	errClocksDisagree = errors.New("this server's clock and the store's disagree, and no other member answers to settle that")
+)
 
 // fitness is the verdict on a server's access to the store.
 type fitness struct {
@@ -80,6 +84,7 @@ func (s *Server) checkStore(ctx context.Context, t *core, store objstore.Store) 
 		putErrors = s.meter.Stats().ByVerb[objstore.VerbPut].Errors
 		write := s.fitness.Load().err != nil || putErrors != before
 
+		began := time.Now()
 		attempt, cancel := context.WithTimeout(ctx, timeout)
 		err := s.checkOnce(attempt, t, store, write)
 		cancel()
@@ -96,9 +101,25 @@ func (s *Server) checkStore(ctx context.Context, t *core, store objstore.Store) 
 		pause := checkFitEvery
 		if err != nil {
 			pause = checkUnfitEvery
+			s.unanswered.CompareAndSwap(nil, &began)
+		} else {
+			s.unanswered.Store(nil)
 		}
 		retry.Sleep(ctx, pause)
 	}
+}
+
+// storeSilence returns for how long the store has answered neither the checks nor anything else.
+// The meter cannot tell: it sees no failure in a request that hangs, and an idle server makes none through it.
+func (s *Server) storeSilence() time.Duration {
+	since := s.unanswered.Load()
+	if since == nil {
+		return 0
+	}
+	if quiet := time.Since(s.lastAnswer()); quiet >= firstCheckTimeout {
+		return min(quiet, time.Since(*since))
+	}
+	return 0
 }
 
 // checkOnce tries the store and, if that accepts this server, holds a vote on the time.
@@ -114,29 +135,58 @@ func (s *Server) checkOnce(ctx context.Context, t *core, store objstore.Store, w
 		return err
 	}
 	members := t.peers.ClockLeads(ctx, local)
+	for len(members) == 0 && len(s.memberList()) > 1 && s.clock.needsAThird(local, storeLead) {
+		if !retry.Sleep(ctx, resignEvery) {
+			return errClocksDisagree
+		}
+		members = t.peers.ClockLeads(ctx, local)
+	}
 	s.clock.vote(local, slices.Collect(maps.Values(members)), storeLead)
 	return nil
 }
 
 // checkSignatures finds out, now and then, whether the store lets a worker add headers to an upload.
+// The first uploads wait for its first attempt, since their URLs last for an hour.
 func (s *Server) checkSignatures(ctx context.Context) {
-	const every = time.Hour
+	asked := sync.OnceFunc(func() { close(s.signable) })
+	defer asked()
 	for s.cfg.TryUnsignedHeader != nil && ctx.Err() == nil {
-		if s.fitness.Load().err != nil { // A store that denies this server would seem strict.
-			retry.Sleep(ctx, checkUnfitEvery)
+		if f := s.fitness.Load(); f.err != nil { // A store that denies this server would seem strict.
+			select {
+			case <-f.lifetime.Done():
+			case <-ctx.Done():
+			}
 			continue
 		}
-		accepted, err := s.cfg.TryUnsignedHeader(ctx, markerKey, []byte(markerContent))
-		if err != nil {
-			retry.Sleep(ctx, checkFitEvery)
-			continue
-		}
-		known := s.laxStore.Swap(accepted)
-		if accepted && !known {
-			s.cfg.Logger.Warn("the store accepts headers that an upload's URL did not sign")
-		}
-		retry.Sleep(ctx, every)
+		attempt, cancel := context.WithTimeout(ctx, firstCheckTimeout)
+		pause := s.checkSignaturesOnce(attempt)
+		cancel()
+		asked()
+		retry.Sleep(ctx, pause)
 	}
+}
+
+// checkSignaturesOnce returns how long its finding is good for.
+func (s *Server) checkSignaturesOnce(ctx context.Context) time.Duration {
+	accepted, err := s.cfg.TryUnsignedHeader(ctx, markerKey, []byte(markerContent))
+	if err != nil {
+		return checkFitEvery
+	}
+	known := s.laxStore.Swap(accepted)
+	if !accepted || s.cfg.ForbidOverwrites == nil {
+		return time.Hour
+	}
+	forbidden, err := s.cfg.ForbidOverwrites(ctx, markerKey, []byte(markerContent))
+	if !known {
+		s.cfg.Logger.Warn("the store accepts headers that an upload's URL did not sign", "overwrites_forbidden", forbidden)
+	}
+	switch {
+	case err != nil:
+		return checkFitEvery
+	case !forbidden:
+		return time.Minute // The store may have been busy, or hiding the marker.
+	}
+	return time.Hour
 }
 
 // storeClockLead returns how many milliseconds the store's clock is ahead of local, or nil if it does not tell.
@@ -171,7 +221,7 @@ func (s *Server) judge(result error) {
 		result = explainDenial(result)
 	case old.checked():
 		return
-	default:
+	case !errors.Is(result, errClocksDisagree):
 		result = fmt.Errorf("the store has not answered since this server started: %w", result)
 	}
 	if result != nil && !old.denied() {
