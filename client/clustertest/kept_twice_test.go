@@ -9,11 +9,12 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/durable/durabletest"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// A mount keeps a file's changes anew after each save that fails.
+// A mount keeps a file's changes anew after each save that fails. Only one test at a time can have a Disk, so this one runs alone.
 func TestAppendsThatWereKeptTwiceBeforeAPowerCutAreMadeOnce(t *testing.T) {
-	c := start(t)
+	c := servertest.Start(t, 1).Client()
 	machine := durabletest.New(t)
 	const dir = "spool/kept"
 	w := c.NewWriter(t.Context(), "/log", 0, 0, client.WriterOptions{})
