@@ -82,6 +82,8 @@ func (w *Writer) SaveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 	}
 	if w.late.Version != 0 && !w.Dirty() {
 		switch {
+		case o.Exclusive:
+			return Saved{}, api.Errorf(ErrExists, w.late.Path, "an earlier save has made the file after all")
 		case path == w.late.Path:
 			o.Replace = false // The content is saved, and only the metadata and the rest of tx are left.
 		case !o.Replace && !tx.guards(path): // A caller who guards the path has followed the file there.

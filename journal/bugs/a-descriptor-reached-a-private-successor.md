@@ -6,6 +6,6 @@
 
 **Fix.** A new file is saved exclusively. If its name is taken, the mount checks that all who have it open could have opened that file, and guards the save with the file that it checked, whose owner and mode stay. If they could not, the output goes to the trash as that of a removed file.
 
-**Test.** `TestAnOpenFileReachesOnlyASuccessorThatItsOpenerMayOpen`.
+**Test.** `TestAnOpenFileReachesOnlyASuccessorThatItsOpenerMayOpen` and `TestANewFileWhoseSaveTimedOutDoesNotTakeOverItsSuccessor`.
 
 **Cost.** A refused commit and a read more, when the name is taken.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // attend runs the timers of a mount's open files now.
@@ -425,4 +426,41 @@ func TestAResavedFileIsWholeJustIfItHadBeenClosed(t *testing.T) {
 			r.committed(r.other.Remove(t.Context(), "/d/f", client.RemoveOptions{}))
 		}
 	}
+}
+
+func TestANewFileWhoseSaveTimedOutDoesNotTakeOverItsSuccessor(t *testing.T) {
+	r := newRig(t)
+	var deaf atomic.Bool
+	m := r.impatientMount(&deaf)
+	r.open(m.at("other"), os.O_CREATE|os.O_EXCL, "") // That gives the mount its lease.
+	file := r.open(m.at("f"), os.O_CREATE|os.O_APPEND, "line")
+	deaf.Store(true)
+	_ = file.Sync() // It times out.
+	deaf.Store(false)
+	if _, err := r.other.Stat(t.Context(), "/f"); err != nil {
+		t.Skip("the connection broke before the save was sent:", err)
+	}
+	r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(t.Context()); return err == nil })
+	private := client.Metadata{Mode: new(uint32(0o600))}
+	r.committed(r.other.Put(t.Context(), "/f", []byte("secret"), client.PutOptions{Replace: true, Force: true, Metadata: private}))
+	r.ok(file.Close())
+	r.holds("/f", "secret")
+	if info, err := r.other.Stat(t.Context(), "/f"); err != nil || info.Mode != 0o600 {
+		t.Fatal("it has become", info, err)
+	}
+}
+
+// The descriptor waits in a socket that only an older process has, so nothing leads the mount to it.
+func TestAHolderOfWhichProcGivesNoSignKeepsItsFileUnfinished(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	r.ok(err)
+	theirs := os.NewFile(uintptr(ends[1]), "socket")
+	defer r.startWith(theirs, "read x; exit 0")()
+	file := r.open(m.at("f"), os.O_CREATE, "header")
+	r.ok(unix.Sendmsg(ends[0], []byte{0}, unix.UnixRights(int(file.Fd())), nil, 0))
+	r.ok(errors.Join(unix.Close(ends[0]), theirs.Close(), file.Close()))
+	r.holdsUnfinished("/f", "header")
 }
