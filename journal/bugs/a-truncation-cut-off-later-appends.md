@@ -10,3 +10,6 @@ With a token that may not delete, `> lock` failed at the `flock` if another moun
 **Test.** `TestATruncationCutsNothingThatIsWrittenAfterIt` and `TestALockFileThatAnotherHasMadeMeanwhileNeedsNoRightToDelete`.
 
 **Cost.** Overwriting a small file takes two commits in place of one. Other mounts see it empty in between, as on a local disk. If its close fails, the old bytes are in the trash and no longer in the tree.
+
+**What failed.** At first no empty file was replaced. A second job then found the file that the first had just truncated, and the two mixed.
+An empty file that is unfinished is now replaced too: `TestTwoJobsThatRewriteOneFileDoNotMix`.

@@ -83,7 +83,7 @@ func (f *fileSystem) beingWritten(n *node) bool {
 }
 
 // withMark has tx leave n, at path, unfinished if more may be written to it, and else finished.
-// Afresh says that the file starts again, so that no earlier writer's death counts against it.
+// Afresh says that no earlier writer counts any more.
 func (f *fileSystem) withMark(tx *client.Tx, n *node, path string, afresh bool) *client.Tx {
 	if f.beingWritten(n) {
 		return tx.Mark(f.markOf(n), path, afresh)
@@ -213,7 +213,7 @@ func (f *fileSystem) markAhead(n *node) error {
 		}
 		return err
 	}
-	_, err := f.commit(n, func(tx *client.Tx, path string) { f.withMark(tx, n, path, n.startsAfresh(at)) })
+	_, err := f.commit(n, func(tx *client.Tx, path string) { f.withMark(tx, n, path, false) })
 	if err == nil && at.saved.size == 0 {
 		n.replaces = false
 	}

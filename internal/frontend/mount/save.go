@@ -98,14 +98,9 @@ func (c *content) wouldBeLost() bool {
 	return !c.scratch && c.writer != nil && c.writer.Dirty() && c.writer.Size() > 0
 }
 
-// startsAfresh reports whether a file was opened with O_TRUNC, and has nothing of its earlier writers but their deaths.
-func (c *content) startsAfresh(at state) bool {
-	return c.replaces && at.unfinished && at.saved.size == 0
-}
-
 func (f *fileSystem) saveOptions(n *node) client.SaveOptions {
 	at := f.nodes.stateOf(n)
-	if n.replaces && !n.writer.OnlyAppended() && at.saved.size+at.unsaved.size > 0 {
+	if n.replaces && !n.writer.OnlyAppended() && (at.saved.size+at.unsaved.size > 0 || at.unfinished) {
 		return client.SaveOptions{Replace: true, Force: true, Trash: true, Metadata: at.unsaved.metadata(f.owner)}
 	}
 	return client.SaveOptions{Trash: !n.ours, Metadata: at.unsaved.changesFrom(at.saved)}
@@ -117,13 +112,12 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 	var saved client.Saved
 	_, err := f.guarded(n, func(tx *client.Tx, path string) (version uint64, err error) {
 		attempt := o
-		at := f.nodes.stateOf(n)
-		if o.Replace && at.saved.size == 0 && at.body == at.place {
+		if at := f.nodes.stateOf(n); o.Replace && at.saved.size == 0 && at.body == at.place {
 			tx.IfUnchanged(at.path, at.seen)
 			attempt.Trash = false // The trash is spared an empty file.
 			attempt.SkipTrash = true
 		}
-		saved, err = n.writer.SaveTo(f.withMark(tx, n, path, n.startsAfresh(at)), path, attempt)
+		saved, err = n.writer.SaveTo(f.withMark(tx, n, path, false), path, attempt)
 		return saved.Version, err
 	})
 	if err != nil {

@@ -464,3 +464,28 @@ func TestAHolderOfWhichProcGivesNoSignKeepsItsFileUnfinished(t *testing.T) {
 	r.ok(errors.Join(unix.Close(ends[0]), theirs.Close(), file.Close()))
 	r.holdsUnfinished("/f", "header")
 }
+
+// The second finds the file empty, since the first has only just truncated it.
+func TestTwoJobsThatRewriteOneFileDoNotMix(t *testing.T) {
+	r := newRig(t)
+	a, b := r.mount(Config{}), r.mount(Config{})
+	r.write(a.at("f"), "old")
+	first, second := r.open(a.at("f"), os.O_TRUNC, ""), r.open(b.at("f"), os.O_TRUNC, "")
+	a.attend()
+	b.attend()
+	r.more(second, "bbbbbbbb")
+	r.more(first, "aaaa")
+	r.ok(errors.Join(second.Close(), first.Close()))
+	r.holds("/f", "aaaa")
+	r.newestInTrash("bbbbbbbb")
+}
+
+func TestTruncatingADeadWritersEmptyFileStartsItAfresh(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	dead := r.other.NewMark()
+	r.committed(r.other.Begin().Put("/f", nil, client.PutOptions{}).Mark(dead, "/f", false).Commit(t.Context()))
+	dead.Abandon(t.Context())
+	r.write(m.at("f"), "")
+	r.holds("/f", "")
+}

@@ -206,7 +206,9 @@ func (f *fileSystem) truncateAtOpen(n *node, dropPrivileges bool) error {
 	if err := f.permitSize(n, 0); err != nil {
 		return err
 	}
-	empty := before.attrs().size == 0
+	// An empty file that another is writing, or was when it died, is replaced like any other. Otherwise the two would mix.
+	anothers := before.unfinished && before.writers == 0 && before.allowance.delete
+	empty := before.attrs().size == 0 && !anothers
 	if empty {
 		f.writerOf(n)
 		f.modified(n)
