@@ -209,7 +209,7 @@ func TestAWriteThatCannotBeSpooledFailsAndLosesNothing(t *testing.T) {
 	defer c.Close()
 	m, text := r.mount(Config{Client: c}), noise(256<<10)
 	file := r.open(m.at("f"), os.O_CREATE|os.O_APPEND, text[:100])
-	r.ok(os.Remove(m.spool))
+	r.ok(os.RemoveAll(m.spool))
 	_, err = file.WriteString(text[100:])
 	r.fails(err, syscall.ENOENT)
 	r.ok(os.Mkdir(m.spool, 0o700))
