@@ -5,8 +5,8 @@ could keep nothing.
 
 **Cause.** The mount took any directory of that name.
 
-**Fix.** It makes the directory when it starts, and checks the owner. If that is another user, it uses `kept-UID`. If that is another's too, it does
-not start.
+**Fix.** If others may write to the spool, it makes the directory when it starts, and checks the owner. If that is another user, it uses `kept-UID`.
+If that is another's too, it does not start.
 
 **Test.** `mount.TestFailedSavesAreNotKeptInAnotherUsersDirectory`.
 

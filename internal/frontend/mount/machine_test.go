@@ -73,6 +73,7 @@ func TestFailedSavesAreNotKeptInAnotherUsersDirectory(t *testing.T) {
 	}
 	r := newRig(t)
 	spool := t.TempDir()
+	r.ok(os.Chmod(spool, 0o777))
 	r.ok(os.Mkdir(spool+"/kept", 0o777))
 	r.ok(os.Chown(spool+"/kept", 1001, 1001))
 	f, err := newFileSystem(t.Context(), Config{Client: r.other, Spool: spool})

@@ -26,12 +26,18 @@ func (f *fileSystem) keptDir() string { return cmp.Or(f.kept, filepath.Join(f.Sp
 // makeKeptDir returns a directory for failed saves that is this user's own. Users may share a spool, but
 // another's directory would either refuse the bytes, or let that user remove and forge them.
 func makeKeptDir(spool string) (string, error) {
+	var s unix.Stat_t
+	if err := unix.Stat(spool, &s); err != nil {
+		return "", fmt.Errorf("stat %s: %w", spool, err)
+	}
+	if int(s.Uid) == os.Geteuid() && s.Mode&0o022 == 0 {
+		return filepath.Join(spool, "kept"), nil // Nobody else can make it, so it is made when it is needed.
+	}
 	for _, name := range []string{"kept", fmt.Sprint("kept-", os.Geteuid())} {
 		dir := filepath.Join(spool, name)
 		if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
 			_ = durable.MkdirAll(dir, 0o700) // Another user may be quicker.
 		}
-		var s unix.Stat_t
 		if err := unix.Lstat(dir, &s); err != nil {
 			return "", fmt.Errorf("cannot make %s: %w", dir, err)
 		}
