@@ -79,7 +79,7 @@ func special(kind uint32) bool {
 }
 
 // metadata is the reverse of attrsOf, for a new entry.
-func (a attrs) metadata(fuse.Owner) client.Metadata {
+func (a attrs) metadata() client.Metadata {
 	m := client.Metadata{Mode: new(a.mode & permissions), ModTime: time.Unix(0, a.mtime), Attrs: map[string][]byte{}}
 	m.Attrs[uidAttr], m.Attrs[gidAttr] = decimal(a.owner.Uid), decimal(a.owner.Gid)
 	if special(a.kind()) {

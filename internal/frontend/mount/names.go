@@ -72,7 +72,7 @@ func (f *fileSystem) recordLookup(ctx context.Context, dir *node, name string, s
 // commitNew commits a new entry with no content. A file gets the mark, unless that is nil.
 func (f *fileSystem) commitNew(dir *node, name string, a attrs, mark *client.Mark) (*node, error) {
 	p, err := f.commit(dir, func(tx *client.Tx, path string) {
-		path, m := api.Join(path, name), a.metadata(f.owner)
+		path, m := api.Join(path, name), a.metadata()
 		switch a.kind() {
 		case syscall.S_IFDIR:
 			tx.Mkdir(path, client.MkdirOptions{Metadata: m})

@@ -56,7 +56,7 @@ func (f *fileSystem) saveToTrash(n *node) error {
 	if part {
 		save = n.writer.SavePartToTrash
 	}
-	_, err := save(at.path, at.attrs().metadata(f.owner))
+	_, err := save(at.path, at.attrs().metadata())
 	n.failed = err != nil
 	if n.failed {
 		if at.unsaved != nil {
@@ -101,7 +101,7 @@ func (c *content) wouldBeLost() bool {
 func (f *fileSystem) saveOptions(n *node) client.SaveOptions {
 	at := f.nodes.stateOf(n)
 	if n.replaces && !n.writer.OnlyAppended() && (at.saved.size+at.unsaved.size > 0 || at.unfinished) {
-		return client.SaveOptions{Replace: true, Force: true, Trash: true, Metadata: at.unsaved.metadata(f.owner)}
+		return client.SaveOptions{Replace: true, Force: true, Trash: true, Metadata: at.unsaved.metadata()}
 	}
 	return client.SaveOptions{Trash: !n.ours, Metadata: at.unsaved.changesFrom(at.saved)}
 }
@@ -183,7 +183,7 @@ func (f *fileSystem) keep(n *node, why error) {
 	at := f.nodes.stateOf(n)
 	m := at.unsaved.changesFrom(at.saved)
 	if at.pending() || n.replaces {
-		m = at.unsaved.metadata(f.owner)
+		m = at.unsaved.metadata()
 	}
 	n.writer.FoundAt(at.path, at.seen)
 	n.writer.NoteProgress(f.beingWritten(n), f.markOf(n))

@@ -136,7 +136,7 @@ func (f *fileSystem) putWhole(n *node, guard func(*client.Tx, *client.SaveOption
 	at := f.nodes.stateOf(n)
 	var saved client.Saved
 	_, err := f.guarded(at.parent, func(tx *client.Tx, dir string) (version uint64, err error) {
-		o := client.SaveOptions{Replace: true, Force: true, Metadata: at.unsaved.metadata(f.owner)}
+		o := client.SaveOptions{Replace: true, Force: true, Metadata: at.unsaved.metadata()}
 		if err := guard(tx, &o); err != nil {
 			return 0, err
 		}
@@ -184,7 +184,7 @@ func (f *fileSystem) putEmpty(n *node) error {
 	at := f.nodes.stateOf(n)
 	dir, err := f.commit(at.parent, func(tx *client.Tx, dir string) {
 		path := api.Join(dir, at.name)
-		tx.Put(path, nil, client.PutOptions{Metadata: at.attrs().metadata(f.owner)}).Mark(f.markOf(n), path, false)
+		tx.Put(path, nil, client.PutOptions{Metadata: at.attrs().metadata()}).Mark(f.markOf(n), path, false)
 	})
 	if err != nil {
 		return err
