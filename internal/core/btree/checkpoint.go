@@ -16,7 +16,8 @@ type Checkpointer[V any] struct {
 	// Cold, unless nil, is where compaction reads. It needs many leaves that no edit has, so it is worth some waiting.
 	Cold block.Source
 
-	spare [][]byte
+	spare   [][]byte
+	written int // This counts the bytes of the nodes so far.
 }
 
 // Checkpoint writes out the dirty nodes of t, and returns an equal tree that depends on blocks alone.
@@ -66,6 +67,7 @@ func (f *Checkpointer[V]) write(n *node[V]) (*block.Ref, error) {
 	}
 	b = n.appendFingerprints(b)
 	f.spare = append(f.spare, b)
+	f.written += len(b)
 	return f.Writer.Add(b), nil
 }
 

@@ -2,6 +2,10 @@ package btree
 
 import "slices"
 
+// compactUntil is how many bytes a Checkpointer may have written, and still compact. No write has been charged for the
+// leaves that a compaction writes again, and one small write to each clone of a large directory could ask for them all.
+const compactUntil = 256 << 20
+
 // buffers reports whether a leaf parent with this many leaves is written with an insert buffer.
 // A smaller one is cheap to rewrite whole, and its fingerprints would only take room.
 func (f *Format[V]) buffers(leaves int) bool { return f.Buffers && leaves >= f.Fanout/2 }
@@ -37,8 +41,11 @@ func (f *Checkpointer[V]) WillCompact(t Tree[V]) bool {
 }
 
 // compact returns a tree of full leaves, in order, with the keys of a buffered leaf parent. If one
-// of its leaves cannot be had it returns the leaf parent, and a later checkpoint will try again.
+// of its leaves cannot be had, or f has written enough, it returns the leaf parent, and a later checkpoint will try again.
 func (f *Checkpointer[V]) compact(leafParent Tree[V]) Tree[V] {
+	if f.written > compactUntil {
+		return leafParent
+	}
 	all, err := f.compactor().gather(leafParent.node.leaves())
 	if err != nil {
 		return leafParent

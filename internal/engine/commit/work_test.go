@@ -261,3 +261,49 @@ func (s *heldGets) Get(ctx context.Context, key string, r objstore.Range) ([]byt
 	}
 	return s.Store.Get(ctx, key, r)
 }
+
+// A put in a large directory copies only the node above its leaves. But if that is due to be compacted, the checkpoint
+// writes all those leaves again, and would do so for each clone.
+func TestACheckpointDoesNotCompactEveryCloneOfALargeDirectory(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		const clones = 60
+		a := c.Lead("a", commit.Options{})
+		heavy := &api.Metadata{Attrs: map[string][]byte{"user.a": make([]byte, 2<<10)}}
+		fill := func(from, to int) {
+			for ; from < to; from += 640 {
+				var ops []*api.Op
+				for i := range 640 {
+					ops = append(ops, &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: fmt.Sprintf("/source/%05d", from+i), Metadata: heavy}}})
+				}
+				a.DoOps(ops...)
+			}
+		}
+		a.Do("mkdir /source")
+		fill(0, 4*640)
+		Checkpoint()
+		fill(4*640, 14*640) // These overfill its insert buffer.
+		a.DoOps(cloneAndTouch("clone", clones, "/new")...)
+		Checkpoint()
+
+		rewritten := 0
+		for i := range clones {
+			clone, err := a.Reader().Lookup(a.Latest().Root, fmt.Sprint("/clone", i))
+			if err != nil {
+				t.Fatal(err)
+			}
+			node, err := a.Reader().Root(clone.Children)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if len(node.Children) == len(node.Keys) {
+				rewritten++
+			}
+			if _, err := a.Reader().Lookup(clone.Entry, "/new"); err != nil {
+				t.Error(err)
+			}
+		}
+		if rewritten == 0 || rewritten > clones/3 {
+			t.Errorf("%d clones of 18 MiB were written again, for one empty file each", rewritten)
+		}
+	})
+}
