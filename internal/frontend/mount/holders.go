@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -95,7 +96,7 @@ func eachProcess(visit func(pid uint32, inode uint64)) error {
 // fileID is how the kernel tells a file from all others.
 type fileID struct {
 	device, ino uint64
-	timeout     time.Duration // It bounds each look for the file.
+	timeout     time.Duration // It bounds each look at a process.
 }
 
 func (f *fileSystem) idOf(n *node) fileID { return fileID{f.device.Load(), n.ino, f.timing.look} }
@@ -118,17 +119,24 @@ type search struct {
 	mappable bool
 	// sendable is set once a process is found to have a socket through which it could have sent the file.
 	sendable bool
+	step     func() // It is called before each process is looked at.
 }
 
-// promptly returns what look does, or else otherwise. A look may wait for a lock that a process holds while it waits for this mount.
-func promptly[T any](timeout time.Duration, otherwise T, look func() T) T {
+// unlessStuck returns what look does, or otherwise if it takes no step for a whole timeout. A look may wait for a lock that
+// a process holds while it waits for this mount. One that is only slow, as on a busy machine, is waited for.
+func unlessStuck[T any](timeout time.Duration, otherwise T, look func(step func()) T) T {
+	var stepped atomic.Bool
 	answer := make(chan T, 1)
-	go func() { answer <- look() }()
-	select {
-	case found := <-answer:
-		return found
-	case <-time.After(timeout):
-		return otherwise
+	go func() { answer <- look(func() { stepped.Store(true) }) }()
+	for {
+		select {
+		case found := <-answer:
+			return found
+		case <-time.After(timeout):
+		}
+		if !stepped.Swap(false) {
+			return otherwise
+		}
 	}
 }
 
@@ -138,7 +146,8 @@ func (s search) run() openness {
 	if s.older == nil || s.device == 0 || slices.Contains(s.openers, 0) {
 		return maybeOpen
 	}
-	return promptly(s.timeout, maybeOpen, func() openness {
+	return unlessStuck(s.timeout, maybeOpen, func(step func()) openness {
+		s.step = step
 		for _, thread := range s.users {
 			if pid := processOf(thread); pid != 0 && !slices.Contains(s.openers, pid) {
 				s.openers = append(s.openers, pid)
@@ -185,6 +194,7 @@ func (s *search) pass() (found openness) {
 }
 
 func (s *search) inProcess(pid uint32, opener bool) openness {
+	s.step()
 	p, alive := findProcess(pid)
 	if !alive {
 		return closed
@@ -217,7 +227,7 @@ func (s *search) inProcess(pid uint32, opener bool) openness {
 
 // usedAsScratch reports whether a thread's process has the file open both for reading and for writing.
 func (id fileID) usedAsScratch(thread uint32) bool {
-	return promptly(id.timeout, false, func() bool {
+	return unlessStuck(id.timeout, false, func(func()) bool {
 		p, alive := findProcess(thread)
 		if !alive {
 			return false

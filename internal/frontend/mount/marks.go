@@ -32,7 +32,7 @@ type timing struct {
 	mark    time.Duration // It is marked this long after it was opened.
 	release time.Duration // After a close that was taken for the last, it is looked at this often.
 	save    time.Duration // This is the least time between saves.
-	look    time.Duration // It bounds a look at /proc.
+	look    time.Duration // It bounds a look at one process in /proc.
 	tail    time.Duration // This is the least time between looks for what others have appended to a file that is being read.
 }
 
