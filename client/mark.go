@@ -85,16 +85,16 @@ type markChange struct {
 	neverClaim     bool // The writer is dead.
 }
 
-// commit sends ops and then the change, again if it finds that the lease has ended.
+// commit sends ops and then the change, again if it finds that the lease has ended or has no room.
 func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
 	c := m.client
-	claim := m.mustClaim || !m.finish && !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
+	mayClaim := m.mustClaim || !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
-		if m.Lost() {
-			m.leaveLease()
+		if m.Lost() || m.lease != nil && !mayClaim {
+			m.Abandon(ctx)
 			m.unclaimed = true
 		}
-		if m.lease == nil && !claim {
+		if m.lease == nil && (m.finish || !mayClaim) {
 			return m.commitUnclaimed(ctx, send, ops)
 		}
 		locking := false
@@ -103,8 +103,8 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 		refused := api.AsError(err).GetOp()
 		full := errors.Is(err, ErrOverQuota) && (refused == "mark" || refused == "claim lease")
 		switch {
-		case full && claim && !m.mustClaim:
-			claim = false
+		case full && !m.mustClaim:
+			mayClaim = false
 		case locking || !errors.Is(err, ErrFenced) || c.Fenced():
 			return outcome, err
 		}
@@ -124,11 +124,9 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 			return nil, err
 		}
 	}
-	switch {
-	case !m.finish:
+	// After an unknown outcome the claim may be on a file that has moved away, which a finish must leave unfinished.
+	if !m.finish || !m.live || m.resume {
 		ops = withMark(ops, &api.Mark{Claim: m.number, Path: m.path, Resume: m.resume, Again: m.unclaimed})
-	case m.resume || m.unclaimed:
-		ops = withMark(ops, &api.Mark{Path: m.path, Resume: m.resume, Again: m.unclaimed, Count: api.Mark_NOT_COUNTED})
 	}
 	if m.finish {
 		ops = withMark(ops, &api.Mark{Claim: m.number, Finish: true})

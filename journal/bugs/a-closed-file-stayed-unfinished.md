@@ -10,3 +10,6 @@ A writer whose lease ended now takes only its own place among the dead: before, 
 **Test.** `TestAMarkThatTimedOutIsFinishedByTheClose`, `TestAWinnerDoesNotInheritTheMarksOfItsBase`, `TestAWriterWhoseLeaseEndedDoesNotFinishForOneWhoDied`, `TestARewriteOnTheWritersOwnMountEndsUpWhole` and `TestAWriterCountsOnce`.
 
 **Cost.** `api.Mark` has the new fields `again` and `count`.
+
+**What failed.** At first a close finished its claim wherever that was. The outside check then found an empty file that passed for whole: a mark of unknown outcome
+had made it, and a move had taken it away. Such a claim is now brought to the saved file first: `TestACloseDoesNotFinishWhatATimedOutMarkLeftElsewhere`.

@@ -489,3 +489,36 @@ func TestTruncatingADeadWritersEmptyFileStartsItAfresh(t *testing.T) {
 	r.write(m.at("f"), "")
 	r.holds("/f", "")
 }
+
+// The mount does not know that its first commit made the file, so it cannot follow the move, and saves under the old name.
+func TestACloseDoesNotFinishWhatATimedOutMarkLeftElsewhere(t *testing.T) {
+	r := newRig(t)
+	var deaf atomic.Bool
+	m := r.impatientMount(&deaf)
+	r.committed(r.other.Put(t.Context(), "/other", nil, client.PutOptions{}))
+	_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
+	r.ok(err)
+	file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, "output")
+	deaf.Store(true)
+	m.attend()
+	deaf.Store(false)
+	if _, err := r.other.Move(t.Context(), "/f", "/moved", client.MoveOptions{}); err != nil {
+		t.Skip("the connection broke before the mark was sent:", err)
+	}
+	r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(t.Context()); return err == nil })
+	r.ok(file.Close())
+	r.holds("/f", "output")
+	r.holdsUnfinished("/moved", "")
+}
+
+func TestAMarkedFileThatIsMovedTooDeepForAClaimIsStillSaved(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file := r.open(m.at("f"), os.O_CREATE|os.O_EXCL, "one")
+	dir := strings.Repeat("/d", api.MaxClaimDepth)
+	r.committed(r.other.Begin().Mkdir(dir, client.MkdirOptions{Parents: true}).Move("/f", dir+"/f", client.MoveOptions{}).Commit(t.Context()))
+	r.ok(file.Sync())
+	r.holdsUnfinished(dir+"/f", "one")
+	r.ok(file.Close())
+	r.holds(dir+"/f", "one")
+}
