@@ -12,11 +12,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // Linux does not say which close of a file is the last, so the mount tries to prove it from /proc.
@@ -122,31 +123,14 @@ type search struct {
 	step     func() // It is called before each process is looked at.
 }
 
-// unlessStuck returns what look does, or otherwise if it takes no step for a whole timeout. A look may wait for a lock that
-// a process holds while it waits for this mount. One that is only slow, as on a busy machine, is waited for.
-func unlessStuck[T any](timeout time.Duration, otherwise T, look func(step func()) T) T {
-	var stepped atomic.Bool
-	answer := make(chan T, 1)
-	go func() { answer <- look(func() { stepped.Store(true) }) }()
-	for {
-		select {
-		case found := <-answer:
-			return found
-		case <-time.After(timeout):
-		}
-		if !stepped.Swap(false) {
-			return otherwise
-		}
-	}
-}
-
 // run looks twice, since a descriptor can move to where the first pass has been: by dup or fork, and then
 // close. It cannot move again until the mount has answered that close, which the caller must watch for.
 func (s search) run() openness {
 	if s.older == nil || s.device == 0 || slices.Contains(s.openers, 0) {
 		return maybeOpen
 	}
-	return unlessStuck(s.timeout, maybeOpen, func(step func()) openness {
+	// A look may wait for a lock that a process holds while it waits for this mount.
+	return retry.UnlessStuck(s.timeout, maybeOpen, func(step func()) openness {
 		s.step = step
 		for _, thread := range s.users {
 			if pid := processOf(thread); pid != 0 && !slices.Contains(s.openers, pid) {
@@ -227,7 +211,7 @@ func (s *search) inProcess(pid uint32, opener bool) openness {
 
 // usedAsScratch reports whether a thread's process has the file open both for reading and for writing.
 func (id fileID) usedAsScratch(thread uint32) bool {
-	return unlessStuck(id.timeout, false, func(func()) bool {
+	return retry.UnlessStuck(id.timeout, false, func(func()) bool {
 		p, alive := findProcess(thread)
 		if !alive {
 			return false
