@@ -63,5 +63,5 @@ traces all the packs from its start on, so a tree of D days takes about 6 × D²
 six weeks, when `status` begins to call collection late during each such trace, and a day at four months. Writes go on, and nothing is lost, but garbage waits.
 A higher `--gc-rate` helps as far as there are cores.
 
-The cure, not built, is one trace that spills its marks in sorted runs (77 MB for each day of the tree), merged against the listing, with young collections
-let in between its steps. Next comes the trace's memory, which has a record for each pack: 3 million packs in ten years.
+The cure, not built, is one trace that spills its marks in sorted runs (77 MB for each day of the tree), merged against the listing. Young collections
+have since been [let in between its steps](bugs/young-garbage-waits-for-the-oldest.md). Next comes the trace's memory, which has a record for each pack: 3 million packs in ten years.

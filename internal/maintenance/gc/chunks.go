@@ -17,6 +17,9 @@ package gc
 //	                generations              └ needs a trace of its own └ the horizon
 //
 // A window holds as many marks as fit in memory. The catalog says how far the windows have come.
+//
+// An old tree has many windows. So a routine collection that has spent its time on them leaves the rest to the next.
+// That one judges its own young chunks first, and then goes on with the old ones, up to where its own began.
 
 import (
 	"context"
@@ -83,6 +86,8 @@ func (c *collection) scheduleChunks(sched *schedule) error {
 	}
 	if left := row.Value; left != nil && c.Routine && left.GetFrom() <= sched.from {
 		sched.chunks = left
+	}
+	if sched.chunks.GetNext() > sched.from {
 		// What is skipped was judged at an older horizon, so a quiet tree is still owed a full trace.
 		sched.next.FullFingerprint = 0
 	}
@@ -90,32 +95,49 @@ func (c *collection) scheduleChunks(sched *schedule) error {
 	return nil
 }
 
-// newMarks returns empty marks for the chunks from a lease number on.
-func (c *collection) newMarks(k *kept, first uint64) chunkMarks {
-	return newChunkMarks(first, k.horizon.Number+1, commitlog.Nonce(), c.maxMarks)
+// newMarks returns empty marks for the chunks whose leases are numbered from first up to end.
+func (c *collection) newMarks(first, end uint64) chunkMarks {
+	return newChunkMarks(first, end, commitlog.Nonce(), c.maxMarks)
 }
 
-// sweepChunks deletes the dead chunks, a window at a time. Marks are those of the collection's own trace.
-func (c *collection) sweepChunks(ctx context.Context, k *kept, sched *schedule, marks chunkMarks) error {
-	sweep := sched.chunks
-	for sweep.GetNext() <= k.horizon.Number {
-		if sweep.GetNext() < marks.first || sweep.GetNext() >= marks.end {
-			if err := c.saveChunkSweep(ctx, sweep); err != nil {
-				return err
-			}
-			marks = chunkMarks{} // The old ones need not stay in memory beside the new.
-			t := newTracer(sweep.GetNext(), c.fetchPack)
-			t.chunks = c.newMarks(k, sweep.GetNext())
-			if err := c.traceChunks(ctx, k, t); err != nil {
-				return err
-			}
-			marks = t.chunks
+// sweepChunks deletes the dead chunks, and reports whether it has judged them all. Marks are those of the collection's own trace.
+func (c *collection) sweepChunks(ctx context.Context, k *kept, sched *schedule, marks chunkMarks) (done bool, err error) {
+	end := k.horizon.Number + 1
+	if first := marks.first; sched.chunks.GetNext() < first {
+		youngDone, err := c.sweepWindows(ctx, k, sched, &catalog.ChunkSweep{Next: first}, end, &marks)
+		if err != nil {
+			return false, err
 		}
-		if err := c.sweepWindow(ctx, k, sched, &marks); err != nil {
-			return err
+		if youngDone {
+			end = first
 		}
 	}
-	return nil
+	return c.sweepWindows(ctx, k, sched, sched.chunks, end, &marks)
+}
+
+// sweepWindows takes a sweep up to end, a window at a time, and reports whether it has got there.
+// The catalog records only the sweep of the schedule, which ends by taking in whatever a younger one has left.
+func (c *collection) sweepWindows(ctx context.Context, k *kept, sched *schedule, sweep *catalog.ChunkSweep, end uint64, marks *chunkMarks) (done bool, err error) {
+	began := c.cfg.Now()
+	for sweep.GetNext() < end {
+		if sweep.GetNext() < marks.first || sweep.GetNext() >= marks.end {
+			yield := c.Routine && c.cfg.Now().Sub(began) > c.sweepFor
+			if err := c.saveChunkSweep(ctx, sched.chunks); err != nil || yield {
+				return false, err
+			}
+			*marks = chunkMarks{} // The old ones need not stay in memory beside the new.
+			t := newTracer(sweep.GetNext(), c.fetchPack)
+			t.chunks = c.newMarks(sweep.GetNext(), end)
+			if err := c.traceChunks(ctx, k, t); err != nil {
+				return false, err
+			}
+			*marks = t.chunks
+		}
+		if err := c.sweepWindow(ctx, k, sched, sweep, marks); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 func (c *collection) traceChunks(ctx context.Context, k *kept, t *tracer) error {
@@ -128,7 +150,7 @@ func (c *collection) traceChunks(ctx context.Context, k *kept, t *tracer) error 
 	return err
 }
 
-// saveChunkSweep records how far a sweep has come. The collection's last commit removes the row.
+// saveChunkSweep records how far a sweep has come. The collection that ends the sweep removes the row.
 func (c *collection) saveChunkSweep(ctx context.Context, sweep *catalog.ChunkSweep) error {
 	if err := c.amend(ctx, changing(catalog.ChunkSweeps.Set("", sweep))); err != nil {
 		return err
@@ -180,10 +202,10 @@ func (c *collection) markCommits(ctx context.Context, after, last uint64, marks 
 	return nil
 }
 
-// sweepWindow judges the listed chunks from where the sweep has come up to the end of a window.
-func (c *collection) sweepWindow(ctx context.Context, k *kept, sched *schedule, marks *chunkMarks) error {
+// sweepWindow judges the listed chunks from where a sweep has come up to the end of a window.
+func (c *collection) sweepWindow(ctx context.Context, k *kept, sched *schedule, sweep *catalog.ChunkSweep, marks *chunkMarks) error {
 	c.cfg.AtPoint(ctx, BeforeChunks)
-	sweep, leases := sched.chunks, c.settlementAt(k.horizon)
+	leases := c.settlementAt(k.horizon)
 	complete := c.markTails(ctx, k, marks)
 	blockStore, saved := c.cfg.Log.BlockStore, c.cfg.Now()
 	lister := chunkLister{blockStore.Bulk, blockStore.Layout}
@@ -215,7 +237,7 @@ func (c *collection) sweepWindow(ctx context.Context, k *kept, sched *schedule, 
 		}
 		if saveDue {
 			sweep.Next = lease.Number
-			if err := c.saveChunkSweep(ctx, sweep); err != nil {
+			if err := c.saveChunkSweep(ctx, sched.chunks); err != nil {
 				return err
 			}
 			saved = c.cfg.Now()

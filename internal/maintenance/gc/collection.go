@@ -100,7 +100,8 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 		return err
 	}
 	c.step("sweeping")
-	if err := c.sweepChunks(ctx, k, sched, p.chunks); err != nil {
+	swept, err := c.sweepChunks(ctx, k, sched, p.chunks)
+	if err != nil {
 		return err
 	}
 	c.packCursor = cmp.Or(c.packCursor, sched.next.GetPackCursor()) // This server may be new to the work.
@@ -113,7 +114,11 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 	}
 	c.cfg.AtPoint(ctx, BeforeFinish)
 	sched.next.PackCursor = c.packCursor
-	return c.writeLease.finish(ctx, changing(catalog.ChunkSweeps.Delete(""), catalog.Schedules.Set("", sched.after(p, c.writeLease.version()))))
+	last := changing(catalog.Schedules.Set("", sched.after(p, c.writeLease.version())))
+	if swept {
+		last.change = append(last.change, catalog.ChunkSweeps.Delete(""))
+	}
+	return c.writeLease.finish(ctx, last)
 }
 
 // step tells whoever is watching how far the collection has come.

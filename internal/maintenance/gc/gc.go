@@ -135,6 +135,7 @@ type Collector struct {
 	maxMarks       int
 	renewEvery     time.Duration
 	saveEvery      time.Duration
+	sweepFor       time.Duration // After so long, a routine collection leaves further windows of chunks to the next.
 
 	upkeep upkeep
 
@@ -161,6 +162,7 @@ func New(cfg Config) *Collector {
 		maxMarks:     cmp.Or(cfg.MaxMarks, maxMarks),
 		renewEvery:   cfg.writeLeaseLifetime() / 3,
 		saveEvery:    time.Minute,
+		sweepFor:     max(cfg.Every, cfg.usualEvery()),
 		turn:         make(chan struct{}, 1),
 	}
 }

@@ -8,13 +8,13 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
 // The tree has many times the chunks that one trace can mark, as the lab's has after some months, and one trace of it takes
 // about two minutes. While all of it is being collected, what dies young must still go.
 func TestYoungGarbageDoesNotWaitForTheOldestGeneration(t *testing.T) {
-	known.Bug(t)
 	inWorld(t, func(w *world) {
 		const days, chunksADay = 120, 8
 		for day := range days {
@@ -53,6 +53,94 @@ func TestYoungGarbageDoesNotWaitForTheOldestGeneration(t *testing.T) {
 		if waited := time.Since(start); waited > 15*oneTrace {
 			t.Errorf("with %v of history, a chunk that died in version %d stayed for %v, which is %d traces of the whole tree",
 				history, version, waited.Round(time.Minute), waited/oneTrace)
+		}
+	})
+}
+
+// Each window takes longer than the time between collections, so that each collection takes one step with the old chunks.
+func TestCollectionsThatTakeTurnsWithAnOldSweepEndIt(t *testing.T) {
+	const files = 40
+	inWorld(t, func(w *world) {
+		var dead []string
+		for i := range files {
+			dead = append(dead, w.write(fmt.Sprint("/", i), 0, 1, 1)[1])
+		}
+		w.fill(1000, "/bulk")
+		w.age()
+		w.gc.maxMarks = 8
+		w.gc.cfg.AtPoint = func(_ context.Context, p Point) {
+			if p == BeforeChunks {
+				time.Sleep(history)
+			}
+		}
+		unfinished := func() bool {
+			left, err := catalog.ChunkSweeps.Has(w.log.Catalog(w.ctx, w.latest()), "")
+			w.must(err)
+			return left
+		}
+		w.collect(Request{Routine: true})
+		turns := 0
+		for ; unfinished() && turns < files; turns++ {
+			keys := w.write("/young", 0, 0)
+			w.lease(&api.TakeLease{Pin: true, Version: w.latest().Number, Seconds: 1})
+			w.age()
+			report := w.collect(Request{Routine: true})
+			if w.stored(keys[0]) || report.GetExpiredLeases() != 1 {
+				t.Fatalf("turn %d has left a young dead chunk, or an overdue lease: %v", turns, report)
+			}
+		}
+		if turns < 3 || unfinished() {
+			t.Fatalf("after %d turns, the sweep is unfinished: %v", turns, unfinished())
+		}
+		for _, key := range dead {
+			if w.stored(key) {
+				t.Errorf("%s is dead, and the sweep has passed it over", key)
+			}
+		}
+		w.readsBack(w.snapshot())
+	})
+}
+
+// Every routine collection leaves old chunks to the next, and any may die.
+func TestEveryKeptVersionReadsBackWhileSweepsTakeTurns(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			inWorldWith(t, options{seed, checkpointEvery}, func(w *world) {
+				c := &churn{world: w}
+				w.do(mkdir("/0"), mkdir("/1"), mkdir("/2"))
+				for i := range 30 {
+					w.write(fmt.Sprint("/old", i), 0, 1, 1)
+				}
+				w.age()
+				w.gc.sweepFor = time.Millisecond
+				for range 8 {
+					c.steps(15)
+					c.collectAmidSteps()
+					w.readsBack(c.kept()...)
+				}
+				w.leaksNothing()
+			})
+		})
+	}
+}
+
+// However many collections it takes to judge the chunks of a quiet tree, they call for no others.
+func TestAnOldQuietTreeComesToRest(t *testing.T) {
+	const files = 40
+	inWorld(t, func(w *world) {
+		for i := range files {
+			w.write(fmt.Sprint("/", i), 0, 1, 1)
+		}
+		w.age()
+		w.gc.maxMarks = 8
+		w.gc.sweepFor = time.Millisecond
+		w.running()
+		time.Sleep(30 * time.Minute)
+		w.wantChunks(2 * files)
+		version := w.latest().Number
+		time.Sleep(10 * time.Minute)
+		if now := w.latest().Number; now != version {
+			t.Errorf("the idle tree made %d commits", now-version)
 		}
 	})
 }

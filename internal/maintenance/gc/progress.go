@@ -22,7 +22,7 @@ func (c *collection) trace(ctx context.Context, k *kept, sched *schedule) (*trac
 	t, err := c.resume(ctx, from)
 	if err == nil && t == nil {
 		t = newTracer(from, c.fetchPack)
-		t.chunks = c.newMarks(k, max(from, sched.chunks.GetNext()))
+		t.chunks = c.newMarks(max(from, sched.chunks.GetNext()), k.horizon.Number+1)
 	}
 	if err == nil {
 		err = k.roots(c.catalog, c.trashReader(ctx), t.root)
