@@ -7,7 +7,7 @@
 //   - A backup exists once its manifest does, which is written after all that it lists.
 //   - A deleted object may linger, so one is skipped only if it shows once the store has settled.
 //   - Nothing is copied under its own key unchecked, since no later run would replace it.
-//     A pack with a damaged block is set aside, under a key that belongs to one backup.
+//     A pack that may have a damaged block is set aside, under a key that belongs to one backup.
 //   - Damage costs only what needs the damaged object. The manifest counts it, so that a prune does not rely on that backup.
 //   - Collection must be held off while a backup is taken, and the manifest is written only once that is confirmed.
 //   - Nothing is written or deleted before the place has been looked at: see place.go.

@@ -189,3 +189,61 @@ func TestABackupsWorkFollowsWhatHasChanged(t *testing.T) {
 		}
 	})
 }
+
+// The damaged directory keeps the first backup from seeing that a file in it is damaged too. Then both packs are put back.
+func TestDamageBeneathDamageSpoilsNoLaterBackup(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		w.fill("/new")
+		Checkpoint()
+		Pass(time.Minute)
+		body := w.bodyOf("/new/019")
+		top := w.Latest().Checkpoint.Root.Children.Ref()
+		flipBoth := func() {
+			w.Flip(body)
+			w.Flip(top)
+			Pass(time.Minute)
+		}
+		flipBoth()
+		if _, _, err := w.take(vault); !errors.Is(err, api.Code_CORRUPT) {
+			w.t.Fatalf("the backup of the damaged tree gave %v", err)
+		}
+		flipBoth()
+		w.Do("mkdir /later")
+		m, _, err := w.take(vault)
+		w.must(err)
+		w.restore(vault, m.ID).wantSound(w.Paths())
+	})
+}
+
+func TestARottenManifestHidesNoOtherBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+		w.fill("/first")
+		rotten, _, err := w.take(vault)
+		w.must(err)
+		Pass(time.Minute)
+		FlipBit(t, vault, "backups/"+rotten.ID, 0)
+
+		w.collect()
+		w.fill("/a")
+		w.collect()
+		body := w.bodyOf("/a/019")
+		w.thin("/a", 0, 14, body)
+		sound, _, err := w.take(vault)
+		w.must(err)
+		w.thin("/a", 14, 19, body)
+		all, err := backup.List(t.Context(), vault)
+		if len(all) != 1 || all[0].ID != sound.ID || !errors.Is(err, api.Code_CORRUPT) {
+			t.Errorf("the list has %d backups, and the error %v", len(all), err)
+		}
+		if _, err := w.prune(vault, 1); !errors.Is(err, api.Code_CORRUPT) {
+			t.Errorf("the prune gave %v", err)
+		}
+
+		key, offset := w.placeOf(body)
+		FlipBit(t, w.Store, key, offset)
+		Pass(time.Minute)
+		w.repairAll(vault)
+		w.wantSound(w.Paths())
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -87,19 +88,26 @@ func (m *Manifest) eachItem(ctx context.Context, store objstore.Store, use func(
 }
 
 // List returns the backups that the store's listing shows, the oldest first.
+// If a manifest is damaged, it returns both the other backups and an error that is CORRUPT.
 func List(ctx context.Context, store objstore.Store) ([]*Manifest, error) {
 	var all []*Manifest
+	var damage error
 	for object, err := range store.List(ctx, manifestPrefix, "") {
 		if err != nil {
 			return nil, err
 		}
 		m := new(Manifest)
-		if err := getJSON(ctx, store, object.Key, m); err != nil {
+		err := getJSON(ctx, store, object.Key, m)
+		switch {
+		case errors.Is(err, api.Code_CORRUPT):
+			damage = err
+		case err != nil:
 			return nil, err
+		default:
+			all = append(all, m)
 		}
-		all = append(all, m)
 	}
-	return all, nil
+	return all, damage
 }
 
 // Open returns the backup with this ID or, if that is empty, the newest that is listed.

@@ -137,7 +137,7 @@ func (c *Copier) listBackups(ctx context.Context, tree block.Layout) error {
 		return nil
 	}
 	all, err := List(ctx, c.from)
-	if err != nil {
+	if err != nil && !errors.Is(err, api.Code_CORRUPT) { // The other backups may have the block.
 		return err
 	}
 	for _, m := range slices.Backward(all) {

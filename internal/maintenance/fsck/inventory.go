@@ -3,9 +3,11 @@ package fsck
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -14,7 +16,7 @@ import (
 type Object struct {
 	Key  string
 	Size uint64 // This is the size that it should have.
-	// Flawed marks a pack that is not as it was written, or is missing. The blocks of it that were not reported are sound.
+	// Flawed marks a pack that is missing or not as it was written, or whose blocks a damaged node may have kept from being read.
 	Flawed bool
 }
 
@@ -27,9 +29,13 @@ type Visitor func(context.Context, Object) error
 // A pack cannot be checked by itself, so packs are visited last, when it is known which have damaged blocks.
 func Inventory(ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State, visit Visitor, found func(*api.Damage)) error {
 	var blamed sync.Map
+	var blind atomic.Bool // A node is damaged, so the blocks beneath it have not been read. Any pack may have some.
 	c := newOfflineCheck(ctx, store, log, s, DefaultTimeout, func(d *api.Damage) {
-		if len(d.GetBlock()) > 0 {
+		if ref := BlockOf(d); ref != nil {
 			blamed.Store(d.GetObject(), true)
+			if ref.Pack.Kind != block.Bodies && !d.GetSpared() {
+				blind.Store(true)
+			}
 		}
 		found(d)
 	})
@@ -49,7 +55,7 @@ func Inventory(ctx context.Context, store objstore.Store, log commitlog.Log, s *
 		if err != nil {
 			return w.judge("", err)
 		}
-		return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: found != size}))
+		return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: found != size || blind.Load()}))
 	})
 }
 
