@@ -47,7 +47,8 @@ func (t *core) retainAtLeast(ctx context.Context, asked catalog.Retention) (cata
 	if _, err := t.replica.AtLeast(ctx, 2); err != nil {
 		return catalog.Retention{}, err
 	}
-	return t.collector.RetainAtLeast(ctx, asked)
+	usual := catalog.Retention{HistoryMs: DefaultHistory.Milliseconds(), TrashMs: DefaultTrash.Milliseconds()}
+	return t.collector.RetainAtLeast(ctx, asked, usual)
 }
 
 // SetRetention implements api.AdminServer.

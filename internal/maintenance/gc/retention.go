@@ -31,10 +31,13 @@ func (g *Collector) Retain(ctx context.Context, want catalog.Retention) (catalog
 	})
 }
 
-// RetainAtLeast is Retain, but shortens nothing.
-func (g *Collector) RetainAtLeast(ctx context.Context, want catalog.Retention) (catalog.Retention, error) {
+// RetainAtLeast is Retain, but shortens nothing. A tree from an older binary states no times, and is taken to have the usual ones.
+func (g *Collector) RetainAtLeast(ctx context.Context, want, usual catalog.Retention) (catalog.Retention, error) {
 	return g.changeRetention(ctx, func(old catalog.Retention) catalog.Retention {
-		return catalog.Retention{HistoryMs: max(want.HistoryMs, old.HistoryMs), TrashMs: max(want.TrashMs, old.TrashMs)}
+		return catalog.Retention{
+			HistoryMs: max(want.HistoryMs, cmp.Or(old.HistoryMs, usual.HistoryMs)),
+			TrashMs:   max(want.TrashMs, cmp.Or(old.TrashMs, usual.TrashMs)),
+		}
 	})
 }
 
