@@ -33,14 +33,15 @@ func relocateCommand() *cobra.Command {
 		Short: "Record that the tree has another endpoint, bucket or prefix",
 		Long: `Record that the tree has another endpoint, bucket or prefix. It copies nothing.
 
-  1. If the objects move, stop whatever writes. Wait a minute, since listings
-     may lag, and copy the objects to an empty place.
+  1. Run 'coppice gc --pause', unless the servers have lost the old store. If the
+     objects move, stop whatever writes, and the mounts. Wait a minute, since
+     listings may lag, and copy the objects to an empty place.
   2. Run this command with the new settings, while the members run with the old.
      They need not reach the old store. Every server then exits.
   3. If the objects move, revoke the servers' old credentials. Wait a minute
      again, and copy what is new.
   4. Start the servers with the new settings, and run 'coppice fsck'. Keep the
-     old place until that has passed.
+     old place until that has passed, and then run 'coppice gc --resume'.
 
 It refuses a place that lacks the newest version, or holds backups, or that a
 restored copy of the tree has used. Nothing has changed then.
@@ -91,7 +92,7 @@ func (f *relocateFlags) run(ctx context.Context, p *printer) error {
 	unchecked, err := f.relocate(ctx, remote)
 	switch {
 	case errors.Is(err, recovery.ErrLoss), errors.Is(err, api.Code_NOT_FOUND):
-		return hintedError{err, "nothing was changed: stop whatever writes, wait a minute, copy what is new, and run it again; " +
+		return hintedError{err, "nothing was changed: stop whatever writes, run 'coppice gc --pause', wait a minute, copy what is new, and run it again; " +
 			"--accept-loss passes over damage that the old place has too"}
 	case errors.Is(err, register.ErrUnavailable):
 		return hintedError{api.Errorf(api.Code_UNAVAILABLE, "", "%v", err), "the members must be running, with the same --keys as this command"}

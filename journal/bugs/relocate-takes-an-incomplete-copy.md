@@ -10,4 +10,7 @@
 
 **Cost.** `relocate` takes up to a minute longer, and needs the writers to have stopped if the objects move.
 
+**Tried.** The procedure without `gc --pause`. Collection and the expiry of the trash go on committing after the writers have stopped, so the copy lacked the newest
+version, and was refused. Under load, another name for the same store was refused too, since collection deleted the version that was being checked.
+
 **Limits.** What is committed while the command runs is left to the second copy.
