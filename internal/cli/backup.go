@@ -242,7 +242,8 @@ func backupPruneCommand(f *backupFlags) *cobra.Command {
 		Long: `Delete all but the newest backups, and the objects that only they need.
 A backup of a damaged tree does not count towards --keep. Nothing is deleted if
 a backup that stays lacks an object, or if the place has those of two trees.
-Do not run it while a backup is being taken to the same place.`,
+Do not run it while a backup is being taken to the same place. One that it finds
+under way fails, and it then waits for twice --settle more.`,
 		Example: "  coppice backup prune --keep 7 s3://vault/tree",
 	}, f, func(ctx context.Context, p *printer, store objstore.Store) error {
 		if o.Keep < 1 {

@@ -16,6 +16,8 @@ import (
 const (
 	manifestPrefix = "backups/"
 	listPrefix     = "backup-lists/"
+	// begunPrefix starts the key of a marker that each backup writes first. A prune stops the backup by deleting it.
+	begunPrefix = "backups-begun/"
 	// itemsPerList makes a list of about 8 MB.
 	itemsPerList = 1 << 16
 )

@@ -32,7 +32,7 @@ type Pruned struct {
 	Objects, Bytes uint64
 }
 
-// Prune deletes the older backups, and the objects that no other needs. It must not run beside a backup.
+// Prune deletes the older backups, and the objects that no other needs. It should not run beside a backup, and makes one that is under way fail.
 //
 // It deletes nothing unless the place has the backups of only one tree, and every object of those that it keeps.
 //
@@ -72,6 +72,17 @@ func Prune(ctx context.Context, store objstore.Store, o PruneOptions) (*Pruned, 
 		if err := p.check(ctx, pass); err != nil {
 			return nil, fmt.Errorf("nothing was deleted: %w", err)
 		}
+	}
+	stopped, err := p.stopUnfinished(ctx, all)
+	if err != nil {
+		return nil, err
+	}
+	if stopped {
+		// One may yet finish, for as long as its marker lingers. Then it must be kept, so everything is judged again.
+		if !retry.Sleep(ctx, o.Settle) {
+			return nil, ctx.Err()
+		}
+		return Prune(ctx, store, o)
 	}
 	p.Backups = all[:first]
 	for _, m := range p.Backups {
@@ -168,6 +179,25 @@ func (p *pruner) want(ctx context.Context, m *Manifest, key string, size uint64)
 		return err
 	}
 	return api.Errorf(api.Code_CORRUPT, "", "backup %s cannot be restored: %s is missing, or has the wrong size", m.ID, key)
+}
+
+// stopUnfinished deletes the markers of backups, and reports whether any was of one that has not finished.
+func (p *pruner) stopUnfinished(ctx context.Context, finished []*Manifest) (stopped bool, err error) {
+	if p.dryRun {
+		return false, nil
+	}
+	for object, err := range p.store.List(ctx, begunPrefix, "") {
+		if err != nil {
+			return false, err
+		}
+		if err := p.delete(ctx, []string{object.Key}); err != nil {
+			return false, err
+		}
+		if !slices.ContainsFunc(finished, func(m *Manifest) bool { return begunPrefix+m.ID == object.Key }) {
+			stopped = true
+		}
+	}
+	return stopped, nil
 }
 
 // sweep deletes the unneeded objects whose hashes belong to one pass.

@@ -1,0 +1,81 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// A slow backup has copied everything when another is taken, and the place is pruned. Its objects are older than the newest manifest.
+func TestABackupThatAPruneOverlapsDoesNotSucceedWithHoles(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		w.fill("/brief")
+		slow := backup.NewCopier(w.Store, vault)
+		slow.Confirm = func() error {
+			w.fill("/brief")
+			if _, _, err := w.take(vault); err != nil {
+				return err
+			}
+			_, err := w.prune(vault, 1)
+			return err
+		}
+		if _, err := slow.Take(w.t.Context(), w.Register.Root(), func(*api.Damage) {}); !errors.Is(err, api.Code_CONFLICT) {
+			w.t.Errorf("the slow backup gave %v", err)
+		}
+		m, _, err := w.take(vault)
+		w.must(err)
+		_, err = w.prune(vault, 2)
+		w.must(err)
+		w.restore(vault, m.ID).wantSound(w.Paths())
+	})
+}
+
+// The prune takes the backup for abandoned, but the store goes on showing its marker, so it finishes.
+func TestAPruneKeepsABackupThatFinishesAsItIsBeingStopped(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		w.fill("/brief")
+		copied, finish, finished := make(chan struct{}), make(chan struct{}), make(chan *backup.Manifest)
+		slow := backup.NewCopier(w.Store, vault)
+		slow.Confirm = func() error {
+			close(copied)
+			<-finish
+			return nil
+		}
+		go func() {
+			m, _ := slow.Take(w.t.Context(), w.Register.Root(), func(*api.Damage) {})
+			finished <- m
+		}()
+		<-copied
+		paths := w.Paths()
+		w.fill("/brief")
+		_, _, err := w.take(vault)
+		w.must(err)
+
+		var m *backup.Manifest
+		_, err = w.prune(beforeDelete{vault, sync.OnceFunc(func() {
+			close(finish)
+			m = <-finished
+		})}, 2)
+		w.must(err)
+		Pass(time.Minute)
+		w.restore(vault, m.ID).wantSound(paths)
+	})
+}
+
+// beforeDelete is a store that calls do before each delete.
+type beforeDelete struct {
+	objstore.Store
+	do func()
+}
+
+func (s beforeDelete) Delete(ctx context.Context, keys ...string) error {
+	s.do()
+	return s.Store.Delete(ctx, keys...)
+}
