@@ -1,6 +1,6 @@
 # Bugs
 
-What went wrong, and the test that keeps it from coming back.
+What went wrong, and the test that keeps it from coming back. Bugs that were found after 9ef8606 have a file each, in [bugs/](bugs).
 
 ## The core, read and tested by someone who had not written it
 
