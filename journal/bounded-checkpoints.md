@@ -64,5 +64,5 @@ That loses nothing, since the server goes on loading, and another may be ready s
 
 Directories are too large to store twice. `coppice discard` prunes the damaged nodes from one, and links the result in as a restore would, so it needed no new kind of change.
 
-**Not solved:** a damaged directory block that the tail changes stops a start, if no running server has it. Skipping those changes would lose
+**Not solved then** (but [see the bug](bugs/a-damaged-block-that-the-tail-changes-stops-a-start.md)): a damaged directory block that the tail changes stops a start, if no running server has it. Skipping those changes would lose
 acknowledged writes in silence. Replaying from an older checkpoint would revive blocks that the collector may free, and helps only if the block is younger than the history.

@@ -12,12 +12,8 @@ import (
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 )
 
-const (
-	// discarder is who a discard's changes are made by.
-	discarder = "(discard)"
-	// maxListedLosses keeps the answer to a discard within one message.
-	maxListedLosses = 1000
-)
+// maxListedLosses keeps the answer to a discard within one message.
+const maxListedLosses = 1000
 
 // Discard implements api.AdminServer.
 func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Discarded, error) {
@@ -53,7 +49,11 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 		Rescued: source.count,
 	}
 	for _, loss := range losses[:min(len(losses), maxListedLosses)] {
-		report.Losses = append(report.Losses, &api.Loss{Block: loss.Ref.String(), From: loss.From, Before: loss.Before})
+		lost := "what was written to a damaged block, or taken from one, since the last checkpoint"
+		if loss.Ref != nil {
+			lost = loss.Ref.String()
+		}
+		report.Losses = append(report.Losses, &api.Loss{Block: lost, From: loss.From, Before: loss.Before})
 	}
 	if len(losses) == 0 && source.count == 0 || req.GetDryRun() {
 		return report, nil
@@ -95,10 +95,10 @@ func (t *core) replaceDirectory(ctx context.Context, v *commitlog.Version, path 
 	ctx, cancel := context.WithTimeout(ctx, externalLease*time.Second)
 	defer cancel()
 	external := &commit.ExternalSubtree{Version: v.Number, Base: v.Base}
-	if err := t.checkpointExternal(ctx, discarder, dir, external); err != nil {
+	if err := t.checkpointExternal(ctx, commit.Discarder, dir, external); err != nil {
 		return 0, err
 	}
 	replace := &api.Copy{From: path, To: path, At: &api.At{Which: &api.At_Number{Number: v.Number}}, Replace: true, Seen: v.Number}
-	req := &commit.Request{Who: discarder, Externals: []*commit.ExternalSubtree{external}}
+	req := &commit.Request{Who: commit.Discarder, Externals: []*commit.ExternalSubtree{external}}
 	return t.insist(ctx, req, &api.Op{Op: &api.Op_Copy{Copy: replace}})
 }

@@ -97,6 +97,9 @@ func (t *core) externalSource(ctx context.Context, req *commit.Request, op *api.
 			return nil, nil, denial
 		}
 	}
+	if item.Entry != nil && item.Entry.Unknown() != nil {
+		return nil, nil, item.Entry.Unknown()
+	}
 	if item.Entry == nil || !restores && (!item.Entry.IsDraft() || item.Who != req.GetWho()) {
 		return nil, nil, api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")
 	}

@@ -1,17 +1,35 @@
-# A damaged block that the tail changes stops a start (open)
+# A damaged block that the tail changes stops a start
 
-**How it shows.** One bit of a directory's block flips in the store while the committer has that block in memory. A write to the directory is acknowledged, and every
-server stops before the next checkpoint. None can then start until a good copy of the object is put back. Once it is, nothing is lost.
+**How it showed.** One bit of a directory's block flipped in the store while the committer had that block in memory. A write to the directory was acknowledged, and every
+server stopped before the next checkpoint. None could then start until a good copy of the object was put back.
 
-**Cause.** A commit is a logical record, so replaying it needs the blocks that it changes.
+**Cause.** A commit is a logical record, so replaying it needs the blocks that it changes, and a replay failed as a whole.
 
-**Test.** `TestADamagedDirectoryThatTheTailChangesDoesNotStopAStart` in `engine/commit`, which is expected to fail.
+**Fix.** The replay skips such a change, and leaves an unknown node that fails every use as corrupt. Three things make that safe.
 
-**Two cures were weighed, and neither was built.**
+- Each change now records the totals before and after it. Nothing else above the block depends on what it held, so whatever a server can read is what
+  a server with a good copy reads in the same version. They need not agree on what is damaged, and either can commit.
+- An unknown node exists in memory only, and no checkpoint is made while one is left. So the log keeps the skipped writes. Servers replay the tail again
+  every 5 s, and a good copy loses nothing.
+- Only an operator gives anything up, with `discard` and `trash empty`. The last quarter of the tail is kept for those.
+
+An old version whose replay meets a damaged block is opened in the same way.
+
+**Tests.** `TestADamagedDirectoryThatTheTailChangesDoesNotStopAStart` and the others of its file in `engine/commit`, and `TestDiscardGivesUpABlockThatTheTailChanges` in `cli`.
+`TestSkippingGivesNoWrongAnswer` in `core/namespace` runs random writes on two trees, of which one lacks blocks, and compares lookups, listings, diffs, refusals and salvages.
+
+**What it cost.** A change takes at least 6 bytes more in a commit, before compression, and 48 in memory. Older commits stay readable, but an older binary cannot read the new ones.
+
+**What is left.**
+
+- Checkpoints and backups wait until the block is back or discarded, so under a steady load writes are refused after some minutes. Reads go on. `TestADamagedBlockThatTheTailChangesDoesNotStopCheckpoints` shows it, and is expected to fail.
+- A listing of the trash stops at an item that came out of the block, so those are emptied one at a time.
+- A start still fails on a damaged commit, on a block of the catalog with both copies damaged, and on a pack that is missing, which cannot be told from one that the store hides.
+
+**Weighed, and not built.**
 
 | cure | why not |
 |---|---|
-| Replay past the block, and leave a link there that always reads as damaged. | It trades an outage for a loss. The link must outlast a repair of the object, or the skipped writes would vanish in silence. So a checkpoint would make the loss of the block's other entries permanent, where today a backup mends it all. What was moved into the directory would be lost too, and what was moved out would have no content. Totals would differ between a server that had the block and one that had not. |
-| Store with each commit the blocks that it is the first to change. Followers are sent them already. | It loses nothing, but is not a whole cure: the commits made during a checkpoint are replayed on that checkpoint's new blocks, which they cannot carry. And it was measured that one create among 2 million entries would then store 26 KB before it is acknowledged, and not 450 bytes. |
-
-The first is fit only for a command that an operator runs once it is known that there is no good copy, as with `coppice discard`.
+| Write the unknown node out, as a link that always reads as damaged. Checkpoints would go on. | The link must outlast a repair of the object, or the skipped writes would vanish in silence. So a checkpoint would make permanent, with nobody asked, a loss that a backup mends. |
+| Write it out as a reference to the old checkpoint and its tail, to be replayed when the block is back. | It loses nothing, and would be the whole cure. But the collector, `fsck` and backups would all have to follow a new kind of link, and keep commits for it without limit. |
+| Store with each commit the blocks that it is the first to change. Followers are sent them already. | The commits made during a checkpoint are replayed on that checkpoint's new blocks, which they cannot carry. And it was measured that one create among 2 million entries would then store 26 KB before it is acknowledged, and not 450 bytes. |

@@ -6,7 +6,7 @@
 // ones out. No Tree that has been shared is ever changed, so readers need no locks.
 //
 // Invariants:
-//   - Every node holds at least one key, and all leaves are at the same depth.
+//   - Every node holds at least one key, unless it is Unknown, and all leaves are at the same depth.
 //   - An edit loads only the nodes on the path to its key. That is why nodes
 //     split during edits but merge during checkpoints: merging needs a neighbour,
 //     and an edit must not wait for a block that its caller could not foresee.
@@ -63,6 +63,7 @@ type node[V any] struct {
 	ownsKeys     bool             // most edits leave the keys alone, so copies share them until one does not
 	shared       atomic.Bool      // See Tree.Share.
 	owner        Owner
+	unknown      error                     // If it is set, the node has only a height. See Unknown.
 	checkpointed atomic.Pointer[block.Ref] // lets a checkpoint write a node once, however many clones share it
 }
 
@@ -82,7 +83,7 @@ type Reader[V any] struct {
 
 func (r Reader[V]) load(t Tree[V]) (*node[V], error) {
 	if t.node != nil {
-		return t.node, nil
+		return t.node, t.node.unknown
 	}
 	v, err := r.Source.Load(t.ref, r.Format.decode)
 	if err != nil {

@@ -39,6 +39,9 @@ func (f *Checkpointer[V]) checkpoint(t Tree[V]) (Tree[V], error) {
 	if n == nil {
 		return t, nil
 	}
+	if n.unknown != nil {
+		return t, n.unknown
+	}
 	ref := n.checkpointed.Load()
 	if ref == nil || !f.Writer.Wrote(ref) {
 		var err error

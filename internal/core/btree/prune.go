@@ -6,7 +6,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 )
 
-// Loss is a damaged node. Its keys were at least From, and less than Before unless that is empty.
+// Loss is a damaged node or, if it has no Ref, an Unknown one. Its keys were at least From, and less than Before unless that is empty.
 type Loss struct {
 	Ref          *block.Ref
 	From, Before string
@@ -37,7 +37,7 @@ func (p *pruner[V]) prune(t Tree[V], from, before string) (Tree[V], error) {
 		return t, nil
 	}
 	n, err := p.load(t)
-	if err != nil && t.ref.Blamed(err) {
+	if err != nil && (t.Dirty() || t.ref.Blamed(err)) {
 		p.losses = append(p.losses, Loss{t.ref, from, before})
 		return Tree[V]{}, nil
 	}

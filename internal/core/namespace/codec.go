@@ -134,13 +134,33 @@ func decodeLeaf(in *codec.Reader, values []*Entry) (weight int) {
 	return weight + len(entries)*int(unsafe.Sizeof(Entry{})) + len(refs)*int(unsafe.Sizeof(block.Ref{}))
 }
 
+// A change starts with one byte: twice its type, and these flags.
+const (
+	displacesToTrash = 1
+	hasTotals        = 1 << 6
+)
+
+func (t Totals) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, t.Bytes), t.Files), t.Dirs)
+}
+
+func decodeTotals(in *codec.Reader) Totals { return Totals{in.Uint(), in.Uint(), in.Uint()} }
+
+func (c *Change) hasTotals() bool { return c.Before != (Totals{}) || c.After != (Totals{}) }
+
 // Append encodes c, but for Who, which a commit stores once for a run of changes.
 func (c *Change) Append(b []byte) []byte {
 	head := byte(c.Type) << 1
 	if c.Trash {
-		head |= 1
+		head |= displacesToTrash
+	}
+	if c.hasTotals() {
+		head |= hasTotals
 	}
 	b = codec.AppendString(append(b, head), c.Path)
+	if c.hasTotals() {
+		b = c.After.append(c.Before.append(b))
+	}
 	switch c.Type {
 	case Put, Update:
 		b = c.Entry.Append(codec.AppendUint(b, uint64(c.Parents)))
@@ -155,7 +175,11 @@ func (c *Change) Append(b []byte) []byte {
 // Decode reads what Append wrote.
 func (c *Change) Decode(in *codec.Reader) {
 	head := in.Byte()
-	c.Type, c.Trash, c.Path = ChangeType(head>>1), head&1 != 0, in.Text()
+	c.Type, c.Trash, c.Path = ChangeType(head&^hasTotals>>1), head&displacesToTrash != 0, in.Text()
+	if head&hasTotals != 0 {
+		c.Before = decodeTotals(in)
+		c.After = decodeTotals(in)
+	}
 	switch c.Type {
 	case Put, Update:
 		c.Parents, c.Entry = int(in.Uint32()), new(Entry)

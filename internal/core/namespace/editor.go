@@ -36,6 +36,9 @@ type Change struct {
 	Entry   *Entry
 	Edits   []extent.Edit
 	Who     string
+
+	// These are the totals of what was at Path, and of what is there now with the parents that were made. An Update has none. Only Skip needs them.
+	Before, After Totals
 }
 
 // Editor derives one version of the tree from another.
@@ -235,15 +238,19 @@ func shared(a, b place) (n int) {
 }
 
 func (e *Editor) move(from, to place) {
-	now := uint32(e.timeMs / 1000)
 	moved := e.attached(from.entry)
-	moved.Moved = now
-	for _, dir := range to.dirs[shared(from, to):] {
-		dir.Arrived = now
-	}
+	moved.Moved = uint32(e.timeMs / 1000)
+	e.arrive(from, to)
 	// Link first: unlinking may drop a leaf, and send to.name to one that is not in memory.
 	e.link(to, moved)
 	e.link(from, nil)
+}
+
+// arrive stamps the directories that a move enters.
+func (e *Editor) arrive(from, to place) {
+	for _, dir := range to.dirs[shared(from, to):] {
+		dir.Arrived = uint32(e.timeMs / 1000)
+	}
 }
 
 func (e *Editor) update(p place, like *Entry) { e.set(p, e.updated(p.entry, like)) }

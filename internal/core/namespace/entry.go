@@ -75,6 +75,9 @@ func NewRoot() *Entry { return &Entry{Mode: 0o755, Changed: 1, Attached: 1} }
 // IsDir reports whether e is a directory.
 func (e *Entry) IsDir() bool { return e.Form == Directory }
 
+// HasEntries reports whether e is a directory that is not empty. The totals say so even where Skip has left the names unknown.
+func (e *Entry) HasEntries() bool { return e.Files != 0 || e.Dirs != 0 }
+
 // Kind is e's form as clients know it.
 func (e *Entry) Kind() api.Kind {
 	switch e.Form {

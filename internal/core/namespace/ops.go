@@ -81,6 +81,8 @@ func (e *Editor) insert(to place, entry *Entry, c Change) (Effect, error) {
 	if err := checkQuota(to.dirs, entry.Totals().minus(to.entry.Totals()), c.Path); err != nil {
 		return Effect{}, err
 	}
+	c.Before = to.entry.Totals()
+	c.After = entry.Totals()
 	e.link(to, entry)
 	return Effect{Change: c, Displaced: to.entry}, nil
 }
@@ -149,7 +151,8 @@ func (e *Editor) rename(op *api.Move) (Effect, error) {
 	}
 	e.move(from, to)
 	e.vacate(op.GetFrom())
-	return Effect{Change: Change{Type: Move, Path: op.GetTo(), From: op.GetFrom(), Trash: !op.GetSkipTrash()}, Displaced: to.entry}, nil
+	c := Change{Type: Move, Path: op.GetTo(), From: op.GetFrom(), Trash: !op.GetSkipTrash(), Before: to.entry.Totals(), After: from.entry.Totals()}
+	return Effect{Change: c, Displaced: to.entry}, nil
 }
 
 func replaceable(op *api.Move, moved, old *Entry) error {
@@ -160,7 +163,7 @@ func replaceable(op *api.Move, moved, old *Entry) error {
 		return refuse(api.Code_IS_DIRECTORY, op.GetTo())
 	case moved.IsDir() && !old.IsDir():
 		return refuse(api.Code_NOT_DIRECTORY, op.GetTo())
-	case !old.Children.Empty():
+	case old.HasEntries():
 		return refuse(api.Code_NOT_EMPTY, op.GetTo())
 	}
 	return nil
@@ -192,7 +195,7 @@ func (e *Editor) copyTo(op *api.Copy, entry *Entry, c Change) (Effect, error) {
 		err = refuse(api.Code_IS_DIRECTORY, c.Path)
 	case op.GetSeen() != 0:
 		err = e.guard(c.Path, op.GetSeen(), true)
-	case !op.GetForce() && !to.entry.Children.Empty():
+	case !op.GetForce() && to.entry.HasEntries():
 		err = api.Errorf(api.Code_NOT_EMPTY, c.Path, "replacing it needs the version seen, or force")
 	}
 	if err == nil {
@@ -213,7 +216,7 @@ func (e *Editor) remove(op *api.Remove) (Effect, error) {
 		err = refuse(api.Code_NOT_DIRECTORY, op.GetPath())
 	case op.GetOnly() == api.Kind_FILE && at.entry.IsDir():
 		err = refuse(api.Code_IS_DIRECTORY, op.GetPath())
-	case !op.GetRecursive() && !at.entry.Children.Empty():
+	case !op.GetRecursive() && at.entry.HasEntries():
 		err = refuse(api.Code_NOT_EMPTY, op.GetPath())
 	case op.GetSeen() != 0 && !planted.On(planted.DropDeleteGuard):
 		err = e.guard(op.GetPath(), op.GetSeen(), true)
@@ -223,7 +226,8 @@ func (e *Editor) remove(op *api.Remove) (Effect, error) {
 	}
 	e.link(at, nil)
 	e.vacate(op.GetPath())
-	return Effect{Change: Change{Type: Remove, Path: op.GetPath(), Trash: op.GetRecursive() || !op.GetSkipTrash()}, Displaced: at.entry}, nil
+	c := Change{Type: Remove, Path: op.GetPath(), Trash: op.GetRecursive() || !op.GetSkipTrash(), Before: at.entry.Totals()}
+	return Effect{Change: c, Displaced: at.entry}, nil
 }
 
 func (e *Editor) setMetadata(op *api.Update) (Effect, error) {

@@ -71,7 +71,7 @@ func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, e
 	}
 	e.set(at, file)
 	like.Size = uint64(len(file.Data)) // See Change.Weight.
-	change := Change{Type: Patch, Path: path, Entry: like, Edits: edits, Trash: result.GetTrashed()}
+	change := Change{Type: Patch, Path: path, Entry: like, Edits: edits, Trash: result.GetTrashed(), Before: former.Totals(), After: file.Totals()}
 	return Effect{Change: change, Displaced: former, Patched: result}, nil
 }
 
@@ -105,6 +105,7 @@ func (e *Editor) PatchToTrash(op *api.Patch, path string, start *Entry, copied m
 	if err != nil {
 		return Effect{}, err
 	}
+	change.After = item.Totals()
 	return Effect{Change: change, Displaced: item}, nil
 }
 

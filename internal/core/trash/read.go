@@ -94,6 +94,18 @@ func (r Reader) Get(t Trash, id ID) (Item, error) {
 	return Item{}, nil
 }
 
+// Recent yields the items that the next checkpoint will add to the stored tree. It reads no block.
+func (r Reader) Recent(t Trash) iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		t.base.Runs = nil
+		for item, err := range r.Scan(t, Range{To: Newest}) {
+			if err == nil && !yield(item) {
+				return
+			}
+		}
+	}
+}
+
 // Range selects the items from one ID up to, and not including, another.
 type Range struct {
 	From, To    ID

@@ -21,6 +21,7 @@ type checkpoints struct {
 	reloaded chan *commitlog.State
 	busy     bool
 	writing  time.Time // This is when the first commit of the checkpoint being written was made, or zero.
+	damage   string    // This is the Damage that was logged last.
 
 	// These describe the commits that no checkpoint has begun on. One that changes nothing does not count.
 	first time.Time   // This is when the first was made, or zero if there is none.
@@ -53,7 +54,10 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 	filling := seq.tailFill(head) >= checkpointAt // Commits that change nothing fill the tail too.
 	switch {
 	case cp.busy:
-	case head.Base < head.Checkpoint.Number:
+	case head.NeedsReload():
+		if head.Damage != nil {
+			seq.reportDamage(head.Damage)
+		}
 		cp.busy = true
 		seq.reload(ctx, nil)
 	case cp.first.IsZero() && !filling:
@@ -69,6 +73,18 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 		seq.background(ctx, func() error { return seq.checkpoint(ctx, head, replies) })
 	}
 	return nil
+}
+
+// errDamagedTail names no path, since any token may ask for the status.
+var errDamagedTail = errors.New(`the tail changes a damaged block: see the committer's log, and "A damaged block" in docs/operations.md`)
+
+// reportDamage tells an operator why no checkpoint is being made.
+func (seq *sequencer) reportDamage(damage error) {
+	seq.checkpointFailed(errDamagedTail)
+	if damage.Error() != seq.checkpoints.damage {
+		seq.checkpoints.damage = damage.Error()
+		seq.cfg.Logger.Warn("checkpoints wait for a damaged block", "error", damage)
+	}
 }
 
 // background runs a step beside the loop. If it fails, so does the epoch.

@@ -8,8 +8,11 @@ package commit
 //	     before its time         slowly, and so in larger batches
 //
 // The commit that announces a checkpoint is never held back, since it is what empties the tail.
+//
+// While a damaged block keeps checkpoints from being made, the room beyond slowAt is kept for the writes that give up what was lost.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -37,17 +40,33 @@ func (seq *sequencer) tailPause() time.Duration {
 	return time.Duration((fill-slowAt)/(1-slowAt)*float64(maxPause)) - time.Since(seq.lastCommit)
 }
 
-// admit returns the requests that may go in the next commit. If the tail is full it refuses them, and returns none.
+// admit returns the requests that may go in the next commit. If the tail is full it refuses them.
 func (seq *sequencer) admit(head *commitlog.State, requests []*pending) []*pending {
 	if seq.full.Load() {
 		requests = seq.refuseGrowth(requests)
 	}
-	if seq.tailFill(head) < 1 {
+	fill := seq.tailFill(head)
+	if fill < slowAt || fill < 1 && head.Damage == nil {
 		return requests
 	}
+	var admitted []*pending
 	for _, p := range requests {
+		if fill < 1 && discards(p) {
+			admitted = append(admitted, p)
+			continue
+		}
 		seq.Shed.Add(1)
 		p.fail(api.Errorf(api.Code_OVERLOADED, "", "checkpoints have fallen too far behind: see 'coppice status'"))
 	}
-	return nil
+	return admitted
+}
+
+// Discarder is who the changes of a discard are made by.
+const Discarder = "(discard)"
+
+// discards reports whether p is part of a discard, or only empties the trash.
+func discards(p *pending) bool {
+	ops := p.GetWrite().GetOps()
+	other := func(op *api.Op) bool { return op.GetEmptyTrash() == nil }
+	return p.who == Discarder || len(ops) > 0 && !slices.ContainsFunc(ops, other)
 }

@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -11,13 +12,18 @@ import (
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
-// Advance returns s after the commits that follow it.
-func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, error) {
-	return l.advance(ctx, l.BlockStore.Urgent(ctx), s, commits)
+type replayOptions struct {
+	pastDamage bool // A change that needs a damaged block is skipped, and does not fail the replay.
 }
 
-func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []*Commit) (*State, error) {
+// Advance returns s after the commits that follow it.
+func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, error) {
+	return l.advance(ctx, l.BlockStore.Urgent(ctx), s, commits, replayOptions{})
+}
+
+func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []*Commit, options replayOptions) (*State, error) {
 	d := NewDraft(src, s)
+	d.replayOptions = options
 	l.warmCatalog(d, rowsOf(s, commits))
 	var once sync.Once
 	d.quick, d.fetch = l.BlockStore.Passing(), func(cold []string) {
@@ -69,6 +75,10 @@ func (d *Draft) Replay(c *Commit) error {
 	for _, i := range left {
 		var err error
 		displaced[i], err = d.Tree.Replay(&c.Changes[i])
+		if d.pastDamage && errors.Is(err, api.Code_CORRUPT) {
+			d.state.Damage = err
+			displaced[i], err = d.Tree.Skip(&c.Changes[i], err)
+		}
 		if namespace.Absent(err) {
 			err = api.Errorf(api.Code_CORRUPT, "", "change %d does not fit the tree: %v", i, err)
 		}

@@ -143,7 +143,7 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, d
 		return nil, err
 	}
 	commits, partial := narrow(commits, dir)
-	opened, err := l.advance(ctx, l.BlockStore.Scan(ctx, scanTimeout), start, commits)
+	opened, err := l.advance(ctx, l.BlockStore.Scan(ctx, scanTimeout), start, commits, replayOptions{pastDamage: true})
 	if err != nil {
 		return nil, err
 	}

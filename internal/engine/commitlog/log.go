@@ -95,6 +95,8 @@ func (l Log) StateAt(ctx context.Context, s *State, head ID) (*State, error) {
 // Loader builds the state at a head. It keeps the commits that a failed attempt has fetched, so that the next goes on from there.
 type Loader struct {
 	Log
+	// PastDamage has StateAt skip the changes that need a damaged block, rather than fail. See Version.Damage.
+	PastDamage bool
 
 	mu      sync.Mutex
 	fetched map[ID]*Commit // These are keyed without their hashes, and are all after the newest checkpoint.
@@ -156,7 +158,7 @@ func (l *Loader) StateAt(ctx context.Context, s *State, head ID) (*State, error)
 			return nil, err
 		}
 	}
-	s, err = l.advance(ctx, src, s, commits)
+	s, err = l.advance(ctx, src, s, commits, replayOptions{pastDamage: l.PastDamage})
 	if err != nil {
 		return nil, err
 	}
@@ -180,15 +182,21 @@ func (l Log) guide(ctx context.Context, s *State, commits []*Commit) error {
 	return nil
 }
 
+// NeedsReload reports whether s has a newer checkpoint than it was built on, or has damage that may have been mended.
+func (s *State) NeedsReload() bool { return s.Base < s.Checkpoint.Number || s.Damage != nil }
+
 // Reload builds the state that latest returns again, on its newest checkpoint. That
 // frees the tail and the dirty nodes, and is how a server adopts a checkpoint's blocks.
 // It runs beside whatever moves latest on, and returns when it has nearly caught
 // up; CatchUpAtOnce does the rest. If that fails, Reload can go on from s, which is otherwise nil.
 func (l Log) Reload(ctx context.Context, s *State, latest func() *State) (_ *State, err error) {
-	if s == nil {
-		s, err = l.Start(ctx, latest().Checkpoint)
-	} else {
+	switch {
+	case s != nil:
 		s, err = l.CatchUp(ctx, s, latest())
+	case latest().Damage != nil:
+		s, err = l.mend(ctx, latest)
+	default:
+		s, err = l.Start(ctx, latest().Checkpoint)
 	}
 	const maxRounds = 8 // if it gains no ground, the loop that it chases must wait for it
 	for round := 0; round < maxRounds && err == nil; round++ {
@@ -206,7 +214,7 @@ func (l Log) CatchUp(ctx context.Context, s, now *State) (*State, error) {
 	if s.Number < now.Base {
 		return now, nil // it is on a newer checkpoint still
 	}
-	return l.Advance(ctx, s, now.Since(s.Number))
+	return l.advance(ctx, l.BlockStore.Urgent(ctx), s, now.Since(s.Number), replayOptions{pastDamage: now.Damage != nil})
 }
 
 // CatchUpAtOnce is CatchUp for a caller that others wait for. It fails rather than fetch a block.

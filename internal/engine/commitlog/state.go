@@ -19,6 +19,9 @@ type Version struct {
 	Changes int    // how many those are
 	// Partial says that it is right only for the directory that it was opened for.
 	Partial bool
+	// Damage is set if a replay has skipped a change, because a block is damaged. What that touched cannot
+	// be read, and all else is right: see namespace.Editor.Skip. No checkpoint can be made of such a version.
+	Damage error
 }
 
 // State is a version together with its trash, its catalog, and the commits that made it. It is immutable.
@@ -70,6 +73,7 @@ type Draft struct {
 	quick      block.Source
 	fetch      func(cold []string)
 	fetchSpots func(cold []namespace.Spots)
+	replayOptions
 }
 
 // NewDraft starts from s, and reads through src.

@@ -43,7 +43,7 @@ func (l Log) WarmWithin(src block.Source, root *namespace.Entry, paths []string,
 func warm(e *namespace.Editor, quick, src block.Source, paths []string) {
 	level := &levelSource{Source: quick, wanted: map[block.Hash]*block.Ref{}}
 	for range maxWarmRounds {
-		if paths = e.Prepare(paths, level); len(paths) == 0 || !level.fetch(src) {
+		if paths = e.Prepare(paths, level); len(paths) == 0 || len(level.wanted) == 0 || !level.fetch(src) {
 			return // whoever needs a block that failed will come to it, and report it
 		}
 	}

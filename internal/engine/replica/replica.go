@@ -148,7 +148,7 @@ func (r *Replica) Run(ctx context.Context) {
 			continue
 		}
 		timeout = firstTimeout
-		if s := r.Current(); s != nil && s.Base < s.Checkpoint.Number && !led && reloaded == nil {
+		if s := r.Current(); s != nil && s.NeedsReload() && !led && reloaded == nil {
 			reload(nil)
 		}
 		select {
@@ -175,10 +175,12 @@ func (r *Replica) follow(ctx context.Context, timeout time.Duration) (led bool, 
 	target, s, led := r.takeOffer()
 	now := r.Current()
 	switch {
-	case s != nil && (now == nil || s.Number > now.Number || s.Base > now.Base):
+	case s != nil && (now == nil || s.Number > now.Number || s.Base > now.Base || now.Damage != nil):
 	case target.Number == 0 || now != nil && now.Number == target.Number:
 		return led, nil
 	default:
+		// Damage is taken for real only once an attempt has failed: the store may have garbled its answers.
+		r.loader.PastDamage = timeout > firstTimeout || now != nil && now.Damage != nil
 		if timeout > firstTimeout {
 			now = nil // its blocks may be what is missing
 		}
@@ -266,6 +268,9 @@ func (r *Replica) awaitCheckpoint(ctx context.Context) {
 
 // adopt reports false if the last few commits need a block that is not here. Readers must not wait for it.
 func (r *Replica) adopt(reloaded *commitlog.State) bool {
+	if reloaded.Damage != nil && r.Current().Damage == nil {
+		return true // It has been mended meanwhile.
+	}
 	s, err := r.log.CatchUpAtOnce(reloaded, r.Current())
 	if err == nil {
 		r.publish(s)

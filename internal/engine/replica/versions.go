@@ -155,7 +155,14 @@ func (r *Replica) open(ctx context.Context, s *commitlog.State, number uint64, d
 	usable := func(v *commitlog.Version) bool {
 		return v != nil && v.Number == number && b.CheckBase(number, v.Base) == nil
 	}
-	v := r.versionCache.nearest(number)
+	nearest := func() *commitlog.Version {
+		v := r.versionCache.nearest(number)
+		if v != nil && v.Damage != nil && s.Damage == nil {
+			return nil // The block may have been put back since.
+		}
+		return v
+	}
+	v := nearest()
 	if !usable(v) {
 		select {
 		case r.versionCache.builders <- struct{}{}:
@@ -163,7 +170,7 @@ func (r *Replica) open(ctx context.Context, s *commitlog.State, number uint64, d
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		if v = r.versionCache.nearest(number); !usable(v) {
+		if v = nearest(); !usable(v) {
 			var err error
 			if v, err = r.build(ctx, s, number, v, dir); err != nil {
 				return nil, err

@@ -145,7 +145,7 @@ func (j *job) open(ctx context.Context) (left []span, err error) {
 		return nil, nil // another call has finished it
 	case j.seen != 0:
 		return nil, api.Errorf(api.Code_CONFLICT, j.req.GetPath(), "it was replaced during the import")
-	case dir.Entry != nil && (!dir.IsDir() || !dir.Children.Empty()):
+	case dir.Entry != nil && (!dir.IsDir() || dir.HasEntries()):
 		return nil, api.Errorf(api.Code_EXISTS, j.req.GetPath(), "an import needs a new or empty directory")
 	}
 	return j.begin(ctx, stale)

@@ -1,0 +1,219 @@
+package namespace_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+)
+
+var skipSeeds = flag.Int("skip-seeds", 15, "how many trees TestSkippingGivesNoWrongAnswer damages")
+
+// rotten is a Source in which one block in so many is damaged.
+type rotten struct {
+	block.Source
+	oneIn uint8
+}
+
+func (r rotten) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if ref.Pack.Kind == block.Nodes && ref.Hash[0]%r.oneIn == 0 {
+		return nil, ref.Corrupt("rotten")
+	}
+	return r.Source.Load(ref, decode)
+}
+
+func corrupt(err error) bool { return errors.Is(err, api.Code_CORRUPT) }
+
+// skipDirs are where drawSkipOp acts. Most names go to the first few, which so get inner nodes and insert buffers.
+var skipDirs = []string{"/a", "/b", "/a/01", "/a/01/02", "/b/03", ""}
+
+func drawSkipPath(rng *rand.Rand) string {
+	dir := rng.IntN(1 + rng.IntN(len(skipDirs)))
+	return fmt.Sprintf("%s/%02d", skipDirs[dir], rng.IntN(60/(1+dir*dir)+4))
+}
+
+func drawSkipOp(rng *rand.Rand) *api.Op {
+	forms := []string{
+		"put %[1]s x", "put %[1]s xy -replace", "put %[1]s xyz -replace", "patch %[1]s more -append", "touch %[1]s mtime=7",
+		"mkdir %[1]s", "mkdir -p %[1]s/01/02", "rm %[1]s", "rm %[1]s", "rm -r %[1]s -force", "mv %s %s -replace", "mv %s %s", "cp %s %s -replace",
+	}
+	return optest.Parse(fmt.Sprintf(forms[rng.IntN(len(forms))], drawSkipPath(rng), drawSkipPath(rng)))
+}
+
+func picture(e *namespace.Entry) string {
+	if e == nil {
+		return "nothing"
+	}
+	return fmt.Sprint(e.Form, e.Mode, e.Moved, e.Arrived, e.Mtime, e.Changed, e.Attached, e.Totals())
+}
+
+// wantSameUntilDamage checks that got yields what want does, unless it stops short and reports damage.
+func wantSameUntilDamage[T any](t *testing.T, got, want iter.Seq2[T, error], show func(T) string) {
+	t.Helper()
+	var rest []string
+	for item, err := range want {
+		must(t, err)
+		rest = append(rest, show(item))
+	}
+	for item, err := range got {
+		if corrupt(err) {
+			return
+		}
+		must(t, err)
+		if len(rest) == 0 || show(item) != rest[0] {
+			t.Fatalf("got %s, want the first of %q", show(item), rest)
+		}
+		rest = rest[1:]
+	}
+	if len(rest) > 0 {
+		t.Fatalf("%q are left out in silence", rest)
+	}
+}
+
+// Two servers follow one log, and only one can read every block. Either may commit.
+// Whatever the other answers must be what the first does, or else that there is damage.
+func TestSkippingGivesNoWrongAnswer(t *testing.T) {
+	var skipped, answered int
+	for seed := range uint64(*skipSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 0))
+			h := newHistory(t, 4+2*rng.IntN(4))
+			h.do("mkdir -p /a/01/02; mkdir -p /b/03")
+			for i := range 400 {
+				_, _ = h.apply(drawSkipOp(rng))
+				if i%50 == 49 {
+					h.next()
+					h.checkpoint()
+				}
+			}
+			p := newSkipper(t, h, rotten{h.blocks, uint8(4 + rng.IntN(20))})
+			for range 120 {
+				p.step(drawSkipOp(rng), rng.IntN(3) == 0)
+			}
+			p.checkWritingOut()
+			skipped += p.skipped
+			answered += p.answered
+		})
+	}
+	if skipped < *skipSeeds || answered < 1000**skipSeeds {
+		t.Errorf("only %d changes were skipped, and %d lookups answered after one", skipped, answered)
+	}
+}
+
+// skipper is a server that lacks some of the blocks of a history.
+type skipper struct {
+	namespace.Reader
+	*namespace.Editor
+	t                 *testing.T
+	h                 *history
+	skipped, answered int
+}
+
+func newSkipper(t *testing.T, h *history, src block.Source) *skipper {
+	p := &skipper{Reader: h.Reader, t: t, h: h}
+	p.Source = src
+	p.Editor = namespace.NewEditor(p.Reader, h.Freeze())
+	return p
+}
+
+// step makes one version on both servers, and compares them.
+func (p *skipper) step(op *api.Op, commits bool) {
+	t, h := p.t, p.h
+	wantBefore, gotBefore := h.next(), p.Freeze()
+	p.Begin(h.version, int64(h.version)*1000)
+	if namespace.Check(op) != nil {
+		return
+	}
+	if commits {
+		_, got := p.Do(op)
+		if corrupt(got) {
+			return
+		}
+		if _, want := h.Do(op); api.CodeOf(got) != api.CodeOf(want) {
+			t.Fatalf("{%v} gives %v, want %v", op, got, want)
+		}
+	} else if effect, err := h.Do(op); err == nil && effect.Type != 0 {
+		p.follow(effect)
+	}
+
+	want, got := h.Freeze(), p.Freeze()
+	wantSameUntilDamage(t, p.Diff("/", gotBefore, got), h.Diff("/", wantBefore, want), func(d namespace.Difference) string {
+		return d.Path + picture(d.Before) + picture(d.After)
+	})
+	for _, dir := range skipDirs {
+		for i := range 64 {
+			p.lookUp(got, want, fmt.Sprintf("%s/%02d", dir, i))
+		}
+	}
+	for _, path := range []string{"/", "/a", "/b"} {
+		p.lookUp(got, want, path)
+	}
+}
+
+func (p *skipper) follow(effect namespace.Effect) {
+	displaced, err := p.Replay(&effect.Change)
+	if corrupt(err) {
+		p.skipped++
+		displaced, err = p.Skip(&effect.Change, err)
+	}
+	must(p.t, err)
+	if displaced.Totals() != effect.Displaced.Totals() && effect.Type != namespace.Update {
+		p.t.Fatalf("%+v displaces %s, want %s", effect.Change, picture(displaced), picture(effect.Displaced))
+	}
+	if effect.Displaced != nil && displaced.Unknown() == nil && picture(displaced) != picture(effect.Displaced) {
+		p.t.Fatalf("%+v displaces %s, want %s", effect.Change, picture(displaced), picture(effect.Displaced))
+	}
+}
+
+func (p *skipper) lookUp(gotRoot, wantRoot *namespace.Entry, path string) {
+	got, err := p.Lookup(gotRoot, path)
+	if corrupt(err) {
+		return
+	}
+	p.answered += min(p.skipped, 1)
+	want, wantErr := p.h.Lookup(wantRoot, path)
+	if api.CodeOf(err) != api.CodeOf(wantErr) || picture(got.Entry) != picture(want.Entry) {
+		p.t.Fatalf("%s is %s (%v), want %s (%v)", path, picture(got.Entry), err, picture(want.Entry), wantErr)
+	}
+	if err != nil || !got.IsDir() {
+		return
+	}
+	for _, l := range []namespace.Listing{{}, {After: "30"}} {
+		wantSameUntilDamage(p.t, p.List(got.Entry, l), p.h.List(want.Entry, l), func(e namespace.Named) string { return e.Name + picture(e.Entry) })
+	}
+}
+
+// checkWritingOut checks that nothing unknown can be checkpointed, and that a salvage brings back nothing stale.
+func (p *skipper) checkWritingOut() {
+	for _, path := range append([]string{"/"}, skipDirs[:5]...) {
+		dir, err := p.Lookup(p.Freeze(), path)
+		if err != nil || !dir.IsDir() {
+			continue
+		}
+		p.h.checkpoints++
+		w := block.NewWriter(block.PackID{Number: p.h.checkpoints}, func(block.PackID, []byte) {})
+		_, err = namespace.NewCheckpointer(p.Reader, w, w).Checkpoint(dir.Entry)
+		if _, why := dir.FindUnknown(path); corrupt(err) != corrupt(why) {
+			p.t.Fatalf("a checkpoint of %s gives %v, and what is unknown there is %v", path, err, why)
+		}
+		salvaged, _, err := p.Salvage(dir.Entry)
+		must(p.t, err)
+		all := p.h.list(p.h.stat(path).Entry, namespace.Listing{})
+		for _, e := range p.h.list(salvaged, namespace.Listing{}) {
+			same := func(other namespace.Named) bool {
+				return other.Name == e.Name && picture(other.Entry) == picture(e.Entry)
+			}
+			if !slices.ContainsFunc(all, same) {
+				p.t.Fatalf("a salvage of %s has %s as %s", path, e.Name, picture(e.Entry))
+			}
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package commitlog
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/trash"
+)
+
+// mendPause is the time between tries at a block that the tail changes, and that was damaged.
+const mendPause = 5 * time.Second
+
+// mend builds the newest state again from its checkpoint. The result has no Damage if the
+// block has been put back, or if what was unknown has been discarded. Otherwise that says what is left.
+func (l Log) mend(ctx context.Context, latest func() *State) (*State, error) {
+	retry.Sleep(ctx, mendPause)
+	now := latest()
+	s, err := l.Start(ctx, now.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	s, err = l.advance(ctx, l.BlockStore.Urgent(ctx), s, now.Since(s.Number), replayOptions{pastDamage: true})
+	if err != nil {
+		return nil, err
+	}
+	s.Damage = s.findUnknown()
+	return s, nil
+}
+
+// findUnknown returns an error that tells an operator of one thing in s that a checkpoint could not write, if there is any.
+func (s *State) findUnknown() error {
+	const remedy = "%s needs a damaged block: put back a good copy, or give up what is lost with 'coppice %s': %w"
+	if dir, why := s.Root.FindUnknown("/"); why != nil {
+		return fmt.Errorf(remedy, dir, "discard "+dir, why)
+	}
+	for item := range trash.NewReader(nil).Recent(s.Trash) {
+		if _, why := item.Entry.FindUnknown(item.Path); why != nil {
+			return fmt.Errorf(remedy, "the trash's "+item.Path, "trash empty "+item.ID.String(), why)
+		}
+	}
+	return nil
+}
