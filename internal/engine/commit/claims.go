@@ -229,6 +229,7 @@ func (tx transaction) mark(op *api.Mark) error {
 	case op.GetAgain() && unclaimed > 0:
 		unclaimed--
 	}
+	wasLive := live
 	switch op.GetCount() {
 	case api.Mark_CLAIMED:
 		live, err = tx.claimMark(op)
@@ -239,7 +240,8 @@ func (tx transaction) mark(op *api.Mark) error {
 		unclaimed++
 	case api.Mark_NOT_COUNTED:
 	}
-	if live+unclaimed == file.Writers() {
+	// A new claim stamps the file even if it takes a dead writer's place, so that its version is exact.
+	if live == wasLive && live+unclaimed == file.Writers() {
 		return nil
 	}
 	return tx.setWriters(op.GetPath(), live+unclaimed)
