@@ -29,7 +29,9 @@ func TestOneBadRequestDoesNotFailItsBatch(t *testing.T) {
 			{"put /file/x", api.Code_NOT_DIRECTORY},
 			{"put /dir -replace", api.Code_IS_DIRECTORY},
 			{"mv /dir /dir/in", api.Code_CYCLE},
-			{"put /dir/half; rm /file -trash; name half; cp /dir /copy; put /taken", api.Code_EXISTS},
+			// The first of these comes last in its commit, since it names its own version. Others follow the second.
+			{"put /dir/half; rm /file -trash; name own; cp /dir /copy; put /taken", api.Code_EXISTS},
+			{"put /dir/half; rm /file -trash; name half at=2; cp /dir /copy; put /taken", api.Code_EXISTS},
 			{"release half", api.Code_NOT_FOUND},
 			{"name future at=99", api.Code_INVALID},
 			{"put /last", api.Code_OK},
@@ -47,6 +49,7 @@ func TestOneBadRequestDoesNotFailItsBatch(t *testing.T) {
 				t.Errorf("the trash holds %v: %v", item.Path, err)
 			}
 		}
+		wantCode(t, n.Send(Write("release own")), api.Code_NOT_FOUND)
 	})
 }
 
