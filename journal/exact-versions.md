@@ -9,6 +9,7 @@ the paths that this version has vacated. Without that, a removal's version could
 
 - The look goes down only through entries that this commit has changed, and only in dirty nodes. So it loads nothing, and runs in the parallel jobs too.
 - Writes that wait have their own lane. In their token's lane they would fill every batch. Each remembers the path that stopped it, so a commit looks at a contended path once.
+- Tokens take turns at the first place of a commit, or one token's backlog would [hold up the others](bugs/one-tokens-waiting-writes-held-up-others.md).
 - A transaction that names or pins its own version closes its commit. Last place alone could starve it, and first place everybody else. So once it has waited it goes first, in every second commit at most.
 
 | option | why not |

@@ -21,8 +21,9 @@ import (
 //
 //	writes that have waited, oldest first ─▶ new writes ─▶ one that closes the commit
 //
-// The oldest write meets a commit in which nothing has changed, so none starves. One that closes cannot go first in that way, or
-// nobody else would commit. Once it has waited, it gets a commit to itself, but never two commits running.
+// The very first meets a commit in which nothing has changed. Tokens take turns at that place, each with its oldest write, so none starves.
+// One that closes cannot go first in that way, or nobody else would commit. Once it has waited, it gets a commit to itself,
+// also by turns, but never two commits running.
 //
 // The price is that one name is replaced only once in a commit. Finer stamps would lift that, but no read can address the middle of a commit.
 
@@ -149,12 +150,15 @@ func (b *batch) wait(p *pending) {
 // fillWithWaiting applies those of the writes that have waited whose turn has come. It reports whether there is room for new ones.
 func (b *batch) fillWithWaiting(waiting []*pending) bool {
 	seq := b.sequencer
-	first := slices.IndexFunc(waiting, func(p *pending) bool { return p.closes })
-	if first >= 0 && !seq.closedEarly {
-		b.addClosing(waiting[first])
-		waiting = slices.Delete(waiting, first, first+1)
+	if !seq.closedEarly && slices.ContainsFunc(waiting, func(p *pending) bool { return p.closes }) {
+		seq.queue.giveTurn(waiting, true)
+		b.addClosing(waiting[0])
+		waiting = waiting[1:]
 	}
 	seq.closedEarly = b.closed
+	if !b.closed {
+		seq.queue.giveTurn(waiting, false)
+	}
 
 	ops, bytes := seq.cfg.MaxBatch, maxBatchBytes
 	room := func() bool { return !b.closed && ops > 0 && bytes > 0 }

@@ -37,6 +37,7 @@ type pending struct {
 	size     int
 	arrival  int64  // It orders the requests of a lane.
 	ticket   int64  // It orders the requests that have had to wait for a later commit, and is 0 for the others.
+	turn     int64  // It is the ticket, or a later number if its token has since gone first in a commit.
 	obstacle string // This is the path that it last had to wait for.
 	passed   int    // So many batches have had no room left for its token.
 	closes   bool   // Nothing may follow it in its commit.
@@ -172,7 +173,35 @@ func (q *queue) issueTicket(p *pending) bool {
 	}
 	q.tickets++
 	p.ticket = q.tickets
+	p.turn = q.tickets
 	return true
+}
+
+// giveTurn moves to the front the oldest request of the token that has not been there for longest, and sends that token
+// to the end of the round. Requests that close their commit have a round of their own.
+func (q *queue) giveTurn(waiting []*pending, closes bool) {
+	next := -1
+	for i, p := range waiting {
+		if p.closes == closes && (next < 0 || p.turn < waiting[next].turn) {
+			next = i
+		}
+	}
+	if next < 0 {
+		return
+	}
+	first := waiting[next]
+	copy(waiting[1:], waiting[:next])
+	waiting[0] = first
+
+	q.mu.Lock()
+	q.tickets++
+	turn := q.tickets
+	q.mu.Unlock()
+	for _, p := range waiting {
+		if p.closes == closes && p.who == first.who {
+			p.turn = turn
+		}
+	}
 }
 
 // takeWaiting returns all the requests that have had to wait, oldest first.
