@@ -134,6 +134,9 @@ func (g Getter) tree(ctx context.Context, from, local string) error {
 	if !top.IsDir() {
 		return g.File(ctx, from, local)
 	}
+	if err := g.checkFinished(ctx, from); err != nil {
+		return err
+	}
 	g.Progress.Total.Add(int64(top.Size))
 	g.Progress.done(0, top.Version)
 	if err := os.MkdirAll(local, dirMode(top)); err != nil {
@@ -145,6 +148,23 @@ func (g Getter) tree(ctx context.Context, from, local string) error {
 	}
 	defer root.Close()
 	return g.walk(ctx, from, root)
+}
+
+// checkFinished fails if the copy would meet an unfinished file. It comes before anything is
+// written, since a second try is of another version, and must find nothing left of the first.
+func (g Getter) checkFinished(ctx context.Context, from string) error {
+	if g.Unfinished {
+		return nil
+	}
+	for info, err := range g.View.Walk(ctx, from) {
+		if err != nil {
+			return err
+		}
+		if info.Unfinished {
+			return client.UnfinishedError(api.Join(from, info.Name))
+		}
+	}
+	return nil
 }
 
 // dirMode keeps a directory writable by its owner, who has yet to fill it.

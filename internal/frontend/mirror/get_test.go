@@ -1,0 +1,42 @@
+package mirror
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// A job finishes its output and removes its scratch files while the copy waits for that output.
+func TestACopyThatWaitsForAFinishIsStillOfOneVersion(t *testing.T) {
+	cluster, ctx, local := servertest.Start(t, 1), t.Context(), t.TempDir()
+	job := cluster.Client()
+	files := job.Begin().Mkdir("/run/a-scratch", client.MkdirOptions{Parents: true}).Put("/run/out", []byte("results"), client.PutOptions{})
+	mark, _, err := job.Mark(ctx, "/run/out", client.MarkOptions{Before: files})
+	if err != nil {
+		t.Fatal(err)
+	}
+	finished := make(chan error, 1)
+	time.AfterFunc(300*time.Millisecond, func() {
+		_, err := mark.Finish(ctx, job.Begin().Remove("/run/a-scratch", client.RemoveOptions{}))
+		finished <- err
+	})
+
+	getter := Getter{View: cluster.Client().View, Progress: new(Progress)}
+	err = getter.Tree(ctx, "/run", local)
+	if err := <-finished; err != nil {
+		t.Fatal(err)
+	}
+	if errors.Is(err, client.ErrUnfinished) { // The machine is so busy that the finish came too late.
+		err = getter.Tree(ctx, "/run", local)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := os.ReadDir(local); err != nil || len(got) != 1 || got[0].Name() != "out" {
+		t.Errorf("the copy holds %v, which no version did: %v", got, err)
+	}
+}
