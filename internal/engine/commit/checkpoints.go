@@ -57,6 +57,7 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 	case head.NeedsReload():
 		if head.Damage != nil {
 			seq.reportDamage(head.Damage)
+			seq.giveWayOnce(ctx)
 		}
 		cp.busy = true
 		seq.reload(ctx, nil)
@@ -85,6 +86,19 @@ func (seq *sequencer) reportDamage(damage error) {
 		seq.checkpoints.damage = damage.Error()
 		seq.cfg.Logger.Warn("checkpoints wait for a damaged block", "error", damage)
 	}
+}
+
+// giveWayOnce offers the lead to another server, which may have replayed the tail before the block was damaged, and so can make a checkpoint.
+func (seq *sequencer) giveWayOnce(ctx context.Context) {
+	if seq.gaveWay || seq.cfg.Resign == nil {
+		return
+	}
+	seq.gaveWay = true
+	seq.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_ = seq.cfg.Resign(ctx) // If nobody else can lead, this server goes on.
+	})
 }
 
 // background runs a step beside the loop. If it fails, so does the epoch.

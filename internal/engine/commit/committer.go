@@ -114,6 +114,8 @@ type Committer struct {
 	cfg   Config
 	queue queue
 	clock commitlog.Clock // for the batch loop; it outlasts epochs, however short
+	// gaveWay is for the batch loop too. It says that this server has resigned because of a damaged block: all may lack it.
+	gaveWay bool
 
 	health  checkpointHealth
 	writes  writeHealth

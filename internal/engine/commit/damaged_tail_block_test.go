@@ -1,8 +1,10 @@
 package commit_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -115,6 +117,24 @@ func TestAGoodCopyMendsATailThatWasSkippedAndLosesNothing(t *testing.T) {
 		item, err := b.Log.TrashReader(t.Context()).Get(s.Trash, s.Trash.Floor.ID)
 		if err != nil || item.Entry == nil || item.Entry.Data != "old" {
 			t.Errorf("the trash holds %+v (%v)", item, err)
+		}
+	})
+}
+
+// Another server may still have the whole version in memory. But all may be as badly off, and then one must lead.
+func TestACommitterThatHasSkippedGivesWayOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		damageTail(t, c)
+		var resigned atomic.Int64
+		c.Resign = func(context.Context) error {
+			resigned.Add(1)
+			return nil
+		}
+		b := c.Lead("b", commit.Options{})
+		Pass(10 * time.Minute)
+		b.Do("put /sound/g")
+		if got := resigned.Load(); got != 1 {
+			t.Errorf("it resigned %d times", got)
 		}
 	})
 }

@@ -34,6 +34,8 @@ type Cluster struct {
 	WatchMarker bool
 	// Hedge makes the nodes started from now on repeat slow requests and share their link to the store, as servers do.
 	Hedge bool
+	// Resign, if it is set, is how the nodes started from now on ask for another leader.
+	Resign func(context.Context) error
 
 	t     *testing.T
 	mu    sync.Mutex
@@ -86,7 +88,7 @@ func (c *Cluster) Start(name string, options commit.Options) *Node {
 	}
 	n.Log.BlockStore = blockstore.New(ctx, blocks)
 	n.Replica = replica.New(n.Log, reg, logger)
-	cfg := commit.Config{Options: options, Log: n.Log, Register: reg, Replica: n.Replica, Logger: logger}
+	cfg := commit.Config{Options: options, Log: n.Log, Register: reg, Replica: n.Replica, Resign: c.Resign, Logger: logger}
 
 	var running sync.WaitGroup
 	if c.WatchMarker {
