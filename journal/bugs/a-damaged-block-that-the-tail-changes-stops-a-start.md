@@ -15,7 +15,7 @@ server stopped before the next checkpoint. None could then start until a good co
 
 An old version whose replay meets a damaged block is opened in the same way.
 
-**Tests.** `TestADamagedDirectoryThatTheTailChangesDoesNotStopAStart` and the others of its file in `engine/commit`, and `TestDiscardGivesUpABlockThatTheTailChanges` in `cli`.
+**Tests.** `TestADamagedDirectoryThatTheTailChangesDoesNotStopAStart` and `skipped_tail_test.go` in `engine/commit`, and `TestDiscardGivesUpABlockThatTheTailChanges` in `cli`.
 `TestSkippingGivesNoWrongAnswer` in `core/namespace` runs random writes on two trees, of which one lacks blocks, and compares lookups, listings, diffs, refusals and salvages.
 
 **What it cost.** A change takes at least 6 bytes more in a commit, before compression, and 48 in memory. Older commits stay readable, but an older binary cannot read the new ones.
