@@ -49,6 +49,9 @@ func (c *call) copyObject(ctx context.Context, in *s3response.CopyObjectInput) (
 
 // source finds the whole of what a copy is of.
 func (c *call) source(ctx context.Context, header string, when protocol.PreConditions) (excerpt, error) {
+	if owner := c.header(sourceOwner); owner != nil && *owner != c.accessKey { // Every caller is shown as the owner.
+		return excerpt{}, s3err.GetAPIError(s3err.ErrAccessDenied)
+	}
 	// The version is cut off first, since a key may hold the same words, encoded.
 	path, version, _ := strings.Cut(strings.TrimPrefix(header, "/"), "?versionId=")
 	path, badPath := url.QueryUnescape(path)

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	protocol "github.com/versity/versitygw/backend"
+	"golang.org/x/net/http/httpguts"
 )
 
 const defaultContentType = "binary/octet-stream"
@@ -32,12 +34,17 @@ func (h headers) label() (label, error) {
 	if l["type"] == defaultContentType {
 		delete(l, "type")
 	}
+	l.setGroup(metaPrefix, h.metadata)
+	for name, value := range l { // A link or a form can bring any bytes, and every get sends these back as headers.
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+			return nil, invalid(fmt.Sprintf("The object's %q could not be sent in a header.", name))
+		}
+	}
 	tags, err := protocol.ParseObjectTags(aws.ToString(h.tagging))
 	if err != nil {
 		return nil, err
 	}
 	l.setGroup(tagPrefix, tags)
-	l.setGroup(metaPrefix, h.metadata)
 	return l, l.check()
 }
 

@@ -42,6 +42,7 @@ type operation struct {
 
 const (
 	copySource    = "x-amz-copy-source"
+	sourceOwner   = "x-amz-source-expected-bucket-owner"
 	contentSHA256 = "x-amz-content-sha256"
 	metaHeader    = "x-amz-meta-"
 	// moreDetail is how MinIO's clients ask a listing for metadata. They can tell that it has none, and do without.
@@ -64,7 +65,7 @@ var (
 	putConditions  = []string{"if-match", "if-none-match"}
 	copyConditions = []string{
 		copySource + "-if-match", copySource + "-if-none-match", copySource + "-if-modified-since", copySource + "-if-unmodified-since",
-		"x-amz-source-expected-bucket-owner",
+		sourceOwner,
 	}
 	// Some clients repeat an object's description in each step of its upload. As in S3, only the first step's counts.
 	description = slices.Concat(checksums, []string{
@@ -176,6 +177,9 @@ func understood(name, value string) bool {
 		return slices.Contains([]string{"", "private", "bucket-owner-read", "bucket-owner-full-control"}, value)
 	case "x-amz-storage-class":
 		return value == "" || strings.EqualFold(value, string(types.StorageClassStandard))
+	case "partnumber": // The gateway refuses all else that is no part's number, but would take the low 32 bits of this.
+		number, _ := strconv.ParseInt(value, 10, 64)
+		return number == int64(int32(number))
 	case "list-type":
 		return value == "2"
 	case "encoding-type":

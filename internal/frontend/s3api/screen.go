@@ -93,7 +93,8 @@ func (op operation) screenParameters(request *fasthttp.RequestCtx) (map[string]s
 			return nil, invalid(fmt.Sprintf("The parameter %q is given twice.", name))
 		case among(generalParameters, name), among(op.parameters, name), among(op.marks, name) && name != copySource:
 		case header == contentSHA256 && utils.IsUnsignedPaylod(value):
-		case op.canHoist(header) && request.Request.Header.Peek(header) == nil:
+		case repeats(request, header, value):
+		case header == "content-type" && op.payload == anObject, op.canHoist(header) && request.Request.Header.Peek(header) == nil:
 			hoisted[header] = value
 		default:
 			return nil, notImplemented(fmt.Sprintf("In this request, the parameter %q", name))
@@ -109,6 +110,12 @@ func (op operation) screenParameters(request *fasthttp.RequestCtx) (map[string]s
 		delete(hoisted, "x-amz-sdk-checksum-algorithm")
 	}
 	return hoisted, nil
+}
+
+// repeats reports whether a parameter says no more than a header of the request. Some SDKs have their links sent so.
+func repeats(request *fasthttp.RequestCtx, header, value string) bool {
+	isHeader := strings.HasPrefix(header, "x-amz-") || header == "cache-control" || header == "content-md5"
+	return isHeader && value != "" && string(request.Request.Header.Peek(header)) == value
 }
 
 // canHoist reports whether a parameter can stand for a header. It is made one only once the

@@ -58,6 +58,10 @@ func TestWhatIsNotUnderstoodIsRefused(t *testing.T) {
 		{"DELETE /runs/file?partNumber=1"},
 		{"DELETE /runs/file?tagging&uploadId=1"},
 		{"PUT /runs/file?uploads"},
+		{"PUT /runs/file?uploadId=1&partNumber=4294967297"},
+		{"PUT /runs/file?acl=private", "Acl: private"},
+		{"PUT /runs/file?x-amz-meta-sample=liver", "X-Amz-Meta-Sample: kidney"},
+		{"PUT /runs/file?Content-MD5=AAAAAAAAAAAAAAAAAAAAAA%3D%3D"},
 		{"PUT /runs/file?Tagging"},
 		{"POST /runs/file"},
 		{"PATCH /runs/file"},
@@ -110,6 +114,47 @@ func TestHeadersInAPresignedURLAreHeeded(t *testing.T) {
 	r.expect("the object", r.get("file"), "123456789")
 }
 
+// The second SDK for JavaScript puts these in a link, and signs all but the type as headers too.
+func TestALinkMayRepeatItsHeaders(t *testing.T) {
+	r := newRig(t)
+	const query = "Cache-Control=no-cache&Content-MD5=JfnnlDI7RTiF9RgfG2JNCw%3D%3D&Content-Type=text%2Fcsv&x-amz-acl=private&x-amz-meta-sample=liver"
+	headers := http.Header{
+		"Cache-Control": {"no-cache"}, "Content-Md5": {"JfnnlDI7RTiF9RgfG2JNCw=="}, "X-Amz-Acl": {"private"}, "X-Amz-Meta-Sample": {"liver"},
+	}
+	request := must(http.NewRequest(http.MethodPut, *r.Options().BaseEndpoint+"/runs/file?X-Amz-Expires=900&"+query, nil))
+	request.Header = headers
+	link, _, err := signer.NewSigner(func(o *signer.SignerOptions) { o.DisableHeaderHoisting = true }).
+		PresignHTTP(r.ctx(), rigKeys, request, "UNSIGNED-PAYLOAD", "s3", DefaultRegion, time.Now())
+	must(0, err)
+	put := func(body string) string {
+		request := must(http.NewRequest(http.MethodPut, link, strings.NewReader(body)))
+		request.Header = headers
+		return answerTo(request)
+	}
+	r.expectIn("other bytes", put("12345678"), "BadDigest")
+	r.expectIn("its bytes", put("123456789"), "200 OK")
+	if head, err := r.head("file"); err == nil {
+		r.expect("its label", *head.ContentType+" "+*head.CacheControl+" "+head.Metadata["sample"], "text/csv no-cache liver")
+	}
+}
+
+// An object with such metadata could not be fetched: no client takes the header.
+func TestAParameterThatCouldNotBeAHeaderIsRefused(t *testing.T) {
+	r := newRig(t)
+	for _, query := range []string{"x-amz-meta-a=%00", "x-amz-meta-a%00=1", "Content-Type=a%00b"} {
+		r.expectIn(query, r.request("PUT /runs/file?"+query), "InvalidArgument")
+	}
+}
+
+func TestACopyHeedsTheOwnerExpectedOfItsSource(t *testing.T) {
+	r := newRig(t)
+	must(r.put("file", "results"))
+	const source = "X-Amz-Copy-Source: runs/file"
+	r.expectIn("another", r.request("PUT /runs/wrong", source, sourceOwner+": another"), "AccessDenied")
+	r.expectIn("the caller", r.request("PUT /runs/right", source, sourceOwner+": id"), "200 OK")
+	r.expect("the tree", r.paths(), "file right")
+}
+
 func TestADownloadIsResumedOnlyFromTheSameObject(t *testing.T) {
 	r := newRig(t)
 	same := "If-Range: " + *must(r.put("file", "monday")).ETag
@@ -133,6 +178,7 @@ func TestAFormIsDoneAsSentOrRefused(t *testing.T) {
 		{name: "public", before: fields{{"acl", "public-read"}}, want: "NotImplemented"},
 		{name: "secret", before: fields{{"x-amz-server-side-encryption", "AES256"}}, want: "NotImplemented"},
 		{name: "invented", before: fields{{"invented", "1"}}, want: "NotImplemented"},
+		{name: "unfit", before: fields{{"x-amz-meta-a", "b\x00"}}, want: "InvalidArgument"},
 		{name: "late", after: fields{{"x-amz-server-side-encryption", "AES256"}}, want: "InvalidArgument"},
 		{name: "two", after: fields{{"file", "another"}}, want: "InvalidArgument"},
 		{name: "padded", text: "x", after: fields{{"submit", "Upload"}}, want: "EntityTooSmall"},
