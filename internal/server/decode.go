@@ -89,8 +89,15 @@ func spend(left int, data []byte, kind protoreflect.MessageDescriptor) (_ int, e
 	return left, err
 }
 
-// countingCodec puts checkElements before gRPC's own codec.
+// countingCodec puts checkElements before gRPC's own codec, and passes on the answers that a token has been charged for.
 type countingCodec struct{ encoding.CodecV2 }
+
+func (c countingCodec) Marshal(m any) (mem.BufferSlice, error) {
+	if out, ok := m.(access.Outgoing); ok {
+		return mem.BufferSlice{out.Encoded}, nil
+	}
+	return c.CodecV2.Marshal(m)
+}
 
 func (c countingCodec) Unmarshal(data mem.BufferSlice, m any) error {
 	if data.Len() <= uncounted || !fromClient(m.(proto.Message).ProtoReflect().Descriptor()) {

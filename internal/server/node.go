@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/coppicefs/coppice/api"
@@ -79,7 +80,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	n.grpc = grpc.NewServer(append(n.entrance(cfg.Config),
 		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window), grpc.MaxRecvMsgSize(api.MaxFrame),
 		grpc.MaxConcurrentStreams(4096), grpc.WaitForHandlers(true), grpc.MaxHeaderListSize(maxHeaders),
-		grpc.ForceServerCodecV2(countingCodec{encoding.GetCodecV2(proto.Name)}),
+		grpc.ForceServerCodecV2(countingCodec{encoding.GetCodecV2(proto.Name)}), experimental.BufferPool(access.Buffers),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
 	)...)
@@ -132,7 +133,7 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 	n.endFramed = end
 	return append(options, grpc.Creds(framing.Server{
 		TransportCredentials: cfg.Keys.ServerCredentials(host), Lifetime: lifetime, Limit: api.MaxFrame, Check: checkElements, Handle: handle,
-		Hold: access.Hold,
+		Hold: access.Hold, Buffer: access.Buffer,
 	}))
 }
 

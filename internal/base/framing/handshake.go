@@ -58,9 +58,12 @@ type Server struct {
 	Limit    int
 	Check    func(encoded []byte, m any) error // if set, it sees each message before that is decoded
 	Handle   func(grpc.ServerStream) error
-	// Hold, if set, is told of the bytes of messages that a connection makes the server hold, and its error ends the connection.
-	// A framed stream gives them back, as a negative number. Under gRPC, whoever takes a message has to.
+	// Hold, if set, is told of the bytes of messages that a framed stream makes the server hold, and its error ends the connection.
+	// The stream gives them back, as a negative number.
 	Hold func(local net.Addr, bytes int64) error
+	// Buffer is Hold for a connection of gRPC, where whoever takes a message has to give its bytes back.
+	// Some are never taken, so it is also told the most that the calls still under way can have.
+	Buffer func(local net.Addr, arrived, ceiling int64) error
 }
 
 // ServerHandshake serves a framed stream to its end, and leaves any other connection to gRPC.
@@ -74,13 +77,17 @@ func (b Server) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 	if _, err := io.ReadFull(conn, first[:]); err != nil {
 		return nil, nil, err
 	}
+	local := raw.LocalAddr()
+	if first[0] != preface[0] {
+		report := func(int64, int64) error { return nil }
+		if b.Buffer != nil {
+			report = func(arrived, ceiling int64) error { return b.Buffer(local, arrived, ceiling) }
+		}
+		return newMetered(&peeked{conn, first[:]}, report), info, nil
+	}
 	hold := holdFreely
 	if b.Hold != nil {
-		local := raw.LocalAddr()
 		hold = func(bytes int64) error { return b.Hold(local, bytes) }
-	}
-	if first[0] != preface[0] {
-		return newMetered(&peeked{conn, first[:]}, hold), info, nil
 	}
 	defer raw.Close()
 	s := newStream(b.Lifetime, conn, b.Limit)

@@ -15,7 +15,7 @@ import (
 // So the bytes say what is held only if the frames are not tiny, and a message in tiny frames ends the connection.
 type metered struct {
 	net.Conn
-	hold func(bytes int64) error
+	ledger ledger
 
 	header [http2HeaderSize]byte
 	filled int
@@ -32,7 +32,9 @@ const (
 	http2PrefaceSize = 24
 	http2HeaderSize  = 9
 	http2Data        = 0 // the type of frame that carries messages
+	http2Headers     = 1 // the type of frame that begins a stream, or with which the server ends it
 	http2Reset       = 3 // the type of frame that gives up a stream
+	http2EndStream   = 1 // a flag
 	http2Padded      = 8 // a flag
 
 	// A message may come in spareFrames frames, and one more for each leastFrame of its bytes.
@@ -49,20 +51,30 @@ type progress struct {
 	bytes, frames int64
 }
 
-func newMetered(conn net.Conn, hold func(int64) error) *metered {
-	return &metered{Conn: conn, hold: hold, skip: http2PrefaceSize, unfinished: map[uint32]progress{}}
+func newMetered(conn net.Conn, report func(arrived, ceiling int64) error) *metered {
+	return &metered{
+		Conn: conn, ledger: ledger{report: report, calls: map[uint32]int64{}}, skip: http2PrefaceSize, unfinished: map[uint32]progress{},
+	}
 }
 
 func (m *metered) Read(b []byte) (int, error) {
 	n, err := m.Conn.Read(b)
 	bytes, refusal := m.count(b[:n])
-	if refusal == nil && bytes > 0 {
-		refusal = m.hold(bytes)
+	if refusal == nil {
+		refusal = m.ledger.settle(bytes)
 	}
 	if refusal != nil {
 		return 0, refusal
 	}
 	return n, err
+}
+
+func (m *metered) Write(b []byte) (int, error) {
+	ended := m.ledger.followWrites(b)
+	if ended {
+		_ = m.ledger.settle(0) // Giving back never fails.
+	}
+	return m.Conn.Write(b)
 }
 
 // count follows the frames through the next bytes of the connection, and returns how many are of messages.
@@ -72,6 +84,7 @@ func (m *metered) count(b []byte) (bytes int64, err error) {
 			n := min(m.skip, len(b))
 			if m.data {
 				bytes += int64(n)
+				m.ledger.add(m.stream, int64(n))
 				m.follow(b[:n])
 			}
 			m.skip -= n
@@ -98,8 +111,14 @@ func (m *metered) beginFrame() error {
 	m.padded = m.header[4]&http2Padded != 0
 	m.pad = 0
 	m.stream = binary.BigEndian.Uint32(m.header[5:]) &^ (1 << 31)
-	if m.header[3] == http2Reset {
+	switch m.header[3] {
+	case http2Headers:
+		if err := m.ledger.begin(m.stream); err != nil {
+			return err
+		}
+	case http2Reset:
 		delete(m.unfinished, m.stream)
+		m.ledger.end(m.stream)
 	}
 	p, continues := m.unfinished[m.stream]
 	if m.data && continues {

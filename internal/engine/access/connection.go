@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc/peer"
@@ -14,16 +15,27 @@ import (
 )
 
 // connection belongs to the first token that is shown on it. That token is charged for the
-// messages that have arrived on it, whole or in part, until the server is done with them.
+// messages that have arrived on it, whole or in part, until the server is done with them,
+// and for the answers that gRPC has yet to send on it.
 type connection struct {
 	socket   io.Closer
-	incoming *Holding
+	incoming *Holding // This has the messages of a framed stream, and what decoding adds to any message.
+	outgoing *Holding
 	calls    atomic.Int64 // of gRPC
+
+	// The bytes of gRPC's messages are charged up to the smaller of two sums, neither of which is ever too low.
+	mu       sync.Mutex
+	buffered *Holding
+	charged  int64
+	untaken  int64 // So many have arrived, and have not been given back. That includes some that gRPC has thrown away.
+	ceiling  int64 // So many have arrived for the calls that are under way. That includes some that have been given back.
 }
 
 // Closed implements lobby.Owner.
 func (c *connection) Closed() {
 	c.incoming.Close()
+	c.outgoing.Close()
+	c.buffered.Close()
 	a := c.incoming.account
 	a.connections.held.Add(-1)
 	a.mu.Lock()
@@ -50,16 +62,54 @@ func Hold(local net.Addr, bytes int64) error {
 	if c == nil {
 		return nil
 	}
-	if bytes < 0 {
-		c.incoming.Release(-bytes)
+	return c.charge(c.incoming, bytes)
+}
+
+// Buffer is Hold for the bytes of gRPC's messages, as framing.Server reports them.
+func Buffer(local net.Addr, arrived, ceiling int64) error {
+	c := connectionAt(local)
+	if c == nil {
 		return nil
 	}
-	a := c.incoming.account
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.untaken += arrived
+	c.ceiling = ceiling
+	return c.chargeBuffered()
+}
+
+// taken gives back bytes of gRPC's messages, but no more than have arrived. The connection may be nil.
+func (c *connection) taken(bytes int64) {
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.untaken -= min(bytes, c.untaken)
+	_ = c.chargeBuffered() // It can fail only if a refusal is closing the connection already.
+}
+
+// chargeBuffered needs c.mu.
+func (c *connection) chargeBuffered() error {
+	due := min(c.untaken, c.ceiling)
+	if err := c.charge(c.buffered, due-c.charged); err != nil {
+		return err
+	}
+	c.charged = due
+	return nil
+}
+
+func (c *connection) charge(h *Holding, bytes int64) error {
+	if bytes <= 0 {
+		h.Release(-bytes)
+		return nil
+	}
+	a := h.account
 	limit := a.memory.limit
 	if c.calls.Load() > 0 {
 		limit = a.bulkLimit()
 	}
-	if refusal := c.incoming.takeUpTo(bytes, limit); refusal != nil {
+	if refusal := h.takeUpTo(bytes, limit); refusal != nil {
 		return refusal
 	}
 	return nil
@@ -78,7 +128,7 @@ func (p *Pass) admit(local net.Addr) *api.Error {
 		if refusal != nil {
 			return nil
 		}
-		c := &connection{socket: socket, incoming: p.NewHolding()}
+		c := &connection{socket: socket, incoming: p.NewHolding(), outgoing: p.NewHolding(), buffered: p.NewHolding()}
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.open[c] = true
@@ -121,7 +171,7 @@ func (p *Pass) beginCall(ctx context.Context, method string) *api.Error {
 		}
 		left := c.calls.Add(-1)
 		if left == 0 {
-			c.incoming.Release(math.MaxInt64) // gRPC has thrown away what ended calls did not read.
+			c.taken(math.MaxInt64) // gRPC has thrown away what ended calls did not read.
 		}
 	})
 	return nil

@@ -133,7 +133,11 @@ func (g *Gate) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, h
 	if denial != nil {
 		return nil, denial
 	}
-	return handle(context.WithValue(ctx, passKey{}, p), req)
+	answer, err := handle(context.WithValue(ctx, passKey{}, p), req)
+	if err != nil {
+		return nil, err
+	}
+	return outgoing(ctx, answer)
 }
 
 // Stream is the gate as an interceptor.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -19,7 +20,8 @@ type Incoming struct {
 	refusal error           // If it is set, the message has not been decoded, whatever the decoder returns.
 
 	mu   sync.Mutex
-	held int64 // These bytes are given back when the server is done with the message.
+	held int64        // These bytes of the decoded message are given back when the server is done with it.
+	wire atomic.Int64 // So are these, which gRPC received.
 }
 
 // Charge is told the size of the message on the wire, and how much more it will take once decoded.
@@ -27,7 +29,7 @@ type Incoming struct {
 func (in *Incoming) Charge(wire, decoded int) error {
 	if grpc.ServerTransportStreamFromContext(in.ctx) != nil { // A framed stream gives back what it received by itself.
 		const prefix = 5
-		in.add(prefix + wire)
+		in.wire.Add(int64(prefix + wire))
 	}
 	if decoded == 0 {
 		return nil
@@ -47,7 +49,13 @@ func (in *Incoming) receive(m any, decode func(any) error) error {
 	return cmp.Or(in.refusal, err)
 }
 
-func (in *Incoming) release() { in.giveBack(math.MaxInt64) }
+func (in *Incoming) release() {
+	in.giveBack(math.MaxInt64)
+	wire := in.wire.Swap(0)
+	if wire > 0 {
+		connectionAt(localAddress(in.ctx)).taken(wire)
+	}
+}
 
 // giveBack frees bytes, but no more than the message is charged with.
 func (in *Incoming) giveBack(bytes int64) {

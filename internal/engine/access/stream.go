@@ -53,7 +53,11 @@ func (s *guardedStream) SendMsg(m any) error {
 		}
 		defer a.memory.held.Add(-sendingBytes)
 	}
-	return s.ServerStream.SendMsg(m)
+	answer, err := outgoing(s.ctx, m)
+	if err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(answer)
 }
 
 // censor takes out of an answer what the token may not see, and reports whether any is left to send.
