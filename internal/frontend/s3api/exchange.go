@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/http"
 	"strings"
 	"time"
 
@@ -33,8 +34,9 @@ type exchange struct {
 	// formStart has a form's fields. It is all that the gateway may read of a form before it is admitted.
 	formStart []byte
 
-	call    *call  // This is set once the request is admitted.
-	release func() // This undoes the admission, if there was one.
+	call *call // This is set once the request is admitted.
+	// These undo the admission, if there was one: its count against the token, and its use of the token's client.
+	leave, release func()
 	// refusal is the answer, whatever the gateway has made of it. It takes a failed read for a malformed document.
 	refusal error
 }
@@ -49,7 +51,7 @@ type (
 func (b *backend) around(gateway fasthttp.RequestHandler) fasthttp.RequestHandler {
 	return func(request *fasthttp.RequestCtx) {
 		lobby.Renew(request.LocalAddr())
-		e := &exchange{backend: b, http: request, wire: takeBody(request), release: func() {}}
+		e := &exchange{backend: b, http: request, wire: takeBody(request), leave: func() {}, release: func() {}}
 		e.screened, e.refusal = screen(request)
 		if e.refusal == nil && e.payload == aForm {
 			e.formStart, e.refusal = e.wire.readWhole(maxFormStart)
@@ -57,6 +59,9 @@ func (b *backend) around(gateway fasthttp.RequestHandler) fasthttp.RequestHandle
 		if e.refusal == nil {
 			request.SetUserValue(exchangeKey{}, e)
 			gateway(request)
+		}
+		if e.refusal == nil {
+			e.refusal = e.weighAnswer()
 		}
 		if e.refusal != nil {
 			refuse(request, e.refusal)
@@ -68,9 +73,28 @@ func (b *backend) around(gateway fasthttp.RequestHandler) fasthttp.RequestHandle
 		_ = conn.SetWriteDeadline(time.Now().Add(clientTimeout)) // A closed connection fails the write.
 		request.SetUserValue(endKey{}, onceSent(func() {
 			_ = conn.SetWriteDeadline(time.Time{})
+			e.leave()
 			e.release()
 		}))
 	}
+}
+
+// weighAnswer counts a long answer, such as a page of a listing, as it would a document, since that is held until the client has read it.
+// Only what changed nothing can still be refused. The answer to any other request is in proportion to its document.
+func (e *exchange) weighAnswer() error {
+	response := &e.http.Response
+	if e.call == nil || e.method != http.MethodGet || response.IsBodyStream() || len(response.Body()) < documentShare {
+		return nil
+	}
+	e.leave()
+	e.leave = func() {}
+	leave, err := e.backend.callers.enter(e.call.accessKey, e.http.Conn(), 1+len(response.Body())/documentShare)
+	if err != nil {
+		response.ResetBody()
+		return err
+	}
+	e.leave = leave
+	return nil
 }
 
 // onceSent is run when the answer has been sent, or has failed: the HTTP server then closes the request's values.
@@ -165,10 +189,7 @@ func (e *exchange) begin() (*call, error) {
 		return nil, err
 	}
 	c.client = tree
-	e.release = func() {
-		leave()
-		release()
-	}
+	e.leave, e.release = leave, release
 	if e.payload == aForm {
 		c.form, err = acceptForm(e.http, e.formStart)
 	}

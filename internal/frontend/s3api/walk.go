@@ -12,6 +12,9 @@ import (
 // afterAll follows a prefix to make a string that sorts after every key with that prefix.
 var afterAll = strings.Repeat("\xff", api.MaxName)
 
+// pageKeyBytes ends a page of long keys early. XML can take five bytes for each of theirs, and the gateway sends no more than 4 MiB.
+const pageKeyBytes = 384 << 10
+
 // errFull ends a walk that has found one more than its page holds.
 var errFull = errors.New("the page is full")
 
@@ -42,6 +45,7 @@ type page struct {
 	objects   []listed
 	prefixes  []string
 	last      string // of either kind
+	keyBytes  int
 	truncated bool
 }
 
@@ -140,7 +144,7 @@ func (w *walker) offer(at spot, info client.Info) error {
 
 func (w *walker) add(key string, o *object) error {
 	switch {
-	case w.count() == w.limit:
+	case w.count() == w.limit, w.keyBytes >= pageKeyBytes:
 		return errFull
 	case o == nil:
 		w.prefixes, w.done = append(w.prefixes, key), key+afterAll
@@ -148,5 +152,6 @@ func (w *walker) add(key string, o *object) error {
 		w.objects, w.done = append(w.objects, listed{*o, key}), key
 	}
 	w.last = key
+	w.keyBytes += len(key)
 	return nil
 }
