@@ -24,8 +24,10 @@ func TestOneWritersDeepDirectoryDoesNotStopAllBackups(t *testing.T) {
 		_, err = tree.Apply(ctx, optest.Ops("cp /p/chain /p/new; mv /p/tower /p/new%s/d; mv /p/new /p/tower", deep)...)
 	}
 	t.Log("they were all accepted:", err == nil)
-	runner(t, c.Addresses[0])(0, "", "mkdir", "/later")
-	written := c.Status(0).GetVersion()
+	written, err := tree.Apply(ctx, optest.Ops("mkdir /later")...)
+	if err != nil {
+		t.Fatal(err)
+	}
 	c.Await(0, func(s *api.ServerStatus) bool { return s.GetCheckpointed() >= written })
 
 	store := c.Store.Config

@@ -24,12 +24,13 @@ func TestAFileOfTinyExtentsCannotTakeItsReadersMemory(t *testing.T) {
 	chunk, err := lease.UploadChunk(l.Context(), []byte("x"))
 	l.ok(err)
 	edits := slices.Repeat([]*api.Edit{{Append: true, Content: &api.Edit_Chunk{Chunk: lease.Range(chunk)}}}, api.MaxEdits)
+	var written uint64 // A later version may only announce a checkpoint, and then no checkpoint follows it.
 	for range 5 {
-		if _, err := writer.Apply(l.Context(), &api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: "/p/f", Create: true, Edits: edits}}}); err != nil {
+		written, err = writer.Apply(l.Context(), &api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: "/p/f", Create: true, Edits: edits}}})
+		if err != nil {
 			return // A refusal would do too.
 		}
 	}
-	written := l.version()
 	l.cluster.Await(0, func(s *api.ServerStatus) bool { return s.GetCheckpointed() >= written })
 
 	const budget = 16 << 20
