@@ -6,6 +6,6 @@
 
 **Fix.** Each try first lists the directory, and writes nothing if a file in it is unfinished.
 
-**Test.** `mirror.TestACopyThatWaitsForAFinishIsStillOfOneVersion`.
+**Test.** `TestACopyThatWaitsForAFinishIsStillOfOneVersion`, in `mirror/clustertest`.
 
 **Cost.** Without `--unfinished`, `get -r` lists the directory twice, and its first file comes after one whole listing.

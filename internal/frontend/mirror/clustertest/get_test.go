@@ -1,4 +1,5 @@
-package mirror
+// Package clustertest holds the tests of package mirror that need servers on real sockets.
+package clustertest
 
 import (
 	"errors"
@@ -7,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -25,7 +27,7 @@ func TestACopyThatWaitsForAFinishIsStillOfOneVersion(t *testing.T) {
 		finished <- err
 	})
 
-	getter := Getter{View: cluster.Client().View, Progress: new(Progress)}
+	getter := mirror.Getter{View: cluster.Client().View, Progress: new(mirror.Progress)}
 	err = getter.Tree(ctx, "/run", local)
 	if err := <-finished; err != nil {
 		t.Fatal(err)
