@@ -21,7 +21,7 @@ take the place of another who died. But every mark would log the whole set, and 
 |---|---|
 | Only the release finishes. | It is exact, but `close` returns first. Readers can wait, and a copy or a named version cannot: `job && coppice version create` would keep a whole file as unfinished, with no fault at all. Only argued. |
 | Look at a few likely processes, and finish if in doubt. | This was the first design. It missed high descriptors, mappings and grandchildren. |
-| Search all of `/proc` at every close. | Its cost grows with all that the machine has open. Only argued. |
+| Search all of `/proc` at every close. | Its cost grows with all that the machine has open. One pass took 135 ms with 770 processes and 18,000 descriptors, and 75 ms when cut down to one `statx` each. |
 | Search all who can have the descriptor, and leave it to the release if in doubt. | Chosen. |
 
 A descriptor spreads by `dup`, `fork` and Unix sockets, so those who can have it are few, and can be listed. "Born since the open" is told by the inode numbers
@@ -34,8 +34,11 @@ Two programs write a header and close a descriptor, and then their mount is kill
 mount cannot look, as in a PID namespace above its own. Until the release, which `close` does not wait for, the mount has been told the same of both.
 So it must call the first's whole file unfinished, or the second's part whole. It does the former whenever it knows that it cannot see.
 
+A bare FUSE server on Linux 7.3 bears that out: the flush of a last close and that of any other carry the same handle and no flag, and `close` returns while the release is unanswered.
+
 It does the latter, until the timer marks the file again, for a holder of which `/proc` gives no sign at all, such as a loop device. Only the first option above
-would close that window, at the price that it names.
+would close that window, at the price that it names. It also does so for an older process whose sender has ended, or has closed the socket first.
+That one is a choice and no limit of Linux: the third option would find it.
 
 ## What it costs
 
@@ -51,3 +54,4 @@ On `coppice dev` with the `hostile` store: 150 files of 2 KB, one after another,
 The mount's own processor time rose from about 4 ms a file to about 10, with some 570 processes on the machine. A mount that marks files also holds a claim lease,
 which adds a commit every 1.6 s when nothing else is committed. A file that is synced, or whose first close is not its last, takes one commit more than it did.
 Refusing an unfinished file now takes 2 s.
+A program that has a Unix socket pays for two passes over all of `/proc` at each last close: on that machine `rsync -a` of 40 small files went from 9.4 s to 14.3 s.

@@ -47,6 +47,7 @@ type content struct {
 	// temporary means that it was unlinked by a process that could write it and read it back. Until it is synced it
 	// is also scratch, and its bytes are not meant to last.
 	temporary, scratch bool
+	discarded          bool // Its own writer has taken its name away, and nothing has been written since.
 	failed             bool // The last save failed, and nothing has been written since.
 	inTrash            bool // It was removed, has been saved to the trash, and nothing has been written since.
 	partInTrash        bool // It was still open then, so the item is unfinished.
@@ -292,7 +293,7 @@ func (f *fileSystem) flush(n *node, in *fuse.FlushIn) fuse.Status {
 	}
 	// Where /proc shows nothing, a temporary file cannot be told from other files that are being read.
 	temporary := n.temporary || found == maybeOpen && at.gone == errUnlinked && n.readers > 0
-	if n.inTrash && found < stillOpen && !temporary {
+	if n.inTrash && found < stillOpen && !temporary && !n.discarded {
 		return f.status(errRemoved) // The program should know that its output is not where it put it.
 	}
 	return fuse.OK

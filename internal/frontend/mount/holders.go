@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,7 +26,7 @@ import (
 // A descriptor leaves its process before the flush is sent. Copies of it can be only in:
 //   - the process that opened the file, by dup;
 //   - a process that was born since, by fork;
-//   - any process, or a socket on the way to one, if the opener or the closer has a Unix socket to send it through;
+//   - any process, or a socket on the way to one, if the opener or a closer has had a Unix socket to send it through;
 //   - a process that has written to the file, however it came by it;
 //   - a shared mapping in any of them, if the file was opened to be read too.
 //
@@ -119,7 +120,8 @@ type search struct {
 	users    users
 	mappable bool
 	// sendable is set once a process is found to have a socket through which it could have sent the file.
-	sendable bool
+	// All the searches for one file share it, since the copy outlives the socket.
+	sendable *atomic.Bool
 	step     func() // It is called before each process is looked at.
 }
 
@@ -165,7 +167,7 @@ func (s *search) pass() (found openness) {
 	if err != nil {
 		return maybeOpen
 	}
-	if s.sendable {
+	if s.sendable.Load() {
 		younger = append(younger, older...)
 	}
 	for _, pid := range younger {
@@ -187,13 +189,14 @@ func (s *search) inProcess(pid uint32, opener bool) openness {
 	if err != nil {
 		return maybeOpen
 	}
+	if opener && slices.ContainsFunc(held, descriptor.maySend) {
+		s.sendable.Store(true)
+	}
 	found := closed
 	for _, d := range held {
 		switch {
-		case d.socket && d.inFlight && (opener || s.sendable):
+		case d.inFlight && (opener || s.sendable.Load()):
 			found = max(found, maybeOpen)
-		case d.socket:
-			s.sendable = s.sendable || opener && d.number > lastStandardStream
 		case !d.writes():
 		case d.number <= lastStandardStream:
 			return redirected
@@ -209,15 +212,31 @@ func (s *search) inProcess(pid uint32, opener bool) openness {
 	return found
 }
 
-// usedAsScratch reports whether a thread's process has the file open both for reading and for writing.
-func (id fileID) usedAsScratch(thread uint32) bool {
-	return retry.UnlessStuck(id.timeout, false, func(func()) bool {
+// stake is what a process that takes away a file's name has to do with the file.
+type stake int
+
+const (
+	noStake     stake = iota
+	writerStake       // It has the file open for writing, or cannot be seen.
+	tempStake         // It has the file open both for writing and for reading.
+)
+
+func (id fileID) stakeOf(thread uint32) stake {
+	return retry.UnlessStuck(id.timeout, writerStake, func(func()) stake {
 		p, alive := findProcess(thread)
 		if !alive {
-			return false
+			return writerStake
 		}
-		held, _ := p.descriptors(id) // If they cannot be seen, the file is taken for output.
-		return slices.ContainsFunc(held, descriptor.reads) && slices.ContainsFunc(held, descriptor.writes)
+		held, err := p.descriptors(id)
+		switch {
+		case err != nil:
+			return writerStake
+		case !slices.ContainsFunc(held, descriptor.writes):
+			return noStake
+		case slices.ContainsFunc(held, descriptor.reads):
+			return tempStake
+		}
+		return writerStake
 	})
 }
 
@@ -248,11 +267,16 @@ type descriptor struct {
 	number   uint32
 	flags    uint32
 	socket   bool
-	inFlight bool // The socket holds descriptors that have not been received yet.
+	inFlight bool // The socket may hold descriptors that have not been received yet.
 }
 
 func (d descriptor) reads() bool  { return !d.socket && mayRead(d.flags) }
 func (d descriptor) writes() bool { return !d.socket && mayWrite(d.flags) }
+
+func (d descriptor) maySend() bool { return d.socket && d.number > lastStandardStream }
+
+// errOldKernel is for a process in exec, whose descriptors only Linux 5.14 and later can tell apart.
+var errOldKernel = errors.New("the kernel does not say what a descriptor refers to")
 
 func (p process) descriptors(id fileID) (found []descriptor, err error) {
 	dir, err := os.Open(p.dir + "/fd")
@@ -265,18 +289,27 @@ func (p process) descriptors(id fileID) (found []descriptor, err error) {
 		return nil, p.unlessEnded(err)
 	}
 	for _, name := range names {
+		var file, socket bool
 		if !p.starting {
-			relevant, err := id.concerns(dir, name)
+			file, socket, err = id.concerns(dir, name)
 			if err != nil {
 				return nil, p.unlessEnded(err)
 			}
-			if !relevant {
+			if !file && !socket {
 				continue
 			}
 		}
 		info := procFields(p.dir + "/fdinfo/" + name)
-		flags, _ := strconv.ParseUint(info["flags"], 8, 32) // One that has been closed since is then for reading.
-		queued, socket := info["scm_fds"]
+		flags, err := strconv.ParseUint(info["flags"], 8, 32)
+		if err != nil {
+			continue // It has been closed since.
+		}
+		if p.starting && info["ino"] == "" {
+			return nil, errOldKernel
+		}
+		// Linux before 5.6 does not count what a socket holds.
+		queued, counted := info["scm_fds"]
+		socket = counted || socket && info["ino"] == ""
 		doomed := p.starting && flags&syscall.O_CLOEXEC != 0
 		if ino := info["ino"]; socket || !doomed && (ino == "" || ino == strconv.FormatUint(id.ino, 10)) {
 			found = append(found, descriptor{number: parsePid(name), flags: uint32(flags), socket: socket, inFlight: socket && queued != "0"})
@@ -286,21 +319,21 @@ func (p process) descriptors(id fileID) (found []descriptor, err error) {
 }
 
 // concerns reports whether a link in a process's directory of descriptors leads to the file, or to a Unix socket.
-func (id fileID) concerns(dir *os.File, name string) (bool, error) {
+func (id fileID) concerns(dir *os.File, name string) (file, socket bool, err error) {
 	var s unix.Statx_t
-	err := unix.Statx(int(dir.Fd()), name, unix.AT_STATX_DONT_SYNC, 0, &s)
+	err = unix.Statx(int(dir.Fd()), name, unix.AT_STATX_DONT_SYNC, 0, &s)
 	if errors.Is(err, fs.ErrPermission) {
-		return false, err
+		return false, false, err
 	}
 	if err != nil {
-		return false, nil // It has been closed, or is on a file system that has failed.
+		return false, false, nil // It has been closed, or is on a file system that has failed.
 	}
 	if s.Mode&unix.S_IFMT == unix.S_IFSOCK {
 		protocol := make([]byte, 32)
 		_, _ = unix.Getxattr(dir.Name()+"/"+name, "system.sockprotoname", protocol) // It may have been closed.
-		return bytes.HasPrefix(protocol, []byte("UNIX")), nil
+		return false, bytes.HasPrefix(protocol, []byte("UNIX")), nil
 	}
-	return s.Ino == id.ino && unix.Mkdev(s.Dev_major, s.Dev_minor) == id.device, nil
+	return s.Ino == id.ino && unix.Mkdev(s.Dev_major, s.Dev_minor) == id.device, false, nil
 }
 
 // unlessEnded returns the failure of a look at p, or nil if p has ended since.

@@ -5,6 +5,7 @@ package mount
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -63,7 +64,8 @@ type announcement struct {
 	unclosed map[uint64]bool
 	older    census // It was taken at the first open.
 	users    users
-	uses     uint64 // It counts opens, writes and closes.
+	sendable *atomic.Bool // See search.
+	uses     uint64       // It counts opens, writes and closes.
 	// awaitRelease is how many more times the timer will take the latest close for the last.
 	awaitRelease int
 }
@@ -98,6 +100,7 @@ func (f *fileSystem) announce(n *node, handle uint64, wanted bool) {
 		a.timer = time.AfterFunc(f.timing.mark, func() { f.attend(n) })
 		a.unclosed = map[uint64]bool{}
 		a.older = takeCensus()
+		a.sendable = new(atomic.Bool)
 		a.wanted = false
 	}
 	if a.awaitRelease > 0 {
@@ -124,7 +127,7 @@ func (f *fileSystem) lockToClose(n *node, in *fuse.FlushIn) openness {
 		case !n.wanted:
 			return maybeOpen // It does not matter.
 		}
-		s := search{fileID: f.idOf(n), older: n.older, openers: []uint32{closer}, users: slices.Clone(n.users)}
+		s := search{fileID: f.idOf(n), older: n.older, openers: []uint32{closer}, users: slices.Clone(n.users), sendable: n.sendable}
 		for handle, o := range n.openers {
 			if useOf(handle) != forReading && !slices.Contains(s.openers, o.process) {
 				s.openers = append(s.openers, o.process)

@@ -134,12 +134,12 @@ func (f *fileSystem) remove(thread uint32, dir *node, name string, o client.Remo
 		return err
 	}
 	defer v.unlock()
-	temporary := v.node != nil && v.readers > 0 && f.nodes.stateOf(v.node).writers > 0 && f.idOf(v.node).usedAsScratch(thread)
-	if !temporary {
+	by := f.stakeIn(v, thread)
+	if by != tempStake {
 		f.saveVictim(v)
 	}
 	if v.node != nil && f.nodes.stateOf(v.node).pending() {
-		f.unlinked(v.node, temporary)
+		f.unlinked(v.node, by)
 		return nil
 	}
 	var hit bool
@@ -149,16 +149,17 @@ func (f *fileSystem) remove(thread uint32, dir *node, name string, o client.Remo
 		return version, err
 	})
 	if err == nil && hit {
-		f.unlinked(v.node, temporary)
+		f.unlinked(v.node, by)
 	}
 	return err
 }
 
 // unlinked records that n, whose mu is held, has lost its name through this mount.
-func (f *fileSystem) unlinked(n *node, temporary bool) {
+func (f *fileSystem) unlinked(n *node, by stake) {
 	f.nodes.locked(func() { n.end(errUnlinked) })
-	n.temporary = temporary
-	n.scratch = temporary
+	n.temporary = by == tempStake
+	n.scratch = by == tempStake
+	n.discarded = by == writerStake
 	if n.writer != nil && n.scratch {
 		n.writer.Detach()
 	}
@@ -184,6 +185,14 @@ func (f *fileSystem) lockVictim(dir *node, name string) (victim, error) {
 	}
 	n.mu.Lock()
 	return victim{n}, nil
+}
+
+// stakeIn returns what the process of a thread has to do with v.
+func (f *fileSystem) stakeIn(v victim, thread uint32) stake {
+	if v.node == nil || f.nodes.stateOf(v.node).writers == 0 {
+		return noStake
+	}
+	return f.idOf(v.node).stakeOf(thread)
 }
 
 // saveVictim saves a program's output, so that it goes to the trash with its bytes.
@@ -241,7 +250,7 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 		if err != nil {
 			return f.status(err)
 		}
-		err = f.move(n, to, newName, client.MoveOptions{Replace: in.Flags == 0, Force: true})
+		err = f.move(in.Pid, n, to, newName, client.MoveOptions{Replace: in.Flags == 0, Force: true})
 		f.nodes.forget(n.id, 1)
 		if !misplaced(err) {
 			return f.status(err)
@@ -254,7 +263,7 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 }
 
 // move saves n first, so that a file published by rename is never seen without its bytes.
-func (f *fileSystem) move(n, dir *node, name string, o client.MoveOptions) error {
+func (f *fileSystem) move(thread uint32, n, dir *node, name string, o client.MoveOptions) error {
 	if f.nodes.child(dir, name) == n {
 		return nil
 	}
@@ -264,6 +273,7 @@ func (f *fileSystem) move(n, dir *node, name string, o client.MoveOptions) error
 		return err
 	}
 	defer v.unlock()
+	by := min(f.stakeIn(v, thread), writerStake) // A rename makes no file a temporary one.
 	f.saveVictim(v)
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -278,7 +288,7 @@ func (f *fileSystem) move(n, dir *node, name string, o client.MoveOptions) error
 		return err
 	}
 	if hit {
-		f.unlinked(v.node, false)
+		f.unlinked(v.node, by)
 	}
 	f.nodes.locked(func() {
 		n.state.changed = version

@@ -150,7 +150,7 @@ func TestAFileWhoseBytesWereGivenUpIsNotRenamed(t *testing.T) {
 	r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{Bytes: 1}))
 	r.fails(file.Close(), syscall.EDQUOT)
 	r.awaitReleases(m, n)
-	r.fails(m.fs.move(n, m.fs.nodes.get(fuse.FUSE_ROOT_ID), "g", client.MoveOptions{}), syscall.ESTALE)
+	r.fails(m.fs.move(0, n, m.fs.nodes.get(fuse.FUSE_ROOT_ID), "g", client.MoveOptions{}), syscall.ESTALE)
 	r.lacks("/g")
 	r.kept(m, "too long")
 }

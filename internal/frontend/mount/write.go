@@ -276,6 +276,7 @@ func (f *fileSystem) resize(n *node, size uint64) error {
 func (f *fileSystem) modified(n *node) {
 	n.failed = false
 	n.inTrash = false
+	n.discarded = false
 	n.wanted = true
 	n.awaitRelease = 0
 	n.uses++

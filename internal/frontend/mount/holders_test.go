@@ -1,0 +1,97 @@
+//go:build linux
+
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAProgramThatDropsItsOwnFilesNameClosesItWithoutAnError(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	for name, drop := range map[string]func(){
+		"removed": func() { r.ok(os.Remove(m.at("f"))) },
+		"published by a link": func() {
+			r.ok(errors.Join(os.Link(m.at("f"), m.at("published")), os.Remove(m.at("f"))))
+		},
+		"replaced, as a log is by its compaction": func() {
+			r.write(m.at("next"), "")
+			r.ok(os.Rename(m.at("next"), m.at("f")))
+		},
+	} {
+		for _, later := range []string{"", " and more"} {
+			t.Log(name, later)
+			file, err := os.OpenFile(m.at("f"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+			r.ok(err)
+			defer file.Close()
+			r.more(file, name)
+			drop()
+			if later == "" {
+				r.ok(file.Close())
+			} else {
+				r.more(file, later)
+				r.fails(file.Close(), syscall.ESTALE)
+			}
+			r.awaitReleases(m)
+			r.newestInTrash(name + later)
+			r.ok(os.RemoveAll(m.at("published")))
+		}
+	}
+}
+
+func TestAProgramIsToldThatAnotherHasRemovedAllThatItWrote(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	for _, script := range []string{`rm "$0"`, `: > "$0.new"; mv "$0.new" "$0"`} {
+		file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, script)
+		r.ok(exec.Command("sh", "-c", script, m.at("f")).Run())
+		r.fails(file.Close(), syscall.ESTALE)
+		r.newestInTrash(script)
+	}
+}
+
+// The file waits in the socket of an older process. By the second close its sender has no socket left.
+func TestAFileThatMayHaveBeenSentIsLookedForAtEveryLaterClose(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	r.ok(err)
+	theirs := os.NewFile(uintptr(ends[1]), "socket")
+	end := r.startWith(theirs, "read x; exit 0")
+	r.ok(theirs.Close())
+	file := r.open(m.at("f"), os.O_CREATE, "header")
+	r.ok(unix.Sendmsg(ends[0], []byte{0}, unix.UnixRights(int(file.Fd())), nil, 0))
+	above, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, max(ends[0], ends[1])+1)
+	r.ok(errors.Join(err, file.Close(), unix.Close(ends[0]), unix.Close(above)))
+	r.holdsUnfinished("/f", "header")
+	end()
+	r.await("it is whole", func() bool { info, _ := r.other.Stat(t.Context(), "/f"); return !info.GetUnfinished() })
+}
+
+// Linux shows what waits in a socket only since 5.6, and a descriptor's inode since 5.14.
+func TestWhatAnOlderKernelDoesNotShowIsNotTakenForTheFile(t *testing.T) {
+	r := &rig{TB: t}
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	r.ok(err)
+	defer unix.Close(ends[0])
+	defer unix.Close(ends[1])
+	dir := t.TempDir()
+	r.ok(errors.Join(os.Mkdir(filepath.Join(dir, "fd"), 0o755), os.Mkdir(filepath.Join(dir, "fdinfo"), 0o755)))
+	r.ok(os.Symlink(fmt.Sprint("/proc/self/fd/", ends[0]), filepath.Join(dir, "fd/1")))
+	r.write(filepath.Join(dir, "fdinfo/1"), "pos:\t0\nflags:\t02\n")
+	for _, starting := range []bool{false, true} {
+		held, err := process{dir: dir, starting: starting}.descriptors(fileID{device: 1, ino: 2})
+		doubt := err != nil || len(held) == 1 && held[0].inFlight
+		if !doubt {
+			t.Errorf("starting is %v: it has %+v", starting, held)
+		}
+	}
+}
