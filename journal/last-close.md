@@ -55,3 +55,5 @@ The mount's own processor time rose from about 4 ms a file to about 10, with som
 which adds a commit every 1.6 s when nothing else is committed. A file that is synced, or whose first close is not its last, takes one commit more than it did.
 Refusing an unfinished file now takes 2 s.
 A program that has a Unix socket pays for two passes over all of `/proc` at each last close: on that machine `rsync -a` of 40 small files went from 9.4 s to 14.3 s.
+If one process cannot be looked at, as on any mount that is not root's, all such closes are in doubt. A `socketpair` is enough: killing the mount straight after such a close left a whole file unfinished.
+A `cp`, `rm` or `version create` straight after it was not affected in 15 tries each. Asking the kernel for each socket's peer would narrow this, and has not been tried.
