@@ -120,8 +120,8 @@ type Outcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // the version that applied or refused the write; 0 if none did
 	Error   *Error                 `protobuf:"bytes,2,opt,name=error" json:"error,omitempty"`
-	// This attempt was not applied, as Write.since is too old. If it was the
-	// only attempt, the client may send the operations again as a new write.
+	// This attempt was not applied, as Write.since is too old or the write is no longer awaited.
+	// If it was the only attempt, the client may send the operations again as a new write.
 	Stale         bool     `protobuf:"varint,3,opt,name=stale" json:"stale,omitempty"`
 	Patched       *Patched `protobuf:"bytes,8,opt,name=patched" json:"patched,omitempty"` // if the write succeeded and held a Patch: what the last one did
 	unknownFields protoimpl.UnknownFields

@@ -28,6 +28,7 @@ import (
 //
 // Any other write that ends in ErrUnknown may still be on its way too, and must not land on top of a
 // later save. That save may have another identity, so the client first makes such writes void.
+// Resave runs in another process, so the Writer notes which save that was, as its stray, and Keep records it.
 
 // doubt identifies a save that may have been applied. Keep writes it to disk.
 type doubt struct {
@@ -35,7 +36,9 @@ type doubt struct {
 	Token    string  `json:"token"` // The public id. Under another token, the same client id is another client.
 	Client   []byte  `json:"client"`
 	Sequence uint64  `json:"sequence"`
+	Awaited  uint64  `json:"awaited"`
 	Since    uint64  `json:"since"`
+	Finishes bool    `json:"finishes,omitempty"` // The save takes its writer off the file's count.
 
 	forgotten bool  // The reply cache cannot tell.
 	unsettled error // If it is set, it says why nothing could tell when the doubt was last looked into.
@@ -74,8 +77,41 @@ func (c Config) tokenID() string {
 	return id
 }
 
+// identify returns d with the identity of a write that has got its sequence.
+func (d doubt) identify(w *write) *doubt {
+	d.Token = w.client.link.config.tokenID()
+	d.Client = w.message.Client
+	d.Sequence = w.message.Sequence
+	d.Awaited = w.message.Awaited
+	d.Since = w.message.Since
+	return &d
+}
+
+// sendOverwrites is the sender of a save with no appends. If that ends in ErrUnknown, it leaves a stray.
+func (w *Writer) sendOverwrites(ctx context.Context, d doubt, fence *api.Fence, ops []*api.Op) (*api.Outcome, error) {
+	earlier := w.stray
+	save := w.client.newWrite(fence, ops)
+	save.numbered = func() error {
+		w.setStray(d.identify(&save))
+		return nil
+	}
+	outcome, err := save.run(ctx)
+	if err != nil && (outcome != nil || !save.inDoubt) {
+		w.setStray(earlier)
+	}
+	return outcome, err
+}
+
+func (w *Writer) setStray(d *doubt) {
+	w.stray = d
+	if w.kept != nil {
+		w.kept.record.Stray = d
+		_ = w.kept.record.write(w.kept.name) // A full disk must not stop the save that would make room on it.
+	}
+}
+
 // sendAppends is the sender of a save with appends. If that ends in ErrUnknown, it leaves a doubt.
-func (w *Writer) sendAppends(ctx context.Context, path string, fence *api.Fence, ops []*api.Op) (*api.Outcome, error) {
+func (w *Writer) sendAppends(ctx context.Context, d doubt, fence *api.Fence, ops []*api.Op) (*api.Outcome, error) {
 	c := w.client
 	fork := c.identities.get(c)
 	save := c.newWrite(fence, ops)
@@ -83,9 +119,7 @@ func (w *Writer) sendAppends(ctx context.Context, path string, fence *api.Fence,
 	save.sequences = &fork.sequences
 	earlier := slices.Clip(w.doubts)
 	save.numbered = func() error {
-		w.doubts = append(earlier, &doubt{
-			Path: rawName(path), Token: c.link.config.tokenID(), Client: fork.id[:], Sequence: save.message.Sequence, Since: save.message.Since,
-		})
+		w.doubts = append(earlier, d.identify(&save))
 		return w.kept.noteDoubts(w.doubts)
 	}
 	outcome, err := save.run(ctx)
@@ -170,7 +204,7 @@ func (c *Client) resolve(ctx context.Context, d *doubt) (*api.Outcome, error) {
 		w := c.newWrite(nil, c.refusedOps())
 		w.message.Client = d.Client
 		w.message.Sequence = d.Sequence
-		w.message.Awaited = d.Sequence
+		w.message.Awaited = d.Awaited
 		w.message.Since = d.Since
 		w.sequences = new(sequences)
 		w.inDoubt = true

@@ -39,7 +39,10 @@ type keptRecord struct {
 	Spans    []keptSpan `json:"spans"`
 	Metadata []byte     `json:"metadata"` // This is an encoded api.Metadata.
 	Doubts   []*doubt   `json:"doubts,omitempty"`
+	Stray    *doubt     `json:"stray,omitempty"`
 	progress
+	// Uncounted means that a stray may have taken this writer off its file's count. To do so again could finish for another.
+	Uncounted bool `json:"uncounted,omitempty"`
 	// Staged names the file, in the same directory, that has the bytes for as long as it exists.
 	Staged rawName `json:"staged,omitempty"`
 }
@@ -125,7 +128,7 @@ func (w *Writer) fill(kept *keptFile, treePath string, m Metadata) (err error) {
 		return err
 	}
 	record := &kept.record
-	*record = keptRecord{Path: rawName(treePath), Cut: w.cut, Least: w.least, Doubts: w.doubts, progress: w.progress}
+	*record = keptRecord{Path: rawName(treePath), Cut: w.cut, Least: w.least, Doubts: w.doubts, Stray: w.stray, progress: w.progress}
 	base := place{rawName(w.base.path), w.base.version}
 	for _, p := range []place{base, w.found} {
 		if p.Path == record.Path && base.Version != 0 {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,17 +34,28 @@ func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, erro
 	}
 	w := c.NewWriter(ctx, treePath, 0, 0, WriterOptions{})
 	defer w.Close()
-	w.kept = kept
+	defer kept.file.Close()
 	record := &kept.record
-	w.doubts = record.Doubts
-	if err := w.resolveDoubts(); err != nil || w.late.Version != 0 {
-		return w.late, err
-	}
 	m, err := record.metadata()
 	if err != nil {
 		return Saved{}, err
 	}
+	if err := c.voidStray(ctx, record); err != nil {
+		return Saved{}, err
+	}
+	w.stray = record.Stray
+	w.doubts = record.Doubts
+	if err := w.resolveDoubts(); err != nil {
+		return Saved{}, err
+	}
+	w.kept = kept
 	r := resave{Writer: w, record: record, path: cmp.Or(treePath, string(record.Path)), chosen: treePath != "", metadata: m}
+	if w.late.Version != 0 {
+		return r.afterLateSave()
+	}
+	if len(w.doubts) < len(record.Doubts) {
+		w.setDoubts(w.doubts)
+	}
 	for _, d := range w.doubts {
 		// A save that is not forgotten may yet arrive at its path.
 		if !r.chosen || !d.forgotten && string(d.Path) == r.path {
@@ -56,6 +68,25 @@ func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, erro
 	return r.run()
 }
 
+// voidStray sees to it that a save which is still on its way does not land on top of the kept changes. Only its own token can.
+func (c *Client) voidStray(ctx context.Context, record *keptRecord) error {
+	d := record.Stray
+	if d == nil {
+		return nil
+	}
+	outcome, err := c.resolve(ctx, d)
+	if err != nil {
+		return err
+	}
+	mayBeApplied := outcome != nil || d.unsettled != nil
+	if d.unsettled != nil && !d.forgotten {
+		untouched, _ := c.untouchedSince(ctx, string(d.Path), d.Since) // A failure leaves the doubt as it is.
+		mayBeApplied = !untouched
+	}
+	record.Uncounted = record.Uncounted || d.Finishes && mayBeApplied
+	return nil
+}
+
 // resave is a Writer that has been given kept changes, and where they are to go.
 type resave struct {
 	*Writer
@@ -64,6 +95,24 @@ type resave struct {
 	chosen   bool // The caller has named the path.
 	metadata Metadata
 }
+
+// afterLateSave is for when an earlier save turns out to have had all the bytes. The file may have been closed, or given other metadata, since that was sent.
+func (r resave) afterLateSave() (Saved, error) {
+	late := r.late
+	finished := slices.ContainsFunc(r.record.Doubts, func(d *doubt) bool { return d.Finishes })
+	if !r.record.Open && !finished && (r.record.Marked || len(r.record.Metadata) > 0) {
+		r.path = late.Path
+		_, err := r.patchOwn(late.Version)
+		if err != nil && !misplaced(err) {
+			return Saved{}, err
+		}
+	}
+	r.dropKept()
+	return late, nil
+}
+
+// misplaced reports whether err says that a file is no longer at its path.
+func misplaced(err error) bool { return errors.Is(err, ErrConflict) || Absent(err) }
 
 // run tries what is right for each thing that may be at the path. The committer decides, so there is no gap between a look and a save.
 func (r resave) run() (Saved, error) {
@@ -78,14 +127,17 @@ func (r resave) run() (Saved, error) {
 		return r.createOrConflict()
 	}
 	if r.record.Seen != 0 && r.path == string(r.record.Path) {
-		saved, err := r.patch(r.client.Begin().IfSame(r.path, r.record.Seen))
-		misplaced := errors.Is(err, ErrConflict) || Absent(err)
-		if !misplaced || !whole && !r.chosen {
+		saved, err := r.patchOwn(r.record.Seen)
+		if !misplaced(err) || !whole && !r.chosen {
 			return saved, err
 		}
 	}
 	switch {
 	case whole && !r.Dirty(): // An empty file is all that was wanted, and an earlier try may have made it.
+		saved, err := r.create()
+		if !errors.Is(err, ErrExists) {
+			return saved, err
+		}
 		return r.saveTo(r.client.Begin(), r.path, SaveOptions{Create: true, Metadata: r.metadata})
 	case whole && !r.OnlyAppended():
 		return r.patch(r.client.Begin().Put(r.path, nil, PutOptions{Replace: true}))
@@ -161,7 +213,12 @@ func (r resave) createInSteps() (Saved, error) {
 	return Saved{Path: r.path, Version: version, Size: int64(outcome.GetPatched().GetSize())}, nil
 }
 
-// patch saves the changes to their own file, or to a new one.
+// patchOwn saves the changes to their own file, which was at the path in a version.
+func (r resave) patchOwn(seen uint64) (Saved, error) {
+	return r.patchCounting(r.client.Begin().IfSame(r.path, seen), r.record.Marked && !r.record.Uncounted)
+}
+
+// patch saves the changes to a new file, or to an empty one.
 func (r resave) patch(before *Tx) (Saved, error) { return r.patchCounting(before, r.record.Marked) }
 
 // patchCounting is told whether the file may count the writer who kept the changes.

@@ -126,11 +126,12 @@ func (w *Writer) commit(before *Tx, path string, o SaveOptions) (*api.Outcome, e
 	if err := w.addChanges(tx, path, o); err != nil {
 		return nil, err
 	}
-	send := w.client.send
-	if w.appended.end() > 0 {
-		send = func(ctx context.Context, fence *api.Fence, ops ...*api.Op) (*api.Outcome, error) {
-			return w.sendAppends(ctx, path, fence, ops)
+	d := doubt{Path: rawName(path), Finishes: tx.mark != nil && tx.mark.finish}
+	send := func(ctx context.Context, fence *api.Fence, ops ...*api.Op) (*api.Outcome, error) {
+		if w.appended.end() > 0 {
+			return w.sendAppends(ctx, d, fence, ops)
 		}
+		return w.sendOverwrites(ctx, d, fence, ops)
 	}
 	return tx.apply(w.ctx, send, tx.ops)
 }
@@ -243,6 +244,7 @@ func (w *Writer) saved(path string, outcome *api.Outcome) Saved {
 	}
 	w.discard()
 	w.doubts = nil
+	w.stray = nil
 	w.late = Saved{}
 	w.setBase(base{path: path, version: s.Version, size: s.Size})
 	w.dropKept()

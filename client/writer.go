@@ -82,6 +82,7 @@ type Writer struct {
 	detached  bool
 	orphaned  bool      // Its file has been removed: see Orphan.
 	doubts    []*doubt  // All but the last are unsettled.
+	stray     *doubt    // This is the last save with no appends that ended in ErrUnknown, if none has succeeded since.
 	late      Saved     // This save ended in ErrUnknown and was applied, and the caller has yet to be told.
 	found     place     // See FoundAt.
 	progress  progress  // See NoteProgress.

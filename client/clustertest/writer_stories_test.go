@@ -333,7 +333,8 @@ func (s *writerStory) keepAndResave() {
 		path = s.newPath()
 		to = path
 	}
-	for !s.try("resave to "+to, path, func() (client.Saved, error) { return s.c.Resave(s.Context(), kept, to) }) {
+	// Each try has an identity of its own, as each run of the command has.
+	for !s.try("resave to "+to, path, func() (client.Saved, error) { return s.c.Fork().Resave(s.Context(), kept, to) }) {
 		s.endLeases()
 	}
 	s.w = openWriter(s.T, s.c, s.path)

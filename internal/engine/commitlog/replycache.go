@@ -121,7 +121,7 @@ func (t *tokenReplies) recall(w *api.Write) *api.Outcome {
 		return &api.Outcome{Version: c.answers[i].version, Error: c.answers[i].refusal, Patched: c.answers[i].patched}
 	}
 	if w.GetSequence() < c.awaited {
-		return &api.Outcome{Error: api.Errorf(api.Code_UNKNOWN, "", "the client said that it no longer waits for this write")}
+		return &api.Outcome{Stale: true, Error: api.Errorf(api.Code_UNKNOWN, "", "the client said that it no longer waits for this write")}
 	}
 	if needed, _ := c.find(w.GetAwaited()); len(c.answers)-needed >= maxAnswers {
 		return &api.Outcome{Error: api.Errorf(api.Code_OVERLOADED, "", "the client waits for too many writes")}

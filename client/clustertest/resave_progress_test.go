@@ -1,0 +1,116 @@
+package clustertest
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// A program has made its output and written nothing yet when a save fails, and then its machine dies.
+func TestAnEmptyFileThatWasKeptWhileOpenIsResavedAsUnfinished(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	w := openWriter(t, c, "/out")
+	w.NoteProgress(true, c.NewMark())
+	kept, err := w.Keep(t.TempDir(), "/out", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+	ok(t, second(c.Resave(ctx, kept, "")))
+	wantUnfinished(t, c, "/out", true)
+}
+
+// The answer to a sync is lost. The program then changes the mode and closes the file, and that save fails too.
+func TestAResaveThatFindsItsAppendsMadeStillFinishesTheFile(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	var s saboteur
+	c, other := dialWith(t, cluster, s.use), cluster.Client()
+	put(t, c, "/log")
+	mark, _, err := c.Mark(ctx, "/log", client.MarkOptions{})
+	ok(t, err)
+	w := openWriter(t, c, "/log")
+	ok(t, second(w.Append([]byte("line\n"))))
+	saveInDoubt(t, w, &s, false)
+	w.NoteProgress(false, mark)
+	mode := uint32(0o400)
+	kept, err := w.Keep(t.TempDir(), "/log", client.Metadata{Mode: &mode})
+	ok(t, errors.Join(err, w.Close()))
+	mark.Abandon(ctx)
+
+	ok(t, second(other.Resave(ctx, kept, "")))
+	wantUnfinished(t, other, "/log", false)
+	if info, _ := other.Stat(ctx, "/log"); info.Mode != mode {
+		t.Errorf("the mode is %o", info.Mode)
+	}
+}
+
+// A save is held up in a server. The Writer goes on, and what it keeps later is resaved by another process.
+func TestASaveThatWasHeldUpDoesNotLandOnTopOfAResave(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	var s saboteur
+	c, other := dialWith(t, cluster, s.use), cluster.Client()
+	must(t)(c.Put(ctx, "/out", []byte("........"), client.PutOptions{}))
+	w := openWriter(t, c, "/out")
+	ok(t, second(w.WriteAt([]byte("old"), 0)))
+	saveInDoubt(t, w, &s, true)
+	ok(t, second(w.WriteAt([]byte("NEW BODY"), 0)))
+	kept, err := w.Keep(t.TempDir(), "/out", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+
+	ok(t, second(other.Resave(ctx, kept, "")))
+	s.deliver(t, cluster)
+	wantFile(t, other, "/out", []byte("NEW BODY"))
+}
+
+// Two writers of one file have died, and only one had closed it. The answer to the resave of that one is lost.
+func TestAResaveThatIsRepeatedFinishesForOneWriterOnly(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	var s saboteur
+	c := dialWith(t, cluster, s.use)
+	must(t)(c.Put(ctx, "/out", []byte("........"), client.PutOptions{}))
+	var marks [2]*client.Mark
+	for i := range marks {
+		var err error
+		marks[i], _, err = c.Mark(ctx, "/out", client.MarkOptions{})
+		ok(t, err)
+	}
+	w := openWriter(t, c, "/out")
+	ok(t, second(w.WriteAt([]byte("half"), 0)))
+	w.NoteProgress(false, marks[0])
+	kept, err := w.Keep(t.TempDir(), "/out", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+	for _, mark := range marks {
+		mark.Abandon(ctx)
+	}
+
+	s.arm(false)
+	wantCode(t, second(c.Resave(ctx, kept, "")), client.ErrUnknown)
+	ok(t, second(cluster.Client().Resave(ctx, kept, "")))
+	wantUnfinished(t, c, "/out", true)
+}
+
+// The Writer's client has gone on to other writes, so the servers have dropped the outcome of its save.
+func TestAResaveNeedsNoOutcomeOfASaveWithoutAppends(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	var s saboteur
+	c, other := dialWith(t, cluster, s.use), cluster.Client()
+	put(t, c, "/out")
+	mark, _, err := c.Mark(ctx, "/out", client.MarkOptions{})
+	ok(t, err)
+	w := openWriter(t, c, "/out")
+	ok(t, second(w.WriteAt([]byte("all of the results"), 0)))
+	s.arm(true)
+	wantCode(t, second(w.SaveTo(c.Begin().Finish(mark, "/out", false), "/out", client.SaveOptions{})), client.ErrUnknown)
+	w.NoteProgress(false, mark)
+	kept, err := w.Keep(t.TempDir(), "/out", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+	mark.Abandon(ctx)
+	put(t, c, "/other")
+
+	ok(t, second(other.Resave(ctx, kept, "")))
+	wantUnfinished(t, other, "/out", false)
+	wantFile(t, other, "/out", []byte("all of the results"))
+}

@@ -1,0 +1,14 @@
+# A save that was held up landed on top of a resave
+
+**How it showed.** A save with no appends was held up in a server, and ended in "outcome unknown". The program wrote over the same bytes, and that was kept.
+`coppice resave` said "saved". Then the first save arrived, and the file was a blend of both.
+
+**Cause.** A client makes its own writes in doubt void before its next save. `resave` is another process, and the record named only the saves that append.
+
+**Fix.** The record also names the last other save in doubt (`Stray`), and `Resave` makes that void first. That includes its own earlier tries.
+A write that its client no longer waits for is now answered as stale, so that `Resave` need not wait for an outcome that has been dropped.
+
+**Tests.** `TestASaveThatWasHeldUpDoesNotLandOnTopOfAResave` and `TestAResaveNeedsNoOutcomeOfASaveWithoutAppends` in `client/clustertest`.
+The random stories of a Writer now give each try at a resave an identity of its own.
+
+**Cost.** One more write for such a resave. While a file is kept, each try at saving it writes the record. Only the save's own token can make it void.
