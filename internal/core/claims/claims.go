@@ -151,13 +151,18 @@ func (e Editor) count(leaseKey, nodeKey string, delta int) error {
 
 // remove ends a claim, and passes what it held to those who wait.
 func (e Editor) remove(c claim) error {
+	if err := e.drop(c); err != nil {
+		return err
+	}
+	return e.wake(c.Value.GetNode(), c.Value.GetKind(), c.Value.GetHeld())
+}
+
+// drop ends a claim. The caller must then wake those who wait for its file.
+func (e Editor) drop(c claim) error {
 	if err := e.rewrite(c.Key, c.Value, nil); err != nil {
 		return err
 	}
 	if err := e.count(leaseOf(c.Key), c.Value.GetNode(), -1); err != nil {
-		return err
-	}
-	if err := e.wake(c.Value.GetNode(), c.Value.GetKind(), c.Value.GetHeld()); err != nil {
 		return err
 	}
 	return e.prune(c.Value.GetNode())

@@ -1,6 +1,8 @@
 package claims
 
 import (
+	"slices"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
@@ -63,6 +65,7 @@ func (e Editor) EndLease(id *api.Lease, who string) error {
 	if err := e.Set(catalog.ClaimLeases.Set(key, lease.Value)); err != nil {
 		return err
 	}
+	var freed []*catalog.Claim // This has one holder for each file and kind, since one wake looks at all their waiters.
 	for range min(lease.Value.GetClaims(), claimsPerEnd) {
 		c, err := catalog.Claims.First(e.Catalog(), claimKey(key, 0))
 		if err != nil {
@@ -71,7 +74,18 @@ func (e Editor) EndLease(id *api.Lease, who string) error {
 		if leaseOf(c.Key) != key {
 			return api.Errorf(api.Code_CORRUPT, "", "the catalog lacks a claim of lease %s", key)
 		}
-		if err := e.remove(c); err != nil {
+		if err := e.drop(c); err != nil {
+			return err
+		}
+		alike := func(other *catalog.Claim) bool {
+			return other.GetNode() == c.Value.GetNode() && other.GetKind() == c.Value.GetKind()
+		}
+		if len(c.Value.GetHeld()) > 0 && !slices.ContainsFunc(freed, alike) {
+			freed = append(freed, c.Value)
+		}
+	}
+	for _, c := range freed {
+		if err := e.wake(c.GetNode(), c.GetKind(), c.GetHeld()); err != nil {
 			return err
 		}
 	}

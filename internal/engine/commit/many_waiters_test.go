@@ -3,6 +3,7 @@ package commit_test
 import (
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -71,4 +72,69 @@ func TestAnUnlockCostsInProportionToAChainOfGrants(t *testing.T) {
 	if few, many := cost(75), cost(600); many > 24*few {
 		t.Errorf("8 times as many waiters cost %d times as much", many/few)
 	}
+}
+
+// Machines die while their readers share a lock for which writers wait. The end of a lease cannot be refused, and no other write commits meanwhile.
+func TestTheEndOfALeaseLooksAtEachWaiterOnce(t *testing.T) {
+	const machines, each, waiters = 16, 64, 1000
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{CheckpointEvery: time.Hour})
+		n.Do("put /f")
+		for range machines {
+			var shares []*api.Op
+			for i := range uint64(each) {
+				shares = append(shares, lock(i, "/f", sharedFile))
+			}
+			newClaimant(t, n, "dead", 10).want(api.Code_OK, shares...)
+		}
+		writers := newClaimant(t, n, "alive", 60)
+		var waits []*api.Op
+		for i := range uint64(waiters) {
+			waits = append(waits, waitFor(i, "/f", &api.LockRange{First: i, Last: i, Exclusive: true}))
+		}
+		writers.want(api.Code_OK, waits...)
+
+		bytes := allocatedBy(func() { Pass(20 * time.Second) })
+		if bytes > 100<<20 {
+			t.Errorf("the end of the leases allocated %d MiB", bytes>>20)
+		}
+		checkLocks(t, n)
+		for i := range uint64(waiters) {
+			if writers.waiting(i) {
+				t.Fatalf("waiter %d was not granted", i)
+			}
+		}
+	})
+}
+
+// Each waiter wants many ranges, so that even one look at them all is costly. The ends of many leases must not all be in one commit.
+func TestCostlyEndsOfLeasesAreSpreadOverCommits(t *testing.T) {
+	const machines, waiters = 48, 600
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{CheckpointEvery: time.Hour})
+		n.Do("put /f")
+		var ends []*api.Op
+		for range machines {
+			reader := newClaimant(t, n, "dead", 60)
+			reader.want(api.Code_OK, lock(1, "/f", sharedFile))
+			ends = append(ends, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: reader.fence.GetLease()}}})
+		}
+		var ranges []*api.LockRange
+		for i := range uint64(api.MaxLockRanges) {
+			ranges = append(ranges, &api.LockRange{First: 2 * i, Last: 2 * i, Exclusive: true})
+		}
+		writers := newClaimant(t, n, "alive", 60)
+		for i := range uint64(waiters) {
+			writers.want(api.Code_OK, waitFor(i, "/f", ranges...))
+		}
+
+		writes := 0
+		for ; writers.waiting(0) && writes < machines; writes++ {
+			n.DoOps(ends...)
+		}
+		if writes < 2 || writers.waiting(0) {
+			t.Errorf("after %d writes, the first waiter still waits: %v", writes, writers.waiting(0))
+		}
+		checkLocks(t, n)
+	})
 }
