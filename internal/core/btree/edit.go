@@ -18,7 +18,9 @@ type Editor[V any] struct {
 	// Copying, if it is set, is shown each node that an edit is about to copy. Adds says that the copy is one more dirty
 	// node, since the original is checkpointed or shared. Otherwise it only takes the place of an earlier copy.
 	Copying func(original Node[V], adds bool)
-	owner   Owner
+	// Replaying says that the edits have been accepted already, so they need read only what they change. See heir.
+	Replaying bool
+	owner     Owner
 }
 
 // NewEditor returns an Editor that owns nothing yet.

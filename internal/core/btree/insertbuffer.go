@@ -96,7 +96,11 @@ func (e *Editor[V]) holder(n *node[V], key string) (*Tree[V], error) {
 	if key == n.insertBuffer.newcomer && key != "" {
 		return &n.insertBuffer.fresh, nil
 	}
-	for i := range n.suspects(key, n.heir(n.childFor(key))) {
+	ordered := n.childFor(key)
+	if !e.Replaying {
+		ordered = n.heir(ordered)
+	}
+	for i := range n.suspects(key, ordered) {
 		if !n.insertBuffer.ownsChildren {
 			n.children, n.insertBuffer.ownsChildren = slices.Clone(n.children), true
 		}

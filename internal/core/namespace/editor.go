@@ -274,6 +274,8 @@ func (e *Editor) source(path string) (*Entry, error) {
 // Replay applies a change that Do returned, and returns what it displaced.
 // If it fails, nothing has changed.
 func (e *Editor) Replay(c *Change) (displaced *Entry, err error) {
+	e.nodes.Replaying = true
+	defer func() { e.nodes.Replaying = false }()
 	entry, from := c.Entry, place{}
 	switch c.Type {
 	case ToTrash:
