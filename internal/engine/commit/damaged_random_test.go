@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,4 +95,13 @@ func writeAroundDamage(t *testing.T, c *Cluster, dice *rand.Rand, names int) {
 	runs(b, 3)
 	b.Kill()
 	c.Lead("c", commit.Options{}).Do("put /restarted")
+}
+
+// eachName returns one operation for each of some names in /d.
+func eachName(verb string, from, to int) string {
+	var ops []string
+	for i := from; i < to; i++ {
+		ops = append(ops, fmt.Sprintf("%s /d/%04d", verb, i))
+	}
+	return strings.Join(ops, ";")
 }
