@@ -78,6 +78,10 @@ func (c *Client) voidStray(ctx context.Context, record *keptRecord) error {
 	if err != nil {
 		return err
 	}
+	onlyAppends := record.Cut == uncut && record.Least == 0
+	if onlyAppends && record.Seen == 0 && d.Path == record.Path {
+		record.Seen = outcome.GetVersion() // If the stray was applied, it made the file that they are for.
+	}
 	mayBeApplied := outcome != nil || d.unsettled != nil
 	if d.unsettled != nil && !d.forgotten {
 		untouched, _ := c.untouchedSince(ctx, string(d.Path), d.Since) // A failure leaves the doubt as it is.

@@ -114,3 +114,19 @@ func TestAResaveNeedsNoOutcomeOfASaveWithoutAppends(t *testing.T) {
 	wantUnfinished(t, other, "/out", false)
 	wantFile(t, other, "/out", []byte("all of the results"))
 }
+
+// The save that made the empty file lost its answer. That file is the Writer's own, and not one that has taken its name.
+func TestKeptAppendsGoToTheEmptyFileThatASaveInDoubtMade(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	var s saboteur
+	c, other := dialWith(t, cluster, s.use), cluster.Client()
+	w := openWriter(t, c, "/log")
+	saveInDoubt(t, w, &s, false)
+	ok(t, second(w.Append([]byte("line\n"))))
+	kept, err := w.Keep(t.TempDir(), "/log", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+
+	ok(t, second(other.Resave(t.Context(), kept, "")))
+	wantFile(t, other, "/log", []byte("line\n"))
+}
