@@ -22,9 +22,14 @@ import (
 // errNameless says that a file has been removed, or that another has been moved over it.
 var errNameless = errors.New("the file has no name any more")
 
+// mayHaveHeir reports whether the entry has gone in a way that its file can outlast.
+func (s state) mayHaveHeir() bool {
+	return s.gone == errOverwritten || s.gone == errRemoved && s.buried
+}
+
 // filePlace is where the node's file was last known to be. It has no path if the file is known to have no name.
 func (s state) filePlace() place {
-	if s.gone == errOverwritten && s.heir.seen > s.seen {
+	if s.mayHaveHeir() && s.heir.seen > s.seen {
 		return s.heir
 	}
 	return s.place
@@ -33,7 +38,7 @@ func (s state) filePlace() place {
 // locateFile is locate, but goes on to n's heir. It runs under n's mu, or it could take n's own save for another's.
 func (f *fileSystem) locateFile(n *node) (sighting, error) {
 	s, err := f.locate(n)
-	if err == errOverwritten {
+	if err != nil && f.nodes.stateOf(n).mayHaveHeir() {
 		s, err = f.locateHeir(n)
 	}
 	if err == errUnlinked || err == errRemoved {
@@ -66,13 +71,15 @@ func (f *fileSystem) locateHeir(n *node) (sighting, error) {
 		if info.GetKind() != api.Kind_FILE {
 			return sighting{}, errNameless
 		}
-		return f.sighting(next.path, info), nil
+		s := f.sighting(next.path, info)
+		s.changed = max(s.changed, s.above) // What is in a restored directory has its old stamps.
+		return s, nil
 	}
 	return sighting{}, errLost
 }
 
 // traceFile follows a file from a place, over any number of rewrites, until it is moved, loses its name,
-// or has become the entry that is now at that path.
+// has a directory above it replaced, or has become the entry that is now at that path.
 func (f *fileSystem) traceFile(from place, now client.Info) (place, error) {
 	ctx, cancel := context.WithTimeout(f.ctx, traceTimeout)
 	defer cancel()
@@ -93,14 +100,31 @@ func (f *fileSystem) traceFile(from place, now client.Info) (place, error) {
 	if end.gone != nil {
 		return place{seen: version}, nil
 	}
+	if !end.buried {
+		return place{end.path, version}, nil
+	}
+	info, err := f.Client.At(version).Stat(ctx, end.path)
+	switch {
+	case errors.Is(err, client.ErrExpired):
+		return place{}, errLost
+	case err != nil && !client.Absent(err):
+		return place{}, err
+	case info.GetKind() != api.Kind_FILE:
+		return place{seen: version}, nil
+	}
 	return place{end.path, version}, nil
 }
 
 // afterRewrites is after, but a file that is put or copied over the file continues it.
+// So does one in a directory that is copied over one above it. The events do not tell whether there is one: the fate is then buried, and not gone.
 func (ft fate) afterRewrites(events []*client.Event) fate {
 	for i, e := range events {
 		putsFile := e.Type == api.Event_COPY || e.Type == api.Event_PUT && e.Kind == api.Kind_FILE
-		if !putsFile || e.Path != ft.path {
+		switch {
+		case putsFile && e.Path == ft.path:
+		case putsEntry(e) && e.Path != ft.path && api.Within(ft.path, e.Path):
+			ft.buried = true
+		default:
 			ft = ft.after(events[i : i+1])
 		}
 	}
@@ -146,7 +170,7 @@ func (f *fileSystem) filePaths(nodes []*node) (paths []string, oneVersion bool, 
 	for i, n := range nodes {
 		at := f.nodes.stateOf(n)
 		p := at.filePlace()
-		if !at.pending() && p.path != "" && (at.gone == nil || at.gone == errOverwritten) {
+		if !at.pending() && p.path != "" && (at.gone == nil || at.mayHaveHeir()) {
 			named = append(named, i)
 			places = append(places, p)
 			asked = append(asked, p.path)

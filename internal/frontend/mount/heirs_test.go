@@ -81,6 +81,12 @@ func TestAnEarlyDescriptorMeetsTheLockOfItsFile(t *testing.T) {
 			r.write(b.at("d/f"), "bad")
 			r.restore(good, "/d/f")
 		},
+		"restored with its directory": func(r *rig, b mounted) {
+			r.write(b.at("d/f"), "new")
+			good := r.version()
+			r.write(b.at("d/f"), "bad")
+			r.restore(good, "/d")
+		},
 		"rewritten often, and moved with its directory": func(r *rig, b mounted) {
 			for i := range maxMoves + 1 {
 				r.replace("/d/f", fmt.Sprint(i))
@@ -104,6 +110,44 @@ func TestAnEarlyDescriptorMeetsTheLockOfItsFile(t *testing.T) {
 			r.ok(flock(early, unix.LOCK_EX|unix.LOCK_NB))
 			r.reads(early, "new")
 			r.fails(flock(holder, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
+		})
+	}
+}
+
+func TestALockFollowsItsFileThroughTheRestoreOfADirectory(t *testing.T) {
+	for _, dir := range []string{"/", "/run", "/run/sample"} {
+		t.Run(dir, func(t *testing.T) {
+			r := newRig(t)
+			m, rival := r.mount(Config{}), r.other.NewLock(client.Flock)
+			r.replace("/run/sample/out", "good")
+			r.replace("/run/sample/log", "good")
+			monday := r.version()
+			r.replace("/run/sample/out", "poor")
+			r.replace("/run/sample/extra", "mine")
+			out, extra := r.open(m.at("run/sample/out"), 0, ""), r.openToRead(m.at("run/sample/extra"))
+			r.reads(out, "poor")
+			log := r.open(m.at("run/sample/log"), 0, "late")
+			r.restore(monday, dir)
+			r.replace("/run/sample/extra", "a stranger")
+
+			r.ok(rival.Acquire(t.Context(), "/run/sample/out", client.LockOptions{}))
+			r.fails(flock(out, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
+			r.ok(rival.Close(t.Context()))
+			r.ok(flock(out, unix.LOCK_EX|unix.LOCK_NB))
+			r.fails(rival.Acquire(t.Context(), "/run/sample/out", client.LockOptions{}), client.ErrBusy)
+			r.reads(out, "good")
+			_, err := out.WriteAt([]byte("w"), 0)
+			r.ok(err)
+			r.ok(out.Close())
+			r.holds("/run/sample/out", "wood")
+
+			r.ok(flock(extra, unix.LOCK_EX|unix.LOCK_NB))
+			r.reads(extra, "mine")
+
+			r.fails(flock(log, unix.LOCK_EX|unix.LOCK_NB), syscall.ESTALE)
+			r.fails(log.Close(), syscall.ESTALE)
+			r.holds("/run/sample/log", "good")
+			r.ok(rival.Acquire(t.Context(), "/run/sample/log", client.LockOptions{}))
 		})
 	}
 }

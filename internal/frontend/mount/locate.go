@@ -110,6 +110,7 @@ func (f *fileSystem) follow(n *node, from place) error {
 		case n.state.place != from: // another request knows better
 		case next.gone != nil:
 			n.end(next.gone)
+			n.state.buried = next.buried
 		case next.itself:
 			n.unlink()
 			n.state.place, n.state.attached, n.state.parent = next.place, next.seen, nil

@@ -202,7 +202,7 @@ func (f *fileSystem) refreshFile(n *node, crowded bool) error {
 	}
 	for _, each := range nodes {
 		err := f.refresh(each, crowded)
-		if err != nil && (each == n || err != syscall.EACCES) { // Another's descriptor may have no right to the file's heir.
+		if err != nil && (each == n || err != syscall.EACCES && err != errRemoved) { // Another's descriptor may be unable to go on with the file's heir.
 			return err
 		}
 	}
@@ -214,7 +214,7 @@ func (f *fileSystem) acquire(ctx context.Context, n *node, o *owner, want client
 	for range maxMoves {
 		at := f.nodes.stateOf(n)
 		p := at.filePlace()
-		named := at.gone == nil || at.gone == errOverwritten && p.path != ""
+		named := at.gone == nil || at.mayHaveHeir() && p.path != ""
 		if named || len(o.lock.Held()) > 0 {
 			want.Seen = &p.seen
 			if err := o.lock.Acquire(ctx, p.path, want); !misplaced(err) {

@@ -50,6 +50,8 @@ type state struct {
 	body place
 	// heir is where the file has gone on, if the entry was overwritten (heirs.go).
 	heir place
+	// buried means that it was removed by a copy over a directory above it, as by a restore. That too can leave an heir.
+	buried bool
 	// writers counts the handles that are open for writing.
 	writers int
 	// shared means that the content has changed from elsewhere under this node, so what the kernel has of it is stale.

@@ -65,6 +65,9 @@ func (f *fileSystem) showNewest(n *node) error {
 	if at.gone != nil && !f.admitsOpeners(s.saved, n) {
 		return syscall.EACCES
 	}
+	if at.gone == errRemoved && at.unsaved != nil {
+		return errRemoved // Its writes belong in the trash, and not in the file that has been restored.
+	}
 	f.supersede(n, s)
 	if at.gone != nil {
 		f.inherit(n, s)
@@ -91,6 +94,7 @@ func (f *fileSystem) inherit(n *node, s sighting) {
 	}
 	f.nodes.locked(func() {
 		n.state.gone = nil
+		n.state.buried = false
 		n.state.place = s.place
 		if !stayed {
 			n.state.parent = nil

@@ -19,6 +19,7 @@ type fate struct {
 	place
 	itself bool // it was moved out of its directory, and not just with it
 	gone   error
+	buried bool // It has gone since another entry was put in place of a directory above it.
 }
 
 func (ft fate) after(events []*client.Event) fate {
@@ -32,10 +33,13 @@ func (ft fate) after(events []*client.Event) fate {
 			ft.gone = errOverwritten
 		case api.Within(ft.path, e.Path):
 			ft.gone = errRemoved
+			ft.buried = putsEntry(e)
 		}
 	}
 	return ft
 }
+
+func putsEntry(e *client.Event) bool { return e.Type == api.Event_PUT || e.Type == api.Event_COPY }
 
 // trace searches the history for the version that took an entry from its place.
 func (f *fileSystem) trace(from place) (fate, error) {
