@@ -7,8 +7,9 @@ ahead. The one wholly beyond the end was answered first, and set the size to its
 filled its pages with zeros.
 
 **Fix.** The first request for a range beyond the end gets an error, which the kernel passes to nobody when it reads ahead. If a program wants that
-range, the kernel asks again and is answered.
+range, the kernel asks again and is answered. That was not enough for threads that read at once, which got zeros in one try of four. So the kernel
+now asks for the size before a `read` of such a file (`FUSE_AUTO_INVAL_DATA`), and the error is left for `splice` and mappings.
 
-**Test.** `mount.TestALockerReadsNothingBeyondTheEndOfAFileThatHasShrunk` and `TestRandomCallsMatchALocalDirectory`.
+**Test.** `mount.TestALockerReadsNothingBeyondTheEndOfAFileThatHasShrunk`, `TestLockersThatReadAtOnceAllFindTheEndOfAFileThatHasShrunk` and `TestRandomCallsMatchALocalDirectory`.
 
-**Cost.** If reading ahead has been switched off for the mount, the first read beyond the new end of such a file gives `EIO`.
+**Cost.** If reading ahead has been switched off for the mount, the first `splice` beyond the new end of such a file gives `EIO`.

@@ -148,7 +148,12 @@ func (f *fileSystem) describe(n *node, out *fuse.Attr) {
 	if at.gone != nil {
 		out.Nlink = 0
 	}
-	t := time.Unix(0, a.mtime)
+	n.toldTime.Store(a.mtime)
+	setTimes(out, a.mtime)
+}
+
+func setTimes(out *fuse.Attr, nanoseconds int64) {
+	t := time.Unix(0, nanoseconds)
 	out.SetTimes(&t, &t, &t)
 }
 
@@ -174,7 +179,8 @@ func (f *fileSystem) allowCaching(out *fuse.EntryOut, while time.Duration) {
 // looked up by this very system call, or is open, and close-to-open.
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := f.nodes.get(in.NodeId)
-	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 && f.nodes.superseded(n, in.Fh()) {
+	forRead := in.Flags()&fuse.FUSE_GETATTR_FH != 0 // The kernel names a handle only when it wants the size for itself.
+	if forRead && f.nodes.superseded(n, in.Fh()) {
 		return f.status(errSuperseded)
 	}
 	if f.nodes.stateOf(n).saved.isDir() {
@@ -189,8 +195,17 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	} else {
 		f.awaitAppends(n)
 	}
+	told := n.toldTime.Load()
 	f.describe(n, &out.Attr)
-	if !f.nodes.stateOf(n).shared {
+	switch at := f.nodes.stateOf(n); {
+	case forRead && at.writers > 0:
+		// Another time would have the kernel drop all the file's pages after each write. No program sees this answer, and it is not kept.
+		n.toldTime.Store(told)
+		setTimes(&out.Attr, told)
+	case at.shared:
+	case forRead:
+		out.SetTimeout(max(f.Cache, readersCache))
+	default:
 		out.SetTimeout(f.Cache)
 	}
 	return fuse.OK

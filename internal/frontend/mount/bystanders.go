@@ -6,14 +6,18 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 )
 
 // A lock shows a file's newest bytes, while a reader that takes none is to keep those that it opened. But handles that
 // were opened on one node share the kernel's pages and size, and Linux cannot part them afterwards. So when a lock changes
 // bytes that such a bystander could have read, its reads fail from then on, until it takes a lock itself.
 //
-// The kernel serves a page that the locker has fetched without asking. It does ask before a read that
-// reaches the end of the file, and names the handle. So no bystander comes to the end of a mix without an error.
+// The kernel would serve a page that the locker has fetched to anybody. But before read(2) it asks for the file's attributes, and
+// names the handle, unless those that it has are fresh. From such a lock on, they never are. It does not ask before a splice or for a mapping.
+
+// readersCache is how long the kernel may read its pages of a file that has not changed, before it asks again.
+const readersCache = 100 * time.Millisecond
 
 var errSuperseded = fmt.Errorf("it has changed since it was opened, and another's lock has brought the change in: %w", syscall.ESTALE)
 
@@ -56,12 +60,12 @@ func (t *table) superseded(n *node, handle uint64) (superseded bool) {
 	return superseded
 }
 
-// supersede runs, under n's mu, before a lock has n catch up with s. The readers of a file that is open for writing here follow it anyway.
+// supersede runs, under n's mu, before a lock has n catch up with s. The readers of a file that is open for writing here follow its changes in place anyway.
 func (f *fileSystem) supersede(n *node, s sighting) {
 	at := f.nodes.stateOf(n)
 	watched := false
 	f.nodes.locked(func() { watched = len(n.bystanders) > 0 })
-	if !watched || at.writers > 0 || at.saved.size == 0 {
+	if !watched || at.writers > 0 && at.gone == nil || at.saved.size == 0 {
 		return
 	}
 	if at.gone == nil && (at.sameContent(s) || s.changed <= at.body.seen) {

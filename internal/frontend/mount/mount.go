@@ -202,10 +202,9 @@ func (f *fileSystem) options() *fuse.MountOptions {
 		DisableReadDirPlus: f.Cache == 0, // The kernel could not keep the attributes that a listing brings.
 		// Without the first, opening to overwrite would save an empty file. The second lets any handle be mapped.
 		// The third leaves the set-id bits to the mount. Without it, the kernel asks for security.capability before every write.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2,
-		// The kernel then drops a file's pages when it learns of another size, and does not ask before every read.
-		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
-		Logger:               slog.NewLogLogger(f.Logger.Handler(), slog.LevelWarn),
+		// The fourth has the kernel ask for a file's attributes before it reads from its cache, unless those that it has are fresh (bystanders.go).
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_AUTO_INVAL_DATA,
+		Logger:            slog.NewLogLogger(f.Logger.Handler(), slog.LevelWarn),
 	}
 	if f.AllowOther {
 		o.Options = append(o.Options, "default_permissions")

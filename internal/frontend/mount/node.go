@@ -7,6 +7,7 @@ import (
 	"path"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -84,6 +85,8 @@ type node struct {
 	misled     map[uint32]systemCall // These threads have been told to walk their paths again, in these calls (recheck.go).
 	bystanders map[uint64]*bystander // These are by handle.
 	shrunk     time.Time             // This is when a child last lost its name, by a removal or a move.
+
+	toldTime atomic.Int64 // This is the modification time that the kernel was last given.
 
 	split splitAppend
 	// These are held, before mu, while a lock or a reader brings the node up to date. A lock may wait for a reader.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -48,6 +49,48 @@ func TestAReaderBesideALockerNeverEndsWithAMix(t *testing.T) {
 				r.reads(reader, after)
 			})
 		}
+	}
+}
+
+func TestAReaderBesideALockerIsGivenNoNewByte(t *testing.T) {
+	for _, cache := range []time.Duration{0, time.Hour} {
+		for _, lockerFlags := range []int{os.O_RDONLY, os.O_RDWR} {
+			t.Run(fmt.Sprint(cache, lockerFlags), func(t *testing.T) {
+				r := newRig(t)
+				m, after := r.mount(Config{Cache: cache}), strings.Repeat("B", 1<<20)
+				r.replace("/reference", strings.Repeat("A", len(after)))
+				reader := r.openToRead(m.at("reference"))
+				locker, err := os.OpenFile(m.at("reference"), lockerFlags, 0)
+				r.ok(err)
+				defer locker.Close()
+				part := make([]byte, 10)
+				_, err = reader.Read(part)
+				r.ok(err)
+				r.replace("/reference", after)
+				r.ok(flock(locker, unix.LOCK_SH))
+				r.reads(locker, after)
+
+				_, err = reader.Read(part)
+				r.fails(err, syscall.ESTALE)
+				copied := r.open(m.at("copy"), os.O_CREATE, "")
+				_, err = unix.CopyFileRange(int(reader.Fd()), nil, int(copied.Fd()), nil, len(after), 0)
+				r.fails(err, syscall.ESTALE)
+			})
+		}
+	}
+}
+
+func TestAMappingBesideALockerIsGivenNoNewByte(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	reader := r.besideALocker(Config{}, strings.Repeat("A", 1<<20), strings.Repeat("B", 1<<20))
+	mapping, err := unix.Mmap(int(reader.Fd()), 0, 10, unix.PROT_READ, unix.MAP_SHARED)
+	r.ok(err)
+	defer func() { r.ok(unix.Munmap(mapping)) }()
+	// A system call reads the mapping, since a thread that faults cannot be stopped while this process serves the fault.
+	copied := t.TempDir() + "/copy"
+	if os.WriteFile(copied, mapping, 0o600) == nil {
+		r.shows(copied, strings.Repeat("A", 10))
 	}
 }
 
@@ -139,5 +182,45 @@ func TestALockerReadsNothingBeyondTheEndOfAFileThatHasShrunk(t *testing.T) {
 			r.fails(err, io.EOF)
 		}
 		r.reads(file, short)
+	}
+}
+
+func TestLockersThatReadAtOnceAllFindTheEndOfAFileThatHasShrunk(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	long := noise(600_000)
+	for i := range 30 {
+		name, size := fmt.Sprint("/", i), 17_000+3_001*i
+		r.replace(name, long)
+		file := r.openToRead(m.at(name))
+		r.replace(name, noise(size))
+		r.ok(flock(file, unix.LOCK_SH))
+		var readers sync.WaitGroup
+		for _, offset := range []int{size - 10, size + 9_000, len(long) - 100, size + 70_000} {
+			readers.Go(func() {
+				count, err := file.ReadAt(make([]byte, 50), int64(offset))
+				if count != max(0, size-offset) || !errors.Is(err, io.EOF) {
+					t.Errorf("a read at %d of %d bytes gave %d: %v", offset, size, count, err)
+				}
+			})
+		}
+		readers.Wait()
+	}
+}
+
+func TestAReadDoesNotHideTheTimeOfAWrite(t *testing.T) {
+	for _, cache := range []time.Duration{0, time.Hour} {
+		t.Run(fmt.Sprint(cache), func(t *testing.T) {
+			r := newRig(t)
+			m, old := r.mount(Config{Cache: cache}), time.Unix(1, 0)
+			r.committed(r.other.Put(t.Context(), "/f", []byte("old"), client.PutOptions{Metadata: client.Metadata{ModTime: old}}))
+			file := r.open(m.at("f"), 0, "new")
+			r.reads(file, "new")
+			info, err := file.Stat()
+			r.ok(err)
+			if !info.ModTime().After(old) {
+				t.Error("its time is", info.ModTime())
+			}
+		})
 	}
 }

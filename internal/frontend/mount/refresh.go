@@ -110,7 +110,7 @@ type overshoots struct {
 
 // overshoots reports whether the kernel is reading ahead beyond the end of a file that has shrunk, and so must get an error.
 //
-// No notification makes a file shorter. The kernel learns the size from a read that comes back short, unless another
+// No notification makes a file shorter. Before a splice the kernel does not ask for attributes, and learns the size from a read that comes back short, unless another
 // answer has changed the size since it asked, as that to a read further on does. It then fills the gap with zeros.
 // An error in reading ahead reaches nobody. If a program does want those pages, the kernel asks again, and is answered.
 func (t *table) overshoots(n *node, in *fuse.ReadIn) bool {

@@ -115,7 +115,10 @@ func (n *node) lockToSave(thread uint32) {
 func (f *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	body, size, ok := f.savedSource(f.nodes.get(in.NodeId))
 	length := min(in.Len, size-min(in.OffIn, size), maxShared)
-	if !ok || length < leastShared || f.nodes.superseded(f.nodes.get(in.NodeId), in.FhIn) {
+	if f.nodes.superseded(f.nodes.get(in.NodeId), in.FhIn) {
+		return 0, f.status(errSuperseded)
+	}
+	if !ok || length < leastShared {
 		return 0, fuse.ENOTSUP
 	}
 	n := f.nodes.get(in.NodeIdOut)
