@@ -27,6 +27,7 @@ type systemCall struct {
 	registers string // These are the call's number and arguments, the stack pointer and the program counter.
 	path      string // This is the first argument that is an address, read as a string.
 	reads     bool   // It opens the path to read it.
+	exclusive bool   // It opens the path only if that creates it.
 }
 
 // caller can tell which system call a thread is in. That takes the right to trace the thread.
@@ -71,7 +72,8 @@ func (c caller) systemCall() systemCall {
 		return systemCall{}
 	}
 	reads := numbers[0] == unix.SYS_OPENAT && numbers[3]&(unix.O_WRONLY|unix.O_TRUNC|unix.O_PATH) == 0
-	return systemCall{registers: registers, path: path, reads: reads}
+	exclusive := numbers[0] == unix.SYS_OPENAT && numbers[3]&unix.O_EXCL != 0
+	return systemCall{registers: registers, path: path, reads: reads, exclusive: exclusive}
 }
 
 func (c caller) readRegisters() string {

@@ -61,6 +61,7 @@ type storedFile struct {
 // Create commits only if it is exclusive. Any other new file waits for its
 // close, and so costs one commit in all.
 func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	f.lookingAgain.Delete(in.Pid) // The thread's open ends here, and its next is to be checked (recheck.go).
 	dir := f.nodes.get(in.NodeId)
 	a := f.newAttrs(dir, in.Owner, syscall.S_IFREG|in.Mode&permissions)
 	mark := f.Client.NewMark()

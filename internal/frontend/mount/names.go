@@ -24,7 +24,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if refusal := f.recheckLookup(in.Pid, dir, known, n, err); refusal != nil {
 		return f.status(refusal)
 	}
-	f.noteLookup(in.Pid, n)
+	f.noteLookup(in.Pid, dir, n)
 	return f.answerEntry(n, err, out)
 }
 

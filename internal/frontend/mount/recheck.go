@@ -27,6 +27,8 @@ type secondOpen struct {
 	call   systemCall
 	found  *node // This is the last that the thread has come to.
 	missed bool  // One of its lookups has found nothing.
+	// arrived means that it has found nothing in the right directory, where it needs no more checks. So a lookup in a wrong one is of a later call.
+	arrived bool
 }
 
 // cachesNames reports whether the kernel may remember names that can change.
@@ -110,7 +112,7 @@ func (f *fileSystem) isCurrent(n *node) (current bool, err error) {
 //
 // The kernel looks a name up twice if the first answer is that it has gone, and another file may have it by then.
 // But the call may also have ended with that answer, and what a later call finds must not be spared the check.
-func (f *fileSystem) noteLookup(thread uint32, n *node) {
+func (f *fileSystem) noteLookup(thread uint32, dir, n *node) {
 	open, again := f.secondOpenOf(thread)
 	if !again {
 		return
@@ -121,22 +123,24 @@ func (f *fileSystem) noteLookup(thread uint32, n *node) {
 	}
 	open.found = n
 	open.missed = open.missed || n == nil
+	open.arrived = n == nil && !f.nodes.misnamed(dir)
 	f.lookingAgain.Store(thread, open)
 }
 
-// recheckLookup refuses a lookup in a misnamed directory, if no open will get to check that: one that has found nothing, or a symlink.
+// recheckLookup refuses a lookup in a misnamed directory, if no open will get to check that: one that has found nothing,
+// a symlink, or a file that is in the way of an exclusive create.
 //
 // Known says that the kernel had the name. It then passes no error on, but drops the name and asks again.
 func (f *fileSystem) recheckLookup(thread uint32, dir *node, known bool, found *node, err error) error {
-	if !f.cachesNames() {
+	if !f.cachesNames() || !f.nodes.misnamed(dir) {
 		return nil
 	}
 	missing := err == syscall.ENOENT && !known
-	symlink := err == nil && f.nodes.stateOf(found).saved.kind() == syscall.S_IFLNK
-	if !missing && !symlink || !f.nodes.misnamed(dir) {
+	unchecked := err == nil && f.escapesOpen(thread, found)
+	if !missing && !unchecked {
 		return nil
 	}
-	if _, again := f.secondOpenOf(thread); again {
+	if open, again := f.secondOpenOf(thread); again && !open.arrived {
 		return nil
 	}
 	if !known {
@@ -145,11 +149,21 @@ func (f *fileSystem) recheckLookup(thread uint32, dir *node, known bool, found *
 			return nil
 		}
 	}
-	if symlink {
+	if unchecked {
 		f.nodes.locked(found.unlink)
 		f.nodes.forget(found.id, 1)
 	}
 	return errOverwritten
+}
+
+// escapesOpen reports whether the kernel will act on what a thread's lookup has found, without opening it.
+// A file that is being written here is left out, since it has to keep its node.
+func (f *fileSystem) escapesOpen(thread uint32, found *node) bool {
+	at := f.nodes.stateOf(found)
+	if at.saved.kind() == syscall.S_IFLNK {
+		return true
+	}
+	return at.saved.isFile() && at.writers == 0 && f.callOf(thread).exclusive
 }
 
 // noteMisled records that a thread is to walk its path to dir again, and reports whether that is the first time in its call.

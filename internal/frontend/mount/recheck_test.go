@@ -3,17 +3,20 @@
 package mount
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func (r *rig) moves(from, to string) {
@@ -27,7 +30,13 @@ func TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside(t *testing.T) 
 		"read of new name":       func(r *rig, m mounted) { r.shows(m.at("out/sub/g"), "new") },
 		"read through a symlink": func(r *rig, m mounted) { r.shows(m.at("out/link"), "new") },
 		"rewrite":                func(r *rig, m mounted) { r.write(m.at("out/sub/f"), "mine"); r.holds("/out/sub/f", "mine") },
-		"create":                 func(r *rig, m mounted) { r.write(m.at("out/sub/h"), "mine"); r.holds("/out/sub/h", "mine") },
+		"exclusive create": func(r *rig, m mounted) {
+			r.waitingThread(m, "/f") // It skips the test if the mount cannot see how a file is opened.
+			r.committed(r.other.Remove(r.Context(), "/out/sub/f", client.RemoveOptions{}))
+			r.ok(r.open(m.at("out/sub/f"), os.O_CREATE|os.O_EXCL, "mine").Close())
+			r.holds("/out/sub/f", "mine")
+		},
+		"create": func(r *rig, m mounted) { r.write(m.at("out/sub/h"), "mine"); r.holds("/out/sub/h", "mine") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -44,6 +53,47 @@ func TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside(t *testing.T) 
 			use(r, m)
 			r.holds("/archive/sub/f", "old")
 		})
+	}
+}
+
+// sameOpen returns a function that opens and closes a path, with the same thread and registers each time, as a loop in a program does.
+func (r *rig) sameOpen(path string, flags uintptr) func() error {
+	runtime.LockOSThread()
+	r.Cleanup(runtime.UnlockOSThread)
+	address, err := unix.BytePtrFromString(path)
+	r.ok(err)
+	return func() error {
+		fd, _, errno := unix.Syscall6(unix.SYS_OPENAT, 0, uintptr(unsafe.Pointer(address)), flags|unix.O_CLOEXEC, 0o644, 0, 0)
+		if errno != 0 {
+			return errno
+		}
+		return unix.Close(int(fd))
+	}
+}
+
+func TestWithACacheTheSameOpenFindsWhatOnlyTheNewestDirectoryHas(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	open := r.sameOpen(m.at("out/done"), unix.O_RDONLY)
+	for round := range 2 {
+		r.replace("/out/input", "")
+		r.fails(open(), syscall.ENOENT)
+		r.moves("/out", fmt.Sprint("/archive", round))
+	}
+	r.replace("/out/done", "")
+	r.ok(open())
+}
+
+func TestWithACacheTheSameCreateFollowsEachNewDirectory(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	create := r.sameOpen(m.at("out/part"), unix.O_WRONLY|unix.O_CREAT)
+	for round := range 5 {
+		r.replace("/out/input", "")
+		r.ok(create())
+		r.holds("/out/part", "")
+		r.ok(os.Remove(m.at("out/part")))
+		r.moves("/out", fmt.Sprint("/archive", round))
 	}
 }
 
@@ -67,6 +117,7 @@ func TestWithACacheAnOpenDirectoryStillFollowsAMove(t *testing.T) {
 		r.ok(open("link", unix.O_RDONLY))
 		r.fails(open("missing", unix.O_RDONLY), syscall.ENOENT)
 		r.ok(open("new", unix.O_WRONLY|unix.O_CREAT))
+		r.fails(open("f", unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL), syscall.EEXIST)
 	}
 	r.lists(m.at("archive"), "f", "link", "new")
 }
@@ -141,4 +192,15 @@ func TestWithACacheAnOpenOfANameThatOthersKeepReplacingSucceeds(t *testing.T) {
 	id, _ = lookup()
 	r.replace("/f", "3")
 	r.ok(m.fs.recheck(m.fs.nodes.get(id), thread))
+}
+
+func TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	r.replace("/out", "old")
+	r.shows(m.at("out"), "old")
+	r.moves("/out", "/archive")
+	r.replace("/out/f", "new")
+	r.shows(m.at("out/f"), "new")
 }

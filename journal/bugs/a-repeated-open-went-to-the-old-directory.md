@@ -1,0 +1,19 @@
+# With --cache, a repeated or exclusive open still went to a directory that had been moved aside
+
+**How it showed.** A loop created `out/part` while `out` was moved aside and made again elsewhere, and from the third round on the file landed in the
+old directory. A loop that waited for `out/done` got `ENOENT` once too often. An exclusive create got `EEXIST` for a file of the old directory.
+
+**Cause.** The second attempt of an open is spared the check of its path, and is known by its thread and registers. If it ended in a create or in
+`ENOENT`, the mount took the loop's next call for that attempt. And an exclusive create that finds a file never reaches the open, which has the check.
+
+**Fix.** A create ends the attempt, and so does finding nothing in the right directory. The lookup of an exclusive create is checked as that of a
+symlink is (`mount/recheck.go`).
+
+**What is left.** An exclusive create is not checked if the mount cannot see the caller's flags, or is itself writing the old file, which has to keep
+its node. And the kernel gives `ENOTDIR` without asking when it remembers a file where a directory now is: only not letting it remember files would
+help, which is the mount without `--cache`. All these are errors, and end when the cache's time is over.
+
+**Test.** `mount.TestWithACacheTheSameCreateFollowsEachNewDirectory`, `TestWithACacheTheSameOpenFindsWhatOnlyTheNewestDirectoryHas` and
+`TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside`. `TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile` is expected to fail.
+
+**Cost.** With `--cache`, a lookup of a file in a directory that has been moved looks at its caller's registers.
