@@ -7,6 +7,7 @@ import (
 	"path"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -50,6 +51,8 @@ type state struct {
 	body place
 	// heir is where the file has gone on, if the entry was overwritten (heirs.go).
 	heir place
+	// buried means that it was removed by a copy over a directory above it, as by a restore. That too can leave an heir.
+	buried bool
 	// writers counts the handles that are open for writing.
 	writers int
 	// shared means that the content has changed from elsewhere under this node, so what the kernel has of it is stale.
@@ -82,6 +85,8 @@ type node struct {
 	misled     map[uint32]systemCall // These threads have been told to walk their paths again, in these calls (recheck.go).
 	bystanders map[uint64]*bystander // These are by handle.
 	shrunk     time.Time             // This is when a child last lost its name, by a removal or a move.
+
+	toldTime atomic.Int64 // This is the modification time that the kernel was last given.
 
 	split splitAppend
 	// These are held, before mu, while a lock or a reader brings the node up to date. A lock may wait for a reader.
