@@ -122,7 +122,7 @@ func (c *collection) sweepWindows(ctx context.Context, k *kept, sched *schedule,
 	for sweep.GetNext() < end {
 		if sweep.GetNext() < marks.first || sweep.GetNext() >= marks.end {
 			yield := c.Routine && c.cfg.Now().Sub(began) > c.sweepFor
-			if err := c.saveChunkSweep(ctx, sched.chunks); err != nil || yield {
+			if err := c.saveChunkSweep(ctx, sched); err != nil || yield {
 				return false, err
 			}
 			*marks = chunkMarks{} // The old ones need not stay in memory beside the new.
@@ -150,9 +150,15 @@ func (c *collection) traceChunks(ctx context.Context, k *kept, t *tracer) error 
 	return err
 }
 
-// saveChunkSweep records how far a sweep has come. The collection that ends the sweep removes the row.
-func (c *collection) saveChunkSweep(ctx context.Context, sweep *catalog.ChunkSweep) error {
-	if err := c.amend(ctx, changing(catalog.ChunkSweeps.Set("", sweep))); err != nil {
+// saveChunkSweep records how far a sweep has come, and which leases it has spared on the way.
+// The collection that ends the sweep removes its row.
+func (c *collection) saveChunkSweep(ctx context.Context, sched *schedule) error {
+	last, err := c.lastSchedule()
+	if err != nil {
+		return err
+	}
+	last.Spared = sched.next.GetSpared()
+	if err := c.amend(ctx, changing(catalog.ChunkSweeps.Set("", sched.chunks), catalog.Schedules.Set("", last))); err != nil {
 		return err
 	}
 	c.cfg.AtPoint(ctx, AfterChunkProgress)
@@ -237,7 +243,7 @@ func (c *collection) sweepWindow(ctx context.Context, k *kept, sched *schedule, 
 		}
 		if saveDue {
 			sweep.Next = lease.Number
-			if err := c.saveChunkSweep(ctx, sched.chunks); err != nil {
+			if err := c.saveChunkSweep(ctx, sched); err != nil {
 				return err
 			}
 			saved = c.cfg.Now()

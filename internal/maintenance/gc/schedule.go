@@ -84,6 +84,11 @@ func (k *kept) changedSince(last *catalog.Schedule) bool {
 // fullIsDue reports whether to trace everything: at once if the census has fallen by
 // a quarter, and for lesser losses when the tree is quiet, so that all garbage goes in the end.
 func (c *collection) fullIsDue(k *kept, last *catalog.Schedule, now census) (bool, error) {
+	// It would skip the chunks that a sweep of them all has passed. So what calls for it must still do so when that has ended.
+	left, err := catalog.ChunkSweeps.Get(c.catalog, "")
+	if err != nil || left.Value.GetFrom() == 0 && left.Value.GetNext() > 0 {
+		return false, err
+	}
 	fallen := func(n, peak uint64) bool { return n < peak-peak/4 }
 	if fallen(now.entries, last.GetPeakEntries()) || fallen(now.bytes, last.GetPeakBytes()) {
 		return true, nil
