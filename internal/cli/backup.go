@@ -243,7 +243,8 @@ func backupPruneCommand(f *backupFlags) *cobra.Command {
 A backup of a damaged tree does not count towards --keep. Nothing is deleted if
 a backup that stays lacks an object, or if the place has those of two trees.
 Do not run it while a backup is being taken to the same place. One that it finds
-under way fails, and it then waits for twice --settle more.`,
+under way fails, and it then starts again. One that begins while it is deleting
+makes it stop.`,
 		Example: "  coppice backup prune --keep 7 s3://vault/tree",
 	}, f, func(ctx context.Context, p *printer, store objstore.Store) error {
 		if o.Keep < 1 {
@@ -264,7 +265,7 @@ under way fails, and it then waits for twice --settle more.`,
 		return nil
 	})
 	cmd.Flags().IntVar(&o.Keep, "keep", 0, "how many backups to keep")
-	cmd.Flags().DurationVar(&o.Settle, "settle", recovery.DefaultSettle, "how long to wait before and after; well over the time that the store's listings lag")
+	cmd.Flags().DurationVar(&o.Settle, "settle", recovery.DefaultSettle, "how long to wait, twice before deleting and once after; well over the time that the store's listings lag")
 	cmd.Flags().BoolVar(&o.DryRun, "dry-run", false, "say what would be deleted, and change nothing")
 	return cmd
 }

@@ -32,6 +32,7 @@ func fsckCommand() *cobra.Command {
 		resume  string
 		places  backupFlags
 		repair  string
+		lost    bool
 	)
 	cmd := jobCommand(&cobra.Command{
 		Use:   "fsck",
@@ -56,7 +57,10 @@ same command goes on from there, on any server, and reports all damage again.`,
 		}
 		req.TimeoutMs = uint32(timeout.Milliseconds())
 		if repair != "" {
-			return in.repair(api.NewFsckClient(conn), &req, leaks, &places, repair)
+			return in.repair(api.NewFsckClient(conn), &req, leaks, &places, repair, lost)
+		}
+		if lost {
+			return usagef("--accept-loss needs --repair-from")
 		}
 		if resume == "" {
 			return in.fsck(api.NewFsckClient(conn), &req, leaks, io.Discard, nil)
@@ -68,6 +72,7 @@ same command goes on from there, on any server, and reports all damage again.`,
 	cmd.Flags().StringVar(&resume, "resume", "", "keep progress in this `FILE`, which is removed at the end")
 	cmd.Flags().DurationVar(&timeout, "visibility-timeout", fsck.DefaultTimeout, "how long the store may hide a fresh object")
 	cmd.Flags().StringVar(&repair, "repair-from", "", "mend missing and damaged objects in --store from the backups at `s3://BUCKET/PREFIX`")
+	cmd.Flags().BoolVar(&lost, "accept-loss", false, "with --repair-from, take a missing pack for lost, and replace it even by a part")
 	places.add(cmd.Flags())
 	rivalFlags(cmd, "resume", "repair-from")
 	return cmd
@@ -99,7 +104,7 @@ func (in *invocation) resumeFsck(checker api.FsckClient, req *api.CheckRequest, 
 }
 
 // repair checks, and replaces the objects to blame, until that changes nothing. A mended directory may show more damage beneath it.
-func (in *invocation) repair(checker api.FsckClient, req *api.CheckRequest, leaks bool, places *backupFlags, url string) error {
+func (in *invocation) repair(checker api.FsckClient, req *api.CheckRequest, leaks bool, places *backupFlags, url string, acceptLoss bool) error {
 	stores, err := places.open(in.ctx, url)
 	if err != nil {
 		return err
@@ -109,6 +114,7 @@ func (in *invocation) repair(checker api.FsckClient, req *api.CheckRequest, leak
 		return err
 	}
 	copier := backup.NewCopier(stores.backups, stores.tree)
+	copier.AcceptLoss = acceptLoss
 	tried := map[string]bool{}
 	for {
 		blamed, count := map[string][]*api.Damage{}, 0
@@ -129,6 +135,8 @@ func (in *invocation) repair(checker api.FsckClient, req *api.CheckRequest, leak
 			switch {
 			case errors.Is(err, api.Code_CORRUPT):
 				in.warn("in the backups too, %s", api.AsError(err).GetDetail())
+			case errors.Is(err, backup.ErrMayBeHidden):
+				in.warn("%s was not written: %v; if it is lost for good, add --accept-loss", key, err)
 			case err != nil:
 				return err
 			case repaired:

@@ -11,5 +11,4 @@ it waits for the store to settle, and judges the place again. The marker also no
 
 **Cost.** One more object for each backup, which a short backup may have to wait for. The first prune after an unfinished backup takes two minutes more, and checks twice.
 
-**Limits.** A backup that begins after the prune has looked keeps all that it copies. But it may skip an object that only a pruned backup had, such as one of a file that
-was brought back from history. The store has no lock that could order the two, so the manual still forbids the overlap. The next prune notices, and the next backup copies the object again.
+A backup that begins after the prune has looked is [another case](a-backup-that-begins-during-a-prune-has-holes.md).

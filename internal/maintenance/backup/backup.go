@@ -10,7 +10,7 @@
 //     A pack that may have a damaged block is set aside, under a key that belongs to one backup.
 //   - Damage costs only what needs the damaged object. The manifest counts it, so that a prune does not rely on that backup.
 //   - Collection must be held off while a backup is taken, and the manifest is written only once that is confirmed.
-//   - A prune deletes what a backup under way has copied only after making that backup fail.
+//   - A prune deletes what a backup under way has copied or skipped only after making that backup fail: see overlap.go.
 //   - Nothing is written or deleted before the place has been looked at: see place.go.
 //
 // A backup ends with a commit of its own, which the source never sees. That moves the horizon up to the
@@ -60,9 +60,10 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 		Root: commitlog.Root{Tree: root.Tree, Epoch: state.Head.Epoch, Head: state.Head}.Encode(),
 		Tree: root.Tree, Version: root.Head.Number, TimeMs: state.TimeMs,
 	}
-	if err := put(ctx, c.to, begunPrefix+m.ID, []byte("A backup of a Coppice tree was begun here.\n")); err != nil {
+	if err := c.begin(ctx, m); err != nil {
 		return nil, err
 	}
+	c.keepsSums = true
 	list := &listWriter{store: c.to, manifest: m}
 	save := func(ctx context.Context, object fsck.Object) error {
 		it := item{Key: object.Key, Size: object.Size}
@@ -89,7 +90,7 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 	if err := c.Confirm(); err != nil {
 		return nil, err
 	}
-	if err := c.wantUndisturbed(ctx, m); err != nil {
+	if err := wantMarker(ctx, c.to, begunPrefix+m.ID, errPruned); err != nil {
 		return nil, err
 	}
 	if err := m.write(ctx, c.to); err != nil {
@@ -99,15 +100,6 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 		return m, api.Errorf(api.Code_CORRUPT, "", "the tree is damaged in %d places: the backup has all the rest", m.Damaged)
 	}
 	return m, nil
-}
-
-// wantUndisturbed fails if the marker of a backup has gone, since what it has copied may have gone too.
-func (c *Copier) wantUndisturbed(ctx context.Context, m *Manifest) error {
-	_, err := read(ctx, c.to, begunPrefix+m.ID, func([]byte) bool { return true })
-	if errors.Is(err, api.Code_CORRUPT) {
-		return api.Errorf(api.Code_CONFLICT, "", "the place was pruned or emptied while the backup was being taken: take it again")
-	}
-	return err
 }
 
 // saveFlawed lists the copy of a flawed pack that an earlier backup made, or else sets aside what is left of the pack.

@@ -42,11 +42,14 @@ type Copier struct {
 	Confirm func() error
 	// Lost is told of each object that a restore finds missing or damaged in the backup. The restore goes on if it returns nil.
 	Lost func(error) error
+	// AcceptLoss lets a repair take a missing pack for lost, and write what the backups have of it in its place.
+	AcceptLoss bool
 
-	made     time.Time
-	from, to objstore.Store
-	memory   *semaphore.Weighted
-	backups  []*opened // A repair has looked into these, the newest first.
+	made      time.Time
+	from, to  objstore.Store
+	memory    *semaphore.Weighted
+	keepsSums bool      // The destination is a place of backups, which has the hash of each pack beside it.
+	backups   []*opened // A repair has looked into these, the newest first.
 }
 
 // NewCopier returns a Copier between two stores, which must retry failed requests themselves.
@@ -117,6 +120,12 @@ func (c *Copier) copy(ctx context.Context, from objstore.Store, tree block.Layou
 	})
 	if err != nil {
 		return err
+	}
+	if id, ok := tree.ParsePack(as); ok && id.Kind != block.Commit && c.keepsSums {
+		sum := block.Sum(data)
+		if err := put(ctx, c.to, sumPrefix+as, sum[:]); err != nil {
+			return err
+		}
 	}
 	if err := put(ctx, c.to, as, data); err != nil {
 		return err

@@ -16,8 +16,8 @@ import (
 const (
 	manifestPrefix = "backups/"
 	listPrefix     = "backup-lists/"
-	// begunPrefix starts the key of a marker that each backup writes first. A prune stops the backup by deleting it.
-	begunPrefix = "backups-begun/"
+	// sumPrefix, followed by the key of a pack, is the key of that pack's hash.
+	sumPrefix = "backup-sums/"
 	// itemsPerList makes a list of about 8 MB.
 	itemsPerList = 1 << 16
 )

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -32,7 +34,7 @@ type Pruned struct {
 	Objects, Bytes uint64
 }
 
-// Prune deletes the older backups, and the objects that no other needs. It should not run beside a backup, and makes one that is under way fail.
+// Prune deletes the older backups, and the objects that no other needs. It makes a backup that is under way fail, and fails itself if one begins later.
 //
 // It deletes nothing unless the place has the backups of only one tree, and every object of those that it keeps.
 //
@@ -60,8 +62,9 @@ func Prune(ctx context.Context, store objstore.Store, o PruneOptions) (*Pruned, 
 	}
 	first := firstKept(all, max(1, o.Keep))
 	p := &pruner{
-		store: store, dryRun: o.DryRun, kept: all[first:], cutoff: newest.Modified, seed: maphash.MakeSeed(),
-		prefixes: []string{listPrefix, tree.DataPrefix(), tree.LogPrefix(), tree.PackPrefix()},
+		store: store, dryRun: o.DryRun, all: all, kept: all[first:], cutoff: newest.Modified, seed: maphash.MakeSeed(),
+		prefixes: []string{listPrefix, sumPrefix, tree.DataPrefix(), tree.LogPrefix(), tree.PackPrefix()},
+		marker:   fmt.Sprintf("%s%016x", pruningPrefix, commitlog.Nonce()),
 	}
 	var listed uint64
 	for _, m := range p.kept {
@@ -73,7 +76,7 @@ func Prune(ctx context.Context, store objstore.Store, o PruneOptions) (*Pruned, 
 			return nil, fmt.Errorf("nothing was deleted: %w", err)
 		}
 	}
-	stopped, err := p.stopUnfinished(ctx, all)
+	stopped, err := p.begin(ctx, o.Settle)
 	if err != nil {
 		return nil, err
 	}
@@ -95,8 +98,8 @@ func Prune(ctx context.Context, store objstore.Store, o PruneOptions) (*Pruned, 
 			return nil, err
 		}
 	}
-	if !o.DryRun && !retry.Sleep(ctx, o.Settle) {
-		return nil, ctx.Err()
+	if err := p.end(ctx, o.Settle); err != nil {
+		return nil, err
 	}
 	return &p.Pruned, nil
 }
@@ -118,6 +121,8 @@ type pruner struct {
 	Pruned
 	store    objstore.Store
 	dryRun   bool
+	marker   string
+	all      []*Manifest
 	kept     []*Manifest
 	cutoff   time.Time
 	prefixes []string
@@ -181,25 +186,6 @@ func (p *pruner) want(ctx context.Context, m *Manifest, key string, size uint64)
 	return api.Errorf(api.Code_CORRUPT, "", "backup %s cannot be restored: %s is missing, or has the wrong size", m.ID, key)
 }
 
-// stopUnfinished deletes the markers of backups, and reports whether any was of one that has not finished.
-func (p *pruner) stopUnfinished(ctx context.Context, finished []*Manifest) (stopped bool, err error) {
-	if p.dryRun {
-		return false, nil
-	}
-	for object, err := range p.store.List(ctx, begunPrefix, "") {
-		if err != nil {
-			return false, err
-		}
-		if err := p.delete(ctx, []string{object.Key}); err != nil {
-			return false, err
-		}
-		if !slices.ContainsFunc(finished, func(m *Manifest) bool { return begunPrefix+m.ID == object.Key }) {
-			stopped = true
-		}
-	}
-	return stopped, nil
-}
-
 // sweep deletes the unneeded objects whose hashes belong to one pass.
 func (p *pruner) sweep(ctx context.Context, pass uint64) error {
 	needed := map[uint64]struct{}{}
@@ -218,13 +204,15 @@ func (p *pruner) sweep(ctx context.Context, pass uint64) error {
 			if err != nil {
 				return err
 			}
-			hash := p.hashOf(object.Key)
+			hash := p.hashOf(strings.TrimPrefix(object.Key, sumPrefix)) // A pack's hash stays as long as the pack.
 			_, isNeeded := needed[hash]
 			if isNeeded || hash%p.passes != pass || object.Modified.After(p.cutoff) {
 				continue
 			}
-			p.Objects++
-			p.Bytes += uint64(object.Size)
+			if prefix != sumPrefix {
+				p.Objects++
+				p.Bytes += uint64(object.Size)
+			}
 			doomed = append(doomed, object.Key)
 			if len(doomed) < deleteBatch {
 				continue
@@ -236,11 +224,4 @@ func (p *pruner) sweep(ctx context.Context, pass uint64) error {
 		}
 	}
 	return p.delete(ctx, doomed)
-}
-
-func (p *pruner) delete(ctx context.Context, keys []string) error {
-	if p.dryRun || len(keys) == 0 {
-		return nil
-	}
-	return p.store.Delete(ctx, keys...)
 }

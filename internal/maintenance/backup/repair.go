@@ -15,10 +15,15 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
+// ErrMayBeHidden is the refusal to put part of a pack in the place of one that is missing.
+var ErrMayBeHidden = errors.New("the backups have only part of it, which would replace the whole if the store is only hiding that")
+
 // Repair mends one object from the backups, and reports whether it has written anything. Calls must not overlap.
 //
 // A chunk or a commit has a hash, and is replaced whole. A pack has none, and its copy in the backups may
 // have rotted too. So only the blocks that the findings blame are replaced, each by bytes that match its hash.
+//
+// A pack that is missing may only be hidden. So it is written only if all its bytes are known to be right, or with AcceptLoss.
 func (c *Copier) Repair(ctx context.Context, key string, findings ...*api.Damage) (bool, error) {
 	tree := treeOf(key)
 	if id, ok := tree.ParsePack(key); ok && id.Kind != block.Commit {
@@ -53,7 +58,7 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 	copy(mended, twin)
 	copy(mended, pack)
 
-	changed := false
+	verified := map[uint32]int{} // It has the length of each block that has been put in, by its offset.
 	for _, d := range findings {
 		ref := fsck.BlockOf(d)
 		if ref == nil || uint64(d.GetOffset())+uint64(ref.Length) > uint64(len(mended)) {
@@ -66,11 +71,18 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 				return false, err
 			}
 		}
-		copy(mended[d.GetOffset():], stored)
-		changed = changed || stored != nil
+		if stored != nil {
+			copy(mended[d.GetOffset():], stored)
+			verified[d.GetOffset()] = len(stored)
+		}
 	}
-	if !changed {
+	if len(verified) == 0 {
 		return false, nil
+	}
+	if pack == nil && !c.AcceptLoss {
+		if err := c.wantExact(ctx, key, mended, verified); err != nil {
+			return false, err
+		}
 	}
 	if err := put(ctx, c.to, key, mended); err != nil {
 		return false, err
@@ -78,6 +90,25 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 	c.Objects.Add(1)
 	c.Bytes.Add(uint64(len(mended)))
 	return true, nil
+}
+
+// wantExact fails unless a pack consists of verified blocks, or has the hash that it had when it was backed up.
+func (c *Copier) wantExact(ctx context.Context, key string, pack []byte, verified map[uint32]int) error {
+	known := len(block.PackHeader)
+	for _, length := range verified {
+		known += length
+	}
+	if known == len(pack) && bytes.HasPrefix(pack, []byte(block.PackHeader)) {
+		return nil
+	}
+	want, err := whole(ctx, c.from, sumPrefix+key)
+	if err != nil {
+		return err
+	}
+	if sum := block.Sum(pack); !bytes.Equal(sum[:], want) {
+		return ErrMayBeHidden
+	}
+	return nil
 }
 
 // whole returns an object as two reads agree on it, or nil if the store does not show it.

@@ -1,0 +1,149 @@
+package backup
+
+// A backup skips what is in the place, and a prune deletes what no finished backup lists. The store has no lock that
+// could order the two. So each writes a marker, waits until the store must show it, and then looks for the other's.
+// At least one of them finds the other:
+//   - A prune that has deleted nothing yet removes the backup's marker. A backup without its marker writes no manifest.
+//   - A prune that is deleting looks again before each batch, and stops. The backup waits for the last batch to have gone.
+//
+// A backup could refuse a place that has a prune's marker. But then one killed prune would stop every later backup.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+const (
+	// begunPrefix starts the key of a backup's marker, and pruningPrefix that of a prune's.
+	begunPrefix   = "backups-begun/"
+	pruningPrefix = "prunes-begun/"
+	markerContent = "Work on the backups of a Coppice tree was begun here.\n"
+	// deleteWithin is how long a prune may try to delete a batch, from when it began to look for backups.
+	deleteWithin = time.Minute
+)
+
+var (
+	errPruned      = api.Errorf(api.Code_CONFLICT, "", "the place was pruned or emptied while the backup was being taken: take it again")
+	errBackupBegan = api.Errorf(api.Code_CONFLICT, "", "a backup has begun, so the prune has stopped: run it again when that has ended")
+)
+
+func keysUnder(ctx context.Context, store objstore.Store, prefix string) (keys []string, err error) {
+	for object, err := range store.List(ctx, prefix, "") {
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, object.Key)
+	}
+	return keys, nil
+}
+
+// wantMarker returns the error gone if a marker has been removed.
+func wantMarker(ctx context.Context, store objstore.Store, key string, gone error) error {
+	_, err := read(ctx, store, key, func([]byte) bool { return true })
+	if errors.Is(err, api.Code_CORRUPT) {
+		return gone
+	}
+	return err
+}
+
+// begin returns once no prune can delete an object without first removing the backup's marker.
+func (c *Copier) begin(ctx context.Context, m *Manifest) error {
+	if err := put(ctx, c.to, begunPrefix+m.ID, []byte(markerContent)); err != nil {
+		return err
+	}
+	// A prune needs a finished backup. If that is too new to be listed, the prune has yet to wait, and will find the marker.
+	finished, err := keysUnder(ctx, c.to, manifestPrefix)
+	if err != nil || len(finished) == 0 {
+		return err
+	}
+	if !retry.Sleep(ctx, c.Settle) {
+		return ctx.Err()
+	}
+	prunes, err := keysUnder(ctx, c.to, pruningPrefix)
+	if err != nil || len(prunes) == 0 {
+		return err
+	}
+	if !retry.Sleep(ctx, deleteWithin+c.Settle) {
+		return ctx.Err()
+	}
+	// A prune that has stopped this backup goes on, and must keep its marker.
+	if err := wantMarker(ctx, c.to, begunPrefix+m.ID, errPruned); err != nil {
+		return err
+	}
+	return c.to.Delete(ctx, prunes...)
+}
+
+// begin removes the markers of backups, and reports whether any was of one that has not finished. If so, the prune has not begun.
+func (p *pruner) begin(ctx context.Context, settle time.Duration) (stopped bool, err error) {
+	if p.dryRun {
+		return false, nil
+	}
+	if err := put(ctx, p.store, p.marker, []byte(markerContent)); err != nil {
+		return false, err
+	}
+	if !retry.Sleep(ctx, settle) {
+		return false, ctx.Err()
+	}
+	markers, err := keysUnder(ctx, p.store, begunPrefix)
+	if err != nil || len(markers) == 0 {
+		return false, err
+	}
+	stopped = slices.ContainsFunc(markers, p.isUnfinished)
+	if stopped {
+		markers = append(markers, p.marker)
+	}
+	return stopped, p.store.Delete(ctx, markers...)
+}
+
+// end waits until the store shows nothing that has been deleted, and removes the prune's marker.
+func (p *pruner) end(ctx context.Context, settle time.Duration) error {
+	if p.dryRun {
+		return nil
+	}
+	if !retry.Sleep(ctx, settle) {
+		return ctx.Err()
+	}
+	return p.store.Delete(ctx, p.marker)
+}
+
+// isUnfinished reports whether a marker is of a backup that the prune has not judged.
+func (p *pruner) isUnfinished(marker string) bool {
+	return !slices.ContainsFunc(p.all, func(m *Manifest) bool { return begunPrefix+m.ID == marker })
+}
+
+// delete deletes a batch, unless a backup has begun. If the store is slow, it looks again before it tries again.
+func (p *pruner) delete(ctx context.Context, keys []string) error {
+	if p.dryRun || len(keys) == 0 {
+		return nil
+	}
+	for start := time.Now(); ; {
+		limited, cancel := context.WithTimeout(ctx, deleteWithin)
+		err := p.lookAndDelete(limited, keys)
+		late := limited.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err == nil || !late || time.Since(start) > requestTimeout {
+			return err
+		}
+	}
+}
+
+func (p *pruner) lookAndDelete(ctx context.Context, keys []string) error {
+	markers, err := keysUnder(ctx, p.store, begunPrefix)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(markers, p.isUnfinished) {
+		return errBackupBegan
+	}
+	// While this prune was paused, a backup may have come and gone, and another prune have removed its marker.
+	if err := wantMarker(ctx, p.store, p.marker, errBackupBegan); err != nil {
+		return err
+	}
+	return p.store.Delete(ctx, keys...)
+}
