@@ -123,6 +123,59 @@ func (w *world) restore(vault objstore.Store, id string) *world {
 	return start(w.t, store, root)
 }
 
+// repairAll repairs what checks find, as the command does.
+func (w *world) repairAll(vault objstore.Store) {
+	copier := backup.NewCopier(vault, w.Store)
+	for repaired := true; repaired; Pass(time.Minute) {
+		repaired = false
+		blamed := map[string][]*api.Damage{}
+		for _, d := range w.damage() {
+			blamed[d.GetObject()] = append(blamed[d.GetObject()], d)
+		}
+		for key, findings := range blamed {
+			wrote, err := copier.Repair(w.t.Context(), key, findings...)
+			w.must(err)
+			repaired = repaired || wrote
+		}
+	}
+}
+
+// placeOf returns the key of the pack that holds a block now, and the offset of the block's last byte.
+func (w *world) placeOf(ref *block.Ref) (string, int) {
+	pack, offset, err := w.Log.Catalog(w.t.Context(), w.Latest()).Locate(ref)
+	w.must(err)
+	return w.Register.Root().Tree.Pack(pack), int(offset + ref.Length - 1)
+}
+
+// thin removes some of the files that fill made, and collects until compaction has moved the rest.
+func (w *world) thin(dir string, from, to int, kept *block.Ref) {
+	before, _ := w.placeOf(kept)
+	for i := from; i < to; i++ {
+		w.Do("rm %s/%03d", dir, i)
+	}
+	for i := range 3 {
+		w.Do("mkdir %s/tick-%d-%d", dir, from, i)
+		w.collect()
+	}
+	if after, _ := w.placeOf(kept); after == before {
+		w.t.Fatal("compaction has not moved the block")
+	}
+	Pass(time.Minute)
+}
+
+// hiding is a store that does not show one object for now.
+type hiding struct {
+	objstore.Store
+	key string
+}
+
+func (s hiding) Head(ctx context.Context, key string) (objstore.Object, error) {
+	if key == s.key {
+		return objstore.Object{}, objstore.ErrMissing
+	}
+	return s.Store.Head(ctx, key)
+}
+
 func has(t *testing.T, store objstore.Store, key string) bool {
 	_, err := store.Head(t.Context(), key)
 	return err == nil

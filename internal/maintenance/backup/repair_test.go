@@ -1,14 +1,11 @@
 package backup_test
 
 import (
-	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/core/block"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
@@ -65,46 +62,6 @@ func repairFromDamaged(t *testing.T, damage string) {
 	}
 }
 
-// repairAll repairs what checks find, as the command does.
-func (w *world) repairAll(vault objstore.Store) {
-	copier := backup.NewCopier(vault, w.Store)
-	for repaired := true; repaired; Pass(time.Minute) {
-		repaired = false
-		blamed := map[string][]*api.Damage{}
-		for _, d := range w.damage() {
-			blamed[d.GetObject()] = append(blamed[d.GetObject()], d)
-		}
-		for key, findings := range blamed {
-			wrote, err := copier.Repair(w.t.Context(), key, findings...)
-			w.must(err)
-			repaired = repaired || wrote
-		}
-	}
-}
-
-// placeOf returns the key of the pack that holds a block now, and the offset of the block's last byte.
-func (w *world) placeOf(ref *block.Ref) (string, int) {
-	pack, offset, err := w.Log.Catalog(w.t.Context(), w.Latest()).Locate(ref)
-	w.must(err)
-	return w.Register.Root().Tree.Pack(pack), int(offset + ref.Length - 1)
-}
-
-// thin removes some of the files that fill made, and collects until compaction has moved the rest.
-func (w *world) thin(dir string, from, to int, kept *block.Ref) {
-	before, _ := w.placeOf(kept)
-	for i := from; i < to; i++ {
-		w.Do("rm %s/%03d", dir, i)
-	}
-	for i := range 3 {
-		w.Do("mkdir %s/tick-%d-%d", dir, from, i)
-		w.collect()
-	}
-	if after, _ := w.placeOf(kept); after == before {
-		w.t.Fatal("compaction has not moved the block")
-	}
-	Pass(time.Minute)
-}
-
 // The backup has the block in its first pack, or in one that compaction wrote. The tree has it in a later one.
 func TestARepairFindsABlockThatCompactionHasMoved(t *testing.T) {
 	for _, movedBefore := range []bool{false, true} {
@@ -144,19 +101,6 @@ func TestARepairBringsBackAMissingPack(t *testing.T) {
 		w.repairAll(vault)
 		w.wantSound(w.Paths())
 	})
-}
-
-// hiding is a store that does not show one object for now.
-type hiding struct {
-	objstore.Store
-	key string
-}
-
-func (s hiding) Head(ctx context.Context, key string) (objstore.Object, error) {
-	if key == s.key {
-		return objstore.Object{}, objstore.ErrMissing
-	}
-	return s.Store.Head(ctx, key)
 }
 
 func TestARepairDoesNotTakeAHiddenPackForEmpty(t *testing.T) {
