@@ -122,7 +122,7 @@ func (r Reader[V]) Get(t Tree[V], key string) (value V, found bool, err error) {
 func (t Tree[V]) GetDirty(key string) (value V, found bool) {
 	n := t.node
 	switch {
-	case n == nil:
+	case n == nil || n.unknown != nil:
 		return value, false
 	case n.insertBuffer != nil:
 		for i := range n.suspects(key, n.childFor(key)) {

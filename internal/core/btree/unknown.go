@@ -13,7 +13,7 @@ func unknown[V any](height uint8, why error) Tree[V] {
 // Forget makes it unknown whether t has key, and with what value. It is for an edit of key that could not be made.
 //
 // It loads nothing, so call Slot first. If that failed at some node, all of that node becomes unknown.
-// Otherwise only key does, or in a buffered leaf parent each leaf that may hold it.
+// Otherwise only key does, and in a buffered leaf parent each leaf that may hold it and is not in memory.
 func (e *Editor[V]) Forget(t *Tree[V], key string, why error) { e.forget(t, key, 0, why) }
 
 // forget is Forget, for a tree that has this height if it cannot be read.
@@ -61,11 +61,18 @@ func (e *Editor[V]) forgetBuffered(n *node[V], key string, why error) {
 	buffer.ownsChildren = true
 	buffer.newcomer = ""
 	_ = e.Delete(&buffer.fresh, key) // It is all in memory.
-	suspects := slices.Collect(n.suspects(key, n.childFor(key)))
-	for _, i := range suspects {
-		n.children[i] = unknown[V](0, why)
+	hidden := false
+	for i := range n.suspects(key, n.childFor(key)) {
+		switch leaf := &n.children[i]; {
+		case leaf.Empty():
+		case leaf.Dirty() && leaf.node.unknown == nil:
+			_ = e.Delete(leaf, key) // Its other keys stay known.
+		default:
+			*leaf = unknown[V](0, why)
+			hidden = true
+		}
 	}
-	if len(suspects) == 0 {
+	if !hidden {
 		n.children = append(n.children, unknown[V](0, why))
 		buffer.fingerprints = append(slices.Clip(buffer.fingerprints), Fingerprints([]Key{keyOf(key)}))
 	}

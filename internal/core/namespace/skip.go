@@ -100,6 +100,7 @@ func (e *Entry) Unknown() error {
 }
 
 // FindUnknown returns a directory at or beneath e that has unknown names, and why. E is at the path top. It loads no block.
+// Of several it takes the longest path, since a directory can be discarded only after those beneath it.
 func (e *Entry) FindUnknown(top string) (dir string, why error) {
 	type step struct {
 		dir  string
@@ -114,8 +115,8 @@ func (e *Entry) FindUnknown(top string) (dir string, why error) {
 		}
 		seen[s.tree] = true
 		n, err := NewReader(nil).Root(s.tree)
-		if err != nil {
-			return s.dir, err
+		if err != nil && len(s.dir) > len(dir) {
+			dir, why = s.dir, err
 		}
 		for _, child := range n.Children {
 			pending = append(pending, step{s.dir, child})
@@ -131,5 +132,5 @@ func (e *Entry) FindUnknown(top string) (dir string, why error) {
 			pending = append(pending, below)
 		}
 	}
-	return "", nil
+	return dir, why
 }

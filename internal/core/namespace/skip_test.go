@@ -174,6 +174,9 @@ func (p *skipper) follow(effect namespace.Effect) {
 }
 
 func (p *skipper) lookUp(gotRoot, wantRoot *namespace.Entry, path string) {
+	if got, want := p.Disturbs(path, true), p.h.Disturbs(path, true); got && !want {
+		p.t.Fatalf("%s seems to have changed in this version", path)
+	}
 	got, err := p.Lookup(gotRoot, path)
 	if corrupt(err) {
 		return
