@@ -17,6 +17,9 @@ granted are served from the cache with no request, and can get pages that the lo
 
 **Cost.** Such a lock reads the history, to tell appends from other changes. A cached read asks the mount, but no server, every 100 ms, and each time if
 the file is open for writing on the mount or has changed under a lock. The kernel drops a file's pages when `stat` or `open` shows it another time.
+In one case it does ask a server each time: a lock has brought in a file that another machine is still writing. 2,000 cached reads then took 1.2 s
+instead of 3 ms, and in an outage each waits for `--timeout` before it gives the cached bytes. The kernel's request does not say whether the read
+is at the end of the file, where a look that was left out would hide what has been appended.
 
 **Tried.** At first the mount relied on the request that the kernel makes before a read that passes the end of the file. A reader that stops at the size
 that it knows, as `tar` does, or reads at random, never made one, and got the new bytes with no error. Answering each read's request with the true time

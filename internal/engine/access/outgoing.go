@@ -16,6 +16,14 @@ const leastAnswer = 4 << 10
 // gRPC's own pool would give 4 KiB for a frame of just over one, and 1 MiB for a page of a listing.
 var Buffers, _ = mem.NewBinaryTieredBufferPool(10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20) // Only a size beyond an int is an error.
 
+// poolFor keeps an answer beyond the sizes of Buffers out of it. It could be given any larger buffer there, and be charged for that.
+func poolFor(size int) mem.BufferPool {
+	if size > 1<<20 {
+		return mem.NopBufferPool{}
+	}
+	return Buffers
+}
+
 // Outgoing is an answer that is already encoded, and that the server's codec must pass on as it is.
 //
 // gRPC queues an answer without waiting for the client, and keeps it after its call has ended. It tells
@@ -29,8 +37,10 @@ func outgoing(ctx context.Context, answer any) (any, error) {
 		return answer, nil
 	}
 	message := answer.(proto.Message)
-	data := Buffers.Get(max(proto.Size(message), leastAnswer))
-	loan := lend(c.outgoing, data)
+	size := max(proto.Size(message), leastAnswer)
+	pool := poolFor(size)
+	data := pool.Get(size)
+	loan := lend(c.outgoing, pool, data)
 	if refusal := c.outgoing.Force(loan.bytes); refusal != nil {
 		loan.Put(data)
 		return nil, refusal
@@ -52,8 +62,8 @@ type loan struct {
 	lost    runtime.Cleanup // gRPC drops an answer without freeing it, if its call is reset while the answer is being queued.
 }
 
-func lend(holding *Holding, data *[]byte) *loan {
-	l := &loan{BufferPool: Buffers, holding: holding, bytes: int64(cap(*data))}
+func lend(holding *Holding, pool mem.BufferPool, data *[]byte) *loan {
+	l := &loan{BufferPool: pool, holding: holding, bytes: int64(cap(*data))}
 	l.lost = runtime.AddCleanup(l, holding.Release, l.bytes)
 	return l
 }

@@ -143,3 +143,35 @@ func TestCallsThatAreGivenUpLeaveNoChargeBesideAWatch(t *testing.T) {
 		t.Errorf("a call that is under way is charged for only %d bytes", held)
 	}
 }
+
+func TestALargeAnswerIsNotChargedForALargerOneBeforeIt(t *testing.T) {
+	const links, target, earlier = 300, 4000, 32 << 20
+	l := newLimitedLab(t, access.Limits{})
+	l.prepare("mkdir /p")
+	stat, tx := new(api.Stat), l.admin.Begin()
+	for i := range links {
+		stat.Paths = append(stat.Paths, fmt.Sprint("/p/", i))
+		tx.Symlink(strings.Repeat("t", target), stat.Paths[i], client.PutOptions{})
+	}
+	l.ok(failure(tx.Commit(l.Context())))
+	data, err := proto.Marshal(&api.Requests{Requests: []*api.Request{{Request: &api.Request_Stat{Stat: stat}}}})
+	l.ok(err)
+	h, d := l.holder("r:/p"), l.dialDeaf()
+	stream := d.begin(h.Bearer(), api.Tree_Session_FullMethodName)
+	for range 4 { // Each processor hides one from the others.
+		access.Buffers.Put(new(make([]byte, earlier)))
+	}
+	l.ok(d.frames.WriteData(stream, false, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(data))), data...)))
+
+	var held, most int64
+	l.until("the answer is encoded", func() bool {
+		held = l.usage(h.name()).GetMemoryBytes()
+		return held >= links*target
+	})
+	for range 20 {
+		most = max(most, l.usage(h.name()).GetMemoryBytes())
+	}
+	if most > earlier/4 {
+		t.Errorf("an answer of %d bytes is charged with %d", links*target, most)
+	}
+}
