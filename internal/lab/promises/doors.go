@@ -30,7 +30,7 @@ type doors struct {
 
 type door struct {
 	dir, path string
-	trashes   bool // only mounts and S3 write, so all that is overwritten must be in the trash
+	trashes   bool // all that is overwritten must be in the trash
 	began     time.Duration
 	made      int // blobs, whose sizes all differ
 	doubts    int
@@ -88,7 +88,7 @@ func (w *doors) start() {
 }
 
 func (w *doors) newDoor(c *client.Client, n int) *door {
-	d := &door{dir: fmt.Sprint("/doors/", n), path: fmt.Sprint("/doors/", n, "/f"), trashes: n%2 == 0}
+	d := &door{dir: fmt.Sprint("/doors/", n), path: fmt.Sprint("/doors/", n, "/f"), trashes: true}
 	must(c.Mkdir(w.ctx, d.dir, client.MkdirOptions{Parents: true}))
 	return d
 }
@@ -271,7 +271,7 @@ func (w *doors) prepareS3(ctx context.Context, d *door, rng *rand.Rand, e *endpo
 
 func (w *doors) byCommand(d *door, rng *rand.Rand) {
 	v := &visit{Route: "the command line", Kind: oneOf(rng, "get", "put", "create", "delete")}
-	if v.Kind == "get" || d.trashes {
+	if v.Kind == "get" {
 		w.get(d, v.Route, func() ([]byte, error) { return w.coppice(rng, nil, "cat", d.path) })
 		return
 	}
@@ -289,7 +289,7 @@ func (w *doors) bySDK(d *door, rng *rand.Rand) {
 		version = info.Version
 		return data, err
 	})
-	if saw.Result == done && !d.trashes {
+	if saw.Result == done {
 		v := &visit{Route: "the SDK", Kind: "swap", Expect: saw.Blob, Blob: w.newBlob(d, rng, 0)}
 		call := saw.Call
 		w.try(d, v, func() error {
@@ -317,7 +317,7 @@ func (w *doors) checkTrash(c *client.Client, d *door) {
 	for _, v := range d.visits {
 		writes := v.Kind == "put" || v.Kind == "create" || v.Kind == "swap"
 		if writes && v.Result == done && !sizes[blobSize(v.Blob)] && w.now()-v.Call < w.trash-2*time.Second {
-			w.violation("P24 what a mount or S3 overwrote is not in the trash", "%s: %+v", d.path, *v)
+			w.violation("P24 what was removed or overwritten is not in the trash", "%s: %+v", d.path, *v)
 		}
 	}
 }

@@ -34,6 +34,8 @@ var standard = []scenario{
 
 // further are like the standard scenarios, but run only if they are asked for.
 var further = []scenario{
+	{"backups", options{}, backups},
+	{"mount-kills", options{}, mountKills},
 	{"disks", options{}, disks},
 	{"clocks", options{clocks: true, sdkOnly: true}, clocks},
 	{"pile", options{pile: 600_000, flags: []string{"--cache=16", "--disk-cache=64MiB"}, sdkOnly: true}, func(r *run) { sleep(20); mixed(r, 14, 1) }},
@@ -533,6 +535,10 @@ func backup(r *run) {
 		}
 	})
 	r.mustCLI("gc", "--resume")
+	restoreAndRead(r, vault, place, audits)
+}
+
+func restoreAndRead(r *run, vault *store, place []string, audits []func(context.Context, *client.Client)) {
 	next := r.another(r.dir+"/next", r.options, vault)
 	check(exec.Command("cp", "-a", r.dir+"/keys", next.dir).Run())
 	next.token = r.token

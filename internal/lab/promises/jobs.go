@@ -55,7 +55,6 @@ type rival struct {
 	removes  bool
 	replaces bool
 	polite   bool // it must be refused while the file is marked
-	discards bool // it does not send a whole file to the trash
 	do       func(j *job, rng *rand.Rand) error
 }
 
@@ -90,10 +89,10 @@ var rivals = []rival{
 	{name: "none", do: func(*job, *rand.Rand) error { return nil }},
 	{name: "rm -r", removes: true, polite: true, do: byCommand("rm -r DIR")},
 	{name: "rm -r --force", removes: true, do: byCommand("rm -r --force DIR")},
-	{name: "rm", removes: true, discards: true, do: byCommand("rm OUT")},
-	{name: "put --replace", replaces: true, polite: true, discards: true, do: byCommand("put --replace - OUT")},
+	{name: "rm", removes: true, polite: true, do: byCommand("rm OUT")},
+	{name: "put --replace", replaces: true, polite: true, do: byCommand("put --replace - OUT")},
 	{name: "put --replace --force", replaces: true, do: byCommand("put --replace --force - OUT")},
-	{name: "mv --replace", replaces: true, polite: true, discards: true, do: byCommand("mv --replace OTHER OUT")},
+	{name: "mv --replace", replaces: true, polite: true, do: byCommand("mv --replace OTHER OUT")},
 	{name: "mv --replace --force", replaces: true, do: byCommand("mv --replace --force OTHER OUT")},
 	{name: "mv of the directory", do: byCommand("mv DIR ELSEWHERE")},
 	{name: "mv of the file", do: byCommand("mv OUT ELSEWHERE")},
@@ -287,6 +286,11 @@ func (j *job) watch(ctx context.Context, rng *rand.Rand) {
 		var data []byte
 		var err error
 		route := "the SDK"
+		if j.marked == 0 { // a read now waits for the finish, so it would tell of the mark late
+			if info, _ := c.Stat(ctx, j.out); info.GetWriter() != nil {
+				j.marked = j.now()
+			}
+		}
 		switch dice := rng.IntN(40); {
 		case dice == 0:
 			route = "cat"
@@ -294,6 +298,12 @@ func (j *job) watch(ctx context.Context, rng *rand.Rand) {
 		case dice < 8:
 			route = "S3"
 			data, _, err = oneOf(rng, j.endpoints...).get(ctx, j.out)
+		case dice < 30: // a read of a version does not wait
+			var version uint64
+			if version, err = c.Version(ctx); err == nil {
+				route = fmt.Sprint("the SDK at version ", version)
+				data, _, err = c.At(version).ReadFile(ctx, j.out)
+			}
 		default:
 			data, _, err = c.ReadFile(ctx, j.out)
 		}
@@ -310,7 +320,7 @@ func (j *job) watch(ctx context.Context, rng *rand.Rand) {
 
 func (j *job) isPart(data []byte) bool {
 	if j.way.name == "backwards" && len(data) == len(j.whole) {
-		return !bytes.Equal(data, j.whole)
+		return !bytes.Equal(data, j.whole) && !bytes.Equal(data, blob(j.other)) // the rival's file may have the same size
 	}
 	return len(data) < len(j.whole) && bytes.HasPrefix(j.whole, data) && (len(data) > 0 || j.rival.name != rewrite)
 }
@@ -397,6 +407,11 @@ func (j *job) judge(rng *rand.Rand) {
 		}
 	}
 	j.note("%s has left:%s", j.root, left)
+	for name, f := range files {
+		if strings.HasPrefix(name, "trashed-") && !f.unfinished && len(f.data) > 0 && j.isPart(f.data) && !j.gaveUp() && j.rival.name != rewrite && !(j.way.name == "append" && j.rival.replaces) {
+			broken("P37 a part is in the trash as a whole file", "%s. Left are%s", name, left)
+		}
+	}
 	j.judgeParts(broken, left)
 
 	holder := func(data []byte, exactly bool) (best string) {
@@ -430,10 +445,6 @@ func (j *job) judge(rng *rand.Rand) {
 		if j.count("jobs whose unchecked close failed"); !mountHarmed && j.m.timeout > impatient && !outlasted {
 			broken("P40 a job's output is only in the spool", "Left are%s", left)
 		}
-	case name == "" && rivalMayHave && j.rival.discards && (j.rivalReturn > j.closing || !rivalDone):
-		j.count("jobs whose closed output was discarded on request")
-	case name == "" && rivalMayHave && j.rivalCall > j.closing && strings.HasSuffix(j.rival.name, "--replace --force"):
-		j.count("jobs whose closed output was discarded on request")
 	case name == "" && rivalMayHave && (j.rivalReturn > j.closing || !rivalDone):
 		broken("P40 a job's output is lost to a request that was sent while it was open", "Left are%s", left)
 	case name == "":
