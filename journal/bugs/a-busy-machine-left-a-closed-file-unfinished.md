@@ -8,5 +8,6 @@ That close was not traced. On the same machine, 756 later searches took 115 ms a
 **Fix.** The bound is there for a look that waits on a lock, so it now holds for each process, as the documents said. A search that makes progress is waited for.
 
 **Test.** `TestASearchThatIsSlowLeavesNoDoubtUnlessItIsStuck`, on simulated time. It fails if steps are ignored.
+`TestASearchTakesAStepForEachProcess` fails if the search takes none.
 
 **Cost.** A close takes as long as its search. One whose search is stuck gives up after up to 2 s, not 1 s.
