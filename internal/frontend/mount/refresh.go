@@ -65,6 +65,9 @@ func (f *fileSystem) showNewest(n *node) error {
 	if at.gone != nil && !f.admitsOpeners(s.saved, n) {
 		return syscall.EACCES
 	}
+	if at.gone == errRemoved && at.unsaved != nil {
+		return errRemoved // Its writes belong in the trash, and not in the file that has been restored.
+	}
 	f.supersede(n, s)
 	if at.gone != nil {
 		f.inherit(n, s)
@@ -91,6 +94,7 @@ func (f *fileSystem) inherit(n *node, s sighting) {
 	}
 	f.nodes.locked(func() {
 		n.state.gone = nil
+		n.state.buried = false
 		n.state.place = s.place
 		if !stayed {
 			n.state.parent = nil
@@ -106,7 +110,7 @@ type overshoots struct {
 
 // overshoots reports whether the kernel is reading ahead beyond the end of a file that has shrunk, and so must get an error.
 //
-// No notification makes a file shorter. The kernel learns the size from a read that comes back short, unless another
+// No notification makes a file shorter. Before a splice the kernel does not ask for attributes, and learns the size from a read that comes back short, unless another
 // answer has changed the size since it asked, as that to a read further on does. It then fills the gap with zeros.
 // An error in reading ahead reaches nobody. If a program does want those pages, the kernel asks again, and is answered.
 func (t *table) overshoots(n *node, in *fuse.ReadIn) bool {

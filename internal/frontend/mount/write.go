@@ -115,7 +115,10 @@ func (n *node) lockToSave(thread uint32) {
 func (f *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	body, size, ok := f.savedSource(f.nodes.get(in.NodeId))
 	length := min(in.Len, size-min(in.OffIn, size), maxShared)
-	if !ok || length < leastShared || f.nodes.superseded(f.nodes.get(in.NodeId), in.FhIn) {
+	if f.nodes.superseded(f.nodes.get(in.NodeId), in.FhIn) {
+		return 0, f.status(errSuperseded)
+	}
+	if !ok || length < leastShared {
 		return 0, fuse.ENOTSUP
 	}
 	n := f.nodes.get(in.NodeIdOut)
@@ -276,6 +279,7 @@ func (f *fileSystem) resize(n *node, size uint64) error {
 func (f *fileSystem) modified(n *node) {
 	n.failed = false
 	n.inTrash = false
+	n.discarded = false
 	n.wanted = true
 	n.awaitRelease = 0
 	n.uses++
