@@ -30,7 +30,6 @@ type doors struct {
 
 type door struct {
 	dir, path string
-	trashes   bool // all that is overwritten must be in the trash
 	began     time.Duration
 	made      int // blobs, whose sizes all differ
 	doubts    int
@@ -88,7 +87,7 @@ func (w *doors) start() {
 }
 
 func (w *doors) newDoor(c *client.Client, n int) *door {
-	d := &door{dir: fmt.Sprint("/doors/", n), path: fmt.Sprint("/doors/", n, "/f"), trashes: true}
+	d := &door{dir: fmt.Sprint("/doors/", n), path: fmt.Sprint("/doors/", n, "/f")}
 	must(c.Mkdir(w.ctx, d.dir, client.MkdirOptions{Parents: true}))
 	return d
 }
@@ -302,9 +301,6 @@ func (w *doors) bySDK(d *door, rng *rand.Rand) {
 
 // checkTrash looks for each blob that was acknowledged, by its size.
 func (w *doors) checkTrash(c *client.Client, d *door) {
-	if !d.trashes {
-		return
-	}
 	sizes := map[int]bool{}
 	info, _ := c.Stat(w.ctx, d.path)
 	sizes[int(info.GetSize())] = true

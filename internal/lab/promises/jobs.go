@@ -308,6 +308,9 @@ func (j *job) watch(ctx context.Context, rng *rand.Rand) {
 			data, _, err = c.ReadFile(ctx, j.out)
 		}
 		j.operations.Add(1)
+		if err == nil && j.isStray("run/out", data) {
+			j.violation("P9 a job's output has another file's bytes", "%s, read by %s", j.out, route)
+		}
 		if err == nil && j.isPart(data) {
 			j.parts = append(j.parts, part{len(data), j.now(), "read by " + route})
 		} else if errors.Is(err, client.ErrUnfinished) && j.marked == 0 {
@@ -323,6 +326,11 @@ func (j *job) isPart(data []byte) bool {
 		return !bytes.Equal(data, j.whole) && !bytes.Equal(data, blob(j.other)) // the rival's file may have the same size
 	}
 	return len(data) < len(j.whole) && bytes.HasPrefix(j.whole, data) && (len(data) > 0 || j.rival.name != rewrite)
+}
+
+// isStray reports whether a file has the rival's bytes, though the rival has put them nowhere.
+func (j *job) isStray(name string, data []byte) bool {
+	return !j.rival.replaces && name != "other" && bytes.Equal(data, blob(j.other))
 }
 
 type found struct {
@@ -408,6 +416,9 @@ func (j *job) judge(rng *rand.Rand) {
 	}
 	j.note("%s has left:%s", j.root, left)
 	for name, f := range files {
+		if j.isStray(name, f.data) {
+			broken("P9 a job's output has another file's bytes", "%s. Left are%s", name, left)
+		}
 		if strings.HasPrefix(name, "trashed-") && !f.unfinished && len(f.data) > 0 && j.isPart(f.data) && !j.gaveUp() && j.rival.name != rewrite && !(j.way.name == "append" && j.rival.replaces) {
 			broken("P37 a part is in the trash as a whole file", "%s. Left are%s", name, left)
 		}
