@@ -163,3 +163,48 @@ Mounts were killed, and paused past their leases. Without the jobs, 220 s at 1e6
 
 The harness caught `apply-retry-twice` (only once connections were cut), a client that ignores its fence, and a collector that ignores names.
 A run with `vote-from-old-disk` ran out of time with no verdict. Not tried: five members, TLS, clocks that jump, `recover`, `mmap`, locks through the SDK, and a mount that is cut off but not paused.
+
+## A fourth check, which is in the repository
+
+[`internal/lab/promises`](../internal/lab/promises/README.md) holds real processes to [the list of promises](../docs/promises.md). A reviewer who wrote none of the code wrote it.
+c6eaebd is that *original*, with only what the move needed. Another *extended* it after the fixes that followed 9ef8606 (cb75db2), and a third judged the changes.
+CI does not run it.
+
+### Changes to its checks
+
+| change | why | verdict |
+|---|---|---|
+| `isPart` excuses the exact bytes of the rival's file | The check was wrong. For a job that writes backwards, it took any other bytes of the output's size for a part. Once the rival's untouched file had that size, 2,364 bytes, and the output was whole. | Every true part is still caught, since none begins with the rival's name. But **slightly weaker**: an output of that size that wrongly had the rival's bytes would now pass. Put right by the next row. |
+| `isStray` (562749b) | Unless the rival replaces the output, no other file may have the rival's bytes. | Stricter than the original, since it holds at every size. It fired 12 times when a rival that replaces was passed off as one that removes. |
+| `jobs` no longer excuses a closed output that a plain `rm` or `--replace` took | These now send it to the trash. | Stricter. |
+| A plain `rm` must be refused while the file is marked | It now heeds marks. | Stricter. |
+| A job's reader asks for the mark before each read | A read now waits for the finish, and would tell of the mark late. | Stricter: more rivals come after a mark that was seen. |
+| Of that reader's 40 reads, 22 are of a version and 10 of the newest by the SDK, where 32 were | A read of a version does not wait, so it sees what the wait would hide. | Sound. One rule judges both, and `cat` and S3 keep their shares. |
+| A part that lies in the trash as a whole file is a violation | A restore would pass it for the whole. | Stricter. The trash was left out before. |
+| Every door checks the trash, and commands and the SDK write to all | Their deletes and replacements now go there too. | Stricter. No door is left to mounts and S3 alone, but these race as before. |
+| The second half of `backup` is a function | `backups` uses it too. | The same. |
+
+Five loads are new, and two scenarios. The new loads draw from the same generator, so a seed does not give the choices that it gave in the original.
+
+### Runs
+
+Most shared their machine with other work, at a load average of up to 130.
+
+| commit | harness | seed | scenarios | operations | faults | result |
+|---|---|---|---|---|---|---|
+| c5048e7 | original | 4101 | the 13 standard ones | 777,367 | 91 | **Failed**: P38 once in `stalls`, which was [a bug](bugs/a-busy-machine-left-a-closed-file-unfinished.md); P37 once in `collector`, which was the mistake in `isPart`. |
+| c3f7126 | original | 4102 | the 8 mistakes | no load | | passed, with no hole |
+| 1ded42a | original | 4102 | the 8 further ones | 1,039,172 | 61 | passed, with no hole |
+| c5048e7 | extended | 4103 | `calm`, with the new loads alone | 17,161 | 0 | passed |
+| c3f7126 | extended | 4103 | `clients` `stalls` `mixed` `backups` `mount-kills` | 512,780 | 49 | passed |
+| not recorded; it had tracing added, to time the search of `/proc` | original | 4104 | `calm`, with `jobs` alone | 7,787 | 0 | passed |
+| 9ef8606, as a control | extended | 4103 | `calm`, with `displace` `publish` `synced` `oddS3` | 8,251 | 0 | **Failed**, as it should: P23 92 times, P43 1,259, P47 12, P60 336. |
+| f47d7a3 | extended | 4105 | `clients` `outage` `hidden` `five` `members` `tls` `servers` `collector` `recover` | 812,438 | 70 | passed |
+| f47d7a3, with `RACE=1` | extended | 4106 | `mixed` `mount-kills` | 131,331 | 27 | passed |
+| 2fe3f19 | original | 4107 | the 13 standard ones | 886,048 | 91 | passed |
+| cb75db2 | its own, with `isStray` | 4201 | `calm`, with `jobs`, `doors` and the new loads | 35,877 | 0 | passed |
+| 562749b, with `PLANTED=skip-cycle-check` | its own | 4201 | `calm`, with `races` | 5,050 | 0 | **Failed**, as it should: P12 78 times. |
+| 562749b | its own | 4203 | `mount-kills`, with `jobs`, `doors` and the new loads | 33,724 | 15 | passed |
+
+The fix of that bug was tried with 300 young processes, of which the last held the file, and bounds down to a microsecond. The search never took the close for the last.
+A look at one process with 19,000 Unix sockets took 0.5 s. So several times as many would still leave a close in doubt, as [open-files.md](../docs/open-files.md#which-close-is-the-last) says.
