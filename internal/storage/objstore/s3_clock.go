@@ -2,20 +2,28 @@ package objstore
 
 import (
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
 // storeClock tells the time by the store's clock, which is what the store checks a signature's date against.
 // So a machine whose own clock is wrong signs requests that work, for itself and for its clients.
-type storeClock struct{ last atomic.Pointer[dated] }
+// Each endpoint checks by its own clock, so it keeps their times apart.
+type storeClock struct {
+	byHost sync.Map              // It holds each host's last *dated.
+	last   atomic.Pointer[dated] // It is from any host.
+}
 
 // dated is the date of an answer, and when that answer came.
 type dated struct{ date, at time.Time }
 
-// now returns this machine's time until the store has answered.
-func (c *storeClock) now() time.Time {
+// now returns a host's time. Until that host has answered it returns another's, or failing that this machine's.
+func (c *storeClock) now(host string) time.Time {
 	last := c.last.Load()
+	if own, found := c.byHost.Load(host); found {
+		last = own.(*dated)
+	}
 	if last == nil {
 		return time.Now()
 	}
@@ -34,7 +42,9 @@ func (t datedTransport) RoundTrip(request *http.Request) (*http.Response, error)
 		return response, err
 	}
 	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
-		t.clock.last.Store(&dated{date, time.Now()})
+		answer := &dated{date, time.Now()}
+		t.clock.byHost.Store(request.URL.Host, answer)
+		t.clock.last.Store(answer)
 	}
 	return response, nil
 }

@@ -71,7 +71,7 @@ func (e *endpoint) signedGet(ctx context.Context, target *url.URL, r Range) (*ht
 	if r != (Range{}) {
 		request.Header.Set("Range", r.header())
 	}
-	err = e.signer.SignHTTP(ctx, credentials, request, emptyDigest, "s3", e.options.Region, e.clock.now())
+	err = e.signer.SignHTTP(ctx, credentials, request, emptyDigest, "s3", e.options.Region, e.clock.now(e.home.Host))
 	return request.WithContext(ctx), err
 }
 

@@ -129,7 +129,7 @@ func (s *S3) presign(ctx context.Context, request *http.Request, bucket, key, pa
 	if err != nil {
 		return SignedRequest{}, translate("sign", key, err)
 	}
-	signedURL, _, err := e.signer.PresignHTTP(ctx, credentials, request, payload, "s3", e.options.Region, e.clock.now())
+	signedURL, _, err := e.signer.PresignHTTP(ctx, credentials, request, payload, "s3", e.options.Region, e.clock.now(e.home.Host))
 	if err != nil {
 		return SignedRequest{}, translate("sign", key, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +43,31 @@ func TestRequestsAreSignedByTheStoresClock(t *testing.T) {
 			if err != nil || !timely(target.Query().Get("X-Amz-Date")) {
 				t.Errorf("with the store %v ahead, it signed %s", lead, signed.URL)
 			}
+		}
+	}
+}
+
+func TestOneEndpointsWrongClockSpoilsNoSignatureForAnother(t *testing.T) {
+	gateway := func(lead time.Duration) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			now := time.Now().Add(lead)
+			w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+			signed, err := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date"))
+			if err != nil || now.Sub(signed).Abs() > 15*time.Minute {
+				w.WriteHeader(http.StatusForbidden)
+			}
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	store := fakestoretest.Open(t, objstore.S3Config{Endpoints: []string{gateway(0), gateway(2 * time.Hour)}, Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
+	keys := strings.Split("abcdefghijklmnop", "")
+	for _, key := range keys {
+		_, _ = store.Get(t.Context(), key, objstore.Range{}) // Each endpoint tells its time.
+	}
+	for _, key := range keys {
+		if _, err := store.Get(t.Context(), key, objstore.Range{}); err != nil {
+			t.Error(err)
 		}
 	}
 }
