@@ -23,7 +23,7 @@ func (s *Server) newCollector(t *core) *gc.Collector {
 	options.Now = s.clock.Now
 	return gc.New(gc.Config{
 		Options: options, History: cmp.Or(s.cfg.History, DefaultHistory), Trash: cmp.Or(s.cfg.Trash, DefaultTrash),
-		Log: t.log, Logger: s.cfg.Logger,
+		Usual: usualRetention(), Log: t.log, Logger: s.cfg.Logger,
 		Latest: t.replica.Latest, OnDuty: s.collects, Full: s.full.Load,
 		Commit: func(ctx context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
 			return t.commit(ctx, "the collector", a, ops...)

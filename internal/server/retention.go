@@ -14,6 +14,11 @@ import (
 // Retention belongs to the tree. Its first commit takes it from the committer's flags. After that
 // a server's flags can lengthen it, when the server starts, and only SetRetention can shorten it.
 
+// usualRetention returns the least that a tree keeps while it states no times.
+func usualRetention() catalog.Retention {
+	return catalog.Retention{HistoryMs: DefaultHistory.Milliseconds(), TrashMs: DefaultTrash.Milliseconds()}
+}
+
 // askedRetention returns what the server's flags state.
 func (c Config) askedRetention() catalog.Retention {
 	return catalog.Retention{HistoryMs: c.History.Milliseconds(), TrashMs: c.Trash.Milliseconds()}
@@ -47,8 +52,7 @@ func (t *core) retainAtLeast(ctx context.Context, asked catalog.Retention) (cata
 	if _, err := t.replica.AtLeast(ctx, 2); err != nil {
 		return catalog.Retention{}, err
 	}
-	usual := catalog.Retention{HistoryMs: DefaultHistory.Milliseconds(), TrashMs: DefaultTrash.Milliseconds()}
-	return t.collector.RetainAtLeast(ctx, asked, usual)
+	return t.collector.RetainAtLeast(ctx, asked, usualRetention())
 }
 
 // SetRetention implements api.AdminServer.

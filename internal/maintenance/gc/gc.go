@@ -80,7 +80,9 @@ type Config struct {
 	Options
 	// History and Trash set the pace of routine work. They are the retention only of a tree that states none.
 	History, Trash time.Duration
-	Log            commitlog.Log
+	// Usual is the least that such a tree keeps.
+	Usual catalog.Retention
+	Log   commitlog.Log
 	// Latest returns a state that holds every commit acknowledged before the call.
 	Latest func(context.Context) (*commitlog.State, error)
 	// Commit makes one write, and returns its version.

@@ -16,12 +16,12 @@ import (
 
 // history returns how long every version is kept, as of the snapshot.
 func (c *collection) history() time.Duration {
-	return cmp.Or(time.Duration(c.stated.HistoryMs)*time.Millisecond, c.cfg.History)
+	return cmp.Or(time.Duration(c.stated.HistoryMs)*time.Millisecond, max(c.cfg.History, time.Duration(c.cfg.Usual.HistoryMs)*time.Millisecond))
 }
 
 // trashLifetime returns how long the trash keeps an item, as of the snapshot.
 func (c *collection) trashLifetime() time.Duration {
-	return cmp.Or(time.Duration(c.stated.TrashMs)*time.Millisecond, c.cfg.Trash)
+	return cmp.Or(time.Duration(c.stated.TrashMs)*time.Millisecond, max(c.cfg.Trash, time.Duration(c.cfg.Usual.TrashMs)*time.Millisecond))
 }
 
 // Retain sets the times that want states, and returns the tree's retention.
@@ -35,10 +35,18 @@ func (g *Collector) Retain(ctx context.Context, want catalog.Retention) (catalog
 func (g *Collector) RetainAtLeast(ctx context.Context, want, usual catalog.Retention) (catalog.Retention, error) {
 	return g.changeRetention(ctx, func(old catalog.Retention) catalog.Retention {
 		return catalog.Retention{
-			HistoryMs: max(want.HistoryMs, cmp.Or(old.HistoryMs, usual.HistoryMs)),
-			TrashMs:   max(want.TrashMs, cmp.Or(old.TrashMs, usual.TrashMs)),
+			HistoryMs: lengthened(old.HistoryMs, want.HistoryMs, usual.HistoryMs),
+			TrashMs:   lengthened(old.TrashMs, want.TrashMs, usual.TrashMs),
 		}
 	})
+}
+
+// lengthened states no time that nobody has asked for, since that would overrule another server's longer flag.
+func lengthened(old, want, usual int64) int64 {
+	if want == 0 {
+		return old
+	}
+	return max(want, cmp.Or(old, usual))
 }
 
 func (g *Collector) changeRetention(ctx context.Context, change func(catalog.Retention) catalog.Retention) (catalog.Retention, error) {
