@@ -30,7 +30,11 @@ func (v View) Open(ctx context.Context, path string) (*File, error) {
 	return v.client.newFile(ctx, path, content), nil
 }
 
+// maxReadFile bounds what ReadFile allocates. A sparse file of any size costs its writer nothing.
+const maxReadFile = 4 << 30
+
 // ReadFile returns the whole of a file. If there is none, Info.Version still tells when that was so.
+// It refuses a file of over 4 GiB with [ErrInvalid]: use [View.Open].
 func (v View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
 	content, err := v.readStart(ctx, path)
 	info := Info{Entry: content.GetEntry(), Version: content.GetVersion()}
@@ -39,6 +43,9 @@ func (v View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
 	}
 	f := v.client.newFile(ctx, path, content)
 	defer f.Close()
+	if f.Size() > maxReadFile {
+		return nil, info, api.Errorf(ErrInvalid, path, "its %d bytes are too many to read into memory at once", f.Size())
+	}
 	data := make([]byte, f.Size())
 	if _, err := f.ReadAt(data, 0); err != nil {
 		return nil, info, err
