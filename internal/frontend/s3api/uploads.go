@@ -69,6 +69,7 @@ func (c *call) listUploads(ctx context.Context, in *s3.ListMultipartUploadsInput
 		Bucket: *in.Bucket, Prefix: *e.text(q.prefix), Delimiter: *e.text(q.delimiter), EncodingType: string(e),
 		KeyMarker: *e.text(q.after), UploadIDMarker: aws.ToString(in.UploadIdMarker), MaxUploads: q.limit,
 	}
+	keyBytes := 0
 	for _, u := range uploads {
 		key, id := u.Key, u.UploadID
 		common, rolled := q.rollUp(key)
@@ -79,7 +80,7 @@ func (c *call) listUploads(ctx context.Context, in *s3.ListMultipartUploadsInput
 		if key == "" || passed || !strings.HasPrefix(key, q.prefix) {
 			continue
 		}
-		if len(out.Uploads)+len(out.CommonPrefixes) >= q.limit {
+		if len(out.Uploads)+len(out.CommonPrefixes) >= q.limit || keyBytes >= pageKeyBytes {
 			out.IsTruncated = q.limit > 0
 			break
 		}
@@ -89,6 +90,7 @@ func (c *call) listUploads(ctx context.Context, in *s3.ListMultipartUploadsInput
 			u.Key = *e.text(key)
 			out.Uploads = append(out.Uploads, u)
 		}
+		keyBytes += len(key)
 		q.after, afterID = key, id
 	}
 	if out.IsTruncated {
