@@ -6,6 +6,7 @@
 
 **Fix.** The spots of one file share one lookup. Paths are fetched side by side for 128 levels, and one block at a time below that.
 
-**Tests.** `TestTheSpotsOfOneFileShareOneLookup` in `core/namespace` counts the work. `TestAFollowerKeepsUpWithAPatchOfManyEditsAtADeepPath` is the case itself.
+**Tests.** `TestTheSpotsOfOneFileShareOneLookup` in `core/namespace` and `TestAReplayLooksUpAPatchesPathOnceForAllItsEdits` in `engine/commitlog` count the work.
+`TestAFollowerKeepsUpWithAPatchOfManyEditsAtADeepPath` is the case itself.
 
 **Cost.** Many cold paths that part over 128 levels down are fetched one after another.

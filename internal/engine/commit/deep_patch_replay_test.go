@@ -11,6 +11,7 @@ import (
 
 // The committer walks a patch's path once, however many edits it has, and is done in under a second.
 // A follower, which answers no linearizable read meanwhile, must not take minutes over the same patch.
+// This asserts no time: TestAReplayLooksUpAPatchesPathOnceForAllItsEdits, in commitlog, counts the work.
 func TestAFollowerKeepsUpWithAPatchOfManyEditsAtADeepPath(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
 		a, b := c.Lead("a", commit.Options{}), c.Start("b", commit.Options{})
