@@ -9,6 +9,7 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/durable/durabletest"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -53,4 +54,22 @@ func TestAKeepThatWasCutShortIsFinishedByResave(t *testing.T) {
 
 	ok(t, second(c.Resave(t.Context(), name, "")))
 	wantFile(t, c, "/log", []byte("one\ntwo\n"))
+}
+
+// The first directory is out of reach during the second Keep. That leaves both records, as a kill between its two steps does.
+func TestAppendsThatWereKeptInTwoDirectoriesAreMadeOnce(t *testing.T) {
+	known.Bug(t)
+	c, dir := start(t), filepath.Join(t.TempDir(), "kept")
+	must(t)(c.Put(t.Context(), "/log", []byte("head\n"), client.PutOptions{}))
+	w := openWriter(t, c, "/log")
+	ok(t, second(w.Append([]byte("line\n"))))
+	first, err := w.Keep(dir, "/log", client.Metadata{})
+	ok(t, errors.Join(err, os.Rename(dir, dir+".away")))
+	later, _ := w.Keep(t.TempDir(), "/log", client.Metadata{}) // It may be refused.
+	ok(t, errors.Join(w.Close(), os.Rename(dir+".away", dir)))
+
+	for _, name := range []string{first, later} {
+		_, _ = c.Resave(t.Context(), name, "") // One may be refused.
+	}
+	wantFile(t, c, "/log", []byte("head\nline\n"))
 }

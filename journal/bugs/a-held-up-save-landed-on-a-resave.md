@@ -13,3 +13,6 @@ If that save made the new, empty file, the kept appends now go to it. They were 
 The random stories of a Writer now give each try at a resave an identity of its own.
 
 **Cost.** One more write for such a resave. While a file is kept, each try at saving it writes the record. Only the save's own token can make it void.
+
+**Left open.** Only the token that sent a save can void it. So after a resave with another token, such as an admin's, the held-up save can still land and put older bytes back.
+`TestASaveThatWasHeldUpDoesNotLandOnTopOfAnotherTokensResave` is expected to fail. No fix has been tried.

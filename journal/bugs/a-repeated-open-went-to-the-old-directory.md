@@ -14,6 +14,7 @@ its node. And the kernel gives `ENOTDIR` without asking when it remembers a file
 help, which is the mount without `--cache`. All these are errors, and end when the cache's time is over.
 
 **Test.** `mount.TestWithACacheTheSameCreateFollowsEachNewDirectory`, `TestWithACacheTheSameOpenFindsWhatOnlyTheNewestDirectoryHas` and
-`TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside`. `TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile` is expected to fail.
+`TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside`. `TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile` and
+`TestWithACacheAnExclusiveCreateIsNotRefusedForAFileThatWasMovedAside` are expected to fail.
 
 **Cost.** With `--cache`, a lookup of a file in a directory that has been moved looks at its caller's registers.

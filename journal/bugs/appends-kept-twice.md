@@ -10,4 +10,5 @@
 
 **Cost.** More syncs of the directory, after failed saves only.
 
-**What remains.** An SDK program that gives one Writer two directories has both records for a moment. The mount has one directory.
+**Left open.** An SDK program that gives one Writer two directories has both records for a moment, and for good if the first directory is out of reach. The mount has one directory.
+`TestAppendsThatWereKeptInTwoDirectoriesAreMadeOnce` is expected to fail. Refusing the second directory was tried, and undone: a program whose first disk is full would then have nowhere to keep its changes.

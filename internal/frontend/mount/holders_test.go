@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestAProgramThatDropsItsOwnFilesNameClosesItWithoutAnError(t *testing.T) {
@@ -92,6 +94,28 @@ func TestWhatAnOlderKernelDoesNotShowIsNotTakenForTheFile(t *testing.T) {
 		doubt := err != nil || len(held) == 1 && held[0].inFlight
 		if !doubt {
 			t.Errorf("starting is %v: it has %+v", starting, held)
+		}
+	}
+}
+
+// The socket holds another descriptor, which puts the close in doubt on any machine, as an unreadable process does on some.
+// No timer runs here, so a version that has the file as unfinished is what a kill straight after the close would leave.
+func TestTheLastCloseOfAProgramWithAUnixSocketFinishesItsFile(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	r.ok(err)
+	defer unix.Close(ends[0])
+	defer unix.Close(ends[1])
+	r.ok(unix.Sendmsg(ends[0], []byte{0}, unix.UnixRights(unix.Stderr), nil, 0))
+	r.ok(r.open(m.at("f"), os.O_CREATE, "all of it").Close())
+	r.awaitReleases(m)
+	now, err := r.other.Version(t.Context())
+	r.ok(err)
+	for version := uint64(1); version <= now; version++ {
+		if info, err := r.other.At(version).Stat(t.Context(), "/f"); err == nil && info.Unfinished {
+			t.Errorf("version %d has the closed file as unfinished", version)
 		}
 	}
 }

@@ -204,3 +204,23 @@ func TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile(t *testing.T) {
 	r.replace("/out/f", "new")
 	r.shows(m.at("out/f"), "new")
 }
+
+func TestWithACacheAnExclusiveCreateIsNotRefusedForAFileThatWasMovedAside(t *testing.T) {
+	known.Bug(t)
+	for name, hinder := range map[string]func(r *rig, m mounted){
+		"the mount is writing it":         func(r *rig, m mounted) { r.ok(r.open(m.at("out/f"), os.O_APPEND, " and more").Sync()) },
+		"the mount cannot see its caller": func(_ *rig, m mounted) { m.fs.seesCallers = false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{Cache: time.Hour})
+			r.replace("/out/f", "old")
+			r.shows(m.at("out/f"), "old")
+			hinder(r, m)
+			r.moves("/out", "/archive")
+			r.replace("/out/input", "")
+			r.ok(r.open(m.at("out/f"), os.O_CREATE|os.O_EXCL, "mine").Close())
+			r.holds("/out/f", "mine")
+		})
+	}
+}

@@ -522,3 +522,35 @@ func TestAMarkedFileThatIsMovedTooDeepForAClaimIsStillSaved(t *testing.T) {
 	r.ok(file.Close())
 	r.holds(dir+"/f", "one")
 }
+
+// leaveUnfinished makes a file whose writer has died.
+func (r *rig) leaveUnfinished(path, content string) {
+	r.Helper()
+	r.replace(path, content)
+	dead, _, err := r.other.Mark(r.Context(), path, client.MarkOptions{})
+	r.ok(err)
+	dead.Abandon(r.Context())
+}
+
+func TestACopyOnAMountOfADeadWritersFileIsNotWhole(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "half a li")
+	if exec.Command("cp", m.at("f"), m.at("copy")).Run() == nil {
+		r.awaitReleases(m)
+		r.holdsUnfinished("/copy", "half a li")
+	}
+}
+
+func TestAnEditOfADeadWritersFileThatWinsOverAReplacementIsNotWhole(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "half a li")
+	file := r.open(m.at("f"), 0, "H")
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holdsUnfinished("/f", "Half a li")
+}
