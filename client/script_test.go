@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/coppicefs/coppice/api"
@@ -51,8 +52,10 @@ type actor struct {
 
 func newStage(t testing.TB, names ...string) *stage {
 	s := &stage{t: t, servers: map[string]*actor{}, names: names, version: 10}
+	// This is a real server's policy. Under gRPC's default, a client's pings cost it the connection, and a request may then come twice.
+	pings := grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true})
 	for _, name := range names {
-		a := &actor{stage: s, name: name, listener: bufconn.Listen(1 << 20), server: grpc.NewServer()}
+		a := &actor{stage: s, name: name, listener: bufconn.Listen(1 << 20), server: grpc.NewServer(pings)}
 		api.RegisterTreeServer(a.server, a)
 		go func() { _ = a.server.Serve(a.listener) }()
 		t.Cleanup(a.server.Stop)
