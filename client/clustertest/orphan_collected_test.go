@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -47,5 +48,12 @@ func TestWhatIsSavedToTheTrashOutlivesTheCollectionOfItsBase(t *testing.T) {
 	cluster.Restart(0)
 	c = cluster.Client()
 	ok(t, second(c.RestorePath(ctx, "/out", client.RestoreOptions{})))
-	wantFile(t, c, "/out", append(want, "the end"...))
+	// A read pins its version only after a while, which is longer than this history.
+	pin, err = c.Pin(ctx, 0)
+	ok(t, err)
+	got, _, err := pin.ReadFile(ctx, "/out")
+	ok(t, errors.Join(err, pin.Release(ctx)))
+	if want = append(want, "the end"...); !bytes.Equal(got, want) {
+		t.Errorf("the restored file has %d bytes, which are not the %d written", len(got), len(want))
+	}
 }

@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestAProgramThatDropsItsOwnFilesNameClosesItWithoutAnError(t *testing.T) {
@@ -119,5 +121,27 @@ func TestASearchTakesAStepForEachProcess(t *testing.T) {
 	s.pass()
 	if steps < len(s.openers) {
 		t.Errorf("%d steps were taken in looking at %d processes", steps, len(s.openers))
+	}
+}
+
+// The socket holds another descriptor, which puts the close in doubt on any machine, as an unreadable process does on some.
+// No timer runs here, so a version that has the file as unfinished is what a kill straight after the close would leave.
+func TestTheLastCloseOfAProgramWithAUnixSocketFinishesItsFile(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	r.ok(err)
+	defer unix.Close(ends[0])
+	defer unix.Close(ends[1])
+	r.ok(unix.Sendmsg(ends[0], []byte{0}, unix.UnixRights(unix.Stderr), nil, 0))
+	r.ok(r.open(m.at("f"), os.O_CREATE, "all of it").Close())
+	r.awaitReleases(m)
+	now, err := r.other.Version(t.Context())
+	r.ok(err)
+	for version := uint64(1); version <= now; version++ {
+		if info, err := r.other.At(version).Stat(t.Context(), "/f"); err == nil && info.Unfinished {
+			t.Errorf("version %d has the closed file as unfinished", version)
+		}
 	}
 }
