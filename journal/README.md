@@ -88,6 +88,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [mutations.md](mutations.md): checks and syncs taken out one at a time, and the test that notices each
 - [fault-test-review.md](fault-test-review.md): two reviews of changes that eased the tests, and what was put back
 - [ci.md](ci.md): what CI runs side by side, and what alone
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): what mending the known bugs cost in speed and formats
 - [marked-tests.md](marked-tests.md): how a test is marked as expected to fail
 - [bugs.md](bugs.md): every bug that these found, with its test
 
