@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,12 +27,13 @@ import (
 // A descriptor leaves its process before the flush is sent. Copies of it can be only in:
 //   - the process that opened the file, by dup;
 //   - a process that was born since, by fork;
-//   - any process, or a socket on the way to one, if the opener or a closer has had a Unix socket to send it through;
-//   - a process that has written to the file, however it came by it;
-//   - a shared mapping in any of them, if the file was opened to be read too.
+//   - any other process, or a socket on the way to one, since the socket that sent it may have gone;
+//   - a shared mapping in any of them, if the file was opened to be read too;
+//   - a loop device, or an io_uring of a process that has used the file.
 //
 // If none has the file, the close is the last. If anything cannot be seen, or not in time, the answer is maybeOpen.
-// What /proc does not show at all, such as a loop device, is left to the timer in marks.go.
+// The exception is a stranger: a process that is older than the open, while there is no sign that the file was sent. Most machines
+// have one that cannot be seen, so only what is seen in it counts. What nothing shows is left to the timer in marks.go.
 
 // openness is what a search has found out. The greater of two findings stands.
 type openness int
@@ -46,9 +48,11 @@ const (
 const (
 	lastStandardStream = 2
 	maxUsers           = 8
+	// As the first process, systemd keeps the namespaces of services waiting in its sockets for as long as those run.
+	initProcess = 1
 )
 
-// users has the last few threads that have written to a file, the latest last.
+// users has the last few threads that have written to a file or closed it, the latest last.
 type users []uint32
 
 func (u *users) add(thread uint32) {
@@ -115,6 +119,7 @@ func deviceOf(path string) uint64 {
 // search is a look for whoever has a file open for writing.
 type search struct {
 	fileID
+	name     string   // This is the kernel's name for the file.
 	older    census   // These processes were there before the file was opened.
 	openers  []uint32 // These have opened it for writing, written to it, or closed it. A 0 is one that /proc does not show.
 	users    users
@@ -123,6 +128,8 @@ type search struct {
 	// All the searches for one file share it, since the copy outlives the socket.
 	sendable *atomic.Bool
 	step     func() // It is called before each process is looked at.
+	// cleared has the processes that had no socket, and so no way to be given the file. One look at such a stranger is enough.
+	cleared map[uint32]bool
 }
 
 // run looks twice, since a descriptor can move to where the first pass has been: by dup or fork, and then
@@ -134,6 +141,7 @@ func (s search) run() openness {
 	// A look may wait for a lock that a process holds while it waits for this mount.
 	return retry.UnlessStuck(s.timeout, maybeOpen, func(step func()) openness {
 		s.step = step
+		s.cleared = map[uint32]bool{}
 		for _, thread := range s.users {
 			if pid := processOf(thread); pid != 0 && !slices.Contains(s.openers, pid) {
 				s.openers = append(s.openers, pid)
@@ -146,9 +154,18 @@ func (s search) run() openness {
 	})
 }
 
+// role is how a process may have come by the file.
+type role int
+
+const (
+	user     role = iota // It has opened the file, written to it, or closed it.
+	suspect              // It was born since the open, or the file may have been sent.
+	stranger             // Nothing points to it.
+)
+
 func (s *search) pass() (found openness) {
 	for _, pid := range s.openers {
-		found = max(found, s.inProcess(pid, true))
+		found = max(found, s.inProcess(pid, user))
 	}
 	if found >= stillOpen {
 		return found
@@ -157,7 +174,7 @@ func (s *search) pass() (found openness) {
 	err := eachProcess(func(pid uint32, inode uint64) {
 		_, old := slices.BinarySearch(s.older, inode)
 		switch {
-		case slices.Contains(s.openers, pid):
+		case slices.Contains(s.openers, pid), old && s.cleared[pid] && !s.sendable.Load():
 		case old:
 			older = append(older, pid)
 		default:
@@ -167,49 +184,64 @@ func (s *search) pass() (found openness) {
 	if err != nil {
 		return maybeOpen
 	}
-	if s.sendable.Load() {
-		younger = append(younger, older...)
-	}
-	for _, pid := range younger {
-		found = max(found, s.inProcess(pid, false))
-		if found >= stillOpen {
-			break
+	for i, pid := range append(younger, older...) {
+		as := stranger
+		if i < len(younger) || s.sendable.Load() {
+			as = suspect
 		}
+		found = max(found, s.inProcess(pid, as))
+		if found >= stillOpen {
+			return found
+		}
+	}
+	if backsLoopDevice(s.name) {
+		return maybeOpen
 	}
 	return found
 }
 
-func (s *search) inProcess(pid uint32, opener bool) openness {
+func (s *search) inProcess(pid uint32, as role) openness {
 	s.step()
 	p, alive := findProcess(pid)
+	s.cleared[pid] = true
 	if !alive {
 		return closed
 	}
 	held, err := p.descriptors(s.fileID)
-	if err != nil {
+	s.cleared[pid] = len(held) == 0
+	if err != nil && as != stranger {
 		return maybeOpen
 	}
-	if opener && slices.ContainsFunc(held, descriptor.maySend) {
+	if as == user && slices.ContainsFunc(held, descriptor.maySend) {
 		s.sendable.Store(true)
 	}
 	found := closed
 	for _, d := range held {
 		switch {
-		case d.inFlight && (opener || s.sendable.Load()):
+		case d.inFlight && (pid != initProcess || as != stranger), d.uncounted && (as == user || s.sendable.Load()):
 			found = max(found, maybeOpen)
 		case !d.writes():
 		case d.number <= lastStandardStream:
 			return redirected
-		case !opener && d.flags&syscall.O_CLOEXEC != 0:
+		case as != user && d.flags&syscall.O_CLOEXEC != 0:
 			found = max(found, maybeOpen) // A child has a copy of every descriptor until it runs its own program.
 		default:
 			return stillOpen
 		}
 	}
-	if s.mappable && p.mayMap(s.fileID) {
+	if as == user && p.hasRing() || as != stranger && s.mappable && p.mayMap(s.fileID) {
 		return max(found, maybeOpen)
 	}
 	return found
+}
+
+// backsLoopDevice goes by the last name alone, since the path may be that of another mount namespace.
+func backsLoopDevice(name string) bool {
+	devices, _ := filepath.Glob("/sys/block/loop*/loop/backing_file")
+	return slices.ContainsFunc(devices, func(device string) bool {
+		text, _ := os.ReadFile(device) // It may have been detached.
+		return bytes.HasSuffix(text, []byte("/"+name+"\n")) || bytes.HasSuffix(text, []byte("/"+name+" (deleted)\n"))
+	})
 }
 
 // stake is what a process that takes away a file's name has to do with the file.
@@ -264,10 +296,11 @@ func findProcess(pid uint32) (p process, alive bool) {
 
 // descriptor is one that refers to the file, or to a Unix socket.
 type descriptor struct {
-	number   uint32
-	flags    uint32
-	socket   bool
-	inFlight bool // The socket may hold descriptors that have not been received yet.
+	number    uint32
+	flags     uint32
+	socket    bool
+	inFlight  bool // The socket holds descriptors that have not been received yet.
+	uncounted bool // The kernel does not say whether it does.
 }
 
 func (d descriptor) reads() bool  { return !d.socket && mayRead(d.flags) }
@@ -312,7 +345,10 @@ func (p process) descriptors(id fileID) (found []descriptor, err error) {
 		socket = counted || socket && info["ino"] == ""
 		doomed := p.starting && flags&syscall.O_CLOEXEC != 0
 		if ino := info["ino"]; socket || !doomed && (ino == "" || ino == strconv.FormatUint(id.ino, 10)) {
-			found = append(found, descriptor{number: parsePid(name), flags: uint32(flags), socket: socket, inFlight: socket && queued != "0"})
+			found = append(found, descriptor{
+				number: parsePid(name), flags: uint32(flags),
+				socket: socket, inFlight: counted && queued != "0", uncounted: socket && !counted,
+			})
 		}
 	}
 	return found, nil
@@ -342,6 +378,18 @@ func (p process) unlessEnded(err error) error {
 		return nil
 	}
 	return err
+}
+
+// hasRing reports whether p has an io_uring. That keeps a file that was registered with it, or that it is still writing to.
+func (p process) hasRing() bool {
+	if p.starting {
+		return false
+	}
+	links, _ := os.ReadDir(p.dir + "/fd") // The caller has just read it.
+	return slices.ContainsFunc(links, func(link fs.DirEntry) bool {
+		target, _ := os.Readlink(p.dir + "/fd/" + link.Name())
+		return target == "anon_inode:[io_uring]"
+	})
 }
 
 // mayMap reports whether p has a shared mapping of the file, or its mappings cannot be seen.

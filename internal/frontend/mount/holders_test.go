@@ -8,10 +8,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -93,7 +96,7 @@ func TestWhatAnOlderKernelDoesNotShowIsNotTakenForTheFile(t *testing.T) {
 	r.write(filepath.Join(dir, "fdinfo/1"), "pos:\t0\nflags:\t02\n")
 	for _, starting := range []bool{false, true} {
 		held, err := process{dir: dir, starting: starting}.descriptors(fileID{device: 1, ino: 2})
-		doubt := err != nil || len(held) == 1 && held[0].inFlight
+		doubt := err != nil || len(held) == 1 && held[0].uncounted
 		if !doubt {
 			t.Errorf("starting is %v: it has %+v", starting, held)
 		}
@@ -117,6 +120,7 @@ func TestASearchTakesAStepForEachProcess(t *testing.T) {
 		openers:  slices.Repeat([]uint32{uint32(os.Getpid())}, 5),
 		step:     func() { steps++ },
 		sendable: new(atomic.Bool),
+		cleared:  map[uint32]bool{},
 	}
 	s.pass()
 	if steps < len(s.openers) {
@@ -144,4 +148,79 @@ func TestTheLastCloseOfAProgramWithAUnixSocketFinishesItsFile(t *testing.T) {
 			t.Errorf("version %d has the closed file as unfinished", version)
 		}
 	}
+}
+
+// staysUnfinished closes the last descriptor of /f that this process has, and checks that only letGo makes it whole.
+func (r *rig) staysUnfinished(file *os.File, letGo func()) {
+	r.Helper()
+	letGo = sync.OnceFunc(letGo)
+	defer letGo()
+	r.ok(file.Close())
+	r.holdsUnfinished("/f", "header")
+	letGo()
+	r.await("it is whole", func() bool { info, _ := r.other.Stat(r.Context(), "/f"); return !info.GetUnfinished() })
+}
+
+func TestAFileThatALoopDeviceHoldsStaysUnfinished(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	control, err := os.Open("/dev/loop-control")
+	if err != nil {
+		t.Skip("no loop devices here:", err)
+	}
+	defer control.Close()
+	number, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
+	r.ok(err)
+	device, err := os.OpenFile(fmt.Sprint("/dev/loop", number), os.O_RDWR, 0)
+	if err != nil {
+		t.Skip("no loop device is free:", err)
+	}
+	defer device.Close()
+	file := r.open(m.at("f"), os.O_CREATE, "header")
+	config := unix.LoopConfig{Fd: uint32(file.Fd()), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}}
+	if err := unix.IoctlLoopConfigure(int(device.Fd()), &config); err != nil {
+		t.Skip("the loop device cannot be had:", err)
+	}
+	r.staysUnfinished(file, func() { r.ok(device.Close()) })
+}
+
+// ringWith returns an io_uring with which a file is registered.
+func (r *rig) ringWith(file *os.File) (ring int) {
+	const registerFiles = 2
+	var parameters [15]uint64
+	made, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&parameters)), 0)
+	if errno != 0 {
+		r.Skip("no io_uring here:", errno)
+	}
+	r.register(int(made), registerFiles, unsafe.Pointer(new(int32(file.Fd()))))
+	return int(made)
+}
+
+func (r *rig) register(ring int, what uintptr, one unsafe.Pointer) {
+	if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, uintptr(ring), what, uintptr(one), 1, 0, 0); errno != 0 {
+		r.Skip("this io_uring cannot do that:", errno)
+	}
+}
+
+func TestAFileThatARingHoldsStaysUnfinished(t *testing.T) {
+	r := newQuietRig(t)
+	file := r.open(r.mount(Config{}).at("f"), os.O_CREATE, "header")
+	ring := r.ringWith(file)
+	r.staysUnfinished(file, func() { r.ok(unix.Close(ring)) })
+}
+
+// The ring is registered with a thread, and has no descriptor or mapping.
+func TestAHolderOfWhichProcGivesNoSignKeepsItsFileUnfinished(t *testing.T) {
+	known.Bug(t)
+	const registerRings, unregisterRings, byRegisteredRing = 20, 21, 1 << 31
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	r := newQuietRig(t)
+	file := r.open(r.mount(Config{}).at("f"), os.O_CREATE, "header")
+	ring := r.ringWith(file)
+	r.register(ring, registerRings, unsafe.Pointer(&[4]uint32{2: uint32(ring)}))
+	r.ok(unix.Close(ring))
+	r.staysUnfinished(file, func() {
+		_, _, _ = unix.Syscall6(unix.SYS_IO_URING_REGISTER, 0, unregisterRings|byRegisteredRing, uintptr(unsafe.Pointer(new([4]uint32))), 1, 0, 0)
+	})
 }

@@ -119,6 +119,7 @@ func (f *fileSystem) lockToClose(n *node, in *fuse.FlushIn) openness {
 	closer := processOf(in.Pid)
 	n.lockToSave(in.Pid)
 	delete(n.unclosed, in.Fh)
+	n.users.add(in.Pid)
 	n.uses++
 	for range maxSearches {
 		switch {
@@ -128,6 +129,7 @@ func (f *fileSystem) lockToClose(n *node, in *fuse.FlushIn) openness {
 			return maybeOpen // It does not matter.
 		}
 		s := search{fileID: f.idOf(n), older: n.older, openers: []uint32{closer}, users: slices.Clone(n.users), sendable: n.sendable}
+		f.nodes.locked(func() { s.name = n.known.name })
 		for handle, o := range n.openers {
 			if useOf(handle) != forReading && !slices.Contains(s.openers, o.process) {
 				s.openers = append(s.openers, o.process)
