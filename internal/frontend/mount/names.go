@@ -19,10 +19,13 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	ctx, answered := f.untilKilled(interrupt, in.Pid)
 	defer answered()
 	dir := f.nodes.get(in.NodeId)
-	known := f.nodes.child(dir, name) != nil
+	known := f.nodes.kernelHas(dir, name)
 	n, err := f.walkTo(ctx, in.Pid, dir, name)
 	if refusal := f.recheckLookup(in.Pid, dir, known, n, err); refusal != nil {
 		return f.status(refusal)
+	}
+	if err == nil {
+		f.nodes.locked(func() { n.refused = false })
 	}
 	f.noteLookup(in.Pid, dir, n)
 	return f.answerEntry(n, err, out)

@@ -34,6 +34,12 @@ type secondOpen struct {
 // cachesNames reports whether the kernel may remember names that can change.
 func (f *fileSystem) cachesNames() bool { return f.Cache > 0 && f.Pin == nil }
 
+// kernelHas reports whether the kernel may remember a name.
+func (t *table) kernelHas(dir *node, name string) (has bool) {
+	t.locked(func() { has = dir.children[name] != nil && !dir.children[name].refused })
+	return has
+}
+
 // misnamed reports whether the names by which the kernel knows n lead elsewhere than to where n was last found.
 func (t *table) misnamed(n *node) bool {
 	t.mu.Lock()
@@ -150,20 +156,19 @@ func (f *fileSystem) recheckLookup(thread uint32, dir *node, known bool, found *
 		}
 	}
 	if unchecked {
-		f.nodes.locked(found.unlink)
+		f.nodes.locked(func() { found.refused = true })
 		f.nodes.forget(found.id, 1)
 	}
 	return errOverwritten
 }
 
 // escapesOpen reports whether the kernel will act on what a thread's lookup has found, without opening it.
-// A file that is being written here is left out, since it has to keep its node.
 func (f *fileSystem) escapesOpen(thread uint32, found *node) bool {
 	at := f.nodes.stateOf(found)
 	if at.saved.kind() == syscall.S_IFLNK {
 		return true
 	}
-	return at.saved.isFile() && at.writers == 0 && f.callOf(thread).exclusive
+	return at.saved.isFile() && f.callOf(thread).exclusive
 }
 
 // noteMisled records that a thread is to walk its path to dir again, and reports whether that is the first time in its call.

@@ -205,22 +205,42 @@ func TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile(t *testing.T) {
 	r.shows(m.at("out/f"), "new")
 }
 
-func TestWithACacheAnExclusiveCreateIsNotRefusedForAFileThatWasMovedAside(t *testing.T) {
-	known.Bug(t)
-	for name, hinder := range map[string]func(r *rig, m mounted){
-		"the mount is writing it":         func(r *rig, m mounted) { r.ok(r.open(m.at("out/f"), os.O_APPEND, " and more").Sync()) },
-		"the mount cannot see its caller": func(_ *rig, m mounted) { m.fs.seesCallers = false },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			m := r.mount(Config{Cache: time.Hour})
-			r.replace("/out/f", "old")
-			r.shows(m.at("out/f"), "old")
-			hinder(r, m)
-			r.moves("/out", "/archive")
-			r.replace("/out/input", "")
-			r.ok(r.open(m.at("out/f"), os.O_CREATE|os.O_EXCL, "mine").Close())
-			r.holds("/out/f", "mine")
-		})
+func (r *rig) createsBesideWhatWasMovedAside(m mounted) {
+	r.moves("/out", "/archive")
+	r.replace("/out/input", "")
+	r.ok(r.open(m.at("out/f"), os.O_CREATE|os.O_EXCL, "mine").Close())
+	r.holds("/out/f", "mine")
+}
+
+func TestWithACacheAnExclusiveCreateIsNotRefusedForAnOpenFileThatWasMovedAside(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	if !m.fs.seesCallers {
+		t.Skip("the mount may not trace its callers")
 	}
+	r.replace("/out/f", "old")
+	writer := r.open(m.at("out/f"), os.O_APPEND, " and more")
+	dir := r.openToRead(m.at("out"))
+	r.createsBesideWhatWasMovedAside(m)
+
+	// From within the old directory the file is still in the way, and still shows what has not been saved.
+	_, err := unix.Openat(int(dir.Fd()), "f", unix.O_CREAT|unix.O_EXCL|unix.O_WRONLY|unix.O_CLOEXEC, 0o644)
+	r.fails(err, syscall.EEXIST)
+	fd, err := unix.Openat(int(dir.Fd()), "f", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	r.ok(err)
+	reader := os.NewFile(uintptr(fd), "f")
+	defer reader.Close()
+	r.reads(reader, "old and more")
+	r.ok(writer.Close())
+	r.holds("/archive/f", "old and more")
+}
+
+func TestWithACacheAnUnseenCallersExclusiveCreateIsNotRefusedForAFileThatWasMovedAside(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	m.fs.seesCallers = false
+	r.replace("/out/f", "old")
+	r.shows(m.at("out/f"), "old")
+	r.createsBesideWhatWasMovedAside(m)
 }
