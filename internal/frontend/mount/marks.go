@@ -58,6 +58,8 @@ type announcement struct {
 	timer *time.Timer
 	// wanted is false while the file has only been opened to be read and written, as many programs do that change nothing.
 	wanted bool
+	// ofPart means that it has bytes of a file that was unfinished, so no close makes it whole.
+	ofPart bool
 	mark   *client.Mark // Use markOf.
 	clones []openClone
 	// unclosed has the handles for writing that have had no flush, and so are certainly still open.
@@ -79,15 +81,15 @@ func (f *fileSystem) markOf(n *node) *client.Mark {
 	return n.mark
 }
 
-// beingWritten reports whether more may be written to n.
-func (f *fileSystem) beingWritten(n *node) bool {
-	return n.wanted && n.awaitRelease == 0 && f.nodes.stateOf(n).writers > 0
+// mayBePart reports whether more may be written to n, or it was made from a part.
+func (f *fileSystem) mayBePart(n *node) bool {
+	return n.ofPart || n.wanted && n.awaitRelease == 0 && f.nodes.stateOf(n).writers > 0
 }
 
-// withMark has tx leave n, at path, unfinished if more may be written to it, and else finished.
+// withMark has tx leave n, at path, unfinished if it may be a part, and else finished.
 // Afresh says that no earlier writer counts any more.
 func (f *fileSystem) withMark(tx *client.Tx, n *node, path string, afresh bool) *client.Tx {
-	if f.beingWritten(n) {
+	if f.mayBePart(n) {
 		return tx.Mark(f.markOf(n), path, afresh)
 	}
 	return tx.Finish(f.markOf(n), path, afresh)
@@ -225,8 +227,11 @@ func (f *fileSystem) markAhead(n *node) error {
 	return err
 }
 
-// finish says that n, which has nothing left to save, is whole.
+// finish says that n, which has nothing left to save, is whole. The copy of a part is left as a dead writer's file is.
 func (f *fileSystem) finish(n *node) error {
+	if n.ofPart {
+		n.abandonClones()
+	}
 	if err := f.finishClones(n); err != nil {
 		return err
 	}
@@ -234,9 +239,10 @@ func (f *fileSystem) finish(n *node) error {
 	if !mark.Set() {
 		return nil
 	}
-	_, err := f.commit(n, func(tx *client.Tx, path string) { tx.Finish(mark, path, false) })
+	_, err := f.commit(n, func(tx *client.Tx, path string) { f.withMark(tx, n, path, false) })
 	switch {
 	case err == nil:
+		f.abandonMark(n) // If it has been finished, that sends nothing.
 		return nil
 	case f.removed(n):
 		return f.saveToTrash(n)

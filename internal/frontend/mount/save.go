@@ -44,7 +44,7 @@ func (f *fileSystem) removed(n *node) bool {
 // saveToTrash is save for a file that has been removed.
 func (f *fileSystem) saveToTrash(n *node) error {
 	at := f.nodes.stateOf(n)
-	part := f.beingWritten(n)
+	part := f.mayBePart(n)
 	if n.inTrash && (part || !n.partInTrash) || at.attrs().size == 0 && (at.gone == errUnlinked || at.unsaved == nil) {
 		f.markOf(n).Forget()
 		return nil
@@ -186,7 +186,7 @@ func (f *fileSystem) keep(n *node, why error) {
 		m = at.unsaved.metadata()
 	}
 	n.writer.FoundAt(at.path, at.seen)
-	n.writer.NoteProgress(f.beingWritten(n), f.markOf(n))
+	n.writer.NoteProgress(f.mayBePart(n), f.markOf(n))
 	kept, err := n.writer.Keep(f.keptDir(), at.path, m)
 	if err != nil {
 		f.Logger.Error("a file could not be saved, nor its bytes kept", "path", at.path, "error", why, "keeping", err)

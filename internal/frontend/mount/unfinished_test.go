@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -531,15 +532,72 @@ func (r *rig) leaveUnfinished(path, content string) {
 	dead.Abandon(r.Context())
 }
 
+// copyRange copies as cp does since coreutils 9.
+func (r *rig) copyRange(from, to string) {
+	r.Helper()
+	source, err := os.Open(from)
+	r.ok(err)
+	defer source.Close()
+	target := r.open(to, os.O_CREATE|os.O_TRUNC, "")
+	_, err = io.Copy(target, source)
+	r.ok(errors.Join(err, target.Close()))
+}
+
 func TestACopyOnAMountOfADeadWritersFileIsNotWhole(t *testing.T) {
-	known.Bug(t)
+	if version, _ := exec.Command("cp", "--version").Output(); !regexp.MustCompile(`GNU coreutils\) (9|\d\d)\.`).Match(version) {
+		t.Skip("this cp may only read and write")
+	}
 	r := newRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")
-	if exec.Command("cp", m.at("f"), m.at("copy")).Run() == nil {
+	r.ok(exec.Command("cp", m.at("f"), m.at("copy")).Run())
+	r.awaitReleases(m)
+	r.holdsUnfinished("/copy", "half a li")
+}
+
+func TestNoVersionHasTheCopyOfAPartAsWholeUntilItIsRewritten(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	for _, part := range []string{"half a li", noise(3 << 20)} {
+		r.leaveUnfinished("/f", part)
+		since, err := r.other.Version(t.Context())
+		r.ok(err)
+		r.copyRange(m.at("f"), m.at("copy"))
 		r.awaitReleases(m)
-		r.holdsUnfinished("/copy", "half a li")
+		r.holdsUnfinished("/copy", part)
+		r.neverWhole("/copy", since)
+		r.shows(m.at("copy"), part)
+
+		r.committed(r.other.DeclareWhole(t.Context(), "/f"))
+		r.copyRange(m.at("f"), m.at("copy"))
+		r.holds("/copy", part)
 	}
+}
+
+func TestACopyOfAnOpenFileIsWholeOnlyIfItsWriterMakesIt(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	file := r.open(m.at("f"), os.O_CREATE, "header")
+	r.copyRange(m.at("f"), m.at("own"))
+	r.holds("/own", "header")
+
+	end := r.startWith(file, "read x; exit 0")
+	defer end()
+	r.ok(file.Close())
+	r.copyRange(m.at("f"), m.at("copy"))
+	r.holdsUnfinished("/copy", "header")
+}
+
+// The source was opened while it was unfinished, as it may be straight after a close that was in doubt.
+func TestACopyOfAFileThatHasBeenFinishedSinceIsWhole(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "all of it")
+	source, target := r.openToRead(m.at("f")), r.open(m.at("copy"), os.O_CREATE, "")
+	r.committed(r.other.DeclareWhole(t.Context(), "/f"))
+	_, err := io.Copy(target, source)
+	r.ok(errors.Join(err, target.Close()))
+	r.holds("/copy", "all of it")
 }
 
 func TestAnEditOfADeadWritersFileThatWinsOverAReplacementIsNotWhole(t *testing.T) {

@@ -113,15 +113,18 @@ func (n *node) lockToSave(thread uint32) {
 
 // CopyFileRange shares the source's chunks. On EOPNOTSUPP the kernel reads and writes instead.
 func (f *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	body, size, ok := f.savedSource(f.nodes.get(in.NodeId))
+	source, n := f.nodes.get(in.NodeId), f.nodes.get(in.NodeIdOut)
+	if err := f.notePart(in.Pid, source, n); err != nil {
+		return 0, f.status(err)
+	}
+	body, size, ok := f.savedSource(source)
 	length := min(in.Len, size-min(in.OffIn, size), maxShared)
-	if f.nodes.superseded(f.nodes.get(in.NodeId), in.FhIn) {
+	if f.nodes.superseded(source, in.FhIn) {
 		return 0, f.status(errSuperseded)
 	}
 	if !ok || length < leastShared {
 		return 0, fuse.ENOTSUP
 	}
-	n := f.nodes.get(in.NodeIdOut)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if f.nodes.stateOf(n).gone != nil || f.removed(n) {
@@ -141,6 +144,42 @@ func (f *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) 
 		return 0, f.status(err)
 	}
 	return uint32(length), fuse.OK
+}
+
+// notePart keeps n unfinished for good if a thread is about to copy a part of a file into it.
+func (f *fileSystem) notePart(thread uint32, source, n *node) error {
+	n.mu.Lock()
+	known := n.ofPart
+	n.mu.Unlock()
+	if known || source == n {
+		return nil
+	}
+	part, err := f.showsPart(thread, source)
+	if part {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.ofPart = true
+	}
+	return err
+}
+
+// showsPart reports whether what n shows is less than a whole file. A process that is writing n knows best what it copies from it.
+func (f *fileSystem) showsPart(thread uint32, n *node) (bool, error) {
+	n.mu.Lock()
+	open, at := f.mayBePart(n), f.nodes.stateOf(n)
+	n.mu.Unlock()
+	if !open && !at.unfinished || at.writers > 0 && f.idOf(n).stakeOf(thread) != noStake {
+		return false, nil
+	}
+	if at.pending() {
+		return true, nil
+	}
+	f.view.AwaitFinish(f.ctx, at.path)
+	s, err := f.locate(n)
+	if api.CodeOf(err).Transient() {
+		return false, err
+	}
+	return err != nil || s.unfinished || !s.saved.mayShareContent(at.attrs()), nil
 }
 
 // savedSource returns where a version has the bytes that n shows, unless it has writes to save.
@@ -272,6 +311,7 @@ func (f *fileSystem) resize(n *node, size uint64) error {
 	if err := f.writerOf(n).Truncate(int64(size)); err != nil {
 		return err
 	}
+	n.ofPart = n.ofPart && size > 0
 	f.modified(n)
 	return nil
 }
