@@ -60,6 +60,8 @@ type announcement struct {
 	wanted bool
 	// ofPart means that it has bytes of a file that was unfinished, so no close makes it whole.
 	ofPart bool
+	// onPart means that a dead writer had left it when it was opened. Its entry says so, but one that takes the name back would not.
+	onPart bool
 	mark   *client.Mark // Use markOf.
 	clones []openClone
 	// unclosed has the handles for writing that have had no flush, and so are certainly still open.
@@ -104,6 +106,8 @@ func (f *fileSystem) announce(n *node, handle uint64, wanted bool) {
 		a.older = takeCensus()
 		a.sendable = new(atomic.Bool)
 		a.wanted = false
+		at := f.nodes.stateOf(n)
+		a.onPart = at.abandoned && at.attrs().size > 0
 	}
 	if a.awaitRelease > 0 {
 		a.awaitRelease = 0

@@ -30,13 +30,15 @@ type sighting struct {
 	changed    uint64 // the version that last changed it
 	saved      attrs
 	unfinished bool
+	abandoned  bool      // It is unfinished, and has no live writer.
 	allowed    allowance // Only statChild fills this in.
 }
 
 func (f *fileSystem) sighting(path string, info client.Info) sighting {
 	return sighting{
 		place: place{path, info.Version}, attached: info.GetAttached(), above: info.PathAttached, changed: info.GetChanged(),
-		saved: attrsOf(info.Entry, f.owner), unfinished: info.GetUnfinished(), allowed: allowanceOf(info),
+		saved: attrsOf(info.Entry, f.owner), allowed: allowanceOf(info),
+		unfinished: info.GetUnfinished(), abandoned: info.GetUnfinished() && info.GetWriter() == nil,
 	}
 }
 
@@ -132,6 +134,7 @@ func (n *node) confirm(s sighting) {
 	}
 	at.place = s.place
 	at.attached = s.attached
+	at.abandoned = s.abandoned
 	if at.saved.isDir() || at.sameContent(s) {
 		at.saved = s.saved
 		at.body = s.place

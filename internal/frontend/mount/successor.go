@@ -134,6 +134,7 @@ func (f *fileSystem) replaceSuccessor(n *node) error {
 // putWhole puts n under its name as this mount shows it, in place of any other file unless guard says otherwise.
 func (f *fileSystem) putWhole(n *node, guard func(*client.Tx, *client.SaveOptions) error) error {
 	at := f.nodes.stateOf(n)
+	n.ofPart = n.ofPart || n.onPart
 	var saved client.Saved
 	_, err := f.guarded(at.parent, func(tx *client.Tx, dir string) (version uint64, err error) {
 		o := client.SaveOptions{Replace: true, Force: true, Metadata: at.unsaved.metadata()}

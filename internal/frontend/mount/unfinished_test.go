@@ -22,7 +22,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // attend runs the timers of a mount's open files now.
@@ -601,7 +600,6 @@ func TestACopyOfAFileThatHasBeenFinishedSinceIsWhole(t *testing.T) {
 }
 
 func TestAnEditOfADeadWritersFileThatWinsOverAReplacementIsNotWhole(t *testing.T) {
-	known.Bug(t)
 	r := newQuietRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")
@@ -610,4 +608,20 @@ func TestAnEditOfADeadWritersFileThatWinsOverAReplacementIsNotWhole(t *testing.T
 	r.ok(file.Close())
 	r.awaitReleases(m)
 	r.holdsUnfinished("/f", "Half a li")
+}
+
+func TestARewriteOfADeadWritersFileThatWinsOverAReplacementIsWhole(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	for _, flags := range []int{0, os.O_TRUNC} {
+		r.leaveUnfinished("/f", "half a li")
+		file := r.open(m.at("f"), flags, "")
+		if flags == 0 {
+			r.ok(file.Truncate(0))
+		}
+		r.more(file, "all of it")
+		r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+		r.ok(file.Close())
+		r.holds("/f", "all of it")
+	}
 }

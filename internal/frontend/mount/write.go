@@ -311,7 +311,9 @@ func (f *fileSystem) resize(n *node, size uint64) error {
 	if err := f.writerOf(n).Truncate(int64(size)); err != nil {
 		return err
 	}
-	n.ofPart = n.ofPart && size > 0
+	if size == 0 {
+		n.ofPart, n.onPart = false, false
+	}
 	f.modified(n)
 	return nil
 }
