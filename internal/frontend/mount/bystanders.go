@@ -5,8 +5,11 @@ package mount
 import (
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"time"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // A lock shows a file's newest bytes, while a reader that takes none is to keep those that it opened. But handles that
@@ -15,11 +18,14 @@ import (
 //
 // The kernel would serve a page that the locker has fetched to anybody. But before read(2) it asks for the file's attributes, and
 // names the handle, unless those that it has are fresh. From such a lock on, they never are. It does not ask before a splice or for a mapping.
+// So if a bystander is seen to have the file mapped, it is the lock that fails. The locker can open the file again, and gets another node.
 
 // readersCache is how long the kernel may read its pages of a file that has not changed, before it asks again.
 const readersCache = 100 * time.Millisecond
 
 var errSuperseded = fmt.Errorf("it has changed since it was opened, and another's lock has brought the change in: %w", syscall.ESTALE)
+
+var errMapped = fmt.Errorf("it has changed since it was opened, and another process has the old bytes mapped: %w", syscall.ESTALE)
 
 // bystander is a handle that only reads, and has never been under a lock. It is under the table's lock.
 type bystander struct {
@@ -42,17 +48,44 @@ func (t *table) dropBystander(n *node, handle uint64) {
 
 // dropBystandersOf is for a lock that belongs to a thread's whole process, and so covers all of its handles.
 func (t *table) dropBystandersOf(n *node, thread uint32) {
+	for handle, opener := range t.openersOfBystanders(n) {
+		if sameProcess(thread, opener) {
+			t.dropBystander(n, handle)
+		}
+	}
+}
+
+func (t *table) openersOfBystanders(n *node) map[uint64]uint32 {
 	openers := map[uint64]uint32{}
 	t.locked(func() {
 		for handle, b := range n.bystanders {
 			openers[handle] = b.opener
 		}
 	})
-	for handle, opener := range openers {
-		if _, err := os.Stat(fmt.Sprintf("/proc/%d/task/%d", thread, opener)); err == nil {
-			t.dropBystander(n, handle)
+	return openers
+}
+
+func sameProcess(thread, other uint32) bool {
+	_, err := os.Stat(fmt.Sprintf("/proc/%d/task/%d", thread, other))
+	return err == nil
+}
+
+// mappedByBystander passes over the locker's own process, whose mapping may be what it takes the lock for.
+func (f *fileSystem) mappedByBystander(n *node, locker uint32) bool {
+	id := f.idOf(n)
+	return retry.UnlessStuck(id.timeout, true, func(step func()) bool {
+		for _, opener := range f.nodes.openersOfBystanders(n) {
+			step()
+			if sameProcess(locker, opener) {
+				continue
+			}
+			mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", opener)) // Only what is seen counts.
+			if strings.Contains(string(mappings), id.inMaps()) {
+				return true
+			}
 		}
-	}
+		return false
+	})
 }
 
 func (t *table) superseded(n *node, handle uint64) (superseded bool) {
@@ -61,25 +94,30 @@ func (t *table) superseded(n *node, handle uint64) (superseded bool) {
 }
 
 // supersede runs, under n's mu, before a lock has n catch up with s. The readers of a file that is open for writing here follow its changes in place anyway.
-func (f *fileSystem) supersede(n *node, s sighting) {
+// Locker is the thread that takes the lock through n, or 0 if that is taken through another node.
+func (f *fileSystem) supersede(n *node, s sighting, locker uint32) error {
 	at := f.nodes.stateOf(n)
 	watched := false
 	f.nodes.locked(func() { watched = len(n.bystanders) > 0 })
 	if !watched || at.writers > 0 && at.gone == nil || at.saved.size == 0 {
-		return
+		return nil
 	}
 	if at.gone == nil && (at.sameContent(s) || s.changed <= at.body.seen) {
-		return
+		return nil
 	}
 	if at.gone == nil {
 		intact, _ := f.leftIntact(at.body, at.saved.size, s.changed) // In doubt, they are not.
 		if intact {
-			return
+			return nil
 		}
+	}
+	if locker != 0 && f.mappedByBystander(n, locker) {
+		return errMapped
 	}
 	f.nodes.locked(func() {
 		for _, b := range n.bystanders {
 			b.superseded = true
 		}
 	})
+	return nil
 }

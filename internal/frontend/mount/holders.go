@@ -401,13 +401,18 @@ func (p process) mayMap(id fileID) bool {
 	if err != nil {
 		return p.unlessEnded(err) != nil
 	}
-	file := fmt.Sprintf(" %02x:%02x %d ", unix.Major(id.device), unix.Minor(id.device), id.ino)
+	file := id.inMaps()
 	for line := range strings.Lines(string(mappings)) {
 		if strings.Contains(line, file) && strings.HasSuffix(strings.Fields(line)[1], "s") {
 			return true
 		}
 	}
 	return false
+}
+
+// inMaps returns what a line of /proc/PID/maps has if it is of the file.
+func (id fileID) inMaps() string {
+	return fmt.Sprintf(" %02x:%02x %d ", unix.Major(id.device), unix.Minor(id.device), id.ino)
 }
 
 // processOf returns the process that a thread is part of, or 0.

@@ -126,7 +126,7 @@ func (f *fileSystem) aliasOf(n *node, process uint64) (*node, error) {
 	return same[0], nil
 }
 
-// withWriters returns n, and the other nodes of its file that are open for writing. If that fails, it still returns n.
+// withWriters returns the other nodes of n's file that are open for writing, and then n. If that fails, it still returns n.
 func (f *fileSystem) withWriters(n *node) ([]*node, error) {
 	others := slices.DeleteFunc(f.nodes.beingWritten(), func(other *node) bool { return other == n })
 	same, err := f.sameFile(n, others)
@@ -187,7 +187,7 @@ func (f *fileSystem) lock(ctx context.Context, in *fuse.LkIn, o *owner, want cli
 	if !o.flock {
 		f.nodes.dropBystandersOf(n, in.Pid)
 	}
-	err = f.refreshFile(n, f.locks.owners(o) > 1)
+	err = f.refreshFile(n, in.Pid, f.locks.owners(o) > 1)
 	if err != nil && !holding {
 		_ = f.unlock(n, o, client.LockOptions{}) // err says more.
 	}
@@ -195,18 +195,18 @@ func (f *fileSystem) lock(ctx context.Context, in *fuse.LkIn, o *owner, want cli
 }
 
 // refreshFile refreshes n, and the other nodes through which its file may be written under the lock.
-func (f *fileSystem) refreshFile(n *node, crowded bool) error {
+func (f *fileSystem) refreshFile(n *node, locker uint32, crowded bool) error {
 	nodes, err := f.withWriters(n)
 	if err != nil {
 		return err
 	}
-	for _, each := range nodes {
-		err := f.refresh(each, crowded)
-		if err != nil && (each == n || err != syscall.EACCES && err != errRemoved) { // Another's descriptor may be unable to go on with the file's heir.
+	for _, other := range nodes[:len(nodes)-1] {
+		err := f.refresh(other, 0, crowded)
+		if err != nil && err != syscall.EACCES && err != errRemoved { // Another's descriptor may be unable to go on with the file's heir.
 			return err
 		}
 	}
-	return nil
+	return f.refresh(n, locker, crowded)
 }
 
 // acquire takes a range, wherever the file is now.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -80,6 +81,58 @@ func TestAReaderBesideALockerIsGivenNoNewByte(t *testing.T) {
 	}
 }
 
+// TestHelperMapsAFile is the other process of the next test. For each byte of its input, it prints the last byte of its mapping.
+func TestHelperMapsAFile(t *testing.T) {
+	path := os.Getenv("FILE_TO_MAP")
+	if path == "" {
+		t.Skip("another test runs this")
+	}
+	r := &rig{TB: t}
+	file := r.openToRead(path)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 1<<20, unix.PROT_READ, unix.MAP_PRIVATE)
+	r.ok(errors.Join(err, file.Close()))
+	for {
+		if _, err := os.Stdin.Read(make([]byte, 1)); err != nil {
+			return
+		}
+		fmt.Print(string(mapping[len(mapping)-1:]))
+	}
+}
+
+func TestALockIsRefusedRatherThanChangeWhatAnotherProcessHasMapped(t *testing.T) {
+	r := newQuietRig(t)
+	m, after := r.mount(Config{}), strings.Repeat("B", 1<<20)
+	r.replace("/reference", strings.Repeat("A", len(after)))
+	cmd := exec.Command("/proc/self/exe", "-test.run=^TestHelperMapsAFile$")
+	cmd.Env = append(os.Environ(), "FILE_TO_MAP="+m.at("reference"))
+	ask, err := cmd.StdinPipe()
+	r.ok(err)
+	answers, err := cmd.StdoutPipe()
+	r.ok(errors.Join(err, cmd.Start()))
+	defer func() { r.ok(errors.Join(ask.Close(), cmd.Wait())) }()
+	hasOld := func() {
+		last := make([]byte, 1)
+		_, err := ask.Write(last)
+		r.ok(err)
+		_, err = answers.Read(last)
+		r.same("the mapping", last, err, "A")
+	}
+	hasOld()
+	unchanged, locker := r.openToRead(m.at("reference")), r.openToRead(m.at("reference"))
+	r.ok(errors.Join(flock(unchanged, unix.LOCK_SH), flock(unchanged, unix.LOCK_UN)))
+
+	r.replace("/reference", after)
+	refusal := flock(locker, unix.LOCK_EX)
+	_, _ = io.ReadAll(locker) // If the lock was granted, that fetches the new pages.
+	hasOld()
+	r.fails(refusal, syscall.ESTALE)
+	again := r.openToRead(m.at("reference"))
+	r.ok(flock(again, unix.LOCK_EX|unix.LOCK_NB))
+	r.reads(again, after)
+	hasOld()
+}
+
+// The reader maps the file only after the lock.
 func TestAMappingBesideALockerIsGivenNoNewByte(t *testing.T) {
 	known.Bug(t)
 	r := newRig(t)

@@ -14,19 +14,19 @@ import (
 )
 
 // refresh makes n, and what the kernel has of it, show the newest version of its file.
-// Crowded says that the file has other owners on this mount.
+// Crowded says that the file has other owners on this mount. For locker, see supersede.
 //
 // The kernel is told to forget the file's pages and size, and asks again at the next read. But
 // Linux drops the answer if another notification comes while it is on its way, and the read then
 // ends at the old size. So owners take turns, and only the first after a change notifies. If anybody else
 // may cause a notification, the kernel is also given the size beforehand. The only way to do that is to
 // give it the last byte, which must not be one that a mapping may have changed.
-func (f *fileSystem) refresh(n *node, crowded bool) error {
+func (f *fileSystem) refresh(n *node, locker uint32, crowded bool) error {
 	n.refreshing.Lock()
 	defer n.refreshing.Unlock()
 	n.mu.Lock()
 	before := f.nodes.stateOf(n)
-	err := f.showNewest(n)
+	err := f.showNewest(n, locker)
 	at := f.nodes.stateOf(n)
 	stale := at.shared && n.refreshed < at.changed
 	crowded = crowded || n.handles > 1
@@ -56,7 +56,7 @@ func (f *fileSystem) refresh(n *node, crowded bool) error {
 }
 
 // showNewest has n catch up. If its file was rewritten from elsewhere, n comes to stand for its heir. It runs under n's mu.
-func (f *fileSystem) showNewest(n *node) error {
+func (f *fileSystem) showNewest(n *node, locker uint32) error {
 	s, err := f.locateFile(n)
 	if err != nil {
 		return err
@@ -68,7 +68,9 @@ func (f *fileSystem) showNewest(n *node) error {
 	if at.gone == errRemoved && at.unsaved != nil {
 		return errRemoved // Its writes belong in the trash, and not in the file that has been restored.
 	}
-	f.supersede(n, s)
+	if err := f.supersede(n, s, locker); err != nil {
+		return err
+	}
 	if at.gone != nil {
 		f.inherit(n, s)
 	}
