@@ -19,10 +19,10 @@ take the place of another who died. But every mark would log the whole set, and 
 
 | option | verdict |
 |---|---|
-| Only the release finishes. | It is exact, but `close` returns first. Readers can wait, and a copy or a named version cannot: `job && coppice version create` would keep a whole file as unfinished, with no fault at all. Only argued. |
+| Only the release finishes. | It is exact, but `close` returns first. Readers can wait, and a copy or a named version cannot: `job && coppice version create` can keep a whole file as unfinished, with no fault at all. And any mount that is killed straight after a close leaves one: [measured](#if-only-the-release-finished). |
 | Look at a few likely processes, and finish if in doubt. | This was the first design. It missed high descriptors, mappings and grandchildren. |
-| Search all of `/proc` at every close. | Its cost grows with all that the machine has open. One pass took 135 ms with 770 processes and 18,000 descriptors, and 75 ms when cut down to one `statx` each. |
-| Search all who can have the descriptor, and leave it to the release if in doubt. | Chosen. |
+| Search all of `/proc` at every close. | Its cost grows with all that the machine has open. One pass took 135 ms with 770 processes and 18,000 descriptors, and 75 ms when cut down to one `statx` each. Chosen in the end, since no socket need be left to show that the file was sent. |
+| Search all who can have the descriptor, and leave it to the release if in doubt. | Chosen at first. It missed a receiver whose sender had no socket left. It still says whom the mount must be able to see. |
 
 A descriptor spreads by `dup`, `fork` and Unix sockets, so those who can have it are few, and can be listed. "Born since the open" is told by the inode numbers
 in two listings of `/proc`. Process ids wrap around, and a process's start time is behind a lock that `exec` holds while it waits for the mount to answer a close.
@@ -36,9 +36,14 @@ So it must call the first's whole file unfinished, or the second's part whole. I
 
 A bare FUSE server on Linux 7.3 bears that out: the flush of a last close and that of any other carry the same handle and no flag, and `close` returns while the release is unanswered.
 
-It does the latter, until the timer marks the file again, for a holder of which `/proc` gives no sign at all, such as a loop device. Only the first option above
-would close that window, at the price that it names. It also does so for an older process whose sender has ended, or has closed the socket first.
-That one is a choice and no limit of Linux: the third option would find it.
+It does the latter, until the timer marks the file again, for a holder of which `/proc` gives no sign at all, such as an `io_uring` that is registered with a thread and has no descriptor.
+Only the first option above would close that window, since such a program looks like any other.
+
+## If only the release finished
+
+A mount was built that takes every close to be in doubt. A program wrote a file, closed it and killed the mount, on the `hostile` store: 9 files of 10 stayed unfinished, against none of 10 as it is now.
+A version that was named straight after a close had the file whole all 10 times. So that design would break [P38](../docs/promises.md) for every program, to keep P37 for those
+that hide a descriptor from `/proc`, which the promises' eighth assumption leaves out. Instead each kind of holder that can be seen at all puts a close in doubt.
 
 ## What it costs
 
@@ -57,3 +62,6 @@ Refusing an unfinished file now takes 2 s.
 A program that has a Unix socket pays for two passes over all of `/proc` at each last close: on that machine `rsync -a` of 40 small files went from 9.4 s to 14.3 s.
 If one process cannot be looked at, as on any mount that is not root's, all such closes are in doubt. A `socketpair` is enough: killing the mount straight after such a close left a whole file unfinished.
 A `cp`, `rm` or `version create` straight after it was not affected in 15 tries each. Asking the kernel for each socket's peer would narrow this, and has not been tried.
+
+Since every last close searches all processes, every program pays. With 630 to 820 processes, 8,000 to 14,000 descriptors and a load average near 90, a file of `tar -x` went from
+90 and 141 ms to 223 and 353, and one of `cp -r` from 90 and 136 ms to 269 and 327. The search alone took 150 ms there.

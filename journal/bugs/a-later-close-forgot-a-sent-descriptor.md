@@ -5,9 +5,14 @@ whose copy of the descriptor was closed, and the part passed for the whole.
 
 **Cause.** Each close decided afresh whether to search the older processes, by the sockets that it met. By then the sender had ended.
 
-**Fix.** Once a search has met a socket, every later one for that file looks at all processes.
+A sender that had no socket left at its first close was missed for the same reason. Loop devices and rings were not looked for at all.
 
-**Test.** `TestAFileThatMayHaveBeenSentIsLookedForAtEveryLaterClose`.
+**Fix.** Every search looks at all processes, and at what waits in their sockets. Once one has met a socket of the writer's, a process that cannot be looked at puts every later close in doubt.
+So does a loop device with a file of that name, and an `io_uring` in a process that has used the file.
 
-**Left open.** A sender that ends, or closes its socket, before its first close of the file: `TestAHolderOfWhichProcGivesNoSignKeepsItsFileUnfinished`.
-Searching every process at every close was [measured](../last-close.md#which-close-is-the-last), and adds more to each file than its commit takes.
+**Test.** `TestAFileThatMayHaveBeenSentIsLookedForAtEveryLaterClose`, `TestAFileThatWasSentThroughASocketThatHasGoneStaysUnfinished`, `TestAFileThatALoopDeviceHoldsStaysUnfinished` and `TestAFileThatARingHoldsStaysUnfinished`.
+
+**Cost.** On a busy machine a small file takes [two to three times as long](../last-close.md#what-it-costs). More closes are [in doubt](a-unix-socket-leaves-a-closed-file-unfinished.md).
+
+**Left open.** A holder of which nothing gives a sign, such as a ring with no descriptor: `TestAHolderOfWhichProcGivesNoSignKeepsItsFileUnfinished` is expected to fail.
+Its program looks like any other, so the only cure is to finish no file at its close. That was [tried](../last-close.md#if-only-the-release-finished), and breaks the promise of a last close for every program.

@@ -7,12 +7,13 @@ lock.
 
 **Fix.** It is mended in part. When a lock changes bytes under a handle that only reads and was never under a lock, that handle's reads and
 `copy_file_range` fail with `ESTALE` (`mount/bystanders.go`). The mount asks for `FUSE_AUTO_INVAL_DATA`, so that the kernel names the handle before it
-serves a `read` from its cache.
+serves a `read` from its cache. It names none for a mapping. So if `/proc` shows that such a handle's opener has the file mapped, and is not the locker,
+the lock fails with `ESTALE` instead, and the mapping keeps its version. A descriptor that is opened afterwards has another node, and can be locked.
 
-**What is left.** The reader gets an error, and does not keep its version. A mapping, `sendfile`, `splice` and a `read` that is under way when the lock is
+**What is left.** The reader gets an error, and does not keep its version. A mapping that is made later or is not seen, `sendfile`, `splice` and a `read` that is under way when the lock is
 granted are served from the cache with no request, and can get pages that the locker has fetched.
 
-**Test.** `mount.TestAReaderBesideALockerNeverEndsWithAMix` and `TestAReaderBesideALockerIsGivenNoNewByte`. `TestAReaderBesideALockerKeepsItsVersion` and
+**Test.** `mount.TestALockIsRefusedRatherThanChangeWhatAnotherProcessHasMapped`, `TestAReaderBesideALockerNeverEndsWithAMix` and `TestAReaderBesideALockerIsGivenNoNewByte`. `TestAReaderBesideALockerKeepsItsVersion` and
 `TestAMappingBesideALockerIsGivenNoNewByte` show what is left, and are expected to fail.
 
 **Cost.** Such a lock reads the history, to tell appends from other changes. A cached read asks the mount, but no server, every 100 ms, and each time if
@@ -25,10 +26,13 @@ is at the end of the file, where a look that was left out would hide what has be
 that it knows, as `tar` does, or reads at random, never made one, and got the new bytes with no error. Answering each read's request with the true time
 made writes and reads in turn 12 times slower, since the kernel dropped all pages after each write.
 
+Every handle that only reads was also made to bypass the cache, since nothing says at its open whether it will lock. That is one line, and `TestAMappingBesideALockerIsGivenNoNewByte`
+then passes, because its locker only reads. But a locker that maps the file, or may write it, still fills the pages that all share, and all still share one size. Before Linux 6.6 no reader could have a shared mapping.
+And on a file of 256 MiB that had been read before, a random read of 4 KiB took 930 µs instead of 2.6, reading on in steps of 4 KiB gave 64 MiB/s instead of 1,700, and in steps of 128 KiB 850 instead of 5,000. It was not kept.
+
 **Argued, not built.**
 - A stored file for each handle does not help by itself, since the kernel serves cached pages to all.
-- If every handle that only reads also bypassed the cache, `read` would keep its version. No file would be cached by the kernel any more, and
-  handles would still share one size and one set of mapped pages.
+  With the bypass, `read` would keep its version. But `fstat` names no handle, so a reader that goes by the size would take a part of the old file for all of it.
 - A node for each open is exact, for mappings too. But the processes of one machine would no longer share one cached copy of a reference, nor see each
   other's writes unless the mount carried those from node to node.
-- Refusing the lock instead would fail all jobs that have opened one lock file, as soon as one of them rewrites it.
+- Refusing the lock beside any reader would fail all jobs that have opened one lock file, as soon as one of them rewrites it.

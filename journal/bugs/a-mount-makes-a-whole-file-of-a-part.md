@@ -1,14 +1,18 @@
-# A mount makes a whole file of a dead writer's part (open)
+# A mount made a whole file of a dead writer's part
 
-**How it shows.** A file's writer has died, so it is unfinished.
+**How it showed.** A file's writer had died, so it was unfinished. `cp` of it on a mount made a whole copy.
+And a program that edited it in place, while another client replaced it, won at its close and left the edited part as a whole file.
 
-- `cp` of it on a mount succeeds, and the copy is whole: `mount.TestACopyOnAMountOfADeadWritersFileIsNotWhole`.
-- A program edits it in place, and another client replaces it meanwhile. The program's close wins, and the edited part is whole: `TestAnEditOfADeadWritersFileThatWinsOverAReplacementIsNotWhole`.
+**Cause.** A mount lets programs read an unfinished file, and took no note of where the bytes that they write have come from.
+A winner takes none of the marks of the file that it started from, since a live writer's would never be finished there.
 
-Both tests are expected to fail.
+**Fix.** A file that `copy_file_range` gives bytes of an unfinished one is left as a dead writer's is, unless it is truncated to nothing. So is a winner whose file had been abandoned when it was opened.
+Reading is as it was, so the log of a job that crashed can be read and copied.
 
-**Cause.** A mount lets programs read an unfinished file, and cannot tell where the bytes that they write have come from.
-And a winner takes none of the marks of the file that it started from, since a live writer's would never be finished there.
+**Test.** `mount.TestACopyOnAMountOfADeadWritersFileIsNotWhole`, `TestNoVersionHasTheCopyOfAPartAsWholeUntilItIsRewritten`, `TestACopyOfAnOpenFileIsWholeOnlyIfItsWriterMakesIt`
+and `TestAnEditOfADeadWritersFileThatWinsOverAReplacementIsNotWhole`.
 
-**What could be done.** A mount could refuse to read a file that has no live writer, but then nobody could read the log of a job that crashed.
-A winner could keep just the count of the dead. Neither has been tried.
+**Cost.** Such a copy waits 2 s for its source to be finished, and takes two more commits. A copy of a file that another process still has open needs `coppice finish`, even if nothing more was to come.
+
+**What a mount cannot know.** A program that reads and writes, as `dd` does, names no source, and Linux sends no request for the copy of an empty file. Those copies are whole.
+Only refusing the read would stop that, and the [promises](../../docs/promises.md) let mounts read unfinished files.

@@ -9,6 +9,6 @@ If the file was removed then, a plain `rm` was not refused, and `trash restore` 
 
 **Test.** `TestNoVersionHasAnOpenFileAsWhole`, `TestAFileWithNoRoomForAClaimIsUnfinishedAllTheSame`, `TestASyncThatTakesTheNameBackLeavesTheFileUnfinished`, `TestAPartInTheTrashIsUnfinished` and `TestAResavedFileIsWholeJustIfItHadBeenClosed`. A track of `torture` checks both directions.
 
-**Cost.** See [last-close.md](../last-close.md#what-it-costs). A holder that `/proc` gives no sign of still opens a window: `TestAHolderOfWhichProcGivesNoSignKeepsItsFileUnfinished` is expected to fail.
+**Cost.** See [last-close.md](../last-close.md#what-it-costs). A holder that `/proc` gives no sign of still opens a window: `TestAHolderOfWhichProcGivesNoSignKeepsItsFileUnfinished` is [expected to fail](a-later-close-forgot-a-sent-descriptor.md).
 
 **What failed.** At first `ln` refused a file that its own mount was writing, which broke publishing by a link before the close. The clone is now finished with its source: `TestALinkToAnOpenFileIsWholeOnlyIfItHasAllOfIt`.

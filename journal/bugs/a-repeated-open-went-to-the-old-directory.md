@@ -7,14 +7,17 @@ old directory. A loop that waited for `out/done` got `ENOENT` once too often. An
 `ENOENT`, the mount took the loop's next call for that attempt. And an exclusive create that finds a file never reaches the open, which has the check.
 
 **Fix.** A create ends the attempt, and so does finding nothing in the right directory. The lookup of an exclusive create is checked as that of a
-symlink is (`mount/recheck.go`).
+symlink is (`mount/recheck.go`). A refused lookup leaves the node its name, so that holds for a file that the mount is writing too.
 
-**What is left.** An exclusive create is not checked if the mount cannot see the caller's flags, or is itself writing the old file, which has to keep
-its node. And the kernel gives `ENOTDIR` without asking when it remembers a file where a directory now is: only not letting it remember files would
-help, which is the mount without `--cache`. All these are errors, and end when the cache's time is over.
+**What is left.** An exclusive create is not checked if the mount cannot see the caller's flags. And the kernel gives `ENOTDIR` without asking when it remembers
+a file where a directory now is. Both are errors, and end when the cache's time is over.
+
+**Tried.** If the kernel may not remember files, `ENOTDIR` goes. But a `stat` of each of 200 listed files then takes 200 requests, which is what `--cache` is there to save.
+Checking every lookup of an unseen caller was only argued: it would use up the one retry that an open has, and sparing the next open its check could give stale bytes.
 
 **Test.** `mount.TestWithACacheTheSameCreateFollowsEachNewDirectory`, `TestWithACacheTheSameOpenFindsWhatOnlyTheNewestDirectoryHas` and
-`TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside`. `TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile` and
-`TestWithACacheAnExclusiveCreateIsNotRefusedForAFileThatWasMovedAside` are expected to fail.
+`TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside`, and `TestWithACacheAnExclusiveCreateIsNotRefusedForAnOpenFileThatWasMovedAside`.
+`TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile` and
+`TestWithACacheAnUnseenCallersExclusiveCreateIsNotRefusedForAFileThatWasMovedAside` are expected to fail.
 
 **Cost.** With `--cache`, a lookup of a file in a directory that has been moved looks at its caller's registers.
