@@ -587,6 +587,15 @@ func TestACopyOfAnOpenFileIsWholeOnlyIfItsWriterMakesIt(t *testing.T) {
 	r.holdsUnfinished("/copy", "header")
 }
 
+func TestACopyOfADeadWritersFileIsNotWholeThoughTheCopierMayWriteThat(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "half a li")
+	r.open(m.at("f"), 0, "")
+	r.copyRange(m.at("f"), m.at("copy"))
+	r.holdsUnfinished("/copy", "half a li")
+}
+
 // The source was opened while it was unfinished, as it may be straight after a close that was in doubt.
 func TestACopyOfAFileThatHasBeenFinishedSinceIsWhole(t *testing.T) {
 	r := newRig(t)

@@ -166,9 +166,11 @@ func (f *fileSystem) notePart(thread uint32, source, n *node) error {
 // showsPart reports whether what n shows is less than a whole file. A process that is writing n knows best what it copies from it.
 func (f *fileSystem) showsPart(thread uint32, n *node) (bool, error) {
 	n.mu.Lock()
-	open, at := f.mayBePart(n), f.nodes.stateOf(n)
+	at := f.nodes.stateOf(n)
+	unfinished := at.unfinished || f.mayBePart(n)
+	ownWork := at.writers > 0 && !n.ofPart && !n.onPart
 	n.mu.Unlock()
-	if !open && !at.unfinished || at.writers > 0 && f.idOf(n).stakeOf(thread) != noStake {
+	if !unfinished || ownWork && f.idOf(n).stakeOf(thread) != noStake {
 		return false, nil
 	}
 	if at.pending() {
