@@ -11,7 +11,24 @@ By reading, a token could also leave 4,096 pages of up to 4 MiB unread for a min
 
 **Cost.** Keys of over 390 bytes take more pages. A token near its share of requests gets `SlowDown` for a page that has already been made.
 
-**Left open.** Both tests are expected to fail, and no fix has been tried.
+## A listing could not go on after a very long path
 
-- A page that ends at a path of over about 5 KiB, which only another route can make, has a token too long for a request's 8 KiB of headers: `TestAListingGoesOnAfterAVeryLongPath`.
-- The answer to a `DeleteObjects` of 1,000 long keys full of quotes passes 4 MiB, so it is `InternalError` though they are deleted: `TestADeleteOfManyLongKeysIsAnswered`.
+**How it showed.** A page that ended at a path of over about 5 KiB, which only another route can make, was followed by `RequestHeaderSectionTooLarge`.
+For a name that XML cannot hold, 1 KiB was enough.
+
+**Cause.** The cursor held the page's last key. A path may have 64 KiB, and a request's line and headers 8 KiB.
+
+**Fix.** If the last key would not fit, the cursor keeps the key that it had, and counts what has been listed since. Every page is from one version, so the count is exact.
+
+**Tests.** `TestAListingGoesOnAfterAVeryLongPath`, `TestEveryKindOfListingShowsEachLongPathOnce`.
+
+**Cost.** While page after page ends at such a path, each walks again over those before it. Cursors from before the fix are not understood:
+a token is refused, and a marker is taken for a key. A prefix must still fit a request, so a client that walks by directory gets an error at that depth.
+
+## A batch delete was done, but answered `InternalError`
+
+**How it showed.** The answer to a `DeleteObjects` of 1,000 long keys full of quotes passed 4 MiB. `Quiet` was passed over, and so did not help.
+
+**Fix.** The endpoint encodes that answer itself, as the client takes it, and heeds `Quiet`.
+
+**Tests.** `TestADeleteOfManyLongKeysIsAnswered`, `TestAQuietDeleteNamesOnlyWhatFailed`.

@@ -29,6 +29,7 @@ type call struct {
 
 	hoistedMetadata map[string]string // This came as parameters.
 	form            *form             // This is nil unless the request is one.
+	answer          any               // If this is set, it is sent as XML in place of the gateway's, which may not be over 4 MiB.
 }
 
 // serve runs an action for the caller. The gateway's context is recycled when
@@ -105,7 +106,7 @@ func (b *backend) DeleteObject(ctx context.Context, in *s3.DeleteObjectInput) (*
 }
 
 func (b *backend) DeleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) (s3response.DeleteResult, error) {
-	return serve(ctx, b, in, (*call).deleteObjects)
+	return s3response.DeleteResult{}, perform(ctx, b, in, (*call).deleteObjects)
 }
 
 func (b *backend) GetObjectTagging(ctx context.Context, bucket, key, version string) (map[string]string, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"net/url"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -21,18 +22,25 @@ const (
 	// markerJoint comes between a key and the rest of a cursor. No key has it.
 	markerJoint = "//"
 	spellJoint  = "~"
+
+	// maxSentBack bounds a cursor and its listing's prefix, as a URL has them. A request's line and headers have 8 KiB together.
+	maxSentBack = 6 << 10
 )
 
 // cursor is where a listing goes on. A forged one shows nothing that its bearer could not read anyway.
+//
+// A path can be far longer than a request. After a page that ends at such a one, the cursor keeps the key that it had,
+// and counts what has been listed since. That is exact, because every page is from one version.
 type cursor struct {
 	after   string
+	skip    uint64 // So many keys and common prefixes beyond after have been listed too.
 	version uint64 // 0 on the first page
 	pinAt   int64  // in Unix seconds
 }
 
 // suffix is a cursor less its key, unless the key would not come back from the client as it was sent.
 func (k cursor) suffix() string {
-	return fmt.Sprintf("%s%d.%d%s", markerJoint, k.version, k.pinAt, spell(k.after))
+	return fmt.Sprintf("%s%d.%d.%d%s", markerJoint, k.version, k.pinAt, k.skip, spell(k.after))
 }
 
 // marker is the form for the first kind of listing, which expects a key.
@@ -44,7 +52,7 @@ func parseMarker(marker string) cursor {
 		var k cursor
 		var numbers string
 		numbers, k.after = unspell(marker[i:], marker[:i])
-		if _, err := fmt.Sscanf(numbers, markerJoint+"%d.%d", &k.version, &k.pinAt); err == nil && k.suffix() == marker[i:] {
+		if _, err := fmt.Sscanf(numbers, markerJoint+"%d.%d.%d", &k.version, &k.pinAt, &k.skip); err == nil && k.suffix() == marker[i:] {
 			return k
 		}
 	}
@@ -53,12 +61,13 @@ func parseMarker(marker string) cursor {
 
 // spell returns an ending for a marker that holds a key, or nothing if XML can carry the key itself.
 func spell(key string) string {
-	unsafe := func(r rune) bool { return r < ' ' || r == utf8.RuneError || r == 0xfffe || r == 0xffff }
-	if !strings.ContainsFunc(key, unsafe) {
+	if !strings.ContainsFunc(key, lostInXML) {
 		return ""
 	}
 	return spellJoint + base64.RawURLEncoding.EncodeToString([]byte(key))
 }
+
+func lostInXML(r rune) bool { return r < ' ' || r == utf8.RuneError || r == 0xfffe || r == 0xffff }
 
 // unspell takes that ending off a marker, and returns its key. With no such ending, the key is the one that was sent.
 func unspell(marker, sent string) (rest, key string) {
@@ -81,8 +90,32 @@ func parseToken(token string) (cursor, error) {
 	return cursor{}, errBadCursor
 }
 
-// advance returns the cursor for the next page, and keeps its version from expiring.
-func (k cursor) advance(ctx context.Context, c *client.Client, version uint64, after string) cursor {
+// fits reports whether a request has room for either form of the cursor, beside a prefix.
+func (k cursor) fits(prefix string) bool {
+	received := strings.Map(func(r rune) rune {
+		if lostInXML(r) {
+			return utf8.RuneError
+		}
+		return r
+	}, k.marker())
+	return urlLength(prefix)+max(urlLength(received), len(k.token())) <= maxSentBack
+}
+
+func urlLength(s string) int { return len(strings.ReplaceAll(url.QueryEscape(s), "+", "%20")) }
+
+// beyond returns the cursor for the page after this one.
+func (k cursor) beyond(p page, prefix string) cursor {
+	next := k
+	next.after, next.skip = p.last, 0
+	if next.fits(prefix) {
+		return next
+	}
+	k.skip += uint64(p.count())
+	return k
+}
+
+// hold keeps a listing at its version, and that version from expiring.
+func (k cursor) hold(ctx context.Context, c *client.Client, version uint64) cursor {
 	now := time.Now()
 	switch {
 	case k.version == 0:
@@ -91,6 +124,6 @@ func (k cursor) advance(ctx context.Context, c *client.Client, version uint64, a
 		k.pinAt = now.Add(pinEvery).Unix()
 		_ = c.PinFor(ctx, version, pinDuration) // without it the listing may fail, but not mislead
 	}
-	k.version, k.after = version, after
+	k.version = version
 	return k
 }

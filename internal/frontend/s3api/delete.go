@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"context"
+	"encoding/xml"
 	"errors"
 	"maps"
 	"path"
@@ -32,28 +33,35 @@ func (c *call) deleteObject(ctx context.Context, in *s3.DeleteObjectInput) error
 	return err
 }
 
-func (c *call) deleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) (out s3response.DeleteResult, err error) {
+// deleteObjects has its own answer, since that repeats the keys, and can be five times as long as the request.
+func (c *call) deleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) error {
 	objects := in.Delete.Objects
-	if len(objects) > maxDeletes {
-		return out, s3err.GetAPIError(s3err.ErrMalformedXML)
+	var options struct{ Quiet bool } // The gateway passes it over.
+	if len(objects) > maxDeletes || xml.Unmarshal(c.http.Request.Body(), &options) != nil {
+		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	places, failures := make([]place, len(objects)), make([]error, len(objects))
 	together(len(objects), func(i int) { places[i], failures[i] = c.remove(ctx, *in.Bucket, objects[i]) })
 
+	var out s3response.DeleteResult
 	homes := map[place]bool{}
 	for i, id := range objects {
 		switch failure := translate(failures[i]); failure {
 		case nil:
 			out.Deleted, homes[places[i].home()] = append(out.Deleted, types.DeletedObject{Key: id.Key, VersionId: id.VersionId}), true
 		case errNoSuchBucket:
-			return out, failure
+			return failure
 		default:
 			out.Error = append(out.Error, s3err.ObjectDeleteError(id.Key, id.VersionId, failure))
 		}
 	}
 	dirs := slices.Collect(maps.Keys(homes))
 	together(len(dirs), func(i int) { c.prune(ctx, dirs[i]) })
-	return out, nil
+	if options.Quiet {
+		out.Deleted = nil
+	}
+	c.answer = out
+	return nil
 }
 
 func together(n int, do func(i int)) {

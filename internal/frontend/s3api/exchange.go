@@ -1,7 +1,9 @@
 package s3api
 
 import (
+	"bufio"
 	"bytes"
+	"encoding/xml"
 	"errors"
 	"io"
 	"net/http"
@@ -60,6 +62,9 @@ func (b *backend) around(gateway fasthttp.RequestHandler) fasthttp.RequestHandle
 			request.SetUserValue(exchangeKey{}, e)
 			gateway(request)
 		}
+		if e.call != nil && e.call.answer != nil {
+			sendXML(request, e.call.answer)
+		}
 		if e.refusal == nil {
 			e.refusal = e.weighAnswer()
 		}
@@ -77,6 +82,14 @@ func (b *backend) around(gateway fasthttp.RequestHandler) fasthttp.RequestHandle
 			e.release()
 		}))
 	}
+}
+
+// sendXML encodes an answer as the client takes it, so that no more is held meanwhile than the request had.
+func sendXML(request *fasthttp.RequestCtx, answer any) {
+	request.SetBodyStreamWriter(func(w *bufio.Writer) {
+		_, _ = w.WriteString(xml.Header) // Only the connection can fail.
+		_ = xml.NewEncoder(w).Encode(answer)
+	})
 }
 
 // weighAnswer counts a long answer, such as a page of a listing, as it would a document, since that is held until the client has read it.

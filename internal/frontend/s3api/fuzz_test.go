@@ -29,10 +29,10 @@ func FuzzPlace(f *testing.F) {
 
 func FuzzCursor(f *testing.F) {
 	f.Add("a/", uint64(7), int64(9))
-	f.Add("a//7.9", uint64(1), int64(-1))
+	f.Add("a//7.9.0", uint64(1), int64(-1))
 	f.Fuzz(func(t *testing.T, text string, version uint64, pinAt int64) {
 		_, _ = parseToken(text)
-		want := cursor{text, max(version, 1), pinAt}
+		want := cursor{text, version / 2, max(version, 1), pinAt}
 		if got, err := parseToken(want.token()); got != want || err != nil {
 			t.Fatalf("%v came back as %v, %v", want, got, err)
 		}

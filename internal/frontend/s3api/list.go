@@ -22,7 +22,7 @@ const maxKeys = 1000
 
 // list returns a page, and the cursor for the next if there is one.
 func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *string, limit *int32, from cursor) (page, cursor, error) {
-	q := query{aws.ToString(prefix), aws.ToString(delimiter), from.after, min(int(aws.ToInt32(limit)), maxKeys)}
+	q := query{aws.ToString(prefix), aws.ToString(delimiter), from.after, from.skip, min(int(aws.ToInt32(limit)), maxKeys)}
 	p, err := address{bucket: bucket, key: q.prefix[:strings.LastIndexByte(q.prefix, '/')+1]}.listable()
 	if err != nil {
 		return page{}, cursor{}, c.headBucket(ctx, bucket) // no key has such a prefix
@@ -45,7 +45,7 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 	if err != nil || !found.truncated {
 		return found, cursor{}, err
 	}
-	return found, from.advance(ctx, c.client, s.seen, found.last), nil
+	return found, from.hold(ctx, c.client, s.seen).beyond(found, q.prefix), nil
 }
 
 func (c *call) listObjects(ctx context.Context, in *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
@@ -108,7 +108,10 @@ func (c *call) listObjectVersions(ctx context.Context, in *s3.ListObjectVersions
 			VersionId: new(nullVersion), IsLatest: new(true), StorageClass: types.ObjectVersionStorageClassStandard,
 		})
 	}
-	if found.truncated {
+	switch {
+	case next.skip > 0: // Its key has not moved, so a client that sent back only that would go round for ever.
+		out.NextKeyMarker, out.NextVersionIdMarker = e.text(next.marker()), new("")
+	case found.truncated:
 		out.NextKeyMarker, out.NextVersionIdMarker = e.text(next.after), new(next.suffix())
 	}
 	return out, err

@@ -22,6 +22,7 @@ var errFull = errors.New("the page is full")
 type query struct {
 	prefix, delimiter string
 	after             string // a key or a common prefix
+	skip              uint64 // The page leaves out so many of those that follow it.
 	limit             int
 }
 
@@ -143,13 +144,21 @@ func (w *walker) offer(at spot, info client.Info) error {
 }
 
 func (w *walker) add(key string, o *object) error {
-	switch {
-	case w.count() == w.limit, w.keyBytes >= pageKeyBytes:
+	if w.count() == w.limit || w.keyBytes >= pageKeyBytes {
 		return errFull
+	}
+	w.done = key
+	if o == nil {
+		w.done += afterAll
+	}
+	switch {
+	case w.skip > 0:
+		w.skip--
+		return nil
 	case o == nil:
-		w.prefixes, w.done = append(w.prefixes, key), key+afterAll
+		w.prefixes = append(w.prefixes, key)
 	default:
-		w.objects, w.done = append(w.objects, listed{*o, key}), key
+		w.objects = append(w.objects, listed{*o, key})
 	}
 	w.last = key
 	w.keyBytes += len(key)
