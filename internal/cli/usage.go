@@ -45,7 +45,15 @@ func watchUsage(cmd *cobra.Command, started *bool) {
 
 // checkFlags adds a check of cmd's flags, which is made before anything is dialled.
 func checkFlags(cmd *cobra.Command, check func(*pflag.FlagSet) error) {
-	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return check(cmd.Flags()) }
+	earlier := cmd.PreRunE
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
+		if earlier != nil {
+			if err := earlier(cmd, args); err != nil {
+				return err
+			}
+		}
+		return check(cmd.Flags())
+	}
 }
 
 // needFlag refuses, with a reason, a command line that has none of the named flags.
