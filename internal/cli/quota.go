@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/client"
 )
@@ -49,6 +50,12 @@ func quotaSetCommand() *cobra.Command {
 	cmd.Flags().Var((*sizeValue)(&quota.Bytes), "bytes", "the most that the files beneath may total, such as 500GB or 2TiB")
 	cmd.Flags().Uint64Var(&quota.Entries, "entries", 0, "the most files and directories that may be beneath")
 	needFlag(cmd, "to take a quota away, use 'coppice quota clear'", "bytes", "entries")
+	checkFlags(cmd, func(flags *pflag.FlagSet) error {
+		if flags.Changed("bytes") && quota.Bytes == 0 || flags.Changed("entries") && quota.Entries == 0 {
+			return errors.New("a limit must be at least 1: leave its flag out to have none, or use 'coppice quota clear'")
+		}
+		return nil
+	})
 	return clientCommand(cmd, func(in *invocation) error { return setQuota(in, quota) }, treePath)
 }
 
