@@ -23,7 +23,7 @@ func putCommand() *cobra.Command {
 Each file appears whole or not at all. With -r, the files appear one after another;
 to publish them all at once, put them somewhere else and then 'mv' the directory.
 
-Standard input is taken for whole when it ends, unless an interrupt follows within 0.1 s. A pipe does not tell
+Standard input or a pipe is taken for whole when it ends, unless an interrupt follows within 0.1 s. A pipe does not tell
 whether its producer failed, so if that matters, put the output elsewhere, check the pipeline's status, and then 'mv' it.`,
 		Example: "  coppice put reads.bam /runs/42/reads.bam\n  samtools sort in.bam | coppice put - /runs/42/sorted.bam\n  coppice put -r results /runs/42/results",
 	}

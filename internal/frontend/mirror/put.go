@@ -95,6 +95,14 @@ func (p Putter) File(ctx context.Context, local, to string) error {
 	if info.IsDir() {
 		return api.Errorf(api.Code_IS_DIRECTORY, local, "")
 	}
+	if !info.Mode().IsRegular() { // It is a pipe or a device, such as the shell makes for <(producer).
+		f, err := os.Open(local)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		return p.Stream(ctx, f, to)
+	}
 	if info.Size() > api.MaxInline {
 		if err := p.foresee(ctx, to); err != nil {
 			return err

@@ -1,0 +1,47 @@
+package clustertest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// The shell gives such a name for <(producer). Ctrl-C ends the producer too, so the copy must heed the interrupt, and not the pipe.
+func TestAPipeThatIsGivenByNameEndsAtAnInterrupt(t *testing.T) {
+	tree := servertest.Start(t, 1).Client()
+	pipe, producer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pipe.Close()
+	defer producer.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	progress, done := new(mirror.Progress), make(chan error, 1)
+	go func() {
+		done <- mirror.Putter{Client: tree, Progress: progress}.File(ctx, fmt.Sprint("/dev/fd/", pipe.Fd()), "/out")
+	}()
+	if _, err := producer.WriteString("the first half"); err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(time.Minute); progress.Bytes.Load() == 0 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+
+	interrupt()
+	select {
+	case err = <-done:
+	case <-time.After(time.Minute):
+		t.Fatal("the copy waits for the end of the pipe")
+	}
+	if _, absent := tree.Stat(t.Context(), "/out"); err == nil || !errors.Is(absent, client.ErrNotFound) {
+		t.Errorf("the copy ended with %v, and a look at its file with %v", err, absent)
+	}
+}
