@@ -105,7 +105,7 @@ func random(ts *testscript.TestScript, _ bool, args []string) {
 }
 
 // refuser is a server that answers "mkdir /CODE" or "stat /CODE" with that code, and any other not at all.
-// It is lost in the middle of every import and collection.
+// It is lost in the middle of every import, collection and listing of the trash.
 type refuser struct {
 	api.UnimplementedTreeServer
 	api.UnimplementedAdminServer
@@ -122,6 +122,13 @@ func (refuser) Import(_ *api.ImportRequest, stream api.Importer_ImportServer) er
 }
 
 func (refuser) Collect(*api.CollectRequest, api.Admin_CollectServer) error {
+	return api.Errorf(api.Code_UNAVAILABLE, "", "gone")
+}
+
+func (refuser) ListTrash(request *api.ListTrashRequest, stream api.Tree_ListTrashServer) error {
+	if request.After == "" {
+		_ = stream.Send(&api.TrashItem{Id: api.TrashID(1, 0), Path: "/old"})
+	}
 	return api.Errorf(api.Code_UNAVAILABLE, "", "gone")
 }
 
@@ -159,6 +166,9 @@ func refusalOf(request *api.Request) *api.Response {
 	named := func(path string) *api.Error { return &api.Error{Code: api.Code(api.Code_value[path[1:]])} }
 	if stat := request.GetStat(); stat != nil {
 		return &api.Response{Id: request.Id, Response: &api.Response_Error{Error: named(stat.Paths[0])}}
+	}
+	if request.GetWrite().Ops[0].GetEmptyTrash() != nil {
+		return &api.Response{Id: request.Id, Response: &api.Response_Outcome{Outcome: &api.Outcome{Version: 2}}}
 	}
 	if refusal := named(request.GetWrite().Ops[0].GetMkdir().Path); refusal.Code != api.Code_OK {
 		return &api.Response{Id: request.Id, Response: &api.Response_Outcome{Outcome: &api.Outcome{Error: refusal}}}

@@ -6,6 +6,6 @@
 
 **Fix.** A failure starts no more writes, and cancels none. The command says how many items are done, and exits with 8 if it was cut off after some.
 
-**Test.** `cli/testdata/empty_says_what_is_gone.txt`.
+**Test.** `cli/testdata/empty_says_what_is_gone.txt`, and `exit_codes.txt` for a command that is cut off.
 
 **Cost.** None.

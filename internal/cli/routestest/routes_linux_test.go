@@ -56,7 +56,7 @@ var opsThatDisplaceNothing = []string{
 }
 
 // In a route's text, "@" stands for the scene's directory, "#" for its version, "OLD" for an earlier one, and "LOCAL" for a local directory.
-// 'coppice discard' needs a damaged directory, and has a test of its own. It sends the same copy as a restore.
+// 'coppice discard' needs a damaged directory, so its route is in a test of its own.
 var routes = []route{
 	{"rm", "remove", false, command("rm @/d/f")},
 	{"rm --seen", "remove", false, command("rm --seen # @/d/f")},
@@ -157,23 +157,28 @@ func TestEveryRouteLeavesTheFormerBytesInTheTrash(t *testing.T) {
 	ways := openWaysIn(t)
 	for i, r := range routes {
 		t.Run(r.name, func(t *testing.T) {
-			s := ways.scene(t, fmt.Sprint("/quiet-", i))
-			s.must(r.run(s))
-			s.wantInTrash()
-
-			s = ways.scene(t, fmt.Sprint("/marked-", i))
-			mark, version, err := ways.rival.Mark(s.ctx, s.file(), client.MarkOptions{})
-			s.must(err)
-			defer mark.Abandon(s.ctx)
-			s.version = version
-			err = r.run(s)
-			if r.forces {
-				s.must(err)
-				s.wantInTrash()
-			} else if err == nil || !s.hasFormerBytes(s.file()) {
-				t.Errorf("a file that is being written was taken without force, and the answer was: %v", err)
-			}
+			r.check(t, func(dir string) *scene { return ways.scene(t, fmt.Sprint(dir, "-", i)) })
 		})
+	}
+}
+
+// check takes the route to a file at rest, and to one that another client is writing.
+func (r route) check(t *testing.T, newScene func(dir string) *scene) {
+	s := newScene("/quiet")
+	s.must(r.run(s))
+	s.wantInTrash()
+
+	s = newScene("/marked")
+	mark, version, err := s.rival.Mark(s.ctx, s.file(), client.MarkOptions{})
+	s.must(err)
+	defer mark.Abandon(s.ctx)
+	s.version = version
+	err = r.run(s)
+	if r.forces {
+		s.must(err)
+		s.wantInTrash()
+	} else if err == nil || !s.hasFormerBytes(s.file()) {
+		t.Errorf("a file that is being written was taken without force, and the answer was: %v", err)
 	}
 }
 
