@@ -19,8 +19,9 @@ For a name that XML cannot hold, 1 KiB was enough.
 **Cause.** The cursor held the page's last key. A path may have 64 KiB, and a request's line and headers 8 KiB.
 
 **Fix.** If the last key would not fit, the cursor keeps the key that it had, and counts what has been listed since. Every page is from one version, so the count is exact.
+An upload's key has at most 1 KiB, and fits once its marker has one byte for each that XML cannot hold.
 
-**Tests.** `TestAListingGoesOnAfterAVeryLongPath`, `TestEveryKindOfListingShowsEachLongPathOnce`.
+**Tests.** `TestAListingGoesOnAfterAVeryLongPath`, `TestEveryKindOfListingShowsEachLongPathOnce`, `TestAListingOfUploadsGoesOnAfterALongKeyThatXMLCannotHold`.
 
 **Cost.** While page after page ends at such a path, each walks again over those before it. Cursors from before the fix are not understood:
 a token is refused, and a marker is taken for a key. A prefix must still fit a request, so a client that walks by directory gets an error at that depth.

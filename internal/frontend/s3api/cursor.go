@@ -69,6 +69,15 @@ func spell(key string) string {
 
 func lostInXML(r rune) bool { return r < ' ' || r == utf8.RuneError || r == 0xfffe || r == 0xffff }
 
+func replaceLost(s string, with rune) string {
+	return strings.Map(func(r rune) rune {
+		if lostInXML(r) {
+			return with
+		}
+		return r
+	}, s)
+}
+
 // unspell takes that ending off a marker, and returns its key. With no such ending, the key is the one that was sent.
 func unspell(marker, sent string) (rest, key string) {
 	rest, ending, found := strings.Cut(marker, spellJoint)
@@ -92,12 +101,7 @@ func parseToken(token string) (cursor, error) {
 
 // fits reports whether a request has room for either form of the cursor, beside a prefix.
 func (k cursor) fits(prefix string) bool {
-	received := strings.Map(func(r rune) rune {
-		if lostInXML(r) {
-			return utf8.RuneError
-		}
-		return r
-	}, k.marker())
+	received := replaceLost(k.marker(), utf8.RuneError)
 	return urlLength(prefix)+max(urlLength(received), len(k.token())) <= maxSentBack
 }
 

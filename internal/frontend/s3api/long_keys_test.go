@@ -104,6 +104,21 @@ func TestAListingOfUploadsWithLongKeysComesInShorterPages(t *testing.T) {
 	r.expect("the uploads and their keys", fmt.Sprint(listed, len(keys)), fmt.Sprint(uploads, uploads))
 }
 
+func TestAListingOfUploadsGoesOnAfterALongKeyThatXMLCannotHold(t *testing.T) {
+	r := newRig(t)
+	for _, key := range []string{strings.Repeat(strings.Repeat("\x01", 250)+"/", 4) + "a", "z"} {
+		must(r.CreateMultipartUpload(r.ctx(), &s3.CreateMultipartUploadInput{Bucket: bucket, Key: &key}))
+	}
+	in := &s3.ListMultipartUploadsInput{Bucket: bucket, MaxUploads: new(int32(1))}
+	first := must(r.ListMultipartUploads(r.ctx(), in))
+	in.KeyMarker, in.UploadIdMarker = first.NextKeyMarker, first.NextUploadIdMarker
+	second, err := r.ListMultipartUploads(r.ctx(), in)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.expect("the second key", *second.Uploads[0].Key, "z")
+}
+
 // The request has its quotes as they are, as Python's SDK sends them, and the answer has five bytes for each.
 func TestADeleteOfManyLongKeysIsAnswered(t *testing.T) {
 	r := newRig(t)

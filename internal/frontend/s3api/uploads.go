@@ -94,7 +94,8 @@ func (c *call) listUploads(ctx context.Context, in *s3.ListMultipartUploadsInput
 		q.after, afterID = key, id
 	}
 	if out.IsTruncated {
-		out.NextKeyMarker, out.NextUploadIDMarker = *e.text(q.after), afterID+spell(q.after)
+		// If the key is spelt in the other marker, this one is not read, and only has to fit a request.
+		out.NextKeyMarker, out.NextUploadIDMarker = replaceLost(*e.text(q.after), '?'), afterID+spell(q.after)
 	}
 	return out, nil
 }
