@@ -66,10 +66,10 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 	c.keepsSums = true
 	list := &listWriter{store: c.to, manifest: m}
 	save := func(ctx context.Context, object fsck.Object) error {
-		it := item{Key: object.Key, Size: object.Size}
 		if object.Flawed {
-			return c.saveFlawed(ctx, list, it)
+			return c.saveFlawed(ctx, list, object)
 		}
+		it := item{Key: object.Key, Size: object.Size}
 		if err := c.copyIfAbsent(ctx, source, root.Tree, it); err != nil {
 			return err
 		}
@@ -103,7 +103,8 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 }
 
 // saveFlawed lists the copy of a flawed pack that an earlier backup made, or else sets aside what is left of the pack.
-func (c *Copier) saveFlawed(ctx context.Context, list *listWriter, it item) error {
+func (c *Copier) saveFlawed(ctx context.Context, list *listWriter, pack fsck.Object) error {
+	it := item{Key: pack.Key, Size: pack.Size}
 	there, err := c.has(ctx, it)
 	if err != nil {
 		return err
@@ -112,11 +113,10 @@ func (c *Copier) saveFlawed(ctx context.Context, list *listWriter, it item) erro
 		c.Skipped.Add(1)
 		return list.add(ctx, it)
 	}
-	size, shown, err := head(ctx, c.from, it.Key)
-	if err != nil || !shown {
-		return err
+	if pack.Missing {
+		return nil
 	}
-	it = item{Key: it.Key, Size: size, Aside: true}
+	it = item{Key: pack.Key, Size: pack.Found, Aside: true}
 	if err := c.copy(ctx, c.from, list.manifest.Tree, it, list.manifest.keyOf(it)); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,9 @@ type Object struct {
 	Size uint64 // This is the size that it should have.
 	// Flawed marks a pack that is missing or not as it was written, or whose blocks a damaged node may have kept from being read.
 	Flawed bool
+	// Missing marks a flawed pack that the store has had its chance to show. Any other has the size Found there.
+	Missing bool
+	Found   uint64
 }
 
 // Visitor is told of an object. It is called from many goroutines, and may be told of one twice. If it fails with CORRUPT, that is damage.
@@ -47,15 +51,15 @@ func Inventory(ctx context.Context, store objstore.Store, log commitlog.Log, s *
 	}
 	return c.eachPack(ctx, func(w *walk, key string, size uint64) error {
 		_, flawed := blamed.Load(key)
-		if flawed {
-			return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: true}))
-		}
-		// Every block that is needed has been read by now, so a pack of the wrong size has lost nothing.
 		found, err := c.sizeOf(ctx, key)
+		if flawed && errors.Is(err, api.Code_CORRUPT) {
+			return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: true, Missing: true}))
+		}
 		if err != nil {
 			return w.judge("", err)
 		}
-		return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: found != size || blind.Load()}))
+		// Every block that is needed has been read by now, so a pack of the wrong size has lost nothing more.
+		return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: flawed || found != size || blind.Load(), Found: found}))
 	})
 }
 

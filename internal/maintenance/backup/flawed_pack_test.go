@@ -1,0 +1,57 @@
+package backup_test
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// flickering is a store whose packs are so new that they come and go. Every second HEAD of each misses it.
+type flickering struct {
+	objstore.Store
+	shown *sync.Map
+}
+
+func (s flickering) Head(ctx context.Context, key string) (objstore.Object, error) {
+	if _, shown := s.shown.LoadAndDelete(key); shown && strings.HasPrefix(key, "packs/") {
+		return objstore.Object{}, objstore.ErrMissing
+	}
+	s.shown.Store(key, true)
+	return s.Store.Head(ctx, key)
+}
+
+func TestABackupOfADamagedTreeHasThePacksThatComeAndGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+		w.fill("/damaged")
+		Checkpoint()
+		w.fill("/sound")
+		Checkpoint()
+		Pass(time.Minute)
+		dir, err := w.Reader().Lookup(w.Latest().Checkpoint.Root, "/damaged")
+		w.must(err)
+		key, _ := w.placeOf(w.bodyOf("/sound/019"))
+		w.Flip(dir.Children.Ref())
+		Pass(time.Minute)
+
+		m, err := backup.NewCopier(flickering{w.Store, new(sync.Map)}, vault).Take(t.Context(), w.Register.Root(), func(*api.Damage) {})
+		if m == nil || m.Damaged != 1 {
+			t.Fatalf("the backup gave %+v and %v", m, err)
+		}
+		place := hostile()
+		_, err = backup.NewCopier(vault, place).Restore(t.Context(), m)
+		w.must(err)
+		if w.countMissing(place, []string{key}) > 0 {
+			t.Error("the backup lacks a sound pack, and did not say so")
+		}
+	})
+}
