@@ -63,7 +63,7 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 	if err := c.begin(ctx, m); err != nil {
 		return nil, err
 	}
-	c.keepsSums = true
+	c.onPack = c.saveSum
 	list := &listWriter{store: c.to, manifest: m}
 	save := func(ctx context.Context, object fsck.Object) error {
 		if object.Flawed {
@@ -183,6 +183,7 @@ func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, erro
 	if err := c.claimForRestore(ctx, m, root); err != nil {
 		return commitlog.Root{}, err
 	}
+	c.onPack = c.checkSum
 	g, copying := errgroup.WithContext(ctx)
 	g.SetLimit(parallelCopies)
 	err = m.eachItem(copying, c.from, func(it item) {

@@ -45,11 +45,12 @@ type Copier struct {
 	// AcceptLoss lets a repair take a missing pack for lost, and write what the backups have of it in its place.
 	AcceptLoss bool
 
-	made      time.Time
-	from, to  objstore.Store
-	memory    *semaphore.Weighted
-	keepsSums bool      // The destination is a place of backups, which has the hash of each pack beside it.
-	backups   []*opened // A repair has looked into these, the newest first.
+	made     time.Time
+	from, to objstore.Store
+	memory   *semaphore.Weighted
+	backups  []*opened // A repair has looked into these, the newest first.
+	// onPack, if set, is given the hash of each pack before that is stored under its own key. An error keeps it from being stored.
+	onPack func(ctx context.Context, key string, sum block.Hash) error
 }
 
 // NewCopier returns a Copier between two stores, which must retry failed requests themselves.
@@ -121,9 +122,8 @@ func (c *Copier) copy(ctx context.Context, from objstore.Store, tree block.Layou
 	if err != nil {
 		return err
 	}
-	if id, ok := tree.ParsePack(as); ok && id.Kind != block.Commit && c.keepsSums {
-		sum := block.Sum(data)
-		if err := put(ctx, c.to, sumPrefix+as, sum[:]); err != nil {
+	if id, ok := tree.ParsePack(as); ok && id.Kind != block.Commit && !it.Aside && c.onPack != nil {
+		if err := c.onPack(ctx, as, block.Sum(data)); err != nil {
 			return err
 		}
 	}
@@ -133,6 +133,20 @@ func (c *Copier) copy(ctx context.Context, from objstore.Store, tree block.Layou
 	c.Objects.Add(1)
 	c.Bytes.Add(it.Size)
 	return nil
+}
+
+// saveSum stores a pack's hash beside it in the place of the backups, since a pack has none of its own.
+func (c *Copier) saveSum(ctx context.Context, key string, sum block.Hash) error {
+	return put(ctx, c.to, sumPrefix+key, sum[:])
+}
+
+// checkSum tells Lost of a pack that has changed since saveSum. If that is accepted the pack is copied, for the sake of its other blocks.
+func (c *Copier) checkSum(ctx context.Context, key string, sum block.Hash) error {
+	want, err := whole(ctx, c.from, sumPrefix+key)
+	if err != nil || want == nil || bytes.Equal(sum[:], want) {
+		return err
+	}
+	return c.Lost(api.Errorf(api.Code_CORRUPT, "", "%s is damaged", key))
 }
 
 // sound checks a chunk or a commit against its hash. A pack has none of its own, so it must equal the previous read.

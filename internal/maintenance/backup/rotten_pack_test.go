@@ -1,0 +1,34 @@
+package backup_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+func TestARestoreStopsAtARottenPackAndCanKeepTheRestOfIt(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		key, offset := w.placeOf(w.bodyOf("/7/019"))
+		FlipBit(w.t, vault, key, offset)
+		Pass(time.Minute)
+		m, err := backup.Open(w.t.Context(), vault, "")
+		w.must(err)
+		place := hostile()
+		if _, err := backup.NewCopier(vault, place).Restore(w.t.Context(), m); !errors.Is(err, api.Code_CORRUPT) {
+			w.t.Errorf("the first restore gave %v", err)
+		}
+		copier := backup.NewCopier(vault, place)
+		copier.Lost = func(error) error { return nil }
+		root, err := copier.Restore(w.t.Context(), m)
+		w.must(err)
+		Pass(time.Minute)
+		if found := start(w.t, place, root).damage(); len(found) != 1 || found[0].GetPath() != "/7/019" {
+			w.t.Errorf("the restored tree has the damage %v", found)
+		}
+	})
+}
