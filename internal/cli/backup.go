@@ -327,14 +327,17 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 	if err := wantNoTree(ctx, stores.tree, f.tree.url); err != nil {
 		return err
 	}
+	if err := backup.WantNoBackups(ctx, stores.tree); err != nil {
+		return err
+	}
 	if err := awaitBlank(ctx, dial, f.members, location, f.timeout); err != nil {
 		return err
 	}
-	m, err := backup.Open(ctx, stores.backups, f.id)
+	copier := f.newCopier(stores.backups, stores.tree)
+	m, err := copier.Choose(ctx, f.id)
 	if err != nil {
 		return err
 	}
-	copier := f.newCopier(stores.backups, stores.tree)
 	if f.acceptLoss {
 		var printing sync.Mutex
 		copier.Lost = func(err error) error {

@@ -172,6 +172,14 @@ func (s withObject) Get(ctx context.Context, key string, r objstore.Range) ([]by
 	return s.Store.Get(ctx, key, r)
 }
 
+// Choose opens the backup to restore, as Open does, once the listing must show one that has only just finished.
+func (c *Copier) Choose(ctx context.Context, id string) (*Manifest, error) {
+	if err := c.settle(ctx); err != nil {
+		return nil, err
+	}
+	return Open(ctx, c.from, id)
+}
+
 // Restore copies the objects of one backup, and returns the root for a new register.
 //
 // That starts a new era, as after a recovery. So the servers that the backup came from stop if they ever share a place with these objects.
