@@ -19,6 +19,7 @@ Every pack in the catalog is copied, even if only history uses it. Leaving those
 
 A pin keeps a version's blocks, but not its objects: compaction moves blocks, and old packs of the catalog are freed whatever is pinned.
 So a backup holds collection off, by [a lease of its own](bugs/backups-share-the-operators-switch.md). The price is that the bucket grows meanwhile.
+It lets go [before it asks about old chunks](bugs/daily-backups-kept-collection-off.md).
 
 ## Measured
 

@@ -133,8 +133,9 @@ and so are the objects that imported files refer to.
 The objects pass through this command, which needs an admin's token and the
 credentials of both stores. --store is by default where the servers have it.
 
-Collection is off meanwhile. It resumes when the command ends, or within a few
-minutes if the command dies. A place takes the backups of one tree only.
+Collection is off until the command has read the tree and copied what is new. It
+resumes within a few minutes if the command dies. A place takes the backups of
+one tree only.
 
 If the tree is damaged, the command names the damage, backs up all the rest, and
 exits with code 10. Such a backup does not count towards 'prune --keep'.`,
@@ -148,12 +149,19 @@ exits with code 10. Such a backup does not count towards 'prune --keep'.`,
 }
 
 func (in *invocation) backup(f *backupFlags) error {
-	return in.withoutCollection(func(ctx context.Context, root commitlog.Root, confirm func() error) error {
-		return in.backupFrom(ctx, f, root, confirm)
+	err := in.withoutCollection(func(ctx context.Context, root commitlog.Root, confirm func() error, release func()) error {
+		return in.backupFrom(ctx, f, root, confirm, release)
+	})
+	if !errors.Is(err, backup.ErrReleasedTooSoon) {
+		return err
+	}
+	in.warn("%v: starting again, with collection off to the end", err)
+	return in.withoutCollection(func(ctx context.Context, root commitlog.Root, confirm func() error, _ func()) error {
+		return in.backupFrom(ctx, f, root, confirm, nil)
 	})
 }
 
-func (in *invocation) backupFrom(ctx context.Context, f *backupFlags, root commitlog.Root, confirm func() error) error {
+func (in *invocation) backupFrom(ctx context.Context, f *backupFlags, root commitlog.Root, confirm func() error, release func()) error {
 	// The root has only a digest of a long setting, which it marks with a '#'.
 	if at := root.Store; f.tree.url == "" && !strings.Contains(at.Endpoints+at.Bucket+at.Prefix, "#") {
 		f.tree.url = "s3://" + path.Join(at.Bucket, at.Prefix)
@@ -174,6 +182,7 @@ func (in *invocation) backupFrom(ctx context.Context, f *backupFlags, root commi
 	}
 	copier := f.newCopier(stores.tree, stores.backups)
 	copier.Confirm = confirm
+	copier.Release = release
 	m, err := copier.Take(ctx, root, in.printDamage)
 	if m != nil {
 		in.printCopy(m, copier)

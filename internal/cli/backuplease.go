@@ -49,9 +49,9 @@ func (l backupLease) keepAlive(ctx context.Context, lifetime time.Duration) erro
 	return nil
 }
 
-// withoutCollection holds collection off while work runs, and gives it a root from which nothing has been collected.
+// withoutCollection holds collection off until work ends or calls release, and gives it a root from which nothing has been collected.
 // The context of work ends if the lease is lost. If confirm succeeds, the lease has been held until then.
-func (in *invocation) withoutCollection(work func(ctx context.Context, root commitlog.Root, confirm func() error) error) error {
+func (in *invocation) withoutCollection(work func(ctx context.Context, root commitlog.Root, confirm func() error, release func()) error) error {
 	lease := backupLease{in.client, commitlog.Nonce()}
 	send := func(step api.HoldCollectionRequest_Step) (*api.HoldCollectionResponse, error) {
 		ctx, cancel := in.forOneAnswer()
@@ -62,29 +62,36 @@ func (in *invocation) withoutCollection(work func(ctx context.Context, root comm
 	if err != nil {
 		return err
 	}
-	defer func() {
+	ctx, abandon := context.WithCancel(in.ctx)
+	defer abandon()
+	holding, stopRenewing := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	var lost error
+	renewing.Go(func() {
+		lost = lease.keepAlive(holding, time.Duration(held.GetLifetimeMs())*time.Millisecond)
+		if lost != nil {
+			abandon()
+		}
+	})
+	release := sync.OnceFunc(func() {
+		stopRenewing()
+		renewing.Wait()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(in.ctx), answerTimeout)
 		defer cancel()
 		_, _ = lease.send(ctx, api.HoldCollectionRequest_DROP) // If this fails, the lease expires.
-	}()
+	})
+	defer release()
 	root, err := commitlog.DecodeRoot(held.GetRoot())
 	if err != nil {
 		return err
 	}
 
-	ctx, abandon := context.WithCancel(in.ctx)
-	var renewing sync.WaitGroup
-	var lost error
-	renewing.Go(func() {
-		lost = lease.keepAlive(ctx, time.Duration(held.GetLifetimeMs())*time.Millisecond)
-		abandon()
-	})
-	err = work(ctx, root, func() error {
+	confirm := func() error {
 		_, err := send(api.HoldCollectionRequest_RENEW)
 		return err
-	})
-	abandon()
-	renewing.Wait()
+	}
+	err = work(ctx, root, confirm, release)
+	release()
 	if err != nil && lost != nil {
 		err = lost
 	}

@@ -9,7 +9,7 @@
 //   - Nothing is copied under its own key unchecked, since no later run would replace it.
 //     A pack that may have a damaged block is set aside, under a key that belongs to one backup.
 //   - Damage costs only what needs the damaged object. The manifest counts it, so that a prune does not rely on that backup.
-//   - Collection must be held off while a backup is taken, and the manifest is written only once that is confirmed.
+//   - Collection must be held off while the tree is walked, and the manifest is written only if that is confirmed: see old.go.
 //   - A prune deletes what a backup under way has copied or skipped only after making that backup fail: see overlap.go.
 //   - Nothing is written or deleted before the place has been looked at: see place.go.
 //
@@ -21,9 +21,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -50,7 +50,7 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 		return nil, err
 	}
 	log := openLog(ctx, c.from, root.Tree)
-	state, closing, err := closedState(ctx, log, root.Head)
+	state, closing, uploads, err := closedState(ctx, log, root.Head)
 	if err != nil {
 		return nil, fmt.Errorf("loading version %d: %w", root.Head.Number, err)
 	}
@@ -58,24 +58,33 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 	m := &Manifest{
 		ID:   fmt.Sprintf("%s-%08x", time.UnixMilli(state.TimeMs).UTC().Format("20060102T150405.000Z"), uint32(state.Head.Epoch.Nonce)),
 		Root: commitlog.Root{Tree: root.Tree, Epoch: state.Head.Epoch, Head: state.Head}.Encode(),
-		Tree: root.Tree, Version: root.Head.Number, TimeMs: state.TimeMs,
+		Tree: root.Tree, Version: root.Head.Number, TimeMs: state.TimeMs, Uploads: uploads,
 	}
 	if err := c.begin(ctx, m); err != nil {
 		return nil, err
 	}
+	last, err := c.lastSound(ctx)
+	if err != nil {
+		return nil, err
+	}
 	c.onPack = c.saveSum
+	var putOff atomic.Bool
 	list := &listWriter{store: c.to, manifest: m}
 	save := func(ctx context.Context, object fsck.Object) error {
 		if object.Flawed {
 			return c.saveFlawed(ctx, list, object)
 		}
 		it := item{Key: object.Key, Size: object.Size}
+		if object.Unasked {
+			putOff.Store(true)
+			return list.add(ctx, it)
+		}
 		if err := c.copyIfAbsent(ctx, source, root.Tree, it); err != nil {
 			return err
 		}
 		return list.add(ctx, it)
 	}
-	err = fsck.Inventory(ctx, source, log, state, save, func(d *api.Damage) {
+	err = fsck.Inventory(ctx, source, log, state, last.follows, save, func(d *api.Damage) {
 		if !d.GetSpared() {
 			m.Damaged++
 		}
@@ -89,6 +98,12 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 	}
 	if err := c.Confirm(); err != nil {
 		return nil, err
+	}
+	if putOff.Load() {
+		c.Release()
+		if err := c.copyOld(ctx, m, last); err != nil {
+			return nil, err
+		}
 	}
 	if err := wantMarker(ctx, c.to, begunPrefix+m.ID, errPruned); err != nil {
 		return nil, err
@@ -127,13 +142,14 @@ func openLog(ctx context.Context, store objstore.Store, tree block.Layout) commi
 	return commitlog.Log{BlockStore: blockstore.New(ctx, blockstore.Config{Layout: tree, Store: store, Bulk: store, CacheBytes: cacheBytes})}
 }
 
-// closedState returns the state after a backup's own commit, which follows head, and the object of that commit.
-func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (*commitlog.State, []byte, error) {
+// closedState returns the state after a backup's own commit, which follows head, the object of that commit,
+// and the numbers of the write leases that it ends.
+func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (_ *commitlog.State, closing []byte, uploads []uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	state, err := log.StateAt(ctx, nil, head)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	log.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
 	c := &commitlog.Commit{
@@ -149,13 +165,16 @@ func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (*co
 	}
 	for lease, err := range catalog.Leases.Scan(log.Catalog(ctx, state), "") {
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		c.Rows = append(c.Rows, catalog.EndLease(lease)...)
+		if lease.Value.GetPinned() == 0 {
+			uploads = append(uploads, catalog.Number(lease.Key))
+		}
 	}
 	canonical := c.Seal(0)
 	state, err = log.Advance(ctx, state, []*commitlog.Commit{c})
-	return state, commitlog.PackCommit(c.Hash, canonical), err
+	return state, commitlog.PackCommit(c.Hash, canonical), slices.Compact(uploads), err
 }
 
 // withObject is a store in which Get finds one more object, always whole.
@@ -192,14 +211,7 @@ func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, erro
 		return commitlog.Root{}, err
 	}
 	c.onPack = c.checkSum
-	g, copying := errgroup.WithContext(ctx)
-	g.SetLimit(parallelCopies)
-	err = m.eachItem(copying, c.from, func(it item) {
-		g.Go(func() error { return c.restore(copying, m, it) })
-	})
-	if err := g.Wait(); err != nil {
-		return commitlog.Root{}, err
-	}
+	err = m.eachItemAtOnce(ctx, c.from, func(ctx context.Context, it item) error { return c.restore(ctx, m, it) })
 	if err != nil {
 		return commitlog.Root{}, err
 	}

@@ -38,8 +38,10 @@ type Copier struct {
 
 	// Settle is how long after the Copier was made it believes that an object is there. Somebody may just have emptied the place.
 	Settle time.Duration
-	// Confirm is called before a manifest is written. It must fail unless collection has been held off until then.
+	// Confirm is called once a backup has walked the tree. It must fail unless collection has been held off until then.
 	Confirm func() error
+	// Release lets collection go on, after Confirm. If it is set, a backup leaves old chunks until then, and may fail with ErrReleasedTooSoon.
+	Release func()
 	// Lost is told of each object that a restore finds missing or damaged in the backup. The restore goes on if it returns nil.
 	Lost func(error) error
 	// AcceptLoss lets a repair take a missing pack for lost, and write what the backups have of it in its place.

@@ -176,7 +176,7 @@ func (s counting) Head(ctx context.Context, key string) (objstore.Object, error)
 	return s.Store.Head(ctx, key)
 }
 
-// Collection is off while a backup runs. If its time grows with the tree, daily backups come to keep collection off for good.
+// If a backup's time grows with the tree, daily backups come to overlap, and leave no time for a prune.
 func TestABackupsWorkFollowsWhatHasChanged(t *testing.T) {
 	known.Bug(t)
 	withFirstBackup(t, func(w *world, vault objstore.Store, chunks []string) {

@@ -2,11 +2,14 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -34,6 +37,8 @@ type Manifest struct {
 	Bytes   uint64       `json:"bytes"`
 	// Damaged counts the places at which the tree was damaged. What needed those is not in the backup.
 	Damaged uint64 `json:"damaged,omitempty"`
+	// Uploads has the numbers of the write leases that were live at the version, in order.
+	Uploads []uint64 `json:"uploads,omitempty"`
 }
 
 // putJSON stores a value, followed by the hash of its encoding.
@@ -87,6 +92,16 @@ func (m *Manifest) eachItem(ctx context.Context, store objstore.Store, use func(
 		}
 	}
 	return nil
+}
+
+// eachItemAtOnce is eachItem with many calls of use at a time. It returns the first error of any.
+func (m *Manifest) eachItemAtOnce(ctx context.Context, store objstore.Store, use func(context.Context, item) error) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(parallelCopies)
+	err := m.eachItem(ctx, store, func(it item) {
+		g.Go(func() error { return use(ctx, it) })
+	})
+	return cmp.Or(g.Wait(), err)
 }
 
 // List returns the backups that the store's listing shows, the oldest first.

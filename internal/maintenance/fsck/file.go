@@ -75,6 +75,9 @@ func (w *walk) extentNode(at *trail, tree extent.Tree, limit uint64) error {
 func (w *walk) chunk(chunk *extent.Chunk) error {
 	key := w.Layout.Chunk(chunk.Lease, chunk.Hash)
 	w.chunks.Add(1)
+	if w.unasked(chunk.Lease) {
+		return w.visit(w.ctx, Object{Key: key, Size: chunk.ObjectSize(), Unasked: true})
+	}
 	err := w.insist(w.ctx, key, w.start, func(ctx context.Context) error {
 		object, err := w.Store.Head(ctx, key)
 		if err == nil && uint64(object.Size) != chunk.ObjectSize() {

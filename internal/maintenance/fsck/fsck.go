@@ -67,6 +67,7 @@ type check struct {
 	missed  *otter.Cache[block.PackID, time.Time] // when each compacted pack was first missed
 	memory  *memory
 	visit   Visitor
+	unasked func(block.WriteLease) bool
 	backlog backlog
 
 	nodes, bodies, chunks, commits, read, damaged, spared, references, leaked, leakedBytes atomic.Uint64
@@ -83,6 +84,7 @@ func newCheck(cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) 
 		pages:   pages{held: map[page]*reading{}},
 		missed:  otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
 		visit:   func(context.Context, Object) error { return nil },
+		unasked: func(block.WriteLease) bool { return false },
 		turn:    make(chan struct{}, 1),
 		timeout: cmp.Or(time.Duration(req.GetTimeoutMs())*time.Millisecond, DefaultTimeout),
 	}

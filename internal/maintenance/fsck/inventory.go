@@ -22,6 +22,8 @@ type Object struct {
 	// Missing marks a flawed pack that the store has had its chance to show. Any other has the size Found there.
 	Missing bool
 	Found   uint64
+	// Unasked marks a chunk that the store has not been asked about.
+	Unasked bool
 }
 
 // Visitor is told of an object. It is called from many goroutines, and may be told of one twice. If it fails with CORRUPT, that is damage.
@@ -29,9 +31,13 @@ type Visitor func(context.Context, Object) error
 
 // Inventory checks a state whose objects are not being collected, and visits each object that a server needs to start from it.
 // The state's horizon must be its newest checkpoint. Damage is no error, and hides only what lies beneath it.
+// It does not look for the chunks of a write lease for which unasked is true.
 //
 // A pack cannot be checked by itself, so packs are visited last, when it is known which have damaged blocks.
-func Inventory(ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State, visit Visitor, found func(*api.Damage)) error {
+func Inventory(
+	ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State,
+	unasked func(block.WriteLease) bool, visit Visitor, found func(*api.Damage),
+) error {
 	var blamed sync.Map
 	var blind atomic.Bool // A node is damaged, so the blocks beneath it have not been read. Any pack may have some.
 	c := newOfflineCheck(ctx, store, log, s, DefaultTimeout, func(d *api.Damage) {
@@ -44,6 +50,7 @@ func Inventory(ctx context.Context, store objstore.Store, log commitlog.Log, s *
 		found(d)
 	})
 	c.visit = visit
+	c.unasked = unasked
 	for _, part := range []func(context.Context) error{c.checkCatalog, c.checkLive, c.checkCommits, c.checkHolds, c.checkTrash} {
 		if err := c.run(ctx, part); err != nil {
 			return err
