@@ -6,8 +6,9 @@
 
 **Fix.** A backup writes a marker first, and writes its manifest only if that is still there. A prune deletes the markers before anything else. If one was of an unfinished backup,
 it waits for the store to settle, and judges the place again. The marker also notices a place that was emptied meanwhile.
+The backup looks once more after its manifest, which may have been held up for longer than the prune waits. It then fails, but the manifest stays, since the prune may have counted on it.
 
-**Test.** `backup.TestABackupThatAPruneOverlapsDoesNotSucceedWithHoles` and `TestAPruneKeepsABackupThatFinishesAsItIsBeingStopped`.
+**Test.** `backup.TestABackupThatAPruneOverlapsDoesNotSucceedWithHoles`, `TestABackupWhoseManifestIsHeldUpDoesNotSucceedWithHoles` and `TestAPruneKeepsABackupThatFinishesAsItIsBeingStopped`.
 
 **Cost.** One more object for each backup, which a short backup may have to wait for. The first prune after an unfinished backup takes two minutes more, and checks twice.
 

@@ -105,10 +105,7 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 			return nil, err
 		}
 	}
-	if err := wantMarker(ctx, c.to, begunPrefix+m.ID, errPruned); err != nil {
-		return nil, err
-	}
-	if err := m.write(ctx, c.to); err != nil {
+	if err := c.finish(ctx, m); err != nil {
 		return nil, err
 	}
 	if m.Damaged > 0 {

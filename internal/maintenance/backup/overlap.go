@@ -79,6 +79,19 @@ func (c *Copier) begin(ctx context.Context, m *Manifest) error {
 	return c.to.Delete(ctx, prunes...)
 }
 
+// finish writes the manifest, unless a prune has removed the backup's marker.
+func (c *Copier) finish(ctx context.Context, m *Manifest) error {
+	if err := wantMarker(ctx, c.to, begunPrefix+m.ID, errPruned); err != nil {
+		return err
+	}
+	if err := m.write(ctx, c.to); err != nil {
+		return err
+	}
+	// That may have taken longer than a prune waits. The manifest stays even so, since the prune may instead have kept this backup alone.
+	late := api.Errorf(api.Code_CONFLICT, "", "the place was pruned while backup %s was being finished, so it may lack objects: take another", m.ID)
+	return wantMarker(ctx, c.to, begunPrefix+m.ID, late)
+}
+
 // begin removes the markers of backups, and reports whether any was of one that has not finished. If so, the prune has not begun.
 func (p *pruner) begin(ctx context.Context, settle time.Duration) (stopped bool, err error) {
 	if p.dryRun {

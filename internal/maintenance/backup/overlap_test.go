@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -78,4 +79,35 @@ type beforeDelete struct {
 func (s beforeDelete) Delete(ctx context.Context, keys ...string) error {
 	s.do()
 	return s.Store.Delete(ctx, keys...)
+}
+
+// beforeManifest is a store that calls do before it stores a manifest.
+type beforeManifest struct {
+	objstore.Store
+	do func()
+}
+
+func (s beforeManifest) Put(ctx context.Context, key string, data []byte) error {
+	if strings.HasPrefix(key, "backups/") {
+		s.do()
+	}
+	return s.Store.Put(ctx, key, data)
+}
+
+// A backup has found its marker, and is then held up for minutes, while another is taken and the place is pruned.
+func TestABackupWhoseManifestIsHeldUpDoesNotSucceedWithHoles(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		chunk := w.fill("/brief")
+		_, _, err := w.take(beforeManifest{vault, func() {
+			w.fill("/brief")
+			Checkpoint()
+			_, _, err := w.take(vault)
+			w.must(err)
+			_, err = w.prune(vault, 1)
+			w.must(err)
+		}})
+		if missing := w.countMissing(vault, []string{chunk}); missing != 1 || !errors.Is(err, api.Code_CONFLICT) {
+			w.t.Errorf("the backup lacks %d chunks, and gave %v", missing, err)
+		}
+	})
 }
