@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,11 @@ type Object struct {
 	Size uint64 // This is the size that it should have.
 	// Flawed marks a pack that is missing or not as it was written, or whose blocks a damaged node may have kept from being read.
 	Flawed bool
+	// Missing marks a flawed pack that the store has had its chance to show. Any other has the size Found there.
+	Missing bool
+	Found   uint64
+	// Unasked marks a chunk that the store has not been asked about.
+	Unasked bool
 }
 
 // Visitor is told of an object. It is called from many goroutines, and may be told of one twice. If it fails with CORRUPT, that is damage.
@@ -25,9 +31,13 @@ type Visitor func(context.Context, Object) error
 
 // Inventory checks a state whose objects are not being collected, and visits each object that a server needs to start from it.
 // The state's horizon must be its newest checkpoint. Damage is no error, and hides only what lies beneath it.
+// It does not look for the chunks of a write lease for which unasked is true.
 //
 // A pack cannot be checked by itself, so packs are visited last, when it is known which have damaged blocks.
-func Inventory(ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State, visit Visitor, found func(*api.Damage)) error {
+func Inventory(
+	ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State,
+	unasked func(block.WriteLease) bool, visit Visitor, found func(*api.Damage),
+) error {
 	var blamed sync.Map
 	var blind atomic.Bool // A node is damaged, so the blocks beneath it have not been read. Any pack may have some.
 	c := newOfflineCheck(ctx, store, log, s, DefaultTimeout, func(d *api.Damage) {
@@ -40,6 +50,7 @@ func Inventory(ctx context.Context, store objstore.Store, log commitlog.Log, s *
 		found(d)
 	})
 	c.visit = visit
+	c.unasked = unasked
 	for _, part := range []func(context.Context) error{c.checkCatalog, c.checkLive, c.checkCommits, c.checkHolds, c.checkTrash} {
 		if err := c.run(ctx, part); err != nil {
 			return err
@@ -47,15 +58,15 @@ func Inventory(ctx context.Context, store objstore.Store, log commitlog.Log, s *
 	}
 	return c.eachPack(ctx, func(w *walk, key string, size uint64) error {
 		_, flawed := blamed.Load(key)
-		if flawed {
-			return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: true}))
-		}
-		// Every block that is needed has been read by now, so a pack of the wrong size has lost nothing.
 		found, err := c.sizeOf(ctx, key)
+		if flawed && errors.Is(err, api.Code_CORRUPT) {
+			return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: true, Missing: true}))
+		}
 		if err != nil {
 			return w.judge("", err)
 		}
-		return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: found != size || blind.Load()}))
+		// Every block that is needed has been read by now, so a pack of the wrong size has lost nothing more.
+		return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: flawed || found != size || blind.Load(), Found: found}))
 	})
 }
 
