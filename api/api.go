@@ -5,6 +5,7 @@ package api
 import (
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -160,3 +161,8 @@ func (r *FailedSaves) Source() string {
 
 // ContentAttr starts the name of an attribute that is true only of a file's present bytes. A patch that has edits removes it.
 const ContentAttr = "content."
+
+// RefusedOps returns the operations of a write that changes nothing, and still gets an outcome.
+func RefusedOps() []*Op {
+	return []*Op{{Op: &Op_Guard{Guard: &Guard{Path: "/", Seen: math.MaxInt64}}}}
+}

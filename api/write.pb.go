@@ -37,9 +37,12 @@ type Write struct {
 	// A version that the client had heard of before it first sent this write.
 	// If outcomes that old are forgotten, the write is not applied and the
 	// answer is UNKNOWN with Outcome.stale set.
-	Since         uint64 `protobuf:"varint,4,opt,name=since" json:"since,omitempty"`
-	Ops           []*Op  `protobuf:"bytes,5,rep,name=ops" json:"ops,omitempty"`
-	Fence         *Fence `protobuf:"bytes,6,opt,name=fence" json:"fence,omitempty"`
+	Since uint64 `protobuf:"varint,4,opt,name=since" json:"since,omitempty"`
+	Ops   []*Op  `protobuf:"bytes,5,rep,name=ops" json:"ops,omitempty"`
+	Fence *Fence `protobuf:"bytes,6,opt,name=fence" json:"fence,omitempty"`
+	// The public id of another token, whose write with this client and sequence is meant. It needs an admin of "/".
+	// The answer is that write's outcome. If it has none it is refused, and so can never be applied. Ops and fence are ignored.
+	OfToken       string `protobuf:"bytes,7,opt,name=of_token,json=ofToken" json:"of_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +117,13 @@ func (x *Write) GetFence() *Fence {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *Write) GetOfToken() string {
+	if x != nil {
+		return x.OfToken
+	}
+	return ""
 }
 
 type Outcome struct {
@@ -2238,14 +2248,15 @@ var File_api_write_proto protoreflect.FileDescriptor
 
 const file_api_write_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x0fapi/types.proto\"\xb0\x01\n" +
+	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x0fapi/types.proto\"\xcb\x01\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aawaited\x18\x03 \x01(\x04R\aawaited\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x1d\n" +
 	"\x03ops\x18\x05 \x03(\v2\v.coppice.OpR\x03ops\x12$\n" +
-	"\x05fence\x18\x06 \x01(\v2\x0e.coppice.FenceR\x05fence\"\x8b\x01\n" +
+	"\x05fence\x18\x06 \x01(\v2\x0e.coppice.FenceR\x05fence\x12\x19\n" +
+	"\bof_token\x18\a \x01(\tR\aofToken\"\x8b\x01\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x14\n" +

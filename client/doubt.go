@@ -1,8 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"math"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -20,7 +21,7 @@ import (
 // therefore borrows an identity that no other write is using, and one that ends in
 // doubt is never used again. To learn the outcome, the same identity is sent with an
 // operation that is always refused. The answer is the save's outcome, if it has one.
-// If not, the refusal takes its place, and the save can never be applied.
+// If not, the refusal takes its place, and the save can never be applied. An admin of "/" may ask in another token's name.
 //
 // Outcomes are forgotten after a while, and the save can then never be applied. The file's stamps, or
 // the history, may still show that it was not. If not, the doubt is unsettled. The appends then go into no
@@ -169,9 +170,6 @@ func (w *Writer) resolveNewDoubts() error {
 	return nil
 }
 
-// refusedOps are those of a write that changes nothing, and still gets an outcome.
-func (c *Client) refusedOps() []*api.Op { return c.Begin().IfSame("/", math.MaxInt64).ops }
-
 // voidAbandoned returns once no write of c's own identity that has ended in ErrUnknown can be applied any more.
 func (c *Client) voidAbandoned(ctx context.Context) error {
 	const pause = 10 * time.Millisecond
@@ -185,7 +183,7 @@ func (c *Client) voidAbandoned(ctx context.Context) error {
 			return gaveUp(ctx, api.Errorf(ErrUnavailable, "", "an earlier write is still under way"))
 		}
 	}
-	outcome, err := c.send(ctx, nil, c.refusedOps()...)
+	outcome, err := c.send(ctx, nil, api.RefusedOps()...)
 	if outcome != nil {
 		return nil
 	}
@@ -195,29 +193,17 @@ func (c *Client) voidAbandoned(ctx context.Context) error {
 // resolve returns the outcome of a save that was applied. Otherwise it was not and never will be, unless d is now unsettled.
 func (c *Client) resolve(ctx context.Context, d *doubt) (*api.Outcome, error) {
 	path := string(d.Path)
-	if d.Token != c.link.config.tokenID() {
-		// Even if the file has not changed, the save may be on its way, and only its own token can stop it.
-		d.unsettled = api.Errorf(ErrUnknown, path, "an earlier save may append these bytes, or have done so: only its token, %q, can tell", d.Token)
-		return nil, nil
-	}
 	if !d.forgotten {
-		w := c.newWrite(nil, c.refusedOps())
-		w.message.Client = d.Client
-		w.message.Sequence = d.Sequence
-		w.message.Awaited = d.Awaited
-		w.message.Since = d.Since
-		w.sequences = new(sequences)
-		w.inDoubt = true
-		outcome, err := w.run(ctx)
-		switch {
-		case err == nil:
-			return outcome, nil
-		case outcome != nil:
+		outcome, err := c.ask(ctx, d)
+		if errors.Is(err, ErrDenied) {
+			// Even if the file has not changed, the save may be on its way.
+			d.unsettled = api.Errorf(ErrUnknown, path, "an earlier save may have been applied, or may yet be: only its token, %q, or an admin of / can tell", d.Token)
 			return nil, nil
-		case !w.forgotten:
-			return nil, err
 		}
-		d.forgotten = true
+		if !d.forgotten {
+			d.unsettled = nil
+			return outcome, err
+		}
 	}
 	untouched, err := c.untouchedSince(ctx, path, d.Since)
 	if api.CodeOf(err).Transient() {
@@ -228,6 +214,31 @@ func (c *Client) resolve(ctx context.Context, d *doubt) (*api.Outcome, error) {
 		d.unsettled = api.Errorf(ErrUnknown, path, "an earlier save may have appended these bytes, and its outcome is forgotten: look at the file")
 	}
 	return nil, nil
+}
+
+// ask is resolve as far as the reply cache can tell: if it cannot, d is now forgotten. ErrDenied means that the write is another token's.
+func (c *Client) ask(ctx context.Context, d *doubt) (*api.Outcome, error) {
+	w := c.newWrite(nil, api.RefusedOps())
+	w.message.Client = d.Client
+	w.message.Sequence = d.Sequence
+	w.message.Awaited = d.Awaited
+	w.message.Since = d.Since
+	if d.Token != c.link.config.tokenID() {
+		w.message.OfToken = cmp.Or(d.Token, "none")
+	}
+	w.sequences = new(sequences)
+	w.inDoubt = true
+	outcome, err := w.run(ctx)
+	d.forgotten = w.forgotten
+	switch {
+	case err == nil:
+		return outcome, nil
+	case outcome != nil || w.forgotten:
+		return nil, nil
+	case w.message.OfToken != "" && w.last.GetCode() == ErrDenied:
+		return nil, w.last
+	}
+	return nil, err
 }
 
 // untouchedSince reports whether it is certain that no file was made or patched at path after a version.

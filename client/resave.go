@@ -68,7 +68,7 @@ func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, erro
 	return r.run()
 }
 
-// voidStray sees to it that a save which is still on its way does not land on top of the kept changes. Only its own token can.
+// voidStray sees to it that a save which is still on its way does not land on top of the kept changes.
 func (c *Client) voidStray(ctx context.Context, record *keptRecord) error {
 	d := record.Stray
 	if d == nil {
@@ -78,15 +78,14 @@ func (c *Client) voidStray(ctx context.Context, record *keptRecord) error {
 	if err != nil {
 		return err
 	}
+	if d.unsettled != nil && !d.forgotten {
+		return d.unsettled
+	}
 	onlyAppends := record.Cut == uncut && record.Least == 0
 	if onlyAppends && record.Seen == 0 && d.Path == record.Path {
 		record.Seen = outcome.GetVersion() // If the stray was applied, it made the file that they are for.
 	}
 	mayBeApplied := outcome != nil || d.unsettled != nil
-	if d.unsettled != nil && !d.forgotten {
-		untouched, _ := c.untouchedSince(ctx, string(d.Path), d.Since) // A failure leaves the doubt as it is.
-		mayBeApplied = !untouched
-	}
 	record.Uncounted = record.Uncounted || d.Finishes && mayBeApplied
 	return nil
 }

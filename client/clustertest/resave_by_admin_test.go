@@ -4,13 +4,12 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 func TestASaveThatWasHeldUpDoesNotLandOnTopOfAnotherTokensResave(t *testing.T) {
-	known.Bug(t)
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
 	var s saboteur
 	c := dialWith(t, cluster, s.use)
@@ -30,4 +29,84 @@ func TestASaveThatWasHeldUpDoesNotLandOnTopOfAnotherTokensResave(t *testing.T) {
 	ok(t, second(other.Resave(ctx, kept, "")))
 	s.deliver(t, cluster)
 	wantFile(t, other, "/out", []byte("NEW BODY"))
+}
+
+// dialAs connects with a new token that may read, write and delete everywhere.
+func dialAs(t *testing.T, cluster *servertest.Cluster, name string, admin bool) *client.Client {
+	grant := &client.Grant{Path: "/", Read: true, Write: true, Delete: true, Admin: admin}
+	credential, err := cluster.Client().CreateToken(t.Context(), name, client.TokenOptions{Grants: []*client.Grant{grant}})
+	ok(t, err)
+	return dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
+}
+
+// A token that is no admin's cannot stop the save, so it must not write what that could undo.
+func TestOnlyAnAdminResavesOverAnotherTokensSaveInDoubt(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	plain, admin := dialAs(t, cluster, "plain", false), dialAs(t, cluster, "another", true)
+	for path, story := range map[string]struct{ appends, loseWrite bool }{
+		"/held-up overwrite":    {loseWrite: true},
+		"/unanswered overwrite": {},
+		"/held-up append":       {appends: true, loseWrite: true},
+		"/unanswered append":    {appends: true},
+	} {
+		var s saboteur
+		c := dialWith(t, cluster, s.use)
+		must(t)(c.Put(ctx, path, []byte("head"), client.PutOptions{}))
+		w := openWriter(t, c, path)
+		if story.appends {
+			ok(t, second(w.Append([]byte(" new"))))
+			saveInDoubt(t, w, &s, story.loseWrite)
+		} else {
+			ok(t, second(w.WriteAt([]byte(" old"), 4)))
+			saveInDoubt(t, w, &s, story.loseWrite)
+			ok(t, second(w.WriteAt([]byte(" new"), 4)))
+		}
+		kept, err := w.Keep(t.TempDir(), path, client.Metadata{})
+		ok(t, errors.Join(err, w.Close()))
+
+		wantCode(t, second(plain.Resave(ctx, kept, "")), client.ErrUnknown)
+		ok(t, second(admin.Resave(ctx, kept, "")))
+		if story.loseWrite {
+			s.deliver(t, cluster)
+		}
+		wantFile(t, admin, path, []byte("head new"))
+	}
+}
+
+// Not even an admin can make a change in another token's name, and nobody else can use up its sequences.
+func TestAWriteInAnotherTokensNameChangesNothing(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	c := cluster.Client()
+	plain, err := c.CreateToken(ctx, "plain", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
+	ok(t, err)
+	adminID, _ := api.SplitBearer(cluster.Admin)
+	send := func(bearer, of string) *api.Outcome {
+		ops := []*api.Op{{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: "/d"}}}}
+		return sendRaw(t, cluster, bearer, &api.Write{Client: random(api.ClientSize), Sequence: 1, Since: c.Seen(), OfToken: of, Ops: ops})
+	}
+	if outcome := send(plain.Bearer(), adminID); outcome.GetError().GetCode() != client.ErrDenied || outcome.GetVersion() != 0 {
+		t.Error("a token that is no admin's got", outcome)
+	}
+	if outcome := send(cluster.Admin, plain.GetToken().GetId()); outcome.GetError() == nil || outcome.GetVersion() == 0 {
+		t.Error("an admin got", outcome)
+	}
+	wantCode(t, second(c.Stat(ctx, "/d")), client.ErrNotFound)
+}
+
+// sendRaw sends a write once, as it is.
+func sendRaw(t *testing.T, cluster *servertest.Cluster, bearer string, write *api.Write) *api.Outcome {
+	conn, err := cluster.Config(bearer).Connect(cluster.Addresses[0])
+	ok(t, err)
+	defer conn.Close()
+	session, err := api.NewTreeClient(conn).Session(t.Context())
+	ok(t, err)
+	ok(t, session.Send(&api.Requests{Requests: []*api.Request{{Id: 1, Request: &api.Request_Write{Write: write}}}}))
+	var frame *api.Responses
+	for len(frame.GetResponses()) == 0 {
+		frame, err = session.Recv()
+		ok(t, err)
+	}
+	return frame.GetResponses()[0].GetOutcome()
 }

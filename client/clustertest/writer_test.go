@@ -296,13 +296,11 @@ func TestAnAppendInDoubtIsMadeOnce(t *testing.T) {
 	}
 }
 
-// Under another token the reply cache cannot be asked.
+// Under another token the reply cache cannot be asked, unless that is an admin's.
 func TestAnAppendThatMayHaveBeenMadeIsNotResaved(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
-	credential, err := cluster.Client().CreateToken(t.Context(), "other", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Admin: true}}})
-	ok(t, err)
-	other := dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
+	other := dialAs(t, cluster, "other", false)
 	var s saboteur
 	w := openWriter(t, dialWith(t, cluster, s.use), "/f")
 	ok(t, second(w.Append([]byte("x"))))
@@ -321,13 +319,11 @@ func saveInDoubt(t *testing.T, w *client.Writer, s *saboteur, loseWrite bool) {
 	wantCode(t, second(w.Sync()), client.ErrUnknown)
 }
 
-// Nothing that another token sends can stop a save that is still on its way.
+// Nothing that another token sends can stop a save that is still on its way, unless that is an admin's.
 func TestAnAppendThatMayYetBeMadeIsNotResavedUnderAnotherToken(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
-	credential, err := cluster.Client().CreateToken(t.Context(), "other", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Admin: true}}})
-	ok(t, err)
-	other := dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
+	other := dialAs(t, cluster, "other", false)
 	var s saboteur
 	c := dialWith(t, cluster, s.use)
 	ok(t, second(c.Put(t.Context(), "/f", []byte("-"), client.PutOptions{})))

@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -18,13 +19,18 @@ func (c *call) write(w *api.Write, size int) {
 		c.answer(&api.Outcome{Error: err})
 		return
 	}
-	spared, denial := se.pass.Write(w)
+	pass, refusal := se.senderOf(w)
+	if refusal != nil {
+		c.answer(refusal)
+		return
+	}
+	spared, denial := pass.Write(w)
 	if denial != nil {
 		c.answer(&api.Outcome{Error: denial})
 		return
 	}
 	c.spared = spared
-	req := &commit.Request{Write: w, Who: se.pass.Name(), Rights: se.pass.ForCommitter(w), LeaseRefusal: se.pass.LeaseRefusal(w)}
+	req := &commit.Request{Write: w, Who: pass.Name(), Rights: pass.ForCommitter(w), LeaseRefusal: pass.LeaseRefusal(w)}
 	if !slices.ContainsFunc(w.GetOps(), needsExternal) {
 		se.tree.submit(req, c.answer)
 		return
@@ -36,6 +42,28 @@ func (c *call) write(w *api.Write, size int) {
 		}
 		se.tree.submit(req, c.answer)
 	}()
+}
+
+// senderOf returns whose write w is, or else its answer. One that is another token's is changed so that it can only be refused.
+func (se *session) senderOf(w *api.Write) (*access.Pass, *api.Outcome) {
+	id := w.GetOfToken()
+	if id == "" {
+		return se.pass, nil
+	}
+	w.OfToken = ""
+	w.Ops = api.RefusedOps()
+	w.Fence = nil
+	if se.pass == nil {
+		return nil, nil // Without keys, all writes are of one token.
+	}
+	pass, err := se.pass.Of(se.ctx, id)
+	switch {
+	case err != nil:
+		return nil, &api.Outcome{Error: err}
+	case pass == nil:
+		return nil, &api.Outcome{Stale: true, Error: api.Errorf(api.Code_UNKNOWN, "", "the tree has no such token")}
+	}
+	return pass, nil
 }
 
 func (c *call) answer(outcome *api.Outcome) {

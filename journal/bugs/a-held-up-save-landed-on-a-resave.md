@@ -12,7 +12,17 @@ If that save made the new, empty file, the kept appends now go to it. They were 
 **Tests.** `TestKeptAppendsGoToTheEmptyFileThatASaveInDoubtMade`, `TestASaveThatWasHeldUpDoesNotLandOnTopOfAResave` and `TestAResaveNeedsNoOutcomeOfASaveWithoutAppends` in `client/clustertest`.
 The random stories of a Writer now give each try at a resave an identity of its own.
 
-**Cost.** One more write for such a resave. While a file is kept, each try at saving it writes the record. Only the save's own token can make it void.
+**Cost.** One more write for such a resave. While a file is kept, each try at saving it writes the record.
 
-**Left open.** Only the token that sent a save can void it. So after a resave with another token, such as an admin's, the held-up save can still land and put older bytes back.
-`TestASaveThatWasHeldUpDoesNotLandOnTopOfAnotherTokensResave` is expected to fail. No fix has been tried.
+## With another token
+
+**How it showed.** The same, after a resave with an admin's token.
+
+**Cause.** Only the token that sent a save could make it void, and `Resave` went ahead all the same.
+
+**Fix.** An admin of `/` may ask for a write's outcome in its token's name (`Write.of_token`). The server replaces the operations with one that is always refused.
+Any other token's resave says "outcome unknown". So an admin can now resave appends that are in doubt, too.
+
+**Tests.** `resave_by_admin_test.go`. The two tests in which another token must not resave appends in doubt now use one that is no admin's.
+
+**Cost.** A new field in the protocol, which an older server would ignore. A token that is neither the save's nor an admin's can no longer resave over a save in doubt.
