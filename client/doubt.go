@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -40,9 +41,15 @@ type doubt struct {
 	Awaited  uint64  `json:"awaited"`
 	Since    uint64  `json:"since"`
 	Finishes bool    `json:"finishes,omitempty"` // The save takes its writer off the file's count.
+	// Kept, if it is set, names a former record of the changes. The save is any that is made from that, and has only a path.
+	Kept rawName `json:"kept,omitempty"`
 
 	forgotten bool  // The reply cache cannot tell.
 	unsettled error // If it is set, it says why nothing could tell when the doubt was last looked into.
+}
+
+func (d *doubt) sameWrite(other *doubt) bool {
+	return other != nil && d.Sequence == other.Sequence && bytes.Equal(d.Client, other.Client)
 }
 
 const maxSpareIdentities = 256
@@ -144,7 +151,7 @@ func (w *Writer) setDoubts(left []*doubt) {
 func (w *Writer) resolveDoubts() error {
 	var left []*doubt
 	for _, d := range w.doubts {
-		outcome, err := w.client.resolve(w.ctx, d)
+		outcome, err := w.resolve(d)
 		if err != nil {
 			return err
 		}
@@ -160,6 +167,13 @@ func (w *Writer) resolveDoubts() error {
 		w.setDoubts(left)
 	}
 	return nil
+}
+
+func (w *Writer) resolve(d *doubt) (*api.Outcome, error) {
+	if d.Kept != "" {
+		return nil, w.client.withdraw(w.ctx, d, append(slices.Clip(w.doubts), w.stray))
+	}
+	return w.client.resolve(w.ctx, d)
 }
 
 // resolveNewDoubts is resolveDoubts for a Writer that is saved only as a whole, and so can live with unsettled ones.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/durable"
 )
 
@@ -23,6 +25,9 @@ import (
 // A later Keep must take their place in one step, or a crash would leave two records of the same appends.
 // So it writes its bytes under another name, replaces the record with one that says so, and then
 // renames the bytes. Whoever finds such a record, and those bytes, finishes the renaming.
+//
+// No one step reaches two directories. There, the former record counts as a save that may yet be made:
+// the new one has a doubt that names it, until it has been removed. See withdraw.
 
 // RecordSuffix is added to the name of a file that Keep made, for the record that says where its bytes belong.
 const RecordSuffix = ".resave"
@@ -97,8 +102,15 @@ type keptFile struct {
 //
 // A later Keep takes the place of both, and a save that succeeds removes them.
 // Once the Writer is closed, [Client.Resave] can finish the save.
+//
+// If what an earlier Keep left in another directory cannot be removed, somebody may resave that.
+// Until it can, the changes are as after a save whose outcome nobody can tell.
 func (w *Writer) Keep(dir, treePath string, m Metadata) (name string, err error) {
 	const longest = 200
+	dir, err = filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
@@ -111,15 +123,64 @@ func (w *Writer) Keep(dir, treePath string, m Metadata) (name string, err error)
 	if err := w.fill(kept, treePath, m); err != nil {
 		return "", errors.Join(err, kept.remove())
 	}
-	if w.kept != nil && filepath.Dir(w.kept.name) == filepath.Dir(kept.name) {
-		return w.kept.name, w.kept.replaceWith(kept)
+	former := w.kept
+	if former != nil && filepath.Dir(former.name) == dir && former.isCurrent() {
+		return former.name, former.replaceWith(kept)
+	}
+	if former != nil {
+		kept.record.Doubts = append(slices.Clip(w.doubts), &doubt{Path: former.record.Path, Kept: rawName(former.name)})
 	}
 	if err := kept.record.write(kept.name); err != nil {
 		return "", errors.Join(err, kept.remove())
 	}
-	w.dropKept()
 	w.kept = kept
+	switch {
+	case former == nil:
+	case former.retire():
+		w.setDoubts(w.doubts)
+	default:
+		w.doubts = kept.record.Doubts
+	}
 	return kept.name, nil
+}
+
+// retire is remove, and reports whether it is certain that nobody can resave k any more.
+// That its name leads nowhere does not show it: its directory may have been moved or unmounted.
+func (k *keptFile) retire() bool {
+	defer k.file.Close()
+	if os.Remove(k.name+RecordSuffix) != nil {
+		var stat syscall.Stat_t
+		return syscall.Fstat(int(k.file.Fd()), &stat) == nil && stat.Nlink == 0
+	}
+	if durable.SyncDir(filepath.Dir(k.name)) != nil {
+		return false
+	}
+	_ = os.Remove(k.name) // Without their record, the bytes do no harm.
+	return true
+}
+
+// withdraw is resolve for a doubt that names a former record of the changes. It removes
+// that, unless a resave of it may have been applied. Known are the saves that the Writer knows of.
+func (c *Client) withdraw(ctx context.Context, d *doubt, known []*doubt) error {
+	d.unsettled = api.Errorf(ErrUnknown, string(d.Path), "these changes, or some, were also kept in %s, which may have been resaved or may yet be", d.Kept)
+	former, err := openKept(string(d.Kept))
+	if err != nil {
+		return nil
+	}
+	defer former.file.Close()
+	for _, try := range append(former.record.Doubts, former.record.Stray) {
+		if try == nil || try.Kept != "" || slices.ContainsFunc(known, try.sameWrite) {
+			continue
+		}
+		outcome, err := c.resolve(ctx, try)
+		if err != nil || outcome != nil || try.unsettled != nil {
+			return err
+		}
+	}
+	if former.retire() {
+		d.unsettled = nil
+	}
+	return nil
 }
 
 // fill writes the bytes of a new kept file, and makes its record.

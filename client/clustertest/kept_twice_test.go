@@ -9,7 +9,6 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/durable/durabletest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -58,7 +57,6 @@ func TestAKeepThatWasCutShortIsFinishedByResave(t *testing.T) {
 
 // The first directory is out of reach during the second Keep. That leaves both records, as a kill between its two steps does.
 func TestAppendsThatWereKeptInTwoDirectoriesAreMadeOnce(t *testing.T) {
-	known.Bug(t)
 	c, dir := start(t), filepath.Join(t.TempDir(), "kept")
 	must(t)(c.Put(t.Context(), "/log", []byte("head\n"), client.PutOptions{}))
 	w := openWriter(t, c, "/log")
@@ -72,4 +70,74 @@ func TestAppendsThatWereKeptInTwoDirectoriesAreMadeOnce(t *testing.T) {
 		_, _ = c.Resave(t.Context(), name, "") // One may be refused.
 	}
 	wantFile(t, c, "/log", []byte("head\nline\n"))
+}
+
+// keptTwice returns a Writer of /log with two records, of which the first has only the first of its two lines.
+// That one is out of reach until back is called.
+func keptTwice(t *testing.T, c *client.Client) (w *client.Writer, first, later string, back func()) {
+	dir := filepath.Join(t.TempDir(), "kept")
+	must(t)(c.Put(t.Context(), "/log", []byte("head\n"), client.PutOptions{Replace: true}))
+	w = openWriter(t, c, "/log")
+	ok(t, second(w.Append([]byte("one\n"))))
+	first, err := w.Keep(dir, "/log", client.Metadata{})
+	ok(t, errors.Join(err, os.Rename(dir, dir+".away")))
+	ok(t, second(w.Append([]byte("two\n"))))
+	later, err = w.Keep(t.TempDir(), "/log", client.Metadata{})
+	ok(t, err)
+	return w, first, later, func() { ok(t, os.Rename(dir+".away", dir)) }
+}
+
+func TestTheLaterOfTwoRecordsWaitsForTheFirstAndRemovesIt(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	w, first, later, back := keptTwice(t, c)
+	wantCode(t, second(w.Sync()), client.ErrUnknown)
+	ok(t, w.Close())
+	wantCode(t, second(c.Resave(ctx, later, "")), client.ErrUnknown)
+	back()
+	ok(t, second(c.Resave(ctx, later, "")))
+	if _, err := c.Resave(ctx, first, ""); !errors.Is(err, os.ErrNotExist) {
+		t.Error("the first record is still there:", err)
+	}
+	wantFile(t, c, "/log", []byte("head\none\ntwo\n"))
+
+	w, first, _, back = keptTwice(t, c)
+	back()
+	ok(t, errors.Join(second(w.Sync()), w.Close()))
+	_, _ = c.Resave(ctx, first, "") // It has gone.
+	wantFile(t, c, "/log", []byte("head\none\ntwo\n"))
+}
+
+func TestTheLaterOfTwoRecordsHeedsAResaveOfTheFirstThatIsInDoubt(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	for _, loseWrite := range []bool{true, false} {
+		var s saboteur
+		c := dialWith(t, cluster, s.use)
+		w, first, later, back := keptTwice(t, c)
+		ok(t, w.Close())
+		back()
+		s.arm(loseWrite)
+		wantCode(t, second(c.Resave(ctx, first, "")), client.ErrUnknown)
+		if loseWrite {
+			ok(t, second(c.Resave(ctx, later, "")))
+			s.deliver(t, cluster)
+			wantFile(t, c, "/log", []byte("head\none\ntwo\n"))
+			continue
+		}
+		wantCode(t, second(c.Resave(ctx, later, "")), client.ErrUnknown)
+		ok(t, second(c.Resave(ctx, later, "/beside")))
+		wantFile(t, c, "/log", []byte("head\none\n"))
+		wantFile(t, c, "/beside", []byte("head\none\ntwo\n"))
+	}
+}
+
+// Somebody has cleared the directory, so there is no first record to wait for.
+func TestARecordThatWasDeletedHoldsUpNoSave(t *testing.T) {
+	c, dir := start(t), t.TempDir()
+	w := openWriter(t, c, "/log")
+	ok(t, second(w.Append([]byte("line\n"))))
+	ok(t, errors.Join(second(w.Keep(dir, "/log", client.Metadata{})), os.RemoveAll(dir)))
+	ok(t, second(w.Keep(dir, "/log", client.Metadata{})))
+	ok(t, second(w.Sync()))
+	wantFile(t, c, "/log", []byte("line\n"))
 }
