@@ -191,7 +191,9 @@ func (c *Client) voidAbandoned(ctx context.Context) error {
 	if abandoned == 0 || abandoned < c.sequences.voidBelow.Load() {
 		return nil
 	}
-	// Older writes are about to reach their own time limits.
+	// Older writes are about to reach their own time limits, or are being inquired into.
+	ctx, cancel := c.link.config.bound(ctx)
+	defer cancel()
 	for c.sequences.awaitsBefore(abandoned + 1) {
 		if !retry.Sleep(ctx, pause) {
 			return gaveUp(ctx, api.Errorf(ErrUnavailable, "", "an earlier write is still under way"))

@@ -56,11 +56,22 @@ type keptRecord struct {
 type progress struct {
 	Open   bool `json:"open,omitempty"`   // More was to be written.
 	Marked bool `json:"marked,omitempty"` // The file counts this writer.
+	// Change, if it is set, is a write in doubt that would make the opposite of Marked true.
+	Change *doubt `json:"change,omitempty"`
 }
 
 // NoteProgress tells the next Keep whether more may be written to the file, and with which mark. [Client.Resave]
 // then leaves the file unfinished if it was open, and otherwise finishes it in that mark's place.
-func (w *Writer) NoteProgress(open bool, m *Mark) { w.progress = progress{Open: open, Marked: m.Set()} }
+func (w *Writer) NoteProgress(open bool, m *Mark) {
+	w.progress = m.progress(open)
+	// That covers the saves so far, and the mark may have been set again since.
+	for _, d := range w.doubts {
+		d.Finishes = false
+	}
+	if w.stray != nil {
+		w.stray.Finishes = false
+	}
+}
 
 // rawName is a name or path of any bytes. JSON would replace those that are not UTF-8, so it is written with Go's escapes.
 type rawName string

@@ -28,8 +28,9 @@ type Mark struct {
 	number uint64
 	lease  *claimLease // It is nil unless the servers may have the claim.
 	live   bool        // The servers have the claim, unless the lease has ended.
-	// unclaimed means that the file may count this writer with no claim, as it does a dead one.
+	// unclaimed means that the file counts this writer with no claim, as it does a dead one.
 	unclaimed bool
+	unsure    *unsureChange // The other fields say nothing of this change yet. See inquiry.go.
 }
 
 // MarkOptions adjusts a mark.
@@ -87,6 +88,9 @@ type markChange struct {
 
 // commit sends ops and then the change, again if it finds that the lease has ended or has no room.
 func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
+	if err := m.settle(ctx); err != nil {
+		return nil, err
+	}
 	c := m.client
 	mayClaim := m.mustClaim || !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
@@ -141,6 +145,7 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 		}
 	case errors.Is(err, ErrUnknown):
 		m.live = false
+		m.doubtChange(err, unsureChange{path: m.path, finish: m.finish, counted: !first || m.unclaimed})
 	case first:
 		m.leaveLease()
 	}
@@ -160,12 +165,10 @@ func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*ap
 		op.Count = api.Mark_NOT_COUNTED
 	}
 	outcome, err := m.client.applyBy(ctx, send, withMark(ops, op))
-	switch {
-	case err == nil:
+	if err == nil {
 		m.unclaimed = !m.finish
-	case errors.Is(err, ErrUnknown):
-		m.unclaimed = m.unclaimed || !m.finish
 	}
+	m.doubtChange(err, unsureChange{path: m.path, finish: m.finish, counted: m.unclaimed})
 	return outcome, err
 }
 
@@ -182,7 +185,7 @@ func (m *Mark) leaveLease() {
 }
 
 // Set reports whether a file may be unfinished because of the mark.
-func (m *Mark) Set() bool { return m.lease != nil || m.unclaimed }
+func (m *Mark) Set() bool { return m.lease != nil || m.unclaimed || m.unsure != nil }
 
 // Live reports whether, for all that the client knows, the mark keeps others from removing its file.
 func (m *Mark) Live() bool { return m.live && !m.Lost() }
@@ -197,9 +200,15 @@ func (m *Mark) Lost() (lost bool) {
 // committed in the same transaction. If the mark was lost, Finish fails with [ErrFenced]: use [Tx.Finish],
 // which names the file. After any other failure the mark may remain, so call Finish again, or Abandon.
 func (m *Mark) Finish(ctx context.Context, before *Tx) (uint64, error) {
+	unsure := m.unsure
+	if err := m.settle(ctx); err != nil {
+		return 0, err
+	}
 	switch {
-	case m.unclaimed:
+	case m.unclaimed, m.lease == nil && unsure != nil && unsure.forgotten:
 		return 0, api.Errorf(ErrFenced, "", "the mark has no claim")
+	case m.lease == nil && before != nil:
+		return before.Commit(ctx)
 	case m.lease == nil:
 		return 0, nil
 	}
@@ -207,6 +216,7 @@ func (m *Mark) Finish(ctx context.Context, before *Tx) (uint64, error) {
 	if err == nil {
 		m.leaveLease()
 	}
+	m.doubtChange(err, unsureChange{finish: true, counted: true})
 	return outcome.GetVersion(), err
 }
 

@@ -43,6 +43,9 @@ func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, erro
 	if err := c.voidStray(ctx, record); err != nil {
 		return Saved{}, err
 	}
+	if err := c.settleProgress(ctx, &record.progress); err != nil {
+		return Saved{}, err
+	}
 	w.stray = record.Stray
 	w.doubts = record.Doubts
 	if err := w.resolveDoubts(); err != nil {
@@ -87,6 +90,29 @@ func (c *Client) voidStray(ctx context.Context, record *keptRecord) error {
 	}
 	mayBeApplied := outcome != nil || d.unsettled != nil
 	record.Uncounted = record.Uncounted || d.Finishes && mayBeApplied
+	return nil
+}
+
+// settleProgress finds out whether the file counts the writer, if its Mark did not know. Where nobody can tell, it takes no other's place.
+func (c *Client) settleProgress(ctx context.Context, p *progress) error {
+	d := p.Change
+	if d == nil {
+		return nil
+	}
+	outcome, err := c.ask(ctx, d)
+	if err != nil {
+		return api.Errorf(ErrUnknown, string(d.Path), "an earlier change of its mark may have been applied, or may yet be: %v", err)
+	}
+	if outcome != nil {
+		p.Marked = !d.Finishes
+	}
+	if d.forgotten && p.Marked {
+		p.Marked, err = c.unchangedSince(ctx, string(d.Path), d.Since)
+		if err != nil {
+			return err
+		}
+	}
+	p.Change = nil
 	return nil
 }
 

@@ -58,7 +58,7 @@ func (w *write) run(ctx context.Context) (*api.Outcome, error) {
 	case w.inDoubt:
 		w.sequences.abandoned.raise(w.message.Sequence)
 		// Not wrapped: a later attempt's "unavailable" must not match.
-		return nil, gaveUp(ctx, api.Errorf(ErrUnknown, "", "the write was sent and may have been applied; last: %v", w.last))
+		return nil, w.inquire(gaveUp(ctx, api.Errorf(ErrUnknown, "", "the write was sent and may have been applied; last: %v", w.last)))
 	}
 	return nil, err
 }

@@ -8,12 +8,12 @@ passed for the whole after any early sync or close, and for good if the mount di
 Every save gets its transaction from `withMark`, which marks the file if more may be written to it, and finishes it otherwise.
 For that a mark had to become something that any transaction can carry, whatever became of the earlier ones:
 
-- A file has one claim number from its open to its close, and the committer counts it once. An unknown outcome needs no repair.
+- A file has one claim number from its open to its close, and the committer counts it once.
 - A writer whose lease has ended says `again`, and takes one place among the dead.
 - Where there is no room for a claim, the entry counts the writer with none. That holds beyond 4,096 files and 256 levels.
 
-A set of writers' ids in the entry would be exact, where `again` is not: a writer who cannot tell whether its mark was applied, and then loses its lease, may
-take the place of another who died. But every mark would log the whole set, and a shared log can have thousands of writers. That was only argued.
+A writer must know whether it is counted before it says `again`, so it [asks what became of a change in doubt](bugs/a-repeated-finish-counts-twice.md).
+A set of writers' ids in the entry would spare it that. But every mark would log the whole set, and a shared log can have thousands of writers. That was only argued.
 
 ## Which close is the last
 

@@ -6,13 +6,11 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // The file is too deep for a claim, so its live writer is counted as its dead one is.
 func TestAFinishThatIsRepeatedDoesNotFinishForADeadWriter(t *testing.T) {
-	known.Bug(t)
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
 	var s saboteur
 	c := dialWith(t, cluster, s.use)

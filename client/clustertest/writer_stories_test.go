@@ -32,13 +32,17 @@ var (
 func TestAWriterKeepAndResaveAgreeWithASliceUnderFaults(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.StartOn(t, fakestore.Hostile(), 1, servertest.WithKeys(t))
+	eachStory(t, func(t *testing.T, seed int) { newStory(t, cluster, seed).tell() })
+}
+
+func eachStory(t *testing.T, tell func(t *testing.T, seed int)) {
 	var stories sync.WaitGroup
 	running := make(chan struct{}, 12)
 	for seed := *firstStory; seed < *firstStory+*storyCount; seed++ {
 		running <- struct{}{}
 		stories.Go(func() {
 			defer func() { <-running }()
-			t.Run(fmt.Sprint(seed), func(t *testing.T) { newStory(t, cluster, seed).tell() })
+			t.Run(fmt.Sprint(seed), func(t *testing.T) { tell(t, seed) })
 		})
 	}
 	stories.Wait()
@@ -158,6 +162,9 @@ type writerStory struct {
 	token   string
 	bearer  string
 	keptDir string
+	// The operator is an admin who resaves, under mishaps too.
+	operator     *client.Client
+	operatorLink mishapLink
 
 	w     *client.Writer
 	path  string
@@ -173,6 +180,7 @@ func newStory(t *testing.T, cluster *servertest.Cluster, seed int) *writerStory 
 	credential, err := s.admin.CreateToken(t.Context(), s.token, client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
 	ok(t, err)
 	s.bearer = credential.Bearer()
+	s.operator = dialWith(t, cluster, s.operatorLink.use)
 	s.c = dialWith(t, cluster, func(c *client.Config) {
 		c.Token = s.bearer
 		c.Budget = client.NewBudget(1 << 20)
@@ -267,8 +275,10 @@ func (s *writerStory) try(what, path string, save func() (client.Saved, error)) 
 	before := s.stored(path)
 	m := mishap(s.rng.IntN(int(mishaps)))
 	s.link.arm(m)
+	s.operatorLink.arm(m)
 	saved, err := save()
 	s.link.arm(noMishap)
+	s.operatorLink.arm(noMishap)
 	s.Logf("%s with mishap %d: %v", what, m, err)
 	if err == nil || s.rng.IntN(3) == 0 {
 		s.deliverLost()
@@ -293,22 +303,11 @@ func (s *writerStory) try(what, path string, save func() (client.Saved, error)) 
 
 // deliverLost sends the writes that were lost, as a server that wakes from a pause would.
 func (s *writerStory) deliverLost() {
-	lost := s.link.takeLost()
-	if len(lost) == 0 {
-		return
+	for _, write := range s.link.takeLost() {
+		sendRaw(s.T, s.cluster, s.bearer, write)
 	}
-	conn, err := s.cluster.Config(s.bearer).Connect(s.cluster.Addresses[0])
-	ok(s, err)
-	defer conn.Close()
-	session, err := api.NewTreeClient(conn).Session(s.Context())
-	ok(s, err)
-	for _, write := range lost {
-		ok(s, session.Send(&api.Requests{Requests: []*api.Request{{Id: 1, Request: &api.Request_Write{Write: write}}}}))
-		var frame *api.Responses
-		for len(frame.GetResponses()) == 0 {
-			frame, err = session.Recv()
-			ok(s, err)
-		}
+	for _, write := range s.operatorLink.takeLost() {
+		sendRaw(s.T, s.cluster, s.cluster.Admin, write)
 	}
 }
 
@@ -327,16 +326,34 @@ func (s *writerStory) replaceElsewhere() {
 
 func (s *writerStory) keepAndResave() {
 	kept, err := s.w.Keep(s.keptDir, s.path, client.Metadata{})
-	ok(s, errors.Join(err, s.w.Close()))
+	ok(s, err)
+	former := kept
+	if s.rng.IntN(3) == 0 {
+		s.Log("keep in another directory, while the first is out of reach")
+		ok(s, os.Rename(s.keptDir, s.keptDir+".away"))
+		kept, err = s.w.Keep(s.TempDir(), s.path, client.Metadata{})
+		ok(s, errors.Join(err, os.Rename(s.keptDir+".away", s.keptDir)))
+	}
+	ok(s, s.w.Close())
 	path, to := s.path, ""
 	if s.rng.IntN(3) == 0 {
 		path = s.newPath()
 		to = path
 	}
 	// Each try has an identity of its own, as each run of the command has.
-	for !s.try("resave to "+to, path, func() (client.Saved, error) { return s.c.Fork().Resave(s.Context(), kept, to) }) {
-		s.endLeases()
+	for c := s.c; ; s.endLeases() {
+		if s.rng.IntN(3) == 0 {
+			s.Log("the operator takes over")
+			c = s.operator
+		}
+		if s.try("resave to "+to, path, func() (client.Saved, error) { return c.Fork().Resave(s.Context(), kept, to) }) {
+			break
+		}
 	}
+	if _, err := s.operator.Resave(s.Context(), former, ""); err != nil && !errors.Is(err, os.ErrNotExist) {
+		s.Fatal("the former record:", err)
+	}
+	wantFile(s.T, s.admin, s.path, s.want)
 	s.w = openWriter(s.T, s.c, s.path)
 }
 

@@ -1,11 +1,17 @@
-# A repeated finish can finish for a dead writer too (open)
+# A repeated finish could finish for a dead writer too
 
-**How it shows.** A file has a dead writer, and a live one that has no claim: its lease has ended, or there was no room for one. The live one's finish is applied,
-but its answer is lost, and it finishes again. The file then passes for whole.
+**How it showed.** A file had a dead writer, and a live one with no claim: its lease had ended, or there was no room for one. The live one's finish was applied,
+but its answer was lost, and it finished again. The file then passed for whole. So it did if a mark that took the writer's place among the dead was repeated,
+or if a first mark never arrived and the lease then ended.
 
-**Cause.** An entry only counts the writers that have no claim, so each finish takes one away, whoever it was.
+**Cause.** An entry only counts the writers that have no claim, so each finish takes one away, whoever it was. After an unknown outcome, a mark assumed that it was counted.
 
-**Test.** `clustertest.TestAFinishThatIsRepeatedDoesNotFinishForADeadWriter`, which is expected to fail.
+**Fix.** The client goes on asking what became of such a write, and the mark makes no further change until it knows (`client/inquiry.go`).
+If a file is kept before then, its record names the write, and `Resave` asks.
 
-**What could be done.** The mark could ask what became of its first finish before it sends another, as a resave does. Or the entry could hold
-[the writers' ids](../last-close.md#one-rule). Neither has been tried.
+**Tests.** `TestAFinishThatIsRepeatedDoesNotFinishForADeadWriter` and the random stories of `TestAFileCountsItsWriterOnceUnderFaults`, in `client/clustertest`.
+
+**Cost.** One more write after such an outcome, for which the client's next saves wait. If an outage lasts so long that the outcome is forgotten,
+and the file has changed since, the writer takes nobody's place. A whole file may then stay unfinished until `coppice finish`.
+
+**What lost.** [The writers' ids in the entry](../last-close.md#one-rule) would need no asking, but a new format and a bound on their number. That was only argued.
