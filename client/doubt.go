@@ -211,14 +211,16 @@ func (c *Client) resolve(ctx context.Context, d *doubt) (*api.Outcome, error) {
 	path := string(d.Path)
 	if !d.forgotten {
 		outcome, err := c.ask(ctx, d)
-		if errors.Is(err, ErrDenied) {
+		switch {
+		case errors.Is(err, ErrDenied) && d.Token != c.link.config.tokenID():
 			// Even if the file has not changed, the save may be on its way.
 			d.unsettled = api.Errorf(ErrUnknown, path, "an earlier save may have been applied, or may yet be: only its token, %q, or an admin of / can tell", d.Token)
 			return nil, nil
-		}
-		if !d.forgotten {
+		case err != nil:
+			return nil, gaveUp(ctx, api.Errorf(ErrUnknown, path, "an earlier save may have been applied: %v", err))
+		case !d.forgotten:
 			d.unsettled = nil
-			return outcome, err
+			return outcome, nil
 		}
 	}
 	untouched, err := c.untouchedSince(ctx, path, d.Since)
@@ -232,7 +234,7 @@ func (c *Client) resolve(ctx context.Context, d *doubt) (*api.Outcome, error) {
 	return nil, nil
 }
 
-// ask is resolve as far as the reply cache can tell: if it cannot, d is now forgotten. ErrDenied means that the write is another token's.
+// ask is resolve as far as the reply cache can tell: if it cannot, d is now forgotten. An error says why it could not be asked.
 func (c *Client) ask(ctx context.Context, d *doubt) (*api.Outcome, error) {
 	w := c.newWrite(nil, api.RefusedOps())
 	w.message.Client = d.Client
@@ -251,10 +253,8 @@ func (c *Client) ask(ctx context.Context, d *doubt) (*api.Outcome, error) {
 		return outcome, nil
 	case outcome != nil || w.forgotten:
 		return nil, nil
-	case w.message.OfToken != "" && w.last.GetCode() == ErrDenied:
-		return nil, w.last
 	}
-	return nil, err
+	return nil, w.ended
 }
 
 // untouchedSince reports whether it is certain that no file was made or patched at path after a version.

@@ -20,10 +20,21 @@ import (
 // inquiry is the error of such a write, and later its answer.
 type inquiry struct {
 	error
-	write doubt
-	done  chan struct{}
-	// These are set when done is closed. If the outcome is forgotten, the write can at least not be applied any more.
-	applied, forgotten bool
+	sent doubt
+
+	done      chan struct{} // The fields below may be used once it is closed.
+	applied   uint64        // This version applied the write, unless it is 0.
+	forgotten bool          // Nobody knows any more whether one did, but none will.
+	failure   error         // This kept the servers from being asked.
+}
+
+// ask makes one attempt to get the answer.
+func (q *inquiry) ask(ctx context.Context, c *Client) {
+	d := q.sent
+	outcome, err := c.ask(ctx, &d)
+	q.applied = outcome.GetVersion()
+	q.forgotten = d.forgotten
+	q.failure = err
 }
 
 func (q *inquiry) Unwrap() error { return q.error }
@@ -37,21 +48,16 @@ func (w *write) inquire(err error) error {
 		return err
 	}
 	c, sequences := w.client, w.sequences
-	q := &inquiry{error: err, write: *doubt{}.identify(w), done: make(chan struct{})}
+	sent := *doubt{}.identify(w)
+	q := &inquiry{error: err, done: make(chan struct{}), sent: sent}
 	w.message.Sequence = 0
 	go func() {
-		defer sequences.close(q.write.Sequence)
-		d := q.write
-		outcome, err := c.ask(c.link.ctx, &d)
-		for err != nil {
-			if !retry.Sleep(c.link.ctx, pause) {
-				return
-			}
-			outcome, err = c.ask(c.link.ctx, &d)
+		defer sequences.close(sent.Sequence)
+		defer close(q.done)
+		q.ask(c.link.ctx, c)
+		for api.CodeOf(q.failure).Transient() && retry.Sleep(c.link.ctx, pause) {
+			q.ask(c.link.ctx, c)
 		}
-		q.applied = outcome != nil
-		q.forgotten = d.forgotten
-		close(q.done)
 	}()
 	return q
 }
@@ -83,15 +89,22 @@ func (m *Mark) settle(ctx context.Context) error {
 	defer cancel()
 	select {
 	case <-u.done:
-	case <-c.link.ctx.Done():
-		return errClosed()
 	case <-ctx.Done():
 		return gaveUp(ctx, api.Errorf(ErrUnavailable, u.path, "an earlier change of its mark is still unanswered"))
+	}
+	if u.failure != nil {
+		u.ask(ctx, c)
+	}
+	if u.failure != nil {
+		if errors.Is(u.failure, ErrUnknown) { // That would speak of the change that is about to be made.
+			return api.Errorf(ErrUnavailable, u.path, "an earlier change of its mark is still unanswered")
+		}
+		return u.failure
 	}
 	known := !u.forgotten
 	if u.forgotten {
 		var err error
-		known, err = c.unchangedSince(ctx, u.path, u.write.Since)
+		known, err = c.unchangedSince(ctx, u.path, u.sent.Since)
 		if err != nil {
 			return err
 		}
@@ -116,10 +129,10 @@ func (m *Mark) learn(known bool) {
 	switch {
 	case !known && (u.finish || !u.counted):
 		m.Forget()
-	case u.applied && u.finish:
+	case u.applied != 0 && u.finish:
 		m.leaveLease()
 		m.unclaimed = false
-	case u.applied || !known:
+	case u.applied != 0 || !known:
 		m.unclaimed = m.lease == nil
 	case !u.counted || m.unclaimed:
 		m.leaveLease() // It was taken for this change.
@@ -134,7 +147,7 @@ func (m *Mark) progress(open bool) progress {
 	}
 	select {
 	case <-u.done:
-		if !u.forgotten {
+		if u.failure == nil && !u.forgotten {
 			m.learn(true)
 			return m.progress(open)
 		}
@@ -142,7 +155,7 @@ func (m *Mark) progress(open bool) progress {
 	}
 	p := progress{Open: open, Marked: u.counted}
 	if u.counted == u.finish {
-		d := u.write
+		d := u.sent
 		d.Path = rawName(u.path)
 		d.Finishes = u.finish
 		p.Change = &d

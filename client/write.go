@@ -50,6 +50,7 @@ func (w *write) run(ctx context.Context) (*api.Outcome, error) {
 	defer w.forget()
 
 	err := c.link.retry(ctx, w.attempt)
+	w.ended = err
 	switch {
 	case w.final != nil:
 		c.seen.raise(w.final.Version)
@@ -76,6 +77,7 @@ type write struct {
 	inDoubt   bool   // some attempt may have been applied
 	forgotten bool   // the servers no longer know whether it was
 	last      *Error // the latest attempt's failure
+	ended     error  // why no more attempts were made, if not for an answer
 }
 
 func (w *write) attempt(ctx context.Context, s *session) *Error {

@@ -1,8 +1,10 @@
 package clustertest
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -26,4 +28,26 @@ func TestAFinishThatIsRepeatedDoesNotFinishForADeadWriter(t *testing.T) {
 	wantUnfinished(t, c, path, true)
 	must(t)(c.Begin().Finish(live, path, false).Commit(ctx))
 	wantUnfinished(t, c, path, true)
+}
+
+// The client cannot find out what became of the mark, and must say why rather than wait for that.
+func TestAMarkInDoubtHoldsUpNobodyWhoseTokenIsDenied(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), within(t, 30*time.Second)
+	var s saboteur
+	c := dialWith(t, cluster, s.use)
+	path := strings.Repeat("/d", api.MaxClaimDepth) + "/log"
+	put(t, c, path)
+	m := c.NewMark()
+	w, err := c.OpenWriter(ctx, path, client.WriterOptions{})
+	ok(t, err)
+	defer w.Close()
+	ok(t, second(w.WriteAt([]byte("x"), 0)))
+	s.mu.Lock()
+	s.answers = append([]api.Code{client.ErrUnknown}, slices.Repeat([]api.Code{client.ErrDenied}, 1000)...)
+	s.mu.Unlock()
+	wantCode(t, second(c.Begin().Mark(m, path, false).Commit(ctx)), client.ErrUnknown)
+
+	wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrDenied)
+	wantCode(t, second(w.Sync()), client.ErrDenied)
 }

@@ -14,4 +14,6 @@ If a file is kept before then, its record names the write, and `Resave` asks.
 **Cost.** One more write after such an outcome, for which the client's next saves wait. If an outage lasts so long that the outcome is forgotten,
 and the file has changed since, the writer takes nobody's place. A whole file may then stay unfinished until `coppice finish`.
 
+**What failed.** At first the client asked until it had an answer, and so one whose token had expired waited for ever: `TestAMarkInDoubtHoldsUpNobodyWhoseTokenIsDenied`.
+
 **What lost.** [The writers' ids in the entry](../last-close.md#one-rule) would need no asking, but a new format and a bound on their number. That was only argued.
