@@ -134,6 +134,9 @@ func (m *Mark) learn(known bool) {
 		m.unclaimed = false
 	case u.applied != 0 || !known:
 		m.unclaimed = m.lease == nil
+		if !u.counted {
+			m.since = u.applied
+		}
 	case !u.counted || m.unclaimed:
 		m.leaveLease() // It was taken for this change.
 	}
@@ -143,7 +146,7 @@ func (m *Mark) learn(known bool) {
 func (m *Mark) progress(open bool) progress {
 	u := m.unsure
 	if u == nil {
-		return progress{Open: open, Marked: m.Set()}
+		return progress{Open: open, Marked: m.Set(), Since: m.since}
 	}
 	select {
 	case <-u.done:
@@ -153,7 +156,7 @@ func (m *Mark) progress(open bool) progress {
 		}
 	default:
 	}
-	p := progress{Open: open, Marked: u.counted}
+	p := progress{Open: open, Marked: u.counted, Since: m.since}
 	if u.counted == u.finish {
 		d := u.sent
 		d.Path = rawName(u.path)

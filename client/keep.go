@@ -39,6 +39,7 @@ type keptRecord struct {
 	Seen uint64 `json:"seen,omitempty"`
 	// Base, if it is set, has the bytes that the changes lie over. Otherwise they are the whole file.
 	Base     *place     `json:"over,omitempty"`
+	OnPart   bool       `json:"on_part,omitempty"` // A dead writer had left that file unfinished.
 	Cut      int64      `json:"cut"`
 	Least    int64      `json:"least"`
 	Spans    []keptSpan `json:"spans"`
@@ -54,8 +55,9 @@ type keptRecord struct {
 
 // progress is how far the writer of a kept file had come.
 type progress struct {
-	Open   bool `json:"open,omitempty"`   // More was to be written.
-	Marked bool `json:"marked,omitempty"` // The file counts this writer.
+	Open   bool   `json:"open,omitempty"`         // More was to be written.
+	Marked bool   `json:"marked,omitempty"`       // The file counts this writer.
+	Since  uint64 `json:"marked_since,omitempty"` // It has done so since this version.
 	// Change, if it is set, is a write in doubt that would make the opposite of Marked true.
 	Change *doubt `json:"change,omitempty"`
 }
@@ -209,6 +211,7 @@ func (w *Writer) fill(kept *keptFile, treePath string, m Metadata) (err error) {
 	}
 	if w.baseEnd() > 0 {
 		record.Base = &base
+		record.OnPart = w.onPart
 	}
 	record.Metadata, err = proto.Marshal(m.message())
 	if err != nil {

@@ -30,6 +30,7 @@ type Mark struct {
 	live   bool        // The servers have the claim, unless the lease has ended.
 	// unclaimed means that the file counts this writer with no claim, as it does a dead one.
 	unclaimed bool
+	since     uint64        // If the file counts this writer, it has done so since this version.
 	unsure    *unsureChange // The other fields say nothing of this change yet. See inquiry.go.
 }
 
@@ -95,8 +96,10 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 	mayClaim := m.mustClaim || !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
 		if m.Lost() || m.lease != nil && !mayClaim {
+			since := m.since
 			m.Abandon(ctx)
 			m.unclaimed = true
+			m.since = since
 		}
 		if m.lease == nil && (m.finish || !mayClaim) {
 			return m.commitUnclaimed(ctx, send, ops)
@@ -117,6 +120,7 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 
 func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.Op) (outcome *api.Outcome, err error) {
 	first := m.lease == nil
+	counted := !first || m.unclaimed
 	if first {
 		m.lease, err = m.client.joinLease(ctx)
 		if err != nil {
@@ -138,6 +142,9 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 	outcome, err = m.client.sendUnderBy(ctx, send, m.lease, ops)
 	switch {
 	case err == nil:
+		if !counted {
+			m.since = outcome.GetVersion()
+		}
 		m.live = true
 		m.unclaimed = false
 		if m.finish {
@@ -145,7 +152,7 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 		}
 	case errors.Is(err, ErrUnknown):
 		m.live = false
-		m.doubtChange(err, unsureChange{path: m.path, finish: m.finish, counted: !first || m.unclaimed})
+		m.doubtChange(err, unsureChange{path: m.path, finish: m.finish, counted: counted})
 	case first:
 		m.leaveLease()
 	}
@@ -165,6 +172,9 @@ func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*ap
 		op.Count = api.Mark_NOT_COUNTED
 	}
 	outcome, err := m.client.applyBy(ctx, send, withMark(ops, op))
+	if err == nil && !m.unclaimed {
+		m.since = outcome.GetVersion()
+	}
 	if err == nil {
 		m.unclaimed = !m.finish
 	}

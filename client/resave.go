@@ -105,6 +105,7 @@ func (c *Client) settleProgress(ctx context.Context, p *progress) error {
 	}
 	if outcome != nil {
 		p.Marked = !d.Finishes
+		p.Since = outcome.GetVersion()
 	}
 	if d.forgotten && p.Marked {
 		p.Marked, err = c.unchangedSince(ctx, string(d.Path), d.Since)
@@ -216,14 +217,15 @@ func (r resave) create() (Saved, error) {
 	}
 	tx := r.client.Begin()
 	if base := r.record.Base; base != nil {
-		return r.patch(tx.Copy(string(base.Path), r.path, CopyOptions{From: r.client.At(base.Version)}))
+		tx.Copy(string(base.Path), r.path, CopyOptions{From: r.client.At(base.Version)})
+		return r.patchCounting(tx, r.record.Marked && r.record.Since <= base.Version) // The copy counts the writers of that version.
 	}
 	return r.patch(tx.Put(r.path, nil, PutOptions{}))
 }
 
 // createInSteps makes the file in the trash and then restores it, so that it appears whole or not at all.
 func (r resave) createInSteps() (Saved, error) {
-	patch := &api.Patch{Path: r.path, Metadata: r.metadata.message(), ToTrash: true, Unfinished: r.record.Open}
+	patch := &api.Patch{Path: r.path, Metadata: r.metadata.message(), ToTrash: true, Unfinished: r.record.Open || r.record.OnPart}
 	if base := r.record.Base; base != nil {
 		patch.Start = &api.Patch_FromFile{FromFile: &api.FileAt{Path: string(base.Path), Version: base.Version}}
 	}

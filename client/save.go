@@ -115,6 +115,7 @@ func (w *Writer) saveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 		return Saved{Version: outcome.GetVersion()}, err
 	}
 	mergedEarlier := w.late.Merged
+	w.onPart = w.onPart && w.baseEnd() > 0
 	saved := w.saved(path, outcome)
 	saved.Merged = !o.Replace && (saved.Merged || mergedEarlier)
 	return saved, nil
@@ -139,7 +140,8 @@ func (w *Writer) commit(before *Tx, path string, o SaveOptions) (*api.Outcome, e
 // addChanges uploads what does not travel in the commit, and adds the operations of a save to tx.
 func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
 	put := PutOptions{Replace: !o.Exclusive, Force: o.Force, SkipTrash: o.SkipTrash, Metadata: o.Metadata}
-	if o.Replace && w.copying == nil && w.Size() <= api.MaxInline {
+	showsPart := w.onPart && w.baseEnd() > 0 // A copy keeps its count of writers.
+	if o.Replace && w.copying == nil && !showsPart && w.Size() <= api.MaxInline {
 		data := make([]byte, w.Size())
 		n, err := w.ReadAt(data, 0)
 		if err != nil && err != io.EOF {

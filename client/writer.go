@@ -68,6 +68,8 @@ type Writer struct {
 	options WriterOptions
 
 	base base
+	// onPart means that a dead writer had left the file unfinished when it was opened. So is a new file that has any of its bytes.
+	onPart bool
 	// A save may overwrite what the file held at this version, and with this fingerprint, without the trash. See api.Patch.
 	seen, seenContent uint64
 
@@ -117,7 +119,9 @@ func (c *Client) OpenWriter(ctx context.Context, path string, o WriterOptions) (
 	case info.Kind != api.Kind_FILE:
 		return nil, api.Errorf(ErrInvalid, path, "it is not a file")
 	}
-	return c.NewWriter(ctx, path, info.Version, int64(info.Size), o), nil
+	w := c.NewWriter(ctx, path, info.Version, int64(info.Size), o)
+	w.onPart = info.Unfinished && info.Writer == nil
+	return w, nil
 }
 
 // NewWriter is OpenWriter with no request, for a caller who knows the size of
