@@ -87,18 +87,19 @@ func (m *Mark) settle(ctx context.Context) error {
 	c := m.client
 	ctx, cancel := c.link.config.bound(ctx)
 	defer cancel()
+	unanswered := api.Errorf(ErrUnavailable, u.path, "an earlier change of its mark is still unanswered")
 	select {
 	case <-u.done:
 	case <-ctx.Done():
-		return gaveUp(ctx, api.Errorf(ErrUnavailable, u.path, "an earlier change of its mark is still unanswered"))
+		return gaveUp(ctx, unanswered)
 	}
 	if u.failure != nil {
 		u.ask(ctx, c)
 	}
+	if errors.Is(u.failure, ErrUnknown) { // The caller would take that for the outcome of its next change.
+		return unanswered
+	}
 	if u.failure != nil {
-		if errors.Is(u.failure, ErrUnknown) { // That would speak of the change that is about to be made.
-			return api.Errorf(ErrUnavailable, u.path, "an earlier change of its mark is still unanswered")
-		}
 		return u.failure
 	}
 	known := !u.forgotten

@@ -51,3 +51,36 @@ func TestAMarkInDoubtHoldsUpNobodyWhoseTokenIsDenied(t *testing.T) {
 	wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrDenied)
 	wantCode(t, second(w.Sync()), client.ErrDenied)
 }
+
+// The client cannot ask until the outcome has been forgotten. Only a file that has not changed can tell it then.
+func TestAFinishWhoseOutcomeIsForgottenFinishesForNoOther(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var checks []func()
+	for name, story := range map[string]struct{ loseWrite, dead bool }{
+		"/answer": {}, "/write": {loseWrite: true}, "/answer, dead": {dead: true}, "/write, dead": {loseWrite: true, dead: true},
+	} {
+		var s saboteur
+		c := dialWith(t, cluster, s.use)
+		path := strings.Repeat("/d", api.MaxClaimDepth) + name
+		put(t, c, path)
+		if story.dead {
+			must(t)(c.Begin().Mark(c.NewMark(), path, false).Commit(ctx))
+		}
+		m := c.NewMark()
+		must(t)(c.Begin().Mark(m, path, false).Commit(ctx))
+		s.mu.Lock()
+		s.answers = []api.Code{client.ErrUnknown, client.ErrDenied, client.ErrDenied}
+		s.loseWrite = story.loseWrite
+		s.mu.Unlock()
+		wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrUnknown)
+		checks = append(checks, func() {
+			must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
+			wantUnfinished(t, c, path, story.dead)
+		})
+	}
+	forgetOutcomes(t, cluster)
+	for _, check := range checks {
+		check()
+	}
+}
