@@ -1,0 +1,168 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+)
+
+// A file only counts its writers. One that has no claim gives up its place by taking one off that count, so it
+// must know whether it is counted: otherwise it takes the place of a writer who died, and a part passes for the whole.
+//
+// So when a write that changes a mark ends in ErrUnknown, the client goes on asking what became of it, as doubt.go describes.
+// Its sequence stays awaited meanwhile, or the client's other writes would have the servers drop the outcome.
+// The Mark makes no further change until it has the answer.
+
+// inquiry is the error of such a write, and later its answer.
+type inquiry struct {
+	error
+	sent doubt
+
+	done      chan struct{} // The fields below may be used once it is closed.
+	applied   uint64        // This version applied the write, unless it is 0.
+	forgotten bool          // Nobody knows any more whether one did, but none will.
+	failure   error         // This kept the servers from being asked.
+}
+
+// ask makes one attempt to get the answer.
+func (q *inquiry) ask(ctx context.Context, c *Client) {
+	d := q.sent
+	outcome, err := c.ask(ctx, &d)
+	q.applied = outcome.GetVersion()
+	q.forgotten = d.forgotten
+	q.failure = err
+}
+
+func (q *inquiry) Unwrap() error { return q.error }
+
+func changesMark(op *api.Op) bool { return op.GetMark() != nil && !op.GetMark().GetAbandon() }
+
+// inquire takes over the sequence of a write that has ended in doubt with err, if it changes a mark.
+func (w *write) inquire(err error) error {
+	const pause = time.Second
+	if !slices.ContainsFunc(w.message.Ops, changesMark) {
+		return err
+	}
+	c, sequences := w.client, w.sequences
+	sent := *doubt{}.identify(w)
+	q := &inquiry{error: err, done: make(chan struct{}), sent: sent}
+	w.message.Sequence = 0
+	go func() {
+		defer sequences.close(sent.Sequence)
+		defer close(q.done)
+		q.ask(c.link.ctx, c)
+		for api.CodeOf(q.failure).Transient() && retry.Sleep(c.link.ctx, pause) {
+			q.ask(c.link.ctx, c)
+		}
+	}()
+	return q
+}
+
+// unsureChange is a change of a mark that ended in ErrUnknown.
+type unsureChange struct {
+	*inquiry
+	path    string // It is empty if the change named only the claim.
+	finish  bool
+	counted bool // The file counted the writer before.
+}
+
+// doubtChange notes a change that has ended with err, if it may have been applied.
+func (m *Mark) doubtChange(err error, change unsureChange) {
+	if q, ok := errors.AsType[*inquiry](err); ok {
+		change.inquiry = q
+		m.unsure = &change
+	}
+}
+
+// settle waits until the Mark knows whether its file counts it.
+func (m *Mark) settle(ctx context.Context) error {
+	u := m.unsure
+	if u == nil {
+		return nil
+	}
+	c := m.client
+	ctx, cancel := c.link.config.bound(ctx)
+	defer cancel()
+	unanswered := api.Errorf(ErrUnavailable, u.path, "an earlier change of its mark is still unanswered")
+	select {
+	case <-u.done:
+	case <-ctx.Done():
+		return gaveUp(ctx, unanswered)
+	}
+	if u.failure != nil {
+		u.ask(ctx, c)
+	}
+	if errors.Is(u.failure, ErrUnknown) { // The caller would take that for the outcome of its next change.
+		return unanswered
+	}
+	if u.failure != nil {
+		return u.failure
+	}
+	known := !u.forgotten
+	if u.forgotten {
+		var err error
+		known, err = c.unchangedSince(ctx, u.path, u.sent.Since)
+		if err != nil {
+			return err
+		}
+	}
+	m.learn(known)
+	return nil
+}
+
+// unchangedSince reports whether it is certain that the file at path, with its count of writers, is as it was at a version.
+func (c *Client) unchangedSince(ctx context.Context, path string, since uint64) (bool, error) {
+	now, err := c.Stat(ctx, path)
+	if api.CodeOf(err).Transient() {
+		return false, err
+	}
+	return err == nil && max(now.Changed, now.PathAttached) <= since, nil
+}
+
+// learn takes in the answer about the change in doubt. If that is not known, the writer takes nobody's place, and may leave its own behind.
+func (m *Mark) learn(known bool) {
+	u := m.unsure
+	m.unsure = nil
+	switch {
+	case !known && (u.finish || !u.counted):
+		m.Forget()
+	case u.applied != 0 && u.finish:
+		m.leaveLease()
+		m.unclaimed = false
+	case u.applied != 0 || !known:
+		m.unclaimed = m.lease == nil
+		if !u.counted {
+			m.since = u.applied
+		}
+	case !u.counted || m.unclaimed:
+		m.leaveLease() // It was taken for this change.
+	}
+}
+
+// progress tells how the file counts the writer, without waiting.
+func (m *Mark) progress(open bool) progress {
+	u := m.unsure
+	if u == nil {
+		return progress{Open: open, Marked: m.Set(), Since: m.since}
+	}
+	select {
+	case <-u.done:
+		if u.failure == nil && !u.forgotten {
+			m.learn(true)
+			return m.progress(open)
+		}
+	default:
+	}
+	p := progress{Open: open, Marked: u.counted, Since: m.since}
+	if u.counted == u.finish {
+		d := u.sent
+		d.Path = rawName(u.path)
+		d.Finishes = u.finish
+		p.Change = &d
+	}
+	return p
+}
