@@ -24,7 +24,8 @@ func TestTheSharedPassHidesNoEvent(t *testing.T) {
 				c := &commitlog.Commit{Changes: []namespace.Change{change}}
 				c.Number = number
 				for _, watched := range paths {
-					if want := len(eventsOf(c, watched)) > 0; touched.mayConcern(c, watched) != want {
+					events, _, _ := eventsOf(c, watched, nil)
+					if want := len(events) > 0; touched.mayConcern(c, watched) != want {
 						t.Errorf("a move from %s to %s, with %d parents, watched at %s: want %v", from, to, parents, watched, want)
 					}
 				}

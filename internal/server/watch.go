@@ -3,6 +3,8 @@ package server
 import (
 	"cmp"
 	"context"
+	"iter"
+	"math"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -19,6 +21,9 @@ const (
 	// watchPulse is how long it may go untold of fewer, which would in time leave its place behind the horizon.
 	// A watch that has had no commit for this long also makes sure that there is none.
 	watchPulse = time.Second
+
+	// An event takes about eventBytes of memory. Up to fewEvents of one commit are made without a charge.
+	eventBytes, fewEvents = 160, 256
 )
 
 // Watch implements api.TreeServer.
@@ -34,9 +39,10 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 	if err != nil {
 		return err
 	}
-	at := cmp.Or(req.GetAfter(), state.Number)
-	if at > state.Number {
-		return api.Errorf(api.Code_INVALID, "", "there is no version %d yet; the newest is %d", at, state.Number)
+	newest := state.Number // A watch may last for weeks, so it keeps no state, which would keep a whole tail.
+	at := cmp.Or(req.GetAfter(), newest)
+	if at > newest {
+		return api.Errorf(api.Code_INVALID, "", "there is no version %d yet; the newest is %d", at, newest)
 	}
 	err = stream.Send(&api.Events{Through: at})
 	if err != nil {
@@ -45,7 +51,7 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 	told, toldAt := at, time.Now()
 	pass := access.From(ctx)
 	tell := func(events []*api.Event, through uint64) error {
-		caughtUp := told < state.Number && through >= state.Number // A reader of the history learns so that it has seen all.
+		caughtUp := told < newest && through >= newest // A reader of the history learns so that it has seen all.
 		due := through >= told+watchQuiet || through > told && time.Since(toldAt) >= watchPulse
 		if len(events) == 0 && !due && !caughtUp {
 			return nil
@@ -54,29 +60,48 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 		return stream.Send(&api.Events{Events: events, Through: through})
 	}
 	feed := t.replica.Feed(req.GetPath(), at)
+	feed.Memory = pass.NewHolding()
+	defer feed.Memory.Close()
 	for {
 		commits, through, err := t.nextOrPulse(ctx, feed, at)
 		if err != nil {
 			return api.AsError(err)
 		}
-		for _, c := range commits {
-			if !t.touched.mayConcern(c, req.GetPath()) {
-				continue
-			}
-			err = tell(eventsOf(c, req.GetPath()), c.Number)
-			if err != nil {
-				return api.AsError(err)
-			}
-		}
-		at = through
-		err = tell(nil, through)
+		at, err = t.tellOf(feed, req.GetPath(), commits, through, tell)
 		if err != nil {
 			return api.AsError(err)
 		}
-		if rest := pass.WatcherRest(); rest > 0 && through+watchQuiet > t.replica.Current().Number {
+		feed.Memory.Release(math.MaxInt64)
+		if rest := pass.WatcherRest(); rest > 0 && at == through && at+watchQuiet > t.replica.Current().Number {
 			retry.Sleep(ctx, rest)
 		}
 	}
+}
+
+// tellOf passes on the events of commits that a feed has returned, and returns the version that it has got to.
+// Telling waits for a client that does not read. Meanwhile nothing is kept that its token is not charged for.
+func (t *core) tellOf(feed *replica.Feed, watched string, commits []*commitlog.Commit, through uint64, tell func([]*api.Event, uint64) error) (uint64, error) {
+	for _, c := range commits {
+		if !t.touched.mayConcern(c, watched) {
+			continue
+		}
+		events, charged, err := eventsOf(c, watched, feed.Memory)
+		if err != nil {
+			return 0, err
+		}
+		if len(events) == 0 {
+			continue
+		}
+		version := c.Number
+		if feed.GiveBack(version) {
+			return version, tell(events, version)
+		}
+		if err := tell(events, version); err != nil {
+			return 0, err
+		}
+		feed.Memory.Release(charged)
+	}
+	return through, tell(nil, through)
 }
 
 // nextOrPulse is Next for a feed that has come to a version, but returns without a commit if none comes soon.
@@ -91,34 +116,51 @@ func (t *core) nextOrPulse(ctx context.Context, feed *replica.Feed, at uint64) (
 	return nil, at, cmp.Or(err, ctx.Err())
 }
 
-func eventsOf(c *commitlog.Commit, watched string) (events []*api.Event) {
-	for i := range c.Changes {
-		change := &c.Changes[i]
-		if change.Type == namespace.ToTrash {
-			continue
-		}
-		// Whatever but an update or a patch happens to an ancestor changes what the path leads to.
-		concerns := func(path string) bool {
-			return api.Within(path, watched) || change.Type != namespace.Update && change.Type != namespace.Patch && api.Within(watched, path)
-		}
-		event := func(path string) *api.Event {
-			e := &api.Event{Version: c.Number, TimeMs: c.TimeMs, Who: change.Who, Type: change.Type, Path: path, From: change.From}
-			if change.Type == namespace.Put {
-				e.Kind = change.Entry.Kind()
+// eventsOf charges for many events before it makes them, since each of thousands of watchers makes its own. It returns that charge.
+func eventsOf(c *commitlog.Commit, watched string, memory *access.Holding) (events []*api.Event, charged int64, err error) {
+	for change, path := range concerning(c, watched) {
+		if len(events) == fewEvents {
+			var count int64
+			for range concerning(c, watched) {
+				count++
 			}
-			if change.Type == namespace.Patch {
-				e.Intact = api.MaxFile
-				for _, edit := range change.Edits {
-					e.Intact = min(e.Intact, edit.Offset)
+			charged, err = memory.TakePiece(count*eventBytes, true)
+			if err != nil {
+				return nil, 0, err
+			}
+		}
+		e := &api.Event{Version: c.Number, TimeMs: c.TimeMs, Who: change.Who, Type: change.Type, Path: path, From: change.From}
+		if change.Type == namespace.Put {
+			e.Kind = change.Entry.Kind()
+		}
+		if change.Type == namespace.Patch {
+			e.Intact = api.MaxFile
+			for _, edit := range change.Edits {
+				e.Intact = min(e.Intact, edit.Offset)
+			}
+		}
+		events = append(events, e)
+	}
+	return events, charged, nil
+}
+
+// concerning yields the change and the path of each event that a commit has for a watcher.
+func concerning(c *commitlog.Commit, watched string) iter.Seq2[*namespace.Change, string] {
+	return func(yield func(*namespace.Change, string) bool) {
+		for i := range c.Changes {
+			change := &c.Changes[i]
+			if change.Type == namespace.ToTrash {
+				continue
+			}
+			// Whatever but an update or a patch happens to an ancestor changes what the path leads to.
+			concerns := func(path string) bool {
+				return api.Within(path, watched) || change.Type != namespace.Update && change.Type != namespace.Patch && api.Within(watched, path)
+			}
+			for _, path := range change.Paths() {
+				if (concerns(path) || change.Type == namespace.Move && concerns(change.From)) && !yield(change, path) {
+					return
 				}
-			}
-			return e
-		}
-		for _, path := range change.Paths() {
-			if concerns(path) || change.Type == namespace.Move && concerns(change.From) {
-				events = append(events, event(path))
 			}
 		}
 	}
-	return events
 }

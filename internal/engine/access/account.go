@@ -211,17 +211,45 @@ func (h *Holding) Want(bytes int64) bool {
 func (h *Holding) resize(bytes, limit int64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	return h.grow(bytes-h.bytes, limit)
+}
+
+// grow needs h.mu.
+func (h *Holding) grow(more, limit int64) bool {
 	if h.closed {
 		return true
 	}
-	memory, more := &h.account.memory, bytes-h.bytes
+	memory := &h.account.memory
 	held := memory.held.Add(more)
 	if more > 0 && held > limit {
 		memory.held.Add(-more)
 		return false
 	}
-	h.bytes = bytes
+	h.bytes += more
 	return true
+}
+
+// TakePiece adds to the charge of a call for a piece of the log, and returns how much. A piece that the call can do without
+// has the limit of Want. One that it needs has that of Need. It cannot be split, so it counts for no more than is sure to fit some day.
+func (h *Holding) TakePiece(bytes int64, needed bool) (int64, error) {
+	if h == nil {
+		return 0, nil
+	}
+	a := h.account
+	limit := a.memory.limit / 2
+	if needed {
+		limit = a.bulkLimit()
+		bytes = min(bytes, a.memory.limit/8)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch {
+	case h.grow(bytes, limit):
+		return bytes, nil
+	case needed:
+		return 0, a.refuse(&a.memory)
+	}
+	return 0, a.memory.refusal
 }
 
 // Force charges bytes that are held already, such as those of a refusal. It

@@ -32,12 +32,17 @@ func (c *Commit) Idle() bool { return len(c.Changes)+len(c.Rows)+len(c.Outcomes)
 
 // Weight returns about how much memory c takes as part of a tail, with the entries that it makes. The nodes that it copies are counted by a Draft.
 func (c *Commit) Weight() int {
-	const perChange = 256
-	weight := c.Size + perChange*(len(c.Changes)+len(c.Rows)+len(c.Outcomes))
+	weight := c.DecodedSize()
 	for i := range c.Changes {
 		weight += c.Changes[i].Weight()
 	}
 	return weight
+}
+
+// DecodedSize returns about how much memory c itself takes.
+func (c *Commit) DecodedSize() int {
+	const perChange = 256
+	return c.Size + perChange*(len(c.Changes)+len(c.Rows)+len(c.Outcomes))
 }
 
 // Trim lets go of the room that was made for writes which were undone or postponed. A tail would keep it, and Weight does not count it.

@@ -3,10 +3,7 @@ package commitlog
 import (
 	"context"
 	"sort"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
@@ -60,50 +57,6 @@ func (l Log) Between(ctx context.Context, s *State, after, last uint64) ([]*Comm
 		return nil, err
 	}
 	return l.Ancestry(ctx, after, c)
-}
-
-// Following is Between for a long stretch whose size is unknown. It starts from
-// the oldest commit, and ends early once it has about maxBytes, or half of its time is gone.
-func (l Log) Following(ctx context.Context, s *State, after, last uint64, maxBytes int64) ([]*Commit, error) {
-	const parallel = 128
-	if after >= s.Base {
-		return l.Between(ctx, s, after, last)
-	}
-	began := time.Now()
-	deadline, limited := ctx.Deadline()
-	b, commits := l.Catalog(ctx, s), make([]*Commit, last-after)
-	var size atomic.Int64
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(parallel)
-	count := 0
-	for ; count < len(commits); count++ {
-		late := limited && time.Since(began) > time.Until(deadline)
-		if count > 0 && (late || size.Load() >= maxBytes || ctx.Err() != nil) {
-			break
-		}
-		i := count
-		g.Go(func() error {
-			id, err := IDAt(b, after+1+uint64(i))
-			if err != nil {
-				return err
-			}
-			commits[i], err = l.Commit(ctx, id)
-			if err != nil {
-				return err
-			}
-			size.Add(int64(commits[i].Size))
-			return nil
-		})
-	}
-	if err := g.Wait(); err != nil {
-		return nil, err
-	}
-	for i := 1; i < count; i++ {
-		if c := commits[i]; c.Parent != commits[i-1].ID {
-			return nil, api.Errorf(api.Code_CORRUPT, "", "commit %d is not the parent of %d", c.Number-1, c.Number)
-		}
-	}
-	return commits[:count], nil
 }
 
 // DecodeNamedTree reads a row of catalog.NamedTrees. The version is its own base.

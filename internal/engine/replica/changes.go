@@ -8,6 +8,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -29,10 +30,14 @@ const (
 // A day has millions of commits, and most paths are touched by few. But each checkpoint's
 // tree tells when the path last changed before it, and so rules out all the commits in between.
 type Feed struct {
+	// Memory is charged for the commits that Next reads from the store, until the caller releases it. It may be nil.
+	Memory *access.Holding
+
 	replica *Replica
 	path    string
 	at      uint64 // The feed has dealt with the commits up to this one.
 	stride  uint64
+	inTail  bool // The last commits that Next returned are the server's own, and nobody is charged for them.
 
 	searchAt  uint64 // The next search for a quiet stretch starts here.
 	searchGap uint64
@@ -64,13 +69,28 @@ func (f *Feed) Next(ctx context.Context) (commits []*commitlog.Commit, through u
 		return nil, f.at, nil
 	}
 
-	commits, err = f.replica.log.Following(ctx, s, f.at, min(s.Number, f.at+f.stride), strideBytes)
+	last := min(s.Number, f.at+f.stride)
+	f.inTail = f.at >= s.Base
+	if f.inTail {
+		commits, err = f.replica.log.Between(ctx, s, f.at, last)
+	} else {
+		commits, err = f.readStride(ctx, s, last)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
 	f.at += uint64(len(commits))
 	f.stride = min(max(2*uint64(len(commits)), minStride), maxStride)
 	return commits, f.at, nil
+}
+
+// GiveBack is for a caller who may now have to wait. If the commits that Next returned are charged to nobody,
+// it reports that the caller must let go of them all, and Next will return those after version again.
+func (f *Feed) GiveBack(version uint64) bool {
+	if f.inTail {
+		f.at = version
+	}
+	return f.inTail
 }
 
 // skip moves on as far as the stamps show that nothing has happened to the path.

@@ -42,7 +42,8 @@ type Replica struct {
 	wake         chan struct{}
 	readIndex    readIndex
 	versionCache versionCache
-	missed       commitlog.ID // the last target that Run failed to reach
+	decoders     chan struct{} // It has a slot for each commit that is being decoded for a Feed.
+	missed       commitlog.ID  // the last target that Run failed to reach
 
 	mu      sync.Mutex
 	target  commitlog.ID       // the newest head known to be confirmed
@@ -57,6 +58,7 @@ func New(log commitlog.Log, reg register.Register, logger *slog.Logger) *Replica
 		log:             log, loader: commitlog.Loader{Log: log}, register: reg, logger: logger,
 		wake: make(chan struct{}, 1), changed: make(chan struct{}),
 		readIndex:    readIndex{wake: make(chan struct{}, 1)},
+		decoders:     make(chan struct{}, maxDecoders),
 		versionCache: versionCache{builders: make(chan struct{}, maxBuilders)},
 	}
 }
