@@ -15,7 +15,7 @@ import (
 const lockWait = 2 * time.Second
 
 func (c *call) answerLock(read func(context.Context) (*api.LockState, error)) {
-	go func() {
+	c.spawn(func() {
 		ctx, cancel := context.WithTimeout(c.session.ctx, readTimeout)
 		defer cancel()
 		state, err := read(ctx)
@@ -25,7 +25,7 @@ func (c *call) answerLock(read func(context.Context) (*api.LockState, error)) {
 		}
 		c.response.Response = &api.Response_LockState{LockState: state}
 		c.finish()
-	}()
+	})
 }
 
 // awaitLock looks again at each change of the owner's row, until it no longer waits.

@@ -50,7 +50,7 @@ func (c *call) serve(at *api.At, quick bool, look lookup) {
 	t := c.session.tree
 	c.session.server.reads.Add(1)
 	if at.GetWhich() != nil || !quick {
-		go c.serveSlowly(at, nil, look)
+		c.spawn(func() { c.serveSlowly(at, nil, look) })
 		return
 	}
 	t.replica.WithLatest(func(s *commitlog.State, err error) {
@@ -61,7 +61,7 @@ func (c *call) serve(at *api.At, quick bool, look lookup) {
 		case err == nil:
 			c.finish()
 		case errors.Is(err, block.ErrCold):
-			go c.serveSlowly(at, s, look)
+			c.spawn(func() { c.serveSlowly(at, s, look) })
 		default:
 			c.fail(err)
 		}

@@ -21,6 +21,9 @@ import (
 // callBytes is about what a request holds beside its own bytes and those of a large answer.
 const callBytes = 1 << 10
 
+// stackBytes is about what a request holds beyond callBytes if it has a goroutine of its own.
+const stackBytes = 6 << 10
+
 // smallRequest is the size up to which a request has too few elements to be worth counting.
 const smallRequest = 256
 
@@ -80,6 +83,15 @@ func (c *call) charge(size int64) *api.Error {
 	}
 	c.charged += size
 	return nil
+}
+
+// spawn goes on with a request that may have to wait, unless the token has no room for that.
+func (c *call) spawn(rest func()) {
+	if refusal := c.charge(stackBytes); refusal != nil {
+		c.fail(refusal)
+		return
+	}
+	go rest()
 }
 
 // chargeAttrs charges for the map of an entry's attributes, which can take ten times their encoded size.

@@ -29,13 +29,13 @@ func (c *call) write(w *api.Write, size int) {
 		se.tree.submit(req, c.answer)
 		return
 	}
-	go func() {
+	c.spawn(func() {
 		if err := se.tree.prepareExternals(se.ctx, req, c.charge); err != nil {
 			c.answer(&api.Outcome{Error: err})
 			return
 		}
 		se.tree.submit(req, c.answer)
-	}()
+	})
 }
 
 func (c *call) answer(outcome *api.Outcome) {
