@@ -75,10 +75,18 @@ func (t *core) resolveWithState(ctx context.Context, at *api.At, dir string) (*c
 	return &s.Version, s, nil
 }
 
+// catalogOf returns nil if there is no state. The result keeps nothing else of the state alive.
+func catalogOf(latest *commitlog.State) *catalog.Tree {
+	if latest == nil {
+		return nil
+	}
+	return new(latest.Catalog)
+}
+
 // addWriter tells who is writing the entry at path, if it is unfinished and latest is not nil.
-func addWriter(src block.Source, latest *commitlog.State, path string, e *api.Entry) (err error) {
+func addWriter(src block.Source, latest *catalog.Tree, path string, e *api.Entry) (err error) {
 	if latest != nil && e.GetUnfinished() {
-		e.Writer, err = claims.Writer(catalog.Open(src, latest.Catalog), path)
+		e.Writer, err = claims.Writer(catalog.Open(src, *latest), path)
 	}
 	return err
 }

@@ -57,18 +57,26 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 	if err != nil {
 		return err
 	}
+	dir, err := t.streamingReader(ctx).Lookup(v.Root, req.GetPath())
+	if err != nil {
+		return t.explain(ctx, req.GetAt(), v.Number, err)
+	}
+	if !dir.IsDir() {
+		return &api.Error{Code: api.Code_NOT_DIRECTORY, Path: req.GetPath()}
+	}
+	of := listed{version: v.Number, dir: dir.Entry, catalog: catalogOf(latest)}
 	memory := access.From(ctx).NewHolding()
 	defer memory.Close()
 	// Sending a page, which encodes it, takes as long as filling one.
 	for page, err := range readahead.By(ctx, 2, func(ctx context.Context) iter.Seq2[*api.Page, error] {
 		return func(yield func(*api.Page, error) bool) {
-			if err := list(t.streamingReader(ctx), v, latest, req, memory, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
+			if err := list(t.streamingReader(ctx), of, req, memory, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
 				yield(nil, err)
 			}
 		}
 	}) {
 		if err != nil {
-			return t.explain(ctx, req.GetAt(), v, err)
+			return t.explain(ctx, req.GetAt(), of.version, err)
 		}
 		if err := stream.Send(page); err != nil {
 			return err
@@ -90,21 +98,21 @@ func checkCursor(req *api.ListRequest) error {
 	return nil
 }
 
-func list(r namespace.Reader, v *commitlog.Version, latest *commitlog.State, req *api.ListRequest, budget namespace.Budget, send func(*api.Page) bool) error {
-	dir, err := r.Lookup(v.Root, req.GetPath())
-	if err != nil {
-		return err
-	}
-	if !dir.IsDir() {
-		return &api.Error{Code: api.Code_NOT_DIRECTORY, Path: req.GetPath()}
-	}
-	page, size, count := &api.Page{Version: v.Number}, 0, uint64(0)
-	for e, err := range r.List(dir.Entry, namespace.Listing{After: req.GetAfter(), Recursive: req.GetRecursive(), Budget: budget}) {
+// listed is all that a listing keeps of its version. It goes at its caller's pace, and the version itself would keep a whole tail alive.
+type listed struct {
+	version uint64
+	dir     *namespace.Entry
+	catalog *catalog.Tree // It is set for a linearizable listing alone.
+}
+
+func list(r namespace.Reader, of listed, req *api.ListRequest, budget namespace.Budget, send func(*api.Page) bool) error {
+	page, size, count := &api.Page{Version: of.version}, 0, uint64(0)
+	for e, err := range r.List(of.dir, namespace.Listing{After: req.GetAfter(), Recursive: req.GetRecursive(), Budget: budget}) {
 		if err != nil {
 			return err
 		}
 		if size >= pageBytes {
-			next := &api.Page{Version: v.Number, Entries: make([]*api.Entry, 0, len(page.Entries))}
+			next := &api.Page{Version: of.version, Entries: make([]*api.Entry, 0, len(page.Entries))}
 			if !send(page) {
 				return nil
 			}
@@ -112,7 +120,7 @@ func list(r namespace.Reader, v *commitlog.Version, latest *commitlog.State, req
 		}
 		entry := e.Describe(e.Name)
 		if entry.GetUnfinished() {
-			if err := addWriter(r.Source, latest, api.Join(req.GetPath(), e.Name), entry); err != nil {
+			if err := addWriter(r.Source, of.catalog, api.Join(req.GetPath(), e.Name), entry); err != nil {
 				return err
 			}
 		}
@@ -145,11 +153,12 @@ func (s *Server) Diff(req *api.DiffRequest, stream api.Tree_DiffServer) error {
 	if err != nil {
 		return err
 	}
+	fromNumber, toNumber := from.Number, to.Number // Like a listing, a diff keeps only its directories.
 	err = diff(t.streamingReader(ctx), from, to, path, stream)
-	if fromErr := t.explain(ctx, req.GetFrom(), from, err); api.CodeOf(fromErr) == api.Code_EXPIRED {
+	if fromErr := t.explain(ctx, req.GetFrom(), fromNumber, err); api.CodeOf(fromErr) == api.Code_EXPIRED {
 		return fromErr
 	}
-	return t.explain(ctx, req.GetTo(), to, err)
+	return t.explain(ctx, req.GetTo(), toNumber, err)
 }
 
 func diff(r namespace.Reader, from, to *commitlog.Version, path string, stream api.Tree_DiffServer) error {

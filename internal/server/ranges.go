@@ -48,7 +48,7 @@ func (r *rangeCopier) fill(ctx context.Context, from *api.FileRange, external *c
 	}
 	list, err := r.reader(ctx).Slice(v.Root, from, r.extents)
 	if err != nil {
-		return r.explain(ctx, from.GetAt(), v, err)
+		return r.explain(ctx, from.GetAt(), v.Number, err)
 	}
 	if refusal := r.charge(copyBytes(list)); refusal != nil {
 		return refusal

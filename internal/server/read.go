@@ -80,7 +80,7 @@ func (c *call) serveSlowly(at *api.At, latest *commitlog.State, look lookup) {
 		v = &latest.Version
 	}
 	if err == nil {
-		err = t.explain(c.session.ctx, at, v, look(view{t.reader(ctx), v, ctx, true, latest}))
+		err = t.explain(c.session.ctx, at, v.Number, look(view{t.reader(ctx), v, ctx, true, latest}))
 	}
 	if err != nil {
 		c.fail(err)
@@ -90,13 +90,13 @@ func (c *call) serveSlowly(at *api.At, latest *commitlog.State, look lookup) {
 }
 
 // explain is Replica.Explain, except that the newest version cannot expire: there is always another.
-func (t *core) explain(ctx context.Context, at *api.At, v *commitlog.Version, err error) error {
+func (t *core) explain(ctx context.Context, at *api.At, version uint64, err error) error {
 	if err == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	err = t.replica.Explain(ctx, v.Number, err)
+	err = t.replica.Explain(ctx, version, err)
 	if _, lagging := at.GetWhich().(*api.At_AtLeast); (lagging || at.GetWhich() == nil) && errors.Is(err, api.Code_EXPIRED) {
 		return api.Errorf(api.Code_UNAVAILABLE, "", "the read was overtaken by the collector")
 	}
@@ -140,7 +140,7 @@ func (c *call) stat(req *api.Stat) {
 					return err
 				}
 			}
-			if err := addWriter(v.Source, v.latest, path, stats.Found[i].GetEntry()); err != nil {
+			if err := addWriter(v.Source, catalogOf(v.latest), path, stats.Found[i].GetEntry()); err != nil {
 				return err
 			}
 			if req.GetLastBody() && i == len(paths)-1 && refusal == nil && found.Form == namespace.Small && !stats.Found[i].Entry.GetUnfinished() {
@@ -196,7 +196,7 @@ func (c *call) read(req *api.Read) {
 		if refusal := c.chargeAttrs(content.GetEntry()); refusal != nil {
 			return refusal
 		}
-		if err := addWriter(v.Source, v.latest, req.GetPath(), content.GetEntry()); err != nil {
+		if err := addWriter(v.Source, catalogOf(v.latest), req.GetPath(), content.GetEntry()); err != nil {
 			return err
 		}
 		start := min(req.GetOffset(), found.Size)

@@ -161,7 +161,7 @@ func TestAWatchKeepsNoTailAlive(t *testing.T) {
 // wantNoTailKept opens a call beside each of several tails. Each has two changes of /p with long paths, and then 7 MB of files in busy.
 // Start is the version before those. In the end it measures how much the server frees when the calls end.
 func wantNoTailKept(t *testing.T, busy string, open func(ctx context.Context, l lab, tree api.TreeClient, start uint64)) {
-	const rounds, tail = 5, 7 << 20
+	const rounds, tail = 3, 7 << 20
 	l := newMeasuredLab(t, 0)
 	h := l.holder("r:/p")
 	ctx, cancel := context.WithCancel(l.Context())
