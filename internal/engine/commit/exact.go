@@ -139,12 +139,14 @@ func (b *batch) mustWait(p *pending) bool {
 
 // wait leaves p for a later commit. It keeps its place if it has waited before.
 func (b *batch) wait(p *pending) {
-	if p.ticket == 0 && !b.sequencer.queue.issueTicket(p) {
-		b.sequencer.Shed.Add(1)
-		p.fail(api.Errorf(api.Code_OVERLOADED, "", "too many writes are waiting for their turn at the same paths"))
+	if p.ticket != 0 {
+		b.postponed = append(b.postponed, p)
 		return
 	}
-	b.postponed = append(b.postponed, p)
+	if !b.sequencer.queue.joinWaiting(p) {
+		b.sequencer.Shed.Add(1)
+		p.fail(api.Errorf(api.Code_OVERLOADED, "", "too many writes are waiting for their turn at the same paths"))
+	}
 }
 
 // fillWithWaiting applies those of the writes that have waited whose turn has come. It reports whether there is room for new ones.

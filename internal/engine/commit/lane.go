@@ -39,8 +39,12 @@ func (l *lane) full(who string, limit int) bool {
 	if l.bytes <= limit {
 		return false
 	}
+	return l.bytes > 2*limit || !l.modest(who, limit)
+}
+
+func (l *lane) modest(who string, limit int) bool {
 	f := l.byToken[who]
-	return l.bytes > 2*limit || f != nil && f.bytes > limit/modestShare
+	return f == nil || f.bytes <= limit/modestShare
 }
 
 // charge counts a request, and returns the flow that it belongs in.

@@ -164,16 +164,19 @@ func (q *queue) giveBack(taken ...*pending) {
 	}
 }
 
-// issueTicket gives a request its place among those that wait for a later commit, unless its token has too many there.
-func (q *queue) issueTicket(p *pending) bool {
+// joinWaiting puts a request behind those that wait for a later commit, unless its token has too many there. They
+// may leave at only one a commit, so each counts at once: a token that overshot the limit would keep the others out for minutes.
+func (q *queue) joinWaiting(p *pending) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.waiting.full(p.who, q.limit/waitingShare) {
+	limit := q.limit / waitingShare
+	if q.waiting.full(p.who, limit) || q.waiting.bytes+p.size > limit && !q.waiting.modest(p.who, limit) {
 		return false
 	}
 	q.tickets++
 	p.ticket = q.tickets
 	p.turn = q.tickets
+	q.waiting.push(p)
 	return true
 }
 

@@ -149,12 +149,17 @@ func (s *spending) exhausted(who string) bool {
 func (b *batch) giveBackPostponed() {
 	const patience = 4
 	slices.SortStableFunc(b.postponed, func(p, q *pending) int { return cmp.Compare(p.arrival, q.arrival) })
+	var others []*pending
 	for _, p := range b.postponed {
+		joined := false
 		if p.passed >= patience && p.ticket == 0 {
-			b.sequencer.queue.issueTicket(p) // If there is no room there, older writes of its token are draining.
+			joined = b.sequencer.queue.joinWaiting(p) // If there is no room there, older writes of its token are draining.
+		}
+		if !joined {
+			others = append(others, p)
 		}
 	}
-	b.sequencer.queue.giveBack(b.postponed...)
+	b.sequencer.queue.giveBack(others...)
 }
 
 // attemptAndCharge is attempt, for a token that has not had its share of the batch.
