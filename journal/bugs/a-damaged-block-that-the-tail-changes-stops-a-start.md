@@ -18,10 +18,12 @@ An old version whose replay meets a damaged block is opened in the same way.
 **Tests.** `TestADamagedDirectoryThatTheTailChangesDoesNotStopAStart` and `skipped_tail_test.go` in `engine/commit`, and `TestDiscardGivesUpABlockThatTheTailChanges` in `cli`.
 `TestSkippingGivesNoWrongAnswer` in `core/namespace` runs random writes on two trees, of which one lacks blocks, and compares lookups, listings, diffs, refusals and salvages.
 
-**Three faults of the first version,** each shown in `skipped_large_directory_test.go`:
+**Four faults of the first versions,** each shown in `skipped_large_directory_test.go`:
 
 - A write beneath an unknown inner node crashed the committer, since `GetDirty` looked for that node's children.
 - A move into a large directory made a whole sound leaf unknown, so a discard would have given up its other files too. Now only the name is.
+- In a small directory that name stood for a whole range. So the later writes beside it were skipped too, and a discard would have given them up.
+  Now it is a loose leaf there too. The cost is that a listing of that directory fails at once, and not when it comes to the name.
 - The log could name a directory that cannot be discarded yet, because one beneath it has unknown names. It now names the deepest.
 
 **What it cost.** A change takes at least 6 bytes more in a commit, before compression, and 48 in memory. Older commits stay readable, but an older binary cannot read the new ones.

@@ -63,7 +63,7 @@ type node[V any] struct {
 	ownsKeys     bool             // most edits leave the keys alone, so copies share them until one does not
 	shared       atomic.Bool      // See Tree.Share.
 	owner        Owner
-	unknown      error                     // If it is set, the node has only a height. See Unknown.
+	unknown      error                     // If it is set, the node has only a height, and a key if it stands for just one. See Unknown.
 	checkpointed atomic.Pointer[block.Ref] // lets a checkpoint write a node once, however many clones share it
 }
 

@@ -37,6 +37,10 @@ func (p *pruner[V]) prune(t Tree[V], from, before string) (Tree[V], error) {
 		return t, nil
 	}
 	n, err := p.load(t)
+	if err != nil && t.Dirty() && len(n.keys) == 1 {
+		from = n.keys[0].Text
+		before = from + "\x00"
+	}
 	if err != nil && (t.Dirty() || t.ref.Blamed(err)) {
 		p.losses = append(p.losses, Loss{t.ref, from, before})
 		return Tree[V]{}, nil

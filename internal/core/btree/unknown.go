@@ -14,44 +14,28 @@ func unknown[V any](height uint8, why error) Tree[V] {
 //
 // It loads nothing, so call Slot first. If that failed at some node, all of that node becomes unknown.
 // Otherwise only key does, and in a buffered leaf parent each leaf that may hold it and is not in memory.
-func (e *Editor[V]) Forget(t *Tree[V], key string, why error) { e.forget(t, key, 0, why) }
+func (e *Editor[V]) Forget(t *Tree[V], key string, why error) {
+	if t.Empty() || t.Dirty() && t.node.unknown == nil && t.node.height == 0 {
+		*t = Tree[V]{node: &node[V]{keys: []Key{{}}, children: []Tree[V]{*t}, height: 1, owner: e.owner}}
+	}
+	e.forget(t, key, 0, why)
+}
 
-// forget is Forget, for a tree that has this height if it cannot be read.
+// forget is Forget, for a tree that has this height if it cannot be read, and is no leaf if it can.
 func (e *Editor[V]) forget(t *Tree[V], key string, height uint8, why error) {
 	if t.node == nil || t.node.unknown != nil {
 		*t = unknown[V](height, why)
 		return
 	}
 	n, _ := e.thaw(t) // A dirty node needs no loading.
-	switch {
-	case n.insertBuffer != nil:
-		e.forgetBuffered(n, key, why)
-	case n.height > 0:
+	if n.height > 1 {
 		e.forget(&n.children[n.childFor(key)], key, n.height-1, why)
-		n.level(e.owner)
-	default:
-		*t = Tree[V]{node: e.cutOut(n, key, why)}
+		return
 	}
-}
-
-// cutOut returns a parent for the keys of a leaf that are below key, an unknown leaf in the place of key, and those above.
-func (e *Editor[V]) cutOut(leaf *node[V], key string, why error) *node[V] {
-	part := func(from, to int) Tree[V] {
-		if from == to {
-			return Tree[V]{}
-		}
-		return Tree[V]{node: &node[V]{keys: leaf.keys[from:to], values: slices.Clone(leaf.values[from:to]), owner: e.owner}}
+	if n.insertBuffer == nil { // Only a loose leaf can stand for one key, and not for a range.
+		n.insertBuffer = &insertBuffer[V]{fingerprints: make([]string, len(n.children))}
 	}
-	next := key + "\x00"
-	below, _ := search(leaf.keys, key)
-	above, _ := search(leaf.keys, next)
-	parent := &node[V]{
-		keys:     []Key{{}, keyOf(key), keyOf(next)},
-		children: []Tree[V]{part(0, below), unknown[V](0, why), part(above, len(leaf.keys))},
-		height:   1, ownsKeys: true, owner: e.owner,
-	}
-	parent.level(e.owner)
-	return parent
+	e.forgetBuffered(n, key, why)
 }
 
 // forgetBuffered leaves no trace of key in a buffered leaf parent, and sends every search for it to an unknown leaf.
@@ -73,7 +57,8 @@ func (e *Editor[V]) forgetBuffered(n *node[V], key string, why error) {
 		}
 	}
 	if !hidden {
-		n.children = append(n.children, unknown[V](0, why))
-		buffer.fingerprints = append(slices.Clip(buffer.fingerprints), Fingerprints([]Key{keyOf(key)}))
+		only := &node[V]{unknown: why, keys: []Key{keyOf(key)}}
+		n.children = append(n.children, Tree[V]{node: only})
+		buffer.fingerprints = append(slices.Clip(buffer.fingerprints), Fingerprints(only.keys))
 	}
 }

@@ -29,6 +29,8 @@ func (e *Editor) Skip(c *Change, why error) (displaced *Entry, err error) {
 	if c.Type == ToTrash {
 		return unknownEntry(c.After, why), nil
 	}
+	e.nodes.Replaying = true
+	defer func() { e.nodes.Replaying = false }()
 	to, err := e.approach(c.Path, 0)
 	if err != nil && !errors.Is(err, api.Code_CORRUPT) {
 		return nil, err

@@ -132,15 +132,18 @@ func (p *skipper) step(op *api.Op, commits bool) {
 	if namespace.Check(op) != nil {
 		return
 	}
+	var refusal error
 	if commits {
-		_, got := p.Do(op)
-		if corrupt(got) {
-			return
-		}
-		if _, want := h.Do(op); api.CodeOf(got) != api.CodeOf(want) {
-			t.Fatalf("{%v} gives %v, want %v", op, got, want)
-		}
-	} else if effect, err := h.Do(op); err == nil && effect.Type != 0 {
+		_, refusal = p.Do(op)
+	}
+	if corrupt(refusal) {
+		return
+	}
+	effect, err := h.Do(op)
+	if commits && api.CodeOf(refusal) != api.CodeOf(err) {
+		t.Fatalf("{%v} gives %v, want %v", op, refusal, err)
+	}
+	if !commits && err == nil && effect.Type != 0 {
 		p.follow(effect)
 	}
 
@@ -150,7 +153,9 @@ func (p *skipper) step(op *api.Op, commits bool) {
 	})
 	for _, dir := range skipDirs {
 		for i := range 64 {
-			p.lookUp(got, want, fmt.Sprintf("%s/%02d", dir, i))
+			path := fmt.Sprintf("%s/%02d", dir, i)
+			p.lookUp(got, want, path)
+			p.wantSpared(gotBefore, got, path, effect.Change)
 		}
 	}
 	for _, path := range []string{"/", "/a", "/b"} {
@@ -194,6 +199,17 @@ func (p *skipper) lookUp(gotRoot, wantRoot *namespace.Entry, path string) {
 	}
 }
 
+// wantSpared checks that a change has not made an entry unknown that it did not touch.
+func (p *skipper) wantSpared(before, after *namespace.Entry, path string, c namespace.Change) {
+	if c.Type != 0 && api.Within(path, c.Path) || c.From != "" && api.Within(path, c.From) {
+		return
+	}
+	_, was := p.Lookup(before, path)
+	if _, err := p.Lookup(after, path); was == nil && err != nil {
+		p.t.Fatalf("after %+v, %s gives %v", c, path, err)
+	}
+}
+
 // checkWritingOut checks that nothing unknown can be checkpointed, and that a salvage brings back nothing stale.
 func (p *skipper) checkWritingOut() {
 	for _, path := range append([]string{"/"}, skipDirs[:5]...) {
@@ -209,6 +225,13 @@ func (p *skipper) checkWritingOut() {
 		}
 		salvaged, _, err := p.Salvage(dir.Entry)
 		must(p.t, err)
+		if _, why := salvaged.FindUnknown(path); why == nil {
+			files := len(p.h.list(salvaged, namespace.Listing{}))
+			salvaged = p.h.checkpointed(salvaged)
+			if stored := len(p.h.list(salvaged, namespace.Listing{})); stored != files {
+				p.t.Fatalf("a salvage of %s has %d entries, and %d once it is stored", path, files, stored)
+			}
+		}
 		all := p.h.list(p.h.stat(path).Entry, namespace.Listing{})
 		for _, e := range p.h.list(salvaged, namespace.Listing{}) {
 			same := func(other namespace.Named) bool {

@@ -95,3 +95,61 @@ func TestTheDeepestUnknownDirectoryIsNamedFirst(t *testing.T) {
 		}
 	})
 }
+
+// The later writes need no damaged block, so a discard must not give them up.
+func TestASkippedMoveSparesTheLaterWritesBesideIt(t *testing.T) {
+	withFanout(t, 8)
+	for _, files := range []int{0, 3, 20, 60} { // These give no node, a leaf, a plain parent and an insert buffer.
+		simulate(t, func(t *testing.T, c *Cluster) {
+			a := c.Lead("a", commit.Options{})
+			a.Do("mkdir /damaged; put /damaged/f 123; mkdir /d")
+			for i := range files {
+				a.Do("put /d/%04d", i)
+			}
+			Checkpoint()
+			c.Flip(childrenOf(t, a, "/damaged").Ref())
+			a.Do("mv /damaged/f /d/moved")
+			a.Do("put /d/later; put /d/next")
+			a.Kill()
+
+			b := c.Lead("b", commit.Options{})
+			Pass(time.Minute)
+			wantLookups(t, b, &b.Latest().Version, api.Code_CORRUPT, "/d/moved")
+			wantLookups(t, b, &b.Latest().Version, api.Code_OK, "/d/later", "/d/next")
+			wantCode(t, b.Send(Write("put /d/other")), api.Code_OK)
+			dir, err := b.Reader().Lookup(b.Latest().Root, "/d")
+			if err != nil {
+				t.Fatal(err)
+			}
+			salvaged, losses, err := b.Reader().Salvage(dir.Entry)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if lost := dir.Files - salvaged.Files; lost != 1 || len(losses) != 1 || losses[0].From != "moved" {
+				t.Errorf("beside %d files, a discard would give up %d, in %+v", files, lost, losses)
+			}
+		})
+	}
+}
+
+// The path of the skipped move leads through the range of an emptied leaf, whose neighbour is unknown.
+func TestASkipDoesNotLookInTheNeighbourOfAnEmptiedLeaf(t *testing.T) {
+	withFanout(t, 8)
+	simulate(t, func(t *testing.T, c *Cluster) {
+		a := c.Lead("a", commit.Options{})
+		a.Do("mkdir /d; %s", eachName("put", 0, 20))
+		Checkpoint()
+		node, err := a.Reader().Root(childrenOf(t, a, "/d"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Flip(node.Children[0].Ref())
+		a.Do("rm /d/0000; %s; mkdir /d/0010; put /d/0010/sound; put /d/0011", eachName("rm", 8, 16))
+		a.Do("mv /d/0001 /d/0010/moved")
+		a.Kill()
+
+		b := c.Lead("b", commit.Options{})
+		Pass(time.Minute)
+		wantLookups(t, b, &b.Latest().Version, api.Code_OK, "/d/0010/sound")
+	})
+}
