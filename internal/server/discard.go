@@ -36,8 +36,12 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 	if !dir.IsDir() {
 		return nil, api.Errorf(api.Code_NOT_DIRECTORY, path, "a damaged file is removed like any other")
 	}
+	stored := fsck.Source(ctx, s.checkConfig(ctx, t), req.GetTimeoutMs())
+	if err := wantLost(stored, v.Missing); err != nil {
+		return nil, err
+	}
 	source := &rescuer{
-		Source:    fsck.Source(ctx, s.checkConfig(ctx, t), req.GetTimeoutMs()),
+		Source:    stored,
 		elsewhere: func(ref *block.Ref) (string, bool) { return t.log.BlockStore.Rescue(ctx, ref) },
 	}
 	salvaged, losses, err := namespace.NewReader(source).Salvage(dir.Entry)
@@ -49,7 +53,7 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 		Rescued: source.count,
 	}
 	for _, loss := range losses[:min(len(losses), maxListedLosses)] {
-		lost := "what was written to a damaged block, or taken from one, since the last checkpoint"
+		lost := "what was written to a damaged or missing block, or taken from one, since the last checkpoint"
 		if loss.Ref != nil {
 			lost = loss.Ref.String()
 		}
@@ -63,6 +67,20 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 		return nil, err
 	}
 	return report, nil
+}
+
+// wantLost gives the store its chance to show the blocks that a replay has not waited for.
+func wantLost(stored block.Source, missing []block.Ref) error {
+	for _, ref := range missing {
+		_, err := block.Bytes(stored, &ref)
+		if err == nil {
+			return api.Errorf(api.Code_CONFLICT, "", "pack %s is back, and the writes that needed it are being replayed: look again in a minute", ref.Pack)
+		}
+		if !ref.Blamed(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // rescuer reads blocks from the store, as a check does. One that the store has lost it takes from any server that still has it.

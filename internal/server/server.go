@@ -63,6 +63,7 @@ type Config struct {
 	History, Trash time.Duration
 	CacheBytes     int64
 	FreshBytes     int64            // see blockstore.Config; zero for the default
+	MissingAfter   time.Duration    // likewise
 	HandoverBytes  int64            // bounds the copies of fresh chunks; zero for the default, negative for none
 	BucketReserve  int64            // bytes to keep in the bucket, and to give up when it is full
 	DiskCache      *diskcache.Cache // may be nil
@@ -250,6 +251,7 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{
 		Layout: id, Store: urgent, Bulk: t.marker.GuardDeletes(bulk), Link: &s.link, Peers: t.peers, Disk: cfg.DiskCache,
 		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2, FreshBytes: cmp.Or(cfg.FreshBytes, freshBytes),
+		MissingAfter: cfg.MissingAfter,
 	})
 	t.replica = replica.New(t.log, t.marker.GuardReads(cfg.Register), cfg.Logger)
 	t.replica.IndexRequestGap = s.serverList.Gap

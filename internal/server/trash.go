@@ -47,7 +47,7 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 		}
 		if api.Within(item.Path, dir) && item.TimeMs >= req.GetSinceMs() {
 			if err := item.Entry.Unknown(); err != nil {
-				return api.Errorf(api.Code_CORRUPT, "", "item %s of the trash: %s", item.ID, api.AsError(err).GetDetail())
+				return api.Errorf(api.CodeOf(err), "", "item %s of the trash: %s", item.ID, api.AsError(err).GetDetail())
 			}
 			if err := stream.Send(describeTrashed(item)); err != nil {
 				return err

@@ -58,6 +58,19 @@ func (r *Ref) Blamed(err error) bool {
 	return errors.Is(err, api.Code_CORRUPT) && strings.HasPrefix(api.AsError(err).GetDetail(), r.String())
 }
 
+// ErrMissing is within the error for a block that the store has not shown for a long time. It may show it yet.
+var ErrMissing = errors.New("the store may have lost it")
+
+// Missing is that error for r.
+func (r *Ref) Missing() error {
+	return fmt.Errorf("%w: %w", api.Errorf(api.Code_UNAVAILABLE, "", "%s is missing from the store", r), ErrMissing)
+}
+
+// Unreadable reports whether err says that a block is damaged or has long been missing, so that waiting for it is no use.
+func Unreadable(err error) bool {
+	return errors.Is(err, api.Code_CORRUPT) || errors.Is(err, ErrMissing)
+}
+
 // A Decoder turns a block's bytes into the form that is worth caching, and
 // estimates the memory that this takes on top of the bytes.
 type Decoder func(data string) (value any, weight int, err error)

@@ -1,11 +1,11 @@
 package namespace
 
-// A server that starts must replay the tail, and a change in it may need a block that has been damaged since. Skip lets it go on:
+// A server that starts must replay the tail, and a change in it may need a block that has been damaged or lost since. Skip lets it go on:
 //
 //	/            exact, with the right totals and stamps
 //	├─ sound     exact
 //	└─ damaged   exact, as an entry
-//	   └─ ?      the names that the change touched, and the rest of their block: every use fails as corrupt
+//	   └─ ?      the names that the change touched, and the rest of their block: every use fails as that block did
 //
 // Invariants:
 //   - Whatever can be read in such a tree is what a server that has the block reads in the same version.
@@ -13,14 +13,14 @@ package namespace
 //   - What is unknown is never written out. The log still has the change, so a replay with a good copy of the block loses nothing.
 
 import (
-	"errors"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
 )
 
-// Skip is Replay, for a change that has failed with why, because a block is damaged.
+// Skip is Replay, for a change that has failed with why, because a block is block.Unreadable.
 // It makes unknown what the change has left at its paths, and brings all that is above them up to date.
 func (e *Editor) Skip(c *Change, why error) (displaced *Entry, err error) {
 	if c.Type != Update && !c.hasTotals() || c.Path == "/" {
@@ -32,7 +32,7 @@ func (e *Editor) Skip(c *Change, why error) (displaced *Entry, err error) {
 	e.nodes.Replaying = true
 	defer func() { e.nodes.Replaying = false }()
 	to, err := e.approach(c.Path, 0)
-	if err != nil && !errors.Is(err, api.Code_CORRUPT) {
+	if err != nil && !block.Unreadable(err) {
 		return nil, err
 	}
 	displaced = to.entry
@@ -59,7 +59,7 @@ func (e *Editor) skipDeparture(c *Change, to place, why error) error {
 		e.link(from, nil)
 		return nil
 	}
-	if !errors.Is(err, api.Code_CORRUPT) {
+	if !block.Unreadable(err) {
 		return err
 	}
 	e.arrive(from, to)

@@ -1,7 +1,6 @@
 package namespace_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"iter"
@@ -30,7 +29,21 @@ func (r rotten) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 	return r.Source.Load(ref, decode)
 }
 
-func corrupt(err error) bool { return errors.Is(err, api.Code_CORRUPT) }
+// flickering is a Source that hides any block now and then, as long as it has dice.
+type flickering struct {
+	block.Source
+	dice *rand.Rand
+}
+
+func (f *flickering) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if f.dice != nil && f.dice.IntN(8) == 0 {
+		return nil, ref.Missing()
+	}
+	return f.Source.Load(ref, decode)
+}
+
+// corrupt also counts as such a block that is missing.
+func corrupt(err error) bool { return block.Unreadable(err) }
 
 // skipDirs are where drawSkipOp acts. Most names go to the first few, which so get inner nodes and insert buffers.
 var skipDirs = []string{"/a", "/b", "/a/01", "/a/01/02", "/b/03", ""}
@@ -85,15 +98,7 @@ func TestSkippingGivesNoWrongAnswer(t *testing.T) {
 	for seed := range uint64(*skipSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))
-			h := newHistory(t, 4+2*rng.IntN(4))
-			h.do("mkdir -p /a/01/02; mkdir -p /b/03")
-			for i := range 400 {
-				_, _ = h.apply(drawSkipOp(rng))
-				if i%50 == 49 {
-					h.next()
-					h.checkpoint()
-				}
-			}
+			h := drawSkipHistory(t, rng)
 			p := newSkipper(t, h, rotten{h.blocks, uint8(4 + rng.IntN(20))})
 			for range 120 {
 				p.step(drawSkipOp(rng), rng.IntN(3) == 0)
@@ -108,6 +113,39 @@ func TestSkippingGivesNoWrongAnswer(t *testing.T) {
 	}
 }
 
+func drawSkipHistory(t *testing.T, rng *rand.Rand) *history {
+	h := newHistory(t, 4+2*rng.IntN(4))
+	h.do("mkdir -p /a/01/02; mkdir -p /b/03")
+	for i := range 400 {
+		_, _ = h.apply(drawSkipOp(rng))
+		if i%50 == 49 {
+			h.next()
+			h.checkpoint()
+		}
+	}
+	return h
+}
+
+// A missing block may show at any moment, even between the failure of a change and its skip.
+func TestSkippingGivesNoWrongAnswerIfBlocksComeAndGo(t *testing.T) {
+	for seed := range uint64(*skipSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 1))
+			h := drawSkipHistory(t, rng)
+			store := &flickering{Source: h.blocks}
+			p := newSkipper(t, h, store)
+			p.replaying = func() func() {
+				store.dice = rng
+				return func() { store.dice = nil }
+			}
+			for range 40 {
+				p.step(drawSkipOp(rng), rng.IntN(3) == 0)
+			}
+			p.checkWritingOut()
+		})
+	}
+}
+
 // skipper is a server that lacks some of the blocks of a history.
 type skipper struct {
 	namespace.Reader
@@ -115,6 +153,8 @@ type skipper struct {
 	t                 *testing.T
 	h                 *history
 	skipped, answered int
+	// If replaying is set, it is called before each replay, and blocks that could be read may then be missing.
+	replaying func() (done func())
 }
 
 func newSkipper(t *testing.T, h *history, src block.Source) *skipper {
@@ -155,7 +195,9 @@ func (p *skipper) step(op *api.Op, commits bool) {
 		for i := range 64 {
 			path := fmt.Sprintf("%s/%02d", dir, i)
 			p.lookUp(got, want, path)
-			p.wantSpared(gotBefore, got, path, effect.Change)
+			if p.replaying == nil {
+				p.wantSpared(gotBefore, got, path, effect.Change)
+			}
 		}
 	}
 	for _, path := range []string{"/", "/a", "/b"} {
@@ -164,6 +206,9 @@ func (p *skipper) step(op *api.Op, commits bool) {
 }
 
 func (p *skipper) follow(effect namespace.Effect) {
+	if p.replaying != nil {
+		defer p.replaying()()
+	}
 	displaced, err := p.Replay(&effect.Change)
 	if corrupt(err) {
 		p.skipped++

@@ -2,7 +2,6 @@ package commitlog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -10,10 +9,11 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
 )
 
 type replayOptions struct {
-	pastDamage bool // A change that needs a damaged block is skipped, and does not fail the replay.
+	pastDamage bool // A change that needs a damaged or missing block is skipped, and does not fail the replay.
 }
 
 // Advance returns s after the commits that follow it.
@@ -22,6 +22,11 @@ func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, 
 }
 
 func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []*Commit, options replayOptions) (*State, error) {
+	var impatient *blockstore.Impatient
+	if options.pastDamage {
+		impatient = l.BlockStore.Impatient(ctx, src)
+		src = impatient
+	}
 	d := NewDraft(src, s)
 	d.replayOptions = options
 	l.warmCatalog(d, rowsOf(s, commits))
@@ -45,6 +50,9 @@ func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []
 			return nil, err
 		}
 		retry.Progressed(ctx)
+	}
+	if d.state.Damage != nil && impatient != nil {
+		d.state.Missing = withPacksOf(d.state.Missing, impatient.Missing())
 	}
 	return d.Freeze(), nil
 }
@@ -75,7 +83,7 @@ func (d *Draft) Replay(c *Commit) error {
 	for _, i := range left {
 		var err error
 		displaced[i], err = d.Tree.Replay(&c.Changes[i])
-		if d.pastDamage && errors.Is(err, api.Code_CORRUPT) {
+		if d.pastDamage && block.Unreadable(err) {
 			d.state.Damage = err
 			displaced[i], err = d.Tree.Skip(&c.Changes[i], err)
 		}

@@ -3,9 +3,11 @@ package commitlog
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
@@ -26,12 +28,25 @@ func (l Log) mend(ctx context.Context, latest func() *State) (*State, error) {
 		return nil, err
 	}
 	s.Damage = s.findUnknown()
+	if s.Damage == nil {
+		s.Missing = nil
+	}
 	return s, nil
+}
+
+// withPacksOf returns some blocks, and one more for each other pack among refs.
+func withPacksOf(blocks, refs []block.Ref) []block.Ref {
+	for _, ref := range refs {
+		if !slices.ContainsFunc(blocks, func(b block.Ref) bool { return b.Pack == ref.Pack }) {
+			blocks = append(slices.Clip(blocks), ref)
+		}
+	}
+	return blocks
 }
 
 // findUnknown returns an error that tells an operator of one thing in s that a checkpoint could not write, if there is any.
 func (s *State) findUnknown() error {
-	const remedy = "%s needs a damaged block: put back a good copy, or give up what is lost with 'coppice %s': %w"
+	const remedy = "%s needs a damaged or missing block: put back a good copy, or give up what is lost with 'coppice %s': %w"
 	if dir, why := s.Root.FindUnknown("/"); why != nil {
 		return fmt.Errorf(remedy, dir, "discard "+dir, why)
 	}

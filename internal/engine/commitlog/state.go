@@ -19,9 +19,11 @@ type Version struct {
 	Changes int    // how many those are
 	// Partial says that it is right only for the directory that it was opened for.
 	Partial bool
-	// Damage is set if a replay has skipped a change, because a block is damaged. What that touched cannot
+	// Damage is set if a replay has skipped a change, because a block is damaged or missing. What that touched cannot
 	// be read, and all else is right: see namespace.Editor.Skip. No checkpoint can be made of such a version.
 	Damage error
+	// Missing has a block of each pack that the replay has not waited for. The store may only be hiding them.
+	Missing []block.Ref
 }
 
 // State is a version together with its trash, its catalog, and the commits that made it. It is immutable.

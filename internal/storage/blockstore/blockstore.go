@@ -8,6 +8,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,8 @@ type Config struct {
 	CacheBytes  int64            // for decoded blocks
 	RecentBytes int64            // for whole packs
 	FreshBytes  int64            // the same, if more are needed to outlast the store's delay
+	// MissingAfter is how long the store may hide a pack before an Impatient stops waiting for it. Zero means 30 s.
+	MissingAfter time.Duration
 }
 
 // Store is one server's way to the tree's objects.
@@ -67,6 +70,7 @@ type Store struct {
 	windows   windows
 	borrowing singleflight.Group
 	damage    damageLog
+	missed    lately[block.PackID, time.Time] // This is when the store first failed to show a block of each pack.
 
 	mu      sync.Mutex
 	flights map[flightKey]*flight
@@ -113,6 +117,7 @@ func New(ctx context.Context, cfg Config) *Store {
 	if cfg.Link == nil {
 		cfg.Link = new(uplink.Link)
 	}
+	cfg.MissingAfter = cmp.Or(cfg.MissingAfter, 30*time.Second)
 	return &Store{
 		Config:   cfg,
 		recent:   newRecent(cfg.RecentBytes, cfg.FreshBytes),
@@ -126,6 +131,7 @@ func New(ctx context.Context, cfg Config) *Store {
 		edited:  lately[cacheKey, string]{bytes: editedBytes, maxAge: editedLifetime},
 		scanned: lately[cacheKey, struct{}]{bytes: int(cfg.CacheBytes / 4)},
 		windows: windows{lately[page, window]{bytes: windowBytes}},
+		missed:  lately[block.PackID, time.Time]{bytes: maxMissed},
 		flights: map[flightKey]*flight{},
 	}
 }

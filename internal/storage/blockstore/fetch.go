@@ -161,6 +161,8 @@ func (d *Store) readBlock(ctx context.Context, ref *block.Ref) (string, error) {
 		return "", catalog.Collected(ref)
 	case errors.Is(err, objstore.ErrMissing) && p.pack.Kind == block.Catalog && d.outworn(ctx, p.pack):
 		return "", api.Errorf(api.Code_UNAVAILABLE, "", "%s belongs to a catalog that has been replaced", ref)
+	case errors.Is(err, objstore.ErrMissing):
+		d.noteMissed(ref.Pack)
 	}
 	return "", err
 }

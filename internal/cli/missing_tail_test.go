@@ -1,0 +1,152 @@
+package cli_test
+
+import (
+	"context"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
+	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// tailCluster is one server, which can be kept from making checkpoints.
+type tailCluster struct {
+	*servertest.Cluster
+	t    *testing.T
+	s3   objstore.Store
+	run  func(code int, want string, args ...string)
+	held atomic.Bool // No checkpoint is announced.
+}
+
+func startTailCluster(t *testing.T) *tailCluster {
+	c := &tailCluster{t: t}
+	c.Cluster = servertest.Start(t, 1, servertest.RealTick, func(_ int, cfg *server.NodeConfig) {
+		cfg.Commit.CheckpointEvery = 50 * time.Millisecond
+		cfg.Commit.AtPoint = func(ctx context.Context, point commit.Point) {
+			if point == commit.BeforeAnnounce && c.held.Load() {
+				<-ctx.Done()
+			}
+		}
+		cfg.MissingAfter = time.Second
+	})
+	c.s3 = fakestoretest.Open(t, c.Store.Config)
+	c.run = runner(t, c.Addresses[0])
+	return c
+}
+
+// crashAfter makes each directory in a commit of its own, and kills the server before it has a checkpoint of them.
+func (c *tailCluster) crashAfter(paths ...string) (versions []uint64) {
+	c.held.Store(true)
+	for _, path := range paths {
+		versions = append(versions, c.mkdirs(path))
+	}
+	c.Kill(0)
+	c.held.Store(false)
+	return versions
+}
+
+// mkdirs returns the version that it has made.
+func (c *tailCluster) mkdirs(paths ...string) uint64 {
+	var ops []*api.Op
+	for _, path := range paths {
+		ops = append(ops, &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path}}})
+	}
+	version, err := c.Client().Apply(c.t.Context(), ops...)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return version
+}
+
+func (c *tailCluster) awaitCheckpoint(version uint64) {
+	c.Await(0, func(s *api.ServerStatus) bool { return s.GetCheckpointed() >= version })
+}
+
+// lastKey returns the last key under a prefix that has a part.
+func (c *tailCluster) lastKey(prefix, part string) (key string) {
+	for object, err := range c.s3.List(c.t.Context(), prefix, "") {
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		if strings.Contains(object.Key, part) {
+			key = object.Key
+		}
+	}
+	return key
+}
+
+func (c *tailCluster) withStore(args ...string) []string {
+	store := c.Store.Config
+	return slices.Concat(args, []string{"--store-endpoint", store.Endpoints[0], "--store-access-key", store.AccessKey, "--store-secret-key", store.SecretKey})
+}
+
+// loseTailPack starts the server without the pack that holds /d, which its tail changes. It returns a function that puts the pack back.
+func (c *tailCluster) loseTailPack(beforehand func()) (show func()) {
+	c.awaitCheckpoint(c.mkdirs("/d", "/d/old"))
+	key := c.lastKey("packs/", "-n0000000")
+	c.awaitCheckpoint(c.mkdirs("/sound"))
+	beforehand()
+	c.crashAfter("/d/new")
+	pack, err := c.s3.Get(c.t.Context(), key, objstore.Range{})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	if err := c.s3.Delete(c.t.Context(), key); err != nil {
+		c.t.Fatal(err)
+	}
+	c.Restart(0)
+	c.Await(0, (*api.ServerStatus).GetReady)
+	return func() {
+		if err := c.s3.Put(c.t.Context(), key, pack); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
+func TestDiscardGivesUpAMissingPackThatTheTailChanges(t *testing.T) {
+	t.Parallel()
+	c := startTailCluster(t)
+	c.loseTailPack(func() {})
+	version := c.mkdirs("/sound/new")
+	c.run(0, "lost     0 files and 2 directories", "discard", "--visibility-timeout", "100ms", "/d")
+	c.run(0, "", "trash", "empty", "/d")
+	c.awaitCheckpoint(version)
+	c.run(0, "new", "ls", "/sound")
+}
+
+// The discard comes before the server has noticed that the pack is back, or else finds nothing to do.
+func TestDiscardDoesNotGiveUpAPackThatWasOnlyHidden(t *testing.T) {
+	t.Parallel()
+	c := startTailCluster(t)
+	show := c.loseTailPack(func() {})
+	version := c.mkdirs("/sound/new")
+	show()
+	discard := exec.CommandContext(t.Context(), "coppice", "discard", "/d")
+	discard.Env = append(discard.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
+	out, _ := discard.CombinedOutput()
+	if !strings.Contains(string(out), "is back") && !strings.Contains(string(out), "nothing was changed") {
+		t.Fatalf("coppice discard: %s", out)
+	}
+	c.awaitCheckpoint(version)
+	c.run(0, "new\nold\n", "ls", "/d")
+}
+
+func TestABackupRepairsAMissingPackThatTheTailChanges(t *testing.T) {
+	t.Parallel()
+	c := startTailCluster(t)
+	bucket := "s3://" + c.Store.Config.Bucket + "/"
+	c.loseTailPack(func() { c.run(0, "copied", c.withStore("backup", "--settle", "1ms", bucket+"vault")...) })
+	version := c.mkdirs("/sound/new")
+	repair := c.withStore("fsck", "--repair-from", bucket+"vault", "--store", bucket+c.Store.Config.Prefix, "--visibility-timeout", "100ms")
+	c.run(0, "repaired packs/", repair...)
+	c.awaitCheckpoint(version)
+	c.run(0, "new\nold\n", "ls", "/d")
+}

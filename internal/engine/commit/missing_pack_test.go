@@ -1,0 +1,96 @@
+package commit_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// hide takes a pack out of the store, and returns a function that puts it back.
+func hide(t *testing.T, c *Cluster, id block.PackID) (show func()) {
+	t.Helper()
+	key := c.Register.Root().Tree.Pack(id)
+	pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := c.Store.Delete(t.Context(), key); err != nil {
+		t.Fatal(err)
+	}
+	return func() {
+		if err := c.Store.Put(t.Context(), key, pack); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// hideTail leaves a cluster with no server, whose tail changes a directory in a pack that is missing.
+func hideTail(t *testing.T, c *Cluster) (id block.PackID, show func()) {
+	a := c.Lead("a", commit.Options{})
+	a.Do("mkdir /hidden; put /hidden/f old; put /hidden/out 12345")
+	Checkpoint()
+	a.Do("mkdir /sound; put /sound/f")
+	Checkpoint()
+	id = childrenOf(t, a, "/hidden").Ref().Pack
+	show = hide(t, c, id)
+	a.Do("put /hidden/g; put /hidden/f newer -replace -trash")
+	a.Do("mv /hidden/out /sound/out")
+	a.Kill()
+	return id, show
+}
+
+func TestAMissingPackThatTheTailChangesDoesNotStopAStart(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		id, show := hideTail(t, c)
+		nodes := []*Node{c.Lead("b", commit.Options{}), c.Start("c", commit.Options{})}
+		b := nodes[0]
+		Pass(2 * time.Minute)
+		for _, n := range nodes {
+			s := n.Replica.Current()
+			if s == nil {
+				t.Fatal("a server has not started")
+			}
+			wantLookups(t, n, &s.Version, api.Code_UNAVAILABLE, "/hidden/f", "/hidden/g", "/hidden/out", "/sound/out")
+			wantLookups(t, n, &s.Version, api.Code_OK, "/hidden", "/sound/f")
+			if len(s.Missing) != 1 || s.Missing[0].Pack != id || !strings.Contains(fmt.Sprint(s.Damage), id.String()) {
+				t.Errorf("what is missing is given as %v, and as %q", s.Missing, s.Damage)
+			}
+		}
+		wantCode(t, b.Send(Write("put /hidden/h")), api.Code_UNAVAILABLE)
+		during := b.Do("put /sound/g")
+		epochs := b.Committer.Epochs.Load()
+		Pass(10 * time.Minute)
+
+		show()
+		Pass(mendsWithin)
+		for _, n := range nodes {
+			wantPaths(t, n, "/hidden", "/hidden/f", "/hidden/g", "/sound", "/sound/f", "/sound/g", "/sound/out")
+		}
+		Checkpoint()
+		if s := b.Latest(); s.Base < during || s.Missing != nil || b.Committer.Epochs.Load() != epochs {
+			t.Errorf("after %d epochs, checkpoints have not resumed: {%v}", b.Committer.Epochs.Load(), b.Committer.DescribeCheckpoints(s))
+		}
+	})
+}
+
+func TestAStartWaitsForAPackThatIsHiddenForAWhile(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		_, show := hideTail(t, c)
+		b := c.Start("b", commit.Options{})
+		Pass(25 * time.Second)
+		if s := b.Replica.Current(); s != nil {
+			t.Fatalf("it has started without the pack: %v", s.Damage)
+		}
+		show()
+		if s := b.Latest(); s.Damage != nil {
+			t.Error(s.Damage)
+		}
+	})
+}
