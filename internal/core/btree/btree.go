@@ -6,7 +6,7 @@
 // ones out. No Tree that has been shared is ever changed, so readers need no locks.
 //
 // Invariants:
-//   - Every node holds at least one key, unless it is Unknown, and all leaves are at the same depth.
+//   - Every node holds at least one key, unless it is Unknown or waits for a Sweeper, and all leaves are at the same depth.
 //   - An edit loads only the nodes on the path to its key. That is why nodes
 //     split during edits but merge during checkpoints: merging needs a neighbour,
 //     and an edit must not wait for a block that its caller could not foresee.

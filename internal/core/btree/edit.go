@@ -20,7 +20,9 @@ type Editor[V any] struct {
 	Copying func(original Node[V], adds bool)
 	// Replaying says that the edits have been accepted already, so they need read only what they change. See heir.
 	Replaying bool
-	owner     Owner
+	// KeepEmptied has Delete leave an emptied leaf in its place, so that its range never falls to a neighbour. See Sweeper.
+	KeepEmptied bool
+	owner       Owner
 }
 
 // NewEditor returns an Editor that owns nothing yet.
@@ -204,7 +206,7 @@ func (e *Editor[V]) Delete(t *Tree[V], key string) error {
 			n.keys, n.children = slices.Delete(n.ownKeys(), i, i+1), slices.Delete(n.children, i, i+1)
 		}
 	}
-	if len(n.keys) == 0 {
+	if len(n.keys) == 0 && !e.KeepEmptied {
 		*t = Tree[V]{}
 	}
 	return err

@@ -13,15 +13,13 @@ import (
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 var damageSeeds = flag.Uint64("damage-seeds", 0, "how many more seeds TestWritesAroundADamagedNodeCanBeReplayed tries")
 
 // One node of a directory is damaged, and no server has a copy. Whatever is then accepted, before and during checkpoints, must be replayable.
 func TestWritesAroundADamagedNodeCanBeReplayed(t *testing.T) {
-	known.Bug(t)
-	seeds := []uint64{13635, 19016} // These two fail, of the first 19,000 or so.
+	seeds := []uint64{13635, 19016} // Of the first 19,000 or so, only these empty a node that the committer did not, beside the damaged one.
 	for seed := range *damageSeeds {
 		seeds = append(seeds, seed)
 	}
@@ -94,7 +92,11 @@ func writeAroundDamage(t *testing.T, c *Cluster, dice *rand.Rand, names int) {
 	}
 	runs(b, 3)
 	b.Kill()
-	c.Lead("c", commit.Options{}).Do("put /restarted")
+	restarted := c.Lead("c", commit.Options{})
+	if damage := restarted.Latest().Damage; damage != nil {
+		t.Errorf("a write that did not need the node has been skipped: %v", damage)
+	}
+	restarted.Do("put /restarted")
 }
 
 // eachName returns one operation for each of some names in /d.

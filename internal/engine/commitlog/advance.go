@@ -9,7 +9,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
-	"github.com/coppicefs/coppice/internal/storage/blockstore"
+	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
 type replayOptions struct {
@@ -21,15 +21,38 @@ func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, 
 	return l.advance(ctx, l.BlockStore.Urgent(ctx), s, commits, replayOptions{})
 }
 
+// advance replays commits on s. If that meets an unreadable block it starts again, and this time takes care to need none that it can do without.
 func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []*Commit, options replayOptions) (*State, error) {
-	var impatient *blockstore.Impatient
+	impatient := l.BlockStore.Impatient(ctx, src)
 	if options.pastDamage {
-		impatient = l.BlockStore.Impatient(ctx, src)
 		src = impatient
 	}
+	next, err := l.replay(ctx, NewDraft(src, s), src, commits)
+	if !block.Unreadable(err) {
+		return next, err
+	}
+	retry.Progressed(ctx)
 	d := NewDraft(src, s)
 	d.replayOptions = options
-	l.warmCatalog(d, rowsOf(s, commits))
+	d.Tree.KeepEmptied()
+	next, err = l.replay(ctx, d, src, commits)
+	if err != nil {
+		return nil, err
+	}
+	kept := []*namespace.Entry{next.Root}
+	for item := range trash.NewReader(nil).Recent(next.Trash) {
+		kept = append(kept, item.Entry)
+	}
+	namespace.Sweep(kept)
+	if next.Damage != nil {
+		next.Missing = withPacksOf(next.Missing, impatient.Missing())
+	}
+	return next, nil
+}
+
+// replay applies commits to a new draft, which reads through src.
+func (l Log) replay(ctx context.Context, d *Draft, src block.Source, commits []*Commit) (*State, error) {
+	l.warmCatalog(d, rowsOf(&d.state, commits))
 	var once sync.Once
 	d.quick, d.fetch = l.BlockStore.Passing(), func(cold []string) {
 		// Where some blocks are missing, more will be: get them for all the commits at once.
@@ -50,9 +73,6 @@ func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []
 			return nil, err
 		}
 		retry.Progressed(ctx)
-	}
-	if d.state.Damage != nil && impatient != nil {
-		d.state.Missing = withPacksOf(d.state.Missing, impatient.Missing())
 	}
 	return d.Freeze(), nil
 }
