@@ -127,7 +127,7 @@ func (c *check) awaitCheckpoint(ctx context.Context) (err error) {
 	}
 	limited, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	for changed := c.state.Root.Changed; c.state.Base < changed && pause(limited); {
+	for changed := c.state.Root.Changed; c.state.Base < changed && c.state.Damage == nil && pause(limited); {
 		c.state = c.Replica.Current()
 	}
 	c.start = time.Now()
