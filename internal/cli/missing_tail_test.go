@@ -2,7 +2,9 @@ package cli_test
 
 import (
 	"context"
+	"fmt"
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -10,7 +12,9 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -45,8 +49,8 @@ func startTailCluster(t *testing.T) *tailCluster {
 // crashAfter makes each directory in a commit of its own, and kills the server before it has a checkpoint of them.
 func (c *tailCluster) crashAfter(paths ...string) (versions []uint64) {
 	c.held.Store(true)
-	for _, path := range paths {
-		versions = append(versions, c.mkdirs(path))
+	for _, dir := range paths {
+		versions = append(versions, c.mkdirs(dir))
 	}
 	c.Kill(0)
 	c.held.Store(false)
@@ -56,8 +60,8 @@ func (c *tailCluster) crashAfter(paths ...string) (versions []uint64) {
 // mkdirs returns the version that it has made.
 func (c *tailCluster) mkdirs(paths ...string) uint64 {
 	var ops []*api.Op
-	for _, path := range paths {
-		ops = append(ops, &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path}}})
+	for _, dir := range paths {
+		ops = append(ops, &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: dir}}})
 	}
 	version, err := c.Client().Apply(c.t.Context(), ops...)
 	if err != nil {
@@ -70,17 +74,19 @@ func (c *tailCluster) awaitCheckpoint(version uint64) {
 	c.Await(0, func(s *api.ServerStatus) bool { return s.GetCheckpointed() >= version })
 }
 
-// lastKey returns the last key under a prefix that has a part.
-func (c *tailCluster) lastKey(prefix, part string) (key string) {
-	for object, err := range c.s3.List(c.t.Context(), prefix, "") {
+// keyOf returns the key of an object whose name matches a pattern.
+func (c *tailCluster) keyOf(format string, args ...any) string {
+	pattern := fmt.Sprintf(format, args...)
+	for object, err := range c.s3.List(c.t.Context(), "", "") {
 		if err != nil {
 			c.t.Fatal(err)
 		}
-		if strings.Contains(object.Key, part) {
-			key = object.Key
+		if matches, _ := path.Match(pattern, path.Base(object.Key)); matches {
+			return object.Key
 		}
 	}
-	return key
+	c.t.Fatalf("no object is named %s", pattern)
+	return ""
 }
 
 func (c *tailCluster) withStore(args ...string) []string {
@@ -91,7 +97,7 @@ func (c *tailCluster) withStore(args ...string) []string {
 // loseTailPack starts the server without the pack that holds /d, which its tail changes. It returns a function that puts the pack back.
 func (c *tailCluster) loseTailPack(beforehand func()) (show func()) {
 	c.awaitCheckpoint(c.mkdirs("/d", "/d/old"))
-	key := c.lastKey("packs/", "-n0000000")
+	key := c.keyOf("*-n00000000")
 	c.awaitCheckpoint(c.mkdirs("/sound"))
 	beforehand()
 	c.crashAfter("/d/new")
@@ -149,4 +155,56 @@ func TestABackupRepairsAMissingPackThatTheTailChanges(t *testing.T) {
 	c.run(0, "repaired packs/", repair...)
 	c.awaitCheckpoint(version)
 	c.run(0, "new\nold\n", "ls", "/d")
+}
+
+// No checkpoint can come, so a check must not wait out its timeout for one.
+func TestFsckDoesNotWaitForACheckpointWhileChangesAreSkipped(t *testing.T) {
+	t.Parallel()
+	c := startTailCluster(t)
+	c.awaitCheckpoint(c.mkdirs("/d", "/d/old"))
+	key := c.keyOf("*-n00000000")
+	c.awaitCheckpoint(c.mkdirs("/sound"))
+	c.crashAfter("/d/new")
+	committest.FlipBit(t, c.s3, key, len(block.PackHeader)+4) // The pack starts with the block of /d.
+	c.Restart(0)
+	c.Await(0, (*api.ServerStatus).GetReady)
+	c.run(10, "damage   /d in the live tree", "fsck", "--visibility-timeout", "24h")
+}
+
+// No backup has the commits of the tail, so all that can be done is to go on from the version before.
+func TestRecoverGoesOnFromBeforeADamagedCommit(t *testing.T) {
+	t.Parallel()
+	c := startTailCluster(t)
+	c.awaitCheckpoint(c.mkdirs("/old"))
+	versions := c.crashAfter("/before", "/damaged", "/later")
+	key := c.keyOf("%016x", versions[1])
+	committest.FlipBit(t, c.s3, key, len(block.PackHeader)+40)
+	c.Wipe(0)
+	c.Restart(0)
+	rebuild := recoverArgs(c.Cluster, c.Addresses[0])
+	c.run(10, fmt.Sprintf("versions %d to", versions[1]), rebuild...)
+	c.run(0, "collection is off", append(rebuild, "--accept-loss")...)
+	c.Await(0, (*api.ServerStatus).GetReady)
+	c.run(0, "before\nold\n", "ls", "/")
+	c.run(0, "", "mkdir", "/new")
+	c.run(0, "damaged  0", "fsck")
+}
+
+func TestRecoverGoesOnFromBeforeALostPackOfTheCatalog(t *testing.T) {
+	t.Parallel()
+	c := startTailCluster(t)
+	c.awaitCheckpoint(c.mkdirs("/old"))
+	key := c.keyOf("%016x-*-k*", c.Status(0).GetCheckpointed())
+	c.crashAfter("/later")
+	if err := c.s3.Delete(t.Context(), key); err != nil {
+		t.Fatal(err)
+	}
+	c.Wipe(0)
+	c.Restart(0)
+	rebuild := recoverArgs(c.Cluster, c.Addresses[0])
+	c.run(10, key, rebuild...)
+	c.run(0, "collection is off", append(rebuild, "--accept-loss")...)
+	c.Await(0, (*api.ServerStatus).GetReady)
+	c.run(0, "old\n", "ls", "/")
+	c.run(0, "", "mkdir", "/new")
 }

@@ -26,13 +26,23 @@ An old version whose replay meets a damaged block is opened in the same way.
   Now it is a loose leaf there too. The cost is that a listing of that directory fails at once, and not when it comes to the name.
 - The log could name a directory that cannot be discarded yet, because one beneath it has unknown names. It now names the deepest.
 
+A skip also looked in the neighbour of an emptied leaf, as only a committer need, and could so make a sound directory unknown.
+
+**A missing pack** stopped a start too, so that neither `discard` nor a repair from the backups could be run. It cannot be told from one that the store hides, but a skip gives nothing up,
+so it need not be. A replay now skips a block once its pack has been missed for 30 s and no server has it. What is unknown then fails as unavailable. The version records those packs, and `discard`
+waits for each as `fsck` does, and refuses if one shows. See `missing_pack_test.go` in `engine/commit`, `missing_tail_test.go` in `cli`, and `TestSkippingGivesNoWrongAnswerIfBlocksComeAndGo`.
+So a store that hides a pack for longer now gives servers that serve the rest, where before they did not start. `fsck` no longer waits for a checkpoint that cannot come.
+
 **What it cost.** A change takes at least 6 bytes more in a commit, before compression, and 48 in memory. Older commits stay readable, but an older binary cannot read the new ones.
 
 **What is left.**
 
 - Checkpoints and backups wait until the block is back or discarded, so under a steady load writes are refused after some minutes. Reads go on. `TestADamagedBlockThatTheTailChangesDoesNotStopCheckpoints` shows it, and is expected to fail.
 - A listing of the trash stops at an item that came out of the block, so those are emptied one at a time.
-- A start still fails on a damaged commit, on a block of the catalog with both copies damaged, and on a pack that is missing, which cannot be told from one that the store hides.
+- A start still fails on a commit of the tail that is damaged or missing, and on a part of the catalog that is missing or has both copies damaged. Nothing says what such a commit changed, so
+  no later answer could be trusted, and the catalog has the tokens and says where blocks are. The log names the object, and `recover --accept-loss` goes on from before it.
+  `TestADamagedCommitDoesNotStopAStart` and `TestAMissingPackOfTheCatalogDoesNotStopAStart` are expected to fail. The cure is a second copy under another key, which doubles the PUTs of commits.
+- `recover` and `backup` skip nothing. If the register is lost in this state, `recover` reports the versions since the checkpoint as lost.
 
 **Weighed, and not built.**
 
@@ -40,4 +50,5 @@ An old version whose replay meets a damaged block is opened in the same way.
 |---|---|
 | Write the unknown node out, as a link that always reads as damaged. Checkpoints would go on. | The link must outlast a repair of the object, or the skipped writes would vanish in silence. So a checkpoint would make permanent, with nobody asked, a loss that a backup mends. |
 | Write it out as a reference to the old checkpoint and its tail, to be replayed when the block is back. | It loses nothing, and would be the whole cure. But the collector, `fsck` and backups would all have to follow a new kind of link, and keep commits for it without limit. |
+| Write the unknown node out as damaged only when the tail is nearly full, and name the version, so that its commits are kept. | A pack that was only hidden would be given up with nobody asked, and the skipped writes would have to be copied back by hand. |
 | Store with each commit the blocks that it is the first to change. Followers are sent them already. | The commits made during a checkpoint are replayed on that checkpoint's new blocks, which they cannot carry. And it was measured that one create among 2 million entries would then store 26 KB before it is acknowledged, and not 450 bytes. |

@@ -1,12 +1,16 @@
-# A replay on a checkpoint of another shape meets a damaged node (open)
+# A replay on a checkpoint of another shape meets a damaged node
 
-**How it shows.** An inner node of a large directory is damaged, and no server has a copy. While a checkpoint is being written, a whole run of names
+**How it showed.** An inner node of a large directory is damaged, and no server has a copy. While a checkpoint is being written, a whole run of names
 next to that node is removed, and one of them is made again. That write is acknowledged. The checkpoint then cannot be adopted, because the write cannot be replayed on it.
-It is the state of [a damaged block that the tail changes](a-damaged-block-that-the-tail-changes-stops-a-start.md), and has the same way out: a good copy of the object.
 
 **Cause.** The checkpoint has compacted the neighbour into two nodes. The replay empties the first, whose range then falls to the damaged node. The committer still had one node, which was not empty.
 
-**Test.** `TestWritesAroundADamagedNodeCanBeReplayed` in `engine/commit`, which is expected to fail. Two of some 19,000 random runs show it, with nodes of 4 or 8 keys.
+**Fix.** A replay that meets an unreadable block starts again, and leaves each emptied node in its place until its end, when one sweep drops them. So the damaged node keeps the range that it has
+in the checkpoint, and the committer has accepted no write in that. No reader or checkpoint sees an empty node, and a replay that meets no damage is as before.
+
+**Tests.** `TestWritesAroundADamagedNodeCanBeReplayed` in `engine/commit` has the two of some 19,000 random runs that showed it. `TestASweptReplayEqualsTheOriginal` in `core/namespace` compares swept trees with the committer's.
+
+**Cost.** A replay that meets damage is made twice. If the node was dropped in an earlier step of a reload, the reload fails once, which ends the committer's epoch, and the next succeeds.
 
 **What was tried.** The rule for [leaves](a-write-beside-a-damaged-leaf-cannot-be-replayed.md) does not carry over, since the committer cannot know where a compaction will divide a node.
-A replay could keep an emptied node in its place, but every reader assumes that only the leaves under an insert buffer can be empty. That was not built.
+Giving the range to the newer neighbour is not enough, since the two halves may have different parents.

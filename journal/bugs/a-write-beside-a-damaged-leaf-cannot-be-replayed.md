@@ -9,6 +9,6 @@ its fingerprints. The committer had not needed to.
 **Fix.** An edit in the range of an emptied leaf looks where it would after the checkpoint (`heir` in `btree/insertbuffer.go`). So it is refused as corrupt, and is in no commit.
 A replay must not look there. It may empty a leaf that the committer did not, and at first it then failed on the damaged neighbour.
 
-**Tests.** Both of `damaged_neighbour_test.go` in `engine/commit`. A rarer case is [open](a-replay-on-another-shape-meets-a-damaged-node.md).
+**Tests.** Both of `damaged_neighbour_test.go` in `engine/commit`. A rarer case has [a file of its own](a-replay-on-another-shape-meets-a-damaged-node.md).
 
 **Cost.** Such an edit may load one more leaf.

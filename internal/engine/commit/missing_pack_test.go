@@ -1,7 +1,9 @@
 package commit_test
 
 import (
+	"bytes"
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -93,4 +96,75 @@ func TestAStartWaitsForAPackThatIsHiddenForAWhile(t *testing.T) {
 			t.Error(s.Damage)
 		}
 	})
+}
+
+// No change can be skipped here, since nothing says what the commit had changed.
+func TestALostCommitIsNamedAndCanBePutBack(t *testing.T) {
+	for name, harm := range harmsToAPack {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *Cluster) {
+				a := c.Lead("a", commit.Options{})
+				a.Do("put /first")
+				id := a.Latest().Head.Pack()
+				a.Do("put /second")
+				a.Kill()
+				mend := harm(t, c, id)
+
+				var log bytes.Buffer
+				c.Logger = slog.New(slog.NewTextHandler(&log, nil))
+				b := c.Start("b", commit.Options{})
+				Pass(5 * time.Minute)
+				mend()
+				wantPaths(t, b, "/first", "/second")
+				b.Kill()
+				if !strings.Contains(log.String(), c.Register.Root().Tree.Pack(id)) || !strings.Contains(log.String(), "docs/operations.md") {
+					t.Errorf("the log does not give the object and the way out: %.500s", log.String())
+				}
+			})
+		})
+	}
+}
+
+// Each of harmsToAPack returns a function that undoes it.
+var harmsToAPack = map[string]func(*testing.T, *Cluster, block.PackID) func(){
+	"missing": hide,
+	"damaged": func(t *testing.T, c *Cluster, id block.PackID) func() {
+		flip := func() { FlipBit(t, c.Store, c.Register.Root().Tree.Pack(id), len(block.PackHeader)) }
+		flip()
+		return flip
+	},
+}
+
+func TestADamagedCommitDoesNotStopAStart(t *testing.T) {
+	known.Bug(t)
+	simulate(t, func(t *testing.T, c *Cluster) {
+		a := c.Lead("a", commit.Options{})
+		a.Do("put /first")
+		id := a.Latest().Head.Pack()
+		a.Do("put /second")
+		a.Kill()
+		harmsToAPack["damaged"](t, c, id)
+		wantStart(t, c)
+	})
+}
+
+func TestAMissingPackOfTheCatalogDoesNotStopAStart(t *testing.T) {
+	known.Bug(t)
+	simulate(t, func(t *testing.T, c *Cluster) {
+		a := c.Lead("a", commit.Options{})
+		a.Do("put /first")
+		Checkpoint()
+		hide(t, c, a.Latest().Checkpoint.Catalog.Pack)
+		a.Kill()
+		wantStart(t, c)
+	})
+}
+
+func wantStart(t *testing.T, c *Cluster) {
+	t.Helper()
+	b := c.Lead("b", commit.Options{})
+	Pass(10 * time.Minute)
+	if b.Replica.Current() == nil {
+		t.Error("the server has not started after ten minutes")
+	}
 }

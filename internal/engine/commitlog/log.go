@@ -26,6 +26,9 @@ func (l Log) Commit(ctx context.Context, id ID) (c *Commit, err error) {
 		c, err = OpenCommit(id, pack)
 		return err
 	})
+	if errors.Is(err, api.Code_CORRUPT) {
+		return nil, api.Errorf(api.Code_CORRUPT, "", "%s: %s", l.BlockStore.Layout.Pack(id.Pack()), api.AsError(err).GetDetail())
+	}
 	return c, err
 }
 
