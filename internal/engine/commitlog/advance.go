@@ -2,7 +2,6 @@ package commitlog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -10,10 +9,11 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
 type replayOptions struct {
-	pastDamage bool // A change that needs a damaged block is skipped, and does not fail the replay.
+	pastDamage bool // A change that needs a damaged or missing block is skipped, and does not fail the replay.
 }
 
 // Advance returns s after the commits that follow it.
@@ -21,10 +21,38 @@ func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, 
 	return l.advance(ctx, l.BlockStore.Urgent(ctx), s, commits, replayOptions{})
 }
 
+// advance replays commits on s. If that meets an unreadable block it starts again, and this time takes care to need none that it can do without.
 func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []*Commit, options replayOptions) (*State, error) {
+	impatient := l.BlockStore.Impatient(ctx, src)
+	if options.pastDamage {
+		src = impatient
+	}
+	next, err := l.replay(ctx, NewDraft(src, s), src, commits)
+	if !block.Unreadable(err) {
+		return next, err
+	}
+	retry.Progressed(ctx)
 	d := NewDraft(src, s)
 	d.replayOptions = options
-	l.warmCatalog(d, rowsOf(s, commits))
+	d.Tree.KeepEmptied()
+	next, err = l.replay(ctx, d, src, commits)
+	if err != nil {
+		return nil, err
+	}
+	kept := []*namespace.Entry{next.Root}
+	for item := range trash.NewReader(nil).Recent(next.Trash) {
+		kept = append(kept, item.Entry)
+	}
+	namespace.Sweep(kept)
+	if next.Damage != nil {
+		next.Missing = withPacksOf(next.Missing, impatient.Missing())
+	}
+	return next, nil
+}
+
+// replay applies commits to a new draft, which reads through src.
+func (l Log) replay(ctx context.Context, d *Draft, src block.Source, commits []*Commit) (*State, error) {
+	l.warmCatalog(d, rowsOf(&d.state, commits))
 	var once sync.Once
 	d.quick, d.fetch = l.BlockStore.Passing(), func(cold []string) {
 		// Where some blocks are missing, more will be: get them for all the commits at once.
@@ -75,7 +103,7 @@ func (d *Draft) Replay(c *Commit) error {
 	for _, i := range left {
 		var err error
 		displaced[i], err = d.Tree.Replay(&c.Changes[i])
-		if d.pastDamage && errors.Is(err, api.Code_CORRUPT) {
+		if d.pastDamage && block.Unreadable(err) {
 			d.state.Damage = err
 			displaced[i], err = d.Tree.Skip(&c.Changes[i], err)
 		}
