@@ -10,9 +10,12 @@ A sender that had no socket left at its first close was missed for the same reas
 **Fix.** Every search looks at all processes, and at what waits in their sockets. Once one has met a socket of the writer's, a process that cannot be looked at puts every later close in doubt.
 So does a loop device with a file of that name, and an `io_uring` in a process that has used the file.
 
-**Test.** `TestAFileThatMayHaveBeenSentIsLookedForAtEveryLaterClose`, `TestAFileThatWasSentThroughASocketThatHasGoneStaysUnfinished`, `TestAFileThatALoopDeviceHoldsStaysUnfinished` and `TestAFileThatARingHoldsStaysUnfinished`.
+A socket of an older process that held as many descriptors at the open leaves no doubt (`mount/queues.go`), or one that a program leaves there for good would affect every close.
+That is a guess: the receiver may have taken one meanwhile, and been sent the file. So it is not made once the writer has been seen with a socket.
 
-**Cost.** On a busy machine a small file takes [two to three times as long](../last-close.md#what-it-costs). More closes are [in doubt](a-unix-socket-leaves-a-closed-file-unfinished.md).
+**Test.** `TestADescriptorThatWasWaitingBeforeTheOpenLeavesNoDoubt`, `TestAFileThatMayHaveBeenSentIsLookedForAtEveryLaterClose`, `TestAFileThatWasSentThroughASocketThatHasGoneStaysUnfinished`, `TestAFileThatALoopDeviceHoldsStaysUnfinished` and `TestAFileThatARingHoldsStaysUnfinished`.
+
+**Cost.** On a busy machine a small file takes [two to three times as long](../last-close.md#what-it-costs). A mount searches once as it starts. More closes are [in doubt](a-unix-socket-leaves-a-closed-file-unfinished.md).
 
 **Left open.** A holder of which nothing gives a sign, such as a ring with no descriptor: `TestAHolderOfWhichProcGivesNoSignKeepsItsFileUnfinished` is expected to fail.
 Its program looks like any other, so the only cure is to finish no file at its close. That was [tried](../last-close.md#if-only-the-release-finished), and breaks the promise of a last close for every program.

@@ -48,8 +48,6 @@ const (
 const (
 	lastStandardStream = 2
 	maxUsers           = 8
-	// As the first process, systemd keeps the namespaces of services waiting in its sockets for as long as those run.
-	initProcess = 1
 )
 
 // users has the last few threads that have written to a file or closed it, the latest last.
@@ -130,6 +128,8 @@ type search struct {
 	step     func() // It is called before each process is looked at.
 	// cleared has the processes that had no socket, and so no way to be given the file. One look at such a stranger is enough.
 	cleared map[uint32]bool
+	queues  *queues
+	parked  []queue // These were waiting already when the file was opened.
 }
 
 // run looks twice, since a descriptor can move to where the first pass has been: by dup or fork, and then
@@ -218,7 +218,12 @@ func (s *search) inProcess(pid uint32, as role) openness {
 	found := closed
 	for _, d := range held {
 		switch {
-		case d.inFlight && (pid != initProcess || as != stranger), d.uncounted && (as == user || s.sendable.Load()):
+		case d.waiting != queue{}:
+			s.queues.note(d.waiting)
+			if as != stranger || !slices.Contains(s.parked, d.waiting) {
+				found = max(found, maybeOpen)
+			}
+		case d.uncounted && (as == user || s.sendable.Load()):
 			found = max(found, maybeOpen)
 		case !d.writes():
 		case d.number <= lastStandardStream:
@@ -299,8 +304,8 @@ type descriptor struct {
 	number    uint32
 	flags     uint32
 	socket    bool
-	inFlight  bool // The socket holds descriptors that have not been received yet.
-	uncounted bool // The kernel does not say whether it does.
+	waiting   queue // It is set if the socket holds descriptors.
+	uncounted bool  // The kernel does not say whether it does.
 }
 
 func (d descriptor) reads() bool  { return !d.socket && mayRead(d.flags) }
@@ -341,13 +346,13 @@ func (p process) descriptors(id fileID) (found []descriptor, err error) {
 			return nil, errOldKernel
 		}
 		// Linux before 5.6 does not count what a socket holds.
-		queued, counted := info["scm_fds"]
+		_, counted := info["scm_fds"]
 		socket = counted || socket && info["ino"] == ""
 		doomed := p.starting && flags&syscall.O_CLOEXEC != 0
 		if ino := info["ino"]; socket || !doomed && (ino == "" || ino == strconv.FormatUint(id.ino, 10)) {
 			found = append(found, descriptor{
 				number: parsePid(name), flags: uint32(flags),
-				socket: socket, inFlight: counted && queued != "0", uncounted: socket && !counted,
+				socket: socket, waiting: queueOf(p.dir+"/fdinfo/"+name, info), uncounted: socket && !counted,
 			})
 		}
 	}

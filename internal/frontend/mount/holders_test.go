@@ -120,6 +120,7 @@ func TestASearchTakesAStepForEachProcess(t *testing.T) {
 		openers:  slices.Repeat([]uint32{uint32(os.Getpid())}, 5),
 		step:     func() { steps++ },
 		sendable: new(atomic.Bool),
+		queues:   new(queues),
 		cleared:  map[uint32]bool{},
 	}
 	s.pass()
@@ -223,4 +224,28 @@ func TestAHolderOfWhichProcGivesNoSignKeepsItsFileUnfinished(t *testing.T) {
 	r.staysUnfinished(file, func() {
 		_, _, _ = unix.Syscall6(unix.SYS_IO_URING_REGISTER, 0, unregisterRings|byRegisteredRing, uintptr(unsafe.Pointer(new([4]uint32))), 1, 0, 0)
 	})
+}
+
+// The search is made to see just one older process, so that nothing else on the machine can leave it in doubt.
+func TestADescriptorThatWasWaitingBeforeTheOpenLeavesNoDoubt(t *testing.T) {
+	r := &rig{TB: t}
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	r.ok(err)
+	defer unix.Close(ends[0])
+	defer unix.Close(ends[1])
+	send := func() { r.ok(unix.Sendmsg(ends[0], []byte{0}, unix.UnixRights(unix.Stderr), nil, 0)) }
+	s := search{fileID: fileID{device: 1, ino: 2}, step: func() {}, sendable: new(atomic.Bool), cleared: map[uint32]bool{}, queues: new(queues)}
+	finds := func(as role, want openness) {
+		t.Helper()
+		if found := s.inProcess(uint32(os.Getpid()), as); found != want {
+			t.Fatalf("the search found %d, want %d", found, want)
+		}
+	}
+	send()
+	finds(stranger, maybeOpen)
+	s.parked = s.queues.parked()
+	finds(stranger, closed)
+	finds(suspect, maybeOpen)
+	send()
+	finds(stranger, maybeOpen)
 }

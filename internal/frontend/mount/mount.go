@@ -74,6 +74,7 @@ type fileSystem struct {
 	nodes      *table
 	walks      walkTable
 	locks      lockTable
+	queues     queues
 	lastHandle atomic.Uint64
 	keptMore   chan struct{} // It wakes reportFailedSaves.
 	listings   sync.Map      // by handle
@@ -99,6 +100,9 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
 	f.device.Store(deviceOf(f.dir))
+	if !f.ReadOnly {
+		f.findQueues()
+	}
 	f.seesCallers = maySeeCallers(f.kernel.KernelSettings().Minor)
 	f.walks.enabled = f.Cache == 0 && f.seesCallers
 	var cancel context.CancelFunc
