@@ -6,13 +6,16 @@ And a program that edited it in place, while another client replaced it, won at 
 **Cause.** A mount lets programs read an unfinished file, and took no note of where the bytes that they write have come from.
 A winner takes none of the marks of the file that it started from, since a live writer's would never be finished there.
 
-**Fix.** A file that `copy_file_range` gives bytes of an unfinished one is left as a dead writer's is, unless it is truncated to nothing. So is a winner whose file had been abandoned when it was opened.
+**Fix.** A file that `copy_file_range` gives bytes of an unfinished one is left as a dead writer's is, unless it is truncated to nothing. So is a winner, or an item in the trash, whose file had been abandoned when it was opened.
 Reading is as it was, so the log of a job that crashed can be read and copied.
 
-**Test.** `mount.TestACopyOnAMountOfADeadWritersFileIsNotWhole`, `TestNoVersionHasTheCopyOfAPartAsWholeUntilItIsRewritten`, `TestACopyOfAnOpenFileIsWholeOnlyIfItsWriterMakesIt`
-and `TestAnEditOfADeadWritersFileThatWinsOverAReplacementIsNotWhole`.
+**Test.** `mount.TestACopyOnAMountOfADeadWritersFileIsNotWhole`, `TestNoVersionHasTheCopyOfAPartAsWholeUntilItIsRewritten`, `TestACopyOfAnOpenFileIsWholeOnlyIfItsWriterMakesIt`,
+`TestAnEditOfADeadWritersFileThatWinsOverAReplacementIsNotWhole` and `TestAnEditOfADeadWritersFileThatIsRemovedIsNotWholeInTheTrash`.
 
 **Cost.** Such a copy waits 2 s for its source to be finished, and takes two more commits. A copy of a file that another process still has open needs `coppice finish`, even if nothing more was to come.
+
+**Left open.** A file that had a live writer at the open is not known to be abandoned, even if another had died before, or that one dies later: `TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne` is expected to fail.
+A server names one live writer, and does not count the dead for a client. Keeping every such winner unfinished would bring back [a closed file that stays so](a-closed-file-stayed-unfinished.md).
 
 **What a mount cannot know.** A program that reads and writes, as `dd` does, names no source, and Linux sends no request for the copy of an empty file. Those copies are whole.
 Only refusing the read would stop that, and the [promises](../../docs/promises.md) let mounts read unfinished files.

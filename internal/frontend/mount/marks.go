@@ -60,7 +60,7 @@ type announcement struct {
 	wanted bool
 	// ofPart means that it has bytes of a file that was unfinished, so no close makes it whole.
 	ofPart bool
-	// onPart means that a dead writer had left it when it was opened. Its entry says so, but one that takes the name back would not.
+	// onPart means that a dead writer had left it when it was opened. Its entry says so, but one that takes the name back, or goes to the trash, would not.
 	onPart bool
 	mark   *client.Mark // Use markOf.
 	clones []openClone
@@ -269,6 +269,7 @@ func (f *fileSystem) finish(n *node) error {
 // leaveReplaced comes before n stands for the file that has replaced it. A live mark moves there with the next save.
 // Any other is counted by the old file, and must not take a dead writer's place in the new one.
 func (f *fileSystem) leaveReplaced(n *node) {
+	n.onPart = false
 	if mark := f.markOf(n); !mark.Live() {
 		mark.Forget()
 	}

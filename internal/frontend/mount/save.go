@@ -44,7 +44,7 @@ func (f *fileSystem) removed(n *node) bool {
 // saveToTrash is save for a file that has been removed.
 func (f *fileSystem) saveToTrash(n *node) error {
 	at := f.nodes.stateOf(n)
-	part := f.mayBePart(n)
+	part := f.mayBePart(n) || n.onPart
 	if n.inTrash && (part || !n.partInTrash) || at.attrs().size == 0 && (at.gone == errUnlinked || at.unsaved == nil) {
 		f.markOf(n).Forget()
 		return nil

@@ -22,6 +22,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // attend runs the timers of a mount's open files now.
@@ -633,4 +634,30 @@ func TestARewriteOfADeadWritersFileThatWinsOverAReplacementIsWhole(t *testing.T)
 		r.ok(file.Close())
 		r.holds("/f", "all of it")
 	}
+}
+
+func TestAnEditOfADeadWritersFileThatIsRemovedIsNotWholeInTheTrash(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "half a li")
+	file := r.open(m.at("f"), 0, "H")
+	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
+	r.fails(file.Close(), syscall.ESTALE)
+	_, err := r.other.RestorePath(t.Context(), "/f", client.RestoreOptions{})
+	r.ok(err)
+	r.holdsUnfinished("/f", "Half a li")
+}
+
+func TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "half a li")
+	_, _, err := r.other.Mark(t.Context(), "/f", client.MarkOptions{})
+	r.ok(err)
+	file := r.open(m.at("f"), 0, "H")
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holdsUnfinished("/f", "Half a li")
 }
