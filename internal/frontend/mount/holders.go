@@ -128,6 +128,7 @@ type search struct {
 	step     func() // It is called before each process is looked at.
 	// cleared has the processes that had no socket, and so no way to be given the file. One look at such a stranger is enough.
 	cleared map[uint32]bool
+	foreign func(pid uint32) bool // It may be nil.
 	queues  *queues
 	parked  []queue // These were waiting already when the file was opened.
 }
@@ -175,6 +176,7 @@ func (s *search) pass() (found openness) {
 		_, old := slices.BinarySearch(s.older, inode)
 		switch {
 		case slices.Contains(s.openers, pid), old && s.cleared[pid] && !s.sendable.Load():
+		case s.foreign != nil && s.foreign(pid):
 		case old:
 			older = append(older, pid)
 		default:

@@ -138,7 +138,7 @@ func (f *fileSystem) lockToClose(n *node, in *fuse.FlushIn) openness {
 		}
 		s := search{
 			fileID: f.idOf(n), older: n.older, openers: []uint32{closer}, users: slices.Clone(n.users),
-			sendable: n.sendable, queues: &f.queues, parked: n.parked,
+			sendable: n.sendable, queues: &f.queues, parked: n.parked, foreign: f.foreign,
 		}
 		f.nodes.locked(func() { s.name = n.known.name })
 		for handle, o := range n.openers {

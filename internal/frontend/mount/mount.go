@@ -47,7 +47,9 @@ type Config struct {
 	Spool  string
 	Logger *slog.Logger
 
-	timing timing // Only tests set it.
+	// Only tests set these.
+	timing  timing
+	foreign func(pid uint32) bool // A search passes over such a process, unless that has used the file.
 }
 
 // Mount is a mounted tree.

@@ -41,5 +41,6 @@ func (q *queues) parked() (same []queue) {
 
 // findQueues searches for no file, so that the first close is not in doubt either.
 func (f *fileSystem) findQueues() {
-	search{fileID: fileID{device: f.device.Load(), timeout: f.timing.look}, older: takeCensus(), sendable: new(atomic.Bool), queues: &f.queues}.run()
+	nothing := fileID{device: f.device.Load(), timeout: f.timing.look}
+	search{fileID: nothing, older: takeCensus(), sendable: new(atomic.Bool), queues: &f.queues, foreign: f.foreign}.run()
 }
