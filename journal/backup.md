@@ -36,3 +36,22 @@ with 30 s of history. It had no wrong answer, and its writes' p99 was 210 ms.
 | `ls -lR` against that of the version in the source | all 366,440 entries equal; a 40 MB file that only a name kept has the same bytes |
 
 Most of those objects are commits: `lab` names a version each second, and a name keeps its tail until it has been written out. Nothing larger has been tried.
+
+## The procedures, carried out from the page
+
+Someone who had not written them followed the procedures of [operations.md](../docs/operations.md), with three servers, keys and four `hostile` stores as processes on one machine.
+History was 20 s and the trash 40 s, so that collection was always at work. Four writers put files of up to 470 KB, and removed a third of them.
+
+| procedure | outcome |
+|---|---|
+| Two backups, each followed by a prune. | As written. A prune takes three minutes, nearly all of it waiting. |
+| A repair of a flipped chunk, a deleted chunk, a flipped pack and a deleted pack. | One run mended all 104 findings. All 15,877 acknowledged files matched. |
+| A damaged file. | Removed, and emptied from the trash. The page had left the second step out. |
+| A damaged directory, before and after a restart. | `discard` kept all 600 files before. Afterwards it lost the 64 that it said, and collection resumed. |
+| A damaged block that the tail changes, with all servers killed. | They started, and the write came back with the good copy. The other way, by `discard`, was not tried. |
+| Moving the store to another endpoint and bucket. | As written. All 22,366 files matched. |
+| A last backup, all servers killed, and a restore at once. | `backup list` did not show that backup yet. The restore, [as mended](bugs/a-restore-passed-over-the-newest-backup.md), took it. All 22,367 files matched. |
+| A backup begun during a prune. | The backup failed and said why, and the prune went on. |
+| A backup after three old chunks had been deleted from its place, and a restore of it. | All 37,765 files matched. |
+
+No write failed. The backups of the first row were taken before they learnt to [let collection go on](bugs/daily-backups-kept-collection-off.md), and the others after.
