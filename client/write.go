@@ -50,6 +50,7 @@ func (w *write) run(ctx context.Context) (*api.Outcome, error) {
 	defer w.forget()
 
 	err := c.link.retry(ctx, w.attempt)
+	w.ended = err
 	switch {
 	case w.final != nil:
 		c.seen.raise(w.final.Version)
@@ -58,7 +59,7 @@ func (w *write) run(ctx context.Context) (*api.Outcome, error) {
 	case w.inDoubt:
 		w.sequences.abandoned.raise(w.message.Sequence)
 		// Not wrapped: a later attempt's "unavailable" must not match.
-		return nil, gaveUp(ctx, api.Errorf(ErrUnknown, "", "the write was sent and may have been applied; last: %v", w.last))
+		return nil, w.inquire(gaveUp(ctx, api.Errorf(ErrUnknown, "", "the write was sent and may have been applied; last: %v", w.last)))
 	}
 	return nil, err
 }
@@ -76,11 +77,12 @@ type write struct {
 	inDoubt   bool   // some attempt may have been applied
 	forgotten bool   // the servers no longer know whether it was
 	last      *Error // the latest attempt's failure
+	ended     error  // why no more attempts were made, if not for an answer
 }
 
 func (w *write) attempt(ctx context.Context, s *session) *Error {
 	if w.message.Sequence == 0 {
-		w.message.Since = s.link.newest.Load()
+		w.message.Since = max(s.link.newest.Load(), w.client.seen.Load()) // A server may answer a write before it shows that version.
 		w.message.Sequence, w.message.Awaited = w.sequences.open()
 		if w.numbered != nil {
 			if err := w.numbered(); err != nil {
