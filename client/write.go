@@ -54,6 +54,7 @@ func (w *write) run(ctx context.Context) (*api.Outcome, error) {
 	switch {
 	case w.final != nil:
 		c.seen.raise(w.final.Version)
+		c.link.newest.raise(w.final.Version) // A server may answer a write before it shows that version.
 		w.sequences.voidBelow.raise(w.message.Awaited)
 		return w.final, asError(w.final.Error)
 	case w.inDoubt:

@@ -15,5 +15,6 @@ If a file is kept before then, its record names the write, and `Resave` asks.
 and the file has changed since, the writer takes nobody's place. A whole file may then stay unfinished until `coppice finish`.
 
 **What failed.** At first the client asked until it had an answer, and so one whose token had expired waited for ever: `TestAMarkInDoubtHoldsUpNobodyWhoseTokenIsDenied`.
+And a write's `since` could be older than the client's own last write, which then looked like a later change: `TestAFinishWhoseOutcomeIsForgottenFinishesForNoOther`.
 
 **What lost.** [The writers' ids in the entry](../last-close.md#one-rule) would need no asking, but a new format and a bound on their number. That was only argued.
