@@ -35,13 +35,13 @@ func (c *call) write(w *api.Write, size int) {
 		se.tree.submit(req, c.answer)
 		return
 	}
-	go func() {
+	c.spawn(func() {
 		if err := se.tree.prepareExternals(se.ctx, req, c.charge); err != nil {
 			c.answer(&api.Outcome{Error: err})
 			return
 		}
 		se.tree.submit(req, c.answer)
-	}()
+	})
 }
 
 // senderOf returns whose write w is, or else its answer. One that is another token's is changed so that it can only be refused.
