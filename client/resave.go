@@ -86,11 +86,30 @@ func (c *Client) voidStray(ctx context.Context, record *keptRecord) error {
 	}
 	onlyAppends := record.Cut == uncut && record.Least == 0
 	if onlyAppends && record.Seen == 0 && d.Path == record.Path {
-		record.Seen = outcome.GetVersion() // If the stray was applied, it made the file that they are for.
+		record.Seen, err = c.madeByStray(ctx, d, outcome)
+		if err != nil {
+			return err
+		}
 	}
 	mayBeApplied := outcome != nil || d.unsettled != nil
 	record.Uncounted = record.Uncounted || d.Finishes && mayBeApplied
 	return nil
+}
+
+// madeByStray returns a version that has the new, empty file which a stray or one before it may have made, or else 0.
+// If it is another's after all, appends go to it as they would have on a mount.
+func (c *Client) madeByStray(ctx context.Context, d *doubt, outcome *api.Outcome) (uint64, error) {
+	if outcome != nil {
+		return outcome.GetVersion(), nil
+	}
+	info, err := c.Stat(ctx, string(d.Path))
+	if api.CodeOf(err).Transient() {
+		return 0, err
+	}
+	if err != nil || info.Kind != api.Kind_FILE || info.Size > 0 {
+		return 0, nil
+	}
+	return info.Version, nil
 }
 
 // settleProgress finds out whether the file counts the writer, if its Mark did not know. Where nobody can tell, it takes no other's place.

@@ -130,3 +130,20 @@ func TestKeptAppendsGoToTheEmptyFileThatASaveInDoubtMade(t *testing.T) {
 	ok(t, second(other.Resave(t.Context(), kept, "")))
 	wantFile(t, other, "/log", []byte("line\n"))
 }
+
+// The Writer's client has gone on, so the servers have dropped the outcome of the save that made the file.
+func TestKeptAppendsGoToTheEmptyFileOfASaveWhoseOutcomeWasDropped(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	var s saboteur
+	c, other := dialWith(t, cluster, s.use), cluster.Client()
+	w := openWriter(t, c, "/log")
+	saveInDoubt(t, w, &s, false)
+	put(t, c, "/other")
+	ok(t, second(w.Append([]byte("line\n"))))
+	kept, err := w.Keep(t.TempDir(), "/log", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+
+	ok(t, second(other.Resave(t.Context(), kept, "")))
+	wantFile(t, other, "/log", []byte("line\n"))
+}

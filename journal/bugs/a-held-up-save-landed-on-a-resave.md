@@ -7,9 +7,9 @@
 
 **Fix.** The record also names the last other save in doubt (`Stray`), and `Resave` makes that void first. That includes its own earlier tries.
 A write that its client no longer waits for is now answered as stale, so that `Resave` need not wait for an outcome that has been dropped.
-If that save made the new, empty file, the kept appends now go to it. They were refused as if another file had taken the name, and still are if its outcome has been dropped.
+If that save made the new, empty file, the kept appends now go to it. They were refused as if another file had taken the name. If its outcome has been dropped, they go to any empty file there.
 
-**Tests.** `TestKeptAppendsGoToTheEmptyFileThatASaveInDoubtMade`, `TestASaveThatWasHeldUpDoesNotLandOnTopOfAResave` and `TestAResaveNeedsNoOutcomeOfASaveWithoutAppends` in `client/clustertest`.
+**Tests.** `TestKeptAppendsGoToTheEmptyFileThatASaveInDoubtMade`, `TestKeptAppendsGoToTheEmptyFileOfASaveWhoseOutcomeWasDropped`, `TestASaveThatWasHeldUpDoesNotLandOnTopOfAResave` and `TestAResaveNeedsNoOutcomeOfASaveWithoutAppends` in `client/clustertest`.
 The random stories of a Writer now give each try at a resave an identity of its own.
 
 **Cost.** One more write for such a resave. While a file is kept, each try at saving it writes the record.
