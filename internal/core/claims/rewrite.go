@@ -56,3 +56,34 @@ func (e Editor) KeepLocksOfFiles(path string, tree *namespace.Editor) error {
 	}
 	return nil
 }
+
+// LockedBeneath returns the paths that KeepLocksOfFiles will look up beneath dir, as if that were the root, so that their blocks can be
+// fetched side by side. It takes what it spends from work, and stops if that runs out. After an error it returns what it has found.
+func LockedBeneath(b catalog.Catalog, dir string, work *int) (paths []string) {
+	const perNode = 512
+	top, err := Locks.Find(b, dir)
+	if err != nil || top == "" {
+		return nil
+	}
+	type place struct{ node, path string }
+	for left := []place{{node: top}}; len(left) > 0; {
+		at := left[len(left)-1]
+		left = left[:len(left)-1]
+		others := len(left)
+		for edge, err := range catalog.ClaimEdges.Scan(b, edgeKey(at.node, "")) {
+			if err != nil || *work < 0 {
+				return paths
+			}
+			name, isChild := strings.CutPrefix(edge.Key, edgeKey(at.node, ""))
+			if !isChild {
+				break
+			}
+			left = append(left, place{edge.Value.GetNode(), at.path + "/" + name})
+			*work -= perNode + len(at.path) + len(name)
+		}
+		if len(left) == others && at.path != "" {
+			paths = append(paths, at.path)
+		}
+	}
+	return paths
+}

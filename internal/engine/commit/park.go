@@ -7,6 +7,8 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -110,6 +112,9 @@ func (seq *sequencer) rehearseWithin(ctx context.Context, p *pending, work int) 
 			return false, nil
 		}
 	}
+	if !seq.warmLockedFiles(cold, head, p, work) {
+		return false, nil
+	}
 	var spots []namespace.Spots
 	for i, op := range p.GetWrite().GetOps() {
 		patch := op.GetPatch()
@@ -137,6 +142,44 @@ func (seq *sequencer) rehearseWithin(ctx context.Context, p *pending, work int) 
 	default:
 		return false, api.Errorf(api.Code_UNAVAILABLE, "", "%s", err.GetDetail())
 	}
+}
+
+// warmLockedFiles is for copies that replace a directory, which look for each of its locked files in what they
+// bring. It fetches the blocks for that side by side, and reports whether so much work was enough.
+func (seq *sequencer) warmLockedFiles(cold block.Source, head *commitlog.State, p *pending, work int) bool {
+	left := min(work, maxWriteWork)
+	for i, op := range p.GetWrite().GetOps() {
+		if !op.GetCopy().GetReplace() {
+			continue
+		}
+		paths := claims.LockedBeneath(catalog.Open(cold, head.Catalog), op.GetCopy().GetTo(), &left)
+		if left < 0 {
+			return work > maxWriteWork // There is no higher class, and the rehearsal will find that it costs too much.
+		}
+		if len(paths) == 0 {
+			continue
+		}
+		source := p.sourceOf(i, cold, head)
+		if source == nil || !source.IsDir() {
+			continue
+		}
+		_, enough := seq.cfg.Log.WarmWithin(cold, source, paths, work)
+		if !enough {
+			return false
+		}
+	}
+	return true
+}
+
+// sourceOf returns what one of p's copies brings, or nil if that cannot be had. The loop reports why.
+func (p *pending) sourceOf(index int, src block.Source, head *commitlog.State) *namespace.Entry {
+	op := p.GetWrite().GetOps()[index].GetCopy()
+	if op.GetAt().GetWhich() != nil {
+		entry, _ := p.startOf(index).decode()
+		return entry
+	}
+	found, _ := namespace.NewReader(src).Lookup(head.Root, op.GetFrom())
+	return found.Entry
 }
 
 // holdingSource keeps what it loads.
