@@ -1,18 +1,18 @@
 package clustertest
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // The file is too deep for a claim, so its live writer is counted as its dead one is.
 func TestAFinishThatIsRepeatedDoesNotFinishForADeadWriter(t *testing.T) {
-	known.Bug(t)
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
 	var s saboteur
 	c := dialWith(t, cluster, s.use)
@@ -28,4 +28,59 @@ func TestAFinishThatIsRepeatedDoesNotFinishForADeadWriter(t *testing.T) {
 	wantUnfinished(t, c, path, true)
 	must(t)(c.Begin().Finish(live, path, false).Commit(ctx))
 	wantUnfinished(t, c, path, true)
+}
+
+// The client cannot find out what became of the mark, and must say why rather than wait for that.
+func TestAMarkInDoubtHoldsUpNobodyWhoseTokenIsDenied(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), within(t, 30*time.Second)
+	var s saboteur
+	c := dialWith(t, cluster, s.use)
+	path := strings.Repeat("/d", api.MaxClaimDepth) + "/log"
+	put(t, c, path)
+	m := c.NewMark()
+	w, err := c.OpenWriter(ctx, path, client.WriterOptions{})
+	ok(t, err)
+	defer w.Close()
+	ok(t, second(w.WriteAt([]byte("x"), 0)))
+	s.mu.Lock()
+	s.answers = append([]api.Code{client.ErrUnknown}, slices.Repeat([]api.Code{client.ErrDenied}, 1000)...)
+	s.mu.Unlock()
+	wantCode(t, second(c.Begin().Mark(m, path, false).Commit(ctx)), client.ErrUnknown)
+
+	wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrDenied)
+	wantCode(t, second(w.Sync()), client.ErrDenied)
+}
+
+// The client cannot ask until the outcome has been forgotten. Only a file that has not changed can tell it then.
+func TestAFinishWhoseOutcomeIsForgottenFinishesForNoOther(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var checks []func()
+	for name, story := range map[string]struct{ loseWrite, dead bool }{
+		"/answer": {}, "/write": {loseWrite: true}, "/answer, dead": {dead: true}, "/write, dead": {loseWrite: true, dead: true},
+	} {
+		var s saboteur
+		c := dialWith(t, cluster, s.use)
+		path := strings.Repeat("/d", api.MaxClaimDepth) + name
+		put(t, c, path)
+		if story.dead {
+			must(t)(c.Begin().Mark(c.NewMark(), path, false).Commit(ctx))
+		}
+		m := c.NewMark()
+		must(t)(c.Begin().Mark(m, path, false).Commit(ctx))
+		s.mu.Lock()
+		s.answers = []api.Code{client.ErrUnknown, client.ErrDenied, client.ErrDenied}
+		s.loseWrite = story.loseWrite
+		s.mu.Unlock()
+		wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrUnknown)
+		checks = append(checks, func() {
+			must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
+			wantUnfinished(t, c, path, story.dead)
+		})
+	}
+	forgetOutcomes(t, cluster)
+	for _, check := range checks {
+		check()
+	}
 }

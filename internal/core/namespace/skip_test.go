@@ -1,7 +1,6 @@
 package namespace_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"iter"
@@ -30,7 +29,21 @@ func (r rotten) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 	return r.Source.Load(ref, decode)
 }
 
-func corrupt(err error) bool { return errors.Is(err, api.Code_CORRUPT) }
+// flickering is a Source that hides any block now and then, as long as it has dice.
+type flickering struct {
+	block.Source
+	dice *rand.Rand
+}
+
+func (f *flickering) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if f.dice != nil && f.dice.IntN(8) == 0 {
+		return nil, ref.Missing()
+	}
+	return f.Source.Load(ref, decode)
+}
+
+// corrupt also counts as such a block that is missing.
+func corrupt(err error) bool { return block.Unreadable(err) }
 
 // skipDirs are where drawSkipOp acts. Most names go to the first few, which so get inner nodes and insert buffers.
 var skipDirs = []string{"/a", "/b", "/a/01", "/a/01/02", "/b/03", ""}
@@ -85,15 +98,7 @@ func TestSkippingGivesNoWrongAnswer(t *testing.T) {
 	for seed := range uint64(*skipSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))
-			h := newHistory(t, 4+2*rng.IntN(4))
-			h.do("mkdir -p /a/01/02; mkdir -p /b/03")
-			for i := range 400 {
-				_, _ = h.apply(drawSkipOp(rng))
-				if i%50 == 49 {
-					h.next()
-					h.checkpoint()
-				}
-			}
+			h := drawSkipHistory(t, rng)
 			p := newSkipper(t, h, rotten{h.blocks, uint8(4 + rng.IntN(20))})
 			for range 120 {
 				p.step(drawSkipOp(rng), rng.IntN(3) == 0)
@@ -108,6 +113,39 @@ func TestSkippingGivesNoWrongAnswer(t *testing.T) {
 	}
 }
 
+func drawSkipHistory(t *testing.T, rng *rand.Rand) *history {
+	h := newHistory(t, 4+2*rng.IntN(4))
+	h.do("mkdir -p /a/01/02; mkdir -p /b/03")
+	for i := range 400 {
+		_, _ = h.apply(drawSkipOp(rng))
+		if i%50 == 49 {
+			h.next()
+			h.checkpoint()
+		}
+	}
+	return h
+}
+
+// A missing block may show at any moment, even between the failure of a change and its skip.
+func TestSkippingGivesNoWrongAnswerIfBlocksComeAndGo(t *testing.T) {
+	for seed := range uint64(*skipSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 1))
+			h := drawSkipHistory(t, rng)
+			store := &flickering{Source: h.blocks}
+			p := newSkipper(t, h, store)
+			p.replaying = func() func() {
+				store.dice = rng
+				return func() { store.dice = nil }
+			}
+			for range 40 {
+				p.step(drawSkipOp(rng), rng.IntN(3) == 0)
+			}
+			p.checkWritingOut()
+		})
+	}
+}
+
 // skipper is a server that lacks some of the blocks of a history.
 type skipper struct {
 	namespace.Reader
@@ -115,6 +153,8 @@ type skipper struct {
 	t                 *testing.T
 	h                 *history
 	skipped, answered int
+	// If replaying is set, it is called before each replay, and blocks that could be read may then be missing.
+	replaying func() (done func())
 }
 
 func newSkipper(t *testing.T, h *history, src block.Source) *skipper {
@@ -132,15 +172,18 @@ func (p *skipper) step(op *api.Op, commits bool) {
 	if namespace.Check(op) != nil {
 		return
 	}
+	var refusal error
 	if commits {
-		_, got := p.Do(op)
-		if corrupt(got) {
-			return
-		}
-		if _, want := h.Do(op); api.CodeOf(got) != api.CodeOf(want) {
-			t.Fatalf("{%v} gives %v, want %v", op, got, want)
-		}
-	} else if effect, err := h.Do(op); err == nil && effect.Type != 0 {
+		_, refusal = p.Do(op)
+	}
+	if corrupt(refusal) {
+		return
+	}
+	effect, err := h.Do(op)
+	if commits && api.CodeOf(refusal) != api.CodeOf(err) {
+		t.Fatalf("{%v} gives %v, want %v", op, refusal, err)
+	}
+	if !commits && err == nil && effect.Type != 0 {
 		p.follow(effect)
 	}
 
@@ -150,7 +193,11 @@ func (p *skipper) step(op *api.Op, commits bool) {
 	})
 	for _, dir := range skipDirs {
 		for i := range 64 {
-			p.lookUp(got, want, fmt.Sprintf("%s/%02d", dir, i))
+			path := fmt.Sprintf("%s/%02d", dir, i)
+			p.lookUp(got, want, path)
+			if p.replaying == nil {
+				p.wantSpared(gotBefore, got, path, effect.Change)
+			}
 		}
 	}
 	for _, path := range []string{"/", "/a", "/b"} {
@@ -159,6 +206,9 @@ func (p *skipper) step(op *api.Op, commits bool) {
 }
 
 func (p *skipper) follow(effect namespace.Effect) {
+	if p.replaying != nil {
+		defer p.replaying()()
+	}
 	displaced, err := p.Replay(&effect.Change)
 	if corrupt(err) {
 		p.skipped++
@@ -194,6 +244,17 @@ func (p *skipper) lookUp(gotRoot, wantRoot *namespace.Entry, path string) {
 	}
 }
 
+// wantSpared checks that a change has not made an entry unknown that it did not touch.
+func (p *skipper) wantSpared(before, after *namespace.Entry, path string, c namespace.Change) {
+	if c.Type != 0 && api.Within(path, c.Path) || c.From != "" && api.Within(path, c.From) {
+		return
+	}
+	_, was := p.Lookup(before, path)
+	if _, err := p.Lookup(after, path); was == nil && err != nil {
+		p.t.Fatalf("after %+v, %s gives %v", c, path, err)
+	}
+}
+
 // checkWritingOut checks that nothing unknown can be checkpointed, and that a salvage brings back nothing stale.
 func (p *skipper) checkWritingOut() {
 	for _, path := range append([]string{"/"}, skipDirs[:5]...) {
@@ -209,6 +270,13 @@ func (p *skipper) checkWritingOut() {
 		}
 		salvaged, _, err := p.Salvage(dir.Entry)
 		must(p.t, err)
+		if _, why := salvaged.FindUnknown(path); why == nil {
+			files := len(p.h.list(salvaged, namespace.Listing{}))
+			salvaged = p.h.checkpointed(salvaged)
+			if stored := len(p.h.list(salvaged, namespace.Listing{})); stored != files {
+				p.t.Fatalf("a salvage of %s has %d entries, and %d once it is stored", path, files, stored)
+			}
+		}
 		all := p.h.list(p.h.stat(path).Entry, namespace.Listing{})
 		for _, e := range p.h.list(salvaged, namespace.Listing{}) {
 			same := func(other namespace.Named) bool {
