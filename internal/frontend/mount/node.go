@@ -30,13 +30,15 @@ type sighting struct {
 	changed    uint64 // the version that last changed it
 	saved      attrs
 	unfinished bool
+	abandoned  bool      // It is unfinished, and has no live writer.
 	allowed    allowance // Only statChild fills this in.
 }
 
 func (f *fileSystem) sighting(path string, info client.Info) sighting {
 	return sighting{
 		place: place{path, info.Version}, attached: info.GetAttached(), above: info.PathAttached, changed: info.GetChanged(),
-		saved: attrsOf(info.Entry, f.owner), unfinished: info.GetUnfinished(), allowed: allowanceOf(info),
+		saved: attrsOf(info.Entry, f.owner), allowed: allowanceOf(info),
+		unfinished: info.GetUnfinished(), abandoned: info.GetUnfinished() && info.GetWriter() == nil,
 	}
 }
 
@@ -82,6 +84,7 @@ type node struct {
 	overshoots overshoots
 	tailing    tailing
 	known      kernelName
+	refused    bool                  // Its last lookup was refused, so the kernel has dropped its name (recheck.go).
 	misled     map[uint32]systemCall // These threads have been told to walk their paths again, in these calls (recheck.go).
 	bystanders map[uint64]*bystander // These are by handle.
 	shrunk     time.Time             // This is when a child last lost its name, by a removal or a move.
@@ -131,6 +134,7 @@ func (n *node) confirm(s sighting) {
 	}
 	at.place = s.place
 	at.attached = s.attached
+	at.abandoned = s.abandoned
 	if at.saved.isDir() || at.sameContent(s) {
 		at.saved = s.saved
 		at.body = s.place
