@@ -133,6 +133,7 @@ type job struct {
 	rivalCall, rivalReturn  time.Duration
 	rivalErr                error
 	marked                  time.Duration // when a reader first saw a live writer
+	replaced                time.Duration // when a reader was first given the rival's bytes
 	parts                   []part
 }
 
@@ -308,8 +309,8 @@ func (j *job) watch(ctx context.Context, rng *rand.Rand) {
 			data, _, err = c.ReadFile(ctx, j.out)
 		}
 		j.operations.Add(1)
-		if err == nil && j.isStray("run/out", data) {
-			j.violation("P9 a job's output has another file's bytes", "%s, read by %s", j.out, route)
+		if err == nil && j.replaced == 0 && bytes.Equal(data, blob(j.other)) {
+			j.replaced = j.now()
 		}
 		if err == nil && j.isPart(data) {
 			j.parts = append(j.parts, part{len(data), j.now(), "read by " + route})
@@ -328,9 +329,16 @@ func (j *job) isPart(data []byte) bool {
 	return len(data) < len(j.whole) && bytes.HasPrefix(j.whole, data) && (len(data) > 0 || j.rival.name != rewrite)
 }
 
+// mayHaveReplaced reports whether the rival can have put its bytes in the output's place by some time.
+// It cannot before its call, nor if it was told that nothing happened.
+func (j *job) mayHaveReplaced(by time.Duration) bool {
+	answer := classify(j.rivalErr)
+	return j.rival.replaces && j.rivalCall > 0 && j.rivalCall <= by && (answer == done || answer == unknown || answer == strange)
+}
+
 // isStray reports whether a file has the rival's bytes, though the rival has put them nowhere.
 func (j *job) isStray(name string, data []byte) bool {
-	return !j.rival.replaces && name != "other" && bytes.Equal(data, blob(j.other))
+	return name != "other" && bytes.Equal(data, blob(j.other)) && !j.mayHaveReplaced(j.now())
 }
 
 type found struct {
@@ -392,6 +400,9 @@ func (j *job) judge(rng *rand.Rand) {
 	}
 	if j.rival.polite && rivalDone && j.marked > 0 && j.marked < j.rivalCall && j.rivalReturn < j.closing && !mountHarmed && j.m.timeout > impatient {
 		broken("P39 a marked file was taken without --force", "It had a live writer at %.2f", j.marked.Seconds())
+	}
+	if j.replaced > 0 && !j.mayHaveReplaced(j.replaced) {
+		broken("P9 a job's output has another file's bytes", "They were read at %.2f", j.replaced.Seconds())
 	}
 
 	restored := false
