@@ -106,12 +106,14 @@ type options struct {
 	history, trash time.Duration
 	flags          []string
 	tls            bool
-	follower       bool // a further server, with --follow
-	clocks         bool // uses the product's hidden `torture serve`, the only way to move a Go program's clock
-	idle           bool // no background load, and no audit
-	sdkOnly        bool // no mounts, endpoints or loads through them
-	crowd          int  // multiplies the racing clients
-	pile           int  // names in the large directory
+	follower       bool   // a further server, with --follow
+	clocks         bool   // uses the product's hidden `torture serve`, the only way to move a Go program's clock
+	idle           bool   // no background load, and no audit
+	sdkOnly        bool   // no mounts, endpoints or loads through them
+	alwaysTroubled bool   // a call may fail for want of service at any time, as on a very busy machine
+	crowd          int    // multiplies the racing clients
+	pile           int    // names in the large directory
+	onlyLoads      string // a pattern, if not all are to run
 }
 
 func (r *run) another(dir string, o options, st *store) *cluster {

@@ -36,6 +36,8 @@ var standard = []scenario{
 var further = []scenario{
 	{"backups", options{}, backups},
 	{"mount-kills", options{}, mountKills},
+	{"rot", options{flags: []string{"--cache=4", "--disk-cache=64MiB"}}, rot},
+	{"short", options{store: "calm", history: time.Hour, trash: time.Hour, alwaysTroubled: true, onlyLoads: "^(cells|keeper0|doors|appends|displace|versions)$"}, short},
 	{"disks", options{}, disks},
 	{"clocks", options{clocks: true, sdkOnly: true}, clocks},
 	{"pile", options{pile: 600_000, flags: []string{"--cache=16", "--disk-cache=64MiB"}, sdkOnly: true}, func(r *run) { sleep(20); mixed(r, 14, 1) }},
@@ -100,6 +102,21 @@ func servers(r *run) {
 	})
 	r.fault("kill all", func() { each(r.peers, (*server).kill); each(r.peers, (*server).start) })
 	sleep(3)
+}
+
+// short is the scenario that CI runs. A slow machine must not fail it, so nothing expires, the store hides nothing,
+// and no load has a verdict that rests on a timer. Any call may fail for want of service, if it says truly what it did.
+func short(r *run) {
+	r.fault("kill the committer", func() { c, _ := r.roles(); harm(r, c, kill, 2)() })
+	r.fault("cut the committer off", func() { c, _ := r.roles(); harm(r, c, isolate, 4)() })
+	r.fault("clients' connections break again and again", func() {
+		for range 10 {
+			r.net.hangUp(func(from, to *proc) bool { return !among(r.servers, from) && among(r.servers, to) })
+			sleep(0.3)
+		}
+	})
+	r.fault("kill all", func() { each(r.peers, (*server).kill); each(r.peers, (*server).start) })
+	sleep(2)
 }
 
 // clientFaults harms the mounts and endpoints. Twelve seconds outlast a mount's lease.

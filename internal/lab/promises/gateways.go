@@ -30,37 +30,54 @@ const impatient = 3 * time.Second
 
 func (r *run) startGateways() {
 	for n, timeout := range []time.Duration{2 * time.Minute, 2 * time.Minute, 2 * time.Minute, impatient, 2 * time.Minute} {
-		name := fmt.Sprint("mount", n)
-		m := &mount{c: r.cluster, dir: filepath.Join(r.dir, name), timeout: timeout}
+		m := &mount{timeout: timeout, token: r.token}
 		if n == 4 {
 			m.cache = 5 * time.Second
 		}
-		r.enrol(&m.proc, name)
-		check(os.Mkdir(m.dir, 0o755))
-		r.atEnd(m.clear)
-		m.life.Store(1)
-		m.start()
+		r.attach(m, fmt.Sprint("mount", n))
 		if r.allMounts = append(r.allMounts, m); m.cache == 0 {
 			r.mounts = append(r.mounts, m)
 		}
 	}
-	id, secret, _ := strings.Cut(r.token, ":")
 	for n, timeout := range []time.Duration{30 * time.Second, impatient} {
-		e := &endpoint{c: r.cluster, addr: newHost() + ":9000", timeout: timeout}
-		r.enrol(&e.proc, fmt.Sprint("s3-", n))
-		e.Client = s3.New(s3.Options{Region: "us-east-1", BaseEndpoint: aws.String("http://" + e.addr), UsePathStyle: true, Retryer: aws.NopRetryer{},
-			Credentials:                credentials.NewStaticCredentialsProvider(id, secret, ""),
-			HTTPClient:                 &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, // so that nothing is sent twice
-			RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired})
-		e.start()
-		r.endpoints = append(r.endpoints, e)
+		r.endpoints = append(r.endpoints, r.newEndpoint(fmt.Sprint("s3-", n), timeout))
 	}
+}
+
+func (r *run) newEndpoint(name string, timeout time.Duration) *endpoint {
+	e := &endpoint{c: r.cluster, addr: newHost() + ":9000", timeout: timeout}
+	r.enrol(&e.proc, name)
+	e.Client = newS3(e.addr, r.token)
+	e.start()
+	return e
+}
+
+// newS3 returns a client of an endpoint, or of the store. The token is ID:SECRET.
+func newS3(addr, token string) *s3.Client {
+	id, secret, _ := strings.Cut(token, ":")
+	return s3.New(s3.Options{Region: "us-east-1", BaseEndpoint: aws.String("http://" + addr), UsePathStyle: true, Retryer: aws.NopRetryer{},
+		Credentials:                credentials.NewStaticCredentialsProvider(id, secret, ""),
+		HTTPClient:                 &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, // so that nothing is sent twice
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired})
+}
+
+// attach starts a new mount, which ends with the run.
+func (r *run) attach(m *mount, name string) *mount {
+	m.c, m.dir = r.cluster, filepath.Join(r.dir, name)
+	r.enrol(&m.proc, name)
+	check(os.Mkdir(m.dir, 0o755))
+	r.atEnd(m.clear)
+	m.life.Store(1)
+	m.start()
+	return m
 }
 
 type mount struct {
 	proc
 	c       *cluster
 	dir     string
+	token   string
+	flags   []string
 	timeout time.Duration
 	cache   time.Duration
 	life    atomic.Int64 // odd while it is not mounted
@@ -71,8 +88,9 @@ func (m *mount) diedSince(life int64) bool { return life%2 == 1 || m.life.Load()
 
 func (m *mount) start() {
 	source := fmt.Sprintf("coppice%d %s ", m.life.Load(), m.dir)
+	argv := []string{binary, "mount", "--source", strings.Fields(source)[0], "--spool", m.dir + ".spool", "--disk-cache", "32MiB", "--timeout", m.timeout.String(), "--cache", m.cache.String(), m.dir}
 	keepStarting(&m.proc, func() {
-		m.launch(m.c.env(), binary, "mount", "--source", strings.Fields(source)[0], "--spool", m.dir+".spool", "--disk-cache", "32MiB", "--timeout", m.timeout.String(), "--cache", m.cache.String(), m.dir)
+		m.launch(append(m.c.env(), "COPPICE_TOKEN="+m.token), append(argv, m.flags...)...)
 	}, func() bool { return bytes.Contains(must(os.ReadFile("/proc/self/mounts")), []byte(source)) })
 	m.life.Add(1)
 }
@@ -99,8 +117,10 @@ func (m *mount) clear() {
 	for syscall.Unmount(m.dir, syscall.MNT_DETACH) == nil {
 	}
 	_ = command(context.Background(), nil, "fusermount3", "-uzq", m.dir).Run() // for a user who is not root
-	os.Remove(fmt.Sprint(m.dir, ".spool/cache-", os.Getuid()))
+	os.Remove(m.diskCache())
 }
+
+func (m *mount) diskCache() string { return fmt.Sprint(m.dir, ".spool/cache-", os.Getuid()) }
 
 // kept returns the files in the spool that hold failed saves of paths beneath a directory.
 func (m *mount) kept(dir string) (files []string) {

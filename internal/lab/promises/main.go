@@ -133,6 +133,9 @@ func play(s scenario) (r *run) {
 		return r
 	}
 	r.found()
+	if o.alwaysTroubled {
+		defer r.faults.begin()()
+	}
 	r.startLoad()
 	s.play(r)
 	r.audit()

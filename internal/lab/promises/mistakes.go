@@ -24,6 +24,9 @@ var mistakes = []scenario{
 	{"recover-alive", options{idle: true, store: "calm", history: 2 * time.Second}, recoverAlive},
 	{"recover-lag", options{idle: true, store: "calm"}, recoverLag},
 	{"wrong-year", options{idle: true, store: "calm", clocks: true, history: 24 * time.Hour, trash: 168 * time.Hour, flags: []string{"--gc-every=2s"}}, wrongYear},
+	{"damage", options{idle: true, store: "calm", history: time.Hour, trash: time.Hour, flags: []string{"--gc-every=-1s"}}, damage},
+	{"references", options{idle: true, store: "calm", history: 2 * time.Second, trash: 2 * time.Second}, references},
+	{"mount-rights", options{idle: true, store: "calm"}, mountRights},
 	{"deep", options{idle: true}, deep},
 	{"sleeper", options{idle: true, store: "calm", history: 2 * time.Second, trash: 2 * time.Second}, sleeper},
 }

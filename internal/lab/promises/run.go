@@ -237,11 +237,12 @@ func (r *run) startLoad() {
 		r.startGateways()
 		maps.Copy(all, map[string]load{"jobs": &jobs{run: r}, "doors": &doors{run: r}, "appends": &appends{run: r}, "locks": &locks{run: r},
 			"sqlite": &sqlite{run: r}, "pages": &pages{run: r}, "listings": &listings{run: r}, "races": &races{r}, "bulk": &bulk{r}, "scribbles": &scribbles{r}, "readers": &readers{r},
-			"displace": &displace{r}, "publish": &publish{r}, "synced": &synced{run: r}, "hostile": &hostile{run: r}, "oddS3": &oddS3{r}})
+			"displace": &displace{r}, "publish": &publish{r}, "synced": &synced{run: r}, "hostile": &hostile{run: r}, "oddS3": &oddS3{r},
+			"versions": &versions{run: r}, "trespass": &trespass{run: r}})
 	}
 	must(r.clients[0].Mkdir(r.ctx, "/pile", client.MkdirOptions{}))
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		if name == "journal" || regexp.MustCompile(*loadsRE).MatchString(name) {
+		if name == "journal" || regexp.MustCompile(*loadsRE).MatchString(name) && regexp.MustCompile(r.onlyLoads).MatchString(name) {
 			r.loads = append(r.loads, all[name])
 			all[name].start()
 		}
