@@ -27,6 +27,21 @@ func rot(r *run) {
 	var caches []string
 	each(r.allMounts, func(m *mount) { caches = append(caches, m.diskCache()) })
 	each(r.servers, func(s *server) { caches = append(caches, s.data+"/cache") })
+	want := blob(newBlob(r.rng, 3<<20)) // The loads seldom read a large file twice.
+	must(r.clients[0].Put(r.ctx, "/rot", want, client.PutOptions{}))
+	for _, m := range r.allMounts {
+		h := r.newHand(m)
+		r.spawn(func(*rand.Rand) {
+			for ; r.going(); sleep(1) {
+				call := r.now()
+				data, err := h.readFile("/rot")
+				if r.outcome(err, call, "reading /rot on "+m.name()) == done && !bytes.Equal(data, want) {
+					r.violation("P55 a damaged cache gives wrong bytes", "on %s: see %s", m.name(), r.evidence("/rot", data))
+					return
+				}
+			}
+		})
+	}
 	for round := range 6 {
 		for range 10 {
 			each(caches, func(name string) { r.add("bytes of caches spoiled", spoil(r.rng, name)) })

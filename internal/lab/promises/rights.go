@@ -98,10 +98,10 @@ func (w *trespass) bySDK(c *client.Client, rng *rand.Rand, path string) map[stri
 		"a diff":             shows(c.Diff(ctx, c.At(w.version), c.View, dir), anything),
 		"a watch":            shows(c.WatchPages(ctx, "/yard2", 0), anything),
 		"a list of trash":    shows(c.ListTrash(ctx, client.TrashOptions{Path: "/yard2"}), anything),
-		"a copy":             second(c.Copy(ctx, path, loot, client.CopyOptions{From: oneOf(rng, c.View, c.At(w.version), c.AtName("yards"))})),
-		"a move":             second(c.Move(ctx, path, loot, client.MoveOptions{})),
-		"a restore":          second(c.RestoreTrash(ctx, w.item, loot)),
-		"a reference":        second(c.PutReference(ctx, loot, &client.Reference{Bucket: "coppice", Key: "tree/in-use", Size: 1}, client.PutOptions{})),
+		"a copy":             second(c.Copy(ctx, path, loot+"-copied", client.CopyOptions{From: oneOf(rng, c.View, c.At(w.version), c.AtName("yards"))})),
+		"a move":             second(c.Move(ctx, path, loot+"-moved", client.MoveOptions{})),
+		"a restore":          second(c.RestoreTrash(ctx, w.item, loot+"-restored")),
+		"a reference":        second(c.PutReference(ctx, loot+"-referred", &client.Reference{Bucket: "coppice", Key: "tree/in-use", Size: 1}, client.PutOptions{})),
 		"a copy of its part": copyRange,
 	}
 }
