@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"math"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -20,7 +22,7 @@ import (
 // therefore borrows an identity that no other write is using, and one that ends in
 // doubt is never used again. To learn the outcome, the same identity is sent with an
 // operation that is always refused. The answer is the save's outcome, if it has one.
-// If not, the refusal takes its place, and the save can never be applied.
+// If not, the refusal takes its place, and the save can never be applied. An admin of "/" may ask in another token's name.
 //
 // Outcomes are forgotten after a while, and the save can then never be applied. The file's stamps, or
 // the history, may still show that it was not. If not, the doubt is unsettled. The appends then go into no
@@ -39,9 +41,15 @@ type doubt struct {
 	Awaited  uint64  `json:"awaited"`
 	Since    uint64  `json:"since"`
 	Finishes bool    `json:"finishes,omitempty"` // The save takes its writer off the file's count.
+	// Kept, if it is set, names a former record of the changes. The save is any that is made from that, and has only a path.
+	Kept rawName `json:"kept,omitempty"`
 
 	forgotten bool  // The reply cache cannot tell.
 	unsettled error // If it is set, it says why nothing could tell when the doubt was last looked into.
+}
+
+func (d *doubt) sameWrite(other *doubt) bool {
+	return other != nil && d.Sequence == other.Sequence && bytes.Equal(d.Client, other.Client)
 }
 
 const maxSpareIdentities = 256
@@ -143,7 +151,7 @@ func (w *Writer) setDoubts(left []*doubt) {
 func (w *Writer) resolveDoubts() error {
 	var left []*doubt
 	for _, d := range w.doubts {
-		outcome, err := w.client.resolve(w.ctx, d)
+		outcome, err := w.resolve(d)
 		if err != nil {
 			return err
 		}
@@ -161,6 +169,13 @@ func (w *Writer) resolveDoubts() error {
 	return nil
 }
 
+func (w *Writer) resolve(d *doubt) (*api.Outcome, error) {
+	if d.Kept != "" {
+		return nil, w.client.withdraw(w.ctx, d, append(slices.Clip(w.doubts), w.stray))
+	}
+	return w.client.resolve(w.ctx, d)
+}
+
 // resolveNewDoubts is resolveDoubts for a Writer that is saved only as a whole, and so can live with unsettled ones.
 func (w *Writer) resolveNewDoubts() error {
 	if slices.ContainsFunc(w.doubts, func(d *doubt) bool { return d.unsettled == nil }) {
@@ -169,9 +184,6 @@ func (w *Writer) resolveNewDoubts() error {
 	return nil
 }
 
-// refusedOps are those of a write that changes nothing, and still gets an outcome.
-func (c *Client) refusedOps() []*api.Op { return c.Begin().IfSame("/", math.MaxInt64).ops }
-
 // voidAbandoned returns once no write of c's own identity that has ended in ErrUnknown can be applied any more.
 func (c *Client) voidAbandoned(ctx context.Context) error {
 	const pause = 10 * time.Millisecond
@@ -179,13 +191,15 @@ func (c *Client) voidAbandoned(ctx context.Context) error {
 	if abandoned == 0 || abandoned < c.sequences.voidBelow.Load() {
 		return nil
 	}
-	// Older writes are about to reach their own time limits.
+	// Older writes are about to reach their own time limits, or are being inquired into.
+	ctx, cancel := c.link.config.bound(ctx)
+	defer cancel()
 	for c.sequences.awaitsBefore(abandoned + 1) {
 		if !retry.Sleep(ctx, pause) {
 			return gaveUp(ctx, api.Errorf(ErrUnavailable, "", "an earlier write is still under way"))
 		}
 	}
-	outcome, err := c.send(ctx, nil, c.refusedOps()...)
+	outcome, err := c.send(ctx, nil, api.RefusedOps()...)
 	if outcome != nil {
 		return nil
 	}
@@ -195,29 +209,19 @@ func (c *Client) voidAbandoned(ctx context.Context) error {
 // resolve returns the outcome of a save that was applied. Otherwise it was not and never will be, unless d is now unsettled.
 func (c *Client) resolve(ctx context.Context, d *doubt) (*api.Outcome, error) {
 	path := string(d.Path)
-	if d.Token != c.link.config.tokenID() {
-		// Even if the file has not changed, the save may be on its way, and only its own token can stop it.
-		d.unsettled = api.Errorf(ErrUnknown, path, "an earlier save may append these bytes, or have done so: only its token, %q, can tell", d.Token)
-		return nil, nil
-	}
 	if !d.forgotten {
-		w := c.newWrite(nil, c.refusedOps())
-		w.message.Client = d.Client
-		w.message.Sequence = d.Sequence
-		w.message.Awaited = d.Awaited
-		w.message.Since = d.Since
-		w.sequences = new(sequences)
-		w.inDoubt = true
-		outcome, err := w.run(ctx)
+		outcome, err := c.ask(ctx, d)
 		switch {
-		case err == nil:
-			return outcome, nil
-		case outcome != nil:
+		case errors.Is(err, ErrDenied) && d.Token != c.link.config.tokenID():
+			// Even if the file has not changed, the save may be on its way.
+			d.unsettled = api.Errorf(ErrUnknown, path, "an earlier save may have been applied, or may yet be: only its token, %q, or an admin of / can tell", d.Token)
 			return nil, nil
-		case !w.forgotten:
-			return nil, err
+		case err != nil:
+			return nil, gaveUp(ctx, api.Errorf(ErrUnknown, path, "an earlier save may have been applied: %v", err))
+		case !d.forgotten:
+			d.unsettled = nil
+			return outcome, nil
 		}
-		d.forgotten = true
 	}
 	untouched, err := c.untouchedSince(ctx, path, d.Since)
 	if api.CodeOf(err).Transient() {
@@ -228,6 +232,29 @@ func (c *Client) resolve(ctx context.Context, d *doubt) (*api.Outcome, error) {
 		d.unsettled = api.Errorf(ErrUnknown, path, "an earlier save may have appended these bytes, and its outcome is forgotten: look at the file")
 	}
 	return nil, nil
+}
+
+// ask is resolve as far as the reply cache can tell: if it cannot, d is now forgotten. An error says why it could not be asked.
+func (c *Client) ask(ctx context.Context, d *doubt) (*api.Outcome, error) {
+	w := c.newWrite(nil, api.RefusedOps())
+	w.message.Client = d.Client
+	w.message.Sequence = d.Sequence
+	w.message.Awaited = d.Awaited
+	w.message.Since = d.Since
+	if d.Token != c.link.config.tokenID() {
+		w.message.OfToken = cmp.Or(d.Token, "none")
+	}
+	w.sequences = new(sequences)
+	w.inDoubt = true
+	outcome, err := w.run(ctx)
+	d.forgotten = w.forgotten
+	switch {
+	case err == nil:
+		return outcome, nil
+	case outcome != nil || w.forgotten:
+		return nil, nil
+	}
+	return nil, w.ended
 }
 
 // untouchedSince reports whether it is certain that no file was made or patched at path after a version.

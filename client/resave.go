@@ -43,6 +43,9 @@ func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, erro
 	if err := c.voidStray(ctx, record); err != nil {
 		return Saved{}, err
 	}
+	if err := c.settleProgress(ctx, &record.progress); err != nil {
+		return Saved{}, err
+	}
 	w.stray = record.Stray
 	w.doubts = record.Doubts
 	if err := w.resolveDoubts(); err != nil {
@@ -68,7 +71,7 @@ func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, erro
 	return r.run()
 }
 
-// voidStray sees to it that a save which is still on its way does not land on top of the kept changes. Only its own token can.
+// voidStray sees to it that a save which is still on its way does not land on top of the kept changes.
 func (c *Client) voidStray(ctx context.Context, record *keptRecord) error {
 	d := record.Stray
 	if d == nil {
@@ -78,16 +81,39 @@ func (c *Client) voidStray(ctx context.Context, record *keptRecord) error {
 	if err != nil {
 		return err
 	}
+	if d.unsettled != nil && !d.forgotten {
+		return d.unsettled
+	}
 	onlyAppends := record.Cut == uncut && record.Least == 0
 	if onlyAppends && record.Seen == 0 && d.Path == record.Path {
 		record.Seen = outcome.GetVersion() // If the stray was applied, it made the file that they are for.
 	}
 	mayBeApplied := outcome != nil || d.unsettled != nil
-	if d.unsettled != nil && !d.forgotten {
-		untouched, _ := c.untouchedSince(ctx, string(d.Path), d.Since) // A failure leaves the doubt as it is.
-		mayBeApplied = !untouched
-	}
 	record.Uncounted = record.Uncounted || d.Finishes && mayBeApplied
+	return nil
+}
+
+// settleProgress finds out whether the file counts the writer, if its Mark did not know. Where nobody can tell, it takes no other's place.
+func (c *Client) settleProgress(ctx context.Context, p *progress) error {
+	d := p.Change
+	if d == nil {
+		return nil
+	}
+	outcome, err := c.ask(ctx, d)
+	if err != nil {
+		return api.Errorf(ErrUnknown, string(d.Path), "an earlier change of its mark may have been applied, or may yet be: %v", err)
+	}
+	if outcome != nil {
+		p.Marked = !d.Finishes
+		p.Since = outcome.GetVersion()
+	}
+	if d.forgotten && p.Marked {
+		p.Marked, err = c.unchangedSince(ctx, string(d.Path), d.Since)
+		if err != nil {
+			return err
+		}
+	}
+	p.Change = nil
 	return nil
 }
 
@@ -191,14 +217,15 @@ func (r resave) create() (Saved, error) {
 	}
 	tx := r.client.Begin()
 	if base := r.record.Base; base != nil {
-		return r.patch(tx.Copy(string(base.Path), r.path, CopyOptions{From: r.client.At(base.Version)}))
+		tx.Copy(string(base.Path), r.path, CopyOptions{From: r.client.At(base.Version)})
+		return r.patchCounting(tx, r.record.Marked && r.record.Since <= base.Version) // The copy counts the writers of that version.
 	}
 	return r.patch(tx.Put(r.path, nil, PutOptions{}))
 }
 
 // createInSteps makes the file in the trash and then restores it, so that it appears whole or not at all.
 func (r resave) createInSteps() (Saved, error) {
-	patch := &api.Patch{Path: r.path, Metadata: r.metadata.message(), ToTrash: true, Unfinished: r.record.Open}
+	patch := &api.Patch{Path: r.path, Metadata: r.metadata.message(), ToTrash: true, Unfinished: r.record.Open || r.record.OnPart}
 	if base := r.record.Base; base != nil {
 		patch.Start = &api.Patch_FromFile{FromFile: &api.FileAt{Path: string(base.Path), Version: base.Version}}
 	}

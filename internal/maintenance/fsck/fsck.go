@@ -67,6 +67,7 @@ type check struct {
 	missed  *otter.Cache[block.PackID, time.Time] // when each compacted pack was first missed
 	memory  *memory
 	visit   Visitor
+	unasked func(block.WriteLease) bool
 	backlog backlog
 
 	nodes, bodies, chunks, commits, read, damaged, spared, references, leaked, leakedBytes atomic.Uint64
@@ -83,6 +84,7 @@ func newCheck(cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) 
 		pages:   pages{held: map[page]*reading{}},
 		missed:  otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
 		visit:   func(context.Context, Object) error { return nil },
+		unasked: func(block.WriteLease) bool { return false },
 		turn:    make(chan struct{}, 1),
 		timeout: cmp.Or(time.Duration(req.GetTimeoutMs())*time.Millisecond, DefaultTimeout),
 	}
@@ -127,7 +129,7 @@ func (c *check) awaitCheckpoint(ctx context.Context) (err error) {
 	}
 	limited, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	for changed := c.state.Root.Changed; c.state.Base < changed && pause(limited); {
+	for changed := c.state.Root.Changed; c.state.Base < changed && c.state.Damage == nil && pause(limited); {
 		c.state = c.Replica.Current()
 	}
 	c.start = time.Now()
