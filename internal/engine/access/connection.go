@@ -107,7 +107,8 @@ func (c *connection) charge(h *Holding, bytes int64) error {
 	a := h.account
 	limit := a.memory.limit
 	if c.calls.Load() > 0 {
-		limit = a.bulkLimit()
+		// The last answer that is let in may pass bulkLimit. The next request should then be refused, and not close the connection.
+		limit = a.bulkLimit() + a.memory.limit/32
 	}
 	if refusal := h.takeUpTo(bytes, limit); refusal != nil {
 		return refusal
