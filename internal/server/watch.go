@@ -60,8 +60,9 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 		return stream.Send(&api.Events{Events: events, Through: through})
 	}
 	feed := t.replica.Feed(req.GetPath(), at)
-	feed.Memory = pass.NewHolding()
-	defer feed.Memory.Close()
+	memory := pass.NewHolding()
+	defer memory.Close()
+	feed.Memory = memory
 	for {
 		commits, through, err := t.nextOrPulse(ctx, feed, at)
 		if err != nil {
@@ -71,7 +72,7 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 		if err != nil {
 			return api.AsError(err)
 		}
-		feed.Memory.Release(math.MaxInt64)
+		memory.Release(math.MaxInt64)
 		if rest := pass.WatcherRest(); rest > 0 && at == through && at+watchQuiet > t.replica.Current().Number {
 			retry.Sleep(ctx, rest)
 		}
@@ -117,7 +118,7 @@ func (t *core) nextOrPulse(ctx context.Context, feed *replica.Feed, at uint64) (
 }
 
 // eventsOf charges for many events before it makes them, since each of thousands of watchers makes its own. It returns that charge.
-func eventsOf(c *commitlog.Commit, watched string, memory *access.Holding) (events []*api.Event, charged int64, err error) {
+func eventsOf(c *commitlog.Commit, watched string, memory replica.Budget) (events []*api.Event, charged int64, err error) {
 	for change, path := range concerning(c, watched) {
 		if len(events) == fewEvents {
 			var count int64

@@ -8,7 +8,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
-	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -30,8 +29,8 @@ const (
 // A day has millions of commits, and most paths are touched by few. But each checkpoint's
 // tree tells when the path last changed before it, and so rules out all the commits in between.
 type Feed struct {
-	// Memory is charged for the commits that Next reads from the store, until the caller releases it. It may be nil.
-	Memory *access.Holding
+	// Memory is charged for the commits that Next reads from the store, until the caller releases it. By default it has no limit.
+	Memory Budget
 
 	replica *Replica
 	path    string
@@ -45,7 +44,7 @@ type Feed struct {
 
 // Feed starts after a version.
 func (r *Replica) Feed(path string, after uint64) *Feed {
-	return &Feed{replica: r, path: path, at: after, stride: minStride}
+	return &Feed{replica: r, path: path, at: after, stride: minStride, Memory: unlimited{}}
 }
 
 // Next waits for a new commit if there is none. It returns commits, or none if it

@@ -22,6 +22,18 @@ const (
 	maxDecoders = 8
 )
 
+// Budget is the memory of whoever a Feed reads for.
+type Budget interface {
+	// TakePiece charges for about so many bytes, and returns how many. A piece that is needed may go nearer to the limit.
+	TakePiece(bytes int64, needed bool) (int64, error)
+	Release(bytes int64)
+}
+
+type unlimited struct{}
+
+func (unlimited) TakePiece(int64, bool) (int64, error) { return 0, nil }
+func (unlimited) Release(int64)                        {}
+
 var errNoRoom = errors.New("the feed has no room to read further ahead")
 
 // readStride returns stored commits from the feed's position up to last. It needs only the
