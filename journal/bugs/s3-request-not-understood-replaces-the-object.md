@@ -15,6 +15,7 @@ One value is dropped on purpose: the CRC32 of no bytes, which that SDK puts in e
 
 **Measured.** `test_s3.py` and `test_headers.py` of ceph's s3-tests (8f0ae7b), with boto3 1.43 on the `hostile` store, passed the same 261 tests at 9ef8606 and with the fix.
 A second run with the fix passed 259: two tests depend on the order of tags, which varies.
+After the later fixes to listings and batch deletes, both that code and 9ef8606 passed 260, and differed only in two tests of the order of tags.
 aws-cli 1.45, the SDK for JavaScript and minio-js worked over HTTPS, and so did the clients of 2022 in `.ci/s3`.
 
 **Cost.** A client that adds a parameter of its own to a URL, or asks for a storage class, is now refused.
