@@ -3,6 +3,7 @@ package s3api
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
@@ -33,6 +34,22 @@ func (g guarded) as(name string, grant *client.Grant) *rig {
 	return &r
 }
 
+// awaitIdle waits until no caller is in use. One is released only after its client has the answer.
+func (g guarded) awaitIdle() {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		users := 0
+		g.tokens.mu.Lock()
+		for _, h := range g.tokens.holders {
+			users += h.users
+		}
+		g.tokens.mu.Unlock()
+		if users == 0 {
+			return
+		}
+	}
+	g.t.Fatal("a caller is still in use after its last answer")
+}
+
 func TestACallerHasTheRightsOfItsToken(t *testing.T) {
 	g := newGuarded(t)
 	must(g.put("a/input", "mine"))
@@ -60,9 +77,12 @@ func TestACallerHasTheRightsOfItsToken(t *testing.T) {
 		g.expect("who deleted", must(item, err).Who, "owner")
 	}
 
+	g.awaitIdle()
+	g.tokens.Close() // From here the reader is the only caller that is kept, until the owner pushes it out.
 	g.expect("before it is revoked", reader.get("b/input"), "theirs")
 	must(g.tree.RevokeToken(g.ctx(), "reader"))
 	g.expect("revoked, on an open connection", reader.get("b/input"), "AccessDenied")
+	g.awaitIdle()
 	must(owner.put("a/evicts", ""))
 	g.expect("revoked, afresh", reader.get("b/input"), "InvalidAccessKeyId")
 }
