@@ -151,15 +151,16 @@ func TestTheLastCloseOfAProgramWithAUnixSocketFinishesItsFile(t *testing.T) {
 	}
 }
 
-// staysUnfinished closes the last descriptor of /f that this process has, and checks that only letGo makes it whole.
+// staysUnfinished closes the last descriptor of a file that this process has, and checks that only letGo makes it whole.
 func (r *rig) staysUnfinished(file *os.File, letGo func()) {
 	r.Helper()
 	letGo = sync.OnceFunc(letGo)
 	defer letGo()
 	r.ok(file.Close())
-	r.holdsUnfinished("/f", "header")
+	path := "/" + filepath.Base(file.Name())
+	r.holdsUnfinished(path, "header")
 	letGo()
-	r.await("it is whole", func() bool { info, _ := r.other.Stat(r.Context(), "/f"); return !info.GetUnfinished() })
+	r.await("it is whole", func() bool { info, _ := r.other.Stat(r.Context(), path); return !info.GetUnfinished() })
 }
 
 func TestAFileThatALoopDeviceHoldsStaysUnfinished(t *testing.T) {
@@ -177,7 +178,8 @@ func TestAFileThatALoopDeviceHoldsStaysUnfinished(t *testing.T) {
 		t.Skip("no loop device is free:", err)
 	}
 	defer device.Close()
-	file := r.open(m.at("f"), os.O_CREATE, "header")
+	// While the device lasts, the close of any file of this name on the machine is in doubt.
+	file := r.open(m.at("image-of-a-loop-test"), os.O_CREATE, "header")
 	config := unix.LoopConfig{Fd: uint32(file.Fd()), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}}
 	if err := unix.IoctlLoopConfigure(int(device.Fd()), &config); err != nil {
 		t.Skip("the loop device cannot be had:", err)
