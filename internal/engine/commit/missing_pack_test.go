@@ -168,3 +168,34 @@ func wantStart(t *testing.T, c *Cluster) {
 		t.Error("the server has not started after ten minutes")
 	}
 }
+
+// The time for which a pack has been missing starts again when the store shows it.
+func TestAnOldVersionWaitsForAPackThatWasHiddenOnceBefore(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		a := c.Lead("a", commit.Options{})
+		a.Do("mkdir /e; put /e/f; mkdir /d")
+		for i := range 100 { // These keep the root of /d from being read along with that of /e.
+			a.Do("put /d/%040d; put /e/%040d", i, i)
+		}
+		Checkpoint()
+		id := childrenOf(t, a, "/d").Ref().Pack
+		old := a.Do("put /d/g")
+		a.Do("put /d/h")
+		Checkpoint()
+		a.Kill()
+
+		b := c.Lead("b", commit.Options{})
+		latest := b.Latest()
+		time.AfterFunc(time.Second, hide(t, c, id))
+		wantLookups(t, b, &latest.Version, api.Code_OK, "/e/f")
+		Pass(time.Hour)
+
+		time.AfterFunc(time.Second, hide(t, c, id))
+		v, err := b.Replica.Resolve(t.Context(), &api.At{Which: &api.At_Number{Number: old}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		wantLookups(t, b, v, api.Code_OK, "/d/g")
+		Pass(time.Second)
+	})
+}

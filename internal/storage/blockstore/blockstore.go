@@ -70,7 +70,7 @@ type Store struct {
 	windows   windows
 	borrowing singleflight.Group
 	damage    damageLog
-	missed    lately[block.PackID, time.Time] // This is when the store first failed to show a block of each pack.
+	missed    lately[block.PackID, time.Time] // This is since when the store has failed to show each pack. Zero means that it does again.
 
 	mu      sync.Mutex
 	flights map[flightKey]*flight

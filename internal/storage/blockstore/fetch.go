@@ -151,6 +151,7 @@ func (d *Store) readBlock(ctx context.Context, ref *block.Ref) (string, error) {
 	stored, err := d.get(ctx, p.pack, objstore.Range{Offset: int64(start), Length: int64(p.end() - start)})
 	switch {
 	case err == nil:
+		d.noteShown(ref.Pack)
 		if start < p.offset {
 			d.windows.add(p.pack, window{start, stored})
 		}

@@ -18,11 +18,18 @@ const maxMissed = 4096
 
 // noteMissed records that the store has not shown a block of this pack.
 func (d *Store) noteMissed(pack block.PackID) {
-	first, ok := d.missed.get(pack)
-	if !ok {
+	first, _ := d.missed.get(pack)
+	if first.IsZero() {
 		first = time.Now()
 	}
 	d.missed.put(pack, first, 1)
+}
+
+// noteShown records that it has, so that an earlier miss no longer counts.
+func (d *Store) noteShown(pack block.PackID) {
+	if first, _ := d.missed.get(pack); !first.IsZero() {
+		d.missed.put(pack, time.Time{}, 1)
+	}
 }
 
 // Impatient is a Source that fails with block.ErrMissing, rather than wait, if a block of the tree has long been missing and no server has it.
@@ -65,8 +72,8 @@ func (s *Impatient) Missing() []block.Ref {
 
 // longMissing reports whether a block's pack was missed long ago, and the block is still nowhere.
 func (d *Store) longMissing(ctx context.Context, ref *block.Ref) bool {
-	first, missed := d.missed.get(ref.Pack)
-	if !missed || time.Since(first) < d.MissingAfter || ref.Pack.Kind == block.Catalog || ctx.Err() != nil {
+	first, _ := d.missed.get(ref.Pack)
+	if first.IsZero() || time.Since(first) < d.MissingAfter || ref.Pack.Kind == block.Catalog || ctx.Err() != nil {
 		return false
 	}
 	if _, ok := d.Rescue(ctx, ref); ok {
