@@ -1,6 +1,7 @@
 package commit_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -94,7 +95,7 @@ func startWithoutPacks(t *testing.T, c *Cluster, dice *rand.Rand) {
 func wantSameUnlessMissing(t *testing.T, r namespace.Reader, got, want *commitlog.Version, path string) {
 	t.Helper()
 	g, err := r.Lookup(got.Root, path)
-	if block.Unreadable(err) {
+	if errors.Is(err, block.ErrMissing) {
 		return
 	}
 	w, wantErr := r.Lookup(want.Root, path)
