@@ -42,7 +42,7 @@ So a store that hides a pack for longer now gives servers that serve the rest, w
 - A start still fails on a commit of the tail that is damaged or missing, and on a part of the catalog that is missing or has both copies damaged. Nothing says what such a commit changed, so
   no later answer could be trusted, and the catalog has the tokens and says where blocks are. The log names the object, and `recover --accept-loss` goes on from before it.
   `TestADamagedCommitDoesNotStopAStart` and `TestAMissingPackOfTheCatalogDoesNotStopAStart` are expected to fail. The cure is a second copy under another key, which doubles the PUTs of commits.
-- `recover` and `backup` skip nothing. If the register is lost in this state, `recover` reports the versions since the checkpoint as lost.
+- `backup` skips nothing, and fails. `recover` [skips as a server does](recover-dropped-the-writes-made-without-a-block.md).
 
 **Weighed, and not built.**
 

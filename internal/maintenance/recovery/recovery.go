@@ -151,6 +151,9 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 			Detail: cmp.Or(s.obstacle, log.key(state.Head.Epoch, state.Number+1)+" is missing"),
 		})
 	}
+	if state.Damage != nil {
+		report(&api.Damage{Holder: fmt.Sprintf("the changes since version %d", state.Base), Detail: api.AsError(state.Damage).GetDetail()})
+	}
 
 	cfg.Progress(fmt.Sprintf("checking version %d, for at most %v", state.Number, cfg.CheckFor))
 	plan.Unchecked, err = fsck.CheckOffline(ctx, cfg.Store, s.loader, state, cfg.CheckFor, report)

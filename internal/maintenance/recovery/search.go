@@ -69,7 +69,7 @@ type settledStore struct{ objstore.Store }
 func (s settledStore) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
 	data, err := s.Store.Get(ctx, key, r)
 	if errors.Is(err, objstore.ErrMissing) {
-		return nil, errors.New("it is missing")
+		return nil, fmt.Errorf("it is missing: %w", block.ErrMissing)
 	}
 	return data, err
 }
@@ -119,7 +119,8 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 	}
 
 	if !s.unloadable[h.checkpoint] {
-		state, err := s.loader.StateAt(ctx, nil, h.ID)
+		// Servers go on without a block that the tail changes, and make no checkpoint meanwhile. So the tail may be hours of writes.
+		state, err := (&commitlog.Loader{Log: s.loader, PastDamage: true}).StateAt(ctx, nil, h.ID)
 		if err == nil {
 			s.loader.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
 			return state, nil

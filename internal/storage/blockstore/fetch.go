@@ -198,10 +198,14 @@ func (d *Store) get(ctx context.Context, pack block.PackID, r objstore.Range) ([
 		return nil, ctx.Err()
 	}
 	data, err := d.Store.Get(ctx, d.Layout.Pack(pack), r)
-	if err != nil && !errors.Is(err, objstore.ErrMissing) && !errors.Is(err, objstore.ErrRange) {
-		err = api.Errorf(api.Code_UNAVAILABLE, "", "reading %s: %v", d.Layout.Pack(pack), err)
+	if err == nil || errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRange) {
+		return data, err
 	}
-	return data, err
+	failure := api.Errorf(api.Code_UNAVAILABLE, "", "reading %s: %v", d.Layout.Pack(pack), err)
+	if errors.Is(err, block.ErrMissing) && pack.Kind != block.Catalog { // The store has had its time, and a replay may skip what needs the pack.
+		return nil, errors.Join(failure, block.ErrMissing)
+	}
+	return nil, failure
 }
 
 // Pack finds a whole pack that is known to have been stored, and hands it to

@@ -1,0 +1,57 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// Servers that lack a block which the tail changes go on without checkpoints, for hours if need be. Then the register is lost too.
+func TestWritesThatWereMadeWithoutABlockComeBack(t *testing.T) {
+	for name, spoil := range map[string]func(*testing.T, objstore.Store, string, *block.Ref){
+		"missing": func(t *testing.T, s objstore.Store, key string, _ *block.Ref) { must(t, s.Delete(t.Context(), key)) },
+		"damaged": func(t *testing.T, s objstore.Store, key string, ref *block.Ref) {
+			FlipBit(t, s, key, int(ref.Offset)+4)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+				n := c.Lead("a", commit.Options{})
+				n.Do("mkdir /d; put /d/old")
+				Checkpoint()
+				n.Do("mkdir /sound")
+				Checkpoint()
+				dir, err := n.Reader().Lookup(n.Latest().Root, "/d")
+				must(t, err)
+				n.Do("put /d/new")
+				n.Kill()
+				key := c.Register.Root().Tree.Pack(dir.Children.Ref().Pack)
+				pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
+				must(t, err)
+				spoil(t, c.Store, key, dir.Children.Ref())
+
+				n = c.Lead("b", commit.Options{})
+				Pass(time.Hour)
+				last := n.Do("put /sound/later")
+				n.Kill()
+
+				wantLoss(t, c.Store, dir.Children.Ref().Pack.String())
+				_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+				if plan.Head.Number < last {
+					t.Fatalf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
+				}
+				Pass(2 * time.Minute)
+				n.Do("put /sound/recovered")
+				must(t, c.Store.Put(t.Context(), key, pack))
+				Pass(time.Minute)
+				wantPaths(t, n, "/d", "/d/new", "/d/old", "/sound", "/sound/later", "/sound/recovered")
+			})
+		})
+	}
+}
