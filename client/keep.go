@@ -18,6 +18,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/durable"
+	"github.com/coppicefs/coppice/internal/base/filelock"
 )
 
 // Keep leaves two local files: the bytes, and a record that says where they belong.
@@ -160,7 +161,7 @@ func (w *Writer) Keep(dir, treePath string, m Metadata) (name string, err error)
 // retire is remove, and reports whether it is certain that nobody can resave k any more.
 // That its name leads nowhere does not show it: its directory may have been moved or unmounted.
 func (k *keptFile) retire() bool {
-	defer k.file.Close()
+	defer k.close()
 	if os.Remove(k.name+RecordSuffix) != nil {
 		var stat syscall.Stat_t
 		return syscall.Fstat(int(k.file.Fd()), &stat) == nil && stat.Nlink == 0
@@ -180,7 +181,7 @@ func (c *Client) withdraw(ctx context.Context, d *doubt, known []*doubt) error {
 	if err != nil {
 		return nil
 	}
-	defer former.file.Close()
+	defer former.close()
 	for _, try := range append(former.record.Doubts, former.record.Stray) {
 		if try == nil || try.Kept != "" || slices.ContainsFunc(known, try.sameWrite) {
 			continue
@@ -251,9 +252,8 @@ func (w *Writer) dropKept() {
 	}
 }
 
-func (k *keptFile) lock() error {
-	return syscall.Flock(int(k.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-}
+func (k *keptFile) lock() error  { return filelock.Take(k.file) }
+func (k *keptFile) close() error { return filelock.Close(k.file) }
 
 // remove takes the record away durably, and only then the bytes.
 func (k *keptFile) remove() error {
@@ -264,7 +264,7 @@ func (k *keptFile) remove() error {
 	if err == nil || errors.Is(err, os.ErrNotExist) {
 		err = os.Remove(k.name)
 	}
-	return errors.Join(err, k.file.Close())
+	return errors.Join(err, k.close())
 }
 
 // needsLease reports whether there is a record that names chunks.
@@ -344,7 +344,7 @@ func openKept(name string) (*keptFile, error) {
 	}
 	kept := &keptFile{name: name, file: file}
 	if err := kept.load(); err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(err, kept.close())
 	}
 	if kept.record.Staged == "" {
 		return kept, nil
@@ -353,7 +353,7 @@ func openKept(name string) (*keptFile, error) {
 	if errors.Is(err, os.ErrNotExist) && kept.isCurrent() {
 		return kept, nil
 	}
-	file.Close()
+	_ = kept.close() // It was only read.
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}

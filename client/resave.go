@@ -34,7 +34,7 @@ func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, erro
 	}
 	w := c.NewWriter(ctx, treePath, 0, 0, WriterOptions{})
 	defer w.Close()
-	defer kept.file.Close()
+	defer kept.close()
 	record := &kept.record
 	m, err := record.metadata()
 	if err != nil {

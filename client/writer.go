@@ -479,7 +479,7 @@ func (w *Writer) Close() error {
 	if w.kept == nil {
 		return nil
 	}
-	return w.kept.file.Close()
+	return w.kept.close()
 }
 
 // discard forgets the unsaved changes.

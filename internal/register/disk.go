@@ -8,9 +8,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/coppicefs/coppice/internal/base/durable"
+	"github.com/coppicefs/coppice/internal/base/filelock"
 )
 
 // Disk keeps one record of a few hundred bytes.
@@ -48,7 +48,7 @@ func openFileDisk(dir string) (Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := filelock.Take(file); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s is in use by another process: %w", dir, err), file.Close())
 	}
 	if err := durable.SyncDir(dir); err != nil {
@@ -95,7 +95,7 @@ func (d *fileDisk) Save(record []byte) error {
 	return nil
 }
 
-func (d *fileDisk) Close() error { return d.file.Close() }
+func (d *fileDisk) Close() error { return filelock.Close(d.file) }
 
 func encodeSlot(sequence uint64, record []byte) []byte {
 	slot := make([]byte, slotSize)

@@ -36,6 +36,7 @@ func examineCheckpoints(s Server) Finding {
 	}
 	if failure := status.GetFailure(); failure != "" {
 		f.Problem += "; the last failure: " + failure
+		f.Advice = `Nothing is lost, but they catch up only when that failure has ended. See "Checkpoints fall behind" in docs/operations.md.`
 	}
 	return f
 }

@@ -90,3 +90,11 @@ func TestJudge(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckpointsThatFailAreNotSaidToCatchUpByThemselves(t *testing.T) {
+	s := sound()
+	s.reports[0].Status.Checkpoints = &api.CheckpointStatus{Failure: "the tail changes a missing or damaged block"}
+	if advice := Judge(s.reports, s.membership).Findings[0].Advice; strings.Contains(advice, "by themselves") {
+		t.Error(advice)
+	}
+}
