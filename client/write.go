@@ -83,7 +83,7 @@ type write struct {
 
 func (w *write) attempt(ctx context.Context, s *session) *Error {
 	if w.message.Sequence == 0 {
-		w.message.Since = max(s.link.newest.Load(), w.client.seen.Load()) // A server may answer a write before it shows that version.
+		w.message.Since = s.link.newest.Load()
 		w.message.Sequence, w.message.Awaited = w.sequences.open()
 		if w.numbered != nil {
 			if err := w.numbered(); err != nil {
