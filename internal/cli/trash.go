@@ -72,7 +72,7 @@ func trashRestoreCommand() *cobra.Command {
 An 'rm -rf' on a mount, or a delete by prefix through S3, leaves an item for each file. They all come back:
 the newest beneath PATH, and those that the same token removed before it with no pause of a minute or more.
 Of several items from one path, the newest comes back, and a directory that was removed whole comes back as it was then.
-Each item beneath PATH that so stays in the trash is named, with its ID.`,
+Each item beneath PATH that so stays in the trash is named, with its ID. With --since, the exit code is then 4.`,
 		Example: "  coppice trash restore /runs/42\n  coppice trash restore /runs/42 /scratch/42\n  coppice trash restore --since 2h /runs",
 		Args:    cobra.RangeArgs(1, 2),
 	}
