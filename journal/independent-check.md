@@ -166,7 +166,7 @@ A run with `vote-from-old-disk` ran out of time with no verdict. Not tried: five
 
 ## A fourth check, which is in the repository
 
-[`internal/lab/promises`](../internal/lab/promises/README.md) holds real processes to [the list of promises](../docs/promises.md). A reviewer who wrote none of the code wrote it.
+[`internal/lab/promises`](../internal/lab/promises/README.md) holds real processes to [the list of promises](../docs/promises.md). Somebody who wrote none of the code wrote it.
 c6eaebd is that *original*, with only what the move needed. Another *extended* it after the fixes that followed 9ef8606 (cb75db2), and a third judged the changes.
 CI does not run it.
 

@@ -7,5 +7,6 @@
 **Fix.** A directory that lies 1,024 levels down goes on a backlog, and is checked later from an empty stack. There is no limit.
 
 **Test.** `fsck.TestAWalkGoesDeeperThanAnyPathCanReach`, `cli.TestOneWritersDeepDirectoryDoesNotStopAllBackups` and `backup.TestNoWriterCanStopBackups`.
+The first replaces a test that expected the limit.
 
 **Cost.** A check notes no progress for `--resume` while it has a backlog.

@@ -11,6 +11,6 @@ rotted in the backup.
 
 **Test.** `backup.TestNoWriterCanStopBackups`, `cli.TestOneWritersFalseChunkDoesNotStopAllBackups`,
 `backup.TestABackupOfADamagedTreeHasTheRestAndSpoilsNoOther`, `backup.TestACatalogBlockWithAGoodSpareCostsABackupNothing` and
-`backup.TestARestoreCanGoOnPastARottenObject`.
+`backup.TestARestoreCanGoOnPastARottenObject`. `TestDamageIsReportedByABackupAndIsRepaired` replaces a test that expected no backup.
 
 **Cost.** New fields in the manifest and its lists. For as long as the tree is damaged, a prune frees none of the newer backups.

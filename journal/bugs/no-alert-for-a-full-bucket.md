@@ -6,6 +6,6 @@
 
 **Fix.** The metric `coppice_store_full`, and the alert `CoppiceBucketFull`.
 
-**Test.** `metrics` checks that the series is exported.
+**Test.** `metrics.TestScrape` checks that the series is exported.
 
 **Cost.** Nothing that we know of.

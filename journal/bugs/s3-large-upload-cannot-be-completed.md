@@ -10,6 +10,7 @@ appends the parts to a draft in the upload's directory, in as many writes as the
 Fewer chunks for each part would have mended only the first case, and slowed every upload.
 
 **Tests.** `TestAnUploadOfTheMostPartsCanBeCompleted`, `TestACopyOfHundredsOfGigabytesMovesNoBytes`, `TestAFileMayHaveAsManyChunksAsTheLimitSays`.
+`TestPartsWithTooManyExtentsForOneWriteAreJoined` replaces a test that expected the bytes to be copied.
 
 **Cost.** The draft counts against quotas beside the copied parts, so such a copy needs room for twice its size for a moment. The SDK's chunks double after each 2,500, not 5,000,
 and its largest stream is 5.1 TiB, where 4.9 TiB could be committed before.
