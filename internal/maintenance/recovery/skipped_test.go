@@ -37,7 +37,7 @@ func TestWritesThatWereMadeWithoutABlockComeBack(t *testing.T) {
 				spoil(t, c.Store, key, dir.Children.Ref())
 
 				n = c.Lead("b", commit.Options{})
-				Pass(time.Hour)
+				Pass(2 * time.Minute)
 				last := n.Do("put /sound/later")
 				n.Kill()
 
