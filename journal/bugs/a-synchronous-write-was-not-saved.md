@@ -8,4 +8,4 @@
 
 **Test.** `TestASynchronousWriteIsSavedWhenItReturns`.
 
-**Cost.** A commit for each such write. A synchronous append of just under or exactly 1 MiB that Linux sends in two parts is saved in two, since the first does not say that a second follows.
+**Cost.** A commit for each such write. At first it also [tore an append of 1 MiB](a-synchronous-append-was-torn.md).

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -74,6 +75,26 @@ func (c caller) systemCall() systemCall {
 	reads := numbers[0] == unix.SYS_OPENAT && numbers[3]&(unix.O_WRONLY|unix.O_TRUNC|unix.O_PATH) == 0
 	exclusive := numbers[0] == unix.SYS_OPENAT && numbers[3]&unix.O_EXCL != 0
 	return systemCall{registers: registers, path: path, reads: reads, exclusive: exclusive}
+}
+
+// lengthOfWrite returns how many bytes a thread has given to write or pwrite, or 0 if it is not seen to be in either.
+func (f *fileSystem) lengthOfWrite(thread uint32) uint64 {
+	if !f.seesCallers {
+		return 0
+	}
+	name := fmt.Sprintf("/proc/%d/syscall", thread)
+	registers, _ := os.ReadFile(name)
+	// The thread is about to wait for its answer, though on a busy machine it may not have got so far.
+	for began := time.Now(); string(registers) == "running\n" && time.Since(began) < splitWait; {
+		time.Sleep(time.Millisecond)
+		registers, _ = os.ReadFile(name)
+	}
+	var call, fd, buffer, length uint64
+	_, err := fmt.Sscanf(string(registers), "%d %v %v %v", &call, &fd, &buffer, &length)
+	if err != nil || call != unix.SYS_WRITE && call != unix.SYS_PWRITE64 {
+		return 0
+	}
+	return length
 }
 
 func (c caller) readRegisters() string {

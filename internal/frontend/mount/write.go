@@ -36,14 +36,20 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 	if maybeSplit {
 		n.split.begin()
 	}
+	// Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
+	synchronous := pastCache && in.Flags&syscall.O_DSYNC != 0
+	if synchronous && maybeSplit {
+		whole := f.lengthOfWrite(in.Pid)
+		synchronous = whole <= uint64(len(data)) || whole > maxRequest // Otherwise the second part saves both.
+	}
 	n.mu.Lock()
 	n.users.add(in.Pid)
 	offset, err := f.write(n, data, offset, appending)
 	if err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		f.dropPrivileges(n)
 	}
-	if err == nil && pastCache && in.Flags&syscall.O_DSYNC != 0 {
-		err = f.sync(n) // Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
+	if err == nil && synchronous {
+		err = f.sync(n)
 	}
 	n.mu.Unlock()
 	if maybeSplit {
