@@ -148,6 +148,9 @@ func decodeTotals(in *codec.Reader) Totals { return Totals{in.Uint(), in.Uint(),
 
 func (c *Change) hasTotals() bool { return c.Before != (Totals{}) || c.After != (Totals{}) }
 
+// Extended reports whether c has more than the first encoding of changes could hold.
+func (c *Change) Extended() bool { return c.hasTotals() || c.Type == ToTrash }
+
 // Append encodes c, but for Who, which a commit stores once for a run of changes.
 func (c *Change) Append(b []byte) []byte {
 	head := byte(c.Type) << 1

@@ -62,7 +62,7 @@ func trim[T any](s []T) []T {
 
 // Seal sets c.Hash, and returns the canonical form. SizeHint saves growing it.
 func (c *Commit) Seal(sizeHint int) []byte {
-	b := codec.AppendUint(append(make([]byte, 0, sizeHint), format), c.Number)
+	b := codec.AppendUint(append(make([]byte, 0, sizeHint), c.formatNumber()), c.Number)
 	b = c.Parent.append(c.Epoch.append(b))
 	b = codec.AppendFixed(codec.AppendUint(b, c.EpochStart), uint64(c.TimeMs))
 	b = c.Checkpoint.append(b)
@@ -96,6 +96,15 @@ func (c *Commit) Seal(sizeHint int) []byte {
 	return b
 }
 
+func (c *Commit) formatNumber() byte {
+	for i := range c.Changes {
+		if c.Changes[i].Extended() {
+			return extendedFormat
+		}
+	}
+	return format
+}
+
 // appendWho encodes a token's name, in one byte if it is the same as the last. It updates last.
 func appendWho(b []byte, last *string, who string) []byte {
 	if who == *last {
@@ -114,7 +123,7 @@ func decodeWho(in *codec.Reader, last string) string {
 
 func decodeCommit(data string) (*Commit, error) {
 	in := codec.NewReader(data)
-	if in.Byte() != format {
+	if got := in.Byte(); got != extendedFormat && got != format {
 		return nil, errors.New("its format is unknown to this binary")
 	}
 	c := &Commit{

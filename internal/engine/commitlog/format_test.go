@@ -72,7 +72,7 @@ func TestTheFormatIsPinned(t *testing.T) {
 	root := Root{Tree: "0123456789abcdef", Epoch: Epoch{5, 6}, Head: c.ID, Store: NewLocation([]string{"https://s3.example"}, "lab", "tree")}.Encode()
 	for _, pin := range []struct{ what, got, want string }{
 		{"commit", c.Hash.String(), "14a02e774c46b22a033f190686544cdce7ecc25cd9ef5c958d2d26aac0e1b120"},
-		{"commit with totals", withTotals.String(), "3dc5ad25346e3202e7d5a4af1970ee41b593f9f1a9d036e0aa4f1e184c095f7f"},
+		{"commit with totals", withTotals.String(), "e9b24217e37a33be7165a6cbbf119404ee15c2e9788be06cf39e3724b99e4fdf"},
 		{"root", block.Sum(root).String(), "437236d027542bf13f0ff9f56fd85efa5d0f0b00545670789103a41f664c34bc"},
 		{"key", block.Layout("tree").Pack(c.Pack()), "log/tree/00000003-0000000000000004/0000000000000002"},
 	} {

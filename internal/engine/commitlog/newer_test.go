@@ -37,3 +37,15 @@ func TestAnOlderTreeIsNotCalledCorrupt(t *testing.T) {
 		t.Errorf("an older root: %v", err)
 	}
 }
+
+// Binaries that read only commits of the root's format know neither a change's totals nor all its types.
+func TestACommitHasAFormatOfItsOwn(t *testing.T) {
+	canonical := sampleCommit(t).Seal(0)
+	if canonical[0] == format {
+		t.Error("an older binary would take this commit for a damaged one")
+	}
+	canonical[0] = format
+	if _, err := decodeCommit(string(canonical)); err != nil {
+		t.Error("an older commit:", err)
+	}
+}

@@ -20,6 +20,9 @@ import (
 // format is the number of the encodings in this package. A binary refuses any other.
 const format = 3
 
+// extendedFormat is the number of a commit with a change that format 3 could not hold.
+const extendedFormat = 4
+
 // Epoch is one committer's tenure. The nonce keeps its keys apart from those of
 // an epoch that had the same number under a register since lost.
 type Epoch struct {
