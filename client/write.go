@@ -54,6 +54,7 @@ func (w *write) run(ctx context.Context) (*api.Outcome, error) {
 	switch {
 	case w.final != nil:
 		c.seen.raise(w.final.Version)
+		c.link.newest.raise(w.final.Version) // A server may answer a write before it shows that version.
 		w.sequences.voidBelow.raise(w.message.Awaited)
 		return w.final, asError(w.final.Error)
 	case w.inDoubt:
@@ -82,7 +83,7 @@ type write struct {
 
 func (w *write) attempt(ctx context.Context, s *session) *Error {
 	if w.message.Sequence == 0 {
-		w.message.Since = max(s.link.newest.Load(), w.client.seen.Load()) // A server may answer a write before it shows that version.
+		w.message.Since = s.link.newest.Load()
 		w.message.Sequence, w.message.Awaited = w.sequences.open()
 		if w.numbered != nil {
 			if err := w.numbered(); err != nil {

@@ -58,11 +58,16 @@ type announcement struct {
 	timer *time.Timer
 	// wanted is false while the file has only been opened to be read and written, as many programs do that change nothing.
 	wanted bool
+	// ofPart means that it has bytes of a file that was unfinished, so no close makes it whole.
+	ofPart bool
+	// onPart means that a dead writer had left it when it was opened. Its entry says so, but one that takes the name back, or goes to the trash, would not.
+	onPart bool
 	mark   *client.Mark // Use markOf.
 	clones []openClone
 	// unclosed has the handles for writing that have had no flush, and so are certainly still open.
 	unclosed map[uint64]bool
-	older    census // It was taken at the first open.
+	older    census  // It was taken at the first open.
+	parked   []queue // So were these found.
 	users    users
 	sendable *atomic.Bool // See search.
 	uses     uint64       // It counts opens, writes and closes.
@@ -79,15 +84,15 @@ func (f *fileSystem) markOf(n *node) *client.Mark {
 	return n.mark
 }
 
-// beingWritten reports whether more may be written to n.
-func (f *fileSystem) beingWritten(n *node) bool {
-	return n.wanted && n.awaitRelease == 0 && f.nodes.stateOf(n).writers > 0
+// mayBePart reports whether more may be written to n, or it was made from a part.
+func (f *fileSystem) mayBePart(n *node) bool {
+	return n.ofPart || n.wanted && n.awaitRelease == 0 && f.nodes.stateOf(n).writers > 0
 }
 
-// withMark has tx leave n, at path, unfinished if more may be written to it, and else finished.
+// withMark has tx leave n, at path, unfinished if it may be a part, and else finished.
 // Afresh says that no earlier writer counts any more.
 func (f *fileSystem) withMark(tx *client.Tx, n *node, path string, afresh bool) *client.Tx {
-	if f.beingWritten(n) {
+	if f.mayBePart(n) {
 		return tx.Mark(f.markOf(n), path, afresh)
 	}
 	return tx.Finish(f.markOf(n), path, afresh)
@@ -100,8 +105,11 @@ func (f *fileSystem) announce(n *node, handle uint64, wanted bool) {
 		a.timer = time.AfterFunc(f.timing.mark, func() { f.attend(n) })
 		a.unclosed = map[uint64]bool{}
 		a.older = takeCensus()
+		a.parked = f.queues.parked()
 		a.sendable = new(atomic.Bool)
 		a.wanted = false
+		at := f.nodes.stateOf(n)
+		a.onPart = at.abandoned && at.attrs().size > 0
 	}
 	if a.awaitRelease > 0 {
 		a.awaitRelease = 0
@@ -119,6 +127,7 @@ func (f *fileSystem) lockToClose(n *node, in *fuse.FlushIn) openness {
 	closer := processOf(in.Pid)
 	n.lockToSave(in.Pid)
 	delete(n.unclosed, in.Fh)
+	n.users.add(in.Pid)
 	n.uses++
 	for range maxSearches {
 		switch {
@@ -127,7 +136,11 @@ func (f *fileSystem) lockToClose(n *node, in *fuse.FlushIn) openness {
 		case !n.wanted:
 			return maybeOpen // It does not matter.
 		}
-		s := search{fileID: f.idOf(n), older: n.older, openers: []uint32{closer}, users: slices.Clone(n.users), sendable: n.sendable}
+		s := search{
+			fileID: f.idOf(n), older: n.older, openers: []uint32{closer}, users: slices.Clone(n.users),
+			sendable: n.sendable, queues: &f.queues, parked: n.parked, foreign: f.foreign,
+		}
+		f.nodes.locked(func() { s.name = n.known.name })
 		for handle, o := range n.openers {
 			if useOf(handle) != forReading && !slices.Contains(s.openers, o.process) {
 				s.openers = append(s.openers, o.process)
@@ -223,8 +236,11 @@ func (f *fileSystem) markAhead(n *node) error {
 	return err
 }
 
-// finish says that n, which has nothing left to save, is whole.
+// finish says that n, which has nothing left to save, is whole. The copy of a part is left as a dead writer's file is.
 func (f *fileSystem) finish(n *node) error {
+	if n.ofPart {
+		n.abandonClones()
+	}
 	if err := f.finishClones(n); err != nil {
 		return err
 	}
@@ -232,9 +248,10 @@ func (f *fileSystem) finish(n *node) error {
 	if !mark.Set() {
 		return nil
 	}
-	_, err := f.commit(n, func(tx *client.Tx, path string) { tx.Finish(mark, path, false) })
+	_, err := f.commit(n, func(tx *client.Tx, path string) { f.withMark(tx, n, path, false) })
 	switch {
 	case err == nil:
+		f.abandonMark(n) // If it has been finished, that sends nothing.
 		return nil
 	case f.removed(n):
 		return f.saveToTrash(n)
@@ -252,6 +269,7 @@ func (f *fileSystem) finish(n *node) error {
 // leaveReplaced comes before n stands for the file that has replaced it. A live mark moves there with the next save.
 // Any other is counted by the old file, and must not take a dead writer's place in the new one.
 func (f *fileSystem) leaveReplaced(n *node) {
+	n.onPart = false
 	if mark := f.markOf(n); !mark.Live() {
 		mark.Forget()
 	}

@@ -47,7 +47,9 @@ type Config struct {
 	Spool  string
 	Logger *slog.Logger
 
-	timing timing // Only tests set it.
+	// Only tests set these.
+	timing  timing
+	foreign func(pid uint32) bool // A search passes over such a process, unless that has used the file.
 }
 
 // Mount is a mounted tree.
@@ -74,6 +76,7 @@ type fileSystem struct {
 	nodes      *table
 	walks      walkTable
 	locks      lockTable
+	queues     queues
 	lastHandle atomic.Uint64
 	keptMore   chan struct{} // It wakes reportFailedSaves.
 	listings   sync.Map      // by handle
@@ -99,6 +102,9 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
 	f.device.Store(deviceOf(f.dir))
+	if !f.ReadOnly {
+		f.findQueues()
+	}
 	f.seesCallers = maySeeCallers(f.kernel.KernelSettings().Minor)
 	f.walks.enabled = f.Cache == 0 && f.seesCallers
 	var cancel context.CancelFunc

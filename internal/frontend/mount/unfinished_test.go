@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -451,8 +452,7 @@ func TestANewFileWhoseSaveTimedOutDoesNotTakeOverItsSuccessor(t *testing.T) {
 }
 
 // The descriptor waits in a socket that only an older process has, so nothing leads the mount to it.
-func TestAHolderOfWhichProcGivesNoSignKeepsItsFileUnfinished(t *testing.T) {
-	known.Bug(t)
+func TestAFileThatWasSentThroughASocketThatHasGoneStaysUnfinished(t *testing.T) {
 	r := newQuietRig(t)
 	m := r.mount(Config{})
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
@@ -532,24 +532,131 @@ func (r *rig) leaveUnfinished(path, content string) {
 	dead.Abandon(r.Context())
 }
 
+// copyRange copies as cp does since coreutils 9.
+func (r *rig) copyRange(from, to string) {
+	r.Helper()
+	source, err := os.Open(from)
+	r.ok(err)
+	defer source.Close()
+	target := r.open(to, os.O_CREATE|os.O_TRUNC, "")
+	_, err = io.Copy(target, source)
+	r.ok(errors.Join(err, target.Close()))
+}
+
 func TestACopyOnAMountOfADeadWritersFileIsNotWhole(t *testing.T) {
-	known.Bug(t)
+	if version, _ := exec.Command("cp", "--version").Output(); !regexp.MustCompile(`GNU coreutils\) (9|\d\d)\.`).Match(version) {
+		t.Skip("this cp may only read and write")
+	}
 	r := newRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")
-	if exec.Command("cp", m.at("f"), m.at("copy")).Run() == nil {
+	r.ok(exec.Command("cp", m.at("f"), m.at("copy")).Run())
+	r.awaitReleases(m)
+	r.holdsUnfinished("/copy", "half a li")
+}
+
+func TestNoVersionHasTheCopyOfAPartAsWholeUntilItIsRewritten(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	for _, part := range []string{"half a li", noise(3 << 20)} {
+		r.leaveUnfinished("/f", part)
+		since, err := r.other.Version(t.Context())
+		r.ok(err)
+		r.copyRange(m.at("f"), m.at("copy"))
 		r.awaitReleases(m)
-		r.holdsUnfinished("/copy", "half a li")
+		r.holdsUnfinished("/copy", part)
+		r.neverWhole("/copy", since)
+		r.shows(m.at("copy"), part)
+
+		r.committed(r.other.DeclareWhole(t.Context(), "/f"))
+		r.copyRange(m.at("f"), m.at("copy"))
+		r.holds("/copy", part)
 	}
 }
 
+func TestACopyOfAnOpenFileIsWholeOnlyIfItsWriterMakesIt(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	file := r.open(m.at("f"), os.O_CREATE, "header")
+	r.copyRange(m.at("f"), m.at("own"))
+	r.holds("/own", "header")
+
+	end := r.startWith(file, "read x; exit 0")
+	defer end()
+	r.ok(file.Close())
+	r.copyRange(m.at("f"), m.at("copy"))
+	r.holdsUnfinished("/copy", "header")
+}
+
+func TestACopyOfADeadWritersFileIsNotWholeThoughTheCopierMayWriteThat(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "half a li")
+	r.open(m.at("f"), 0, "")
+	r.copyRange(m.at("f"), m.at("copy"))
+	r.holdsUnfinished("/copy", "half a li")
+}
+
+// The source was opened while it was unfinished, as it may be straight after a close that was in doubt.
+func TestACopyOfAFileThatHasBeenFinishedSinceIsWhole(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "all of it")
+	source, target := r.openToRead(m.at("f")), r.open(m.at("copy"), os.O_CREATE, "")
+	r.committed(r.other.DeclareWhole(t.Context(), "/f"))
+	_, err := io.Copy(target, source)
+	r.ok(errors.Join(err, target.Close()))
+	r.holds("/copy", "all of it")
+}
+
 func TestAnEditOfADeadWritersFileThatWinsOverAReplacementIsNotWhole(t *testing.T) {
-	known.Bug(t)
 	r := newQuietRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")
 	file := r.open(m.at("f"), 0, "H")
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holdsUnfinished("/f", "Half a li")
+}
+
+func TestARewriteOfADeadWritersFileThatWinsOverAReplacementIsWhole(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	for _, flags := range []int{0, os.O_TRUNC} {
+		r.leaveUnfinished("/f", "half a li")
+		file := r.open(m.at("f"), flags, "")
+		if flags == 0 {
+			r.ok(file.Truncate(0))
+		}
+		r.more(file, "all of it")
+		r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+		r.ok(file.Close())
+		r.holds("/f", "all of it")
+	}
+}
+
+func TestAnEditOfADeadWritersFileThatIsRemovedIsNotWholeInTheTrash(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "half a li")
+	file := r.open(m.at("f"), 0, "H")
+	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
+	r.fails(file.Close(), syscall.ESTALE)
+	_, err := r.other.RestorePath(t.Context(), "/f", client.RestoreOptions{})
+	r.ok(err)
+	r.holdsUnfinished("/f", "Half a li")
+}
+
+func TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "half a li")
+	_, _, err := r.other.Mark(t.Context(), "/f", client.MarkOptions{})
+	r.ok(err)
+	file := r.open(m.at("f"), 0, "H")
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true}))
 	r.ok(file.Close())
 	r.awaitReleases(m)
 	r.holdsUnfinished("/f", "Half a li")
