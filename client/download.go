@@ -236,7 +236,7 @@ func (b *body) fromStore(part *api.Part, r *room) (data, index []byte, err error
 
 	ctx, cancel := context.WithCancel(b.ctx)
 	defer cancel()
-	t.index = sync.OnceValues(func() ([]byte, error) { return b.indexOf(ctx, part) })
+	t.index = longOnce(func() ([]byte, error) { return b.indexOf(ctx, part) })
 	var indexFailed atomic.Bool
 	go func() {
 		if _, err := t.index(); err != nil && ctx.Err() == nil {

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/lockranges"
@@ -30,7 +29,7 @@ type Lock struct {
 	number uint64
 	waiter chan struct{} // It holds a token while a call waits. The servers keep one wait for each owner.
 
-	mu      sync.Mutex   // It is held during a write, but not during a wait.
+	mu      longMutex    // It is held during a write, but not during a wait.
 	lease   *claimLease  // It is nil unless the servers may know of the lock.
 	held    []*LockRange // Changing it takes the mutex of the client's claims as well.
 	changes uint64       // How many changes have been sent. Each ends the wait that the one before began.

@@ -54,7 +54,7 @@ type uploader struct {
 	fetched     *chunkUpload // The last one that was read back from the store.
 	fetchedData []byte
 
-	mu           sync.Mutex
+	mu           longMutex   // It is held while the lease is being taken.
 	writeLease   *WriteLease // It is taken when the first chunk needs it.
 	leaseTaken   time.Time
 	stopRenewing func()
