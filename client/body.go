@@ -36,7 +36,7 @@ const (
 	// maxDemand is the most that is fetched for a read outside a window. A file no larger is fetched whole.
 	maxDemand = 1 << 20
 	// maxBuffer is the size of a usual chunk, which then takes one request.
-	maxBuffer = firstChunk
+	maxBuffer = 8 << 20
 
 	// A stream gets a window once it has read streamAfter bytes. The window grows
 	// by windowGrowth at each wait, up to windowPerByte times what the stream has read.

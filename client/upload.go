@@ -16,16 +16,16 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-const (
+var (
 	// Chunks double in size every chunksPerStep, so that api.MaxChunks of them
 	// hold 5.1 TiB although the size of the file is not known beforehand.
 	firstChunk    = 8 << 20
 	lastChunk     = 128 << 20
 	chunksPerStep = 2500
-
-	// copyBytes is how much is read from a stream at a time.
-	copyBytes = 256 << 10
 )
+
+// copyBytes is how much is read from a stream at a time.
+const copyBytes = 256 << 10
 
 // Put makes a file of any size. Up to api.MaxInline bytes, that is one request.
 func (c *Client) Put(ctx context.Context, path string, data []byte, o PutOptions) (uint64, error) {

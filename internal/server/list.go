@@ -17,7 +17,7 @@ import (
 )
 
 // pageBytes is about the size of one message of a long answer.
-const pageBytes = 128 << 10
+var pageBytes = 128 << 10
 
 // entryBytes estimates what an entry adds to a page.
 func entryBytes(name string, e *namespace.Entry) int {

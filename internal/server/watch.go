@@ -15,9 +15,10 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/replica"
 )
 
+// watchQuiet is how many versions may pass before a watcher is told where to resume, events or none.
+var watchQuiet uint64 = 64
+
 const (
-	// watchQuiet is how many versions may pass before a watcher is told where to resume, events or none.
-	watchQuiet = 64
 	// watchPulse is how long it may go untold of fewer, which would in time leave its place behind the horizon.
 	// A watch that has had no commit for this long also makes sure that there is none.
 	watchPulse = time.Second

@@ -67,6 +67,9 @@ const PackHeader = "coppice pack 1\n"
 // PackSize is the size at which a Writer starts a new pack.
 const PackSize = 4 << 20
 
+// fullPack is PackSize, unless the simulation has shrunk it.
+var fullPack = PackSize
+
 // MaxBlock bounds what a compressed block expands to, and so what a forged one can make us allocate.
 const MaxBlock = 256 << 20
 
@@ -100,7 +103,7 @@ func (w *Writer) Add(data []byte) *Ref {
 	ref := &Ref{Hash: Sum(data), Pack: w.id, Offset: uint32(len(w.pack))}
 	w.pack, w.scratch = Compress(w.pack, data, w.scratch)
 	ref.Length = uint32(len(w.pack)) - ref.Offset
-	if len(w.pack)*w.id.Kind.copies() >= PackSize {
+	if len(w.pack)*w.id.Kind.copies() >= fullPack {
 		w.Flush()
 	}
 	return ref

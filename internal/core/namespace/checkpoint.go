@@ -13,15 +13,16 @@ import (
 	"github.com/coppicefs/coppice/internal/core/extent"
 )
 
-const (
-	// maxLeafData is the most bytes of a file that stay in its leaf: a ref to them would save nothing.
-	maxLeafData = 64
+var (
 	// minSharedBody is the size from which a body is written only once, however many clones of its file there are.
 	minSharedBody = 1 << 10
 	// stackDepth is how many directories deep a checkpoint goes on one goroutine's stack.
 	// Moves can make a tree as deep as they like, and one stack has a limit.
 	stackDepth = 1024
 )
+
+// maxLeafData is the most bytes of a file that stay in its leaf: a ref to them would save nothing.
+const maxLeafData = 64
 
 // Checkpointer writes out what is dirty beneath an entry. It goes depth first, so
 // that what is deleted together, or read together, lies together in a pack.

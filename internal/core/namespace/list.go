@@ -12,10 +12,10 @@ import (
 // round trip to the store for each. But an entry knows how much lies beneath
 // it, so the walk can be cut into stretches of known size beforehand, and
 // several stretches fetched at once, each a level at a time.
-const (
-	stretchEntries = 4096
-	smallEntries   = 32 << 10  // a directory with no more beneath it is not cut up
-	aheadEntries   = 192 << 10 // being fetched ahead of the reader
+var (
+	stretchEntries uint64 = 4096
+	smallEntries   uint64 = 32 << 10  // a directory with no more beneath it is not cut up
+	aheadEntries   uint64 = 192 << 10 // being fetched ahead of the reader
 )
 
 // Named is an entry with its path below the directory being listed.

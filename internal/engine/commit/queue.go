@@ -15,14 +15,15 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-const (
+var (
 	// bulkOps is the size from which a transaction waits behind ordinary requests.
 	bulkOps = 32
 	// maxBatchBytes keeps a commit small enough to be stored quickly.
 	maxBatchBytes = 3 << 20
-	// Every commit goes through all the requests that have had to wait, so their lane has only this fraction of another's limit.
-	waitingShare = 8
 )
+
+// Every commit goes through all the requests that have had to wait, so their lane has only this fraction of another's limit.
+const waitingShare = 8
 
 // pending is a request on its way through the committer.
 type pending struct {

@@ -11,13 +11,14 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-const (
-	// parallelSegments is how many segments of the reply cache are read at a time.
-	parallelSegments = 16
+var (
 	// An epoch's first commit waits for firstSegments of them, but no longer than firstSegmentsTimeout.
 	firstSegments        = 8
 	firstSegmentsTimeout = 100 * time.Millisecond
 )
+
+// parallelSegments is how many segments of the reply cache are read at a time.
+const parallelSegments = 16
 
 // startLoadingReplies sets the segments loading, and gives the first few a moment to come. The writes that a failover
 // has cut off need those. If they were parked instead, each would lose its turn, and a short epoch might commit none of them.

@@ -7,7 +7,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
-const (
+var (
 	// manyChanges is the length of tail from which it pays to replay only a part of it: each may be on a cold path.
 	manyChanges = 2_000
 	// maxInterest is how many paths may be followed before the whole tail is simpler.

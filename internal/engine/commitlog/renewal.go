@@ -15,9 +15,10 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
+// minRenewal is the fewest leaves that a checkpoint renews.
+var minRenewal = 16
+
 const (
-	// minRenewal is the fewest leaves that a checkpoint renews.
-	minRenewal = 16
 	// leafBytes is about what a leaf of the catalog takes in a pack.
 	leafBytes = 2 << 10
 	// renewalTimeout is how long a checkpoint waits, in all, for blocks to renew. The next goes on from there.

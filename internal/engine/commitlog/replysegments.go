@@ -21,7 +21,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/codec"
 )
 
-const (
+var (
 	// A segment is ended at maxSegmentBytes, since the batch loop waits while one is merged.
 	maxSegmentBytes = 256 << 10
 	// A segment whose answers take less memory than minSegmentBytes is not worth a place in the index.

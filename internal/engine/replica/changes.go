@@ -11,13 +11,14 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
+// worthSkipping is about how many commits can be read in the time that a search for a quiet stretch takes.
+var worthSkipping uint64 = 512
+
 const (
 	// A feed reads minStride commits at first, and twice as many each time up to maxStride, or about strideBytes.
 	minStride, maxStride = 64, 4096
 	strideBytes          = 4 << 20
 	strideTimeout        = 20 * time.Second
-	// worthSkipping is about how many commits can be read in the time that a search for a quiet stretch takes.
-	worthSkipping = 512
 	// After each search that gains less, a feed reads twice as far before the next, up to this many commits.
 	maxSearchGap = 16 << 10
 	// probes is how many checkpoints a search looks at side by side.

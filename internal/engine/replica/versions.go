@@ -11,8 +11,9 @@ import (
 )
 
 // A version between two checkpoints keeps its changes since the first in memory, so only a few are held.
+var maxPublished = 64 // the newest: a client often comes back for the version that it was just told
+
 const (
-	maxPublished = 64 // the newest: a client often comes back for the version that it was just told
 	// Each of those holds the nodes that the next one replaced, and Go's collector
 	// must mark them all. So they may span only this many changes.
 	maxPublishedChanges = 10_000

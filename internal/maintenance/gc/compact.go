@@ -16,15 +16,18 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-const (
+var (
 	// A merge ends at a pack's size, or at so many pieces or sources: its rows go in one commit.
-	maxMergePieces  = 8 * maxSpans
+	maxMergePieces  = 8 << 10
 	maxMergeSources = 128
+	// mergesPerRound is how many new packs wait together for the store to show them.
+	mergesPerRound = 256
+)
+
+const (
 	// parallelMerges is how many new packs are in memory at a time, each reading parallelSources.
 	parallelMerges  = 4
 	parallelSources = 8
-	// mergesPerRound is how many new packs wait together for the store to show them.
-	mergesPerRound = 256
 	// roomTimeout is how long a new pack may wait for room in a full bucket.
 	roomTimeout = 30 * time.Second
 )

@@ -19,7 +19,7 @@ const (
 )
 
 // condemnBatch bounds what a collector that dies leaves for the sweep to find.
-const condemnBatch = 8192
+var condemnBatch = 8192
 
 // object is something to delete.
 type object struct {

@@ -163,7 +163,7 @@ func New(cfg Config) *Collector {
 		chunkDeletes: rate.NewLimiter(chunkDeletesPerSecond*max(1, rate.Limit(cfg.Rate)/DefaultRate), deleteBatch),
 		maxMarks:     cmp.Or(cfg.MaxMarks, maxMarks),
 		renewEvery:   cfg.writeLeaseLifetime() / 3,
-		saveEvery:    time.Minute,
+		saveEvery:    saveEvery,
 		sweepFor:     max(cfg.Every, cfg.usualEvery()),
 		turn:         make(chan struct{}, 1),
 	}

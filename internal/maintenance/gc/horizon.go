@@ -12,7 +12,7 @@ import (
 )
 
 // maxExpiries bounds the leases that are in memory at a time, on their way to being ended.
-const maxExpiries = 1 << 16
+var maxExpiries = 1 << 16
 
 // overdue returns the edits that end some leases whose time is up, from this key on. If there may be more, it says where.
 func (c *collection) overdue(from string) (leases []edit, rest string, err error) {

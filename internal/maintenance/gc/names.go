@@ -23,13 +23,14 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-const (
+var (
 	// A round of names shares one write lease, its packs and one commit. It ends at so many names, or packs.
 	maxRoundNames = 64
 	maxRoundPacks = 256
-	// openTimeout is how long the replay of one version may take. Its commits may be lost, and other names are waiting.
-	openTimeout = 10 * time.Minute
 )
+
+// openTimeout is how long the replay of one version may take. Its commits may be lost, and other names are waiting.
+const openTimeout = 10 * time.Minute
 
 // nameDelay is how long a name must last before it is worth a tree. Many are only held for moments.
 func (c Config) nameDelay() time.Duration { return min(c.History/2, time.Minute) }

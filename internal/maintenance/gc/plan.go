@@ -12,7 +12,7 @@ import (
 
 // A pack is compacted when no more than this share of it is live. What is
 // live in the nursery is often about to die, so there it takes less.
-const (
+var (
 	sparseShare        = 0.6
 	sparseNurseryShare = 0.125
 )

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -11,6 +12,9 @@ import (
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
+
+// saveEvery is how often a long trace or sweep saves its progress.
+var saveEvery = time.Minute
 
 // trace marks what is live in the packs from a number on, and saves its work now and then.
 //

@@ -9,7 +9,7 @@ import (
 )
 
 // maxSpans bounds what is remembered of one pack, in a trace and in its forwarding.
-const maxSpans = 1024
+var maxSpans = 1024
 
 // span is the bytes of a pack from start up to end.
 type span struct{ start, end uint32 }

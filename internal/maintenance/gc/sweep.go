@@ -9,7 +9,7 @@ import (
 )
 
 // routineSweep is how many packs a routine collection lists. The next goes on from there.
-const routineSweep = 2000
+var routineSweep = 2000
 
 // verdict is what the catalog says of a listed object.
 type verdict int

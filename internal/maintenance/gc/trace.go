@@ -11,12 +11,11 @@ import (
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
-const (
-	// readAhead is how many packs a trace reads and surveys at a time.
-	readAhead = 16
-	// maxFrontier is how many nodes may wait for their packs, at about 100 bytes each.
-	maxFrontier = 2 << 20
-)
+// maxFrontier is how many nodes may wait for their packs, at about 100 bytes each.
+var maxFrontier = 2 << 20
+
+// readAhead is how many packs a trace reads and surveys at a time.
+const readAhead = 16
 
 // tracer finds the live spans of packs.
 //

@@ -25,11 +25,14 @@ const (
 // taskNames are the labels of the tasks in the status and the metrics.
 var taskNames = [tasks]string{collecting: "collection", expiring: "expiry", writingNames: "names"}
 
-const (
+var (
 	// The pause between expiries of the trash, and between looks for new names, is that between collections, within these bounds.
 	// Their commits share batches with clients' writes, and neither gains anything by being made more often.
 	minSmallPause = 4 * time.Second
 	maxSmallPause = time.Minute
+)
+
+const (
 	// watchEvery is how often every server judges whether the tasks keep up, whoever has them to do.
 	watchEvery = 30 * time.Second
 	// grace is how long work may wait beyond its schedule before its task counts as late.

@@ -7,12 +7,11 @@ import (
 	"github.com/coppicefs/coppice/internal/core/codec"
 )
 
-const (
-	// maxBaseBlocks bounds the bytes that a commit waits behind on its way to a follower, which can ask for the rest.
-	maxBaseBlocks = 2 << 20
-	// keptBaseBlocks is how many packs later a commit's base blocks are dropped. Only the feed wants them.
-	keptBaseBlocks = 32
-)
+// maxBaseBlocks bounds the bytes that a commit waits behind on its way to a follower, which can ask for the rest.
+var maxBaseBlocks = 2 << 20
+
+// keptBaseBlocks is how many packs later a commit's base blocks are dropped. Only the feed wants them.
+const keptBaseBlocks = 32
 
 // BaseBlocks is the set of old directory blocks that one commit changes. It travels with the
 // commit, so that a follower, whose readers wait for the replay, need ask nobody.

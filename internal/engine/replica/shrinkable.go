@@ -1,0 +1,8 @@
+package replica
+
+import "github.com/coppicefs/coppice/internal/base/shrink"
+
+func init() {
+	shrink.Allow("replica.worthSkipping", &worthSkipping, 2, 8)
+	shrink.Allow("replica.maxPublished", &maxPublished, 1, 2)
+}
