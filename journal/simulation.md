@@ -92,3 +92,26 @@ checker's, and the rest were ways to get stuck, nearly all where collection meet
 
 `go test ./internal/lab/sim -run TestSchedules -schedules 100000 -seed 200001`, split among 16 machines, passes at e9dce62. It took five rounds on
 those seeds, with fixes between them: the first four had 4, 1, 1 and 2 failures, and the second was cut short. [bugs.md](bugs.md) has each.
+
+## Harsh schedules
+
+    go test ./internal/lab/sim -run TestHarshSchedules -v -timeout 0 -seed 100001 -schedules 10000
+
+A harsh schedule (`harsh.go`) is the ordinary one of its seed, and more. The ordinary ones draw what they always did.
+
+- About half of the limits in each package's `shrinkable.go` are made tiny, as are the fanouts, the tail, the reply cache and the queue.
+- The bucket fills, the link to the store is thin or throttled, and packs are lost and put back.
+- Three more clients, most with short deadlines and now and then cut off, edit files through Writers, append to one file, or take turns under a lock.
+- Some faults stay: a client with short deadlines must leave a cut-off server, servers must start and make a checkpoint without an old
+  directory's packs, and a full bucket must be emptied. Each step has three minutes more than in an ordinary schedule.
+
+Within 200 schedules it caught each of these, put in by hand: a lock granted twice, a doubt that is not resolved, a forgotten save that is sent again, a truncation
+that is not saved, a client that never leaves its server, and a reserve that is not released. It missed a fence whose generation is ignored.
+
+About 21,000 schedules showed no wrong answer and no lost data. Those that did not end in time had settings that cannot work, which are no longer drawn:
+
+- Two rival committers with two writes to a commit. They made about two commits a second, fewer than the clients' renewals and repeats need.
+- A collection that must end, with a cache smaller than the catalog. Its commits waited for hidden packs for longer than its lease of 3 s. Or its sweep made a GET
+  for each pack, while its own renewals made tiny packs three times as fast.
+- A reserve of 1 MiB in a bucket that stays full. The checkpoints of two slow collections used it up, and then [only more room helps](../docs/operations.md#a-full-bucket).
+  Once, 3 MiB were freed and writes did not resume, probably because the last collection's own garbage was as large.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
@@ -15,14 +16,19 @@ import (
 	"github.com/coppicefs/coppice/internal/register"
 )
 
-// clientHost is the address of all clients.
+// clientHost is the address of the clients that race.
 const clientHost = "clients"
 
 // connect returns a client that tries these servers in order, and no others.
 func (w *world) connect(ctx context.Context, servers ...string) (*client.Client, error) {
-	detour := &detour{dial: w.network.Start(clientHost).Dial, conns: map[*grpc.ClientConn]register.Conn{}}
+	return w.connectFrom(ctx, clientHost, 0, servers...)
+}
+
+// connectFrom is connect for a client with an address of its own, which waits no longer than timeout for each answer.
+func (w *world) connectFrom(ctx context.Context, host string, timeout time.Duration, servers ...string) (*client.Client, error) {
+	detour := &detour{dial: w.network.Start(host).Dial, conns: map[*grpc.ClientConn]register.Conn{}}
 	return client.Dial(ctx, client.Config{
-		Servers: servers, InOrder: true, NoDiscovery: true,
+		Servers: servers, InOrder: true, NoDiscovery: true, Timeout: timeout,
 		DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(detour.invoke), grpc.WithStreamInterceptor(detour.newStream)},
 		HTTPClient:  &http.Client{Transport: storeTransport{writeOnce{w.store, w}}},
 	})

@@ -94,9 +94,10 @@ func (p *process) config() server.Config {
 	w := p.world
 	cfg := server.Config{
 		Address: p.address, Peers: w.addresses()[:w.members], Dial: p.host.Dial,
-		Store: writeOnce{w.store.As(p.address), w}, Signer: signer{}, Logger: p.logger,
+		Store: writeOnce{losing{w.store.As(p.address), w}, w}, Signer: signer{}, Logger: p.logger,
 		History: w.history, Trash: w.trash, CacheBytes: w.cacheBytes, FreshBytes: w.cacheBytes / 2, Commit: w.commit,
 	}
+	cfg.BucketReserve, cfg.Collect.MaxMarks = w.reserve, w.maxMarks
 	cfg.Commit.Rival, cfg.Commit.Now = p.index == w.rival, p.now
 	cfg.Commit.AtPoint = func(_ context.Context, point commit.Point) { w.traps.spring(p, string(point)) }
 	cfg.Collect.AtPoint = func(_ context.Context, point gc.Point) { w.traps.spring(p, string(point)) }

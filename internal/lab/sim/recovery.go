@@ -7,6 +7,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/history"
 	"github.com/coppicefs/coppice/internal/lab/race"
 	"github.com/coppicefs/coppice/internal/register"
 )
@@ -107,12 +109,13 @@ func (m *machine) collect(ctx context.Context) error {
 
 // check runs fsck, fails the schedule if that finds damage, and returns the leaks.
 func (m *machine) check(ctx context.Context) (leaks []string, err error) {
+	began := time.Now()
 	conn := m.dial()
 	defer conn.Close()
 	stream, err := api.NewFsckClient(conn).Check(ctx, &api.CheckRequest{Data: true})
 	for err == nil {
 		var report *api.CheckReport
-		if report, err = stream.Recv(); report.GetDamage() != nil {
+		if report, err = stream.Recv(); report.GetDamage() != nil && !m.world.losses.since(began) {
 			m.world.fail(fmt.Sprintf("fsck on %s: %v", m.address, report))
 		}
 		if leak := report.GetLeak(); leak != nil {
@@ -190,6 +193,11 @@ func (w *world) audit(ctx context.Context, load *race.Load) bool {
 		defer c.Close()
 		load.Audit(ctx, c)
 		w.count("entries audited", load.Audited.Load())
+		if w.crew != nil {
+			if err := w.crew.audit(ctx, c); err != nil {
+				w.fail(fmt.Sprintf("%s: %v", history.AuditRule, err))
+			}
+		}
 		// Fsck looks at what the power cut left, and again at what a new committer has made of it.
 		if _, err := w.witness().check(ctx); err != nil {
 			return err

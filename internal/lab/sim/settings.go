@@ -32,6 +32,8 @@ type settings struct {
 
 	lastCollection bool // a full one comes before the audit
 	checkGarbage   bool // collections after the audit must leave no garbage
+
+	hardship
 }
 
 func drawSettings(seed uint64) *settings {
@@ -93,7 +95,7 @@ func drawStore(d dice) fakestore.Faults {
 
 // timeout is how long the cluster has for each step that no fault hinders.
 // A step may have to wait for several fresh objects in a row.
-func (s *settings) timeout() time.Duration { return 10*time.Second + 5*s.storeFaults.Hidden }
+func (s *settings) timeout() time.Duration { return 10*time.Second + 5*s.storeFaults.Hidden + s.grace }
 
 func (s *settings) String() string {
 	c, f := s.commit, s.storeFaults

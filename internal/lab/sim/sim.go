@@ -10,6 +10,8 @@
 // Every answer is checked by package history. The power cut empties every
 // cache, so the audit sees only what the store and the register's disks hold.
 //
+// A harsh schedule (harsh.go) adds more faults and other clients, and shrinks the limits.
+//
 // The seed does not fix Go's choice among ready goroutines and select cases,
 // nor the jitter of retries. A seed therefore repeats its settings and faults,
 // but not every interleaving, and a failure may take many runs to come back.
@@ -46,15 +48,20 @@ type world struct {
 	removals sync.Mutex     // guards the choice of a member to remove
 	tasks    sync.WaitGroup // the processes
 
-	abandoned sync.Map // Its keys are the block.WriteLeases whose chunks no file has.
+	abandoned      sync.Map // Its keys are the block.WriteLeases whose chunks no file has.
+	losses         losses
+	putArchiveBack func()
+	crew           crew // It is nil unless the schedule is harsh.
 }
 
 // Run runs the schedule of a seed, fails t if it breaks a rule, and returns what it reached.
-func Run(t *testing.T, seed uint64) Tally {
-	cryptotest.SetGlobalRandom(t, seed)
+func Run(t *testing.T, seed uint64) Tally { return run(t, drawSettings(seed)) }
+
+func run(t *testing.T, s *settings) Tally {
+	cryptotest.SetGlobalRandom(t, s.seed)
 	var tally Tally
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(seed)
+		w := newWorld(s)
 		w.run(t.Context())
 		w.network.Close()
 		w.tasks.Wait()
@@ -64,10 +71,10 @@ func Run(t *testing.T, seed uint64) Tally {
 	return tally
 }
 
-func newWorld(seed uint64) *world {
-	w := &world{settings: drawSettings(seed), record: newRecord(), network: registertest.NewNetwork(seed)}
-	w.store = fakestore.NewInProcess(w.storeFaults, seed)
-	w.logger.Info("settings", "drawn", w.settings)
+func newWorld(s *settings) *world {
+	w := &world{settings: s, record: newRecord(), network: registertest.NewNetwork(s.seed)}
+	w.store = fakestore.NewInProcess(w.storeFaults, s.seed)
+	w.logger.Info("settings", "drawn", w.settings, "hardship", w.hardship.describe())
 	for i := range w.members + w.followers {
 		w.machines = append(w.machines, w.newMachine(i))
 	}
@@ -85,7 +92,7 @@ func (w *world) run(ctx context.Context) {
 		return err
 	})
 	defer closeAll(connections)
-	if !started {
+	if !started || w.harsh && !w.step(ctx, "setting the scene", func(ctx context.Context) error { return w.setScene(ctx, connections[0]) }) {
 		return
 	}
 	cfg := w.load
@@ -98,6 +105,9 @@ func (w *world) run(ctx context.Context) {
 	closeAll(connections)
 	w.takeStock(load)
 	ok := w.step(ctx, "roll call", w.callRoll)
+	if ok && w.harsh {
+		ok = w.aftermath(ctx)
+	}
 	if ok && w.lastCollection {
 		ok = w.step(ctx, "last collection", w.collectAll)
 	}
@@ -113,6 +123,9 @@ func (w *world) storm(ctx context.Context, load *race.Load) bool {
 	stop, done := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(done)
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		workers.Go(func() { w.runCrew(loading, stop) })
 		load.Run(loading, stop)
 	}()
 	w.inflict(ctx)

@@ -30,6 +30,7 @@ var (
 	firstSeed   = flag.Uint64("seed", 1, "the first seed")
 	maxFailures = flag.Int("failures", 10, "stop after this many failed schedules")
 	fanout      = flag.Int("fanout", namespace.Format.Fanout, "the entries in a full node of a directory")
+	harsh       = flag.Bool("harsh", false, "whether TestSeed runs harsh schedules")
 	keep        = flag.String("keep", "", "the directory for the logs of failures (default: a new one)")
 )
 
@@ -43,8 +44,12 @@ const (
 // TestSeed runs schedules one after another in this process, as far as the first that fails.
 func TestSeed(t *testing.T) {
 	namespace.Format.Fanout = *fanout
+	run := sim.Run
+	if *harsh {
+		run = sim.RunHarsh
+	}
 	for i := range cmp.Or(*schedules, 1) {
-		tally := sim.Run(t, *firstSeed+i)
+		tally := run(t, *firstSeed+i)
 		if t.Failed() {
 			t.Fatalf("seed %d failed", *firstSeed+i)
 		}
@@ -56,7 +61,7 @@ func TestSeed(t *testing.T) {
 // TestSchedules shares seeds among copies of this program, each on one core.
 // That is cheaper than threads, and a panic or a hang then costs one schedule.
 func TestSchedules(t *testing.T) {
-	c := &campaign{limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, *fanout, output) }}
+	c := &campaign{limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, fmt.Sprint("-fanout ", *fanout), output) }}
 	c.run(t, cmp.Or(*schedules, defaultSchedules))
 	t.Log(c.summary())
 	if whole := c.reached["failover, checkpoint and collection"]; c.passed >= 100 && whole < c.passed/2 {
@@ -67,14 +72,27 @@ func TestSchedules(t *testing.T) {
 // No directory of a schedule is large enough to get an insert buffer, or be divided by range, unless nodes are tiny.
 func TestSmallNodes(t *testing.T) {
 	const fanout = 4
-	c := &campaign{fanout: fanout, limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, fanout, output) }}
+	c := &campaign{fanout: fanout, limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, fmt.Sprint("-fanout ", fanout), output) }}
 	c.run(t, cmp.Or(*schedules, defaultSchedules*2/5))
 	t.Log(c.summary())
+}
+
+// A full bucket, a thin link, lost packs and short deadlines, with shrunken limits, and with Writers, appends and locks.
+func TestHarshSchedules(t *testing.T) {
+	c := &campaign{harsh: true, limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, "-harsh", output) }}
+	c.run(t, cmp.Or(*schedules, defaultSchedules*2/3))
+	t.Log(c.summary())
+	for _, what := range []string{"saves", "appends acknowledged", "appends refused", "appends unknown", "turns", "puts to a full bucket", "reads of a lost pack"} {
+		if c.passed >= 200 && c.reached[what] == 0 {
+			t.Errorf("none of %d schedules had any %s", c.passed, what)
+		}
+	}
 }
 
 // campaign is the results of many schedules.
 type campaign struct {
 	env     []string
+	harsh   bool
 	fanout  int                              // unless 0
 	limit   int                              // of failures
 	failure func(seed uint64, output []byte) // called for one at a time
@@ -107,7 +125,7 @@ func (c *campaign) hopeless() bool {
 // work runs the seeds from first up to end, starting a new process after each failure.
 func (c *campaign) work(first, end uint64) error {
 	for first < end && !c.hopeless() {
-		cmd := exec.Command(os.Args[0], "-test.run=^TestSeed$", "-test.timeout=5m", fmt.Sprint("-seed=", first), fmt.Sprint("-schedules=", end-first), fmt.Sprint("-fanout=", cmp.Or(c.fanout, *fanout)))
+		cmd := exec.Command(os.Args[0], "-test.run=^TestSeed$", "-test.timeout=5m", fmt.Sprint("-seed=", first), fmt.Sprint("-schedules=", end-first), fmt.Sprint("-fanout=", cmp.Or(c.fanout, *fanout)), fmt.Sprint("-harsh=", c.harsh))
 		cmd.Env = slices.Concat(os.Environ(), c.env, []string{"GOMAXPROCS=1", "GOGC=400", "GODEBUG=gcshrinkstackoff=1"})
 		output, err := cmd.CombinedOutput()
 		if cmd.ProcessState == nil {
@@ -155,7 +173,7 @@ func (c *campaign) fail(seed uint64, output []byte) {
 	c.failure(seed, output)
 }
 
-func report(t *testing.T, seed uint64, fanout int, output []byte) {
+func report(t *testing.T, seed uint64, flags string, output []byte) {
 	if *keep == "" {
 		*keep, _ = os.MkdirTemp("", "coppice-sim-") // if this fails, so does the write
 	}
@@ -163,8 +181,8 @@ func report(t *testing.T, seed uint64, fanout int, output []byte) {
 	if err := os.WriteFile(path, output, 0o644); err != nil {
 		path = "\n" + string(output)
 	}
-	t.Errorf("seed %d: %s\nlog and history: %s\nreplay: go test ./internal/lab/sim -run TestSeed -cpu 1 -count 200 -failfast -seed %d -fanout %d",
-		seed, headline.Find(output), path, seed, fanout)
+	t.Errorf("seed %d: %s\nlog and history: %s\nreplay: go test ./internal/lab/sim -run TestSeed -cpu 1 -count 200 -failfast -seed %d %s",
+		seed, headline.Find(output), path, seed, flags)
 }
 
 func (c *campaign) summary() string {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"net/http"
@@ -31,8 +32,8 @@ type (
 	storeTransport struct{ objstore.Store }
 )
 
-func (signer) SignGet(_ context.Context, key string, _ objstore.Range) (objstore.SignedRequest, error) {
-	return objstore.SignedRequest{URL: "http://store/" + key}, nil
+func (signer) SignGet(_ context.Context, key string, r objstore.Range) (objstore.SignedRequest, error) {
+	return objstore.SignedRequest{URL: fmt.Sprintf("http://store/%s?%d,%d", key, r.Offset, r.Length)}, nil
 }
 
 func (s signer) SignPut(ctx context.Context, key string, _ int64, _ [32]byte) (objstore.SignedRequest, error) {
@@ -44,18 +45,27 @@ func (signer) SignForeignGet(context.Context, string, string, objstore.Range) (o
 }
 
 func (s storeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	var part objstore.Range
+	_, err := fmt.Sscanf(r.URL.RawQuery, "%d,%d", &part.Offset, &part.Length)
+	if err != nil {
+		return nil, err
+	}
 	var data []byte
-	var err error
 	if key := r.URL.Path[1:]; r.Method == http.MethodGet {
-		data, err = s.Get(r.Context(), key, objstore.Range{})
+		data, err = s.Get(r.Context(), key, part)
 	} else if data, err = io.ReadAll(r.Body); err == nil {
 		data, err = nil, s.Put(r.Context(), key, data)
 	}
 	response := &http.Response{StatusCode: http.StatusOK, ContentLength: int64(len(data)), Body: io.NopCloser(bytes.NewReader(data))}
-	if errors.Is(err, objstore.ErrMissing) {
+	switch {
+	case errors.Is(err, objstore.ErrMissing):
 		response.StatusCode = http.StatusNotFound
-	} else if err != nil {
+	case errors.Is(err, objstore.ErrFull):
+		response.StatusCode = http.StatusInsufficientStorage
+	case err != nil:
 		return nil, err
+	case part != objstore.Range{}:
+		response.StatusCode = http.StatusPartialContent
 	}
 	return response, nil
 }

@@ -61,6 +61,16 @@ func (n *Network) Separate(address string, others ...string) {
 	}
 }
 
+// Mend ends one cut, if it is still there.
+func (n *Network) Mend(from, to string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if healed := n.cuts[route{from, to}]; healed != nil {
+		close(healed)
+		delete(n.cuts, route{from, to})
+	}
+}
+
 // Heal ends every cut.
 func (n *Network) Heal() {
 	n.mu.Lock()

@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/retry"
+)
+
+const turnsFile = "/turns"
+
+// lockers take turns under a lock. In each, one looks at the size of a file, and appends a line that starts with that size.
+// If two held the lock at once, or a write landed after its turn, some line would not be where it says.
+type lockers struct {
+	mu    sync.Mutex
+	fates map[string]string // by line
+}
+
+func newLockers() crew { return &lockers{fates: map[string]string{}} }
+
+func (l *lockers) prepare(ctx context.Context, c *client.Client) error {
+	return create(ctx, c, turnsFile)
+}
+
+func (l *lockers) work(ctx context.Context, k *worker) error {
+	lock := k.client.NewLock(client.Flock)
+	for n := 0; k.going(100 * ms); n++ {
+		err := k.hastily(ctx, func(ctx context.Context) error {
+			return lock.Acquire(ctx, turnsFile, client.LockOptions{Wait: !k.chance(4)})
+		})
+		k.note("acquires", "result", err)
+		if err == nil {
+			err = l.takeTurn(ctx, k, n)
+			closed := k.hastily(ctx, lock.Close)
+			k.note("closes", "result", closed)
+			if errors.Is(closed, client.ErrFenced) {
+				k.world.count("locks lost", 1)
+			}
+			if !usualForLocks(closed) {
+				return closed
+			}
+		}
+		if !usualForLocks(err) {
+			return err
+		}
+	}
+	// Nobody may be left holding the lock, or in its queue.
+	for {
+		err := lock.Acquire(ctx, turnsFile, client.LockOptions{Wait: true})
+		k.note("acquires for the last time", "result", err)
+		if err == nil {
+			break
+		}
+		if !usualForLocks(err) || !retry.Sleep(ctx, 100*ms) {
+			return err
+		}
+	}
+	_ = lock.Close(ctx) // The lease ends in any case.
+	return nil
+}
+
+func usualForLocks(err error) bool {
+	return err == nil || passing(err) || errors.Is(err, client.ErrBusy) || errors.Is(err, client.ErrFenced)
+}
+
+// hastily makes a call, and now and then gives up on it early.
+func (k *worker) hastily(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if k.chance(4) {
+		defer time.AfterFunc(ms<<k.IntN(11), cancel).Stop()
+	}
+	return call(ctx)
+}
+
+func (l *lockers) takeTurn(ctx context.Context, k *worker, n int) error {
+	info, err := k.client.Stat(ctx, turnsFile)
+	if err != nil {
+		return err
+	}
+	time.Sleep(k.between(0, 100*ms))
+	if k.chance(6) { // The longer cut outlasts the lease.
+		k.cutOff(pick(k.dice, k.between(0, 1000*ms), k.between(7*time.Second, 14*time.Second)))
+	}
+	text := fmt.Sprintf("%d %s-%d\n", info.Size, k.name, n)
+	err = k.hastily(ctx, func(ctx context.Context) error {
+		_, err := k.client.Begin().Patch(appendTo(turnsFile, []byte(text))).Commit(ctx)
+		return err
+	})
+	k.note("takes a turn", "line", text, "result", err)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case err == nil:
+		l.fates[text] = acknowledged
+		k.world.count("turns", 1)
+	case !errors.Is(err, client.ErrUnknown):
+		l.fates[text] = refused
+	}
+	return err
+}
+
+func (l *lockers) audit(ctx context.Context, c *client.Client) error {
+	data, err := readFile(ctx, c, turnsFile)
+	if err != nil {
+		return err
+	}
+	lines := slices.Collect(strings.Lines(string(data)))
+	offset := 0
+	for _, text := range lines {
+		if !strings.HasPrefix(text, fmt.Sprint(offset, " ")) {
+			return fmt.Errorf("the lock did not keep turns apart: %s has %q at byte %d", turnsFile, text, offset)
+		}
+		offset += len(text)
+	}
+	for text, fate := range l.fates {
+		if slices.Contains(lines, text) != (fate == acknowledged) {
+			return fmt.Errorf("%s belies that %q was %s", turnsFile, text, fate)
+		}
+	}
+	return nil
+}
