@@ -90,6 +90,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [ci.md](ci.md): what CI runs side by side, and what alone
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what mending the known bugs cost in speed and formats
 - [marked-tests.md](marked-tests.md): how a test is marked as expected to fail
+- [three-stalls.md](three-stalls.md): stalls that were seen once, and what is known of them
 - [bugs.md](bugs.md): every bug that these found, with its test
 
 ## Old and new names

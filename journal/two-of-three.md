@@ -46,7 +46,7 @@ the dead one alone. Both need the word, and `status` names them.
 - `TestSimulationWithCleanStops`: 300 schedules, no failure.
 - Real processes on one busy machine, the `hostile` store, one member killed. Four clean restarts in a row, from the start of the
   process to the first acknowledged write: 0.17, 0.54, **8.4** and 0.18 s. The slow one came half a second after the other survivor had
-  restarted too. Probably neither had the newest objects in memory then, and the store hides those for up to 10 s; that was not traced.
+  restarted too. Probably neither had the newest objects in memory then, and the store hides those for up to 10 s; see [three-stalls.md](three-stalls.md).
   After both were killed, the first write came 2.3 s after `member vouch`.
 - Three separate machines under 16 writers, with TLS. Two lost power and the third was destroyed, within a second. `status` named the
   command. The first write came 7.4 s after it, and all 1,696 acknowledged files read back whole. One run.
@@ -55,4 +55,4 @@ the dead one alone. Both need the word, and `status` names them.
 
 ## Left
 
-One cut link once stopped writes for 6.7 s on overloaded cores. That has not been reproduced or explained.
+One cut link once stopped writes for 6.7 s on overloaded cores. [Late messages do that](three-stalls.md), with or without a cut link.
