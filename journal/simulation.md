@@ -115,3 +115,6 @@ About 21,000 schedules showed no wrong answer and no lost data. Those that did n
   for each pack, while its own renewals made tiny packs three times as fast.
 - A reserve of 1 MiB in a bucket that stays full. The checkpoints of two slow collections used it up, and then [only more room helps](../docs/operations.md#a-full-bucket).
   Once, 3 MiB were freed and writes did not resume, probably because the last collection's own garbage was as large.
+
+Seed 107,441 has since missed the time for its last collection in one run of five. With packs of 1,000 bytes and 8 rows to a commit, its collections took
+20, 32, 50 and then over 156 s, and the last was reading the catalog for its sweep. That looks like the same growth, but has not been shown to be.
