@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -41,7 +42,7 @@ func FailedSaves(dir string) (*api.FailedSaves, error) {
 		if len(report.Examples) < api.MaxFailedSaveExamples {
 			var record keptRecord
 			encoded, _ := os.ReadFile(filepath.Join(dir, entry.Name()))
-			_ = json.Unmarshal(encoded, &record) // One that cannot be read is reported without its path.
+			_ = json.NewDecoder(bytes.NewReader(encoded)).Decode(&record) // One that cannot be read is reported without its path.
 			report.Examples = append(report.Examples, &api.FailedSave{File: reported(name), Path: reported(string(record.Path))})
 		}
 	}

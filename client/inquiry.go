@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -16,6 +19,9 @@ import (
 // So when a write that changes a mark ends in ErrUnknown, the client goes on asking what became of it, as doubt.go describes.
 // Its sequence stays awaited meanwhile, or the client's other writes would have the servers drop the outcome.
 // The Mark makes no further change until it has the answer.
+//
+// A file that is kept before then may be resaved long after the servers have dropped the outcome. So the answer is appended
+// to its record. That needs no lock, and if it is lost, Resave is only more careful.
 
 // inquiry is the error of such a write, and later its answer.
 type inquiry struct {
@@ -26,6 +32,29 @@ type inquiry struct {
 	applied   uint64        // This version applied the write, unless it is 0.
 	forgotten bool          // Nobody knows any more whether one did, but none will.
 	failure   error         // This kept the servers from being asked.
+
+	answer atomic.Pointer[markAnswer]
+	kept   atomic.Pointer[string] // The record of this kept file names the write.
+}
+
+// markAnswer may follow a record, and says what became of its progress's Change.
+type markAnswer struct {
+	Change  doubt  `json:"change"`
+	Applied uint64 `json:"applied"`
+}
+
+// tellRecord appends the answer to the record, once there are both.
+func (q *inquiry) tellRecord() {
+	answer, kept := q.answer.Load(), q.kept.Load()
+	if answer == nil || kept == nil {
+		return
+	}
+	file, err := os.OpenFile(*kept+RecordSuffix, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	_ = json.NewEncoder(file).Encode(answer)
 }
 
 // ask makes one attempt to get the answer.
@@ -35,6 +64,10 @@ func (q *inquiry) ask(ctx context.Context, c *Client) {
 	q.applied = outcome.GetVersion()
 	q.forgotten = d.forgotten
 	q.failure = err
+	if err == nil && !d.forgotten {
+		q.answer.Store(&markAnswer{Change: q.sent, Applied: q.applied})
+		q.tellRecord()
+	}
 }
 
 func (q *inquiry) Unwrap() error { return q.error }
@@ -163,6 +196,7 @@ func (m *Mark) progress(open bool) progress {
 		d.Path = rawName(u.path)
 		d.Finishes = u.finish
 		p.Change = &d
+		p.inquiry = u.inquiry
 	}
 	return p
 }

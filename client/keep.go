@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -59,7 +60,17 @@ type progress struct {
 	Marked bool   `json:"marked,omitempty"`       // The file counts this writer.
 	Since  uint64 `json:"marked_since,omitempty"` // It has done so since this version.
 	// Change, if it is set, is a write in doubt that would make the opposite of Marked true.
-	Change *doubt `json:"change,omitempty"`
+	Change  *doubt `json:"change,omitempty"`
+	inquiry *inquiry
+}
+
+// learn takes in the version that applied the Change, or 0 if none did.
+func (p *progress) learn(applied uint64) {
+	if applied != 0 {
+		p.Marked = !p.Change.Finishes
+		p.Since = applied
+	}
+	p.Change = nil
 }
 
 // NoteProgress tells the next Keep whether more may be written to the file, and with which mark. [Client.Resave]
@@ -119,6 +130,15 @@ type keptFile struct {
 // If what an earlier Keep left in another directory cannot be removed, somebody may resave that.
 // Until it can, the changes are as after a save whose outcome nobody can tell.
 func (w *Writer) Keep(dir, treePath string, m Metadata) (name string, err error) {
+	name, err = w.keep(dir, treePath, m)
+	if q := w.progress.inquiry; q != nil && err == nil {
+		q.kept.Store(new(name))
+		q.tellRecord()
+	}
+	return name, err
+}
+
+func (w *Writer) keep(dir, treePath string, m Metadata) (name string, err error) {
 	const longest = 200
 	dir, err = filepath.Abs(dir)
 	if err != nil {
@@ -375,8 +395,13 @@ func (k *keptFile) load() error {
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(encoded, &k.record); err != nil {
+	values := json.NewDecoder(bytes.NewReader(encoded))
+	if err := values.Decode(&k.record); err != nil {
 		return fmt.Errorf("%s%s: %w", k.name, RecordSuffix, err)
+	}
+	var answer markAnswer
+	if values.Decode(&answer) == nil && answer.Change.sameWrite(k.record.Change) {
+		k.record.learn(answer.Applied)
 	}
 	return nil
 }

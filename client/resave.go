@@ -122,17 +122,13 @@ func (c *Client) settleProgress(ctx context.Context, p *progress) error {
 	if err != nil {
 		return api.Errorf(ErrUnknown, string(d.Path), "an earlier change of its mark may have been applied, or may yet be: %v", err)
 	}
-	if outcome != nil {
-		p.Marked = !d.Finishes
-		p.Since = outcome.GetVersion()
-	}
 	if d.forgotten && p.Marked {
 		p.Marked, err = c.unchangedSince(ctx, string(d.Path), d.Since)
 		if err != nil {
 			return err
 		}
 	}
-	p.Change = nil
+	p.learn(outcome.GetVersion())
 	return nil
 }
 

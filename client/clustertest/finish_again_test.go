@@ -1,6 +1,9 @@
 package clustertest
 
 import (
+	"errors"
+	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -82,5 +85,51 @@ func TestAFinishWhoseOutcomeIsForgottenFinishesForNoOther(t *testing.T) {
 	forgetOutcomes(t, cluster)
 	for _, check := range checks {
 		check()
+	}
+}
+
+// The file is kept before its client can ask about a change of the mark. That client then goes on, so the servers drop the outcome.
+func TestAResaveKnowsWhatBecameOfAMarkThatWasInDoubt(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	other := cluster.Client()
+	for story := range 8 {
+		finish, loseWrite, dead := story&1 != 0, story&2 != 0, story&4 != 0
+		t.Run(fmt.Sprintf("finish %v, lose write %v, dead %v", finish, loseWrite, dead), func(t *testing.T) {
+			var s saboteur
+			c := dialWith(t, cluster, s.use)
+			path := fmt.Sprint(strings.Repeat("/d", api.MaxClaimDepth), "/", story)
+			put(t, c, path)
+			if dead {
+				must(t)(c.Begin().Mark(c.NewMark(), path, false).Commit(ctx))
+			}
+			w, m := openWriter(t, c, path), c.NewMark()
+			ok(t, second(w.WriteAt([]byte("x"), 0)))
+			change := c.Begin().Mark(m, path, false)
+			if finish {
+				must(t)(change.Commit(ctx))
+				change = c.Begin().Finish(m, path, false)
+			}
+			s.mu.Lock()
+			s.answers = append([]api.Code{client.ErrUnknown, client.ErrDenied}, slices.Repeat([]api.Code{client.ErrUnavailable}, 100000)...)
+			s.loseWrite = loseWrite
+			s.mu.Unlock()
+			wantCode(t, second(change.Commit(ctx)), client.ErrUnknown)
+			w.NoteProgress(false, m)
+			kept, err := w.Keep(t.TempDir(), path, client.Metadata{})
+			ok(t, errors.Join(err, w.Close()))
+
+			s.mu.Lock()
+			s.answers = slices.Repeat([]api.Code{client.ErrUnavailable}, 2) // These cover an attempt that is on its way.
+			s.loseWrite = false
+			s.mu.Unlock()
+			ok(t, second(openWriter(t, c, path+" other").Sync()))
+			if report, err := client.FailedSaves(filepath.Dir(kept)); err != nil || report.GetExamples()[0].GetPath() == "" {
+				t.Error("the record is reported as", report, err)
+			}
+			must(t)(other.Begin().Update(path, client.Metadata{Mode: new(uint32(0o600))}).Commit(ctx))
+			ok(t, second(other.Resave(ctx, kept, "")))
+			wantUnfinished(t, c, path, dead)
+		})
 	}
 }
