@@ -83,7 +83,7 @@ func (c *call) join(ctx context.Context, u upload, in *s3.CompleteMultipartUploa
 			whole.chunks, size = append(whole.chunks, p.chunks...), size+p.size
 		}
 		if in.MpuObjectSize != nil && *in.MpuObjectSize != size {
-			return s3err.GetIncorrectMpObjectSizeErr(size, *in.MpuObjectSize)
+			return s3err.GetIncorrectMpObjectSizeErr(*in.MpuObjectSize, size)
 		}
 		when := conditions{in.IfMatch, in.IfNoneMatch}
 		m := l.seal(size)
