@@ -35,7 +35,7 @@ func (c *call) headObject(ctx context.Context, in *s3.HeadObjectInput) (*s3.Head
 func (c *call) getObject(ctx context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
 	h, e, err := c.describe(ctx, &s3.HeadObjectInput{
 		Bucket: in.Bucket, Key: in.Key, VersionId: in.VersionId, Range: in.Range, PartNumber: in.PartNumber, ChecksumMode: in.ChecksumMode,
-		IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfModifiedSince: in.IfModifiedSince, IfUnmodifiedSince: in.IfUnmodifiedSince,
+		IfModifiedSince: in.IfModifiedSince, IfUnmodifiedSince: in.IfUnmodifiedSince,
 	})
 	if err != nil {
 		return nil, err
@@ -60,7 +60,7 @@ func (c *call) describe(ctx context.Context, in *s3.HeadObjectInput) (*s3.HeadOb
 	if err != nil {
 		return nil, excerpt{}, err
 	}
-	if err := o.meets(in.IfMatch, in.IfNoneMatch, in.IfModifiedSince, in.IfUnmodifiedSince); err != nil {
+	if err := o.meets(c.listedTag("If-Match", o, ""), c.listedTag("If-None-Match", o, "W/"), in.IfModifiedSince, in.IfUnmodifiedSince); err != nil {
 		c.http.Response.Header.Set("ETag", o.etag) // a 304 has one too
 		return nil, excerpt{}, err
 	}

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	protocol "github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
 	"golang.org/x/net/http/httpguts"
 )
 
@@ -88,3 +90,22 @@ func (c *call) header(name string) *string {
 
 // etagHeader is header for an ETag, which the gateway's comparisons want without quotes.
 func (c *call) etagHeader(name string) *string { return protocol.TrimEtag(c.header(name)) }
+
+// listedTag is etagHeader for a list, since the gateway compares only one tag. If any
+// matches o, with or without the prefix of a weak one, it returns "*". If none does, it returns "".
+func (c *call) listedTag(name string, o object, weak string) *string {
+	if c.header(name) == nil {
+		return nil
+	}
+	for _, line := range c.http.Request.Header.PeekAll(name) {
+		for _, tag := range entityTag.FindAllString(string(line), -1) {
+			if o.matches(utils.TrimQuotes(strings.TrimPrefix(tag, weak))) {
+				return new("*")
+			}
+		}
+	}
+	return new("")
+}
+
+// entityTag finds the members of such a list. Some clients send no quotes.
+var entityTag = regexp.MustCompile(`(W/)?"[^"]*"|[^\s,]+`)

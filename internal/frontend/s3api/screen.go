@@ -144,6 +144,8 @@ func (op operation) screenHeaders(request *fasthttp.RequestCtx) error {
 			return notImplemented(fmt.Sprintf("In this request, the header %q", name))
 		case !understood(name, string(value)):
 			return notImplemented(fmt.Sprintf("%q as the header %q", value, name))
+		case strings.HasSuffix(name, "-match") && len(request.Request.Header.PeekAll(name)) > 1:
+			return notImplemented(fmt.Sprintf("More than one of the header %q", name))
 		}
 	}
 	return nil

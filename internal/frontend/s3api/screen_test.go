@@ -33,7 +33,7 @@ func (r *rig) request(line string, headers ...string) string {
 	request.Header.Set(contentSHA256, "UNSIGNED-PAYLOAD")
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ":")
-		request.Header.Set(name, strings.TrimSpace(value))
+		request.Header.Add(name, strings.TrimSpace(value))
 	}
 	must(0, signer.NewSigner(unescaped).SignHTTP(r.ctx(), rigKeys, request, "UNSIGNED-PAYLOAD", "s3", DefaultRegion, time.Now()))
 	return answerTo(request)
