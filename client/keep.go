@@ -60,6 +60,8 @@ type progress struct {
 	Open   bool   `json:"open,omitempty"`         // More was to be written.
 	Marked bool   `json:"marked,omitempty"`       // The file counts this writer.
 	Since  uint64 `json:"marked_since,omitempty"` // It has done so since this version.
+	// Claimed means that it may have a claim there, which outlives it by some seconds.
+	Claimed bool `json:"claimed,omitempty"`
 	// Change, if it is set, is a write in doubt that would make the opposite of Marked true.
 	Change  *doubt `json:"change,omitempty"`
 	inquiry *inquiry
@@ -78,6 +80,7 @@ func (p *progress) learn(applied uint64) {
 // then leaves the file unfinished if it was open, and otherwise finishes it in that mark's place.
 func (w *Writer) NoteProgress(open bool, m *Mark) {
 	w.progress = m.progress(open)
+	w.progress.Claimed = m.lease != nil
 	// That covers the saves so far, and the mark may have been set again since.
 	for _, d := range w.doubts {
 		d.Finishes = false

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // Resave saves what [Writer.Keep] left in a local file, and then removes that.
@@ -26,7 +27,7 @@ import (
 //
 // However often Resave is tried, it never appends twice. Where it cannot tell whether an earlier save
 // did, it fails with ErrUnknown, unless treePath is a new or empty file.
-// It needs the Writer's token, or an admin of "/".
+// It needs the Writer's token, or an admin of "/". If the file has a live writer, it may first wait some seconds.
 func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, error) {
 	kept, err := openKept(name)
 	if err != nil {
@@ -261,7 +262,22 @@ func (r resave) createInSteps() (Saved, error) {
 
 // patchOwn saves the changes to their own file, which was at the path in a version.
 func (r resave) patchOwn(seen uint64) (Saved, error) {
-	return r.patchCounting(r.client.Begin().IfSame(r.path, seen), r.record.Marked && !r.record.Uncounted)
+	counted := r.record.Marked && !r.record.Uncounted
+	if counted && r.record.Claimed {
+		r.outwaitClaim()
+	}
+	return r.patchCounting(r.client.Begin().IfSame(r.path, seen), counted)
+}
+
+// outwaitClaim waits for the end of the writer's claim, since only a dead writer's place can be taken. One that lasts is another's.
+func (r resave) outwaitClaim() {
+	const pause = 100 * time.Millisecond
+	for end := time.Now().Add(2 * claimLeaseDuration); time.Now().Before(end); {
+		info, err := r.client.Stat(r.ctx, r.path)
+		if err != nil || info.Writer == nil || !retry.Sleep(r.ctx, pause) {
+			return // A failure will show in the save.
+		}
+	}
 }
 
 // patch saves the changes to a new file, or to an empty one.

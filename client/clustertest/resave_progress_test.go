@@ -2,7 +2,9 @@ package clustertest
 
 import (
 	"errors"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -146,4 +148,27 @@ func TestKeptAppendsGoToTheEmptyFileOfASaveWhoseOutcomeWasDropped(t *testing.T) 
 
 	ok(t, second(other.Resave(t.Context(), kept, "")))
 	wantFile(t, other, "/log", []byte("line\n"))
+}
+
+// An outage has just ended. The servers have yet to hear that the writer has given up its mark.
+func TestAResaveFinishesForAWriterWhoseClaimIsStillLive(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	put(t, c, "/out")
+	mark, _, err := c.Mark(ctx, "/out", client.MarkOptions{})
+	ok(t, err)
+	w := openWriter(t, c, "/out")
+	ok(t, second(w.Append([]byte("line\n"))))
+	w.NoteProgress(false, mark)
+	kept, err := w.Keep(t.TempDir(), "/out", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+
+	var abandoning sync.WaitGroup
+	abandoning.Go(func() {
+		time.Sleep(time.Second)
+		mark.Abandon(ctx)
+	})
+	_, err = c.Fork().Resave(ctx, kept, "")
+	abandoning.Wait()
+	ok(t, err)
+	wantUnfinished(t, c, "/out", false)
 }
