@@ -37,6 +37,13 @@ func (l *ledger) begin(stream uint32) error {
 	return nil
 }
 
+func (l *ledger) isOpen(stream uint32) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, open := l.calls[stream]
+	return open
+}
+
 // add passes over the bytes of a call that has ended, as gRPC does.
 func (l *ledger) add(stream uint32, bytes int64) {
 	l.mu.Lock()

@@ -3,6 +3,7 @@ package framing
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"net"
 )
 
@@ -124,6 +125,9 @@ func (m *metered) beginFrame() error {
 	if m.data && continues {
 		p.frames++
 		m.unfinished[m.stream] = p
+	}
+	if len(m.unfinished) > maxUnfinished { // A client need not say that it gives up a message once the server has ended the call.
+		maps.DeleteFunc(m.unfinished, func(stream uint32, _ progress) bool { return !m.ledger.isOpen(stream) })
 	}
 	if p.frames > spareFrames+p.bytes/leastFrame || len(m.unfinished) > maxUnfinished {
 		return errFragmented

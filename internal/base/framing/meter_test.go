@@ -3,6 +3,7 @@ package framing
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 
@@ -55,5 +56,24 @@ func TestTheMeterTellsTinyFramesFromTinyMessages(t *testing.T) {
 				t.Errorf("%s, in reads of %d: refused %v, counted %d of %d, and left %d unfinished", c.name, read, refused, got, want, len(m.unfinished))
 			}
 		}
+	}
+}
+
+// A client that is refused in the middle of its only message sends neither the rest nor a reset.
+func TestTheMeterForgetsTheMessagesOfCallsThatTheServerHasEnded(t *testing.T) {
+	m := newMetered(nil, nil)
+	in, out := bytes.NewBufferString(http2.ClientPreface), new(bytes.Buffer)
+	client, server := http2.NewFramer(in, nil), http2.NewFramer(out, nil)
+	for call := range uint32(3 * maxUnfinished) {
+		headers := http2.HeadersFrameParam{StreamID: 2*call + 1, BlockFragment: []byte{0}, EndHeaders: true}
+		err := errors.Join(client.WriteHeaders(headers), client.WriteData(headers.StreamID, false, []byte{0, 0, 1, 0, 0, 'x'}))
+		headers.EndStream = true
+		if err = errors.Join(err, server.WriteHeaders(headers)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := m.count(in.Next(in.Len())); err != nil {
+			t.Fatalf("after %d calls: %v", call, err)
+		}
+		m.ledger.followWrites(out.Next(out.Len()))
 	}
 }
