@@ -39,6 +39,19 @@ type gauge struct {
 	refusal *api.Error
 }
 
+// addUpTo adds n, unless that would pass limit. What it refuses never shows in the gauge, where it would get others refused.
+func (g *gauge) addUpTo(n, limit int64) bool {
+	for {
+		held := g.held.Load()
+		if n > 0 && held+n > limit {
+			return false
+		}
+		if g.held.CompareAndSwap(held, held+n) {
+			return true
+		}
+	}
+}
+
 // account is what one token holds on this server, and what it has done there.
 type account struct {
 	memory, connections, watchers, calls, leases gauge
@@ -78,11 +91,9 @@ func (a *account) take(g *gauge, n int64) *api.Error { return a.takeUpTo(g, n, g
 func (a *account) bulkLimit() int64 { return a.memory.limit - a.memory.limit/8 }
 
 func (a *account) takeUpTo(g *gauge, n, limit int64) *api.Error {
-	held := g.held.Add(n)
-	if held <= limit {
+	if g.addUpTo(n, limit) {
 		return nil
 	}
-	g.held.Add(-n)
 	return a.refuse(g)
 }
 
@@ -219,10 +230,7 @@ func (h *Holding) grow(more, limit int64) bool {
 	if h.closed {
 		return true
 	}
-	memory := &h.account.memory
-	held := memory.held.Add(more)
-	if more > 0 && held > limit {
-		memory.held.Add(-more)
+	if !h.account.memory.addUpTo(more, limit) {
 		return false
 	}
 	h.bytes += more
