@@ -105,14 +105,14 @@ func (seq *sequencer) rehearse(ctx context.Context, p *pending) *api.Error {
 
 // rehearseWithin is one try at a rehearsal. It reports whether so much work was enough.
 func (seq *sequencer) rehearseWithin(ctx context.Context, p *pending, work int) (bool, *api.Error) {
-	head, cold := seq.head.Load(), seq.cfg.Log.BlockStore.Editing(ctx)
+	head, cold := seq.head.Load(), packSource{seq.cfg.Log.BlockStore.Editing(ctx), map[block.PackID][]byte{}}
 	if p.count > 1 {
 		_, enough := seq.cfg.Log.WarmWithin(cold, head.Root, pathsOf([]*pending{p}), work)
 		if !enough {
 			return false, nil
 		}
 	}
-	if !seq.warmLockedFiles(cold, head, p, work) {
+	if !seq.warmLockedFiles(ctx, cold, head, p, work) {
 		return false, nil
 	}
 	var spots []namespace.Spots
@@ -146,7 +146,7 @@ func (seq *sequencer) rehearseWithin(ctx context.Context, p *pending, work int) 
 
 // warmLockedFiles is for copies that replace a directory, which look for each of its locked files in what they
 // bring. It fetches the blocks for that side by side, and reports whether so much work was enough.
-func (seq *sequencer) warmLockedFiles(cold block.Source, head *commitlog.State, p *pending, work int) bool {
+func (seq *sequencer) warmLockedFiles(ctx context.Context, cold packSource, head *commitlog.State, p *pending, work int) bool {
 	left := min(work, maxWriteWork)
 	for i, op := range p.GetWrite().GetOps() {
 		if !op.GetCopy().GetReplace() {
@@ -163,12 +163,44 @@ func (seq *sequencer) warmLockedFiles(cold block.Source, head *commitlog.State, 
 		if source == nil || !source.IsDir() {
 			continue
 		}
+		seq.fetchPacks(ctx, p.startOf(i), cold.packs, &left)
 		_, enough := seq.cfg.Log.WarmWithin(cold, source, paths, work)
 		if !enough {
 			return false
 		}
 	}
 	return true
+}
+
+// fetchPacks gets the packs that a server has just written for an external subtree, as far as work allows. The store may
+// still hide them, and then each of their blocks would take a request there and another to a peer.
+func (seq *sequencer) fetchPacks(ctx context.Context, external *ExternalSubtree, packs map[block.PackID][]byte, work *int) {
+	for _, pack := range external.GetPacks() {
+		id, ok := block.ParsePackID(pack.GetId())
+		if !ok || int(pack.GetSize()) > *work {
+			return
+		}
+		*work -= int(pack.GetSize())
+		_ = seq.cfg.Log.BlockStore.Pack(ctx, id, func(data []byte) error { // Whoever needs one of its blocks will report a failure.
+			packs[id] = data
+			return nil
+		})
+	}
+}
+
+// packSource takes a block from one of its packs, if it is there and sound.
+type packSource struct {
+	block.Source
+	packs map[block.PackID][]byte
+}
+
+func (s packSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if pack, ok := s.packs[ref.Pack]; ok {
+		if data, err := ref.Open(pack, 0); err == nil {
+			return ref.Parse(data, decode)
+		}
+	}
+	return s.Source.Load(ref, decode)
 }
 
 // sourceOf returns what one of p's copies brings, or nil if that cannot be had. The loop reports why.
