@@ -470,6 +470,7 @@ func (x *Mark) GetCount() Mark_Count {
 }
 
 // AwaitLock is a linearizable read that returns when an owner no longer waits, or after a few seconds.
+// The claim may also be a mark. That never waits, and the answer says where its file is.
 type AwaitLock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease" json:"lease,omitempty"`
@@ -577,11 +578,14 @@ func (x *TestLock) GetLock() *Lock {
 
 // LockState answers AwaitLock and TestLock.
 type LockState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
-	Waiting       bool                   `protobuf:"varint,2,opt,name=waiting" json:"waiting,omitempty"`
-	Blocker       *Holder                `protobuf:"bytes,3,opt,name=blocker" json:"blocker,omitempty"` // of TestLock; unset if there is none
-	BlockedBy     *LockRange             `protobuf:"bytes,4,opt,name=blocked_by,json=blockedBy" json:"blocked_by,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	Waiting   bool                   `protobuf:"varint,2,opt,name=waiting" json:"waiting,omitempty"`
+	Blocker   *Holder                `protobuf:"bytes,3,opt,name=blocker" json:"blocker,omitempty"` // of TestLock; unset if there is none
+	BlockedBy *LockRange             `protobuf:"bytes,4,opt,name=blocked_by,json=blockedBy" json:"blocked_by,omitempty"`
+	// Of AwaitLock: the path of the marked file at that version. It is empty if there is no such mark,
+	// if the file has been removed or replaced, or if the token may not write there.
+	Marked        string `protobuf:"bytes,5,opt,name=marked" json:"marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +648,13 @@ func (x *LockState) GetBlockedBy() *LockRange {
 	return nil
 }
 
+func (x *LockState) GetMarked() string {
+	if x != nil {
+		return x.Marked
+	}
+	return ""
+}
+
 var File_api_claims_proto protoreflect.FileDescriptor
 
 const file_api_claims_proto_rawDesc = "" +
@@ -687,13 +698,14 @@ const file_api_claims_proto_rawDesc = "" +
 	"\x05claim\x18\x02 \x01(\x04R\x05claim\"S\n" +
 	"\bTestLock\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12!\n" +
-	"\x04lock\x18\x02 \x01(\v2\r.coppice.LockR\x04lock\"\x9d\x01\n" +
+	"\x04lock\x18\x02 \x01(\v2\r.coppice.LockR\x04lock\"\xb5\x01\n" +
 	"\tLockState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12)\n" +
 	"\ablocker\x18\x03 \x01(\v2\x0f.coppice.HolderR\ablocker\x121\n" +
 	"\n" +
-	"blocked_by\x18\x04 \x01(\v2\x12.coppice.LockRangeR\tblockedByB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"blocked_by\x18\x04 \x01(\v2\x12.coppice.LockRangeR\tblockedBy\x12\x16\n" +
+	"\x06marked\x18\x05 \x01(\tR\x06markedB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_claims_proto_rawDescOnce sync.Once

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -22,10 +23,10 @@ const finishWait = 2 * time.Second
 // stays Unfinished, with no Writer. So does any copy or version that was taken while it was marked.
 //
 // A mark can be set and finished in the transaction that changes the file: see [Tx.Mark]. If the servers
-// have no room for its claim, it is as a lost one from the start. A Mark is not safe for concurrent use.
+// have no room for its claim, it is as a lost one from the start. A Mark is not safe for concurrent use, but for [Mark.Find].
 type Mark struct {
 	client *Client
-	number uint64
+	number atomic.Uint64
 	lease  *claimLease // It is nil unless the servers may have the claim.
 	live   bool        // The servers have the claim, unless the lease has ended.
 	// unclaimed means that the file counts this writer with no claim, as it does a dead one.
@@ -44,7 +45,11 @@ type MarkOptions struct {
 }
 
 // NewMark returns a mark that is on no file yet. Once a transaction has had it, it must be finished or abandoned.
-func (c *Client) NewMark() *Mark { return &Mark{client: c, number: c.claims.numbers.Add(1)} }
+func (c *Client) NewMark() *Mark {
+	m := &Mark{client: c}
+	m.renew()
+	return m
+}
 
 // ForCopy returns a mark for a copy of m's file that is made while m is set. It takes m's place among the copy's writers.
 func (m *Mark) ForCopy() *Mark {
@@ -134,10 +139,10 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 	}
 	// After an unknown outcome the claim may be on a file that has moved away, which a finish must leave unfinished.
 	if !m.finish || !m.live || m.resume {
-		ops = withMark(ops, &api.Mark{Claim: m.number, Path: m.path, Resume: m.resume, Again: m.unclaimed})
+		ops = withMark(ops, &api.Mark{Claim: m.number.Load(), Path: m.path, Resume: m.resume, Again: m.unclaimed})
 	}
 	if m.finish {
-		ops = withMark(ops, &api.Mark{Claim: m.number, Finish: true})
+		ops = withMark(ops, &api.Mark{Claim: m.number.Load(), Finish: true})
 	}
 	outcome, err = m.client.sendUnderBy(ctx, send, m.lease, ops)
 	switch {
@@ -206,6 +211,22 @@ func (m *Mark) Lost() (lost bool) {
 	return lost
 }
 
+// Find returns the path of the marked file in the newest version, however long ago it was moved there. The path is
+// empty if the mark is not live, the file has been removed or replaced, or the token may not write where it is.
+func (m *Mark) Find(ctx context.Context) (path string, version uint64, err error) {
+	c := m.client
+	var lease *claimLease
+	c.claims.locked(func() { lease = c.claims.lease })
+	if lease == nil {
+		return "", 0, nil
+	}
+	state, err := c.askLock(ctx, &api.Request{Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: m.number.Load()}}})
+	if errors.Is(err, ErrFenced) {
+		return "", 0, nil
+	}
+	return state.GetMarked(), state.GetVersion(), err
+}
+
 // Finish ends the mark, and says that this writer's work is whole. If before is not nil, it is
 // committed in the same transaction. If the mark was lost, Finish fails with [ErrFenced]: use [Tx.Finish],
 // which names the file. After any other failure the mark may remain, so call Finish again, or Abandon.
@@ -222,7 +243,7 @@ func (m *Mark) Finish(ctx context.Context, before *Tx) (uint64, error) {
 	case m.lease == nil:
 		return 0, nil
 	}
-	outcome, err := m.client.sendUnder(ctx, m.lease, withMark(before.operations(), &api.Mark{Claim: m.number, Finish: true})...)
+	outcome, err := m.client.sendUnder(ctx, m.lease, withMark(before.operations(), &api.Mark{Claim: m.number.Load(), Finish: true})...)
 	if err == nil {
 		m.leaveLease()
 	}
@@ -234,14 +255,14 @@ func (m *Mark) Finish(ctx context.Context, before *Tx) (uint64, error) {
 // The Mark is then as a new one.
 func (m *Mark) Abandon(ctx context.Context) {
 	if m.lease != nil {
-		m.client.dropMark(ctx, m.lease, m.number)
+		m.client.dropMark(ctx, m.lease, m.number.Load())
 	}
 	m.renew()
 }
 
 // Forget is Abandon with no wait: the servers hear of it within a few seconds.
 func (m *Mark) Forget() {
-	c, lease, number := m.client, m.lease, m.number
+	c, lease, number := m.client, m.lease, m.number.Load()
 	if lease != nil {
 		c.claims.repairLater(lease, number, func(ctx context.Context) { c.dropMark(ctx, lease, number) })
 	}
@@ -251,7 +272,8 @@ func (m *Mark) Forget() {
 // renew gives m another number, since the end of its claim may still be on its way.
 func (m *Mark) renew() {
 	m.leaveLease()
-	*m = *m.client.NewMark()
+	m.number.Store(m.client.claims.numbers.Add(1))
+	m.unclaimed, m.since, m.unsure = false, 0, nil
 }
 
 func (c *Client) dropMark(ctx context.Context, lease *claimLease, claim uint64) {

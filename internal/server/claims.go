@@ -39,9 +39,17 @@ func (se *session) awaitLock(ctx context.Context, req *api.AwaitLock) (*api.Lock
 	wait, cancel := context.WithTimeout(ctx, lockWait)
 	defer cancel()
 	for {
-		waiting, err := claims.Waiting(se.tree.log.Catalog(ctx, s), req, se.pass.Name())
+		rows := se.tree.log.Catalog(ctx, s)
+		waiting, err := claims.Waiting(rows, req, se.pass.Name())
+		if err != nil {
+			return nil, err
+		}
 		state := &api.LockState{Version: s.Number, Waiting: waiting}
-		if err != nil || !waiting {
+		if !waiting {
+			path, err := claims.Marked(rows, req.GetLease(), req.GetClaim())
+			if path != "" && se.pass.Allowance(path).GetWrite() {
+				state.Marked = path
+			}
 			return state, err
 		}
 		select {

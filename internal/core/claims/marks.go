@@ -55,6 +55,15 @@ func (e Editor) Unmark(lease *api.Lease, number uint64) (path string, err error)
 	return path, e.remove(c)
 }
 
+// Marked returns where a mark's file is. That is empty if the claim is no mark, or if the file has been removed or replaced.
+func Marked(b catalog.Catalog, lease *api.Lease, number uint64) (path string, err error) {
+	c, err := catalog.Claims.Get(b, claimKey(LeaseKey(lease), number))
+	if err != nil || c.Value.GetKind() != catalog.Claim_MARK {
+		return "", err
+	}
+	return pathOf(b, c.Value.GetNode())
+}
+
 // LiveMarks returns how many marks the file at a path has.
 func LiveMarks(b catalog.Catalog, path string) (uint64, error) {
 	key, err := Marks.Find(b, path)

@@ -30,3 +30,18 @@ func TestLocksAndMarksNeedRights(t *testing.T) {
 	l.denied("ending another's lease", failure(other.Apply(ctx, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: lease}}})))
 	l.denied("waiting under it", l.ask(other, &api.Request{Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease}}}).GetError())
 }
+
+func TestAMarkTellsOnlyOfPathsThatItsTokenMayWrite(t *testing.T) {
+	l := newLab(t)
+	l.prepare("mkdir /a; mkdir /secret; put /a/f")
+	ctx, admin := l.Context(), l.holder("a:/")
+	mark, _, err := l.holder("w:/a").Mark(ctx, "/a/f", client.MarkOptions{})
+	l.ok(err)
+	for _, step := range []struct{ from, to, want string }{{"/a/f", "/a/g", "/a/g"}, {"/a/g", "/secret/g", ""}} {
+		l.ok(failure(admin.Move(ctx, step.from, step.to, client.MoveOptions{})))
+		path, _, err := mark.Find(ctx)
+		if err != nil || path != step.want {
+			t.Errorf("moved to %s, the file is found at %q, %v", step.to, path, err)
+		}
+	}
+}

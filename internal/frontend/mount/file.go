@@ -82,7 +82,7 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 	f.opened(n, in.Flags, true, &out.OpenOut) // even one made to be read has to be saved
 	n.addOpener(out.Fh, in.Caller, in.Flags)
 	f.announce(n, out.Fh, mayWrite(in.Flags))
-	n.mark = mark
+	n.setMark(mark)
 	f.writerOf(n)
 	n.replaces = in.Flags&syscall.O_TRUNC != 0 && f.nodes.stateOf(n).pending()
 	return f.answerEntry(n, nil, &out.EntryOut)

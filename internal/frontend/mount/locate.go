@@ -102,6 +102,9 @@ func (f *fileSystem) seek(ctx context.Context, at state) (s sighting, found bool
 // follow takes n one step from a place where it no longer is.
 func (f *fileSystem) follow(n *node, from place) error {
 	next, err := f.trace(from)
+	if err == nil && next.gone == errLost {
+		next, err = f.traceMark(n)
+	}
 	if err != nil {
 		return err
 	}

@@ -79,9 +79,14 @@ type announcement struct {
 
 func (f *fileSystem) markOf(n *node) *client.Mark {
 	if n.mark == nil {
-		n.mark = f.Client.NewMark()
+		n.setMark(f.Client.NewMark())
 	}
 	return n.mark
+}
+
+func (n *node) setMark(mark *client.Mark) {
+	n.mark = mark
+	n.findable.Store(mark)
 }
 
 // mayBePart reports whether more may be written to n, or it was made from a part.

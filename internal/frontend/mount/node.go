@@ -90,6 +90,8 @@ type node struct {
 	shrunk     time.Time             // This is when a child last lost its name, by a removal or a move.
 
 	toldTime atomic.Int64 // This is the modification time that the kernel was last given.
+	// findable is its latest mark, for requests that do not hold mu. They may only call its Find.
+	findable atomic.Pointer[client.Mark]
 
 	split splitAppend
 	// These are held, before mu, while a lock or a reader brings the node up to date. A lock may wait for a reader.

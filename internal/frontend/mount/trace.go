@@ -62,6 +62,33 @@ func (f *fileSystem) trace(from place) (fate, error) {
 	return start.after(events), err
 }
 
+// traceMark finds a file that the history no longer tells of, by its mark, which the servers move with it.
+// A mark also stays on a file that this mount has put in n's place, so the file must be as n last saw it.
+func (f *fileSystem) traceMark(n *node) (fate, error) {
+	mark := n.findable.Load()
+	if mark == nil {
+		return fate{gone: errLost}, nil
+	}
+	for range maxMoves {
+		path, version, err := mark.Find(f.ctx)
+		if err != nil || path == "" {
+			return fate{gone: errLost}, err
+		}
+		found := place{path, version}
+		info, err := f.view.Stat(f.ctx, path)
+		switch {
+		case err != nil && !client.Absent(err):
+			return fate{}, err
+		case !found.holds(info):
+			continue // It has moved again.
+		case !f.nodes.stateOf(n).saved.mayShareContent(attrsOf(info.Entry, f.owner)):
+			return fate{gone: errLost}, nil
+		}
+		return fate{place: found, itself: true}, nil
+	}
+	return fate{}, errLost
+}
+
 // eventsAround returns as much of a version that touched path as the token may
 // see. It may have moved the entry again, out of sight of a watch on path.
 func (f *fileSystem) eventsAround(ctx context.Context, path string, version uint64) (events []*client.Event, err error) {
