@@ -12,6 +12,11 @@ Reading is as it was, so the log of a job that crashed can be read and copied.
 **Test.** `mount.TestACopyOnAMountOfADeadWritersFileIsNotWhole`, `TestNoVersionHasTheCopyOfAPartAsWholeUntilItIsRewritten`, `TestACopyOfAnOpenFileIsWholeOnlyIfItsWriterMakesIt`,
 `TestAnEditOfADeadWritersFileThatWinsOverAReplacementIsNotWhole` and `TestAnEditOfADeadWritersFileThatIsRemovedIsNotWholeInTheTrash`.
 
+**Afterwards.** A node knew whether its file was unfinished only from when it was made, or had last caught up. So after `cp part b`, `cp b c` made a whole file. So did a copy through a descriptor
+that had followed a whole file into half an append. And a whole file that had long been open here gave an unfinished copy, if it was removed during the copy.
+Now every sighting of the same content renews that, and so does the close of a part's copy. The tests are `TestACopyOfTheCopyOfAPartIsNotWhole`, `TestACopyOfAPartIsNotWholeThroughADescriptorFromBeforeItsClose`,
+`TestACopyOfAFileThatWasOpenedWholeIsNotWholeOnceItShowsHalfAnAppend` and `TestACopyOfAFileThatWasLongOpenIsWholeThoughThatIsRemovedMeanwhile`.
+
 **Cost.** Such a copy waits 2 s for its source to be finished, and takes two more commits. A copy of a file that another process still has open needs `coppice finish`, even if nothing more was to come.
 
 **Left open.** A file that had a live writer at the open is not known to be abandoned, even if another had died before, or that one dies later: `TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne` is expected to fail.

@@ -240,7 +240,7 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 
 // growing reports whether a file may be being written elsewhere. Its readers then see it grow, as tail -f needs.
 func (f *fileSystem) growing(at state) bool {
-	return at.unfinished && at.writers == 0 && at.gone == nil && f.Pin == nil
+	return at.unfinished && !at.wasWhole && at.writers == 0 && at.gone == nil && f.Pin == nil
 }
 
 // read waits for a file that has nothing to save with the node unlocked, so that such reads run in parallel.

@@ -245,6 +245,7 @@ func (f *fileSystem) markAhead(n *node) error {
 func (f *fileSystem) finish(n *node) error {
 	if n.ofPart {
 		n.abandonClones()
+		f.nodes.locked(func() { n.state.unfinished = true })
 	}
 	if err := f.finishClones(n); err != nil {
 		return err

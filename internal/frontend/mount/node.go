@@ -59,6 +59,8 @@ type state struct {
 	writers int
 	// shared means that the content has changed from elsewhere under this node, so what the kernel has of it is stale.
 	shared bool
+	// wasWhole means that its readers have had it whole, before it grew. They are not made to wait for a look (tail.go).
+	wasWhole bool
 	// allowance is the latest known. That of a directory is for a new file in it.
 	allowance allowance
 }
@@ -139,6 +141,7 @@ func (n *node) confirm(s sighting) {
 	at.abandoned = s.abandoned
 	if at.saved.isDir() || at.sameContent(s) {
 		at.saved = s.saved
+		at.unfinished = s.unfinished
 		at.body = s.place
 	}
 }

@@ -80,7 +80,7 @@ func (f *fileSystem) followGrowth(n *node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if at := f.nodes.stateOf(n); n.readers > 0 && at.writers == 0 && at.gone == nil && at.changed == before.changed {
-		s.unfinished = s.unfinished && at.unfinished // Those who opened a whole file are not made to wait for a look.
+		f.nodes.locked(func() { n.state.wasWhole = at.wasWhole || !at.unfinished })
 		f.catchUp(n, s)
 		_ = f.openStored(n) // That pins the version. If it fails, the next read tries again.
 	}

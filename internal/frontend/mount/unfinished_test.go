@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
@@ -660,4 +661,62 @@ func TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne(t *testing.T) {
 	r.ok(file.Close())
 	r.awaitReleases(m)
 	r.holdsUnfinished("/f", "Half a li")
+}
+
+// The mount has made the first copy itself, and so has never looked it up as unfinished.
+func TestACopyOfTheCopyOfAPartIsNotWhole(t *testing.T) {
+	r := newQuietRig(t)
+	r.leaveUnfinished("/f", "half a li")
+	for name, config := range map[string]Config{"plain": {}, "cached": {Cache: time.Hour}} {
+		m := r.mount(config)
+		r.copyRange(m.at("f"), m.at(name))
+		r.awaitReleases(m)
+		r.copyRange(m.at(name), m.at(name+" again"))
+		r.holdsUnfinished("/"+name+" again", "half a li")
+	}
+}
+
+func TestACopyOfAPartIsNotWholeThroughADescriptorFromBeforeItsClose(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "half a li")
+	first := r.open(m.at("first"), os.O_CREATE, "")
+	source := r.openToRead(m.at("first"))
+	_, err := io.Copy(first, r.openToRead(m.at("f")))
+	r.ok(errors.Join(err, first.Close()))
+	r.awaitReleases(m)
+	second := r.open(m.at("second"), os.O_CREATE, "")
+	_, err = io.Copy(second, source)
+	r.ok(errors.Join(err, second.Close()))
+	r.holdsUnfinished("/second", "half a li")
+}
+
+func TestACopyOfAFileThatWasLongOpenIsWholeThoughThatIsRemovedMeanwhile(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	file, n := r.openMarked(m, "f", "all ")
+	m.fs.keepTrack(n)
+	r.more(file, "of it")
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	source, target := r.openToRead(m.at("f")), r.open(m.at("copy"), os.O_CREATE, "")
+	r.ok(os.Remove(m.at("f")))
+	_, err := io.Copy(target, source)
+	r.ok(errors.Join(err, target.Close()))
+	r.holds("/copy", "all of it")
+}
+
+func TestACopyOfAFileThatWasOpenedWholeIsNotWholeOnceItShowsHalfAnAppend(t *testing.T) {
+	r := newRig(t)
+	a, b := r.mount(Config{}), r.mount(Config{})
+	r.replace("/log", "a line\n")
+	source := r.openToRead(a.at("log"))
+	r.ok(r.open(b.at("log"), os.O_APPEND, "half a li").Sync())
+	a.fs.followGrowth(a.fs.nodes.child(a.fs.nodes.get(fuse.FUSE_ROOT_ID), "log"))
+	_, err := source.Stat()
+	r.ok(err)
+	target := r.open(a.at("copy"), os.O_CREATE, "")
+	_, err = io.Copy(target, source)
+	r.ok(errors.Join(err, target.Close()))
+	r.holdsUnfinished("/copy", "a line\nhalf a li")
 }
