@@ -548,7 +548,7 @@ func TestACopyOnAMountOfADeadWritersFileIsNotWhole(t *testing.T) {
 	if version, _ := exec.Command("cp", "--version").Output(); !regexp.MustCompile(`GNU coreutils\) (9|\d\d)\.`).Match(version) {
 		t.Skip("this cp may only read and write")
 	}
-	r := newRig(t)
+	r := newQuietRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")
 	r.ok(exec.Command("cp", m.at("f"), m.at("copy")).Run())
