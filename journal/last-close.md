@@ -21,8 +21,8 @@ A set of writers' ids in the entry would spare it that. But every mark would log
 |---|---|
 | Only the release finishes. | It is exact, but `close` returns first. Readers can wait, and a copy or a named version cannot: `job && coppice version create` can keep a whole file as unfinished, with no fault at all. And any mount that is killed straight after a close leaves one: [measured](#if-only-the-release-finished). |
 | Look at a few likely processes, and finish if in doubt. | This was the first design. It missed high descriptors, mappings and grandchildren. |
-| Search all of `/proc` at every close. | Its cost grows with all that the machine has open. One pass took 135 ms with 770 processes and 18,000 descriptors, and 75 ms when cut down to one `statx` each. Chosen in the end, since no socket need be left to show that the file was sent. |
-| Search all who can have the descriptor, and leave it to the release if in doubt. | Chosen at first. It missed a receiver whose sender had no socket left. It still says whom the mount must be able to see. |
+| Search all of `/proc` at every close. | Its cost grows with all that the machine has open. One pass took 135 ms with 770 processes and 18,000 descriptors, and 75 ms when cut down to one `statx` each. It was [tried and undone](bugs/a-later-close-forgot-a-sent-descriptor.md), since any socket on the machine could put every close in doubt. |
+| Search all who can have the descriptor, and leave it to the release if in doubt. | Chosen. It misses an older receiver whose sender has no socket left. |
 
 A descriptor spreads by `dup`, `fork` and Unix sockets, so those who can have it are few, and can be listed. "Born since the open" is told by the inode numbers
 in two listings of `/proc`. Process ids wrap around, and a process's start time is behind a lock that `exec` holds while it waits for the mount to answer a close.
@@ -43,7 +43,7 @@ Only the first option above would close that window, since such a program looks 
 
 A mount was built that takes every close to be in doubt. A program wrote a file, closed it and killed the mount, on the `hostile` store: 9 files of 10 stayed unfinished, against none of 10 as it is now.
 A version that was named straight after a close had the file whole all 10 times. So that design would break [P38](../docs/promises.md) for every program, to keep P37 for those
-that hide a descriptor from `/proc`, which the promises' eighth assumption leaves out. Instead each kind of holder that can be seen at all puts a close in doubt.
+that hide a descriptor from `/proc`, which the promises' eighth assumption leaves out. Instead a loop device or a ring that can be seen puts a close in doubt.
 
 ## What it costs
 
@@ -63,5 +63,5 @@ A program that has a Unix socket pays for two passes over all of `/proc` at each
 If one process cannot be looked at, as on any mount that is not root's, all such closes are in doubt. A `socketpair` is enough: killing the mount straight after such a close left a whole file unfinished.
 A `cp`, `rm` or `version create` straight after it was not affected in 15 tries each. Asking the kernel for each socket's peer would narrow this, and has not been tried.
 
-Since every last close searches all processes, every program pays. With 630 to 820 processes, 8,000 to 14,000 descriptors and a load average near 90, a file of `tar -x` went from
+When every last close searched all processes, every program paid. With 630 to 820 processes, 8,000 to 14,000 descriptors and a load average near 90, a file of `tar -x` went from
 90 and 141 ms to 223 and 353, and one of `cp -r` from 90 and 136 ms to 269 and 327. The search alone took 150 ms there.

@@ -27,13 +27,13 @@ import (
 // A descriptor leaves its process before the flush is sent. Copies of it can be only in:
 //   - the process that opened the file, by dup;
 //   - a process that was born since, by fork;
-//   - any other process, or a socket on the way to one, since the socket that sent it may have gone;
+//   - any process, or a socket on the way to one, if the opener or a closer has had a Unix socket to send it through;
+//   - a process that has written to the file, however it came by it;
 //   - a shared mapping in any of them, if the file was opened to be read too;
 //   - a loop device, or an io_uring of a process that has used the file.
 //
 // If none has the file, the close is the last. If anything cannot be seen, or not in time, the answer is maybeOpen.
-// The exception is a stranger: a process that is older than the open, while there is no sign that the file was sent. Most machines
-// have one that cannot be seen, so only what is seen in it counts. What nothing shows is left to the timer in marks.go.
+// What nothing gives a sign of is left to the timer in marks.go.
 
 // openness is what a search has found out. The greater of two findings stands.
 type openness int
@@ -126,11 +126,6 @@ type search struct {
 	// All the searches for one file share it, since the copy outlives the socket.
 	sendable *atomic.Bool
 	step     func() // It is called before each process is looked at.
-	// cleared has the processes that had no socket, and so no way to be given the file. One look at such a stranger is enough.
-	cleared map[uint32]bool
-	foreign func(pid uint32) bool // It may be nil.
-	queues  *queues
-	parked  []queue // These were waiting already when the file was opened.
 }
 
 // run looks twice, since a descriptor can move to where the first pass has been: by dup or fork, and then
@@ -142,7 +137,6 @@ func (s search) run() openness {
 	// A look may wait for a lock that a process holds while it waits for this mount.
 	return retry.UnlessStuck(s.timeout, maybeOpen, func(step func()) openness {
 		s.step = step
-		s.cleared = map[uint32]bool{}
 		for _, thread := range s.users {
 			if pid := processOf(thread); pid != 0 && !slices.Contains(s.openers, pid) {
 				s.openers = append(s.openers, pid)
@@ -155,18 +149,9 @@ func (s search) run() openness {
 	})
 }
 
-// role is how a process may have come by the file.
-type role int
-
-const (
-	user     role = iota // It has opened the file, written to it, or closed it.
-	suspect              // It was born since the open, or the file may have been sent.
-	stranger             // Nothing points to it.
-)
-
 func (s *search) pass() (found openness) {
 	for _, pid := range s.openers {
-		found = max(found, s.inProcess(pid, user))
+		found = max(found, s.inProcess(pid, true))
 	}
 	if found >= stillOpen {
 		return found
@@ -175,8 +160,7 @@ func (s *search) pass() (found openness) {
 	err := eachProcess(func(pid uint32, inode uint64) {
 		_, old := slices.BinarySearch(s.older, inode)
 		switch {
-		case slices.Contains(s.openers, pid), old && s.cleared[pid] && !s.sendable.Load():
-		case s.foreign != nil && s.foreign(pid):
+		case slices.Contains(s.openers, pid):
 		case old:
 			older = append(older, pid)
 		default:
@@ -186,12 +170,11 @@ func (s *search) pass() (found openness) {
 	if err != nil {
 		return maybeOpen
 	}
-	for i, pid := range append(younger, older...) {
-		as := stranger
-		if i < len(younger) || s.sendable.Load() {
-			as = suspect
-		}
-		found = max(found, s.inProcess(pid, as))
+	if s.sendable.Load() {
+		younger = append(younger, older...)
+	}
+	for _, pid := range younger {
+		found = max(found, s.inProcess(pid, false))
 		if found >= stillOpen {
 			return found
 		}
@@ -202,41 +185,34 @@ func (s *search) pass() (found openness) {
 	return found
 }
 
-func (s *search) inProcess(pid uint32, as role) openness {
+func (s *search) inProcess(pid uint32, opener bool) openness {
 	s.step()
 	p, alive := findProcess(pid)
-	s.cleared[pid] = true
 	if !alive {
 		return closed
 	}
 	held, err := p.descriptors(s.fileID)
-	s.cleared[pid] = len(held) == 0
-	if err != nil && as != stranger {
+	if err != nil {
 		return maybeOpen
 	}
-	if as == user && slices.ContainsFunc(held, descriptor.maySend) {
+	if opener && slices.ContainsFunc(held, descriptor.maySend) {
 		s.sendable.Store(true)
 	}
 	found := closed
 	for _, d := range held {
 		switch {
-		case d.waiting != queue{}:
-			s.queues.note(d.waiting)
-			if as != stranger || !slices.Contains(s.parked, d.waiting) {
-				found = max(found, maybeOpen)
-			}
-		case d.uncounted && (as == user || s.sendable.Load()):
+		case d.inFlight && (opener || s.sendable.Load()):
 			found = max(found, maybeOpen)
 		case !d.writes():
 		case d.number <= lastStandardStream:
 			return redirected
-		case as != user && d.flags&syscall.O_CLOEXEC != 0:
+		case !opener && d.flags&syscall.O_CLOEXEC != 0:
 			found = max(found, maybeOpen) // A child has a copy of every descriptor until it runs its own program.
 		default:
 			return stillOpen
 		}
 	}
-	if as == user && p.hasRing() || as != stranger && s.mappable && p.mayMap(s.fileID) {
+	if opener && p.hasRing() || s.mappable && p.mayMap(s.fileID) {
 		return max(found, maybeOpen)
 	}
 	return found
@@ -303,11 +279,10 @@ func findProcess(pid uint32) (p process, alive bool) {
 
 // descriptor is one that refers to the file, or to a Unix socket.
 type descriptor struct {
-	number    uint32
-	flags     uint32
-	socket    bool
-	waiting   queue // It is set if the socket holds descriptors.
-	uncounted bool  // The kernel does not say whether it does.
+	number   uint32
+	flags    uint32
+	socket   bool
+	inFlight bool // The socket may hold descriptors that have not been received yet.
 }
 
 func (d descriptor) reads() bool  { return !d.socket && mayRead(d.flags) }
@@ -348,14 +323,11 @@ func (p process) descriptors(id fileID) (found []descriptor, err error) {
 			return nil, errOldKernel
 		}
 		// Linux before 5.6 does not count what a socket holds.
-		_, counted := info["scm_fds"]
+		queued, counted := info["scm_fds"]
 		socket = counted || socket && info["ino"] == ""
 		doomed := p.starting && flags&syscall.O_CLOEXEC != 0
 		if ino := info["ino"]; socket || !doomed && (ino == "" || ino == strconv.FormatUint(id.ino, 10)) {
-			found = append(found, descriptor{
-				number: parsePid(name), flags: uint32(flags),
-				socket: socket, waiting: queueOf(p.dir+"/fdinfo/"+name, info), uncounted: socket && !counted,
-			})
+			found = append(found, descriptor{number: parsePid(name), flags: uint32(flags), socket: socket, inFlight: socket && queued != "0"})
 		}
 	}
 	return found, nil

@@ -96,7 +96,7 @@ func TestWhatAnOlderKernelDoesNotShowIsNotTakenForTheFile(t *testing.T) {
 	r.write(filepath.Join(dir, "fdinfo/1"), "pos:\t0\nflags:\t02\n")
 	for _, starting := range []bool{false, true} {
 		held, err := process{dir: dir, starting: starting}.descriptors(fileID{device: 1, ino: 2})
-		doubt := err != nil || len(held) == 1 && held[0].uncounted
+		doubt := err != nil || len(held) == 1 && held[0].inFlight
 		if !doubt {
 			t.Errorf("starting is %v: it has %+v", starting, held)
 		}
@@ -120,8 +120,6 @@ func TestASearchTakesAStepForEachProcess(t *testing.T) {
 		openers:  slices.Repeat([]uint32{uint32(os.Getpid())}, 5),
 		step:     func() { steps++ },
 		sendable: new(atomic.Bool),
-		queues:   new(queues),
-		cleared:  map[uint32]bool{},
 	}
 	s.pass()
 	if steps < len(s.openers) {
@@ -228,26 +226,21 @@ func TestAHolderOfWhichProcGivesNoSignKeepsItsFileUnfinished(t *testing.T) {
 	})
 }
 
-// The search is made to see just one older process, so that nothing else on the machine can leave it in doubt.
-func TestADescriptorThatWasWaitingBeforeTheOpenLeavesNoDoubt(t *testing.T) {
-	r := &rig{TB: t}
+// An older process has come to hold a descriptor in a socket, which has nothing to do with the file.
+func TestADescriptorInAStrangersSocketLeavesNoCloseInDoubt(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	r.ok(err)
-	defer unix.Close(ends[0])
-	defer unix.Close(ends[1])
-	send := func() { r.ok(unix.Sendmsg(ends[0], []byte{0}, unix.UnixRights(unix.Stderr), nil, 0)) }
-	s := search{fileID: fileID{device: 1, ino: 2}, step: func() {}, sendable: new(atomic.Bool), cleared: map[uint32]bool{}, queues: new(queues)}
-	finds := func(as role, want openness) {
-		t.Helper()
-		if found := s.inProcess(uint32(os.Getpid()), as); found != want {
-			t.Fatalf("the search found %d, want %d", found, want)
+	theirs := os.NewFile(uintptr(ends[1]), "socket")
+	defer r.startWith(theirs, "read x; exit 0")()
+	file := r.open(m.at("f"), os.O_CREATE, "all of it")
+	r.ok(unix.Sendmsg(ends[0], []byte{0}, unix.UnixRights(unix.Stderr), nil, 0))
+	r.ok(errors.Join(unix.Close(ends[0]), theirs.Close(), file.Close()))
+	r.awaitReleases(m)
+	for version := range r.version() {
+		if info, err := r.other.At(version+1).Stat(t.Context(), "/f"); err == nil && info.Unfinished {
+			t.Errorf("version %d has the closed file as unfinished", version+1)
 		}
 	}
-	send()
-	finds(stranger, maybeOpen)
-	s.parked = s.queues.parked()
-	finds(stranger, closed)
-	finds(suspect, maybeOpen)
-	send()
-	finds(stranger, maybeOpen)
 }

@@ -66,8 +66,7 @@ type announcement struct {
 	clones []openClone
 	// unclosed has the handles for writing that have had no flush, and so are certainly still open.
 	unclosed map[uint64]bool
-	older    census  // It was taken at the first open.
-	parked   []queue // So were these found.
+	older    census // It was taken at the first open.
 	users    users
 	sendable *atomic.Bool // See search.
 	uses     uint64       // It counts opens, writes and closes.
@@ -110,7 +109,6 @@ func (f *fileSystem) announce(n *node, handle uint64, wanted bool) {
 		a.timer = time.AfterFunc(f.timing.mark, func() { f.attend(n) })
 		a.unclosed = map[uint64]bool{}
 		a.older = takeCensus()
-		a.parked = f.queues.parked()
 		a.sendable = new(atomic.Bool)
 		a.wanted = false
 		at := f.nodes.stateOf(n)
@@ -141,10 +139,7 @@ func (f *fileSystem) lockToClose(n *node, in *fuse.FlushIn) openness {
 		case !n.wanted:
 			return maybeOpen // It does not matter.
 		}
-		s := search{
-			fileID: f.idOf(n), older: n.older, openers: []uint32{closer}, users: slices.Clone(n.users),
-			sendable: n.sendable, queues: &f.queues, parked: n.parked, foreign: f.foreign,
-		}
+		s := search{fileID: f.idOf(n), older: n.older, openers: []uint32{closer}, users: slices.Clone(n.users), sendable: n.sendable}
 		f.nodes.locked(func() { s.name = n.known.name })
 		for handle, o := range n.openers {
 			if useOf(handle) != forReading && !slices.Contains(s.openers, o.process) {

@@ -47,9 +47,7 @@ type Config struct {
 	Spool  string
 	Logger *slog.Logger
 
-	// Only tests set these.
-	timing  timing
-	foreign func(pid uint32) bool // A search passes over such a process, unless that has used the file.
+	timing timing // Only tests set it.
 }
 
 // Mount is a mounted tree.
@@ -76,7 +74,6 @@ type fileSystem struct {
 	nodes      *table
 	walks      walkTable
 	locks      lockTable
-	queues     queues
 	lastHandle atomic.Uint64
 	keptMore   chan struct{} // It wakes reportFailedSaves.
 	listings   sync.Map      // by handle
@@ -102,9 +99,6 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
 	f.device.Store(deviceOf(f.dir))
-	if !f.ReadOnly {
-		f.findQueues()
-	}
 	f.seesCallers = maySeeCallers(f.kernel.KernelSettings().Minor)
 	f.walks.enabled = f.Cache == 0 && f.seesCallers
 	var cancel context.CancelFunc

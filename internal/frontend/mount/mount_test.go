@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -63,7 +62,6 @@ func (r *rig) mount(config Config) mounted {
 	config.timing = cmp.Or(config.timing, timing{mark: time.Hour, release: time.Hour, save: time.Hour})
 	config.timing.look = time.Minute
 	config.timing.tail = cmp.Or(config.timing.tail, time.Hour)
-	config.foreign = inAnotherGroup
 	config.Spool, config.Logger = m.spool, slog.New(slog.NewTextHandler(r.Output(), nil))
 	running, err := Start(r.Context(), m.dir, config)
 	if err != nil && !mayMount() {
@@ -73,12 +71,6 @@ func (r *rig) mount(config Config) mounted {
 	r.Cleanup(func() { r.ok(running.Stop()); <-running.Done() })
 	m.fs = running.fs
 	return m
-}
-
-// inAnotherGroup tells the processes of the machine's other work, whose sockets would put a test's closes in doubt by chance.
-func inAnotherGroup(pid uint32) bool {
-	group, _ := syscall.Getpgid(int(pid))
-	return group != syscall.Getpgrp()
 }
 
 // mayMount asks by other means than the code under test, so that a broken Start fails rather than skips.

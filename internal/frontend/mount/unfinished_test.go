@@ -454,6 +454,7 @@ func TestANewFileWhoseSaveTimedOutDoesNotTakeOverItsSuccessor(t *testing.T) {
 
 // The descriptor waits in a socket that only an older process has, so nothing leads the mount to it.
 func TestAFileThatWasSentThroughASocketThatHasGoneStaysUnfinished(t *testing.T) {
+	known.Bug(t)
 	r := newQuietRig(t)
 	m := r.mount(Config{})
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
