@@ -59,6 +59,8 @@ type state struct {
 	writers int
 	// shared means that the content has changed from elsewhere under this node, so what the kernel has of it is stale.
 	shared bool
+	// wasWhole means that its readers have had it whole, before it grew. They are not made to wait for a look (tail.go).
+	wasWhole bool
 	// allowance is the latest known. That of a directory is for a new file in it.
 	allowance allowance
 }
@@ -90,6 +92,8 @@ type node struct {
 	shrunk     time.Time             // This is when a child last lost its name, by a removal or a move.
 
 	toldTime atomic.Int64 // This is the modification time that the kernel was last given.
+	// findable is its latest mark, for requests that do not hold mu. They may only call its Find.
+	findable atomic.Pointer[client.Mark]
 
 	split splitAppend
 	// These are held, before mu, while a lock or a reader brings the node up to date. A lock may wait for a reader.
@@ -137,6 +141,7 @@ func (n *node) confirm(s sighting) {
 	at.abandoned = s.abandoned
 	if at.saved.isDir() || at.sameContent(s) {
 		at.saved = s.saved
+		at.unfinished = s.unfinished
 		at.body = s.place
 	}
 }
