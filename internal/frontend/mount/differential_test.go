@@ -261,7 +261,7 @@ func (w *twins) writeMapped(file *os.File, source string) (any, error) {
 	}
 	_, err = w.openToRead(source).Read(mapping)
 	data, unseen := w.seen(mapping)
-	return digest(data), errors.Join(err, unseen, unix.Munmap(mapping))
+	return digest(data), errors.Join(err, unseen, unmap(file, mapping))
 }
 
 func (w *twins) compareWithTheTree() {
