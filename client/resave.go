@@ -19,7 +19,8 @@ import (
 //
 // If treePath is empty, the changes go to the file that they were made to. If that no longer has its name,
 // a file that was written whole is put there, and any other goes to the trash. Changes to part of a file, and
-// appends, then fail with ErrConflict if another file has taken the name.
+// appends, then fail with ErrConflict if another file has taken the name. But if a save in doubt may have made
+// a new file there, and nobody can tell any more, an empty file is taken for that one.
 //
 // Otherwise they go to treePath. If nothing is there, the whole file is made as its Writer showed it.
 // A file that is there is replaced by one that was written whole, and takes any other changes.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -86,6 +87,26 @@ func TestAFinishWhoseOutcomeIsForgottenFinishesForNoOther(t *testing.T) {
 	for _, check := range checks {
 		check()
 	}
+}
+
+func TestAFinishThatWasLostAndForgottenFinishesAFileThatHasChanged(t *testing.T) {
+	known.Bug(t)
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var s saboteur
+	c := dialWith(t, cluster, s.use)
+	path := strings.Repeat("/d", api.MaxClaimDepth) + "/log"
+	put(t, c, path)
+	m := c.NewMark()
+	must(t)(c.Begin().Mark(m, path, false).Commit(ctx))
+	s.mu.Lock()
+	s.answers = []api.Code{client.ErrUnknown, client.ErrDenied, client.ErrDenied}
+	s.loseWrite = true
+	s.mu.Unlock()
+	wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrUnknown)
+	must(t)(cluster.Client().Begin().Update(path, client.Metadata{Mode: new(uint32(0o600))}).Commit(ctx))
+	forgetOutcomes(t, cluster)
+	must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
+	wantUnfinished(t, c, path, false)
 }
 
 // The file is kept before its client can ask about a change of the mark. That client then goes on, so the servers drop the outcome.

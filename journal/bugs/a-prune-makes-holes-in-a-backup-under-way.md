@@ -7,6 +7,7 @@
 **Fix.** A backup writes a marker first, and writes its manifest only if that is still there. A prune deletes the markers before anything else. If one was of an unfinished backup,
 it waits for the store to settle, and judges the place again. The marker also notices a place that was emptied meanwhile.
 The backup looks once more after its manifest, which may have been held up for longer than the prune waits. It then fails, but the manifest stays, since the prune may have counted on it.
+So it is listed as any other: `TestABackupThatAPruneHasOvertakenIsNotListedAsSound` is expected to fail. Marking it as incomplete has not been tried.
 
 **Test.** `backup.TestABackupThatAPruneOverlapsDoesNotSucceedWithHoles`, `TestABackupWhoseManifestIsHeldUpDoesNotSucceedWithHoles` and `TestAPruneKeepsABackupThatFinishesAsItIsBeingStopped`.
 

@@ -13,6 +13,7 @@ If a file is kept before then, its record names the write, and `Resave` asks.
 
 **Cost.** One more write after such an outcome, for which the client's next saves wait. If an outage lasts so long that the outcome is forgotten,
 and the file has changed since, the writer takes nobody's place. A whole file may then stay unfinished until `coppice finish`.
+`TestAFinishThatWasLostAndForgottenFinishesAFileThatHasChanged` shows that, and is expected to fail.
 
 **What failed.** At first the client asked until it had an answer, and so one whose token had expired waited for ever: `TestAMarkInDoubtHoldsUpNobodyWhoseTokenIsDenied`.
 And a write's `since` could be older than the client's own last write, which then looked like a later change: `TestAFinishWhoseOutcomeIsForgottenFinishesForNoOther`.

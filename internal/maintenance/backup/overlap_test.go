@@ -10,6 +10,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -108,6 +109,27 @@ func TestABackupWhoseManifestIsHeldUpDoesNotSucceedWithHoles(t *testing.T) {
 		}})
 		if missing := w.countMissing(vault, []string{chunk}); missing != 1 || !errors.Is(err, api.Code_CONFLICT) {
 			w.t.Errorf("the backup lacks %d chunks, and gave %v", missing, err)
+		}
+	})
+}
+
+func TestABackupThatAPruneHasOvertakenIsNotListedAsSound(t *testing.T) {
+	known.Bug(t)
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		w.fill("/brief")
+		_, _, _ = w.take(beforeManifest{vault, func() {
+			w.fill("/brief")
+			Checkpoint()
+			_, _, err := w.take(vault)
+			w.must(err)
+			_, err = w.prune(vault, 1)
+			w.must(err)
+		}})
+		time.Sleep(time.Minute)
+		listed, err := backup.List(w.t.Context(), vault)
+		w.must(err)
+		if len(listed) > 1 && listed[0].Damaged == 0 {
+			w.t.Error("the backup that failed, and lacks a chunk, is listed as any other")
 		}
 	})
 }
