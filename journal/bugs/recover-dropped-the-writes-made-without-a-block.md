@@ -10,4 +10,8 @@ A pack of the catalog is still never skipped.
 
 **Test.** `TestWritesThatWereMadeWithoutABlockComeBack` in `maintenance/recovery`.
 
-**Cost.** If the lost pack is of the newest checkpoint, `recover` used to give a sound tree without the tail. Now it gives the newest tree with that damage, and the sound one is a version in its history.
+**Cost.** If the lost pack is of the newest checkpoint, `recover` used to give a sound tree without the tail. Now it gives the newest tree with that damage,
+and the versions before that checkpoint are sound in its history.
+
+**Afterwards.** If that pack had the root's top block, as it usually does, `--accept-loss` gave a tree in which nothing could be read or written, and no version had the checkpoint's last write.
+No server can have written a file without that block, so `recover` passes over such a version, as it used to. The test is `TestATreeWhoseRootIsLostGoesOnFromTheCheckpointBefore`.

@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
@@ -121,6 +122,10 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 	if !s.unloadable[h.checkpoint] {
 		// Servers go on without a block that the tail changes, and make no checkpoint meanwhile. So the tail may be hours of writes.
 		state, err := (&commitlog.Loader{Log: s.loader, PastDamage: true}).StateAt(ctx, nil, h.ID)
+		if err == nil && state.Root.Children.Dirty() {
+			// Without the root's top block nothing can be read, and no file has been written since. An earlier checkpoint gives more.
+			_, err = namespace.NewReader(nil).Root(state.Root.Children)
+		}
 		if err == nil {
 			s.loader.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
 			return state, nil

@@ -55,3 +55,26 @@ func TestWritesThatWereMadeWithoutABlockComeBack(t *testing.T) {
 		})
 	}
 }
+
+// The newest version would have no name that can be read, and the log can rebuild all that the pack held.
+func TestATreeWhoseRootIsLostGoesOnFromTheCheckpointBefore(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("put /early")
+		Checkpoint()
+		n.Do("put /late")
+		Checkpoint()
+		s, err := n.Log.Start(t.Context(), n.Latest().Checkpoint)
+		must(t, err)
+		pack := s.Root.Children.Ref().Pack
+		n.Do("put /last")
+		n.Kill()
+		must(t, c.Store.Delete(t.Context(), c.Register.Root().Tree.Pack(pack)))
+
+		wantLoss(t, c.Store, pack.String())
+		_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		Pass(2 * time.Minute)
+		n.Do("put /recovered")
+		wantPaths(t, n, "/early", "/late", "/recovered")
+	})
+}
