@@ -117,4 +117,9 @@ About 21,000 schedules showed no wrong answer and no lost data. Those that did n
   Once, 3 MiB were freed and writes did not resume, probably because the last collection's own garbage was as large.
 
 Seed 107,441 has since missed the time for its last collection in one run of five. With packs of 1,000 bytes and 8 rows to a commit, its collections took
-20, 32, 50 and then over 156 s, and the last was reading the catalog for its sweep. That looks like the same growth, but has not been shown to be.
+20, 32, 50 and then over 156 s, and the last was reading the catalog for its sweep. It condemns 16 packs in 0.4 s, and the checkpoints of
+those commits make several times as many, so each collection leaves more than it found, until the catalog outgrows the cache. The real limits condemn 8,192 at a time, and a checkpoint makes a few.
+
+The first two settings are faults of the test: `--rival` is only for fault tests, and a renewal every 20 s makes two packs, which a sweep judges in far less time even with no cache.
+The small reserve was too, but a large tree can use up the real one in the same way: by [progress records](bugs/progress-records-fill-the-reserve.md), which is mended, and by
+[days of renewals](bugs/a-long-collection-fills-the-reserve.md), which is open.

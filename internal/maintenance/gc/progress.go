@@ -21,6 +21,8 @@ var saveEvery = time.Minute
 // A later collection may go on from a progress record whatever its own horizon: it adds
 // its roots to the old frontier, and can only keep too much. The frontier's blocks
 // are still there, since every collection drops the progress record before it condemns.
+//
+// Nothing is saved to a full bucket. Old records stay until the trace has ended, and a dozen large ones would use up the reserve.
 func (c *collection) trace(ctx context.Context, k *kept, sched *schedule) (*tracer, error) {
 	from := sched.from
 	t, err := c.resume(ctx, from)
@@ -37,7 +39,7 @@ func (c *collection) trace(ctx context.Context, k *kept, sched *schedule) (*trac
 	saved := c.cfg.Now()
 	err = t.run(ctx, func() error {
 		c.report.TracedBlocks, c.report.TracedBytes = t.blocks, t.bytes
-		if c.step("tracing"); c.DryRun || c.cfg.Now().Sub(saved) < c.saveEvery {
+		if c.step("tracing"); c.DryRun || c.cfg.Full() || c.cfg.Now().Sub(saved) < c.saveEvery {
 			return nil
 		}
 		defer func() { saved = c.cfg.Now() }()

@@ -1,0 +1,70 @@
+package gc
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
+)
+
+// deleteLargeFile returns the key of a chunk that the next collection can delete.
+func (w *world) deleteLargeFile() string {
+	chunk, large := w.upload("/large", time.Minute)
+	w.do(large)
+	time.Sleep(2 * time.Minute)
+	w.collect(Request{}) // The upload's lease has ended after this.
+	w.destroy("/large")
+	w.age()
+	return chunk
+}
+
+// emptyBucket demands that a collection deletes a chunk, with no more room than a small reserve has left.
+func (w *world) emptyBucket(chunk string, patience time.Duration) {
+	faults := fakestore.Hostile()
+	faults.Capacity = w.fake.Usage("").Bytes + 256<<10
+	w.fake.SetFaults(faults)
+	w.gc.cfg.Full = func() bool { return true }
+	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	defer cancel()
+	_, err := w.gc.Collect(ctx, Request{})
+	if w.age(); err != nil || w.stored(chunk) {
+		w.t.Errorf("the collection gave %v, and the chunk is stored: %v", err, w.stored(chunk))
+	}
+}
+
+// A large tree's trace takes many minutes, and its progress record may be a tenth of the reserve. Here time and both sizes are scaled down.
+func TestProgressRecordsDoNotUseUpTheReserveOfAFullBucket(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for i := range 200 {
+			w.fill(1, fmt.Sprintf("/kept/%d", i))
+			time.Sleep(checkpointEvery + time.Second)
+		}
+		chunk := w.deleteLargeFile()
+		w.gc.saveEvery = 0
+		w.emptyBucket(chunk, time.Hour)
+	})
+}
+
+// Each renewal of a collection's lease brings a checkpoint, whose packs only a later collection frees. With a large catalog and
+// the default flags they fill the reserve in under five days, and an old tree's collection may take ten. Here all is scaled down.
+func TestALongCollectionDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
+	known.Bug(t)
+	inWorld(t, func(w *world) {
+		for i := range 8 {
+			_, older := w.upload(fmt.Sprintf("/older%d", i), time.Minute)
+			w.do(older)
+		}
+		chunk := w.deleteLargeFile()
+		w.gc.maxMarks = 4 // The chunk is not in the first window, and the next one begins with a commit.
+		w.gc.cfg.AtPoint = func(ctx context.Context, p Point) {
+			if p == BeforeChunks {
+				retry.Sleep(ctx, time.Hour) // This stands for a long trace.
+			}
+		}
+		w.emptyBucket(chunk, 6*time.Hour)
+	})
+}
