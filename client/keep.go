@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -59,14 +60,27 @@ type progress struct {
 	Open   bool   `json:"open,omitempty"`         // More was to be written.
 	Marked bool   `json:"marked,omitempty"`       // The file counts this writer.
 	Since  uint64 `json:"marked_since,omitempty"` // It has done so since this version.
+	// Claimed means that it may have a claim there, which outlives it by some seconds.
+	Claimed bool `json:"claimed,omitempty"`
 	// Change, if it is set, is a write in doubt that would make the opposite of Marked true.
-	Change *doubt `json:"change,omitempty"`
+	Change  *doubt `json:"change,omitempty"`
+	inquiry *inquiry
+}
+
+// learn takes in the version that applied the Change, or 0 if none did.
+func (p *progress) learn(applied uint64) {
+	if applied != 0 {
+		p.Marked = !p.Change.Finishes
+		p.Since = applied
+	}
+	p.Change = nil
 }
 
 // NoteProgress tells the next Keep whether more may be written to the file, and with which mark. [Client.Resave]
 // then leaves the file unfinished if it was open, and otherwise finishes it in that mark's place.
 func (w *Writer) NoteProgress(open bool, m *Mark) {
 	w.progress = m.progress(open)
+	w.progress.Claimed = m.lease != nil
 	// That covers the saves so far, and the mark may have been set again since.
 	for _, d := range w.doubts {
 		d.Finishes = false
@@ -120,6 +134,15 @@ type keptFile struct {
 // If what an earlier Keep left in another directory cannot be removed, somebody may resave that.
 // Until it can, the changes are as after a save whose outcome nobody can tell.
 func (w *Writer) Keep(dir, treePath string, m Metadata) (name string, err error) {
+	name, err = w.keep(dir, treePath, m)
+	if q := w.progress.inquiry; q != nil && err == nil {
+		q.kept.Store(new(name))
+		q.tellRecord()
+	}
+	return name, err
+}
+
+func (w *Writer) keep(dir, treePath string, m Metadata) (name string, err error) {
 	const longest = 200
 	dir, err = filepath.Abs(dir)
 	if err != nil {
@@ -375,8 +398,13 @@ func (k *keptFile) load() error {
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(encoded, &k.record); err != nil {
+	values := json.NewDecoder(bytes.NewReader(encoded))
+	if err := values.Decode(&k.record); err != nil {
 		return fmt.Errorf("%s%s: %w", k.name, RecordSuffix, err)
+	}
+	var answer markAnswer
+	if values.Decode(&answer) == nil && answer.Change.sameWrite(k.record.Change) {
+		k.record.learn(answer.Applied)
 	}
 	return nil
 }

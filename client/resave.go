@@ -12,13 +12,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // Resave saves what [Writer.Keep] left in a local file, and then removes that.
 //
 // If treePath is empty, the changes go to the file that they were made to. If that no longer has its name,
 // a file that was written whole is put there, and any other goes to the trash. Changes to part of a file, and
-// appends, then fail with ErrConflict if another file has taken the name.
+// appends, then fail with ErrConflict if another file has taken the name. But if a save in doubt may have made
+// a new file there, and nobody can tell any more, an empty file is taken for that one.
 //
 // Otherwise they go to treePath. If nothing is there, the whole file is made as its Writer showed it.
 // A file that is there is replaced by one that was written whole, and takes any other changes.
@@ -26,7 +28,7 @@ import (
 //
 // However often Resave is tried, it never appends twice. Where it cannot tell whether an earlier save
 // did, it fails with ErrUnknown, unless treePath is a new or empty file.
-// It needs the Writer's token, or an admin of "/".
+// It needs the Writer's token, or an admin of "/". If the file has a live writer, it may first wait some seconds.
 func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, error) {
 	kept, err := openKept(name)
 	if err != nil {
@@ -122,17 +124,13 @@ func (c *Client) settleProgress(ctx context.Context, p *progress) error {
 	if err != nil {
 		return api.Errorf(ErrUnknown, string(d.Path), "an earlier change of its mark may have been applied, or may yet be: %v", err)
 	}
-	if outcome != nil {
-		p.Marked = !d.Finishes
-		p.Since = outcome.GetVersion()
-	}
 	if d.forgotten && p.Marked {
 		p.Marked, err = c.unchangedSince(ctx, string(d.Path), d.Since)
 		if err != nil {
 			return err
 		}
 	}
-	p.Change = nil
+	p.learn(outcome.GetVersion())
 	return nil
 }
 
@@ -265,7 +263,22 @@ func (r resave) createInSteps() (Saved, error) {
 
 // patchOwn saves the changes to their own file, which was at the path in a version.
 func (r resave) patchOwn(seen uint64) (Saved, error) {
-	return r.patchCounting(r.client.Begin().IfSame(r.path, seen), r.record.Marked && !r.record.Uncounted)
+	counted := r.record.Marked && !r.record.Uncounted
+	if counted && r.record.Claimed {
+		r.outwaitClaim()
+	}
+	return r.patchCounting(r.client.Begin().IfSame(r.path, seen), counted)
+}
+
+// outwaitClaim waits for the end of the writer's claim, since only a dead writer's place can be taken. One that lasts is another's.
+func (r resave) outwaitClaim() {
+	const pause = 100 * time.Millisecond
+	for end := time.Now().Add(2 * claimLeaseDuration); time.Now().Before(end); {
+		info, err := r.client.Stat(r.ctx, r.path)
+		if err != nil || info.Writer == nil || !retry.Sleep(r.ctx, pause) {
+			return // A failure will show in the save.
+		}
+	}
 }
 
 // patch saves the changes to a new file, or to an empty one.

@@ -82,7 +82,7 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 	f.opened(n, in.Flags, true, &out.OpenOut) // even one made to be read has to be saved
 	n.addOpener(out.Fh, in.Caller, in.Flags)
 	f.announce(n, out.Fh, mayWrite(in.Flags))
-	n.mark = mark
+	n.setMark(mark)
 	f.writerOf(n)
 	n.replaces = in.Flags&syscall.O_TRUNC != 0 && f.nodes.stateOf(n).pending()
 	return f.answerEntry(n, nil, &out.EntryOut)
@@ -240,7 +240,7 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 
 // growing reports whether a file may be being written elsewhere. Its readers then see it grow, as tail -f needs.
 func (f *fileSystem) growing(at state) bool {
-	return at.unfinished && at.writers == 0 && at.gone == nil && f.Pin == nil
+	return at.unfinished && !at.wasWhole && at.writers == 0 && at.gone == nil && f.Pin == nil
 }
 
 // read waits for a file that has nothing to save with the node unlocked, so that such reads run in parallel.
