@@ -30,6 +30,7 @@ type hardship struct {
 
 	losesArchive bool // The packs of /archive are lost before the faults begin, and stay lost until after a power cut.
 	staysFull    bool // In the aftermath the bucket fills, and has to be emptied.
+	keepsFresh   bool // Servers hold the packs that the store may still hide, as real ones do whatever their cache.
 }
 
 func (h hardship) describe() string {
@@ -81,6 +82,9 @@ func RunHarsh(t *testing.T, seed uint64) Tally {
 	if s.cacheBytes < 1<<20 {
 		s.lastCollection, s.checkGarbage, s.staysFull = false, false, false
 	}
+	// If no server holds a new pack, followers wait for the store to show each. When that takes longer than history lasts, they
+	// catch up only by luck while anybody commits, and the renewals of those who wait for a lock never stop.
+	s.keepsFresh = s.storeFaults.Hidden > s.history
 	if s.staysFull {
 		s.reserve = 8 << 20 // It must hold the checkpoints that are made during two collections, which tiny limits make long.
 	} else if d.chance(8) {

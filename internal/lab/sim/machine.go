@@ -97,6 +97,9 @@ func (p *process) config() server.Config {
 		Store: writeOnce{losing{w.store.As(p.address), w}, w}, Signer: signer{}, Logger: p.logger,
 		History: w.history, Trash: w.trash, CacheBytes: w.cacheBytes, FreshBytes: w.cacheBytes / 2, Commit: w.commit,
 	}
+	if w.keepsFresh {
+		cfg.FreshBytes = 0
+	}
 	cfg.BucketReserve, cfg.Collect.MaxMarks = w.reserve, w.maxMarks
 	cfg.Commit.Rival, cfg.Commit.Now = p.index == w.rival, p.now
 	cfg.Commit.AtPoint = func(_ context.Context, point commit.Point) { w.traps.spring(p, string(point)) }
