@@ -201,6 +201,10 @@ func (l *Lock) await(ctx context.Context, lease *claimLease) error {
 		if !outage && !state.GetWaiting() {
 			return err
 		}
+		if outage {
+			// A short Timeout ends a wait on a good server too. This is answered at once by one that is not behind, and counts against any other.
+			_, _ = l.client.askLock(ctx, &api.Request{Request: &api.Request_TestLock{TestLock: &api.TestLock{Lock: &api.Lock{Path: "/"}}}})
+		}
 	}
 }
 

@@ -1,0 +1,77 @@
+package clustertest
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// laggard is a stream to a server that passes writes on, but is too far behind to say anything of a lock.
+type laggard struct {
+	grpc.ClientStream
+	asked func()
+}
+
+func (l laggard) RecvMsg(m any) error {
+	err := l.ClientStream.RecvMsg(m)
+	if frame, is := m.(*api.Responses); is {
+		frame.Responses = slices.DeleteFunc(frame.Responses, func(r *api.Response) bool {
+			if r.GetLockState() != nil {
+				l.asked()
+			}
+			return r.GetLockState() != nil
+		})
+	}
+	return err
+}
+
+// The waiter's lease is renewed, so until it hears of its grant nobody else can have the lock either.
+func TestAWaiterWithShortDeadlinesLeavesAServerThatIsBehind(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 3, servertest.RealTick)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	admin := cluster.Client()
+	put(t, admin, "/f")
+	rival := admin.NewLock(client.Flock)
+	ok(t, rival.Acquire(ctx, "/f", client.LockOptions{}))
+	release := sync.OnceFunc(func() { go func() { _ = rival.Close(ctx) }() })
+
+	config := cluster.Config("")
+	config.InOrder, config.Timeout = true, 2*time.Second
+	config.DialOptions = append(config.DialOptions, grpc.WithStreamInterceptor(func(
+		ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
+	) (grpc.ClientStream, error) {
+		stream, err := open(ctx, desc, conn, method, o...)
+		if err == nil && strings.HasSuffix(conn.Target(), config.Servers[0]) {
+			stream = laggard{stream, release}
+		}
+		return stream, err
+	}))
+	impatient, err := client.Dial(ctx, config)
+	for err != nil && ctx.Err() == nil { // On a busy machine, any one call may miss its deadline.
+		impatient, err = client.Dial(ctx, config)
+	}
+	ok(t, err)
+	defer impatient.Close()
+	defer time.AfterFunc(10*time.Second, release).Stop() // The client may have begun at another server.
+	waiter := impatient.NewLock(client.Flock)
+	for {
+		err := waiter.Acquire(ctx, "/f", client.LockOptions{Wait: true})
+		if err == nil {
+			return
+		}
+		if ctx.Err() != nil {
+			t.Fatalf("two servers of three are well, yet the waiter has not heard of its lock: %v", err)
+		}
+	}
+}
