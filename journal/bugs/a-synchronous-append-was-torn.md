@@ -12,3 +12,5 @@
 
 **What cannot be mended.** A mount that may not trace the caller gets the same request for a first part as for a whole write of that length.
 It must save the one before it answers and must not save the other, so it saves: a torn append loses no byte.
+
+By reading, the second part never comes if the buffer's last page faults, or `RLIMIT_FSIZE` ends the write just there. That short write is then saved by the timer or the close, and not before it returns.
