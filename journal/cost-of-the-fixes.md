@@ -6,8 +6,11 @@ The fixes after 9ef8606 were kept whatever they cost, and nothing was tuned or p
   By reading, the new work for each write is the search for unknown fields, the counting of its cost, the look for earlier writes that it would disturb, and a trash item for what it removes.
 - **The bucket.** At 200,000 a second a write stored 790 to 820 bytes, and before 740. What is replaced or removed now stays for a week.
 - **One name** is replaced at most once in a commit.
-- **A mount** searches all of `/proc` at each last close, and overwriting a small file takes two commits: see [last-close.md](last-close.md).
+- **A mount** lists `/proc` at each last close, and overwriting a small file takes two commits: see [last-close.md](last-close.md).
 - **Backups, restores and prunes** wait for the store to settle, 30 s at a time.
-- **Formats.** Commits have a new kind of change and record totals. The format's number is still 3, and old trees open, but an older binary cannot read new commits. Records of failed saves that an older binary kept are refused.
+- **Formats.** Commits have a new kind of change and record totals. Such commits have the format number 4. Old trees open, but an older binary cannot read new commits. Records of failed saves that an older binary kept are refused.
+- **The protocol** has `Write.of_token` and `LockState.marked`, which an older server passes over. So all servers are upgraded together.
+
+The rates were measured at a437c03 or before. The later fixes to marks, watches, charges and missing packs were not timed.
 
 Each bug's file in [bugs/](bugs) has its own cost.

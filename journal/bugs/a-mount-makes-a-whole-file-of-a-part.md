@@ -19,6 +19,7 @@ Now every sighting of the same content renews that, and so does the close of a p
 
 **Cost.** Such a copy waits 2 s for its source to be finished, and takes two more commits. A copy of a file that another process still has open needs `coppice finish`, even if nothing more was to come.
 So may a copy through a descriptor that was opened before the writer's close, if its source has been removed since: nothing then shows that it was finished.
+`TestACopyThroughADescriptorFromBeforeTheLastCloseIsWholeThoughItsSourceIsRemoved` is expected to fail.
 
 **Left open.** A file that had a live writer at the open is not known to be abandoned, even if another had died before, or that one dies later: `TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne` is expected to fail.
 A server names one live writer, and does not count the dead for a client. Keeping every such winner unfinished would bring back [a closed file that stays so](a-closed-file-stayed-unfinished.md).

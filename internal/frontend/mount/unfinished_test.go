@@ -707,6 +707,21 @@ func TestACopyOfAFileThatWasLongOpenIsWholeThoughThatIsRemovedMeanwhile(t *testi
 	r.holds("/copy", "all of it")
 }
 
+func TestACopyThroughADescriptorFromBeforeTheLastCloseIsWholeThoughItsSourceIsRemoved(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	file, _ := r.openMarked(m, "f", "all of it")
+	source := r.openToRead(m.at("f"))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	target := r.open(m.at("copy"), os.O_CREATE, "")
+	r.ok(os.Remove(m.at("f")))
+	_, err := io.Copy(target, source)
+	r.ok(errors.Join(err, target.Close()))
+	r.holds("/copy", "all of it")
+}
+
 func TestACopyOfAFileThatWasOpenedWholeIsNotWholeOnceItShowsHalfAnAppend(t *testing.T) {
 	r := newRig(t)
 	a, b := r.mount(Config{}), r.mount(Config{})
