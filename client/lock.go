@@ -203,7 +203,7 @@ func (l *Lock) await(ctx context.Context, lease *claimLease) error {
 		}
 		if outage {
 			// A short Timeout ends a wait on a good server too. This is answered at once by one that is not behind, and counts against any other.
-			_, _ = l.client.askLock(ctx, &api.Request{Request: &api.Request_TestLock{TestLock: &api.TestLock{Lock: &api.Lock{Path: "/"}}}})
+			_, _ = l.client.askLock(ctx, &api.Request{Request: &api.Request_Stat{Stat: new(api.Stat)}})
 		}
 	}
 }

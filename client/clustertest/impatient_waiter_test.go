@@ -15,7 +15,7 @@ import (
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// laggard is a stream to a server that passes writes on, but is too far behind to say anything of a lock.
+// laggard is a stream to a server that passes writes on, but is too far behind to answer a stat, or say anything of a lock.
 type laggard struct {
 	grpc.ClientStream
 	asked func()
@@ -28,7 +28,7 @@ func (l laggard) RecvMsg(m any) error {
 			if r.GetLockState() != nil {
 				l.asked()
 			}
-			return r.GetLockState() != nil
+			return r.GetLockState() != nil || r.GetStats() != nil
 		})
 	}
 	return err
@@ -37,16 +37,20 @@ func (l laggard) RecvMsg(m any) error {
 // The waiter's lease is renewed, so until it hears of its grant nobody else can have the lock either.
 func TestAWaiterWithShortDeadlinesLeavesAServerThatIsBehind(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.Start(t, 3, servertest.RealTick)
+	cluster := servertest.Start(t, 3, servertest.RealTick, servertest.WithKeys(t))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	admin := cluster.Client()
-	put(t, admin, "/f")
+	ok(t, second(admin.Mkdir(ctx, "/project", client.MkdirOptions{})))
+	put(t, admin, "/project/f")
 	rival := admin.NewLock(client.Flock)
-	ok(t, rival.Acquire(ctx, "/f", client.LockOptions{}))
+	ok(t, rival.Acquire(ctx, "/project/f", client.LockOptions{}))
 	release := sync.OnceFunc(func() { go func() { _ = rival.Close(ctx) }() })
 
-	config := cluster.Config("")
+	grant := &client.Grant{Path: "/project", Read: true, Write: true}
+	credential, err := admin.CreateToken(ctx, "project", client.TokenOptions{Grants: []*client.Grant{grant}})
+	ok(t, err)
+	config := cluster.Config(credential.Bearer())
 	config.InOrder, config.Timeout = true, 2*time.Second
 	config.DialOptions = append(config.DialOptions, grpc.WithStreamInterceptor(func(
 		ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
@@ -66,7 +70,7 @@ func TestAWaiterWithShortDeadlinesLeavesAServerThatIsBehind(t *testing.T) {
 	defer time.AfterFunc(10*time.Second, release).Stop() // The client may have begun at another server.
 	waiter := impatient.NewLock(client.Flock)
 	for {
-		err := waiter.Acquire(ctx, "/f", client.LockOptions{Wait: true})
+		err := waiter.Acquire(ctx, "/project/f", client.LockOptions{Wait: true})
 		if err == nil {
 			return
 		}

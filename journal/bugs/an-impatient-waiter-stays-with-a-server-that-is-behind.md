@@ -9,4 +9,6 @@ A waiter that had been granted the lock thus never heard of it, while its lease 
 
 **Test.** `TestAWaiterWithShortDeadlinesLeavesAServerThatIsBehind`.
 
+**What failed.** The first question was about a lock on `/`, which a project's token is denied before the server looks whether it is behind. It is now a stat of no path.
+
 **Cost.** A waiter whose `Timeout` is 2 s or less makes twice as many requests.

@@ -14,4 +14,8 @@ A pack of the catalog is still never skipped.
 and the versions before that checkpoint are sound in its history.
 
 **Afterwards.** If that pack had the root's top block, as it usually does, `--accept-loss` gave a tree in which nothing could be read or written, and no version had the checkpoint's last write.
-No server can have written a file without that block, so `recover` passes over such a version, as it used to. The test is `TestATreeWhoseRootIsLostGoesOnFromTheCheckpointBefore`.
+So `recover` passes over such a version, as it used to. The test is `TestATreeWhoseRootIsLostGoesOnFromTheCheckpointBefore`.
+
+**Left open.** A server that has the root's block in memory goes on writing, so the versions that are then named and given up can be many. And if earlier checkpoints
+share that block, the tail is given up for a tree that lacks it too: `TestTheTailIsNotGivenUpForATreeThatLacksTheSameRoot` is expected to fail.
+Falling back only to a root that can be read has not been tried.

@@ -123,7 +123,7 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 		// Servers go on without a block that the tail changes, and make no checkpoint meanwhile. So the tail may be hours of writes.
 		state, err := (&commitlog.Loader{Log: s.loader, PastDamage: true}).StateAt(ctx, nil, h.ID)
 		if err == nil && state.Root.Children.Dirty() {
-			// Without the root's top block nothing can be read, and no file has been written since. An earlier checkpoint gives more.
+			// Without the root's top block nothing can be read or written, whereas an earlier checkpoint may give a whole tree.
 			_, err = namespace.NewReader(nil).Root(state.Root.Children)
 		}
 		if err == nil {

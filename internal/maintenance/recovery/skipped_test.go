@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -76,5 +77,30 @@ func TestATreeWhoseRootIsLostGoesOnFromTheCheckpointBefore(t *testing.T) {
 		Pass(2 * time.Minute)
 		n.Do("put /recovered")
 		wantPaths(t, n, "/early", "/late", "/recovered")
+	})
+}
+
+// Only the catalog changes between the last checkpoints, so going back one does not get round the lost pack.
+func TestTheTailIsNotGivenUpForATreeThatLacksTheSameRoot(t *testing.T) {
+	known.Bug(t)
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("mkdir /sound")
+		Checkpoint()
+		first := n.Do("name a")
+		for _, name := range []string{"b", "c", "d"} {
+			n.Do("name %s", name)
+			Checkpoint()
+		}
+		s, err := n.Log.Start(t.Context(), n.Latest().Checkpoint)
+		must(t, err)
+		must(t, c.Store.Delete(t.Context(), c.Register.Root().Tree.Pack(s.Root.Children.Ref().Pack)))
+		last := n.Do("put /last")
+		n.Kill()
+		plan, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, AcceptLoss: true, DryRun: true})
+		must(t, err)
+		if first <= plan.Head.Number && plan.Head.Number < last {
+			t.Errorf("it gave up version %d for %d, whose root is lost too", last, plan.Head.Number)
+		}
 	})
 }
