@@ -17,13 +17,19 @@ import (
 
 // slowPut keeps a Put on its way, while other requests pass it.
 type slowPut struct {
-	grpc.ClientStream
 	mu     sync.Mutex
+	latest grpc.ClientStream
 	caught atomic.Bool
 	held   chan *api.Request
 }
 
-func (s *slowPut) SendMsg(m any) error {
+// slowStream is one of the client's streams. On a busy machine it may open another.
+type slowStream struct {
+	grpc.ClientStream
+	*slowPut
+}
+
+func (s slowStream) SendMsg(m any) error {
 	encoded, _ := proto.Marshal(m.(*api.Requests)) // The SDK hands over its requests already encoded.
 	var in, out api.Requests
 	_ = proto.Unmarshal(encoded, &in)
@@ -47,8 +53,11 @@ func TestAWriteThatIsOnItsWayDoesNotCommitAfterItsLockIsReleased(t *testing.T) {
 		c.DialOptions = append(c.DialOptions, grpc.WithStreamInterceptor(func(
 			ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
 		) (stream grpc.ClientStream, err error) {
-			slow.ClientStream, err = open(ctx, desc, conn, method, o...)
-			return slow, err
+			stream, err = open(ctx, desc, conn, method, o...)
+			slow.mu.Lock()
+			defer slow.mu.Unlock()
+			slow.latest = stream
+			return slowStream{stream, slow}, err
 		}))
 	})
 	other := cluster.Client()
@@ -65,7 +74,10 @@ func TestAWriteThatIsOnItsWayDoesNotCommitAfterItsLockIsReleased(t *testing.T) {
 	if granted {
 		must(t)(other.Put(ctx, "/f", []byte("second holder"), client.PutOptions{Replace: true}))
 	}
-	ok(t, slow.SendMsg(&api.Requests{Requests: []*api.Request{request}}))
+	slow.mu.Lock()
+	latest := slowStream{slow.latest, slow}
+	slow.mu.Unlock()
+	ok(t, latest.SendMsg(&api.Requests{Requests: []*api.Request{request}}))
 	<-written
 	if granted {
 		wantFile(t, other, "/f", []byte("second holder"))
