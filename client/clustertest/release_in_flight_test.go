@@ -54,10 +54,13 @@ func TestAWriteThatIsOnItsWayDoesNotCommitAfterItsLockIsReleased(t *testing.T) {
 			ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
 		) (stream grpc.ClientStream, err error) {
 			stream, err = open(ctx, desc, conn, method, o...)
+			if err != nil {
+				return nil, err
+			}
 			slow.mu.Lock()
 			defer slow.mu.Unlock()
 			slow.latest = stream
-			return slowStream{stream, slow}, err
+			return slowStream{stream, slow}, nil
 		}))
 	})
 	other := cluster.Client()
