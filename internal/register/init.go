@@ -82,6 +82,9 @@ func explain(r roll, err error) string {
 // founding returns the record that Init should spread: the newest that an
 // earlier attempt left on these nodes, or else the fresh one.
 func (r roll) founding(fresh *pb.Record) (*pb.Record, error) {
+	if r.newest() == nil && len(r) < len(fresh.GetTip().GetMembers()) {
+		return fresh, nil // A node that has only promised a ballot names no members, so the rest must be heard.
+	}
 	identity := ""
 	for _, address := range r.addresses() {
 		theirs := r[address].GetRecord().GetIdentity()

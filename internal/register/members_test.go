@@ -3,6 +3,7 @@ package register_test
 import (
 	"context"
 	"path"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,28 @@ func TestAnInterruptedInitIsFinishedByTheNext(t *testing.T) {
 		wantError(t, register.Init(ctx, s.Start("x").Dial, machines[:3], []byte("0")), context.Canceled)
 		s.wantWaiting("", "a", "b", "c")
 		wantError(t, s.Init([]byte("other")), register.ErrExists)
+		s.wantWhole("a", "b", "c")
+	})
+}
+
+// The last member promises a ballot before it has the first record. So it knows the register, and not its members.
+func TestInitWaitsWhileOnlyAMemberWithoutTheFirstRecordAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scenario{Cluster: registertest.NewCluster(t, 1, "a", "b", "c"), t: t}
+		var founded atomic.Bool
+		prompt, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		s.Intercept(func(c registertest.Call) {
+			method := path.Base(c.Method)
+			if method == "Found" && c.To == "c" {
+				founded.Store(true)
+				<-prompt.Done()
+			}
+			if method == "Install" || founded.Load() && c.From == "operator" && c.To != "c" {
+				<-prompt.Done()
+			}
+		})
+		check(t, register.Init(t.Context(), s.Start("operator").Dial, machines[:3], []byte("0")))
 		s.wantWhole("a", "b", "c")
 	})
 }
