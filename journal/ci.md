@@ -14,3 +14,19 @@ our test packages that start real servers. Choosing tests by name in `.ci/run` w
 - Everything on the real clock runs alone, as before. Running the mount, S3 and console suites at once would save more, but each waits on real timeouts.
 
 The saving has not been measured, since no idle machine was at hand. The script was tried with stand-ins for its commands, failing six of them in turn.
+
+## The race detector on a shared host
+
+**The problem.** On a virtual machine whose host was busy, 13 tests of four packages failed in the real-time race stage, after their processes had stood still for up to 35 s.
+Packages that only compute took 2.5 times as long as usual there, and these took 5 to 8 times.
+
+**The cause.** The detector clears its record of any allocation over 64 KiB by mapping new pages. Each such change, and each first write afterwards, interrupts every core that
+the process is on and waits for it, also for one that the host is not running. That the waits were the stalls is inferred; the interrupts were counted, for `client/clustertest` on a quiet machine of 32 cores:
+
+| | interrupts | system time | user time | wall time |
+|---|---|---|---|---|
+| as it was | 39 million | 221 s | 168 s | 63 s |
+| `clear_shadow_mmap_threshold` of 1 GiB | 3.1 million | 36 s | 133 s | 49 s |
+| and `GOMAXPROCS=8` | 1.1 million | 23 s | 110 s | 59 s |
+
+**What was chosen.** The last row, with one package for every eight cores. No test's limit, timing, workload or seed changed, and the detector checks the same accesses.

@@ -101,6 +101,7 @@ func TestWithoutQuorumAWriteIsKnownNotToHaveHappened(t *testing.T) {
 	survivor := (cluster.Committer() + 1) % 3
 	c := cluster.Client(survivor)
 	put(t, c, "/f")
+	ok(t, second(c.Stat(t.Context(), "/f"))) // The survivor may have passed the answer on before it had the version itself.
 	cluster.Kill((survivor + 1) % 3)
 	cluster.Kill((survivor + 2) % 3)
 	cluster.Await(survivor, func(s *client.ServerStatus) bool { return s.Committer == "" })

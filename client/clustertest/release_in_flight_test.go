@@ -2,6 +2,8 @@ package clustertest
 
 import (
 	"context"
+	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -80,7 +82,10 @@ func TestAWriteThatIsOnItsWayDoesNotCommitAfterItsLockIsReleased(t *testing.T) {
 	slow.mu.Lock()
 	latest := slowStream{slow.latest, slow}
 	slow.mu.Unlock()
-	ok(t, latest.SendMsg(&api.Requests{Requests: []*api.Request{request}}))
+	err := latest.SendMsg(&api.Requests{Requests: []*api.Request{request}})
+	if !errors.Is(err, io.EOF) { // If the stream has ended, the client sends the write again by itself.
+		ok(t, err)
+	}
 	<-written
 	if granted {
 		wantFile(t, other, "/f", []byte("second holder"))

@@ -36,7 +36,7 @@ func TestOneWritersDeepDirectoryDoesNotStopAllBackups(t *testing.T) {
 			"s3://" + store.Bucket + "/vault",
 			"--store-endpoint", store.Endpoints[0], "--store-access-key", store.AccessKey, "--store-secret-key", store.SecretKey,
 		})...)
-		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
+		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0])
 		out, err := cmd.CombinedOutput()
 		if err != nil {
 			t.Errorf("a deep tree is sound, and coppice backup %v gives %v", args, err)

@@ -51,7 +51,7 @@ func silenceABackup(t *testing.T, signal syscall.Signal) {
 	defer release()
 	coppice := func(args ...string) *exec.Cmd {
 		cmd := exec.CommandContext(t.Context(), "coppice", args...)
-		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
+		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0])
 		return cmd
 	}
 

@@ -52,7 +52,7 @@ func TestABackupLetsCollectionGoOnBeforeItAsksAboutOldChunks(t *testing.T) {
 	}
 	coppice := func(args ...string) {
 		cmd := exec.CommandContext(t.Context(), "coppice", args...)
-		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
+		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0])
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Errorf("coppice %s: %v\n%s", args[0], err, out)
 		}

@@ -37,7 +37,7 @@ func heldBackup(t *testing.T, c *servertest.Cluster, prefix string) (finish func
 
 	cmd := exec.CommandContext(t.Context(), "coppice", "backup", "s3://"+store.Bucket+"/"+prefix, "--backup-endpoint", vault.URL,
 		"--store-endpoint", store.Endpoints[0], "--store-access-key", store.AccessKey, "--store-secret-key", store.SecretKey)
-	cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
+	cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0])
 	var out []byte
 	ended := make(chan struct{})
 	go func() {
@@ -92,7 +92,7 @@ func TestABackupDoesNotEndAnothersPause(t *testing.T) {
 		time.Sleep(time.Second)
 		run(0, "damaged  0", "fsck")
 		collect := exec.CommandContext(t.Context(), "coppice", "gc")
-		collect.Env = append(collect.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
+		collect.Env = append(collect.Environ(), "COPPICE_SERVER="+c.Addresses[0])
 		_ = collect.Run() // It is refused for as long as collection is off.
 	}
 	if out, err := finishSecond(); err != nil {

@@ -61,7 +61,6 @@ func TestNoClusterRuinsAPlaceOfBackups(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			cmd := exec.CommandContext(ctx, "coppice", slices.Concat(command(place, vault.Endpoints[0]), []string{"--peers", c.Addresses[0]}, flags)...)
-			cmd.Env = append(cmd.Environ(), "GORACE=atexit_sleep_ms=0")
 			out, err := cmd.CombinedOutput()
 			t.Logf("%v\n%s", err, out)
 			if err == nil {

@@ -37,7 +37,7 @@ func TestPruningKeepsTheOnlyBackupOfAnotherTree(t *testing.T) {
 
 	for _, args := range [][]string{{"backup", "--settle", "1ms"}, {"backup", "--settle", "1ms"}, {"backup", "prune", "--keep", "2", "--settle", "1ms"}} {
 		cmd := exec.CommandContext(t.Context(), "coppice", slices.Concat(args, []string{place}, flagsOf(staging))...)
-		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+staging.Addresses[0], "GORACE=atexit_sleep_ms=0")
+		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+staging.Addresses[0])
 		out, err := cmd.CombinedOutput()
 		if refused := strings.Contains(string(out), "belongs to tree"); refused == (args[1] == "prune") {
 			t.Errorf("coppice %v: %v\n%s", args, err, out)

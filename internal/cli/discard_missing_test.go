@@ -57,7 +57,7 @@ func TestAMissingBlockCanBeDiscarded(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Second)
 	defer cancel()
 	discard := exec.CommandContext(ctx, "coppice", "discard", "--visibility-timeout", "1s", "/d")
-	discard.Env = append(discard.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
+	discard.Env = append(discard.Environ(), "COPPICE_SERVER="+c.Addresses[0])
 	if out, err := discard.CombinedOutput(); err != nil {
 		t.Fatalf("coppice discard: %v\n%s", err, out)
 	}

@@ -22,7 +22,7 @@ func TestADamagedBlockIsReportedAndDiscarded(t *testing.T) {
 	run := func(code int, want string, args ...string) string {
 		t.Helper()
 		cmd := exec.CommandContext(t.Context(), "coppice", args...)
-		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
+		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0])
 		out, err := cmd.CombinedOutput()
 		if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited || cmd.ProcessState.ExitCode() != code || !strings.Contains(string(out), want) {
 			t.Fatalf("coppice %s: %v, want exit code %d and %q:\n%s", args[0], err, code, want, out)

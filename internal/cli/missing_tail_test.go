@@ -136,7 +136,7 @@ func TestDiscardDoesNotGiveUpAPackThatWasOnlyHidden(t *testing.T) {
 	version := c.mkdirs("/sound/new")
 	show()
 	discard := exec.CommandContext(t.Context(), "coppice", "discard", "/d")
-	discard.Env = append(discard.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
+	discard.Env = append(discard.Environ(), "COPPICE_SERVER="+c.Addresses[0])
 	out, _ := discard.CombinedOutput()
 	if !strings.Contains(string(out), "is back") && !strings.Contains(string(out), "nothing was changed") {
 		t.Fatalf("coppice discard: %s", out)

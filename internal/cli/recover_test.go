@@ -21,7 +21,7 @@ func runner(t *testing.T, servers string) func(code int, want string, args ...st
 	return func(code int, want string, args ...string) {
 		t.Helper()
 		cmd := exec.CommandContext(t.Context(), "coppice", args...)
-		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+servers, "GORACE=atexit_sleep_ms=0")
+		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+servers)
 		cmd.Stdin = strings.NewReader(strings.Repeat("ACGT", 100))
 		out, err := cmd.CombinedOutput()
 		if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited || cmd.ProcessState.ExitCode() != code || !strings.Contains(string(out), want) {

@@ -32,7 +32,7 @@ func TestATreeDoesNotMoveInWithItsRestoredBackup(t *testing.T) {
 	newPlace := slices.Concat([]string{"--store", "s3://" + fresh.Bucket + "/" + fresh.Prefix, "--store-endpoint", fresh.Endpoints[0]}, keys)
 	try := func(c *servertest.Cluster, args ...string) (string, error) {
 		cmd := exec.CommandContext(t.Context(), "coppice", args...)
-		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
+		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0])
 		out, err := cmd.CombinedOutput()
 		return string(out), err
 	}

@@ -37,7 +37,7 @@ func TestAFollowersSettingsDoNotEmptyTheTrash(t *testing.T) {
 	}
 
 	collect := exec.CommandContext(t.Context(), "coppice", "gc")
-	collect.Env = append(collect.Environ(), "COPPICE_SERVER="+strings.Join(c.Addresses, ","), "GORACE=atexit_sleep_ms=0")
+	collect.Env = append(collect.Environ(), "COPPICE_SERVER="+strings.Join(c.Addresses, ","))
 	out, err := collect.CombinedOutput()
 	t.Logf("coppice gc: %v\n%s", err, out)
 	run(0, "/run", "trash", "list", "/")

@@ -34,7 +34,7 @@ func TestATreeThatFsckPassesCanBeCollectedAndBackedUp(t *testing.T) {
 	}
 	coppice := func(args ...string) (string, error) {
 		cmd := exec.CommandContext(t.Context(), "coppice", args...)
-		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0], "GORACE=atexit_sleep_ms=0")
+		cmd.Env = append(cmd.Environ(), "COPPICE_SERVER="+c.Addresses[0])
 		out, err := cmd.CombinedOutput()
 		return string(out), err
 	}

@@ -36,6 +36,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	os.Setenv("GORACE", os.Getenv("GORACE")+" atexit_sleep_ms=0") // Each command would otherwise wait a second under the race detector.
 	testscript.Main(m, map[string]func(){"coppice": func() { os.Exit(cli.Main()) }})
 }
 
@@ -303,7 +304,7 @@ func command(line string) func(*scene) error {
 			args[i] = strings.Replace(args[i], "LOCAL", local, 1)
 		}
 		cmd := exec.CommandContext(s.ctx, "coppice", args...)
-		cmd.Env = append(os.Environ(), "COPPICE_SERVER="+s.cluster.Addresses[0], "GORACE=atexit_sleep_ms=0")
+		cmd.Env = append(os.Environ(), "COPPICE_SERVER="+s.cluster.Addresses[0])
 		if out, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, out)
 		}
