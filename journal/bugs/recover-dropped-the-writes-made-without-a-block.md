@@ -16,6 +16,9 @@ and the versions before that checkpoint are sound in its history.
 **Afterwards.** If that pack had the root's top block, as it usually does, `--accept-loss` gave a tree in which nothing could be read or written, and no version had the checkpoint's last write.
 So `recover` passes over such a version, as it used to. The test is `TestATreeWhoseRootIsLostGoesOnFromTheCheckpointBefore`.
 
-**Left open.** A server that has the root's block in memory goes on writing, so the versions that are then named and given up can be many. And if earlier checkpoints
-share that block, the tail is given up for a tree that lacks it too: `TestTheTailIsNotGivenUpForATreeThatLacksTheSameRoot` is expected to fail.
-Falling back only to a root that can be read has not been tried.
+**And then** it gave up the tail for nothing, if earlier checkpoints shared that block: it went back one checkpoint, to a tree that lacked the root too. It had looked
+at the root only if the tail changed it. Now it always reads the root, and goes back only to a version that has one. If the log cannot rebuild such a version, it gives up nothing,
+and the tree is whole once the block is back. The tests are `TestTheTailIsNotGivenUpForATreeThatLacksTheSameRoot` and `TestNothingIsGivenUpIfNoVersionHasItsRoot`.
+
+The cost is that it may go back further than before: to the end of the last change to the tree that a checkpoint wrote. It names those versions, and needs `--accept-loss`.
+They can be many, since a server that has the root's block in memory goes on writing. Writing the rebuilt tree out as a new checkpoint would keep them. That was weighed, and not built.

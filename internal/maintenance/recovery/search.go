@@ -46,6 +46,18 @@ type search struct {
 	headers    map[block.PackID]*header
 	unloadable map[uint64]bool // The checkpoints that lack something.
 
+	passed
+	rootless *candidate // The newest version that loads, if it lacks the root's top block.
+}
+
+// candidate is a version, and what would be given up for it.
+type candidate struct {
+	state *commitlog.State
+	passed
+}
+
+// passed describes the commits that a search has passed over.
+type passed struct {
 	stranded  int
 	confirmed uint64 // A version that the bucket shows to have been published, or does not show otherwise.
 	obstacle  string // What stood in the way of the last commit that was passed over.
@@ -76,6 +88,8 @@ func (s settledStore) Get(ctx context.Context, key string, r objstore.Range) ([]
 }
 
 // newest returns the state of the last commit, of the highest epoch, from which a server could start.
+//
+// Without the root's top block nothing can be read or written. So it passes over such a version, but only for one that has its root.
 func (s *search) newest(ctx context.Context, epochs []*epoch) (*commitlog.State, error) {
 	for i, e := range epochs {
 		if i >= watchedEpochs {
@@ -92,7 +106,16 @@ func (s *search) newest(ctx context.Context, epochs []*epoch) (*commitlog.State,
 			}
 		}
 	}
+	if s.rootless != nil {
+		return s.backToRootless(), nil
+	}
 	return nil, api.Errorf(api.Code_CORRUPT, "", "no version can be rebuilt from the %d commits in the bucket: %s", s.stranded, s.obstacle)
+}
+
+// backToRootless takes back all that was passed over in looking for a root.
+func (s *search) backToRootless() *commitlog.State {
+	s.passed = s.rootless.passed
+	return s.rootless.state
 }
 
 // try returns the state at id if a tree can carry on from there.
@@ -120,24 +143,37 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 	}
 
 	if !s.unloadable[h.checkpoint] {
-		// Servers go on without a block that the tail changes, and make no checkpoint meanwhile. So the tail may be hours of writes.
-		state, err := (&commitlog.Loader{Log: s.loader, PastDamage: true}).StateAt(ctx, nil, h.ID)
-		if err == nil && state.Root.Children.Dirty() {
-			// Without the root's top block nothing can be read or written, whereas an earlier checkpoint may give a whole tree.
-			_, err = namespace.NewReader(nil).Root(state.Root.Children)
-		}
-		if err == nil {
-			s.loader.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
+		state, err := s.load(ctx, h)
+		switch {
+		case err == nil:
 			return state, nil
-		}
-		if ctx.Err() != nil {
+		case ctx.Err() != nil:
 			return nil, ctx.Err()
+		case state == nil && s.rootless != nil:
+			return s.backToRootless(), nil // The catalogs from here back have probably been collected.
+		case state != nil && s.rootless == nil:
+			s.rootless = &candidate{state, s.passed}
 		}
 		s.unloadable[h.checkpoint] = true
 		s.obstacle = api.AsError(err).GetDetail()
 	}
 	s.passOver(h.Number)
 	return nil, nil
+}
+
+// load returns the state at h. If that lacks the root's top block, it returns an error too.
+func (s *search) load(ctx context.Context, h *header) (*commitlog.State, error) {
+	// Servers go on without a block that the tail changes, and make no checkpoint meanwhile. So the tail may be hours of writes.
+	state, err := (&commitlog.Loader{Log: s.loader, PastDamage: true}).StateAt(ctx, nil, h.ID)
+	if err != nil {
+		return nil, err
+	}
+	s.loader.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
+	_, err = namespace.NewReader(s.loader.BlockStore.Urgent(ctx)).Root(state.Root.Children)
+	if block.Unreadable(err) {
+		return state, err
+	}
+	return state, nil
 }
 
 func (s *search) passOver(confirmed uint64) {

@@ -8,7 +8,6 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -82,7 +81,6 @@ func TestATreeWhoseRootIsLostGoesOnFromTheCheckpointBefore(t *testing.T) {
 
 // Only the catalog changes between the last checkpoints, so going back one does not get round the lost pack.
 func TestTheTailIsNotGivenUpForATreeThatLacksTheSameRoot(t *testing.T) {
-	known.Bug(t)
 	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
 		n := c.Lead("a", commit.Options{})
 		n.Do("mkdir /sound")
@@ -102,5 +100,42 @@ func TestTheTailIsNotGivenUpForATreeThatLacksTheSameRoot(t *testing.T) {
 		if first <= plan.Head.Number && plan.Head.Number < last {
 			t.Errorf("it gave up version %d for %d, whose root is lost too", last, plan.Head.Number)
 		}
+		_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		n.Do("put /recovered")
+		wantPaths(t, n, "/recovered", "/sound")
+	})
+}
+
+// The commits that could rebuild the root have been collected. So nothing is gained by going back, and the block may yet be found.
+func TestNothingIsGivenUpIfNoVersionHasItsRoot(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("mkdir /sound")
+		Checkpoint()
+		old := n.Latest()
+		for _, name := range []string{"a", "b"} {
+			n.Do("name %s", name)
+			Checkpoint()
+		}
+		s, err := n.Log.Start(t.Context(), n.Latest().Checkpoint)
+		must(t, err)
+		last := n.Do("put /last")
+		n.Kill()
+		tree := c.Register.Root().Tree
+		key := tree.Pack(s.Root.Children.Ref().Pack)
+		pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
+		must(t, err)
+		must(t, c.Store.Delete(t.Context(), key))
+		for id := old.Head; id.Number > 1; id.Number-- {
+			must(t, c.Store.Delete(t.Context(), tree.Pack(id.Pack())))
+		}
+
+		_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		if plan.Head.Number < last || plan.Stranded > 0 {
+			t.Fatalf("it went back from version %d to %d, past %d commits", last, plan.Head.Number, plan.Stranded)
+		}
+		must(t, c.Store.Put(t.Context(), key, pack))
+		Pass(time.Minute)
+		wantPaths(t, n, "/last", "/sound")
 	})
 }
