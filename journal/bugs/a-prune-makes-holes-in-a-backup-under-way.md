@@ -7,10 +7,17 @@
 **Fix.** A backup writes a marker first, and writes its manifest only if that is still there. A prune deletes the markers before anything else. If one was of an unfinished backup,
 it waits for the store to settle, and judges the place again. The marker also notices a place that was emptied meanwhile.
 The backup looks once more after its manifest, which may have been held up for longer than the prune waits. It then fails, but the manifest stays, since the prune may have counted on it.
-So it is listed as any other: `TestABackupThatAPruneHasOvertakenIsNotListedAsSound` is expected to fail. Marking it as incomplete has not been tried.
 
-**Test.** `backup.TestABackupThatAPruneOverlapsDoesNotSucceedWithHoles`, `TestABackupWhoseManifestIsHeldUpDoesNotSucceedWithHoles` and `TestAPruneKeepsABackupThatFinishesAsItIsBeingStopped`.
+At first such a backup was then listed as any other. The backup cannot be the one to mark it, since it may be dead by then. So the prune does, before it deletes anything:
+it writes `backups-given-up/ID` for each backup that has stored a list and has no manifest. That backup is never listed, counted or opened. Taking a missing list for
+the sign was weighed, but a prune would then delete what is left of a backup whose list the store had lost.
+
+A slow prune could also miss a backup that had succeeded, if a second prune had removed its marker, and make holes in it. It now lists the manifests again before it begins.
+
+**Test.** `backup.TestABackupThatAPruneOverlapsDoesNotSucceedWithHoles`, `TestABackupWhoseManifestIsHeldUpDoesNotSucceedWithHoles`, `TestAPruneKeepsABackupThatFinishesAsItIsBeingStopped`,
+`TestABackupThatAPruneHasOvertakenIsNotListedAsSound` and `TestASlowPruneKeepsABackupWhoseMarkerAnotherHasRemoved`.
 
 **Cost.** One more object for each backup, which a short backup may have to wait for. The first prune after an unfinished backup takes two minutes more, and checks twice.
+The record of a backup that was given up stays for good, and so does its manifest if that lands: a few hundred bytes.
 
 A backup that begins after the prune has looked is [another case](a-backup-that-begins-during-a-prune-has-holes.md).

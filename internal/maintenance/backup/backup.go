@@ -4,7 +4,7 @@
 // what they have in common, and a run that was cut short is resumed by skipping what is there.
 //
 // Invariants:
-//   - A backup exists once its manifest does, which is written after all that it lists.
+//   - A backup exists once its manifest does, which is written after all that it lists, unless a prune has given it up.
 //   - A deleted object may linger, so one is skipped only if it shows once the store has settled.
 //   - Nothing is copied under its own key unchecked, since no later run would replace it.
 //     A pack that may have a damaged block is set aside, under a key that belongs to one backup.

@@ -107,14 +107,15 @@ func (m *Manifest) eachItemAtOnce(ctx context.Context, store objstore.Store, use
 // List returns the backups that the store's listing shows, the oldest first.
 // If a manifest is damaged, it returns both the other backups and an error that is CORRUPT.
 func List(ctx context.Context, store objstore.Store) ([]*Manifest, error) {
+	ids, err := finishedIDs(ctx, store)
+	if err != nil {
+		return nil, err
+	}
 	var all []*Manifest
 	var damage error
-	for object, err := range store.List(ctx, manifestPrefix, "") {
-		if err != nil {
-			return nil, err
-		}
+	for _, id := range ids {
 		m := new(Manifest)
-		err := getJSON(ctx, store, object.Key, m)
+		err := getJSON(ctx, store, manifestPrefix+id, m)
 		switch {
 		case errors.Is(err, api.Code_CORRUPT):
 			damage = err
@@ -129,20 +130,25 @@ func List(ctx context.Context, store objstore.Store) ([]*Manifest, error) {
 
 // Open returns the backup with this ID or, if that is empty, the newest that is listed.
 func Open(ctx context.Context, store objstore.Store, id string) (*Manifest, error) {
-	key := manifestPrefix + id
 	if id == "" {
-		for object, err := range store.List(ctx, manifestPrefix, "") {
-			if err != nil {
-				return nil, err
-			}
-			key = object.Key
+		ids, err := finishedIDs(ctx, store)
+		if err != nil {
+			return nil, err
 		}
+		if len(ids) == 0 {
+			return nil, api.Errorf(api.Code_NOT_FOUND, "", "no finished backup is listed there")
+		}
+		id = ids[len(ids)-1]
 	}
-	if key == manifestPrefix {
-		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no finished backup is listed there")
+	_, givenUp, err := head(ctx, store, givenUpPrefix+id)
+	if err != nil {
+		return nil, err
+	}
+	if givenUp {
+		return nil, api.Errorf(api.Code_NOT_FOUND, "", "backup %s was not finished in time, and a prune has given it up", id)
 	}
 	m := new(Manifest)
-	return m, getJSON(ctx, store, key, m)
+	return m, getJSON(ctx, store, manifestPrefix+id, m)
 }
 
 // listWriter stores the lists of a backup as they fill, and counts them in its manifest.

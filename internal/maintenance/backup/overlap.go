@@ -6,12 +6,16 @@ package backup
 //   - A prune that has deleted nothing yet removes the backup's marker. A backup without its marker writes no manifest.
 //   - A prune that is deleting looks again before each batch, and stops. The backup waits for the last batch to have gone.
 //
+// A manifest that is on its way cannot be stopped, and its backup may be dead by the time that it lands. So before a prune
+// deletes anything, it records each backup that it gives up. Such a manifest is then never listed or opened.
+//
 // A backup could refuse a place that has a prune's marker. But then one killed prune would stop every later backup.
 
 import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -24,6 +28,8 @@ const (
 	begunPrefix   = "backups-begun/"
 	pruningPrefix = "prunes-begun/"
 	markerContent = "Work on the backups of a Coppice tree was begun here.\n"
+	// givenUpPrefix, followed by an ID, is the key that says that a prune has not kept the objects of that unfinished backup.
+	givenUpPrefix = "backups-given-up/"
 	// deleteWithin is how long a prune may try to delete a batch, from when it began to look for backups.
 	deleteWithin = time.Minute
 )
@@ -41,6 +47,25 @@ func keysUnder(ctx context.Context, store objstore.Store, prefix string) (keys [
 		keys = append(keys, object.Key)
 	}
 	return keys, nil
+}
+
+// finishedIDs returns the backups that have a manifest and were not given up, the oldest first.
+func finishedIDs(ctx context.Context, store objstore.Store) (ids []string, err error) {
+	manifests, err := keysUnder(ctx, store, manifestPrefix)
+	if err != nil {
+		return nil, err
+	}
+	givenUp, err := keysUnder(ctx, store, givenUpPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range manifests {
+		id := strings.TrimPrefix(key, manifestPrefix)
+		if !slices.Contains(givenUp, givenUpPrefix+id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
 }
 
 // wantMarker returns the error gone if a marker has been removed.
@@ -92,7 +117,7 @@ func (c *Copier) finish(ctx context.Context, m *Manifest) error {
 	return wantMarker(ctx, c.to, begunPrefix+m.ID, late)
 }
 
-// begin removes the markers of backups, and reports whether any was of one that has not finished. If so, the prune has not begun.
+// begin removes the markers of backups, and reports whether there is a backup that the prune has not judged. If so, the prune has not begun.
 func (p *pruner) begin(ctx context.Context, settle time.Duration) (stopped bool, err error) {
 	if p.dryRun {
 		return false, nil
@@ -104,14 +129,47 @@ func (p *pruner) begin(ctx context.Context, settle time.Duration) (stopped bool,
 		return false, ctx.Err()
 	}
 	markers, err := keysUnder(ctx, p.store, begunPrefix)
-	if err != nil || len(markers) == 0 {
+	if err != nil {
 		return false, err
 	}
-	stopped = slices.ContainsFunc(markers, p.isUnfinished)
+	// One may have finished since the prune listed them, and another prune have removed its marker.
+	finished, err := finishedIDs(ctx, p.store)
+	if err != nil {
+		return false, err
+	}
+	stopped = slices.ContainsFunc(markers, p.isUnfinished) || slices.ContainsFunc(finished, p.isUnjudged)
 	if stopped {
 		markers = append(markers, p.marker)
 	}
+	if len(markers) == 0 {
+		return false, nil
+	}
 	return stopped, p.store.Delete(ctx, markers...)
+}
+
+// giveUp records the backups that have stored a list, and so may have a manifest on its way, but that the prune has not judged.
+func (p *pruner) giveUp(ctx context.Context) error {
+	if p.dryRun {
+		return nil
+	}
+	lists, err := keysUnder(ctx, p.store, listPrefix)
+	if err != nil {
+		return err
+	}
+	// This comes second, so that none of those lists is of a backup that can still succeed.
+	if err := p.look(ctx); err != nil {
+		return err
+	}
+	for _, key := range lists {
+		id, _, _ := strings.Cut(strings.TrimPrefix(key, listPrefix), "/")
+		if key != (&Manifest{ID: id}).listKey(0) || !p.isUnjudged(id) {
+			continue
+		}
+		if err := put(ctx, p.store, givenUpPrefix+id, []byte(markerContent)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // end waits until the store shows nothing that has been deleted, and removes the prune's marker.
@@ -127,7 +185,11 @@ func (p *pruner) end(ctx context.Context, settle time.Duration) error {
 
 // isUnfinished reports whether a marker is of a backup that the prune has not judged.
 func (p *pruner) isUnfinished(marker string) bool {
-	return !slices.ContainsFunc(p.all, func(m *Manifest) bool { return begunPrefix+m.ID == marker })
+	return p.isUnjudged(strings.TrimPrefix(marker, begunPrefix))
+}
+
+func (p *pruner) isUnjudged(id string) bool {
+	return !slices.ContainsFunc(p.all, func(m *Manifest) bool { return m.ID == id })
 }
 
 // delete deletes a batch, unless a backup has begun. If the store is slow, it looks again before it tries again.
@@ -147,6 +209,14 @@ func (p *pruner) delete(ctx context.Context, keys []string) error {
 }
 
 func (p *pruner) lookAndDelete(ctx context.Context, keys []string) error {
+	if err := p.look(ctx); err != nil {
+		return err
+	}
+	return p.store.Delete(ctx, keys...)
+}
+
+// look fails if a backup has begun since the prune did.
+func (p *pruner) look(ctx context.Context) error {
 	markers, err := keysUnder(ctx, p.store, begunPrefix)
 	if err != nil {
 		return err
@@ -155,8 +225,5 @@ func (p *pruner) lookAndDelete(ctx context.Context, keys []string) error {
 		return errBackupBegan
 	}
 	// While this prune was paused, a backup may have come and gone, and another prune have removed its marker.
-	if err := wantMarker(ctx, p.store, p.marker, errBackupBegan); err != nil {
-		return err
-	}
-	return p.store.Delete(ctx, keys...)
+	return wantMarker(ctx, p.store, p.marker, errBackupBegan)
 }

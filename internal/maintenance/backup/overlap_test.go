@@ -10,7 +10,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -113,8 +112,8 @@ func TestABackupWhoseManifestIsHeldUpDoesNotSucceedWithHoles(t *testing.T) {
 	})
 }
 
+// The manifest lands after a whole prune. The backup does nothing more that could help, as if it had been killed.
 func TestABackupThatAPruneHasOvertakenIsNotListedAsSound(t *testing.T) {
-	known.Bug(t)
 	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
 		w.fill("/brief")
 		_, _, _ = w.take(beforeManifest{vault, func() {
@@ -128,8 +127,62 @@ func TestABackupThatAPruneHasOvertakenIsNotListedAsSound(t *testing.T) {
 		time.Sleep(time.Minute)
 		listed, err := backup.List(w.t.Context(), vault)
 		w.must(err)
-		if len(listed) > 1 && listed[0].Damaged == 0 {
-			w.t.Error("the backup that failed, and lacks a chunk, is listed as any other")
+		if len(listed) != 1 {
+			w.t.Fatal("the backup that failed, and lacks a chunk, is listed as any other")
+		}
+		for object, err := range vault.List(w.t.Context(), "backups/", "") {
+			w.must(err)
+			id := strings.TrimPrefix(object.Key, "backups/")
+			if _, err := backup.Open(w.t.Context(), vault, id); (err == nil) != (id == listed[0].ID) {
+				w.t.Errorf("opening backup %s gave %v", id, err)
+			}
+		}
+		_, err = w.prune(vault, 2)
+		w.must(err)
+		w.restore(vault, listed[0].ID).wantSound(w.Paths())
+	})
+}
+
+// beforePruneBegins is a store that calls do before it stores the marker of a prune.
+type beforePruneBegins struct {
+	objstore.Store
+	do func()
+}
+
+func (s beforePruneBegins) Put(ctx context.Context, key string, data []byte) error {
+	if strings.HasPrefix(key, "prunes-begun/") {
+		s.do()
+	}
+	return s.Store.Put(ctx, key, data)
+}
+
+// While a slow prune checks what it keeps, a backup succeeds that needs an old file again. A second prune removes that backup's marker.
+func TestASlowPruneKeepsABackupWhoseMarkerAnotherHasRemoved(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		old := w.Register.Root()
+		w.fill("/7")
+		Checkpoint()
+		_, _, err := w.take(vault)
+		w.must(err)
+
+		var m *backup.Manifest
+		_, err = w.prune(beforePruneBegins{vault, sync.OnceFunc(func() {
+			taken, err := backup.NewCopier(w.Store, vault).Take(w.t.Context(), old, func(*api.Damage) {})
+			w.must(err)
+			m = taken
+			_, err = w.prune(vault, 3)
+			w.must(err)
+		})}, 1)
+		w.must(err)
+		Pass(time.Minute)
+		listed, err := backup.List(w.t.Context(), vault)
+		w.must(err)
+		_, err = vault.Head(w.t.Context(), "backups/"+m.ID)
+		if err == nil && len(listed) == 1 {
+			w.t.Error("a backup that had succeeded was given up as unfinished")
+		}
+		for _, m := range listed {
+			w.restore(vault, m.ID).wantSound(w.Paths())
 		}
 	})
 }

@@ -87,6 +87,9 @@ func Prune(ctx context.Context, store objstore.Store, o PruneOptions) (*Pruned, 
 		}
 		return Prune(ctx, store, o)
 	}
+	if err := p.giveUp(ctx); err != nil {
+		return nil, err
+	}
 	p.Backups = all[:first]
 	for _, m := range p.Backups {
 		if err := p.delete(ctx, []string{manifestPrefix + m.ID}); err != nil {
