@@ -145,6 +145,23 @@ func TestDiscardDoesNotGiveUpAPackThatWasOnlyHidden(t *testing.T) {
 	c.run(0, "new\nold\n", "ls", "/d")
 }
 
+// The server would find the block sound at its next replay, in a few seconds. The discard comes first.
+func TestDiscardDoesNotGiveUpWritesToABlockThatHasBeenPutBack(t *testing.T) {
+	t.Parallel()
+	c := startTailCluster(t)
+	c.awaitCheckpoint(c.mkdirs("/d", "/d/old"))
+	key := c.keyOf("*-n00000000")
+	c.awaitCheckpoint(c.mkdirs("/sound"))
+	version := c.crashAfter("/d/new")[0]
+	committest.FlipBit(t, c.s3, key, len(block.PackHeader)+4) // The pack starts with the block of /d.
+	c.Restart(0)
+	c.Await(0, (*api.ServerStatus).GetReady)
+	committest.FlipBit(t, c.s3, key, len(block.PackHeader)+4)
+	c.run(0, "nothing was changed", "discard", "/d")
+	c.awaitCheckpoint(version)
+	c.run(0, "new\nold\n", "ls", "/d")
+}
+
 func TestABackupRepairsAMissingPackThatTheTailChanges(t *testing.T) {
 	t.Parallel()
 	c := startTailCluster(t)

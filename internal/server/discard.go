@@ -29,16 +29,44 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 	if err != nil {
 		return nil, err
 	}
-	dir, err := t.streamingReader(ctx).Lookup(v.Root, path)
+	stored := fsck.Source(ctx, s.checkConfig(ctx, t), req.GetTimeoutMs())
+	salvaged, report, err := t.salvage(ctx, stored, v, path)
 	if err != nil {
 		return nil, err
 	}
-	if !dir.IsDir() {
-		return nil, api.Errorf(api.Code_NOT_DIRECTORY, path, "a damaged file is removed like any other")
+	if v.Damage != nil && report.GetBlocks() > 0 {
+		// What v lacks was found by a replay some seconds ago, before any wait for the store. A block may have come back since.
+		mended, err := t.log.Mend(ctx, t.replica.Current())
+		if err != nil {
+			return nil, err
+		}
+		v = &mended.Version
+		salvaged, report, err = t.salvage(ctx, stored, v, path)
+		if err != nil {
+			return nil, err
+		}
 	}
-	stored := fsck.Source(ctx, s.checkConfig(ctx, t), req.GetTimeoutMs())
-	if err := wantLost(stored, v.Missing); err != nil {
+	if report.GetBlocks() == 0 && report.GetRescued() == 0 || req.GetDryRun() {
+		return report, nil
+	}
+	report.Version, err = t.replaceDirectory(ctx, v, path, salvaged)
+	if err != nil {
 		return nil, err
+	}
+	return report, nil
+}
+
+// salvage returns the directory at path in v without what is lost, and says what that is.
+func (t *core) salvage(ctx context.Context, stored block.Source, v *commitlog.Version, path string) (*namespace.Entry, *api.Discarded, error) {
+	dir, err := t.streamingReader(ctx).Lookup(v.Root, path)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !dir.IsDir() {
+		return nil, nil, api.Errorf(api.Code_NOT_DIRECTORY, path, "a damaged file is removed like any other")
+	}
+	if err := wantLost(stored, v.Missing); err != nil {
+		return nil, nil, err
 	}
 	source := &rescuer{
 		Source:    stored,
@@ -46,7 +74,7 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 	}
 	salvaged, losses, err := namespace.NewReader(source).Salvage(dir.Entry)
 	if err != nil {
-		return nil, t.replica.Explain(ctx, v.Number, err)
+		return nil, nil, t.replica.Explain(ctx, v.Number, err)
 	}
 	report := &api.Discarded{
 		Blocks: uint64(len(losses)), Bytes: dir.Size - salvaged.Size, Files: dir.Files - salvaged.Files, Directories: dir.Dirs - salvaged.Dirs,
@@ -59,14 +87,7 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 		}
 		report.Losses = append(report.Losses, &api.Loss{Block: lost, From: loss.From, Before: loss.Before})
 	}
-	if len(losses) == 0 && source.count == 0 || req.GetDryRun() {
-		return report, nil
-	}
-	report.Version, err = t.replaceDirectory(ctx, v, path, salvaged)
-	if err != nil {
-		return nil, err
-	}
-	return report, nil
+	return salvaged, report, nil
 }
 
 // wantLost gives the store its chance to show the blocks that a replay has not waited for.

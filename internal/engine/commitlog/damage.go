@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/trash"
 )
@@ -14,11 +13,9 @@ import (
 // mendPause is the time between tries at a block that the tail changes, and that was damaged.
 const mendPause = 5 * time.Second
 
-// mend builds the newest state again from its checkpoint. The result has no Damage if the
+// Mend builds a state again from its checkpoint. The result has no Damage if the
 // block has been put back, or if what was unknown has been discarded. Otherwise that says what is left.
-func (l Log) mend(ctx context.Context, latest func() *State) (*State, error) {
-	retry.Sleep(ctx, mendPause)
-	now := latest()
+func (l Log) Mend(ctx context.Context, now *State) (*State, error) {
 	s, err := l.Start(ctx, now.Checkpoint)
 	if err != nil {
 		return nil, err

@@ -197,7 +197,8 @@ func (l Log) Reload(ctx context.Context, s *State, latest func() *State) (_ *Sta
 	case s != nil:
 		s, err = l.CatchUp(ctx, s, latest())
 	case latest().Damage != nil:
-		s, err = l.mend(ctx, latest)
+		retry.Sleep(ctx, mendPause)
+		s, err = l.Mend(ctx, latest())
 	default:
 		s, err = l.Start(ctx, latest().Checkpoint)
 	}
