@@ -55,3 +55,24 @@ func TestABackupOfADamagedTreeHasThePacksThatComeAndGo(t *testing.T) {
 		}
 	})
 }
+
+// The catalog keeps a pack until a collection finds it dead. A check does not look for such a one, so it could not be repaired either.
+func TestALostPackThatNothingNeedsDoesNotMakeABackupIncomplete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+		w.fill("/first")
+		Checkpoint()
+		key := w.Register.Root().Tree.Pack(w.Latest().Checkpoint.Catalog.Pack)
+		w.fill("/second")
+		Checkpoint()
+		w.must(w.Store.Delete(t.Context(), key))
+		Pass(time.Minute)
+		w.wantSound(w.Paths())
+
+		m, _, err := w.take(vault)
+		w.must(err)
+		restored := w.restore(vault, m.ID)
+		restored.collect()
+		restored.wantSound(w.Paths())
+	})
+}

@@ -57,15 +57,15 @@ func Inventory(
 		}
 	}
 	return c.eachPack(ctx, func(w *walk, key string, size uint64) error {
+		// Every block that is needed has been read by now, so a pack that is missing or has the wrong size has lost nothing more.
 		_, flawed := blamed.Load(key)
 		found, err := c.sizeOf(ctx, key)
-		if flawed && errors.Is(err, api.Code_CORRUPT) {
+		if errors.Is(err, api.Code_CORRUPT) {
 			return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: true, Missing: true}))
 		}
 		if err != nil {
 			return w.judge("", err)
 		}
-		// Every block that is needed has been read by now, so a pack of the wrong size has lost nothing more.
 		return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: flawed || found != size || blind.Load(), Found: found}))
 	})
 }
