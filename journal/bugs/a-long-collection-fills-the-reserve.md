@@ -1,13 +1,18 @@
-# A collection of many days uses up the reserve of a full bucket (open)
+# A collection of many days used up the reserve of a full bucket
 
-**How it shows.** `coppice gc` in a full bucket stops between two windows of chunks, before it has come to the deleted ones. Only more room helps then. Nothing is lost.
+**How it showed.** `coppice gc` in a full bucket stopped between two windows of chunks, before it had come to the deleted ones. Only more room helped then. Nothing was lost.
 
-**Cause.** A collection renews its lease every 20 s. Each renewal brings a checkpoint, which writes 16 leaves of the catalog again, and only a later collection frees those packs.
+**Cause.** A collection renewed its lease every 20 s. Each renewal brings a checkpoint, which writes 16 leaves of the catalog again, and only a later collection frees those packs.
 With 100,000 rows in the catalog and the default flags, that came to 9.6 MB an hour, or the whole reserve in under five days. By
 [arithmetic](../../docs/scale.md#an-old-tree), a whole collection takes that long after some eight months at the lab's load, and it comes to the youngest chunks last.
 What it frees on the way adds to the room.
 
-**Test.** `gc.TestALongCollectionDoesNotUseUpTheReserveOfAFullBucket`, which is scaled down, and expected to fail.
+**Fix.** In a full bucket, the time to the next renewal is half the collection's age, up to 20 minutes, and each renewal lasts that much longer.
+That is a sixtieth of the checkpoints, so by the same arithmetic the reserve lasts nine months.
 
-**Weighed, and not tried.** In a full bucket, a collection that was asked for could yield after an hour, as a routine one does, but it would then report an end that it has not reached.
-Or a tail of renewals alone could wait longer for its checkpoint, which changes when the horizon can move.
+**Test.** `gc.TestALongCollectionDoesNotUseUpTheReserveOfAFullBucket`, which is scaled down, and `TestALongCollectionInAFullBucketIsNotTakenForDead`.
+
+**Cost.** In a full bucket, routine collections wait up to 21 minutes for a long one that has died. `coppice gc` does not wait.
+And a long one that was paused or overtaken may go on reading for 20 minutes before it learns of that. It commits nothing.
+
+**Tried first.** The committer made no checkpoint for a tail of renewals alone. That touched the commit path, and the test still failed, since it has too little room even for their commits.

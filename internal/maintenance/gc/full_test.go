@@ -8,7 +8,6 @@ import (
 
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // deleteLargeFile returns the key of a chunk that the next collection can delete.
@@ -50,9 +49,8 @@ func TestProgressRecordsDoNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 }
 
 // Each renewal of a collection's lease brings a checkpoint, whose packs only a later collection frees. With a large catalog and
-// the default flags they fill the reserve in under five days, and an old tree's collection may take ten. Here all is scaled down.
+// the default flags one every 20 s would fill the reserve in under five days, and an old tree's collection may take ten. Here all is scaled down.
 func TestALongCollectionDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
-	known.Bug(t)
 	inWorld(t, func(w *world) {
 		for i := range 8 {
 			_, older := w.upload(fmt.Sprintf("/older%d", i), time.Minute)
@@ -66,5 +64,22 @@ func TestALongCollectionDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 			}
 		}
 		w.emptyBucket(chunk, 6*time.Hour)
+	})
+}
+
+// Its renewals are few by then, and each must last until the next.
+func TestALongCollectionInAFullBucketIsNotTakenForDead(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		slow := w.newCollector(nil)
+		slow.cfg.Full = func() bool { return true }
+		slow.cfg.AtPoint = func(_ context.Context, p Point) {
+			for i := 0; p == BeforeTrace && i < 20; i++ {
+				time.Sleep(4 * time.Minute)
+				w.collect(Request{Routine: true})
+			}
+		}
+		_, err := slow.Collect(w.ctx, Request{})
+		w.must(err)
 	})
 }

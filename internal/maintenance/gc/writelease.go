@@ -20,6 +20,9 @@ func (c Config) writeLeaseLifetime() time.Duration {
 	return min(max(c.History/2, 3*time.Second), time.Minute)
 }
 
+// maxRenewalPause is the longest time between two renewals of a write lease, in a full bucket.
+const maxRenewalPause = 20 * time.Minute
+
 // writeLease is a collection's right to commit, and what its packs are named after.
 type writeLease struct {
 	block.WriteLease
@@ -33,6 +36,7 @@ type writeLease struct {
 	turn  chan struct{}  // held for the length of a commit; it guards what follows
 	lease *catalog.Lease // as the catalog has it; nil once it is given up
 	last  uint64         // the version of its last commit
+	extra time.Duration  // A renewal lasts so much longer than usual, since the next will be that late.
 }
 
 // expectOn is the rows that are absent while collection may go on.
@@ -117,7 +121,7 @@ func (l *writeLease) commit(ctx context.Context, e edit) error {
 	if l.lease == nil {
 		return errRevoked
 	}
-	renewed := &catalog.Lease{Who: l.lease.GetWho(), ExpiresMs: l.firstMs + time.Since(l.taken).Milliseconds()}
+	renewed := &catalog.Lease{Who: l.lease.GetWho(), ExpiresMs: l.firstMs + (time.Since(l.taken) + l.extra).Milliseconds()}
 	e.change = append(e.change, catalog.Leases.Set(l.String(), renewed))
 	err := l.send(ctx, e)
 	if err == nil {
@@ -152,7 +156,8 @@ func (l *writeLease) keepAlive(ctx context.Context, every time.Duration, abandon
 	ctx, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		for retry.Sleep(ctx, every) {
+		for pause := every; retry.Sleep(ctx, pause); {
+			pause = l.nextPause(every)
 			if err := l.commit(ctx, edit{}); err != nil && ctx.Err() == nil {
 				abandon(err)
 			}
@@ -162,6 +167,19 @@ func (l *writeLease) keepAlive(ctx context.Context, every time.Duration, abandon
 		cancel()
 		wg.Wait()
 	}
+}
+
+// nextPause returns the time from this renewal to the next, and makes renewals last accordingly.
+//
+// Each renewal brings a checkpoint, whose packs only a later collection frees. In a full bucket
+// those would use up the reserve within days. So there a collection renews ever less often as it ages.
+func (l *writeLease) nextPause(usual time.Duration) time.Duration {
+	defer l.lock()()
+	l.extra = 0
+	if l.cfg.Full() {
+		l.extra = max(0, min(time.Since(l.taken)/2, maxRenewalPause)-usual)
+	}
+	return usual + l.extra
 }
 
 // nextPack names a pack that is written under the write lease.
