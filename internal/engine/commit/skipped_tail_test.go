@@ -12,6 +12,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
@@ -143,6 +144,27 @@ func TestATailThatWasSkippedKeepsRoomToGiveUpWhatIsLost(t *testing.T) {
 		if s := restarted.Latest(); s.Base < version || s.Damage != nil {
 			t.Errorf("version %d is in no checkpoint: %v", version, s.Damage)
 		}
+	})
+}
+
+// Under load the tail is that full within minutes, long before a daily backup comes.
+func TestATailThatWasSkippedHasSomeRoomForABackup(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		damageTail(t, c)
+		b := c.Lead("b", commit.Options{MaxTailCommits: 40})
+		Pass(time.Minute)
+		admitted := func(request func(i int) *commit.Request) (count int) {
+			for count < 40 && b.SendRequest(request(count)).Code() == api.Code_OK {
+				count++
+			}
+			return count
+		}
+		admitted(func(i int) *commit.Request { return &commit.Request{Write: Write("put /sound/%d", i)} })
+		hold := &commit.Amendment{Change: commit.RowsOf(catalog.Backups.Set("", &catalog.BackupLeases{}))}
+		if admitted(func(int) *commit.Request { return &commit.Request{Write: WriteOf(), Amendment: hold} }) == 0 {
+			t.Error("a backup cannot take its lease")
+		}
+		wantCode(t, b.SendRequest(&commit.Request{Who: commit.Discarder, Write: Write("rm -r /damaged -force")}), api.Code_OK)
 	})
 }
 

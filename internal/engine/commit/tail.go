@@ -10,18 +10,21 @@ package commit
 // The commit that announces a checkpoint is never held back, since it is what empties the tail.
 //
 // While a damaged block keeps checkpoints from being made, the room beyond slowAt is kept for the writes that give up what was lost.
+// A backup may take some of it for its lease.
 
 import (
 	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 const (
 	checkpointAt = 0.3
 	slowAt       = 0.75
+	backupsUntil = 0.9
 	// maxPause is the time between commits when the tail is all but full.
 	maxPause = 2 * time.Second
 )
@@ -51,7 +54,7 @@ func (seq *sequencer) admit(head *commitlog.State, requests []*pending) []*pendi
 	}
 	var admitted []*pending
 	for _, p := range requests {
-		if fill < 1 && discards(p) {
+		if fill < 1 && discards(p) || fill < backupsUntil && holdsForBackup(p) {
 			admitted = append(admitted, p)
 			continue
 		}
@@ -69,4 +72,10 @@ func discards(p *pending) bool {
 	ops := p.GetWrite().GetOps()
 	other := func(op *api.Op) bool { return op.GetEmptyTrash() == nil }
 	return p.who == Discarder || len(ops) > 0 && !slices.ContainsFunc(ops, other)
+}
+
+// holdsForBackup reports whether p only takes, renews or ends the leases of backups.
+func holdsForBackup(p *pending) bool {
+	rows := p.GetAmendment().GetChange()
+	return len(p.GetWrite().GetOps()) == 0 && len(rows) == 1 && string(rows[0].GetKey()) == catalog.Backups.Key("")
 }

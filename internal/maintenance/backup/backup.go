@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -139,12 +140,28 @@ func openLog(ctx context.Context, store objstore.Store, tree block.Layout) commi
 	return commitlog.Log{BlockStore: blockstore.New(ctx, blockstore.Config{Layout: tree, Store: store, Bulk: store, CacheBytes: cacheBytes})}
 }
 
+// load returns the state at head, as a server that starts would build it. It skips the changes that need a damaged or missing block.
+// The backup has their commits, so a restored tree is whole once it has that block.
+func load(ctx context.Context, log commitlog.Log, head commitlog.ID) (*commitlog.State, error) {
+	loader := &commitlog.Loader{Log: log, PastDamage: true}
+	for {
+		// The attempt that first misses a pack waits for it. A later one goes on without.
+		attempt, cancel := retry.WhileProgressing(ctx, fsck.DefaultTimeout)
+		state, err := loader.StateAt(attempt, nil, head)
+		stalled := errors.Is(context.Cause(attempt), retry.ErrStalled)
+		cancel()
+		if err == nil || !stalled || ctx.Err() != nil {
+			return state, err
+		}
+	}
+}
+
 // closedState returns the state after a backup's own commit, which follows head, the object of that commit,
 // and the numbers of the write leases that it ends.
 func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (_ *commitlog.State, closing []byte, uploads []uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	state, err := log.StateAt(ctx, nil, head)
+	state, err := load(ctx, log, head)
 	if err != nil {
 		return nil, nil, nil, err
 	}
