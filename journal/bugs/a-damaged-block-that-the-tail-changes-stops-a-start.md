@@ -33,16 +33,24 @@ so it need not be. A replay now skips a block once its pack has been missed for 
 waits for each as `fsck` does, and refuses if one shows. See `missing_pack_test.go` in `engine/commit`, `missing_tail_test.go` in `cli`, and `TestSkippingGivesNoWrongAnswerIfBlocksComeAndGo`.
 So a store that hides a pack for longer now gives servers that serve the rest, where before they did not start. `fsck` no longer waits for a checkpoint that cannot come.
 
+**A backup** failed as a whole, so all that was written meanwhile had no second copy. It now skips as a server does, [and `recover` too](recover-dropped-the-writes-made-without-a-block.md).
+It has the checkpoint and the whole tail, names the block, and is listed as incomplete. A restored tree starts as the original did, and is whole once it has the block.
+Its lease was refused like any write once the tail was three quarters full, so that is now admitted up to nine tenths. The cost is that backups may leave a tenth of the tail for discards, and not a quarter.
+The tests are `TestABlockThatTheTailChangesDoesNotStopABackup` in `maintenance/backup`, and `TestATailThatWasSkippedHasSomeRoomForABackup` in `engine/commit`.
+
 **What it cost.** A change takes at least 6 bytes more in a commit, before compression, and 48 in memory. Older commits stay readable, but an older binary cannot read the new ones.
 
 **What is left.**
 
-- Checkpoints and backups wait until the block is back or discarded, so under a steady load writes are refused after some minutes. Reads go on. `TestADamagedBlockThatTheTailChangesDoesNotStopCheckpoints` shows it, and is expected to fail.
+- Checkpoints wait until the block is back or discarded, so under a steady load writes are refused after some minutes. Reads go on. `TestADamagedBlockThatTheTailChangesDoesNotStopCheckpoints` shows it, and is expected to fail.
 - A listing of the trash stops at an item that came out of the block, so those are emptied one at a time.
 - A start still fails on a commit of the tail that is damaged or missing, and on a part of the catalog that is missing or has both copies damaged. Nothing says what such a commit changed, so
   no later answer could be trusted, and the catalog has the tokens and says where blocks are. The log names the object, and `recover --accept-loss` goes on from before it.
   `TestADamagedCommitDoesNotStopAStart` and `TestAMissingPackOfTheCatalogDoesNotStopAStart` are expected to fail. The cure is a second copy under another key, which doubles the PUTs of commits.
-- `backup` skips nothing, and fails. `recover` [skips as a server does](recover-dropped-the-writes-made-without-a-block.md).
+
+**Tried, and undone.** A prototype wrote each unknown node out as a link with a false hash, and let checkpoints go on. The test that is expected to fail then passed, and five others failed.
+After a good copy was put back, or a hidden pack had shown again, the acknowledged writes still read as corrupt, for good. The error named a sound pack, so no repair could find the one to blame.
+That trades a stall for a loss.
 
 **Weighed, and not built.**
 
@@ -51,4 +59,5 @@ So a store that hides a pack for longer now gives servers that serve the rest, w
 | Write the unknown node out, as a link that always reads as damaged. Checkpoints would go on. | The link must outlast a repair of the object, or the skipped writes would vanish in silence. So a checkpoint would make permanent, with nobody asked, a loss that a backup mends. |
 | Write it out as a reference to the old checkpoint and its tail, to be replayed when the block is back. | It loses nothing, and would be the whole cure. But the collector, `fsck` and backups would all have to follow a new kind of link, and keep commits for it without limit. |
 | Write the unknown node out as damaged only when the tail is nearly full, and name the version, so that its commits are kept. | A pack that was only hidden would be given up with nobody asked, and the skipped writes would have to be copied back by hand. |
+| Leave the skipped changes out of the checkpoint, and carry them beside it, to be replayed on each later one. | Later writes do not commute with them: a move or a clone of a directory above, or a use of the trash. And a checkpoint would no longer be one version, which history, watches and the collector rely on. |
 | Store with each commit the blocks that it is the first to change. Followers are sent them already. | The commits made during a checkpoint are replayed on that checkpoint's new blocks, which they cannot carry. And it was measured that one create among 2 million entries would then store 26 KB before it is acknowledged, and not 450 bytes. |
