@@ -875,6 +875,7 @@ type StoreStatus struct {
 	BytesInFlight        uint64 `protobuf:"varint,13,opt,name=bytes_in_flight,json=bytesInFlight" json:"bytes_in_flight,omitempty"`                      // These are of PUTs.
 	BytesPerSecond       uint64 `protobuf:"varint,14,opt,name=bytes_per_second,json=bytesPerSecond" json:"bytes_per_second,omitempty"`                   // The store has taken about so many of late.
 	Full                 bool   `protobuf:"varint,15,opt,name=full" json:"full,omitempty"`                                                               // The bucket is full, so writes that add to it are refused.
+	UploadFoundFull      bool   `protobuf:"varint,21,opt,name=upload_found_full,json=uploadFoundFull" json:"upload_found_full,omitempty"`                // A client has said, in the last few minutes, that the store had no room for a chunk.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -989,6 +990,13 @@ func (x *StoreStatus) GetBytesPerSecond() uint64 {
 func (x *StoreStatus) GetFull() bool {
 	if x != nil {
 		return x.Full
+	}
+	return false
+}
+
+func (x *StoreStatus) GetUploadFoundFull() bool {
+	if x != nil {
+		return x.UploadFoundFull
 	}
 	return false
 }
@@ -1867,7 +1875,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06spared\x18\x02 \x01(\bR\x06spared\"8\n" +
 	"\aLatency\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
-	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\xeb\x03\n" +
+	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\x97\x04\n" +
 	"\vStoreStatus\x129\n" +
 	"\aby_verb\x18\x01 \x03(\v2 .coppice.StoreStatus.ByVerbEntryR\x06byVerb\x12\x15\n" +
 	"\x06put_us\x18\x02 \x01(\x04R\x05putUs\x12\x15\n" +
@@ -1881,7 +1889,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tcongested\x18\f \x01(\bR\tcongested\x12&\n" +
 	"\x0fbytes_in_flight\x18\r \x01(\x04R\rbytesInFlight\x12(\n" +
 	"\x10bytes_per_second\x18\x0e \x01(\x04R\x0ebytesPerSecond\x12\x12\n" +
-	"\x04full\x18\x0f \x01(\bR\x04full\x1aK\n" +
+	"\x04full\x18\x0f \x01(\bR\x04full\x12*\n" +
+	"\x11upload_found_full\x18\x15 \x01(\bR\x0fuploadFoundFull\x1aK\n" +
 	"\vByVerbEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.coppice.TrafficR\x05value:\x028\x01\"m\n" +

@@ -2004,8 +2004,9 @@ func (x *TrashItem) GetReplaced() bool {
 type SignUploadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WriteLease    *Lease                 `protobuf:"bytes,1,opt,name=write_lease,json=writeLease" json:"write_lease,omitempty"`
-	Chunks        []*Chunk               `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"`                      // up to MaxParts
-	ReadBack      bool                   `protobuf:"varint,5,opt,name=read_back,json=readBack" json:"read_back,omitempty"` // sign a GET of each whole object instead, for a writer who no longer has its bytes
+	Chunks        []*Chunk               `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"`                         // up to MaxParts
+	ReadBack      bool                   `protobuf:"varint,5,opt,name=read_back,json=readBack" json:"read_back,omitempty"`    // sign a GET of each whole object instead, for a writer who no longer has its bytes
+	FoundFull     bool                   `protobuf:"varint,6,opt,name=found_full,json=foundFull" json:"found_full,omitempty"` // The store had no room for a chunk. Only the server's status changes for that.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2057,6 +2058,13 @@ func (x *SignUploadRequest) GetChunks() []*Chunk {
 func (x *SignUploadRequest) GetReadBack() bool {
 	if x != nil {
 		return x.ReadBack
+	}
+	return false
+}
+
+func (x *SignUploadRequest) GetFoundFull() bool {
+	if x != nil {
+		return x.FoundFull
 	}
 	return false
 }
@@ -2274,12 +2282,14 @@ const file_api_tree_proto_rawDesc = "" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x10\n" +
 	"\x03who\x18\x05 \x01(\tR\x03who\x12$\n" +
 	"\x05entry\x18\x06 \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x1a\n" +
-	"\breplaced\x18\a \x01(\bR\breplaced\"\x89\x01\n" +
+	"\breplaced\x18\a \x01(\bR\breplaced\"\xa8\x01\n" +
 	"\x11SignUploadRequest\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\x12\x1b\n" +
-	"\tread_back\x18\x05 \x01(\bR\breadBack\"l\n" +
+	"\tread_back\x18\x05 \x01(\bR\breadBack\x12\x1d\n" +
+	"\n" +
+	"found_full\x18\x06 \x01(\bR\tfoundFull\"l\n" +
 	"\x12SignUploadResponse\x12*\n" +
 	"\x04puts\x18\x01 \x03(\v2\x16.coppice.SignedRequestR\x04puts\x12*\n" +
 	"\x04gets\x18\x05 \x03(\v2\x16.coppice.SignedRequestR\x04gets2\xa0\x03\n" +

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -214,7 +215,18 @@ func (wl *WriteLease) store(ctx context.Context, chunk *Chunk, data []byte) erro
 		trailer: index,
 		sign:    func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk, false) },
 	})
+	if errors.Is(err, ErrOverQuota) {
+		wl.reportFull(ctx, chunk)
+	}
 	return err
+}
+
+// reportFull tells a server that the store had no room for a chunk. The servers' own objects are smaller, so they may not know.
+func (wl *WriteLease) reportFull(ctx context.Context, chunk *Chunk) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	request := &api.SignUploadRequest{WriteLease: wl.lease.id, Chunks: []*Chunk{chunk}, FoundFull: true}
+	_, _ = unary(ctx, wl.lease.client, api.NewTreeClient, api.TreeClient.SignUpload, request) // The writer is told either way.
 }
 
 // fetch reads back a chunk that no file has yet.

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -177,6 +178,9 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	}
 	if _, err := commit.Lease(t.log.Catalog(ctx, state), req.GetWriteLease(), access.From(ctx).Name()); err != nil {
 		return nil, err
+	}
+	if req.GetFoundFull() {
+		s.uploadFoundFull.Store(new(time.Now()))
 	}
 	response := new(api.SignUploadResponse)
 	grants := s.grants(ctx)

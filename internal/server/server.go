@@ -110,7 +110,8 @@ type Server struct {
 	signable   chan struct{} // It is closed once the store has been asked about that.
 	latency    struct{ write, read metrics.Latency }
 
-	failedSaves failedSaves
+	failedSaves     failedSaves
+	uploadFoundFull atomic.Pointer[time.Time] // This is when a client last said that the store had no room for a chunk.
 }
 
 // core is the parts of a server that must know which tree it serves.

@@ -33,6 +33,8 @@ const (
 	reservePiece = 1 << 20
 	spaceEvery   = time.Second
 	spaceTimeout = time.Minute // This bounds each request.
+	// uploadFullMemory is how long the status repeats a client's word that the bucket is full. Nothing else rests on that word.
+	uploadFullMemory = 5 * time.Minute
 	// The pause between attempts to store the reserve again doubles from the one to the other.
 	firstRefillPause, maxRefillPause = 2 * time.Second, 5 * time.Minute
 )

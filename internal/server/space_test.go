@@ -70,3 +70,18 @@ func TestAFullBucketCanBeEmptied(t *testing.T) {
 		t.Error("the reserve is not back")
 	}
 }
+
+// Workers upload straight to the store, so no PUT of a server's finds the bucket full.
+func TestStatusTellsOfABucketThatIsTooFullForAChunk(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.RealTick, func(int, *server.NodeConfig) {})
+	c := cluster.Client()
+	must(t, cluster.Store.Control.SetFaults(t.Context(), fakestore.Faults{Capacity: 1 << 20}))
+	if _, err := c.Put(t.Context(), "/large", make([]byte, 2<<20), client.PutOptions{}); !errors.Is(err, client.ErrOverQuota) {
+		t.Fatalf("the upload gives %v", err)
+	}
+	do(t, c, "put /small")
+	if store := cluster.Status(0).GetStore(); !store.GetUploadFoundFull() {
+		t.Errorf("the status is {%v}", store)
+	}
+}

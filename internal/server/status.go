@@ -76,6 +76,9 @@ func (s *Server) describeStore() *api.StoreStatus {
 		Full:      s.full.Load(),
 		Congested: s.link.Congested(uplink.Urgent), BytesInFlight: uint64(inFlight), BytesPerSecond: uint64(delivered),
 	}
+	if last := s.uploadFoundFull.Load(); last != nil {
+		store.UploadFoundFull = time.Since(*last) < uploadFullMemory
+	}
 	if stats.PutError != nil {
 		store.PutError = strings.ToValidUTF8(stats.PutError.Error(), "?")
 	}

@@ -58,6 +58,7 @@ func TestJudge(t *testing.T) {
 			s.reports[0].Status.Writes = &api.WriteStatus{WaitingMs: 1000}
 		}},
 		{"b could not store a commit: silence", true, true, func(s *scene) { s.reports[1].Status.Writes = &api.WriteStatus{Failure: "silence"} }},
+		{"no room for an upload", false, true, func(s *scene) { s.reports[1].Status.Store.UploadFoundFull = true }},
 		{"the bucket is full", true, true, func(s *scene) { s.reports[1].Status.Store.Full = true }},
 		{"collection is off", false, true, func(s *scene) { s.reports[0].Status.CollectionOff = true }},
 		{"", false, true, func(s *scene) {

@@ -49,12 +49,13 @@ func examineWrites(s Server) Finding {
 }
 
 func (c Cluster) examineSpace() Finding {
-	if !c.any(func(s Server) bool { return s.Status.GetStore().GetFull() }) {
-		return fine
+	const advice = "Raise the bucket's quota, or delete files, empty the trash and run 'coppice gc'. Writes resume by themselves. " +
+		`See "A full bucket" in docs/operations.md.`
+	switch {
+	case c.any(func(s Server) bool { return s.Status.GetStore().GetFull() }):
+		return Finding{Grave: true, Problem: "the bucket is full, so only deletes are taken", Advice: advice}
+	case c.any(func(s Server) bool { return s.Status.GetStore().GetUploadFoundFull() }):
+		return Finding{Problem: "a client says that the bucket had no room for an upload in the last few minutes", Advice: advice}
 	}
-	return Finding{
-		Grave: true, Problem: "the bucket is full, so only deletes are taken",
-		Advice: "Raise the bucket's quota, or delete files, empty the trash and run 'coppice gc'. Writes resume by themselves. " +
-			`See "A full bucket" in docs/operations.md.`,
-	}
+	return fine
 }
