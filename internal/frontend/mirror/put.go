@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -109,16 +111,12 @@ func (p Putter) File(ctx context.Context, local, to string) error {
 		}
 	}
 	p.Progress.Total.Add(info.Size())
-	return p.file(ctx, local, to, p.options(info))
-}
-
-func (p Putter) file(ctx context.Context, local, to string, o client.PutOptions) error {
 	f, err := os.Open(local)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	return p.stream(ctx, f, to, o)
+	return p.stream(ctx, f, to, p.options(info))
 }
 
 func (p Putter) options(info fs.FileInfo) client.PutOptions {
@@ -130,7 +128,8 @@ func (p Putter) options(info fs.FileInfo) client.PutOptions {
 }
 
 // Tree copies a local directory, so that to holds what it holds. That takes
-// many transactions: after an error, some of the files may be there.
+// many transactions: after an error, some of the files may be there. Unless
+// that is ErrUnknown, Progress has counted them all, and no more will come.
 func (p Putter) Tree(ctx context.Context, local, to string) error {
 	if info, err := os.Stat(local); err != nil || !info.IsDir() {
 		return p.File(ctx, local, to)
@@ -139,12 +138,12 @@ func (p Putter) Tree(ctx context.Context, local, to string) error {
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, stopped := errgroup.WithContext(ctx)
 	group.SetLimit(parallelBatches)
-	w := &putWalk{Putter: p, ctx: ctx, group: group, large: make(chan struct{}, parallelLarge), tx: p.Client.Begin()}
+	w := &putWalk{Putter: p, ctx: ctx, stopped: stopped, group: group, large: make(chan struct{}, parallelLarge), tx: p.Client.Begin()}
 	err = filepath.WalkDir(local, func(name string, entry fs.DirEntry, err error) error {
 		relative, relErr := filepath.Rel(local, name)
-		if err := errors.Join(err, relErr, ctx.Err()); err != nil {
+		if err := errors.Join(err, relErr, stopped.Err()); err != nil {
 			return err
 		}
 		return w.visit(name, path.Join(to, filepath.ToSlash(relative)), entry)
@@ -152,19 +151,23 @@ func (p Putter) Tree(ctx context.Context, local, to string) error {
 	if err == nil {
 		w.flush()
 	}
-	if failure := group.Wait(); failure != nil {
-		return failure
+	failure := group.Wait()
+	if doubt := w.doubt.Load(); doubt != nil {
+		return doubt
 	}
-	return err
+	return cmp.Or(failure, err)
 }
 
 // putWalk gathers the entries of a walk into transactions. These run in any
 // order, so each makes the directories that it needs.
 type putWalk struct {
 	Putter
-	ctx   context.Context
-	group *errgroup.Group
-	large chan struct{}
+	ctx context.Context
+	// stopped ends at the first failure. That must not cancel a commit, whose outcome would then be unknown.
+	stopped context.Context
+	group   *errgroup.Group
+	large   chan struct{}
+	doubt   atomic.Pointer[api.Error] // If it is set, a write has ended in doubt, which says more than any refusal.
 
 	tx          *client.Tx
 	dir         string // the last that tx makes
@@ -209,10 +212,28 @@ func (w *putWalk) addLarge(local, to string, info fs.FileInfo) {
 	o.Parents = true
 	w.Progress.Total.Add(info.Size())
 	w.large <- struct{}{}
-	w.group.Go(func() error {
+	w.start(func() error {
 		defer func() { <-w.large }()
-		return w.file(w.ctx, local, to, o)
+		f, err := os.Open(local)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		return w.stream(w.ctx, stoppable{w.stopped, f}, to, o)
 	})
+}
+
+// stoppable is a reader that fails once ctx has ended. That stops an upload, but not its commit.
+type stoppable struct {
+	ctx context.Context
+	r   io.Reader
+}
+
+func (s stoppable) Read(p []byte) (int, error) {
+	if err := s.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return s.r.Read(p)
 }
 
 func (w *putWalk) addSmall(local, to string, info fs.FileInfo) error {
@@ -245,10 +266,23 @@ func (w *putWalk) flush() {
 	if tx.Len() == 0 {
 		return
 	}
-	w.group.Go(func() error {
+	w.start(func() error {
+		if err := w.stopped.Err(); err != nil {
+			return err
+		}
 		version, err := tx.Commit(w.ctx)
 		if err == nil {
 			w.Progress.done(files, version)
+		}
+		return err
+	})
+}
+
+func (w *putWalk) start(write func() error) {
+	w.group.Go(func() error {
+		err := write()
+		if errors.Is(err, client.ErrUnknown) {
+			w.doubt.Store(api.AsError(err))
 		}
 		return err
 	})
