@@ -75,11 +75,23 @@ func notInTrash(path string) error {
 // EmptyAllTrash discards for good what is in the trash now, and returns how many items that was.
 // It makes many writes, so after an error too it returns how many are known to be gone.
 func (c *Client) EmptyAllTrash(ctx context.Context) (int, error) {
+	// A listing that breaks goes on in a later state. What has been removed meanwhile is not the caller's to discard.
+	var last *TrashItem
+	for item, err := range c.ListTrash(ctx, TrashOptions{NewestFirst: true}) {
+		if err != nil {
+			return 0, err
+		}
+		last = item
+		break
+	}
 	var discarded atomic.Int64
 	writes := newManyWrites(parallelDiscards)
 	for item, err := range c.Trash(ctx) {
 		if err != nil {
 			writes.fail(err)
+			break
+		}
+		if item.Id > last.GetId() {
 			break
 		}
 		// One transaction each: an item may expire or be restored meanwhile.
