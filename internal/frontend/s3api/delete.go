@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -83,8 +84,8 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 		return p, invalid("A key cannot be empty.")
 	}
 	when := protocol.ObjectDeletePreconditions{IfMatchSize: id.Size, IfMatchLastModTime: id.LastModifiedTime}
-	if etag := aws.ToString(id.ETag); etag != "" && etag != "*" {
-		when.IfMatch = protocol.TrimEtag(&etag)
+	if id.ETag != nil && *id.ETag != "*" {
+		when.IfMatch = new(strings.Trim(*id.ETag, `"`)) // An empty one matches nothing.
 	}
 	outright := true // An empty folder is removed, which even a full store takes.
 	plan := func(s sight, tx *client.Tx) error {
