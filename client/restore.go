@@ -47,10 +47,18 @@ type Restored struct {
 // Of several items from one path only the newest can come back. With Since, which asks for all, that is ErrExists too.
 //
 // If a file was being written, what its writer has since saved to the trash comes back in place of the unfinished file.
+//
+// If what was at the path went to the trash with a directory above it, the error is ErrNotFound, and names that item.
 func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions) (Restored, error) {
 	found, err := c.lastRemoval(ctx, from, o.Since)
 	if err != nil {
 		return Restored{}, err
+	}
+	if err := c.checkAbove(ctx, from, found, o.Since); err != nil {
+		return Restored{}, err
+	}
+	if len(found.items)+len(found.late) == 0 {
+		return Restored{}, found.absence(from)
 	}
 	items := found.items
 	var result Restored
@@ -169,11 +177,57 @@ type removal struct {
 	items   map[string]*TrashItem // These come back. They are keyed by path.
 	late    map[string]*TrashItem // So do these, which their writers saved to the trash.
 	earlier []*TrashItem          // These have no place in the tree that the others make.
+
+	newest   *TrashItem // It is the newest of items.
+	replaced *TrashItem // It is the newest that was passed over because it was replaced, and not removed.
+}
+
+// absence is the error of a removal that has no items.
+func (r removal) absence(dir string) error {
+	if r.replaced == nil {
+		return notInTrash(dir)
+	}
+	return api.Errorf(ErrNotFound, dir, "nothing was removed from there, but the trash has what was replaced, such as item %s, from %s: restore that by its id", r.replaced.Id, r.replaced.Path)
+}
+
+// checkAbove fails if a path may have gone to the trash with a directory above it, after a removal or since a time.
+// The items of that removal, such as earlier versions and scratch files, must not pass for what was there last.
+func (c *Client) checkAbove(ctx context.Context, from string, r removal, since time.Time) error {
+	later := TrashOptions{Since: since}
+	if since.IsZero() && r.newest != nil {
+		parent, err := c.Stat(ctx, path.Dir(from))
+		if err == nil && parent.PathAttached <= r.newest.Version {
+			return nil // It has been there ever since.
+		}
+		later.After = r.newest.Id
+	}
+	var holder *TrashItem
+	for item, err := range c.ListTrash(ctx, later) {
+		if err != nil {
+			return err
+		}
+		if item.Path != from && api.Within(from, item.Path) && c.mayHold(ctx, item, from) {
+			holder = item
+		}
+	}
+	if holder == nil {
+		return nil
+	}
+	return api.Errorf(ErrNotFound, from, "%s has gone to the trash with all that was in it, as item %s: restore that by its id", holder.Path, holder.Id)
+}
+
+// mayHold reports whether an item has a file at or beneath a path that is below its own. Only the history can rule that out.
+func (c *Client) mayHold(ctx context.Context, item *TrashItem, below string) bool {
+	if item.Entry.GetKind() != api.Kind_DIRECTORY || item.Entry.GetFiles() == 0 {
+		return false
+	}
+	usage, err := c.At(item.Version-1).Usage(ctx, below)
+	return usage.Files > 0 || err != nil && !Absent(err)
 }
 
 func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (removal, error) {
 	r := removal{items: map[string]*TrashItem{}, late: map[string]*TrashItem{}}
-	var newest, oldest *TrashItem
+	var oldest *TrashItem
 	alone := false // Only the newest item comes back.
 	// Each listing looks back one pause from the oldest item so far, so none reads the rest of the trash.
 	for more := true; more; {
@@ -190,15 +244,19 @@ func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (
 				continue
 			}
 			isDir := item.Entry.GetKind() == api.Kind_DIRECTORY
-			whole := newest == nil && item.Path == dir && standsAlone(item) && (since.IsZero() || !isDir)
+			whole := r.newest == nil && item.Path == dir && standsAlone(item) && (since.IsZero() || !isDir)
 			if whole && !isDir && since.IsZero() {
-				r.items[dir] = item
+				r.items[dir], r.newest = item, item
 				return r, nil
 			}
 			if !whole && !alone && savedToTrash(item) && r.late[item.Path] == nil && belongs(item, r.items) {
 				r.late[item.Path] = item
 			}
-			if !whole && item.Replaced || newest != nil && since.IsZero() && item.Who != newest.Who {
+			if !whole && item.Replaced {
+				r.replaced = cmp.Or(r.replaced, item)
+				continue
+			}
+			if r.newest != nil && since.IsZero() && item.Who != r.newest.Who {
 				continue
 			}
 			switch {
@@ -209,14 +267,11 @@ func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (
 			}
 			oldest = item
 			more = true
-			if newest == nil {
-				newest, alone = item, whole
+			if r.newest == nil {
+				r.newest, alone = item, whole
 				break
 			}
 		}
-	}
-	if newest == nil && len(r.late) == 0 {
-		return removal{}, notInTrash(dir)
 	}
 	return r, nil
 }
