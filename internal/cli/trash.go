@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/client"
 )
@@ -23,8 +24,14 @@ func trashCommand() *cobra.Command {
 // sinceFlag adds --since, and returns the means to read it as a time, which is zero if it was not given.
 func sinceFlag(cmd *cobra.Command, usage string) func() time.Time {
 	ago := cmd.Flags().Duration("since", 0, usage)
+	checkFlags(cmd, func(flags *pflag.FlagSet) error {
+		if flags.Changed("since") && *ago <= 0 {
+			return errors.New("--since takes a length of time that is over zero, such as 2h")
+		}
+		return nil
+	})
 	return func() time.Time {
-		if *ago <= 0 {
+		if *ago == 0 {
 			return time.Time{}
 		}
 		return time.Now().Add(-*ago)
@@ -72,7 +79,8 @@ func trashRestoreCommand() *cobra.Command {
 An 'rm -rf' on a mount, or a delete by prefix through S3, leaves an item for each file. They all come back:
 the newest beneath PATH, and those that the same token removed before it with no pause of a minute or more.
 Of several items from one path, the newest comes back, and a directory that was removed whole comes back as it was then.
-Each item beneath PATH that so stays in the trash is named, with its ID. With --since, the exit code is then 4.`,
+Each item beneath PATH that so stays in the trash is named, with its ID. With --since, the exit code is then 4.
+If PATH went to the trash with a directory above it, nothing comes back, and that directory's item is named.`,
 		Example: "  coppice trash restore /runs/42\n  coppice trash restore /runs/42 /scratch/42\n  coppice trash restore --since 2h /runs",
 		Args:    cobra.RangeArgs(1, 2),
 	}
