@@ -100,7 +100,7 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 		case !p.folder:
 			tx.Remove(p.path, client.RemoveOptions{Only: api.Kind_FILE})
 		case outright && o.Files+o.Directories == 0 && o.Quota == nil:
-			tx.IfUnchanged(p.path, s.seen).Remove(p.path, client.RemoveOptions{Only: api.Kind_DIRECTORY, SkipTrash: true})
+			tx.IfUnchanged(p.path, s.seen).Remove(p.path, client.RemoveOptions{Only: api.Kind_DIRECTORY})
 		default:
 			tx.IfSame(p.path, s.seen).Update(p.path, client.Metadata{Attrs: map[string][]byte{labelAttr: nil, impliedAttr: {1}}})
 		}
