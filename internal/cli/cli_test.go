@@ -165,6 +165,9 @@ func (refuser) Session(stream api.Tree_SessionServer) error {
 func refusalOf(request *api.Request) *api.Response {
 	named := func(path string) *api.Error { return &api.Error{Code: api.Code(api.Code_value[path[1:]])} }
 	if stat := request.GetStat(); stat != nil {
+		if stat.Paths[0] == "/" {
+			return nil
+		}
 		return &api.Response{Id: request.Id, Response: &api.Response_Error{Error: named(stat.Paths[0])}}
 	}
 	if request.GetWrite().Ops[0].GetEmptyTrash() != nil {

@@ -75,7 +75,7 @@ func getCommand() *cobra.Command {
 		err := in.withProgress(path, func(progress *mirror.Progress) error {
 			getter := mirror.Getter{View: in.view, Progress: progress, Unfinished: *unfinished}
 			if *recursive {
-				return getter.Tree(in.ctx, path, local)
+				return hint(getter.Tree(in.ctx, path, local), client.ErrUnavailable, "LOCAL may have some of the files; run the command again")
 			}
 			return getter.File(in.ctx, path, local)
 		})
