@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -35,11 +36,26 @@ func mvCommand() *cobra.Command {
 	replace := cmd.Flags().Bool("replace", false, "replace a file with a file, or an empty directory with a directory; what was there goes to the trash")
 	force := cmd.Flags().Bool("force", false, "replace a file even if it is being written; it goes to the trash")
 	return clientCommand(cmd, func(in *invocation) error {
+		if err := in.checkSlash(); err != nil {
+			return err
+		}
 		version, err := in.client.Move(in.ctx, in.args[0], in.args[1], client.MoveOptions{Replace: *replace, Force: *force})
 		err = hint(err, client.ErrBusy, forceHint)
 		err = hint(err, client.ErrExists, "DST is the full new path, not a directory to move into; --replace replaces a file")
 		return in.wrote(object{"from": in.args[0], "path": in.args[1]}, version, err)
 	}, treePath)
+}
+
+// checkSlash refuses a DST that ends in a slash if SRC is no directory. Files that were meant to go into it would each take its name.
+func (in *invocation) checkSlash() error {
+	if !strings.HasSuffix(in.cmd.Flags().Arg(1), "/") {
+		return nil
+	}
+	info, err := in.view.Stat(in.ctx, in.args[0])
+	if err == nil && !info.IsDir() {
+		return usagef("DST must end in the file's new name")
+	}
+	return err
 }
 
 func cpCommand() *cobra.Command {
@@ -49,6 +65,9 @@ func cpCommand() *cobra.Command {
 		Example: "  coppice cp /runs/42 /scratch/42\n  coppice cp --at before-cleanup /runs/41 /scratch/41",
 		Args:    cobra.ExactArgs(2),
 	}, func(in *invocation) error {
+		if err := in.checkSlash(); err != nil {
+			return err
+		}
 		version, err := in.client.Copy(in.ctx, in.args[0], in.args[1], client.CopyOptions{From: in.view})
 		err = hint(err, client.ErrExists, "DST is the full new path, not a directory to copy into")
 		return in.wrote(object{"from": in.args[0], "path": in.args[1]}, version, err)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -67,6 +68,7 @@ func timedCommand(cmd *cobra.Command, run func(*invocation) error, kinds ...argu
 		fmt.Sprintf("give up after this long in all (default: when a request has had no answer for %v)", answerTimeout))
 	cmd.ValidArgsFunction = completeArguments(kinds)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		args = slices.Clone(args) // The flags keep them as they were given.
 		if err := checkArguments(args, kinds); err != nil {
 			return err
 		}

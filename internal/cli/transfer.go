@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"io"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -34,7 +35,9 @@ whether its producer failed, so if that matters, put the output elsewhere, check
 		if *recursive && args[0] == "-" {
 			return errors.New("-r needs a directory, not standard input")
 		}
-		if !*recursive && strings.HasSuffix(args[1], "/") {
+		local, err := os.Stat(args[0])
+		isFile := !*recursive || err == nil && !local.IsDir()
+		if isFile && strings.HasSuffix(args[1], "/") {
 			return errors.New("PATH must end in the new file's name")
 		}
 		return nil
