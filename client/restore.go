@@ -213,7 +213,7 @@ func (c *Client) checkAbove(ctx context.Context, from string, r removal, since t
 	if holder == nil {
 		return nil
 	}
-	return api.Errorf(ErrNotFound, from, "%s has gone to the trash with all that was in it, as item %s: restore that by its id", holder.Path, holder.Id)
+	return api.Errorf(ErrNotFound, from, "%s has gone to the trash with all that was in it, as item %s: restore that first", holder.Path, holder.Id)
 }
 
 // mayHold reports whether an item has a file at or beneath a path that is below its own. Only the history can rule that out.
