@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"io"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -34,7 +35,9 @@ whether its producer failed, so if that matters, put the output elsewhere, check
 		if *recursive && args[0] == "-" {
 			return errors.New("-r needs a directory, not standard input")
 		}
-		if !*recursive && strings.HasSuffix(args[1], "/") {
+		local, err := os.Stat(args[0])
+		isFile := !*recursive || err == nil && !local.IsDir()
+		if isFile && strings.HasSuffix(args[1], "/") {
 			return errors.New("PATH must end in the new file's name")
 		}
 		return nil
@@ -75,7 +78,7 @@ func getCommand() *cobra.Command {
 		err := in.withProgress(path, func(progress *mirror.Progress) error {
 			getter := mirror.Getter{View: in.view, Progress: progress, Unfinished: *unfinished}
 			if *recursive {
-				return getter.Tree(in.ctx, path, local)
+				return hint(getter.Tree(in.ctx, path, local), client.ErrUnavailable, "LOCAL may have some of the files; run the command again")
 			}
 			return getter.File(in.ctx, path, local)
 		})
