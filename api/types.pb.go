@@ -271,7 +271,9 @@ type Entry struct {
 	// A writer has marked the file and has not finished it. It may be alive or dead.
 	Unfinished bool `protobuf:"varint,20,opt,name=unfinished" json:"unfinished,omitempty"`
 	// A live writer of an unfinished file. Only a linearizable read tells of one.
-	Writer        *Holder `protobuf:"bytes,21,opt,name=writer" json:"writer,omitempty"`
+	Writer *Holder `protobuf:"bytes,21,opt,name=writer" json:"writer,omitempty"`
+	// How many of those who have not finished it have no live mark. Only a linearizable read counts them.
+	DeadWriters   uint64 `protobuf:"varint,22,opt,name=dead_writers,json=deadWriters" json:"dead_writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +425,13 @@ func (x *Entry) GetWriter() *Holder {
 		return x.Writer
 	}
 	return nil
+}
+
+func (x *Entry) GetDeadWriters() uint64 {
+	if x != nil {
+		return x.DeadWriters
+	}
+	return 0
 }
 
 // Holder is the client that has a lock or a mark.
@@ -839,7 +848,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\r.coppice.CodeR\x04code\x12\x0e\n" +
 	"\x02op\x18\x02 \x01(\tR\x02op\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xc9\x04\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xec\x04\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.coppice.KindR\x04kind\x12\x12\n" +
@@ -860,7 +869,8 @@ const file_api_types_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18\x14 \x01(\bR\n" +
 	"unfinished\x12'\n" +
-	"\x06writer\x18\x15 \x01(\v2\x0f.coppice.HolderR\x06writer\x1a8\n" +
+	"\x06writer\x18\x15 \x01(\v2\x0f.coppice.HolderR\x06writer\x12!\n" +
+	"\fdead_writers\x18\x16 \x01(\x04R\vdeadWriters\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

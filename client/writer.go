@@ -120,7 +120,7 @@ func (c *Client) OpenWriter(ctx context.Context, path string, o WriterOptions) (
 		return nil, api.Errorf(ErrInvalid, path, "it is not a file")
 	}
 	w := c.NewWriter(ctx, path, info.Version, int64(info.Size), o)
-	w.onPart = info.Unfinished && info.Writer == nil
+	w.onPart = info.DeadWriters > 0
 	return w, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/claims"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -91,10 +92,17 @@ func catalogOf(latest *commitlog.State) *catalog.Tree {
 	return new(latest.Catalog)
 }
 
-// addWriter tells who is writing the entry at path, if it is unfinished and latest is not nil.
-func addWriter(src block.Source, latest *catalog.Tree, path string, e *api.Entry) (err error) {
-	if latest != nil && e.GetUnfinished() {
-		e.Writer, err = claims.Writer(catalog.Open(src, *latest), path)
+// addWriter tells who is writing the file at path and how many have died at it, if e is unfinished and latest is not nil.
+func addWriter(src block.Source, latest *catalog.Tree, path string, file *namespace.Entry, e *api.Entry) error {
+	if latest == nil || !e.GetUnfinished() {
+		return nil
 	}
+	rows := catalog.Open(src, *latest)
+	live, err := claims.LiveMarks(rows, path)
+	if err != nil {
+		return err
+	}
+	e.DeadWriters = max(file.Writers(), live) - live
+	e.Writer, err = claims.Writer(rows, path)
 	return err
 }

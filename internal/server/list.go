@@ -120,7 +120,7 @@ func list(r namespace.Reader, of listed, req *api.ListRequest, budget namespace.
 		}
 		entry := e.Describe(e.Name)
 		if entry.GetUnfinished() {
-			if err := addWriter(r.Source, of.catalog, api.Join(req.GetPath(), e.Name), entry); err != nil {
+			if err := addWriter(r.Source, of.catalog, api.Join(req.GetPath(), e.Name), e.Entry, entry); err != nil {
 				return err
 			}
 		}

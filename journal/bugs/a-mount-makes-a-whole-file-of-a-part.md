@@ -21,8 +21,12 @@ Now every sighting of the same content renews that, and so does the close of a p
 So may a copy through a descriptor that was opened before the writer's close, if its source has been removed since: nothing then shows that it was finished.
 `TestACopyThroughADescriptorFromBeforeTheLastCloseIsWholeThoughItsSourceIsRemoved` is expected to fail.
 
-**Left open.** A file that had a live writer at the open is not known to be abandoned, even if another had died before, or that one dies later: `TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne` is expected to fail.
-A server names one live writer, and does not count the dead for a client. Keeping every such winner unfinished would bring back [a closed file that stays so](a-closed-file-stayed-unfinished.md).
+**A live writer hid a dead one.** A server named one live writer, and a client took a file that had one for a file with no dead ones. Now an entry also has `dead_writers`, which costs
+one more look into the catalog for an unfinished file. A mount reads it at the open, and whenever the file catches up, which is at least every 5 s. It leaves out its own mark while that has no claim.
+The SDK's `OpenWriter` had the same fault. Servers must be upgraded before clients, which find no dead writers on an older one. The tests are `TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne` and those of `dead_writers_test.go`.
+
+**Left open.** A writer who was alive at the mount's last look counts as alive: `TestAnEditThatWinsIsNotWholeIfAWriterDiesUnseen` is expected to fail. Once a file has been replaced or removed, nothing records what becomes of its writers.
+Keeping every such winner unfinished would bring back [a closed file that stays so](a-closed-file-stayed-unfinished.md).
 
 **What a mount cannot know.** A program that reads and writes, as `dd` does, names no source, and Linux sends no request for the copy of an empty file. Those copies are whole.
 Only refusing the read would stop that, and the [promises](../../docs/promises.md) let mounts read unfinished files.

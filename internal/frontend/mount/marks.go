@@ -60,8 +60,9 @@ type announcement struct {
 	wanted bool
 	// ofPart means that it has bytes of a file that was unfinished, so no close makes it whole.
 	ofPart bool
-	// onPart means that a dead writer had left it when it was opened. Its entry says so, but one that takes the name back, or goes to the trash, would not.
+	// onPart means that a dead writer has left bytes in it. Its entry says so, but one that takes the name back, or goes to the trash, would not.
 	onPart bool
+	dead   uint64       // This many other writers had died at it when it was opened, or last caught up.
 	mark   *client.Mark // Use markOf.
 	clones []openClone
 	// unclosed has the handles for writing that have had no flush, and so are certainly still open.
@@ -112,7 +113,8 @@ func (f *fileSystem) announce(n *node, handle uint64, wanted bool) {
 		a.sendable = new(atomic.Bool)
 		a.wanted = false
 		at := f.nodes.stateOf(n)
-		a.onPart = at.abandoned && at.attrs().size > 0
+		a.onPart = at.dead > 0 && at.attrs().size > 0
+		a.dead = at.dead
 	}
 	if a.awaitRelease > 0 {
 		a.awaitRelease = 0
@@ -122,6 +124,20 @@ func (f *fileSystem) announce(n *node, handle uint64, wanted bool) {
 	a.wanted = a.wanted || wanted
 	a.unclosed[handle] = true
 	a.uses++
+}
+
+// noteDeaths follows the writers who die while n is open for writing. This mount counts among them while its own mark is lost.
+func (f *fileSystem) noteDeaths(n *node, s sighting) {
+	if n.timer == nil || s.seen < f.nodes.stateOf(n).seen {
+		return
+	}
+	others := s.dead
+	mark := f.markOf(n)
+	if others > 0 && mark.Set() && (!mark.Live() || !s.live) {
+		others--
+	}
+	n.onPart = s.dead > 0 && (n.onPart || others > n.dead && s.saved.size > 0)
+	n.dead = others
 }
 
 // lockToClose is lockToSave for a close, and finds out whether that is the last.
@@ -271,6 +287,7 @@ func (f *fileSystem) finish(n *node) error {
 // Any other is counted by the old file, and must not take a dead writer's place in the new one.
 func (f *fileSystem) leaveReplaced(n *node) {
 	n.onPart = false
+	n.dead = 0
 	if mark := f.markOf(n); !mark.Live() {
 		mark.Forget()
 	}

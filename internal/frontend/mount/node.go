@@ -30,7 +30,8 @@ type sighting struct {
 	changed    uint64 // the version that last changed it
 	saved      attrs
 	unfinished bool
-	abandoned  bool      // It is unfinished, and has no live writer.
+	live       bool      // It has a live writer.
+	dead       uint64    // This many writers have left it unfinished.
 	allowed    allowance // Only statChild fills this in.
 }
 
@@ -38,7 +39,7 @@ func (f *fileSystem) sighting(path string, info client.Info) sighting {
 	return sighting{
 		place: place{path, info.Version}, attached: info.GetAttached(), above: info.PathAttached, changed: info.GetChanged(),
 		saved: attrsOf(info.Entry, f.owner), allowed: allowanceOf(info),
-		unfinished: info.GetUnfinished(), abandoned: info.GetUnfinished() && info.GetWriter() == nil,
+		unfinished: info.GetUnfinished(), live: info.GetWriter() != nil, dead: info.GetDeadWriters(),
 	}
 }
 
@@ -138,7 +139,8 @@ func (n *node) confirm(s sighting) {
 	}
 	at.place = s.place
 	at.attached = s.attached
-	at.abandoned = s.abandoned
+	at.live = s.live
+	at.dead = s.dead
 	if at.saved.isDir() || at.sameContent(s) {
 		at.saved = s.saved
 		at.unfinished = s.unfinished

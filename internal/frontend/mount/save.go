@@ -159,6 +159,7 @@ func (f *fileSystem) catchUp(n *node, s sighting) {
 	if n.writer != nil {
 		n.writer.Rebase(s.path, s.seen, int64(s.saved.size))
 	}
+	f.noteDeaths(n, s)
 	changed := !at.sameContent(s)
 	if changed {
 		n.dropStored()

@@ -651,7 +651,6 @@ func TestAnEditOfADeadWritersFileThatIsRemovedIsNotWholeInTheTrash(t *testing.T)
 }
 
 func TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne(t *testing.T) {
-	known.Bug(t)
 	r := newQuietRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")

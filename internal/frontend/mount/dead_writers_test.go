@@ -1,0 +1,94 @@
+//go:build linux
+
+package mount
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
+)
+
+// editBesideAWriter begins to edit a file that another client has marked.
+func (r *rig) editBesideAWriter(m mounted) (*os.File, *client.Mark) {
+	r.Helper()
+	r.replace("/f", "half a li")
+	mark, _, err := r.other.Mark(r.Context(), "/f", client.MarkOptions{})
+	r.ok(err)
+	return r.open(m.at("f"), 0, "H"), mark
+}
+
+func (r *rig) winsOverAReplacement(m mounted, file *os.File) {
+	r.Helper()
+	r.committed(r.other.Put(r.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+}
+
+func (m mounted) keepTrack() { m.fs.keepTrack(m.fs.nodes.beingWritten()[0]) }
+
+func TestAnEditThatWinsIsNotWholeIfAWriterWasSeenToDieAfterItsOpen(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	file, mark := r.editBesideAWriter(m)
+	r.ok(file.Sync())
+	mark.Abandon(t.Context())
+	m.keepTrack()
+	r.more(file, "A")
+	r.winsOverAReplacement(m, file)
+	r.holdsUnfinished("/f", "HAlf a li")
+}
+
+func TestAnEditThatWinsIsNotWholeIfAWriterDiesUnseen(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	file, mark := r.editBesideAWriter(m)
+	mark.Abandon(t.Context())
+	r.winsOverAReplacement(m, file)
+	r.holdsUnfinished("/f", "Half a li")
+}
+
+func TestAnEditThatWinsIsWholeIfTheDeadWritersFileHasBeenFinished(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "all of it")
+	file := r.open(m.at("f"), 0, "A")
+	r.committed(r.other.DeclareWhole(t.Context(), "/f"))
+	m.keepTrack()
+	r.winsOverAReplacement(m, file)
+	r.holds("/f", "All of it")
+}
+
+// The file is too deep for a claim, so it counts the mount as it would a dead writer.
+func TestAMountDoesNotTakeItselfForADeadWriter(t *testing.T) {
+	r := newQuietRig(t)
+	dir := strings.Repeat("/d", api.MaxClaimDepth)
+	r.replace(dir+"/f", "all ")
+	m := r.mount(Config{Root: dir})
+	file := r.open(m.at("f"), os.O_APPEND, "of it")
+	r.ok(file.Sync())
+	m.keepTrack()
+	r.committed(r.other.Remove(t.Context(), dir+"/f", client.RemoveOptions{}))
+	r.fails(file.Close(), syscall.ESTALE)
+	r.trashed(dir+"/f", "all of it")
+}
+
+func TestAnSDKEditThatReplacesIsNotWholeIfALiveWriterHidADeadOne(t *testing.T) {
+	r := newRig(t)
+	r.leaveUnfinished("/f", "half a li")
+	_, _, err := r.other.Mark(t.Context(), "/f", client.MarkOptions{})
+	r.ok(err)
+	w, err := r.other.OpenWriter(t.Context(), "/f", client.WriterOptions{})
+	r.ok(err)
+	defer w.Close()
+	_, err = w.WriteAt([]byte("H"), 0)
+	r.ok(err)
+	_, err = w.SaveTo(r.other.Begin(), "/copy", client.SaveOptions{Replace: true})
+	r.ok(err)
+	r.holdsUnfinished("/copy", "Half a li")
+}
