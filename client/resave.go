@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -20,7 +21,7 @@ import (
 // If treePath is empty, the changes go to the file that they were made to. If that no longer has its name,
 // a file that was written whole is put there, and any other goes to the trash. Changes to part of a file, and
 // appends, then fail with ErrConflict if another file has taken the name. But if a save in doubt may have made
-// a new file there, and nobody can tell any more, an empty file is taken for that one.
+// a new file there, and nobody can tell any more, an empty file with the same mode and attributes is taken for that one.
 //
 // Otherwise they go to treePath. If nothing is there, the whole file is made as its Writer showed it.
 // A file that is there is replaced by one that was written whole, and takes any other changes.
@@ -42,7 +43,7 @@ func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, erro
 	if err != nil {
 		return Saved{}, err
 	}
-	if err := c.voidStray(ctx, record); err != nil {
+	if err := c.voidStray(ctx, record, m); err != nil {
 		return Saved{}, err
 	}
 	if err := c.settleProgress(ctx, &record.progress); err != nil {
@@ -74,7 +75,7 @@ func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, erro
 }
 
 // voidStray sees to it that a save which is still on its way does not land on top of the kept changes.
-func (c *Client) voidStray(ctx context.Context, record *keptRecord) error {
+func (c *Client) voidStray(ctx context.Context, record *keptRecord, m Metadata) error {
 	d := record.Stray
 	if d == nil {
 		return nil
@@ -88,9 +89,11 @@ func (c *Client) voidStray(ctx context.Context, record *keptRecord) error {
 	}
 	onlyAppends := record.Cut == uncut && record.Least == 0
 	if onlyAppends && record.Seen == 0 && d.Path == record.Path {
-		record.Seen, err = c.madeByStray(ctx, d, outcome)
-		if err != nil {
-			return err
+		record.Seen = outcome.GetVersion() // If the stray was applied, it made the file that they are for.
+		if outcome == nil {
+			if err := c.adoptEmptyFile(ctx, record, m); err != nil {
+				return err
+			}
 		}
 	}
 	mayBeApplied := outcome != nil || d.unsettled != nil
@@ -98,20 +101,32 @@ func (c *Client) voidStray(ctx context.Context, record *keptRecord) error {
 	return nil
 }
 
-// madeByStray returns a version that has the new, empty file which a stray or one before it may have made, or else 0.
-// If it is another's after all, appends go to it as they would have on a mount.
-func (c *Client) madeByStray(ctx context.Context, d *doubt, outcome *api.Outcome) (uint64, error) {
-	if outcome != nil {
-		return outcome.GetVersion(), nil
-	}
-	info, err := c.Stat(ctx, string(d.Path))
+// adoptEmptyFile has the record name the new, empty file that a save before the stray, or one whose outcome is lost, may have made.
+// It may be another's after all. So it must have the mode and attributes that the save would give it, and no writer's place is taken there.
+func (c *Client) adoptEmptyFile(ctx context.Context, record *keptRecord, m Metadata) error {
+	info, err := c.Stat(ctx, string(record.Path))
 	if api.CodeOf(err).Transient() {
-		return 0, err
+		return err
 	}
 	if err != nil || info.Kind != api.Kind_FILE || info.Size > 0 {
-		return 0, nil
+		return nil
 	}
-	return info.Version, nil
+	own := record.Marked && info.PathAttached <= record.Since
+	if own || m.describes(info.Entry) {
+		record.Seen = info.Version
+		record.Uncounted = record.Uncounted || !own
+	}
+	return nil
+}
+
+// describes reports whether m would change nothing of e but its time.
+func (m Metadata) describes(e *Entry) bool {
+	for name, value := range m.Attrs {
+		if !bytes.Equal(e.Attrs[name], value) {
+			return false
+		}
+	}
+	return m.Mode == nil || *m.Mode == e.Mode
 }
 
 // settleProgress finds out whether the file counts the writer, if its Mark did not know. Where nobody can tell, it takes no other's place.

@@ -2,10 +2,12 @@ package clustertest
 
 import (
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -171,4 +173,48 @@ func TestAResaveFinishesForAWriterWhoseClaimIsStillLive(t *testing.T) {
 	abandoning.Wait()
 	ok(t, err)
 	wantUnfinished(t, c, "/out", false)
+}
+
+// The save in doubt never arrived, and the empty file is another's.
+func TestKeptAppendsDoNotTakeOverAnothersEmptyFile(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	other := cluster.Client()
+	own := client.Metadata{Mode: new(uint32(0o644)), Attrs: map[string][]byte{"owner": []byte("ann")}}
+	for path, theirs := range map[string]client.Metadata{
+		"/mode":  {Mode: new(uint32(0o600)), Attrs: own.Attrs},
+		"/owner": {Mode: own.Mode, Attrs: map[string][]byte{"owner": []byte("bob")}},
+	} {
+		var s saboteur
+		w := openWriter(t, dialWith(t, cluster, s.use), path)
+		saveInDoubt(t, w, &s, true)
+		ok(t, second(w.Append([]byte("line\n"))))
+		kept, err := w.Keep(t.TempDir(), path, own)
+		ok(t, errors.Join(err, w.Close()))
+		must(t)(other.Put(ctx, path, nil, client.PutOptions{Metadata: theirs}))
+
+		wantCode(t, second(other.Resave(ctx, kept, "")), client.ErrConflict)
+		wantFile(t, other, path, nil)
+	}
+}
+
+// The Writer's own empty file counted it. A dead writer's has taken its place.
+func TestKeptAppendsDoNotFinishAnothersEmptyFile(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	var s saboteur
+	c, other := dialWith(t, cluster, s.use), cluster.Client()
+	path := strings.Repeat("/d", api.MaxClaimDepth) + "/log"
+	put(t, c, path+"-beside")
+	w, mark := openWriter(t, c, path), c.NewMark()
+	must(t)(c.Begin().Put(path, nil, client.PutOptions{}).Mark(mark, path, false).Commit(ctx))
+	saveInDoubt(t, w, &s, true)
+	ok(t, second(w.Append([]byte("line\n"))))
+	w.NoteProgress(false, mark)
+	kept, err := w.Keep(t.TempDir(), path, client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+	must(t)(other.Begin().Put(path, nil, client.PutOptions{Replace: true}).Mark(other.NewMark(), path, false).Commit(ctx))
+
+	ok(t, second(other.Resave(ctx, kept, "")))
+	wantUnfinished(t, other, path, true)
 }

@@ -7,7 +7,9 @@
 
 **Fix.** The record also names the last other save in doubt (`Stray`), and `Resave` makes that void first. That includes its own earlier tries.
 A write that its client no longer waits for is now answered as stale, so that `Resave` need not wait for an outcome that has been dropped.
-If that save made the new, empty file, the kept appends now go to it. They were refused as if another file had taken the name. If its outcome has been dropped, they go to any empty file there.
+If that save made the new, empty file, the kept appends now go to it. They were refused as if another file had taken the name. If its outcome has been dropped, they go to an empty file there that has the mode and attributes which they would give it.
+At first any empty file would do. Another client's then got the kept file's owner and mode, and one that a dead writer had left was finished.
+Now a resave takes a writer's place only in a file that has been there since its own mark: `TestKeptAppendsDoNotTakeOverAnothersEmptyFile` and `TestKeptAppendsDoNotFinishAnothersEmptyFile`.
 
 **Tests.** `TestKeptAppendsGoToTheEmptyFileThatASaveInDoubtMade`, `TestKeptAppendsGoToTheEmptyFileOfASaveWhoseOutcomeWasDropped`, `TestASaveThatWasHeldUpDoesNotLandOnTopOfAResave` and `TestAResaveNeedsNoOutcomeOfASaveWithoutAppends` in `client/clustertest`.
 The random stories of a Writer now give each try at a resave an identity of its own.
