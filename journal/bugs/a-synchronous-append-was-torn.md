@@ -13,4 +13,7 @@
 **What cannot be mended.** A mount that may not trace the caller gets the same request for a first part as for a whole write of that length.
 It must save the one before it answers and must not save the other, so it saves: a torn append loses no byte.
 
-By reading, the second part never comes if the buffer's last page faults, or `RLIMIT_FSIZE` ends the write just there. That short write is then saved by the timer or the close, and not before it returns.
+**Afterwards.** The second part never comes if the buffer's last page faults, or `RLIMIT_FSIZE` ends the write just there, and it saved nothing if a quota refused it. That short write returned unsaved.
+Now the mount also reads the caller's limit and the next byte of its buffer, and a second part that is refused saves the first.
+The tests are `TestASynchronousAppendThatIsCutShortIsSavedWhenItReturns` and `TestASynchronousAppendThatEndsAtTheLimitOfAFilesSizeIsSavedWhenItReturns`.
+If the one save of both parts fails, Linux still reports the first as written. The program [hears of it when it sends the rest](a-synchronous-append-was-made-twice.md).

@@ -4,12 +4,15 @@ package mount
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -77,10 +80,35 @@ func (c caller) systemCall() systemCall {
 	return systemCall{registers: registers, path: path, reads: reads, exclusive: exclusive}
 }
 
-// lengthOfWrite returns how many bytes a thread has given to write or pwrite, or 0 if it is not seen to be in either.
-func (f *fileSystem) lengthOfWrite(thread uint32) uint64 {
+// secondPartFollows reports whether a request is seen to be the first of a write of at most maxRequest, which Linux will go on with.
+// It does not if the rest of the buffer cannot be read, or the file has reached the caller's limit.
+func (f *fileSystem) secondPartFollows(in *fuse.WriteIn) bool {
+	buffer, length := f.writeOf(in.Pid)
+	sent := uint64(in.Size)
+	if length <= sent || length > maxRequest || in.Offset+sent >= fileSizeLimit(in.Pid) {
+		return false
+	}
+	local := unix.Iovec{Base: new(byte)}
+	local.SetLen(1)
+	_, err := unix.ProcessVMReadv(int(in.Pid), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(buffer + sent), Len: 1}}, 0)
+	return !errors.Is(err, unix.EFAULT)
+}
+
+// fileSizeLimit returns a thread's RLIMIT_FSIZE. Unlike prlimit, /proc tells that of any user.
+func fileSizeLimit(thread uint32) uint64 {
+	limits, _ := os.ReadFile(fmt.Sprintf("/proc/%d/limits", thread))
+	_, line, _ := strings.Cut(string(limits), "Max file size")
+	var limit uint64
+	if _, err := fmt.Sscan(line, &limit); err != nil {
+		return math.MaxUint64
+	}
+	return limit
+}
+
+// writeOf returns what a thread has given to write or pwrite, or zeros if it is not seen to be in either.
+func (f *fileSystem) writeOf(thread uint32) (buffer, length uint64) {
 	if !f.seesCallers {
-		return 0
+		return 0, 0
 	}
 	name := fmt.Sprintf("/proc/%d/syscall", thread)
 	registers, _ := os.ReadFile(name)
@@ -89,12 +117,12 @@ func (f *fileSystem) lengthOfWrite(thread uint32) uint64 {
 		time.Sleep(time.Millisecond)
 		registers, _ = os.ReadFile(name)
 	}
-	var call, fd, buffer, length uint64
+	var call, fd uint64
 	_, err := fmt.Sscanf(string(registers), "%d %v %v %v", &call, &fd, &buffer, &length)
 	if err != nil || call != unix.SYS_WRITE && call != unix.SYS_PWRITE64 {
-		return 0
+		return 0, 0
 	}
-	return length
+	return buffer, length
 }
 
 func (c caller) readRegisters() string {

@@ -32,6 +32,7 @@ func useOf(handle uint64) uint64 { return handle & (1<<useBits - 1) }
 type content struct {
 	handles int
 	openers map[uint64]opener // by handle
+	unheard map[uint64]error  // The next append through each of these handles fails so. See noteUnheard.
 	readers int               // The handles that may read.
 	cached  bool              // The kernel may have pages of it.
 	// refreshed is the last change of the file for which a lock has had the kernel drop its pages.
@@ -318,6 +319,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	n.handles--
 	delete(n.unclosed, in.Fh)
 	delete(n.openers, in.Fh)
+	delete(n.unheard, in.Fh)
 	if mayRead(in.Flags) {
 		n.readers--
 	}

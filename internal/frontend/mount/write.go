@@ -38,18 +38,28 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 	}
 	// Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
 	synchronous := pastCache && in.Flags&syscall.O_DSYNC != 0
-	if synchronous && maybeSplit {
-		whole := f.lengthOfWrite(in.Pid)
-		synchronous = whole <= uint64(len(data)) || whole > maxRequest // Otherwise the second part saves both.
-	}
+	firstOfTwo := synchronous && maybeSplit && f.secondPartFollows(in) // The second saves both.
 	n.mu.Lock()
 	n.users.add(in.Pid)
-	offset, err := f.write(n, data, offset, appending)
+	var err error
+	if appending {
+		err = n.unheard[in.Fh]
+		delete(n.unheard, in.Fh)
+	}
+	if err == nil {
+		offset, err = f.write(n, data, offset, appending)
+	}
 	if err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		f.dropPrivileges(n)
 	}
-	if err == nil && synchronous {
+	if synchronous && err != nil && n.split.waiting.Load() != nil {
+		_ = f.sync(n) // The program is told that the first part has been written.
+	}
+	if synchronous && err == nil && !firstOfTwo {
 		err = f.sync(n)
+		if err != nil && appending {
+			f.noteUnheard(n, in, err)
+		}
 	}
 	n.mu.Unlock()
 	if maybeSplit {
@@ -64,6 +74,18 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 		return 0, f.status(err)
 	}
 	return uint32(len(data)), fuse.OK
+}
+
+// noteUnheard follows an append whose save has failed, under n's mu. If that is not the first request of a write, Linux drops the
+// error and reports a short write. The program then sends the rest again, which the Writer has already, so that must fail instead.
+func (f *fileSystem) noteUnheard(n *node, in *fuse.WriteIn, err error) {
+	if _, length := f.writeOf(in.Pid); length == uint64(in.Size) {
+		return
+	}
+	if n.unheard == nil {
+		n.unheard = map[uint64]error{}
+	}
+	n.unheard[in.Fh] = err
 }
 
 // dropPages empties the page cache under a write that bypasses it, which not
