@@ -268,14 +268,18 @@ func (c *Client) untouchedSince(ctx context.Context, path string, since uint64) 
 	case since == 0: // A watch would take this for now.
 		return false, nil
 	}
-	writes := func(e *Event) bool {
+	return c.lacksEvents(ctx, path, since, now.Version, func(e *Event) bool {
 		return e.GetPath() == path && (e.GetType() == api.Event_PUT || e.GetType() == api.Event_PATCH)
-	}
+	})
+}
+
+// lacksEvents reports whether the history of path has no such event after one version, and at least until another.
+func (c *Client) lacksEvents(ctx context.Context, path string, since, until uint64, such func(*Event) bool) (bool, error) {
 	for page, err := range c.WatchPages(ctx, path, since) {
-		if err != nil || slices.ContainsFunc(page.GetEvents(), writes) {
+		if err != nil || slices.ContainsFunc(page.GetEvents(), such) {
 			return false, err
 		}
-		if page.GetThrough() >= now.Version {
+		if page.GetThrough() >= until {
 			break
 		}
 	}

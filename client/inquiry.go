@@ -138,7 +138,7 @@ func (m *Mark) settle(ctx context.Context) error {
 	known := !u.forgotten
 	if u.forgotten {
 		var err error
-		known, err = c.unchangedSince(ctx, u.path, u.sent.Since)
+		known, err = c.sameWritersSince(ctx, u.path, u.sent.Since)
 		if err != nil {
 			return err
 		}
@@ -147,13 +147,20 @@ func (m *Mark) settle(ctx context.Context) error {
 	return nil
 }
 
-// unchangedSince reports whether it is certain that the file at path, with its count of writers, is as it was at a version.
-func (c *Client) unchangedSince(ctx context.Context, path string, since uint64) (bool, error) {
+// sameWritersSince reports whether it is certain that the file at path has counted the same writers ever since a version.
+// Each change of the count is an update in the history, which others' writes and appends are not.
+func (c *Client) sameWritersSince(ctx context.Context, path string, since uint64) (bool, error) {
 	now, err := c.Stat(ctx, path)
+	same := err == nil && now.PathAttached <= since
+	if same && now.Changed > since {
+		same, err = c.lacksEvents(ctx, path, since, now.Version, func(e *Event) bool {
+			return e.GetPath() == path && e.GetType() != api.Event_PATCH
+		})
+	}
 	if api.CodeOf(err).Transient() {
 		return false, err
 	}
-	return err == nil && max(now.Changed, now.PathAttached) <= since, nil
+	return same, nil
 }
 
 // learn takes in the answer about the change in doubt. If that is not known, the writer takes nobody's place, and may leave its own behind.

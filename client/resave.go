@@ -140,7 +140,7 @@ func (c *Client) settleProgress(ctx context.Context, p *progress) error {
 		return api.Errorf(ErrUnknown, string(d.Path), "an earlier change of its mark may have been applied, or may yet be: %v", err)
 	}
 	if d.forgotten && p.Marked {
-		p.Marked, err = c.unchangedSince(ctx, string(d.Path), d.Since)
+		p.Marked, err = c.sameWritersSince(ctx, string(d.Path), d.Since)
 		if err != nil {
 			return err
 		}

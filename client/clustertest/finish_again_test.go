@@ -89,6 +89,40 @@ func TestAFinishWhoseOutcomeIsForgottenFinishesForNoOther(t *testing.T) {
 	}
 }
 
+// Another appends during the outage. The history shows whether anything else has happened to the file.
+func TestAFinishWhoseOutcomeIsForgottenIsRepeatedOnlyIfNoCountHasChanged(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var checks []func()
+	for story := range 4 {
+		loseWrite, dead := story&1 != 0, story&2 != 0
+		var s saboteur
+		c := dialWith(t, cluster, s.use)
+		path := fmt.Sprint(strings.Repeat("/d", api.MaxClaimDepth), "/", story)
+		line := &api.Patch{Path: path, Edits: []*api.Edit{{Append: true, Content: &api.Edit_Data{Data: []byte("line")}}}}
+		put(t, c, path)
+		if dead {
+			must(t)(c.Begin().Mark(c.NewMark(), path, false).Commit(ctx))
+		}
+		m := c.NewMark()
+		must(t)(c.Begin().Mark(m, path, false).Commit(ctx))
+		s.mu.Lock()
+		s.answers = []api.Code{client.ErrUnknown, client.ErrDenied, client.ErrDenied}
+		s.loseWrite = loseWrite
+		s.mu.Unlock()
+		wantCode(t, second(c.Begin().Patch(line).Finish(m, path, false).Commit(ctx)), client.ErrUnknown)
+		must(t)(cluster.Client().Begin().Patch(line).Commit(ctx))
+		checks = append(checks, func() {
+			must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
+			wantUnfinished(t, c, path, dead)
+		})
+	}
+	forgetOutcomes(t, cluster)
+	for _, check := range checks {
+		check()
+	}
+}
+
 func TestAFinishThatWasLostAndForgottenFinishesAFileThatHasChanged(t *testing.T) {
 	known.Bug(t)
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()

@@ -12,7 +12,8 @@ If a file is kept before then, its record names the write, and `Resave` asks.
 **Tests.** `TestAFinishThatIsRepeatedDoesNotFinishForADeadWriter` and the random stories of `TestAFileCountsItsWriterOnceUnderFaults`, in `client/clustertest`.
 
 **Cost.** One more write after such an outcome, for which the client's next saves wait. If an outage lasts so long that the outcome is forgotten,
-and the file has changed since, the writer takes nobody's place. A whole file may then stay unfinished until `coppice finish`.
+the history is asked. If that has only patches of the file since, such as others' appends, no count has changed and the write was not applied: `TestAFinishWhoseOutcomeIsForgottenIsRepeatedOnlyIfNoCountHasChanged`.
+Otherwise the writer takes nobody's place, since the event of its own finish is like that of another's, or of a `chmod`. A whole file may then stay unfinished until `coppice finish`.
 `TestAFinishThatWasLostAndForgottenFinishesAFileThatHasChanged` shows that, and is expected to fail.
 
 **What failed.** At first the client asked until it had an answer, and so one whose token had expired waited for ever: `TestAMarkInDoubtHoldsUpNobodyWhoseTokenIsDenied`.
