@@ -18,8 +18,8 @@ Now every sighting of the same content renews that, and so does the close of a p
 `TestACopyOfAFileThatWasOpenedWholeIsNotWholeOnceItShowsHalfAnAppend` and `TestACopyOfAFileThatWasLongOpenIsWholeThoughThatIsRemovedMeanwhile`.
 
 **Cost.** Such a copy waits 2 s for its source to be finished, and takes two more commits. A copy of a file that another process still has open needs `coppice finish`, even if nothing more was to come.
-So may a copy through a descriptor that was opened before the writer's close, if its source has been removed since: nothing then shows that it was finished.
-`TestACopyThroughADescriptorFromBeforeTheLastCloseIsWholeThoughItsSourceIsRemoved` is expected to fail.
+So did a copy through a descriptor that was opened before the writer's close, if its source had been removed or replaced since. The mount now finds the last version that had the source, in the history, and goes by that.
+The tests are `TestACopyThroughADescriptorFromBeforeTheLastCloseIsWholeThoughItsSourceIsRemoved` and `TestACopyOfAFileThatHasLeftTheTreeIsWholeOnlyIfItWasFinishedAsItIsShown`.
 
 **A live writer hid a dead one.** A server named one live writer, and a client took a file that had one for a file with no dead ones. Now an entry also has `dead_writers`, which costs
 one more look into the catalog for an unfinished file. A mount reads it at the open, and whenever the file catches up, which is at least every 5 s. It leaves out its own mark while that has no claim.

@@ -3,6 +3,8 @@
 package mount
 
 import (
+	"errors"
+	"io"
 	"os"
 	"strings"
 	"syscall"
@@ -91,4 +93,36 @@ func TestAnSDKEditThatReplacesIsNotWholeIfALiveWriterHidADeadOne(t *testing.T) {
 	_, err = w.SaveTo(r.other.Begin(), "/copy", client.SaveOptions{Replace: true})
 	r.ok(err)
 	r.holdsUnfinished("/copy", "Half a li")
+}
+
+func TestACopyOfAFileThatHasLeftTheTreeIsWholeOnlyIfItWasFinishedAsItIsShown(t *testing.T) {
+	for name, c := range map[string]struct {
+		before func(r *rig)
+		whole  bool
+	}{
+		"unfinished": {before: func(*rig) {}},
+		"finished":   {before: func(r *rig) { r.committed(r.other.DeclareWhole(r.Context(), "/f")) }, whole: true},
+		"finished with more": {before: func(r *rig) {
+			more := &api.Edit{Append: true, Content: &api.Edit_Data{Data: []byte("more")}}
+			r.committed(r.other.Begin().Patch(&api.Patch{Path: "/f", Edits: []*api.Edit{more}}).Commit(r.Context()))
+			r.committed(r.other.DeclareWhole(r.Context(), "/f"))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newQuietRig(t)
+			m := r.mount(Config{})
+			r.leaveUnfinished("/f", "some")
+			source, target := r.openToRead(m.at("f")), r.open(m.at("copy"), os.O_CREATE, "")
+			c.before(r)
+			r.moves("/f", "/moved")
+			r.replace("/moved", "same")
+			_, err := io.Copy(target, source)
+			r.ok(errors.Join(err, target.Close()))
+			if c.whole {
+				r.holds("/copy", "some")
+			} else {
+				r.holdsUnfinished("/copy", "some")
+			}
+		})
+	}
 }

@@ -62,6 +62,29 @@ func (f *fileSystem) trace(from place) (fate, error) {
 	return start.after(events), err
 }
 
+// lastSighting returns an entry that has left the tree from a place, as the last version that had it there shows it.
+func (f *fileSystem) lastSighting(from place) (sighting, error) {
+	newest, err := f.view.Stat(f.ctx, from.path)
+	if err != nil && !client.Absent(err) {
+		return sighting{}, err
+	}
+	if from.holds(newest) {
+		return sighting{}, errLost // Only this mount has given it up, so no event would end the search.
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, traceTimeout)
+	defer cancel()
+	if _, err := f.Client.At(from.seen).Stat(ctx, from.path); err != nil {
+		return sighting{}, err // It left in the version that made it.
+	}
+	start := fate{place: from}
+	version, _, err := f.firstEvents(ctx, from, func(events []*client.Event) bool { return start.after(events) != start })
+	if err != nil {
+		return sighting{}, err
+	}
+	info, err := f.Client.At(version-1).Stat(ctx, from.path)
+	return f.sighting(from.path, info), err
+}
+
 // traceMark finds a file that the history no longer tells of, by its mark, which the servers move with it.
 // A mark also stays on a file that this mount has put in n's place, so the file must be as n last saw it.
 func (f *fileSystem) traceMark(n *node) (fate, error) {

@@ -707,7 +707,6 @@ func TestACopyOfAFileThatWasLongOpenIsWholeThoughThatIsRemovedMeanwhile(t *testi
 }
 
 func TestACopyThroughADescriptorFromBeforeTheLastCloseIsWholeThoughItsSourceIsRemoved(t *testing.T) {
-	known.Bug(t)
 	r := newQuietRig(t)
 	m := r.mount(Config{})
 	file, _ := r.openMarked(m, "f", "all of it")

@@ -206,6 +206,9 @@ func (f *fileSystem) showsPart(thread uint32, n *node) (bool, error) {
 	}
 	f.view.AwaitFinish(f.ctx, at.path)
 	s, err := f.locate(n)
+	if last := f.nodes.stateOf(n); err != nil && last.gone != nil {
+		s, err = f.lastSighting(last.place)
+	}
 	if api.CodeOf(err).Transient() {
 		return false, err
 	}
