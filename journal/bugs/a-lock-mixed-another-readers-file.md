@@ -30,9 +30,17 @@ Every handle that only reads was also made to bypass the cache, since nothing sa
 then passes, because its locker only reads. But a locker that maps the file, or may write it, still fills the pages that all share, and all still share one size. Before Linux 6.6 no reader could have a shared mapping.
 And on a file of 256 MiB that had been read before, a random read of 4 KiB took 930 µs instead of 2.6, reading on in steps of 4 KiB gave 64 MiB/s instead of 1,700, and in steps of 128 KiB 850 instead of 5,000. It was not kept.
 
+Then a lookup for an open that only reads was given a new node whenever the old one had an unlocked reader and no writer. That is seven lines. Without `--cache`, both tests that are expected to fail then pass:
+the locker reads the new bytes, and the reader keeps the old, in a mapping too. It was not kept, since it harms files that nobody locks or changes elsewhere:
+- Linux allows a name one inode, so the second open unhashes the name of the first. `/proc/PID/fd` then showed the first reader's file as `f (deleted)`, and programs find their own files that way. No answer of the mount can prevent that.
+- The first reader no longer saw a write on its own mount, even after `fsync`. One node with several ids could mend that, but not for a shared mapping.
+- Readers that are open at once each had their own pages. The second read of 64 MiB took 91 ms instead of 24, and ten jobs would keep ten copies of a reference in memory.
+
+Nor is it complete: with `--cache` no lookup comes, a locker that may write joins the reader's node, and two opens can both look the name up before either has a handle.
+
 **Argued, not built.**
 - A stored file for each handle does not help by itself, since the kernel serves cached pages to all.
   With the bypass, `read` would keep its version. But `fstat` names no handle, so a reader that goes by the size would take a part of the old file for all of it.
-- A node for each open is exact, for mappings too. But the processes of one machine would no longer share one cached copy of a reference, nor see each
-  other's writes unless the mount carried those from node to node.
+- The kernel names the handle when it asks for attributes before a read, so each could be told its own version's size and time, and the kernel would drop the other's pages.
+  But nothing tells the mount when that read has ended. Two at once would mix, and the locker too could then be given old bytes.
 - Refusing the lock beside any reader would fail all jobs that have opened one lock file, as soon as one of them rewrites it.
