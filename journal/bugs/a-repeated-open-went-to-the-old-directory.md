@@ -15,6 +15,10 @@ a file where a directory now is. Both are errors, and end when the cache's time 
 **Tried.** If the kernel may not remember files, `ENOTDIR` goes. But a `stat` of each of 200 listed files then takes 200 requests, which is what `--cache` is there to save.
 Checking every lookup of an unseen caller was only argued: it would use up the one retry that an open has, and sparing the next open its check could give stale bytes.
 
+Next the mount remembered files in the kernel's place, and answered from memory if `/proc` showed a `stat` or an open whose path ends at that name. `ENOTDIR` goes, with no more requests to servers for those calls.
+But a cached `stat` took 129 µs instead of 1.4, every other call that names a file asks a server, and a mount that may not trace its callers keeps the bug. It was not kept.
+For `EEXIST`, a lookup of a name that the kernel should still have had was taken for an exclusive create. That did not mend the test, and cannot help where the kernel has never had the name.
+
 **Test.** `mount.TestWithACacheTheSameCreateFollowsEachNewDirectory`, `TestWithACacheTheSameOpenFindsWhatOnlyTheNewestDirectoryHas` and
 `TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside`, and `TestWithACacheAnExclusiveCreateIsNotRefusedForAnOpenFileThatWasMovedAside`.
 `TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile` and

@@ -1,0 +1,35 @@
+//go:build linux
+
+package mount
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
+)
+
+func TestARemovedFileIsSavedToTheTrashThoughItsLastSaveHasLeftTheHistory(t *testing.T) {
+	known.Bug(t)
+	r := newForgetfulRig(t)
+	m := r.mount(Config{})
+	file, n := r.openMarked(m, "f", "first ")
+	r.unseenBy(n, func() {})
+	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
+	r.more(file, "second")
+	r.fails(file.Close(), syscall.ESTALE)
+	r.trashed("/f", "first second")
+}
+
+func TestAnUnmarkedFileFollowsAMoveThatHasLeftTheHistory(t *testing.T) {
+	known.Bug(t)
+	r := newForgetfulRig(t)
+	m := r.mount(Config{})
+	r.replace("/f", "old")
+	file := r.open(m.at("f"), 0, "")
+	r.unseenBy(m.fs.nodes.beingWritten()[0], func() { r.moves("/f", "/moved") })
+	r.more(file, "new")
+	r.ok(file.Close())
+	r.comesToHold("/moved", "new")
+}
