@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,19 +65,22 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 	if !dir.IsDir() {
 		return &api.Error{Code: api.Code_NOT_DIRECTORY, Path: req.GetPath()}
 	}
-	of := listed{version: v.Number, dir: dir.Entry, catalog: catalogOf(latest)}
-	memory := access.From(ctx).NewHolding()
+	of := v.Part(dir.Entry)
+	of.Catalog = catalogOf(latest)
+	memory, kept := access.From(ctx).NewHolding(), access.From(ctx).NewHolding()
 	defer memory.Close()
+	defer kept.Close()
+	keep := keeper(kept, of)
 	// Sending a page, which encodes it, takes as long as filling one.
 	for page, err := range readahead.By(ctx, 2, func(ctx context.Context) iter.Seq2[*api.Page, error] {
 		return func(yield func(*api.Page, error) bool) {
-			if err := list(t.streamingReader(ctx), of, req, memory, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
+			if err := list(t.streamingReader(ctx), of, req, memory, keep, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
 				yield(nil, err)
 			}
 		}
 	}) {
 		if err != nil {
-			return t.explain(ctx, req.GetAt(), of.version, err)
+			return t.explain(ctx, req.GetAt(), of.Number, err)
 		}
 		if err := stream.Send(page); err != nil {
 			return err
@@ -98,21 +102,30 @@ func checkCursor(req *api.ListRequest) error {
 	return nil
 }
 
-// listed is all that a listing keeps of its version. It goes at its caller's pace, and the version itself would keep a whole tail alive.
-type listed struct {
-	version uint64
-	dir     *namespace.Entry
-	catalog *catalog.Tree // It is set for a linearizable listing alone.
+// keeper returns what a call must do before each page that is not its last, since its caller may then take any time.
+// The first time, that charges for the parts that the call keeps. Most calls have one page, and so are neither weighed nor refused.
+func keeper(memory *access.Holding, parts ...commitlog.Part) func() error {
+	return sync.OnceValue(func() error {
+		for _, part := range parts {
+			if err := memory.KeepTail(part.Weight); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
-func list(r namespace.Reader, of listed, req *api.ListRequest, budget namespace.Budget, send func(*api.Page) bool) error {
-	page, size, count := &api.Page{Version: of.version}, 0, uint64(0)
-	for e, err := range r.List(of.dir, namespace.Listing{After: req.GetAfter(), Recursive: req.GetRecursive(), Budget: budget}) {
+func list(r namespace.Reader, of commitlog.Part, req *api.ListRequest, budget namespace.Budget, keep func() error, send func(*api.Page) bool) error {
+	page, size, count := &api.Page{Version: of.Number}, 0, uint64(0)
+	for e, err := range r.List(of.Entry, namespace.Listing{After: req.GetAfter(), Recursive: req.GetRecursive(), Budget: budget}) {
 		if err != nil {
 			return err
 		}
 		if size >= pageBytes {
-			next := &api.Page{Version: of.version, Entries: make([]*api.Entry, 0, len(page.Entries))}
+			if err := keep(); err != nil {
+				return err
+			}
+			next := &api.Page{Version: of.Number, Entries: make([]*api.Entry, 0, len(page.Entries))}
 			if !send(page) {
 				return nil
 			}
@@ -120,7 +133,7 @@ func list(r namespace.Reader, of listed, req *api.ListRequest, budget namespace.
 		}
 		entry := e.Describe(e.Name)
 		if entry.GetUnfinished() {
-			if err := addWriter(r.Source, of.catalog, api.Join(req.GetPath(), e.Name), entry); err != nil {
+			if err := addWriter(r.Source, of.Catalog, api.Join(req.GetPath(), e.Name), entry); err != nil {
 				return err
 			}
 		}
@@ -171,13 +184,19 @@ func diff(r namespace.Reader, from, to *commitlog.Version, path string, stream a
 		return absent
 	}
 	page, size := &api.Differences{From: from.Number, To: to.Number}, 0
-	memory := access.From(stream.Context()).NewHolding()
+	pass := access.From(stream.Context())
+	memory, kept := pass.NewHolding(), pass.NewHolding()
 	defer memory.Close()
+	defer kept.Close()
+	keep := keeper(kept, from.Part(before.Entry), to.Part(after.Entry))
 	for d, err := range r.DiffWithin(memory, path, before.Entry, after.Entry) {
 		if err != nil {
 			return err
 		}
 		if size >= pageBytes || d.Pulse() { // even an empty page finds out that its caller has gone, or its token
+			if err := keep(); err != nil {
+				return err
+			}
 			if err := stream.Send(page); err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/trash"
+	"github.com/coppicefs/coppice/internal/engine/access"
 )
 
 // trashPulse is how many items a listing looks at between signs of life. All of them may be filtered out.
@@ -29,6 +30,13 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 	state, err := t.replica.Latest(ctx)
 	if err != nil {
 		return err
+	}
+	kept := access.From(ctx).NewHolding()
+	defer kept.Close()
+	if req.GetId() == "" { // The recent items can hold any part of the tail.
+		if err := kept.KeepTail(func(int64) int64 { return int64(state.TailWeight) }); err != nil {
+			return err
+		}
 	}
 	reader := t.trashReader(ctx)
 	if since := req.GetSinceMs(); since > 0 {

@@ -15,6 +15,7 @@
 package btree
 
 import (
+	"iter"
 	"sync/atomic"
 
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -174,4 +175,22 @@ func (r Reader[V]) Root(t Tree[V]) (Node[V], error) {
 		return Node[V]{Children: n.leaves()}, nil
 	}
 	return Node[V]{n.keys, nil, n.children, n.insertBuffer.fingerprints}, nil
+}
+
+// InMemory yields the nodes of t that are in no block. It loads nothing.
+func (t Tree[V]) InMemory() iter.Seq[Node[V]] {
+	return func(yield func(Node[V]) bool) {
+		for left := []Tree[V]{t}; len(left) > 0; {
+			next := left[len(left)-1]
+			left = left[:len(left)-1]
+			if !next.Dirty() {
+				continue
+			}
+			node, _ := Reader[V]{}.Root(next) // An unknown node holds nothing.
+			if !yield(node) {
+				return
+			}
+			left = append(left, node.Children...)
+		}
+	}
 }

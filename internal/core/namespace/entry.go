@@ -89,6 +89,9 @@ func (e *Entry) Kind() api.Kind {
 	return api.Kind_FILE
 }
 
+// StringBytes returns the length of the data and attributes that e holds itself.
+func (e *Entry) StringBytes() int { return len(e.Data) + len(e.extra().Attrs) }
+
 func (e *Entry) extra() Extra {
 	if e.Extra == nil {
 		return Extra{}

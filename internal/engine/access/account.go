@@ -260,6 +260,20 @@ func (h *Holding) TakePiece(bytes int64, needed bool) (int64, error) {
 	return 0, a.memory.refusal
 }
 
+// KeepTail charges for what a call keeps of a tail, which weigh is to count up to some bound. Like a piece of the log, that cannot be split,
+// and counts for no more than is sure to fit some day. Its limit is above that of Want and below that of Need, so such calls stop no others.
+func (h *Holding) KeepTail(weigh func(most int64) int64) error {
+	if h == nil {
+		return nil
+	}
+	limit := h.account.memory.limit
+	bytes := min(weigh(limit/8), limit/8)
+	if refusal := h.takeUpTo(bytes, limit-limit/4); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
 // Force charges bytes that are held already, such as those of a refusal. It
 // fails if the token is far over its limit, and the caller must then close.
 func (h *Holding) Force(bytes int64) *api.Error {

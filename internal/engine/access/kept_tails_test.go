@@ -7,7 +7,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // These calls have far more to send than their connection takes.
@@ -36,6 +35,5 @@ func TestAStalledCallKeepsNothingOfWhatChangedElsewhere(t *testing.T) {
 }
 
 func TestAStalledListingIsChargedForTheChangesThatItKeeps(t *testing.T) {
-	known.Bug(t)
 	wantNoTailKept(t, "/p/busy", stalledCalls["listing"])
 }

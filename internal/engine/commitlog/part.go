@@ -1,0 +1,86 @@
+package commitlog
+
+import (
+	"github.com/coppicefs/coppice/internal/core/btree"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+// commitSizes lists the sizes of the commits of a tail, newest first, without keeping those alive.
+type commitSizes struct {
+	number uint64
+	bytes  int64
+	older  *commitSizes
+}
+
+// Part is what a call that goes at its caller's pace keeps of a version. The version itself would keep a whole tail alive.
+type Part struct {
+	Number  uint64
+	Entry   *namespace.Entry // It may be nil.
+	Catalog *catalog.Tree    // It is set for a linearizable listing alone.
+
+	base  uint64
+	sizes *commitSizes
+}
+
+// Part returns the part of v that is at and beneath one of its entries.
+func (v *Version) Part(e *namespace.Entry) Part {
+	return Part{Number: v.Number, Entry: e, base: v.Base, sizes: v.sizes}
+}
+
+// These are about what a node, and each key with its value or child, take without their strings.
+const dirtyNodeBytes, dirtyKeyBytes = 512, 192
+
+// Weight returns about how much memory p keeps alive once its server has moved on to a later checkpoint.
+// It stops counting once that is over most, since clones can lead to the same nodes any number of times.
+func (p Part) Weight(most int64) (bytes int64) {
+	if p.Catalog != nil {
+		for node := range p.Catalog.InMemory() {
+			bytes += nodeWeight(node)
+			for _, row := range node.Values {
+				bytes += int64(len(row.Value))
+			}
+			if bytes > most {
+				return bytes
+			}
+		}
+	}
+	if p.Entry == nil {
+		return bytes
+	}
+	changedIn := map[uint64]bool{p.Entry.Changed: true}
+	for dirs := []*namespace.Entry{p.Entry}; len(dirs) > 0; {
+		dir := dirs[len(dirs)-1]
+		dirs = dirs[:len(dirs)-1]
+		for node := range dir.Children.InMemory() {
+			bytes += nodeWeight(node)
+			for _, e := range node.Values {
+				bytes += int64(e.StringBytes())
+				if e.Changed > p.base {
+					changedIn[e.Changed] = true
+				}
+				if e.Children.Dirty() {
+					dirs = append(dirs, e)
+				}
+			}
+			if bytes > most {
+				return bytes
+			}
+		}
+	}
+	// An entry that was replayed points into the bytes of its commit, and so keeps them all.
+	for c := p.sizes; c != nil; c = c.older {
+		if changedIn[c.number] {
+			bytes += c.bytes
+		}
+	}
+	return bytes
+}
+
+func nodeWeight[V any](node btree.Node[V]) int64 {
+	bytes := dirtyNodeBytes + dirtyKeyBytes*(len(node.Values)+len(node.Children))
+	for _, key := range node.Keys {
+		bytes += len(key.Text)
+	}
+	return int64(bytes)
+}
