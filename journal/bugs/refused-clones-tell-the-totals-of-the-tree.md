@@ -4,8 +4,12 @@
 
 **Cause.** Totals must not wrap, so a copy is refused where `/` would pass 2^62 bytes or entries. The token knows its own part of that sum.
 
-**Left open.** `TestRefusedClonesDoNotTellTheTotalsOfTheTree` in `engine/access` shows it. No names or contents are told. Both quotas on the token's own path prevent it. Three fixes were weighed, and not built:
+**Fix.** The paths that a token may write hold at most 2^58 bytes, and as many entries, together (`commit/share.go`). That refusal comes first, and depends on nothing outside those paths.
+It holds for every operation, since files that are declared huge fill a tree too. While `/` itself is within that bound, nothing is looked up. A token that may write on `/` has only the old bound.
 
-- Rounding the total hides nothing, since the token can move it a byte at a time until the answer changes.
-- A lower bound on each copy only takes more copies.
-- A bound on each token's own paths, far below that of `/`, would hold. The committer would have to check it as it does a quota, also where it applies writes side by side.
+**Tests.** `TestRefusedClonesDoNotTellTheTotalsOfTheTree` and `TestATokenIsRefusedAtTheSamePointWhateverOthersHold` in `engine/access`.
+
+**Cost.** A project's token cannot make it hold over 256 PiB, clones included. The writes of a token near that bound are applied in order.
+Sixteen tokens with different paths can together still reach the bound of `/`. And a token can measure its own paths in this way even if it may not read them, as it can under a quota.
+
+**What would not do.** Rounding the total hides nothing, since the token can move it a byte at a time until the answer changes. A lower bound on each copy only takes more copies.

@@ -94,6 +94,18 @@ func (e *Editor) Mark() (undo func()) {
 
 func (e *Editor) reader() Reader { return Reader{e.nodes.Reader} }
 
+// Totals returns those of the whole tree as it stands.
+func (e *Editor) Totals() Totals { return e.root.Totals() }
+
+// TotalsAt returns those of the entry at path, or zero if there is none.
+func (e *Editor) TotalsAt(path string) (Totals, error) {
+	found, err := e.reader().Lookup(e.root, path)
+	if Absent(err) {
+		return Totals{}, nil
+	}
+	return found.Totals(), err
+}
+
 // place is where a path leads. The root's has no dirs.
 type place struct {
 	dirs    []*Entry // the root and on down, all ours to change

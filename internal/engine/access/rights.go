@@ -50,6 +50,23 @@ func (r rights) has(want right, path string) bool {
 	return false
 }
 
+// OwnPaths returns the paths beneath which a token may write, of which none is within another.
+// It returns none for a token that may do so anywhere, or for nil.
+func OwnPaths(token *api.Token) (paths []string) {
+	if (rights{token}).has(write, "/") {
+		return nil
+	}
+	for _, g := range token.GetGrants() {
+		path := g.GetPath()
+		if rightsOf(g)&write == 0 || slices.ContainsFunc(paths, func(own string) bool { return api.Within(path, own) }) {
+			continue
+		}
+		paths = slices.DeleteFunc(paths, func(own string) bool { return api.Within(own, path) })
+		paths = append(paths, path)
+	}
+	return paths
+}
+
 // leadsTo reports whether path is, or is above, one that was granted. The holder knows such paths already.
 func (r rights) leadsTo(path string) bool {
 	return path != "" && slices.ContainsFunc(r.token.GetGrants(), func(g *api.Grant) bool { return api.Within(g.GetPath(), path) })

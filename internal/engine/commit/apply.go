@@ -36,6 +36,10 @@ func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *Request, m m
 		return nil, nil // It only renews a claim lease.
 	}
 	undoable := m.trial || !oneStep(req) || disturbsClaims(draft, req)
+	if !undoable {
+		_, growth := footprint(req.GetWrite().GetOps())
+		undoable = mayPassShare(draft, req.GetWho(), growth)
+	}
 	if undoable {
 		undo := draft.Mark()
 		defer func() {
@@ -62,7 +66,7 @@ func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *Request, m m
 			return tx.doWithClaims(i, op)
 		}
 		if undoable {
-			err = m.bound(req, op, step)
+			err = tx.withinShare(func() error { return m.bound(req, op, step) })
 		} else {
 			err = step()
 		}

@@ -85,9 +85,13 @@ func (b *batch) fill(requests []*pending) {
 	for i, j := range jobs {
 		scopes[i], growth = j.scope, growth.Plus(j.growth)
 	}
+	near := b.nearShare(jobs, growth)
 	results := make([]result, len(jobs))
 	var left []*pending
 	for _, i := range b.draft.Tree.Spread(scopes, growth, b.baseBlocks, func(e *namespace.Editor, i int) bool {
+		if near[jobs[i].who] {
+			return false
+		}
 		results[i] = b.attemptAndCharge(e, jobs[i].pending)
 		return results[i].done
 	}) {

@@ -1,0 +1,77 @@
+package commit
+
+import (
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// The totals of "/" have a bound, so that they cannot wrap. A token that could fill the tree up to it would learn, from where it is
+// refused, what all the others hold. So a token's own paths together have a far lower bound, which depends on nothing outside them.
+//
+// They hold no more than "/" does. So while that is within the lower bound, as in any honest tree, nothing is looked up.
+const maxShare = 1 << 58
+
+func overShare(t namespace.Totals) bool { return t.Bytes > maxShare || t.Files+t.Dirs > maxShare }
+
+// shareOf returns the totals of a token's own paths, or else zero if those cannot pass maxShare by growing so much.
+func shareOf(draft *commitlog.Draft, who string, growth namespace.Totals) (share namespace.Totals, err error) {
+	if who == "" || !overShare(draft.Tree.Totals().Plus(growth)) {
+		return share, nil
+	}
+	token, err := catalog.Tokens.Get(draft.Catalog(), who)
+	if err != nil {
+		return share, err
+	}
+	for _, path := range access.OwnPaths(token.Value) {
+		totals, err := draft.Tree.TotalsAt(path)
+		if err != nil {
+			return share, err
+		}
+		share = share.Plus(totals)
+	}
+	return share, nil
+}
+
+// mayPassShare reports whether a token's writes that add at most so much must be applied in order, and so that they can be undone.
+func mayPassShare(draft *commitlog.Draft, who string, growth namespace.Totals) bool {
+	share, err := shareOf(draft, who, growth)
+	return err != nil || overShare(share.Plus(growth))
+}
+
+// withinShare does one operation, and fails if that takes its token beyond its share. One that is beyond it may still shrink.
+func (tx transaction) withinShare(do func() error) error {
+	before, err := shareOf(tx.draft, tx.GetWho(), namespace.Totals{})
+	if err != nil {
+		return err
+	}
+	if err := do(); err != nil {
+		return err
+	}
+	after, err := shareOf(tx.draft, tx.GetWho(), namespace.Totals{})
+	if err != nil {
+		return err
+	}
+	if after.Bytes > max(before.Bytes, maxShare) || after.Files+after.Dirs > max(before.Files+before.Dirs, maxShare) {
+		return api.Errorf(api.Code_OVER_QUOTA, "", "the paths of token %s would hold over 2^58 bytes or entries", tx.GetWho())
+	}
+	return nil
+}
+
+// nearShare returns the tokens whose jobs cannot be done side by side, because together those may pass the share.
+func (b *batch) nearShare(jobs []job, all namespace.Totals) map[string]bool {
+	if !overShare(b.draft.Tree.Totals().Plus(all)) {
+		return nil
+	}
+	growths := map[string]namespace.Totals{}
+	for _, j := range jobs {
+		growths[j.who] = growths[j.who].Plus(j.growth)
+	}
+	near := map[string]bool{}
+	for who, growth := range growths {
+		near[who] = mayPassShare(b.draft, who, growth)
+	}
+	return near
+}
