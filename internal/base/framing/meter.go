@@ -126,10 +126,11 @@ func (m *metered) beginFrame() error {
 		p.frames++
 		m.unfinished[m.stream] = p
 	}
-	if len(m.unfinished) > maxUnfinished { // A client need not say that it gives up a message once the server has ended the call.
+	// A client need not say that it gives up a message once the server has ended the call. No more than half are of open calls, so this is rare.
+	if len(m.unfinished) > 2*maxUnfinished {
 		maps.DeleteFunc(m.unfinished, func(stream uint32, _ progress) bool { return !m.ledger.isOpen(stream) })
 	}
-	if p.frames > spareFrames+p.bytes/leastFrame || len(m.unfinished) > maxUnfinished {
+	if p.frames > spareFrames+p.bytes/leastFrame {
 		return errFragmented
 	}
 	return nil

@@ -77,3 +77,28 @@ func TestTheMeterForgetsTheMessagesOfCallsThatTheServerHasEnded(t *testing.T) {
 		m.ledger.followWrites(out.Next(out.Len()))
 	}
 }
+
+// Each sweep looks at every unfinished message, so it must make room for many more, however many calls are open.
+func TestTheMeterDoesNotSweepForEachFrame(t *testing.T) {
+	m := newMetered(nil, nil)
+	in := bytes.NewBufferString(http2.ClientPreface)
+	client := http2.NewFramer(in, nil)
+	sweeps := 0
+	for call := range uint32(3 * maxUnfinished) {
+		var err error
+		if call < maxUnfinished-8 {
+			err = client.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*call + 1, BlockFragment: []byte{0}, EndHeaders: true})
+		}
+		err = errors.Join(err, client.WriteData(2*call+1, false, []byte{0}))
+		before := len(m.unfinished)
+		if _, refusal := m.count(in.Next(in.Len())); err != nil || refusal != nil {
+			t.Fatal(err, refusal)
+		}
+		if len(m.unfinished) < before {
+			sweeps++
+		}
+	}
+	if sweeps == 0 || sweeps > 2 {
+		t.Errorf("%d sweeps", sweeps)
+	}
+}
