@@ -31,7 +31,7 @@ type ReplyLimits struct {
 
 const (
 	tokenShare = 4
-	// maxAnswers bounds the outcomes that one client may wait for.
+	// maxAnswers bounds the outcomes that one client may wait for, but for those of writes that have been overtaken.
 	maxAnswers = 16 * api.MaxInFlight
 	// These are about what each takes in memory, apart from its strings.
 	clientBytes, answerBytes, refusalBytes, patchedBytes = 176, 40, 112, 80
@@ -117,13 +117,18 @@ func (t *tokenReplies) recall(w *api.Write) *api.Outcome {
 	if c == nil {
 		return nil
 	}
-	if i, ok := c.find(w.GetSequence()); ok {
+	i, ok := c.find(w.GetSequence())
+	if ok {
 		return &api.Outcome{Version: c.answers[i].version, Error: c.answers[i].refusal, Patched: c.answers[i].patched}
 	}
 	if w.GetSequence() < c.awaited {
 		return &api.Outcome{Stale: true, Error: api.Errorf(api.Code_UNKNOWN, "", "the client said that it no longer waits for this write")}
 	}
-	if needed, _ := c.find(w.GetAwaited()); len(c.answers)-needed >= maxAnswers {
+	room := maxAnswers
+	if i < len(c.answers) { // The later outcomes may be kept only because the client still waits for this one.
+		room *= 2
+	}
+	if needed, _ := c.find(w.GetAwaited()); len(c.answers)-needed >= room {
 		return &api.Outcome{Error: api.Errorf(api.Code_OVERLOADED, "", "the client waits for too many writes")}
 	}
 	return nil

@@ -206,3 +206,18 @@ func TestAFloodCostsOnlyItsOwnTokenItsOutcomes(t *testing.T) {
 		t.Errorf("the cache takes %d bytes, and its segments hold %d", r.Bytes(), stored)
 	}
 }
+
+// A client goes on asking about a write in doubt, and until that has an outcome, all its later ones are kept.
+func TestTheWriteThatAClientWaitsForIsNotKeptOutByItsLaterOnes(t *testing.T) {
+	r := newReplyRig(t, ReplyLimits{Age: time.Hour, Bytes: 1 << 30})
+	const held = 2
+	for sequence := range uint64(maxAnswers) {
+		r.apply("", r.newWrite(1, held+1+sequence, held-1), nil)
+	}
+	if known, _ := r.Recall("", r.newWrite(1, held+1+maxAnswers, held)); known.GetError().GetCode() != api.Code_OVERLOADED {
+		t.Errorf("one write too many got {%v}", known)
+	}
+	if known, _ := r.Recall("", r.newWrite(1, held, held-1)); known != nil {
+		t.Errorf("the write that holds up the rest got {%v}", known)
+	}
+}
