@@ -34,11 +34,13 @@ func (w *Writer) saveToTrash(path string, m Metadata, unfinished bool) (uint64, 
 	if err := w.Orphan(); err != nil {
 		return 0, err
 	}
+	if _, err := w.measureBase(); err != nil {
+		return 0, err
+	}
 	patch := &api.Patch{Path: path, Metadata: m.message(), ToTrash: true, Unfinished: unfinished}
 	if end := w.baseEnd(); end > 0 {
 		patch.Start = &api.Patch_FromFile{FromFile: &api.FileAt{Path: w.base.path, Version: w.base.version}}
 		patch.Unfinished = unfinished || w.onPart
-		// Another's patch may have followed the Writer's own in that version.
 		patch.Edits = []*api.Edit{{Content: &api.Edit_Size{Size: uint64(end)}}}
 	}
 	outcome, err := w.buildItem(patch)

@@ -156,6 +156,13 @@ func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
 	}
 	if o.Replace {
 		o.Trash = false
+		stored, err := w.measureBase()
+		if err != nil {
+			return err
+		}
+		if stored > w.baseEnd() {
+			edits = slices.Insert(edits, 0, &api.Edit{Content: &api.Edit_Size{Size: uint64(w.baseEnd())}})
+		}
 		if w.baseEnd() == 0 {
 			tx.Put(path, nil, put)
 		} else {
@@ -172,6 +179,20 @@ func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
 		Path: path, Edits: edits, Metadata: o.message(), Create: o.Create, Base: seen, BaseContent: w.seenContent, Trash: o.Trash,
 	})
 	return nil
+}
+
+// measureBase returns the size that the base has in its version, or 0 if none of it shows. That is not the size that the Writer's
+// last save left if another's patch followed it in the same commit. As for a read, the Writer then shows the shorter.
+func (w *Writer) measureBase() (int64, error) {
+	if w.baseEnd() == 0 {
+		return 0, nil
+	}
+	info, err := w.client.At(w.base.version).Stat(w.ctx, w.base.path)
+	if err != nil {
+		return 0, err
+	}
+	w.base.size = min(w.base.size, int64(info.Size))
+	return int64(info.Size), nil
 }
 
 // edits returns the unsaved changes, once the store has every chunk that they name.

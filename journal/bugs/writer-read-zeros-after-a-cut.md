@@ -9,3 +9,7 @@
 **Test.** `TestAWriterReadsNoZerosWhereItsBaseWasCut`.
 
 **Cost.** None.
+
+**Afterwards.** Two ways to save the whole file still differed from what the Writer showed. `SaveToTrash` wrote those zeros, unless a read had come first.
+And `SaveTo` with `Replace`, of a file over 64 KiB, took along what another had appended in that version. Both now ask for the size of the base first, which costs each a read.
+The test is `TestAWholeFileIsWhatItsWriterShowsThoughAnotherFollowedItsSave`.
