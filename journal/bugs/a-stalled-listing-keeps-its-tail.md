@@ -6,7 +6,7 @@
 
 **Fix.** A listing keeps only its directory and the catalog, and a diff only its two directories. Before the first page that is not its last, a call is charged for
 the changed nodes among those, and for the commits that their entries point into (`commitlog/part.go`). A listing of the trash is charged for the whole tail.
-Rows of the catalog are copied out of their commits.
+Rows of the catalog are copied out of their commits, but for the entry that a restore or an import leaves in one.
 
 **Tests.** `kept_tails_test.go` and `charged_tails_test.go` in `engine/access`, and `part_test.go` in `engine/commitlog`.
 
