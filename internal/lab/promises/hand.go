@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -47,12 +48,15 @@ func (r *run) newHand(m *mount) *hand {
 	return h
 }
 
-// do makes a system call. Paths are those of the tree. While the mount is gone, every error is ENOTCONN.
+// do makes a system call. Absolute paths are those of the tree. While the mount is gone, every error is ENOTCONN.
 func (h *hand) do(q syscallRequest) (a syscallReply, err error) {
 	what := fmt.Sprintf("%s %s", h.m.name(), q.Op)
 	for _, p := range []*string{&q.Path, &q.To} {
 		if *p != "" {
-			what, *p = what+" "+*p, h.m.dir+*p
+			what += " " + *p
+		}
+		if strings.HasPrefix(*p, "/") {
+			*p = h.m.dir + *p
 		}
 	}
 	what += fmt.Sprintf(" (fd %d, flags %#o, offset %d, %d bytes)", q.FD, q.Flags, q.Offset, len(q.Data))
@@ -169,6 +173,10 @@ func perform(q syscallRequest, a *syscallReply) error {
 		return whole(unix.Write(q.FD, q.Data))
 	case "pwrite":
 		return whole(unix.Pwrite(q.FD, q.Data, q.Offset))
+	case "write-skewed":
+		return whole(writeSkewed(q))
+	case "chdir":
+		return unix.Chdir(q.Path)
 	case "truncate":
 		return unix.Ftruncate(q.FD, q.Offset)
 	case "mmap":

@@ -145,18 +145,22 @@ func (w *locks) audit(ctx context.Context, cold *client.Client) {
 			w.violation("P1 a saved file does not read back", "%s: %v", s.path, err)
 			continue
 		}
-		n := 0
-		for line := range strings.Lines(string(data)) {
-			if !strings.HasPrefix(line, fmt.Sprint(n, " ")) {
-				w.violation("P32 two holders of a lock took the same turn", "line %d of %s is %.40q: see %s", n, s.path, line, w.evidence(s.path, data))
-				break
-			}
-			n++
+		w.checkTurns(s.path, data, w.acked[s.path])
+	}
+}
+
+func (r *run) checkTurns(path string, data []byte, acked []string) {
+	n := 0
+	for line := range strings.Lines(string(data)) {
+		if !strings.HasPrefix(line, fmt.Sprint(n, " ")) {
+			r.violation("P32 two holders of a lock took the same turn", "line %d of %s is %.40q: see %s", n, path, line, r.evidence(path, data))
+			break
 		}
-		for _, line := range w.acked[s.path] {
-			if !bytes.Contains(data, []byte(line)) {
-				w.violation("P32 a write under a lock is lost, though the release succeeded", "%s lacks %.40q", s.path, line)
-			}
+		n++
+	}
+	for _, line := range acked {
+		if !bytes.Contains(data, []byte(line)) {
+			r.violation("P32 a write under a lock is lost, though the release succeeded", "%s lacks %.40q", path, line)
 		}
 	}
 }

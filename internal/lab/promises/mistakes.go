@@ -27,6 +27,7 @@ var mistakes = []scenario{
 	{"damage", options{idle: true, store: "calm", history: time.Hour, trash: time.Hour, flags: []string{"--gc-every=-1s"}}, damage},
 	{"references", options{idle: true, store: "calm", history: 2 * time.Second, trash: 2 * time.Second}, references},
 	{"mount-rights", options{idle: true, store: "calm"}, mountRights},
+	{"split-appends", options{idle: true, store: "calm"}, splitAppends},
 	{"deep", options{idle: true}, deep},
 	{"sleeper", options{idle: true, store: "calm", history: 2 * time.Second, trash: 2 * time.Second}, sleeper},
 }
