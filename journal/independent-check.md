@@ -208,3 +208,19 @@ Most shared their machine with other work, at a load average of up to 130.
 
 The fix of that bug was tried with 300 young processes, of which the last held the file, and bounds down to a microsecond. The search never took the close for the last.
 A look at one process with 19,000 Unix sockets took 0.5 s. So several times as many would still leave a close in doubt, as [open-files.md](../docs/open-files.md#which-close-is-the-last) says.
+
+### Later runs
+
+These are of the system as it was at 28ac616; the commits after it add only checks and tests. Somebody who wrote none of the code ran them, and added the load `nomads` and the scenario `split-appends`. No check was changed.
+
+| commit | harness | seed | scenarios | operations | faults | result |
+|---|---|---|---|---|---|---|
+| 28ac616 | original | 7101 | the 13 standard ones | 957,898 | 91 | passed |
+| 97de1d2 | extended | 7102 | `backups` `mount-kills` `rot` `short` `damage` `references` `mount-rights` | 359,470 | 41 | passed |
+| 78eaac8 | original | 7103 | the 8 further ones and the 8 mistakes | 1,277,953 | 61 | passed, with no hole |
+| 97de1d2 | extended | 7104 | `split-appends`; `calm`, with `nomads` | 21,274 | 8 | **Failed**: P45 4 times in `split-appends`, which is [a bug](bugs/a-save-came-between-the-parts-of-an-append.md). |
+| 78eaac8 | extended | 7105 | the 13 standard ones | 1,239,606 | 91 | passed |
+| 78eaac8, as a control | extended; `nomads` takes shared locks, and enters by name before each turn | 7106 | `calm`, with `nomads` | 6,385 | 0 | **Failed**, as it should: P32 91 times, P49 56. |
+
+Neither harness checks P64, the order of waiters (P34), the pace of saves (P41), `--root` (P49), extended attributes (P53), expiry of tokens (P62), repair from a backup (P68), `discard` (P69), a change of keys (P70) or unknown formats (P75).
+Neither cuts a machine's power, or fills a mount's spool.
