@@ -10,6 +10,9 @@ But with an old pack of the catalog deleted, `fsck` passed and each backup exite
 
 **Fix.** It goes on without such a pack, as it does with one of the wrong size. A needed block that is missing is still damage.
 
-**Test.** `TestALostPackThatNothingNeedsDoesNotMakeABackupIncomplete` in `maintenance/backup`.
+**Afterwards.** A pack that the walk had read, and that the store no longer showed when it was to be copied, passed for such a one. The backup lacked it, exited 0, and counted towards `--keep`.
+After a walk of 30 s, one stray 404 was enough. So the walk now notes each pack from which it has read a block, and the absence of such a pack is damage.
 
-**Cost.** Nothing tells of the loss of a pack that nothing needs.
+**Test.** `TestALostPackThatNothingNeedsDoesNotMakeABackupIncomplete` and `TestABackupThatLacksAPackThatItHasReadSaysSo` in `maintenance/backup`.
+
+**Cost.** Nothing tells of the loss of a pack that nothing needs. A backup keeps the ID of each live pack in memory.

@@ -2,6 +2,8 @@ package backup_test
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -74,5 +76,22 @@ func TestALostPackThatNothingNeedsDoesNotMakeABackupIncomplete(t *testing.T) {
 		restored := w.restore(vault, m.ID)
 		restored.collect()
 		restored.wantSound(w.Paths())
+	})
+}
+
+// The walk has read the pack, and the store no longer shows it when it is to be copied.
+func TestABackupThatLacksAPackThatItHasReadSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+		w.fill("/a")
+		Checkpoint()
+		Pass(time.Minute)
+		key, _ := w.placeOf(w.bodyOf("/a/019"))
+
+		var named []string
+		m, err := backup.NewCopier(hiding{w.Store, key}, vault).Take(t.Context(), w.Register.Root(), func(d *api.Damage) { named = append(named, d.GetObject()) })
+		if m == nil || m.Damaged == 0 || !errors.Is(err, api.Code_CORRUPT) || !slices.Contains(named, key) {
+			t.Errorf("the backup lacks %s, named %q, and gave %v", key, named, err)
+		}
 	})
 }

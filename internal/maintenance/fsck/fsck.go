@@ -68,6 +68,7 @@ type check struct {
 	memory  *memory
 	visit   Visitor
 	unasked func(block.WriteLease) bool
+	served  func(block.PackID) // It is told where each sound block was read from.
 	backlog backlog
 
 	nodes, bodies, chunks, commits, read, damaged, spared, references, leaked, leakedBytes atomic.Uint64
@@ -85,6 +86,7 @@ func newCheck(cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) 
 		missed:  otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
 		visit:   func(context.Context, Object) error { return nil },
 		unasked: func(block.WriteLease) bool { return false },
+		served:  func(block.PackID) {},
 		turn:    make(chan struct{}, 1),
 		timeout: cmp.Or(time.Duration(req.GetTimeoutMs())*time.Millisecond, DefaultTimeout),
 	}

@@ -38,7 +38,7 @@ func Inventory(
 	ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State,
 	unasked func(block.WriteLease) bool, visit Visitor, found func(*api.Damage),
 ) error {
-	var blamed sync.Map
+	var blamed, needed sync.Map
 	var blind atomic.Bool // A node is damaged, so the blocks beneath it have not been read. Any pack may have some.
 	c := newOfflineCheck(ctx, store, log, s, DefaultTimeout, func(d *api.Damage) {
 		if ref := BlockOf(d); ref != nil {
@@ -51,21 +51,29 @@ func Inventory(
 	})
 	c.visit = visit
 	c.unasked = unasked
+	c.served = func(pack block.PackID) { needed.LoadOrStore(pack, true) }
 	for _, part := range []func(context.Context) error{c.checkCatalog, c.checkLive, c.checkCommits, c.checkHolds, c.checkTrash} {
 		if err := c.run(ctx, part); err != nil {
 			return err
 		}
 	}
 	return c.eachPack(ctx, func(w *walk, key string, size uint64) error {
-		// Every block that is needed has been read by now, so a pack that is missing or has the wrong size has lost nothing more.
 		_, flawed := blamed.Load(key)
 		found, err := c.sizeOf(ctx, key)
 		if errors.Is(err, api.Code_CORRUPT) {
+			// Every block that is needed has been read by now, or blamed. But one that was read has not been copied yet.
+			id, _ := c.Layout.ParsePack(key)
+			if _, wasRead := needed.Load(id); wasRead {
+				if err := w.judge("", err); err != nil {
+					return err
+				}
+			}
 			return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: true, Missing: true}))
 		}
 		if err != nil {
 			return w.judge("", err)
 		}
+		// Every block that is needed has been read by now, so a pack of the wrong size has lost nothing more.
 		return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: flawed || found != size || blind.Load(), Found: found}))
 	})
 }

@@ -101,6 +101,11 @@ func (c *check) block(ctx context.Context, ref *block.Ref) (data string, err err
 	if err != nil {
 		return "", err
 	}
+	defer func() {
+		if err == nil {
+			c.served(at.pack)
+		}
+	}()
 	if data, err := ref.Open(c.paged(ctx, at, ref.Length), ref.Offset); err == nil {
 		return data, nil
 	}
