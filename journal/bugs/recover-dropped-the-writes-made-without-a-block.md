@@ -22,3 +22,7 @@ and the tree is whole once the block is back. The tests are `TestTheTailIsNotGiv
 
 The cost is that it may go back further than before: to the end of the last change to the tree that a checkpoint wrote. It names those versions, and needs `--accept-loss`.
 They can be many, since a server that has the root's block in memory goes on writing. Writing the rebuilt tree out as a new checkpoint would keep them. That was weighed, and not built.
+
+**Going further back lost old files.** In a quiet tree, compaction may have run since the root was written. The earlier catalog looked for the moved blocks in packs that had been deleted,
+so files of any age were lost, and putting the root back did not help. The search now stops at a commit that condemns a pack, and gives up nothing.
+The cost is that such a tree cannot be read until the block is back or discarded. The test is `TestALostRootDoesNotCostTheOldFilesThatWereMovedSince`.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +13,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -32,6 +35,7 @@ type header struct {
 	epochStart uint64
 	checkpoint uint64
 	recovery   bool
+	condemns   bool // Collection has ended the life of a pack here.
 
 	// If one of these is set, nothing else is.
 	missing, damaged bool
@@ -47,7 +51,8 @@ type search struct {
 	unloadable map[uint64]bool // The checkpoints that lack something.
 
 	passed
-	rootless *candidate // The newest version that loads, if it lacks the root's top block.
+	rootless  *candidate // The newest version that loads, if it lacks the root's top block.
+	collected bool       // One of the commits that have been tried condemns a pack.
 }
 
 // candidate is a version, and what would be given up for it.
@@ -90,6 +95,7 @@ func (s settledStore) Get(ctx context.Context, key string, r objstore.Range) ([]
 // newest returns the state of the last commit, of the highest epoch, from which a server could start.
 //
 // Without the root's top block nothing can be read or written. So it passes over such a version, but only for one that has its root.
+// It does not go back past a collection for that: an earlier catalog would look for old files where they no longer are.
 func (s *search) newest(ctx context.Context, epochs []*epoch) (*commitlog.State, error) {
 	for i, e := range epochs {
 		if i >= watchedEpochs {
@@ -120,6 +126,9 @@ func (s *search) backToRootless() *commitlog.State {
 
 // try returns the state at id if a tree can carry on from there.
 func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commitlog.State, error) {
+	if s.rootless != nil && s.collected {
+		return s.backToRootless(), nil
+	}
 	h, err := s.header(ctx, id, first)
 	switch {
 	case err != nil || h.missing:
@@ -133,6 +142,7 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 		return nil, nil
 	}
 
+	s.collected = s.collected || h.condemns
 	linked, err := s.linked(ctx, h)
 	if err != nil {
 		return nil, err
@@ -252,10 +262,17 @@ func (s *search) read(ctx context.Context, id commitlog.ID) (*header, error) {
 		}
 		c, err := commitlog.OpenCommit(id, pack)
 		if err == nil {
-			return &header{ID: c.ID, parent: c.Parent, epochStart: c.EpochStart, checkpoint: c.Checkpoint.Number, recovery: madeByRecovery(c)}, nil
+			return &header{
+				ID: c.ID, parent: c.Parent, epochStart: c.EpochStart, checkpoint: c.Checkpoint.Number,
+				recovery: madeByRecovery(c), condemns: slices.ContainsFunc(c.Rows, condemnsPack),
+			}, nil
 		}
 	}
 	return &header{damaged: true}, nil
+}
+
+func condemnsPack(row catalog.Change) bool {
+	return row.Delete && strings.HasPrefix(row.Key, catalog.Packs.Key(""))
 }
 
 // getShown reads an object that is known to have been stored.
