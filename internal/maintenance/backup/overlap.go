@@ -117,7 +117,7 @@ func (c *Copier) finish(ctx context.Context, m *Manifest) error {
 	return wantMarker(ctx, c.to, begunPrefix+m.ID, late)
 }
 
-// begin removes the markers of backups, and reports whether there is a backup that the prune has not judged. If so, the prune has not begun.
+// begin removes the markers of backups, and reports whether the backups are not those that the prune has judged. If so, the prune has not begun.
 func (p *pruner) begin(ctx context.Context, settle time.Duration) (stopped bool, err error) {
 	if p.dryRun {
 		return false, nil
@@ -132,19 +132,33 @@ func (p *pruner) begin(ctx context.Context, settle time.Duration) (stopped bool,
 	if err != nil {
 		return false, err
 	}
-	// One may have finished since the prune listed them, and another prune have removed its marker.
+	if err := p.awaitOthers(ctx, settle); err != nil {
+		return false, err
+	}
+	// One may have finished since the prune listed them, and another prune have removed its marker. Or another may have given one up.
 	finished, err := finishedIDs(ctx, p.store)
 	if err != nil {
 		return false, err
 	}
-	stopped = slices.ContainsFunc(markers, p.isUnfinished) || slices.ContainsFunc(finished, p.isUnjudged)
-	if stopped {
-		markers = append(markers, p.marker)
-	}
+	isGone := func(m *Manifest) bool { return !slices.Contains(finished, m.ID) }
+	stopped = slices.ContainsFunc(markers, p.isUnfinished) || slices.ContainsFunc(finished, p.isUnjudged) || slices.ContainsFunc(p.kept, isGone)
 	if len(markers) == 0 {
-		return false, nil
+		return stopped, nil
 	}
 	return stopped, p.store.Delete(ctx, markers...)
+}
+
+// awaitOthers waits if there is another prune. That may just have removed the marker of a backup that yet finishes, or be giving one up.
+func (p *pruner) awaitOthers(ctx context.Context, settle time.Duration) error {
+	prunes, err := keysUnder(ctx, p.store, pruningPrefix)
+	if err != nil {
+		return err
+	}
+	isOther := func(key string) bool { return key != p.marker }
+	if slices.ContainsFunc(prunes, isOther) && !retry.Sleep(ctx, 2*settle) {
+		return ctx.Err()
+	}
+	return nil
 }
 
 // giveUp records the backups that have stored a list, and so may have a manifest on its way, but that the prune has not judged.
@@ -165,11 +179,29 @@ func (p *pruner) giveUp(ctx context.Context) error {
 		if key != (&Manifest{ID: id}).listKey(0) || !p.isUnjudged(id) {
 			continue
 		}
-		if err := put(ctx, p.store, givenUpPrefix+id, []byte(markerContent)); err != nil {
+		if err := p.record(ctx, id); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// record gives up one backup. That is for good, so it does not rest on a listing alone, nor on an answer that is older than other prunes wait.
+func (p *pruner) record(ctx context.Context, id string) error {
+	ctx, cancel := context.WithTimeout(ctx, deleteWithin)
+	defer cancel()
+	_, recorded, err := head(ctx, p.store, givenUpPrefix+id)
+	if err != nil || recorded {
+		return err
+	}
+	_, finished, err := head(ctx, p.store, manifestPrefix+id)
+	if err != nil {
+		return err
+	}
+	if finished {
+		return api.Errorf(api.Code_CONFLICT, "", "backup %s has a manifest that was not listed, so nothing was deleted: run the prune again, with a longer --settle", id)
+	}
+	return put(ctx, p.store, givenUpPrefix+id, []byte(markerContent))
 }
 
 // end waits until the store shows nothing that has been deleted, and removes the prune's marker.

@@ -45,6 +45,10 @@ func Prune(ctx context.Context, store objstore.Store, o PruneOptions) (*Pruned, 
 	if !retry.Sleep(ctx, o.Settle) {
 		return nil, ctx.Err()
 	}
+	return pruneSettled(ctx, store, o)
+}
+
+func pruneSettled(ctx context.Context, store objstore.Store, o PruneOptions) (*Pruned, error) {
 	all, err := List(ctx, store)
 	if err != nil {
 		return nil, err
@@ -82,10 +86,11 @@ func Prune(ctx context.Context, store objstore.Store, o PruneOptions) (*Pruned, 
 	}
 	if stopped {
 		// One may yet finish, for as long as its marker lingers. Then it must be kept, so everything is judged again.
-		if !retry.Sleep(ctx, o.Settle) {
-			return nil, ctx.Err()
+		// The prune's own marker stays until that manifest must show, so that other prunes wait for it too.
+		if err := p.end(ctx, 2*o.Settle); err != nil {
+			return nil, err
 		}
-		return Prune(ctx, store, o)
+		return pruneSettled(ctx, store, o)
 	}
 	if err := p.giveUp(ctx); err != nil {
 		return nil, err
