@@ -25,4 +25,7 @@ They can be many, since a server that has the root's block in memory goes on wri
 
 **Going further back lost old files.** In a quiet tree, compaction may have run since the root was written. The earlier catalog looked for the moved blocks in packs that had been deleted,
 so files of any age were lost, and putting the root back did not help. The search now stops at a commit that condemns a pack, and gives up nothing.
-The cost is that such a tree cannot be read until the block is back or discarded. The test is `TestALostRootDoesNotCostTheOldFilesThatWereMovedSince`.
+The cost is that such a tree cannot be read until the block is back. The test is `TestALostRootDoesNotCostTheOldFilesThatWereMovedSince`.
+
+**Left open.** The versions that are given up are all in the log: `TestALostRootCostsNoVersionThatTheLogHas` is expected to fail.
+The recovery's commit could name the earlier checkpoint, and keep them. That was weighed: the collector takes each checkpoint to be built on the one before, and would free blocks that are in use.

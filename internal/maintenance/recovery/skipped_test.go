@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -137,5 +138,26 @@ func TestNothingIsGivenUpIfNoVersionHasItsRoot(t *testing.T) {
 		must(t, c.Store.Put(t.Context(), key, pack))
 		Pass(time.Minute)
 		wantPaths(t, n, "/last", "/sound")
+	})
+}
+
+// The log has every commit, and can rebuild all that the lost pack held.
+func TestALostRootCostsNoVersionThatTheLogHas(t *testing.T) {
+	known.Bug(t)
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("put /early")
+		Checkpoint()
+		last := n.Do("name precious")
+		Checkpoint()
+		pack := n.Latest().Checkpoint.Root.Children.Ref().Pack
+		n.Kill()
+		must(t, c.Store.Delete(t.Context(), c.Register.Root().Tree.Pack(pack)))
+
+		_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		if plan.Head.Number < last {
+			t.Fatalf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
+		}
+		wantPaths(t, n, "/early")
 	})
 }
