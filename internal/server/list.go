@@ -102,7 +102,7 @@ func checkCursor(req *api.ListRequest) error {
 	return nil
 }
 
-// keeper returns what a call must do before each page that is not its last, since its caller may then take any time.
+// keeper returns what a call must do before it may have to wait for its caller, who can take any time.
 // The first time, that charges for the parts that the call keeps. Most calls have one page, and so are neither weighed nor refused.
 func keeper(memory *access.Holding, parts ...commitlog.Part) func() error {
 	return sync.OnceValue(func() error {
@@ -122,12 +122,13 @@ func list(r namespace.Reader, of commitlog.Part, req *api.ListRequest, budget na
 			return err
 		}
 		if size >= pageBytes {
-			if err := keep(); err != nil {
-				return err
-			}
 			next := &api.Page{Version: of.Number, Entries: make([]*api.Entry, 0, len(page.Entries))}
 			if !send(page) {
 				return nil
+			}
+			// The first page never waits for the caller. With that sent, one that is refused here and resumes always gets further.
+			if err := keep(); err != nil {
+				return err
 			}
 			page, size = next, 0
 		}
@@ -194,7 +195,7 @@ func diff(r namespace.Reader, from, to *commitlog.Version, path string, stream a
 			return err
 		}
 		if size >= pageBytes || d.Pulse() { // even an empty page finds out that its caller has gone, or its token
-			if err := keep(); err != nil {
+			if err := keep(); err != nil { // A diff resumes from its start, so a first page would get it no further.
 				return err
 			}
 			if err := stream.Send(page); err != nil {

@@ -3,6 +3,9 @@ package server
 import (
 	"cmp"
 	"context"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/trash"
@@ -11,6 +14,9 @@ import (
 
 // trashPulse is how many items a listing looks at between signs of life. All of them may be filtered out.
 const trashPulse = 4096
+
+// queuedBytes is well within the 64 KiB that gRPC takes from a call without waiting for its caller.
+const queuedBytes = 32 << 10
 
 // ListTrash implements api.TreeServer.
 func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashServer) error {
@@ -33,11 +39,7 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 	}
 	kept := access.From(ctx).NewHolding()
 	defer kept.Close()
-	if req.GetId() == "" { // The recent items can hold any part of the tail.
-		if err := kept.KeepTail(func(int64) int64 { return int64(state.TailWeight) }); err != nil {
-			return err
-		}
-	}
+	send := trashSender(stream, kept, int64(state.TailWeight))
 	reader := t.trashReader(ctx)
 	if since := req.GetSinceMs(); since > 0 {
 		start, err := reader.Cut(state.Trash, since-1)
@@ -57,18 +59,33 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 			if err := item.Entry.Unknown(); err != nil {
 				return api.Errorf(api.CodeOf(err), "", "item %s of the trash: %s", item.ID, api.AsError(err).GetDetail())
 			}
-			if err := stream.Send(describeTrashed(item)); err != nil {
+			if err := send(describeTrashed(item)); err != nil {
 				return err
 			}
 		}
 		seen++
 		if seen%trashPulse == 0 {
-			if err := stream.Send(&api.TrashItem{Id: item.ID.String()}); err != nil {
+			if err := send(&api.TrashItem{Id: item.ID.String()}); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// trashSender returns a function that sends an item. Before that may have to wait for the caller, it charges for the tail,
+// since the recent items can hold any part of it. So a short listing is never refused, and a long one that resumes always gets further.
+func trashSender(stream api.Tree_ListTrashServer, kept *access.Holding, tailWeight int64) func(*api.TrashItem) error {
+	keep := sync.OnceValue(func() error { return kept.KeepTail(func(int64) int64 { return tailWeight }) })
+	sent := 0
+	return func(item *api.TrashItem) error {
+		if sent < queuedBytes {
+			sent += proto.Size(item)
+		} else if err := keep(); err != nil {
+			return err
+		}
+		return stream.Send(item)
+	}
 }
 
 func (t *core) trashReader(ctx context.Context) trash.Reader {

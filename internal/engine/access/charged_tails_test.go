@@ -3,9 +3,12 @@ package access_test
 import (
 	"context"
 	"fmt"
+	"iter"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -14,6 +17,24 @@ import (
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
+
+// receive reads so many messages of a call.
+func receive[T any](call grpc.ServerStreamingClient[T], messages int) error {
+	for range messages {
+		if _, err := call.Recv(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func countOf[T any](l lab, items iter.Seq2[T, error]) (count int) {
+	for _, err := range items {
+		l.ok(err)
+		count++
+	}
+	return count
+}
 
 func TestStalledCallsThatKeepATailAreRefusedAndStopNoOthers(t *testing.T) {
 	const limit, files = 32 << 20, 4000
@@ -36,12 +57,19 @@ func TestStalledCallsThatKeepATailAreRefusedAndStopNoOthers(t *testing.T) {
 			ops = nil
 		}
 	}
+	const some = 300 // These take several calls.
+	var ids []string
+	for item, err := range l.admin.Trash(l.Context()) {
+		l.ok(err)
+		ids = append(ids, item.GetId())
+	}
+	lastButSome := ids[len(ids)-some-1]
 
 	for name, open := range map[string]func(context.Context, api.TreeClient) error{
 		"listing": func(ctx context.Context, tree api.TreeClient) error {
 			call, err := tree.List(ctx, &api.ListRequest{Path: "/p"})
 			l.ok(err)
-			return failure(call.Recv())
+			return receive(call, 2)
 		},
 		"diff": func(ctx context.Context, tree api.TreeClient) error {
 			call, err := tree.Diff(ctx, &api.DiffRequest{Path: "/p", From: &api.At{Which: &api.At_Number{Number: start}}})
@@ -51,7 +79,7 @@ func TestStalledCallsThatKeepATailAreRefusedAndStopNoOthers(t *testing.T) {
 		"listing of the trash": func(ctx context.Context, tree api.TreeClient) error {
 			call, err := tree.ListTrash(ctx, &api.ListTrashRequest{Path: "/p"})
 			l.ok(err)
-			return failure(call.Recv())
+			return receive(call, 100)
 		},
 	} {
 		ctx, cancel := context.WithCancel(l.Context())
@@ -64,6 +92,14 @@ func TestStalledCallsThatKeepATailAreRefusedAndStopNoOthers(t *testing.T) {
 		l.is("one stalled "+name+" too many", err, api.Code_OVERLOADED)
 		for _, err := range h.List(l.Context(), "/p/a", client.ListOptions{}) {
 			l.ok(err)
+		}
+		// Whoever holds those calls open may be waiting for these.
+		if listed := countOf(l, h.List(l.Context(), "/p", client.ListOptions{})); listed != files+2 {
+			t.Errorf("beside each stalled %s, a listing has %d entries", name, listed)
+		}
+		after := client.TrashOptions{After: lastButSome}
+		if listed := countOf(l, h.ListTrash(l.Context(), after)); listed != some {
+			t.Errorf("beside each stalled %s, the trash has %d items", name, listed)
 		}
 		cancel()
 		l.until("all is freed", func() bool { return l.usage(h.name()).GetMemoryBytes() == 0 })
