@@ -3,6 +3,7 @@ package commitlog
 import (
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
@@ -28,8 +29,8 @@ func (v *Version) Part(e *namespace.Entry) Part {
 	return Part{Number: v.Number, Entry: e, base: v.Base, sizes: v.sizes}
 }
 
-// These are about what a node, and each key with its value or child, take without their strings.
-const dirtyNodeBytes, dirtyKeyBytes = 512, 192
+// These are about what a node, each key with its value or child, and each extent take without their strings.
+const dirtyNodeBytes, dirtyKeyBytes, extentBytes = 512, 192, 128
 
 // Weight returns about how much memory p keeps alive once its server has moved on to a later checkpoint.
 // It stops counting once that is over most, since clones can lead to the same nodes any number of times.
@@ -55,16 +56,16 @@ func (p Part) Weight(most int64) (bytes int64) {
 		for node := range dir.Children.InMemory() {
 			bytes += nodeWeight(node)
 			for _, e := range node.Values {
-				bytes += int64(e.StringBytes())
-				if e.Changed > p.base {
-					changedIn[e.Changed] = true
+				bytes += entryWeight(e)
+				if max(e.Changed, e.Attached) > p.base {
+					changedIn[e.Changed], changedIn[e.Attached] = true, true
 				}
 				if e.Children.Dirty() {
 					dirs = append(dirs, e)
 				}
-			}
-			if bytes > most {
-				return bytes
+				if bytes > most {
+					return bytes
+				}
 			}
 		}
 	}
@@ -75,6 +76,12 @@ func (p Part) Weight(most int64) (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+func entryWeight(e *namespace.Entry) int64 {
+	bytes := e.StringBytes()
+	e.Extents().Walk(func(x extent.Extent) { bytes += extentBytes + len(x.Data) }, func(extent.Tree) { bytes += extentBytes })
+	return int64(bytes)
 }
 
 func nodeWeight[V any](node btree.Node[V]) int64 {
