@@ -21,7 +21,9 @@ func shareOf(draft *commitlog.Draft, who string, growth namespace.Totals) (share
 	if who == "" || !overShare(draft.Tree.Totals().Plus(growth)) {
 		return share, nil
 	}
-	token, err := catalog.Tokens.Get(draft.Catalog(), who)
+	rows := draft.Catalog()
+	rows.Meter = nil // Whether this is read depends on the totals of "/", so it must not decide whether a write is too costly.
+	token, err := catalog.Tokens.Get(rows, who)
 	if err != nil {
 		return share, err
 	}
