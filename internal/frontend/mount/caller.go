@@ -22,6 +22,10 @@ const (
 	leastMinor = 33
 	// maxYields is how often a thread is given time to go to sleep, after it has sent its request.
 	maxYields = 16
+	// maxNaps is the same for a writer, in pauses of a millisecond. A count goes by the time in which the mount has run.
+	maxNaps = 5000
+	// running is all that /proc shows of a thread that is not asleep.
+	running = "running\n"
 	// maxCallPath is the longest path that is read from a thread. A longer one costs a request for each element.
 	maxCallPath = 1024
 )
@@ -80,18 +84,41 @@ func (c caller) systemCall() systemCall {
 	return systemCall{registers: registers, path: path, reads: reads, exclusive: exclusive}
 }
 
-// secondPartFollows reports whether a request is seen to be the first of a write of at most maxRequest, which Linux will go on with.
-// It does not if the rest of the buffer cannot be read, or the file has reached the caller's limit.
-func (f *fileSystem) secondPartFollows(in *fuse.WriteIn) bool {
-	buffer, length := f.writeOf(in.Pid)
-	sent := uint64(in.Size)
-	if length <= sent || length > maxRequest || in.Offset+sent >= fileSizeLimit(in.Pid) {
+// restOfWrite says whether a second part follows a request. The zero value means that none does, or that the write is over maxRequest.
+type restOfWrite struct {
+	possible  bool
+	registers string // If it is certain, these are the thread's until it has been sent.
+}
+
+func (r restOfWrite) certain() bool { return r.registers != "" }
+
+// awaited reports whether a second part is certain, and its thread is not seen to have left the write.
+func (r restOfWrite) awaited(thread uint32) bool {
+	if !r.certain() {
 		return false
+	}
+	registers := registersOf(thread)
+	return registers == r.registers || registers == running
+}
+
+// restOf is for a request that has the size of a first part.
+// Linux does not go on if the rest of the buffer cannot be read, or the file has reached the caller's limit.
+func (f *fileSystem) restOf(in *fuse.WriteIn) restOfWrite {
+	call := f.writeOf(in.Pid)
+	sent := uint64(in.Size)
+	if call.length < sent {
+		return restOfWrite{possible: true}
+	}
+	if call.length == sent || call.length > maxRequest || in.Offset+sent >= fileSizeLimit(in.Pid) {
+		return restOfWrite{}
 	}
 	local := unix.Iovec{Base: new(byte)}
 	local.SetLen(1)
-	_, err := unix.ProcessVMReadv(int(in.Pid), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(buffer + sent), Len: 1}}, 0)
-	return !errors.Is(err, unix.EFAULT)
+	_, err := unix.ProcessVMReadv(int(in.Pid), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(call.buffer + sent), Len: 1}}, 0)
+	if errors.Is(err, unix.EFAULT) {
+		return restOfWrite{}
+	}
+	return restOfWrite{possible: true, registers: call.registers}
 }
 
 // fileSizeLimit returns a thread's RLIMIT_FSIZE. Unlike prlimit, /proc tells that of any user.
@@ -105,24 +132,37 @@ func fileSizeLimit(thread uint32) uint64 {
 	return limit
 }
 
-// writeOf returns what a thread has given to write or pwrite, or zeros if it is not seen to be in either.
-func (f *fileSystem) writeOf(thread uint32) (buffer, length uint64) {
+// writeCall is what a thread has given to write or pwrite.
+type writeCall struct {
+	registers      string
+	buffer, length uint64
+}
+
+// writeOf returns the zero value if the thread is not seen to be in either call.
+func (f *fileSystem) writeOf(thread uint32) writeCall {
 	if !f.seesCallers {
-		return 0, 0
+		return writeCall{}
 	}
-	name := fmt.Sprintf("/proc/%d/syscall", thread)
-	registers, _ := os.ReadFile(name)
+	w := writeCall{registers: registersOf(thread)}
 	// The thread is about to wait for its answer, though on a busy machine it may not have got so far.
-	for began := time.Now(); string(registers) == "running\n" && time.Since(began) < splitWait; {
+	// One that has sent the request with io_submit does not wait.
+	for naps := 0; w.registers == running && naps < maxNaps; naps++ {
 		time.Sleep(time.Millisecond)
-		registers, _ = os.ReadFile(name)
+		w.registers = registersOf(thread)
 	}
-	var call, fd uint64
-	_, err := fmt.Sscanf(string(registers), "%d %v %v %v", &call, &fd, &buffer, &length)
-	if err != nil || call != unix.SYS_WRITE && call != unix.SYS_PWRITE64 {
-		return 0, 0
+	var number, unused, stack uint64
+	_, err := fmt.Sscanf(w.registers, "%d %v %v %v %v %v %v %v", &number, &unused, &w.buffer, &w.length, &unused, &unused, &unused, &stack)
+	// A worker of io_uring has no stack pointer, and the other registers of whoever started it.
+	if err != nil || stack == 0 || number != unix.SYS_WRITE && number != unix.SYS_PWRITE64 {
+		return writeCall{}
 	}
-	return buffer, length
+	return w
+}
+
+// registersOf returns an empty string if the thread cannot be seen.
+func registersOf(thread uint32) string {
+	registers, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
+	return string(registers)
 }
 
 func (c caller) readRegisters() string {
@@ -132,7 +172,7 @@ func (c caller) readRegisters() string {
 		if err != nil {
 			return ""
 		}
-		if text := string(buffer[:n]); text != "running\n" {
+		if text := string(buffer[:n]); text != running {
 			return text
 		}
 		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.

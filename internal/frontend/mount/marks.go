@@ -35,11 +35,12 @@ type timing struct {
 	save    time.Duration // This is the least time between saves.
 	look    time.Duration // It bounds a look at one process in /proc.
 	tail    time.Duration // This is the least time between looks for what others have appended to a file that is being read.
+	split   time.Duration // This is the time between looks at a thread that may be halfway through an append.
 }
 
 var defaultTiming = timing{
 	mark: 700 * time.Millisecond, release: 100 * time.Millisecond, save: 2 * time.Second,
-	look: time.Second, tail: 500 * time.Millisecond,
+	look: time.Second, tail: 500 * time.Millisecond, split: 100 * time.Millisecond,
 }
 
 const (

@@ -62,6 +62,7 @@ func (r *rig) mount(config Config) mounted {
 	config.timing = cmp.Or(config.timing, timing{mark: time.Hour, release: time.Hour, save: time.Hour})
 	config.timing.look = time.Minute
 	config.timing.tail = cmp.Or(config.timing.tail, time.Hour)
+	config.timing.split = cmp.Or(config.timing.split, defaultTiming.split)
 	config.Spool, config.Logger = m.spool, slog.New(slog.NewTextHandler(r.Output(), nil))
 	running, err := Start(r.Context(), m.dir, config)
 	if err != nil && !mayMount() {

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// splitWait bounds the wait for the rest of an append that the kernel may have cut in two.
-	splitWait = 5 * time.Second
+	// splitLooks bounds the wait for the rest of an append, where nothing shows whether there is any.
+	// It is a count and not a time, so that a mount which was paused first reads what the kernel has for it.
+	splitLooks = 50
 	// A shorter range is not worth a commit and an extent of its own, so the kernel is left to copy it.
 	leastShared = maxRequest
 	// maxShared keeps the length of one copy within what its answer can say.
@@ -32,13 +33,15 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 	if pastCache {
 		f.dropPages(n, offset, len(data)) // One that a mapping has changed must not be written back over this.
 	}
-	maybeSplit := appending && maxRequest-blockSize < len(data) && len(data) < maxRequest
-	if maybeSplit {
+	var rest restOfWrite
+	if appending && maxRequest-blockSize < len(data) && len(data) < maxRequest {
+		rest = f.restOf(in)
+	}
+	if rest.possible {
 		n.split.begin()
 	}
 	// Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
 	synchronous := pastCache && in.Flags&syscall.O_DSYNC != 0
-	firstOfTwo := synchronous && maybeSplit && f.secondPartFollows(in) // The second saves both.
 	n.mu.Lock()
 	n.users.add(in.Pid)
 	var err error
@@ -55,16 +58,17 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 	if synchronous && err != nil && n.split.waiting.Load() != nil {
 		_ = f.sync(n) // The program is told that the first part has been written.
 	}
-	if synchronous && err == nil && !firstOfTwo {
+	if synchronous && err == nil && !rest.certain() { // Otherwise the second part saves both.
 		err = f.sync(n)
 		if err != nil && appending {
 			f.noteUnheard(n, in, err)
 		}
 	}
 	n.mu.Unlock()
-	if maybeSplit {
-		n.split.await(in.Pid)
-	} else {
+	if rest.possible {
+		n.split.await(in.Pid, f.timing.split, rest)
+	}
+	if err != nil && appending || !rest.possible && in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		n.split.end()
 	}
 	if pastCache {
@@ -79,7 +83,7 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 // noteUnheard follows an append whose save has failed, under n's mu. If that is not the first request of a write, Linux drops the
 // error and reports a short write. The program then sends the rest again, which the Writer has already, so that must fail instead.
 func (f *fileSystem) noteUnheard(n *node, in *fuse.WriteIn, err error) {
-	if _, length := f.writeOf(in.Pid); length == uint64(in.Size) {
+	if f.writeOf(in.Pid).length == uint64(in.Size) {
 		return
 	}
 	if n.unheard == nil {
@@ -100,7 +104,7 @@ func (f *fileSystem) dropPages(n *node, offset int64, length int) {
 }
 
 // splitAppend holds saves back between the two parts of one append. A request holds 256 pages, so
-// 1 MiB from a buffer that starts inside a page takes two. Linux lets no other write to the file come between them.
+// 1 MiB from a buffer that starts inside a page takes two. Linux lets no other write to the file come between them, but that of a mapped page.
 type splitAppend struct {
 	gate    sync.Mutex // It is held from a request that may be a first part until the next, and taken before the node's mu.
 	waiting atomic.Pointer[firstPart]
@@ -116,11 +120,27 @@ func (s *splitAppend) begin() {
 	s.gate.Lock()
 }
 
-// await keeps the gate locked for the second part, which never comes if the write just had that size.
-func (s *splitAppend) await(thread uint32) {
-	open := sync.OnceFunc(s.gate.Unlock)
-	time.AfterFunc(splitWait, open)
+// await keeps the gate locked for the second part. Only while that is not seen to be on its way does the wait run out.
+func (s *splitAppend) await(thread uint32, lookEvery time.Duration, rest restOfWrite) {
+	opened := make(chan struct{})
+	open := sync.OnceFunc(func() {
+		close(opened)
+		s.gate.Unlock()
+	})
 	s.waiting.Store(&firstPart{thread, open})
+	go func() {
+		defer open()
+		for looks := 0; looks < splitLooks; {
+			select {
+			case <-opened:
+				return
+			case <-time.After(lookEvery):
+			}
+			if !rest.awaited(thread) {
+				looks++
+			}
+		}
+	}()
 }
 
 func (s *splitAppend) end() {
