@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // Another's patch may follow a Writer's save in one commit. The Writer then has that version, and a size that the file does not have there.
@@ -41,4 +42,22 @@ func TestAWholeFileIsWhatItsWriterShowsThoughAnotherFollowedItsSave(t *testing.T
 			}
 		}
 	}
+}
+
+// A token that may not read the very path of its grant is told that the file there has no bytes.
+func TestAWriterThatMayNotReadItsFileDoesNotSaveTheEndForTheWhole(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	admin := cluster.Client()
+	credential, err := admin.CreateToken(ctx, "logger", client.TokenOptions{Grants: []*client.Grant{{Path: "/log", Write: true}}})
+	ok(t, err)
+	c, err := client.Dial(ctx, cluster.Config(credential.Bearer()))
+	ok(t, err)
+	defer c.Close()
+	w := openWriter(t, c, "/log")
+	ok(t, second(w.Append([]byte("first "))))
+	ok(t, second(w.Sync()))
+	ok(t, second(w.Append([]byte("second"))))
+	must(t)(admin.Remove(ctx, "/log", client.RemoveOptions{}))
+	wantCode(t, second(w.SaveToTrash("/log", client.Metadata{})), client.ErrDenied)
 }
