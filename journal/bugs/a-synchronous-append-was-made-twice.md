@@ -5,9 +5,12 @@
 **Cause.** Linux sends such a write as several requests. If one but the first fails, it drops the error and reports a short write, so the program sends the rest again.
 But the mount keeps what it could not save, and the next save had both copies.
 
-**Fix.** After such a failure, the next append through that handle fails with the same error, and adds nothing (`noteUnheard` in `mount/write.go`).
+**Fix.** After such a failure, the next append of that process through that handle fails with the same error, and adds nothing (`noteUnheard` in `mount/write.go`).
 
 **Test.** `mount.TestASynchronousAppendWhoseLastSaveFailsIsNotMadeTwice`.
+
+**Afterwards.** At first the error waited for the handle alone. Another process that shared the descriptor was given it, and the first made its part twice after all:
+`TestTheFailureOfASynchronousAppendWaitsForTheProcessThatMadeIt`.
 
 **Cost.** Unless the mount sees that the request was all of a `write`, a program that has had the error gets it once more.
 

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"maps"
 	"sync"
 	"syscall"
 	"time"
@@ -31,10 +32,10 @@ func useOf(handle uint64) uint64 { return handle & (1<<useBits - 1) }
 // content is where a file's bytes are. It is under the node's mu.
 type content struct {
 	handles int
-	openers map[uint64]opener // by handle
-	unheard map[uint64]error  // The next append through each of these handles fails so. See noteUnheard.
-	readers int               // The handles that may read.
-	cached  bool              // The kernel may have pages of it.
+	openers map[uint64]opener  // by handle
+	unheard map[appender]error // The next append of each of these fails so. See noteUnheard.
+	readers int                // The handles that may read.
+	cached  bool               // The kernel may have pages of it.
 	// refreshed is the last change of the file for which a lock has had the kernel drop its pages.
 	refreshed uint64
 
@@ -319,7 +320,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	n.handles--
 	delete(n.unclosed, in.Fh)
 	delete(n.openers, in.Fh)
-	delete(n.unheard, in.Fh)
+	maps.DeleteFunc(n.unheard, func(a appender, _ error) bool { return a.handle == in.Fh })
 	if mayRead(in.Flags) {
 		n.readers--
 	}

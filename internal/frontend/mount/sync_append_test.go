@@ -5,6 +5,7 @@ package mount
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -101,6 +102,26 @@ func TestASynchronousAppendWhoseLastSaveFailsIsNotMadeTwice(t *testing.T) {
 	r.ok(file.Sync())
 	r.holdsUnfinished("/d/log", strings.Repeat("x", 1+len(pages)))
 	r.more(file, "and on")
+}
+
+// Another process appends through the same descriptor before the program has sent its second part again.
+func TestTheFailureOfASynchronousAppendWaitsForTheProcessThatMadeIt(t *testing.T) {
+	r := newQuietRig(t)
+	m, pages := r.mount(Config{}), r.pagesOfX(maxRequest+100)
+	r.ok(os.Mkdir(m.at("d"), 0o755))
+	file := r.open(m.at("d/log"), os.O_CREATE|os.O_APPEND|syscall.O_SYNC, "x")
+	r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{Bytes: maxRequest + 50}))
+	count, err := unix.Write(int(file.Fd()), pages)
+	r.ok(err)
+	r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{}))
+	m.keepTrack()
+	sharer := exec.Command("sh", "-c", "printf y")
+	sharer.Stdout = file
+	shared := sharer.Run()
+	_, err = file.Write(pages[count:])
+	r.fails(err, syscall.EDQUOT)
+	r.ok(shared)
+	r.holdsUnfinished("/d/log", strings.Repeat("x", 1+len(pages))+"y")
 }
 
 // pagesOfX returns a buffer that starts on a page.

@@ -45,9 +45,10 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 	n.mu.Lock()
 	n.users.add(in.Pid)
 	var err error
-	if appending {
-		err = n.unheard[in.Fh]
-		delete(n.unheard, in.Fh)
+	if appending && len(n.unheard) > 0 {
+		who := appender{in.Fh, processOf(in.Pid)}
+		err = n.unheard[who]
+		delete(n.unheard, who)
 	}
 	if err == nil {
 		offset, err = f.write(n, data, offset, appending)
@@ -87,9 +88,15 @@ func (f *fileSystem) noteUnheard(n *node, in *fuse.WriteIn, err error) {
 		return
 	}
 	if n.unheard == nil {
-		n.unheard = map[uint64]error{}
+		n.unheard = map[appender]error{}
 	}
-	n.unheard[in.Fh] = err
+	n.unheard[appender{in.Fh, processOf(in.Pid)}] = err
+}
+
+// appender is one of the processes that share a handle.
+type appender struct {
+	handle  uint64
+	process uint32
 }
 
 // dropPages empties the page cache under a write that bypasses it, which not
