@@ -9,19 +9,23 @@ old directory. A loop that waited for `out/done` got `ENOENT` once too often. An
 **Fix.** A create ends the attempt, and so does finding nothing in the right directory. The lookup of an exclusive create is checked as that of a
 symlink is (`mount/recheck.go`). A refused lookup leaves the node its name, so that holds for a file that the mount is writing too.
 
-**What is left.** An exclusive create is not checked if the mount cannot see the caller's flags. And the kernel gives `ENOTDIR` without asking when it remembers
-a file where a directory now is. Both are errors, and end when the cache's time is over.
+**A directory in a file's place.** The kernel gave `ENOTDIR` without asking, when it remembered a file where a directory now is. It did so too when a lookup found a file in a directory that had been moved aside.
+Now the mount remembers files in the kernel's place, and answers from memory only if `/proc` shows a call such as `stat`. And a lookup that finds a file where an open needs a directory is checked as that of a symlink is.
 
-**Tried.** If the kernel may not remember files, `ENOTDIR` goes. But a `stat` of each of 200 listed files then takes 200 requests, which is what `--cache` is there to save.
+**What is left.** A mount that may not trace its callers still lets the kernel remember files, and checks no exclusive create. Both give errors, which end when the cache's time is over.
+
+**Tried.** If such a mount does not let the kernel remember files, the first kind of `ENOTDIR` goes. But a `stat` of each of 200 listed files then takes 200 requests, which is what `--cache` is there to save.
 Checking every lookup of an unseen caller was only argued: it would use up the one retry that an open has, and sparing the next open its check could give stale bytes.
 
-Next the mount remembered files in the kernel's place, and answered from memory if `/proc` showed a `stat` or an open whose path ends at that name. `ENOTDIR` goes, with no more requests to servers for those calls.
-But a cached `stat` took 129 µs instead of 1.4, every other call that names a file asks a server, and a mount that may not trace its callers keeps the bug. It was not kept.
+At first an open was answered from memory too, if its path ended at the name. By reading, that left `ENOTDIR` to `opendir`, and to a path that ends in a slash.
 For `EEXIST`, a lookup of a name that the kernel should still have had was taken for an exclusive create. That did not mend the test, and cannot help where the kernel has never had the name.
 
 **Test.** `mount.TestWithACacheTheSameCreateFollowsEachNewDirectory`, `TestWithACacheTheSameOpenFindsWhatOnlyTheNewestDirectoryHas` and
 `TestWithACacheAnOpenDoesNotFollowADirectoryThatWasMovedAside`, and `TestWithACacheAnExclusiveCreateIsNotRefusedForAnOpenFileThatWasMovedAside`.
-`TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile` and
+For `ENOTDIR`, `TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile` and `TestWithACacheNoWayToOpenTakesADirectoryForTheFileThatHadItsPath`.
+`TestWithACacheAnUnseenCallersOpenEntersADirectoryThatHasReplacedAFile` and
 `TestWithACacheAnUnseenCallersExclusiveCreateIsNotRefusedForAFileThatWasMovedAside` are expected to fail.
 
 **Cost.** With `--cache`, a lookup of a file in a directory that has been moved looks at its caller's registers.
+Remembering files in the mount took a cached `stat` from 1.2 µs to 75, with no request to a server. Any other call that names a file now asks a server, so reading a small file takes three requests instead of two.
+A `stat` by a caller that such a mount cannot see, as one in another namespace, asks a server too, and so waits in an outage.

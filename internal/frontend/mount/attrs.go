@@ -163,14 +163,21 @@ func (f *fileSystem) answerEntry(n *node, err error, out *fuse.EntryOut) fuse.St
 	}
 	out.NodeId = n.id
 	f.describe(n, &out.Attr)
-	f.allowCaching(out, f.Cache)
+	f.allowCaching(n, out, f.Cache)
 	return fuse.OK
 }
 
-// allowCaching lets the kernel remember an entry for a while, but not the name of a symlink that can change (recheck.go).
-func (f *fileSystem) allowCaching(out *fuse.EntryOut, while time.Duration) {
+// allowCaching lets the kernel remember an entry for a while, but not the name of a symlink that can change.
+// That of a file is remembered in the kernel's place, if the mount can see who asks for it (recheck.go).
+func (f *fileSystem) allowCaching(n *node, out *fuse.EntryOut, while time.Duration) {
 	out.SetAttrTimeout(while)
-	if out.Mode&syscall.S_IFMT != syscall.S_IFLNK || f.Pin != nil {
+	switch kind := out.Mode & syscall.S_IFMT; {
+	case !f.cachesNames() || kind == syscall.S_IFDIR:
+		out.SetEntryTimeout(while)
+	case kind == syscall.S_IFLNK:
+	case f.seesCallers:
+		f.nodes.locked(func() { n.remembered = time.Now().Add(while) })
+	default:
 		out.SetEntryTimeout(while)
 	}
 }

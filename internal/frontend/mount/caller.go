@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,7 +24,7 @@ const (
 	leastMinor = 33
 	// maxYields is how often a thread is given time to go to sleep, after it has sent its request.
 	maxYields = 16
-	// maxNaps is the same for a writer, in pauses of a millisecond. A count goes by the time in which the mount has run.
+	// maxNaps is how many milliseconds it is given after that, as on a busy machine. A count leaves out a pause of the mount.
 	maxNaps = 5000
 	// running is all that /proc shows of a thread that is not asleep.
 	running = "running\n"
@@ -36,6 +38,31 @@ type systemCall struct {
 	path      string // This is the first argument that is an address, read as a string.
 	reads     bool   // It opens the path to read it.
 	exclusive bool   // It opens the path only if that creates it.
+	opens     bool   // It opens the path in any way.
+	directory bool   // It opens the path only if that is a directory.
+	looks     bool   // It only asks about the path, as stat does.
+}
+
+// mayEnter reports whether the call is an open that may need a name to be a directory's.
+func (c systemCall) mayEnter(name string) bool {
+	elements := strings.Split(c.path, "/")
+	return c.opens && (c.directory || slices.Index(elements, name) != len(elements)-1)
+}
+
+// onlyLooks reports whether a system call is one of those that tools make for each file of a listing.
+func onlyLooks(number uint64) bool {
+	switch number {
+	case unix.SYS_STATX, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_READLINKAT,
+		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR:
+		return true
+	}
+	return slices.Contains(ownLooks[runtime.GOARCH], number)
+}
+
+// ownLooks has the calls that not every architecture knows by name.
+var ownLooks = map[string][]uint64{
+	"amd64": {262, 4, 6, 21, 89}, // These are newfstatat, stat, lstat, access and readlink.
+	"arm64": {79},                // This is newfstatat.
 }
 
 // caller can tell which system call a thread is in. That takes the right to trace the thread.
@@ -79,9 +106,13 @@ func (c caller) systemCall() systemCall {
 	if !ok {
 		return systemCall{}
 	}
-	reads := numbers[0] == unix.SYS_OPENAT && numbers[3]&(unix.O_WRONLY|unix.O_TRUNC|unix.O_PATH) == 0
-	exclusive := numbers[0] == unix.SYS_OPENAT && numbers[3]&unix.O_EXCL != 0
-	return systemCall{registers: registers, path: path, reads: reads, exclusive: exclusive}
+	call := systemCall{registers: registers, path: path, opens: numbers[0] == unix.SYS_OPENAT, looks: onlyLooks(numbers[0])}
+	if flags := numbers[3]; call.opens {
+		call.reads = flags&(unix.O_WRONLY|unix.O_TRUNC|unix.O_PATH) == 0
+		call.exclusive = flags&unix.O_EXCL != 0
+		call.directory = flags&unix.O_DIRECTORY != 0
+	}
+	return call
 }
 
 // restOfWrite says whether a second part follows a request. The zero value means that none does, or that the write is over maxRequest.
@@ -97,8 +128,8 @@ func (r restOfWrite) awaited(thread uint32) bool {
 	if !r.certain() {
 		return false
 	}
-	registers := registersOf(thread)
-	return registers == r.registers || registers == running
+	registers, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
+	return string(registers) == r.registers || string(registers) == running
 }
 
 // restOf is for a request that has the size of a first part.
@@ -143,15 +174,14 @@ func (f *fileSystem) writeOf(thread uint32) writeCall {
 	if !f.seesCallers {
 		return writeCall{}
 	}
-	w := writeCall{registers: registersOf(thread)}
-	// The thread is about to wait for its answer, though on a busy machine it may not have got so far.
-	// One that has sent the request with io_submit does not wait.
-	for naps := 0; w.registers == running && naps < maxNaps; naps++ {
-		time.Sleep(time.Millisecond)
-		w.registers = registersOf(thread)
+	c, err := openCaller(thread)
+	if err != nil {
+		return writeCall{}
 	}
+	defer c.close()
+	w := writeCall{registers: c.readRegisters()}
 	var number, unused, stack uint64
-	_, err := fmt.Sscanf(w.registers, "%d %v %v %v %v %v %v %v", &number, &unused, &w.buffer, &w.length, &unused, &unused, &unused, &stack)
+	_, err = fmt.Sscanf(w.registers, "%d %v %v %v %v %v %v %v", &number, &unused, &w.buffer, &w.length, &unused, &unused, &unused, &stack)
 	// A worker of io_uring has no stack pointer, and the other registers of whoever started it.
 	if err != nil || stack == 0 || number != unix.SYS_WRITE && number != unix.SYS_PWRITE64 {
 		return writeCall{}
@@ -159,15 +189,9 @@ func (f *fileSystem) writeOf(thread uint32) writeCall {
 	return w
 }
 
-// registersOf returns an empty string if the thread cannot be seen.
-func registersOf(thread uint32) string {
-	registers, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
-	return string(registers)
-}
-
 func (c caller) readRegisters() string {
 	var buffer [256]byte
-	for range maxYields {
+	for tries := range maxYields + maxNaps {
 		n, err := unix.Pread(c.registers, buffer[:], 0)
 		if err != nil {
 			return ""
@@ -175,7 +199,11 @@ func (c caller) readRegisters() string {
 		if text := string(buffer[:n]); text != running {
 			return text
 		}
-		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+		if tries < maxYields {
+			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+		} else {
+			time.Sleep(time.Millisecond)
+		}
 	}
 	return ""
 }

@@ -62,7 +62,7 @@ func (f *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.D
 		}
 		if n := f.nodes.adoptUnrivalled(dir, e.Name, e.sighting); n != nil {
 			f.answerEntry(n, nil, entry)
-			f.allowCaching(entry, left)
+			f.allowCaching(n, entry, left)
 		}
 		return true
 	})

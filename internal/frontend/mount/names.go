@@ -14,11 +14,14 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-// Lookup is linearizable, unless Cache lets the kernel remember its answer.
+// Lookup is linearizable, unless Cache lets its answer be remembered.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	dir := f.nodes.get(in.NodeId)
+	if f.recall(in.Pid, dir, name, out) {
+		return fuse.OK
+	}
 	ctx, answered := f.untilKilled(interrupt, in.Pid)
 	defer answered()
-	dir := f.nodes.get(in.NodeId)
 	known := f.nodes.kernelHas(dir, name)
 	n, err := f.walkTo(ctx, in.Pid, dir, name)
 	if refusal := f.recheckLookup(in.Pid, dir, known, n, err); refusal != nil {

@@ -88,6 +88,7 @@ type node struct {
 	tailing    tailing
 	known      kernelName
 	refused    bool                  // Its last lookup was refused, so the kernel has dropped its name (recheck.go).
+	remembered time.Time             // Until then, a call that only looks at it needs no server (recheck.go).
 	misled     map[uint32]systemCall // These threads have been told to walk their paths again, in these calls (recheck.go).
 	bystanders map[uint64]*bystander // These are by handle.
 	shrunk     time.Time             // This is when a child last lost its name, by a removal or a move.

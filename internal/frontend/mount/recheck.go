@@ -5,6 +5,7 @@ package mount
 import (
 	"path"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
@@ -15,6 +16,9 @@ import (
 //
 // It does so only once, and a path may rightly start in a directory that has been moved. So the second attempt is not refused.
 // A symlink leaves no trace in the node that it leads to, so the kernel may not remember one at all.
+//
+// Nor may it remember a file, where the mount can see its callers: it would refuse a path through a directory that has
+// taken the name, and ask nothing. The mount remembers files instead, but only for calls such as stat.
 
 // kernelName is the directory and name under which the kernel was last given a node. A move made elsewhere does not change it.
 type kernelName struct {
@@ -33,6 +37,31 @@ type secondOpen struct {
 
 // cachesNames reports whether the kernel may remember names that can change.
 func (f *fileSystem) cachesNames() bool { return f.Cache > 0 && f.Pin == nil }
+
+// recall answers a lookup from memory, and reports whether it has.
+func (f *fileSystem) recall(thread uint32, dir *node, name string, out *fuse.EntryOut) bool {
+	if !f.cachesNames() || !f.callOf(thread).looks {
+		return false
+	}
+	var n *node
+	f.nodes.locked(func() {
+		child := dir.children[name]
+		if child == nil || child.refused || child.state.shared {
+			return
+		}
+		if left := time.Until(child.remembered); left > 0 {
+			n = child
+			n.lookups++
+			out.SetAttrTimeout(left)
+		}
+	})
+	if n == nil {
+		return false
+	}
+	out.NodeId = n.id
+	f.describe(n, &out.Attr)
+	return true
+}
 
 // kernelHas reports whether the kernel may remember a name.
 func (t *table) kernelHas(dir *node, name string) (has bool) {
@@ -134,7 +163,7 @@ func (f *fileSystem) noteLookup(thread uint32, dir, n *node) {
 }
 
 // recheckLookup refuses a lookup in a misnamed directory, if no open will get to check that: one that has found nothing,
-// a symlink, or a file that is in the way of an exclusive create.
+// a symlink, or a file that is in the way of an exclusive create or stands where an open needs a directory.
 //
 // Known says that the kernel had the name. It then passes no error on, but drops the name and asks again.
 func (f *fileSystem) recheckLookup(thread uint32, dir *node, known bool, found *node, err error) error {
@@ -168,7 +197,11 @@ func (f *fileSystem) escapesOpen(thread uint32, found *node) bool {
 	if at.saved.kind() == syscall.S_IFLNK {
 		return true
 	}
-	return at.saved.isFile() && f.callOf(thread).exclusive
+	if at.saved.isDir() {
+		return false
+	}
+	call := f.callOf(thread)
+	return call.exclusive || call.mayEnter(at.name)
 }
 
 // noteMisled records that a thread is to walk its path to dir again, and reports whether that is the first time in its call.

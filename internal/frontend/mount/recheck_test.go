@@ -194,15 +194,66 @@ func TestWithACacheAnOpenOfANameThatOthersKeepReplacingSucceeds(t *testing.T) {
 	r.ok(m.fs.recheck(m.fs.nodes.get(id), thread))
 }
 
-func TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile(t *testing.T) {
-	known.Bug(t)
-	r := newRig(t)
-	m := r.mount(Config{Cache: time.Hour})
+func (r *rig) entersWhatHasReplacedAFile(m mounted) {
 	r.replace("/out", "old")
 	r.shows(m.at("out"), "old")
 	r.moves("/out", "/archive")
 	r.replace("/out/f", "new")
 	r.shows(m.at("out/f"), "new")
+}
+
+func TestWithACacheAnOpenEntersADirectoryThatHasReplacedAFile(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	r.needsToSeeCallers(m)
+	r.entersWhatHasReplacedAFile(m)
+}
+
+func TestWithACacheAnUnseenCallersOpenEntersADirectoryThatHasReplacedAFile(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	m.fs.seesCallers = false
+	r.entersWhatHasReplacedAFile(m)
+}
+
+// The file has been listed. Then either it is moved aside, or its directory is, where a lookup still finds it.
+func TestWithACacheNoWayToOpenTakesADirectoryForTheFileThatHadItsPath(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	r.needsToSeeCallers(m)
+	for way, open := range map[string]func(dir string){
+		"read":   func(dir string) { r.shows(dir+"/x/f", "new") },
+		"create": func(dir string) { r.write(dir+"/x/g", "mine") },
+		"list":   func(dir string) { r.lists(dir+"/x", "f") },
+		"slash":  func(dir string) { r.openToRead(dir + "/x/") },
+		"link":   func(dir string) { r.shows(dir+"/link/f", "new") },
+	} {
+		for _, moved := range []string{"", "/x"} {
+			dir := fmt.Sprint("/", way, len(moved))
+			r.replace(dir+"/x", "old")
+			r.committed(r.other.Begin().Symlink("x", dir+"/link", client.PutOptions{}).Commit(t.Context()))
+			r.lists(m.at(dir), "link", "x")
+			r.moves(dir+moved, dir+"-aside")
+			r.replace(dir+"/x/f", "new")
+			r.committed(r.other.Begin().Symlink("x", dir+"/link", client.PutOptions{Replace: true}).Commit(t.Context()))
+			open(m.at(dir))
+		}
+	}
+}
+
+func TestWithACacheAnOpenFromWithinAMovedDirectoryFindsItsFile(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	r.replace("/out/f", "old")
+	r.ok(os.Symlink("f", m.at("out/link")))
+	dir := r.openToRead(m.at("out"))
+	r.moves("/out", "/archive")
+	for range 3 {
+		_, err := unix.Openat(int(dir.Fd()), "f/g", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		r.fails(err, syscall.ENOTDIR)
+		r.shows(fmt.Sprintf("/proc/self/fd/%d/link", dir.Fd()), "old")
+	}
 }
 
 func (r *rig) createsBesideWhatWasMovedAside(m mounted) {
