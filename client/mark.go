@@ -205,6 +205,11 @@ func (m *Mark) Set() bool { return m.lease != nil || m.unclaimed || m.unsure != 
 // Live reports whether, for all that the client knows, the mark keeps others from removing its file.
 func (m *Mark) Live() bool { return m.live && !m.Lost() }
 
+// AmongTheDead reports whether the mark has no claim, and is known to be one of its file's DeadWriters in a version.
+func (m *Mark) AmongTheDead(version uint64) bool {
+	return m.unclaimed && m.unsure == nil && m.since <= version
+}
+
 // Lost reports whether the client knows that the mark has ended with its lease.
 func (m *Mark) Lost() (lost bool) {
 	m.client.claims.locked(func() { lost = m.lease != nil && m.lease.ended })

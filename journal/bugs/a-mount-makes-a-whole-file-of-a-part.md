@@ -24,6 +24,8 @@ The tests are `TestACopyThroughADescriptorFromBeforeTheLastCloseIsWholeThoughIts
 **A live writer hid a dead one.** A server named one live writer, and a client took a file that had one for a file with no dead ones. Now an entry also has `dead_writers`, which costs
 one more look into the catalog for an unfinished file. A mount reads it at the open, and whenever the file catches up, which is at least every 5 s. It leaves out its own mark while that has no claim.
 The SDK's `OpenWriter` had the same fault. Servers must be upgraded before clients, which find no dead writers on an older one. The tests are `TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne` and those of `dead_writers_test.go`.
+A writer with no claim, as on a very deep path, counts as dead until it has finished. At first a mount that had no claim either never forgot it, since it went on seeing its own count.
+If the file was then removed or replaced, its whole output stayed unfinished: `TestAFileIsWholeInTheTrashIfAWriterWithNoClaimHasFinished`.
 
 **Left open.** A writer who was alive at the mount's last look counts as alive: `TestAnEditThatWinsIsNotWholeIfAWriterDiesUnseen` is expected to fail. Once a file has been replaced or removed, nothing records what becomes of its writers.
 Keeping every such winner unfinished would bring back [a closed file that stays so](a-closed-file-stayed-unfinished.md).

@@ -80,6 +80,41 @@ func TestAMountDoesNotTakeItselfForADeadWriter(t *testing.T) {
 	r.trashed(dir+"/f", "all of it")
 }
 
+// The file is too deep for claims, so the other writer counts as dead until it has finished.
+func TestAFileIsWholeInTheTrashIfAWriterWithNoClaimHasFinished(t *testing.T) {
+	r := newQuietRig(t)
+	dir := strings.Repeat("/d", api.MaxClaimDepth)
+	r.replace(dir+"/f", "all ")
+	m := r.mount(Config{Root: dir})
+	file := r.open(m.at("f"), os.O_APPEND, "of it")
+	r.ok(file.Sync())
+	mark := r.other.NewMark()
+	r.committed(r.other.Begin().Mark(mark, dir+"/f", false).Commit(t.Context()))
+	m.keepTrack()
+	r.committed(r.other.Begin().Finish(mark, dir+"/f", false).Commit(t.Context()))
+	m.keepTrack()
+	r.committed(r.other.Remove(t.Context(), dir+"/f", client.RemoveOptions{}))
+	r.fails(file.Close(), syscall.ESTALE)
+	r.trashed(dir+"/f", "all of it")
+}
+
+func TestADeadWriterIsNotForgottenBesideAMountThatHasNoClaim(t *testing.T) {
+	r := newQuietRig(t)
+	dir := strings.Repeat("/d", api.MaxClaimDepth)
+	r.replace(dir+"/f", "half a li")
+	r.committed(r.other.Begin().Mark(r.other.NewMark(), dir+"/f", false).Commit(t.Context()))
+	m := r.mount(Config{Root: dir})
+	file := r.open(m.at("f"), 0, "H")
+	m.keepTrack()
+	r.ok(file.Sync())
+	m.keepTrack()
+	r.more(file, "A")
+	r.committed(r.other.Put(t.Context(), dir+"/f", []byte("another"), client.PutOptions{Replace: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holdsUnfinished(dir+"/f", "HAlf a li")
+}
+
 func TestAnSDKEditThatReplacesIsNotWholeIfALiveWriterHidADeadOne(t *testing.T) {
 	r := newRig(t)
 	r.leaveUnfinished("/f", "half a li")

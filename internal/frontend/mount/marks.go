@@ -137,7 +137,8 @@ func (f *fileSystem) noteDeaths(n *node, s sighting) {
 	if others > 0 && mark.Set() && (!mark.Live() || !s.live) {
 		others--
 	}
-	n.onPart = s.dead > 0 && (n.onPart || others > n.dead && s.saved.size > 0)
+	noOthers := s.dead == 0 || s.dead == 1 && mark.AmongTheDead(s.seen) // In doubt, what is known of a death stands.
+	n.onPart = !noOthers && (n.onPart || others > n.dead && s.saved.size > 0)
 	n.dead = others
 }
 
