@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,6 +24,10 @@ const (
 	leastMinor = 33
 	// maxYields is how often a thread is given time to go to sleep, after it has sent its request.
 	maxYields = 16
+	// maxNaps is how many milliseconds it is given after that, as on a busy machine. A count leaves out a pause of the mount.
+	maxNaps = 5000
+	// running is all that /proc shows of a thread that is not asleep.
+	running = "running\n"
 	// maxCallPath is the longest path that is read from a thread. A longer one costs a request for each element.
 	maxCallPath = 1024
 )
@@ -32,6 +38,31 @@ type systemCall struct {
 	path      string // This is the first argument that is an address, read as a string.
 	reads     bool   // It opens the path to read it.
 	exclusive bool   // It opens the path only if that creates it.
+	opens     bool   // It opens the path in any way.
+	directory bool   // It opens the path only if that is a directory.
+	looks     bool   // It only asks about the path, as stat does.
+}
+
+// mayEnter reports whether the call is an open that may need a name to be a directory's.
+func (c systemCall) mayEnter(name string) bool {
+	elements := strings.Split(c.path, "/")
+	return c.opens && (c.directory || slices.Index(elements, name) != len(elements)-1)
+}
+
+// onlyLooks reports whether a system call is one of those that tools make for each file of a listing.
+func onlyLooks(number uint64) bool {
+	switch number {
+	case unix.SYS_STATX, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_READLINKAT,
+		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR:
+		return true
+	}
+	return slices.Contains(ownLooks[runtime.GOARCH], number)
+}
+
+// ownLooks has the calls that not every architecture knows by name.
+var ownLooks = map[string][]uint64{
+	"amd64": {262, 4, 6, 21, 89}, // These are newfstatat, stat, lstat, access and readlink.
+	"arm64": {79},                // This is newfstatat.
 }
 
 // caller can tell which system call a thread is in. That takes the right to trace the thread.
@@ -75,23 +106,50 @@ func (c caller) systemCall() systemCall {
 	if !ok {
 		return systemCall{}
 	}
-	reads := numbers[0] == unix.SYS_OPENAT && numbers[3]&(unix.O_WRONLY|unix.O_TRUNC|unix.O_PATH) == 0
-	exclusive := numbers[0] == unix.SYS_OPENAT && numbers[3]&unix.O_EXCL != 0
-	return systemCall{registers: registers, path: path, reads: reads, exclusive: exclusive}
+	call := systemCall{registers: registers, path: path, opens: numbers[0] == unix.SYS_OPENAT, looks: onlyLooks(numbers[0])}
+	if flags := numbers[3]; call.opens {
+		call.reads = flags&(unix.O_WRONLY|unix.O_TRUNC|unix.O_PATH) == 0
+		call.exclusive = flags&unix.O_EXCL != 0
+		call.directory = flags&unix.O_DIRECTORY != 0
+	}
+	return call
 }
 
-// secondPartFollows reports whether a request is seen to be the first of a write of at most maxRequest, which Linux will go on with.
-// It does not if the rest of the buffer cannot be read, or the file has reached the caller's limit.
-func (f *fileSystem) secondPartFollows(in *fuse.WriteIn) bool {
-	buffer, length := f.writeOf(in.Pid)
-	sent := uint64(in.Size)
-	if length <= sent || length > maxRequest || in.Offset+sent >= fileSizeLimit(in.Pid) {
+// restOfWrite says whether a second part follows a request. The zero value means that none does, or that the write is over maxRequest.
+type restOfWrite struct {
+	possible  bool
+	registers string // If it is certain, these are the thread's until it has been sent.
+}
+
+func (r restOfWrite) certain() bool { return r.registers != "" }
+
+// awaited reports whether a second part is certain, and its thread is not seen to have left the write.
+func (r restOfWrite) awaited(thread uint32) bool {
+	if !r.certain() {
 		return false
+	}
+	registers, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
+	return string(registers) == r.registers || string(registers) == running
+}
+
+// restOf is for a request that has the size of a first part.
+// Linux does not go on if the rest of the buffer cannot be read, or the file has reached the caller's limit.
+func (f *fileSystem) restOf(in *fuse.WriteIn) restOfWrite {
+	call := f.writeOf(in.Pid)
+	sent := uint64(in.Size)
+	if call.length < sent {
+		return restOfWrite{possible: true}
+	}
+	if call.length == sent || call.length > maxRequest || in.Offset+sent >= fileSizeLimit(in.Pid) {
+		return restOfWrite{}
 	}
 	local := unix.Iovec{Base: new(byte)}
 	local.SetLen(1)
-	_, err := unix.ProcessVMReadv(int(in.Pid), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(buffer + sent), Len: 1}}, 0)
-	return !errors.Is(err, unix.EFAULT)
+	_, err := unix.ProcessVMReadv(int(in.Pid), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(call.buffer + sent), Len: 1}}, 0)
+	if errors.Is(err, unix.EFAULT) {
+		return restOfWrite{}
+	}
+	return restOfWrite{possible: true, registers: call.registers}
 }
 
 // fileSizeLimit returns a thread's RLIMIT_FSIZE. Unlike prlimit, /proc tells that of any user.
@@ -105,37 +163,47 @@ func fileSizeLimit(thread uint32) uint64 {
 	return limit
 }
 
-// writeOf returns what a thread has given to write or pwrite, or zeros if it is not seen to be in either.
-func (f *fileSystem) writeOf(thread uint32) (buffer, length uint64) {
+// writeCall is what a thread has given to write or pwrite.
+type writeCall struct {
+	registers      string
+	buffer, length uint64
+}
+
+// writeOf returns the zero value if the thread is not seen to be in either call.
+func (f *fileSystem) writeOf(thread uint32) writeCall {
 	if !f.seesCallers {
-		return 0, 0
+		return writeCall{}
 	}
-	name := fmt.Sprintf("/proc/%d/syscall", thread)
-	registers, _ := os.ReadFile(name)
-	// The thread is about to wait for its answer, though on a busy machine it may not have got so far.
-	for began := time.Now(); string(registers) == "running\n" && time.Since(began) < splitWait; {
-		time.Sleep(time.Millisecond)
-		registers, _ = os.ReadFile(name)
+	c, err := openCaller(thread)
+	if err != nil {
+		return writeCall{}
 	}
-	var call, fd uint64
-	_, err := fmt.Sscanf(string(registers), "%d %v %v %v", &call, &fd, &buffer, &length)
-	if err != nil || call != unix.SYS_WRITE && call != unix.SYS_PWRITE64 {
-		return 0, 0
+	defer c.close()
+	w := writeCall{registers: c.readRegisters()}
+	var number, unused, stack uint64
+	_, err = fmt.Sscanf(w.registers, "%d %v %v %v %v %v %v %v", &number, &unused, &w.buffer, &w.length, &unused, &unused, &unused, &stack)
+	// A worker of io_uring has no stack pointer, and the other registers of whoever started it.
+	if err != nil || stack == 0 || number != unix.SYS_WRITE && number != unix.SYS_PWRITE64 {
+		return writeCall{}
 	}
-	return buffer, length
+	return w
 }
 
 func (c caller) readRegisters() string {
 	var buffer [256]byte
-	for range maxYields {
+	for tries := range maxYields + maxNaps {
 		n, err := unix.Pread(c.registers, buffer[:], 0)
 		if err != nil {
 			return ""
 		}
-		if text := string(buffer[:n]); text != "running\n" {
+		if text := string(buffer[:n]); text != running {
 			return text
 		}
-		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+		if tries < maxYields {
+			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+		} else {
+			time.Sleep(time.Millisecond)
+		}
 	}
 	return ""
 }
