@@ -54,7 +54,7 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 	if err != nil {
 		return Restored{}, err
 	}
-	if err := c.checkAbove(ctx, from, found, o.Since); err != nil {
+	if err := c.checkAbove(ctx, from, &found, o.Since); err != nil {
 		return Restored{}, err
 	}
 	if len(found.items)+len(found.late) == 0 {
@@ -119,7 +119,7 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 			return result, err
 		}
 	}
-	slices.SortFunc(result.Left, func(a, b *TrashItem) int { return cmp.Compare(a.Id, b.Id) })
+	slices.SortFunc(result.Left, byID)
 	if len(result.Occupied) > 0 {
 		slices.Sort(result.Occupied)
 		return result, api.Errorf(ErrExists, result.Occupied[0], "%d items came back, and %d stay in the trash since their places are taken", result.Items, len(result.Occupied))
@@ -183,7 +183,7 @@ type removal struct {
 }
 
 // absence is the error of a removal that has no items.
-func (r removal) absence(dir string) error {
+func (r *removal) absence(dir string) error {
 	if r.replaced == nil {
 		return notInTrash(dir)
 	}
@@ -192,14 +192,16 @@ func (r removal) absence(dir string) error {
 
 // checkAbove fails if a path may have gone to the trash with a directory above it, after a removal or since a time.
 // The items of that removal, such as earlier versions and scratch files, must not pass for what was there last.
-func (c *Client) checkAbove(ctx context.Context, from string, r removal, since time.Time) error {
+// If the directory went during the removal, just the items from before that are set aside.
+func (c *Client) checkAbove(ctx context.Context, from string, r *removal, since time.Time) error {
 	later := TrashOptions{Since: since}
 	if since.IsZero() && r.newest != nil {
+		oldest := slices.MinFunc(r.chosen(), byID)
 		parent, err := c.Stat(ctx, path.Dir(from))
-		if err == nil && parent.PathAttached <= r.newest.Version {
+		if err == nil && parent.PathAttached < oldest.Version {
 			return nil // It has been there ever since.
 		}
-		later.After = r.newest.Id
+		later.After = oldest.Id
 	}
 	var holder *TrashItem
 	for item, err := range c.ListTrash(ctx, later) {
@@ -210,18 +212,47 @@ func (c *Client) checkAbove(ctx context.Context, from string, r removal, since t
 			holder = item
 		}
 	}
-	if holder == nil {
-		return nil
+	switch {
+	case holder == nil:
+	case since.IsZero() && holder.Id < r.newest.GetId():
+		r.setAside(holder.Id)
+	default:
+		return api.Errorf(ErrNotFound, from, "%s has gone to the trash with all that was in it, as item %s: restore that first", holder.Path, holder.Id)
 	}
-	return api.Errorf(ErrNotFound, from, "%s has gone to the trash with all that was in it, as item %s: restore that first", holder.Path, holder.Id)
+	return nil
 }
 
-// mayHold reports whether an item has a file at or beneath a path that is below its own. Only the history can rule that out.
+// chosen returns the items that come back.
+func (r *removal) chosen() []*TrashItem {
+	return slices.AppendSeq(slices.Collect(maps.Values(r.items)), maps.Values(r.late))
+}
+
+// setAside keeps the items that are older than an id from coming back.
+func (r *removal) setAside(id string) {
+	for _, item := range r.chosen() {
+		if item.Id < id && !emptyDirectory(item) {
+			r.earlier = append(r.earlier, item)
+		}
+	}
+	older := func(_ string, item *TrashItem) bool { return item.Id < id }
+	maps.DeleteFunc(r.items, older)
+	maps.DeleteFunc(r.late, older)
+}
+
+func byID(a, b *TrashItem) int { return cmp.Compare(a.Id, b.Id) }
+
+// mayHold reports whether an item has a file at or beneath a path that is below its own. Only the history can rule that out,
+// and only if it has the directory as it was removed: the file may have been written in the very version that removed it.
 func (c *Client) mayHold(ctx context.Context, item *TrashItem, below string) bool {
 	if item.Entry.GetKind() != api.Kind_DIRECTORY || item.Entry.GetFiles() == 0 {
 		return false
 	}
-	usage, err := c.At(item.Version-1).Usage(ctx, below)
+	before := c.At(item.Version - 1)
+	dir, err := before.Stat(ctx, item.Path)
+	if err != nil || dir.Changed != item.Entry.Changed || dir.Attached != item.Entry.Attached {
+		return true
+	}
+	usage, err := before.Usage(ctx, below)
 	return usage.Files > 0 || err != nil && !Absent(err)
 }
 
