@@ -21,8 +21,8 @@ func putCommand() *cobra.Command {
 		Short: "Copy a local file, standard input, or a directory into the tree",
 		Long: `Copy a local file, standard input, or a directory into the tree. PATH is the full new path.
 
-Each file appears whole or not at all. With -r, the files appear one after another;
-to publish them all at once, put them somewhere else and then 'mv' the directory.
+Each file appears whole or not at all: one that changes while it is read fails the command.
+With -r, the files appear one after another; to publish them all at once, put them somewhere else and then 'mv' the directory.
 
 Standard input or a pipe is taken for whole when it ends, unless an interrupt follows within 0.1 s. A pipe does not tell
 whether its producer failed, so if that matters, put the output elsewhere, check the pipeline's status, and then 'mv' it.`,

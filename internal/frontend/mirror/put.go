@@ -111,12 +111,47 @@ func (p Putter) File(ctx context.Context, local, to string) error {
 		}
 	}
 	p.Progress.Total.Add(info.Size())
-	f, err := os.Open(local)
+	f, err := openSource(local)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
 	return p.stream(ctx, f, to, p.options(info))
+}
+
+// source reads a local file, and fails at its end if it has changed since it was opened. What has been read may then be a part, or a mix.
+type source struct {
+	file   *os.File
+	opened fs.FileInfo
+}
+
+func openSource(local string) (source, error) {
+	file, err := os.Open(local)
+	if err != nil {
+		return source{}, err
+	}
+	opened, err := file.Stat() // On NFS, a look from before the open may be stale.
+	if err != nil {
+		return source{}, errors.Join(err, file.Close())
+	}
+	return source{file, opened}, nil
+}
+
+func (s source) Close() error { return s.file.Close() }
+
+func (s source) Read(p []byte) (int, error) {
+	n, err := s.file.Read(p)
+	if !errors.Is(err, io.EOF) {
+		return n, err
+	}
+	now, err := s.file.Stat()
+	if err != nil {
+		return n, err
+	}
+	if now.Size() != s.opened.Size() || !now.ModTime().Equal(s.opened.ModTime()) {
+		return n, fmt.Errorf("%s changed while it was being read", s.file.Name())
+	}
+	return n, io.EOF
 }
 
 func (p Putter) options(info fs.FileInfo) client.PutOptions {
@@ -214,7 +249,7 @@ func (w *putWalk) addLarge(local, to string, info fs.FileInfo) {
 	w.large <- struct{}{}
 	w.start(func() error {
 		defer func() { <-w.large }()
-		f, err := os.Open(local)
+		f, err := openSource(local)
 		if err != nil {
 			return err
 		}
@@ -237,7 +272,12 @@ func (s stoppable) Read(p []byte) (int, error) {
 }
 
 func (w *putWalk) addSmall(local, to string, info fs.FileInfo) error {
-	data, err := os.ReadFile(local)
+	f, err := openSource(local)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(f)
 	if err != nil {
 		return err
 	}
