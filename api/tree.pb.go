@@ -1910,14 +1910,17 @@ func (x *ListTrashRequest) GetId() string {
 
 // TrashItem is one item or, if it has no path, only a sign of how far a listing has looked: it can resume after that id.
 type TrashItem struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id" json:"id,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version" json:"version,omitempty"` // that removed it
-	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
-	Who           string                 `protobuf:"bytes,5,opt,name=who" json:"who,omitempty"`
-	Entry         *Entry                 `protobuf:"bytes,6,opt,name=entry" json:"entry,omitempty"`
-	Replaced      bool                   `protobuf:"varint,7,opt,name=replaced" json:"replaced,omitempty"` // something else took its place
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id" json:"id,omitempty"`
+	Path     string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
+	Version  uint64                 `protobuf:"varint,3,opt,name=version" json:"version,omitempty"` // that removed it
+	TimeMs   int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
+	Who      string                 `protobuf:"bytes,5,opt,name=who" json:"who,omitempty"`
+	Entry    *Entry                 `protobuf:"bytes,6,opt,name=entry" json:"entry,omitempty"`
+	Replaced bool                   `protobuf:"varint,7,opt,name=replaced" json:"replaced,omitempty"` // something else took its place
+	// In place of the path, and of all else but the id: the item is a directory with files that the token
+	// may not read, but that was on the way to one of its paths.
+	HiddenPath    string `protobuf:"bytes,8,opt,name=hidden_path,json=hiddenPath" json:"hidden_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1999,6 +2002,13 @@ func (x *TrashItem) GetReplaced() bool {
 		return x.Replaced
 	}
 	return false
+}
+
+func (x *TrashItem) GetHiddenPath() string {
+	if x != nil {
+		return x.HiddenPath
+	}
+	return ""
 }
 
 type SignUploadRequest struct {
@@ -2274,7 +2284,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12!\n" +
 	"\fnewest_first\x18\x03 \x01(\bR\vnewestFirst\x12\x19\n" +
 	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\tR\x02id\"\xb6\x01\n" +
+	"\x02id\x18\x05 \x01(\tR\x02id\"\xd7\x01\n" +
 	"\tTrashItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
@@ -2282,7 +2292,9 @@ const file_api_tree_proto_rawDesc = "" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x10\n" +
 	"\x03who\x18\x05 \x01(\tR\x03who\x12$\n" +
 	"\x05entry\x18\x06 \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x1a\n" +
-	"\breplaced\x18\a \x01(\bR\breplaced\"\xa8\x01\n" +
+	"\breplaced\x18\a \x01(\bR\breplaced\x12\x1f\n" +
+	"\vhidden_path\x18\b \x01(\tR\n" +
+	"hiddenPath\"\xa8\x01\n" +
 	"\x11SignUploadRequest\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +

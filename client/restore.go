@@ -204,11 +204,12 @@ func (c *Client) checkAbove(ctx context.Context, from string, r *removal, since 
 		later.After = oldest.Id
 	}
 	var holder *TrashItem
-	for item, err := range c.ListTrash(ctx, later) {
+	for item, err := range c.scanTrash(ctx, later.request()) {
 		if err != nil {
 			return err
 		}
-		if item.Path != from && api.Within(from, item.Path) && c.mayHold(ctx, item, from) {
+		dir := cmp.Or(item.Path, item.HiddenPath)
+		if dir != "" && dir != from && api.Within(from, dir) && c.mayHold(ctx, item, from) {
 			holder = item
 		}
 	}
@@ -217,7 +218,7 @@ func (c *Client) checkAbove(ctx context.Context, from string, r *removal, since 
 	case since.IsZero() && holder.Id < r.newest.GetId():
 		r.setAside(holder.Id)
 	default:
-		return api.Errorf(ErrNotFound, from, "%s has gone to the trash with all that was in it, as item %s: restore that first", holder.Path, holder.Id)
+		return api.Errorf(ErrNotFound, from, "%s has gone to the trash with all that was in it, as item %s: restore that first", cmp.Or(holder.Path, holder.HiddenPath), holder.Id)
 	}
 	return nil
 }
@@ -244,6 +245,9 @@ func byID(a, b *TrashItem) int { return cmp.Compare(a.Id, b.Id) }
 // mayHold reports whether an item has a file at or beneath a path that is below its own. Only the history can rule that out,
 // and only if it has the directory as it was removed: the file may have been written in the very version that removed it.
 func (c *Client) mayHold(ctx context.Context, item *TrashItem, below string) bool {
+	if item.HiddenPath != "" {
+		return true
+	}
 	if item.Entry.GetKind() != api.Kind_DIRECTORY || item.Entry.GetFiles() == 0 {
 		return false
 	}

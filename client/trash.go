@@ -31,14 +31,32 @@ func (c *Client) Trash(ctx context.Context) iter.Seq2[*TrashItem, error] {
 // ListTrash yields some of the trash. If a server fails it goes on at another, so it is not of one instant:
 // it has each item that was there throughout, once, and may or may not have one that came or went meanwhile.
 func (c *Client) ListTrash(ctx context.Context, o TrashOptions) iter.Seq2[*TrashItem, error] {
+	return c.listTrash(ctx, o.request())
+}
+
+func (o TrashOptions) request() *api.ListTrashRequest {
 	request := &api.ListTrashRequest{Path: o.Path, After: o.After, NewestFirst: o.NewestFirst}
 	if !o.Since.IsZero() {
 		request.SinceMs = o.Since.UnixMilli()
 	}
-	return c.listTrash(ctx, request)
+	return request
 }
 
-func (c *Client) listTrash(ctx context.Context, start *api.ListTrashRequest) iter.Seq2[*TrashItem, error] {
+func (c *Client) listTrash(ctx context.Context, request *api.ListTrashRequest) iter.Seq2[*TrashItem, error] {
+	return func(yield func(*TrashItem, error) bool) {
+		for item, err := range c.scanTrash(ctx, request) {
+			if err == nil && item.Path == "" {
+				continue
+			}
+			if !yield(item, err) {
+				return
+			}
+		}
+	}
+}
+
+// scanTrash is listTrash, but it also yields the messages that have no path.
+func (c *Client) scanTrash(ctx context.Context, start *api.ListTrashRequest) iter.Seq2[*TrashItem, error] {
 	return func(yield func(*TrashItem, error) bool) {
 		request := proto.CloneOf(start)
 		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[TrashItem], error) {
@@ -51,7 +69,7 @@ func (c *Client) listTrash(ctx context.Context, start *api.ListTrashRequest) ite
 			}
 			request.After = item.Id
 			c.seen.raise(item.Version)
-			if item.Path != "" && !yield(item, nil) {
+			if !yield(item, nil) {
 				return
 			}
 		}

@@ -12,4 +12,4 @@ Where there are only replaced items, it names one of those.
 **Test.** `cli/testdata/restore_beneath_an_item.txt`.
 
 **Cost.** Unless the parent has been in place since the removal, and always with `--since`, the command lists the later part of the trash. Once the history has expired, it refuses even if the directory did not hold the path:
-restore by id, or restore the directory elsewhere first. A token is not told of an item that it may not read.
+restore by id, or restore the directory elsewhere first.

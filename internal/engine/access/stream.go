@@ -64,12 +64,24 @@ func (s *guardedStream) SendMsg(m any) error {
 func (r rights) censor(answer any) bool {
 	switch a := answer.(type) {
 	case *api.TrashItem:
-		return a.GetPath() == "" || r.has(read, a.GetPath())
+		return r.censorItem(a)
 	case *api.Events:
 		for _, e := range a.GetEvents() {
 			r.censorEvent(e)
 		}
 	}
+	return true
+}
+
+// censorItem leaves a sign of a directory that may have taken the token's own files to the trash. Otherwise older items would pass for their last state.
+func (r rights) censorItem(item *api.TrashItem) bool {
+	if item.GetPath() == "" || r.has(read, item.GetPath()) {
+		return true
+	}
+	if !r.leadsTo(item.GetPath()) || item.GetEntry().GetFiles() == 0 {
+		return false
+	}
+	*item = api.TrashItem{Id: item.GetId(), HiddenPath: item.GetPath()}
 	return true
 }
 
