@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -131,6 +132,9 @@ store already is kept for five days, unless the mount's token is revoked.`,
 	return clientCommand(cmd, func(in *invocation) error {
 		if *drop && len(in.args) > 1 {
 			return usagef("--drop takes no PATH")
+		}
+		if strings.HasSuffix(cmd.Flags().Arg(1), "/") {
+			return usagef("PATH must end in the file's name")
 		}
 		if *drop {
 			return in.dropKept(in.args[0])
