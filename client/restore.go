@@ -45,6 +45,7 @@ type Restored struct {
 // They come back one by one, directories first, and replace nothing. If any finds its place taken, the others
 // are still restored and the error is ErrExists. After another error, RestoreOptions.Since finds what is left.
 // Of several items from one path only the newest can come back. With Since, which asks for all, that is ErrExists too.
+// So it is if a directory went whole and was then made again: it stays in the trash, with all that had gone from it before.
 //
 // If a file was being written, what its writer has since saved to the trash comes back in place of the unfinished file.
 //
@@ -65,7 +66,13 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 	target := func(item *TrashItem) string {
 		return path.Join(cmp.Or(o.To, from), strings.TrimPrefix(item.Path, from))
 	}
+	stays := map[string]bool{} // It is keyed by id.
+	// What went from a directory before that went whole stays with it, or it would pass for what the directory holds.
+	mustStay := func(item *TrashItem) bool {
+		return stays[item.Id] || slices.ContainsFunc(wholeAbove(item, items), func(dir *TrashItem) bool { return stays[dir.Id] && dir.Id > item.Id })
+	}
 	occupied := func(item *TrashItem) {
+		stays[item.Id] = true
 		result.Occupied = append(result.Occupied, target(item))
 		result.Left = append(result.Left, item)
 	}
@@ -81,11 +88,25 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 		result.ID = max(result.ID, item.Id)
 		depth := strings.Count(item.Path, "/")
 		byDepth[depth] = append(byDepth[depth], item)
+		for _, dir := range wholeAbove(item, items) {
+			if dir.Id < item.Id && !emptyDirectory(item) { // The directory was made again, and its old files must not take the places of the new.
+				stays[dir.Id] = true
+			}
+		}
 	}
 	var mu sync.Mutex
 	for _, depth := range slices.Sorted(maps.Keys(byDepth)) {
-		writes := newManyWrites(parallelRestores)
+		var free []*TrashItem
 		for _, item := range byDepth[depth] {
+			switch {
+			case !mustStay(item):
+				free = append(free, item)
+			case !emptyDirectory(item):
+				occupied(item)
+			}
+		}
+		writes := newManyWrites(parallelRestores)
+		for _, item := range free {
 			writes.start(func() error {
 				version, err := c.RestoreWithParents(ctx, item.Id, target(item))
 				mu.Lock()
@@ -107,6 +128,10 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 		}
 	}
 	for _, item := range found.late {
+		if mustStay(item) {
+			occupied(item)
+			continue
+		}
 		version, err := c.restoreOverUnfinished(ctx, item.Id, target(item))
 		switch {
 		case err == nil:
@@ -125,6 +150,17 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 		return result, api.Errorf(ErrExists, result.Occupied[0], "%d items came back, and %d stay in the trash since their places are taken", result.Items, len(result.Occupied))
 	}
 	return result, nil
+}
+
+// wholeAbove returns those of some items that are directories above an item, and went with files in them.
+func wholeAbove(item *TrashItem, items map[string]*TrashItem) (dirs []*TrashItem) {
+	for dir := item.Path; dir != "/"; {
+		dir = path.Dir(dir)
+		if items[dir].GetEntry().GetFiles() > 0 {
+			dirs = append(dirs, items[dir])
+		}
+	}
+	return dirs
 }
 
 // restoreOverUnfinished is RestoreWithParents, but sends a file that is in the way to the trash if it is unfinished and has no writer.

@@ -77,7 +77,7 @@ func (m *removals) step(r *rand.Rand, dirs, files []string) {
 	}
 }
 
-// Files are written and removed in every way, often within one version. A restore by path that then succeeds must bring
+// Files are written and removed in every way, often within one version. A restore by path must then bring
 // back no file that is older than the last to be removed from its path. One that finds nothing must be right about that.
 func TestARestoreByPathNeverBringsBackAnOlderFile(t *testing.T) {
 	c := servertest.Start(t, 1).Client()
@@ -108,6 +108,9 @@ func restoreAfterRandomRemovals(ctx context.Context, c *client.Client, seed uint
 	}
 
 	from, to := slices.Concat(dirs[1:], files[1:])[r.IntN(4)], root+".back"
+	if seed%2 == 1 {
+		to = from
+	}
 	story := strings.Join(m.story, "\n")
 	_, err := c.RestorePath(ctx, from, client.RestoreOptions{To: to})
 	if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrExists) {
@@ -121,7 +124,7 @@ func restoreAfterRandomRemovals(ctx context.Context, c *client.Client, seed uint
 			return fmt.Errorf("%s is in the trash, but the restore ended with %w, after\n%s", file, err, story)
 		}
 		data, _, absent := c.ReadFile(ctx, to+strings.TrimPrefix(file, from))
-		if err == nil && absent == nil && !slices.Contains(last, string(data)) {
+		if absent == nil && string(data) != m.tree[file] && !slices.Contains(last, string(data)) {
 			return fmt.Errorf("the restore of %s brought back %q, and not %q, as %s, after\n%s", from, data, last, file, story)
 		}
 	}
