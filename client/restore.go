@@ -45,6 +45,7 @@ type Restored struct {
 // They come back one by one, directories first, and replace nothing. If any finds its place taken, the others
 // are still restored and the error is ErrExists. After another error, RestoreOptions.Since finds what is left.
 // Of several items from one path only the newest can come back. With Since, which asks for all, that is ErrExists too.
+// So it is if a directory went whole and was then made again: it stays in the trash, with all that had gone from it before.
 //
 // If a file was being written, what its writer has since saved to the trash comes back in place of the unfinished file.
 //
@@ -54,7 +55,7 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 	if err != nil {
 		return Restored{}, err
 	}
-	if err := c.checkAbove(ctx, from, found, o.Since); err != nil {
+	if err := c.checkAbove(ctx, from, &found, o.Since); err != nil {
 		return Restored{}, err
 	}
 	if len(found.items)+len(found.late) == 0 {
@@ -65,7 +66,13 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 	target := func(item *TrashItem) string {
 		return path.Join(cmp.Or(o.To, from), strings.TrimPrefix(item.Path, from))
 	}
+	stays := map[string]bool{} // It is keyed by id.
+	// What went from a directory before that went whole stays with it, or it would pass for what the directory holds.
+	mustStay := func(item *TrashItem) bool {
+		return stays[item.Id] || slices.ContainsFunc(wholeAbove(item, items), func(dir *TrashItem) bool { return stays[dir.Id] && dir.Id > item.Id })
+	}
 	occupied := func(item *TrashItem) {
+		stays[item.Id] = true
 		result.Occupied = append(result.Occupied, target(item))
 		result.Left = append(result.Left, item)
 	}
@@ -81,11 +88,25 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 		result.ID = max(result.ID, item.Id)
 		depth := strings.Count(item.Path, "/")
 		byDepth[depth] = append(byDepth[depth], item)
+		for _, dir := range wholeAbove(item, items) {
+			if dir.Id < item.Id && !emptyDirectory(item) { // The directory was made again, and its old files must not take the places of the new.
+				stays[dir.Id] = true
+			}
+		}
 	}
 	var mu sync.Mutex
 	for _, depth := range slices.Sorted(maps.Keys(byDepth)) {
-		writes := newManyWrites(parallelRestores)
+		var free []*TrashItem
 		for _, item := range byDepth[depth] {
+			switch {
+			case !mustStay(item):
+				free = append(free, item)
+			case !emptyDirectory(item):
+				occupied(item)
+			}
+		}
+		writes := newManyWrites(parallelRestores)
+		for _, item := range free {
 			writes.start(func() error {
 				version, err := c.RestoreWithParents(ctx, item.Id, target(item))
 				mu.Lock()
@@ -107,6 +128,10 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 		}
 	}
 	for _, item := range found.late {
+		if mustStay(item) {
+			occupied(item)
+			continue
+		}
 		version, err := c.restoreOverUnfinished(ctx, item.Id, target(item))
 		switch {
 		case err == nil:
@@ -119,12 +144,23 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 			return result, err
 		}
 	}
-	slices.SortFunc(result.Left, func(a, b *TrashItem) int { return cmp.Compare(a.Id, b.Id) })
+	slices.SortFunc(result.Left, byID)
 	if len(result.Occupied) > 0 {
 		slices.Sort(result.Occupied)
 		return result, api.Errorf(ErrExists, result.Occupied[0], "%d items came back, and %d stay in the trash since their places are taken", result.Items, len(result.Occupied))
 	}
 	return result, nil
+}
+
+// wholeAbove returns those of some items that are directories above an item, and went with files in them.
+func wholeAbove(item *TrashItem, items map[string]*TrashItem) (dirs []*TrashItem) {
+	for dir := item.Path; dir != "/"; {
+		dir = path.Dir(dir)
+		if items[dir].GetEntry().GetFiles() > 0 {
+			dirs = append(dirs, items[dir])
+		}
+	}
+	return dirs
 }
 
 // restoreOverUnfinished is RestoreWithParents, but sends a file that is in the way to the trash if it is unfinished and has no writer.
@@ -183,7 +219,7 @@ type removal struct {
 }
 
 // absence is the error of a removal that has no items.
-func (r removal) absence(dir string) error {
+func (r *removal) absence(dir string) error {
 	if r.replaced == nil {
 		return notInTrash(dir)
 	}
@@ -192,36 +228,71 @@ func (r removal) absence(dir string) error {
 
 // checkAbove fails if a path may have gone to the trash with a directory above it, after a removal or since a time.
 // The items of that removal, such as earlier versions and scratch files, must not pass for what was there last.
-func (c *Client) checkAbove(ctx context.Context, from string, r removal, since time.Time) error {
+// If the directory went during the removal, just the items from before that are set aside.
+func (c *Client) checkAbove(ctx context.Context, from string, r *removal, since time.Time) error {
 	later := TrashOptions{Since: since}
 	if since.IsZero() && r.newest != nil {
+		oldest := slices.MinFunc(r.chosen(), byID)
 		parent, err := c.Stat(ctx, path.Dir(from))
-		if err == nil && parent.PathAttached <= r.newest.Version {
+		if err == nil && parent.PathAttached < oldest.Version {
 			return nil // It has been there ever since.
 		}
-		later.After = r.newest.Id
+		later.After = oldest.Id
 	}
 	var holder *TrashItem
-	for item, err := range c.ListTrash(ctx, later) {
+	for item, err := range c.scanTrash(ctx, later.request()) {
 		if err != nil {
 			return err
 		}
-		if item.Path != from && api.Within(from, item.Path) && c.mayHold(ctx, item, from) {
+		dir := cmp.Or(item.Path, item.HiddenPath)
+		if dir != "" && dir != from && api.Within(from, dir) && c.mayHold(ctx, item, from) {
 			holder = item
 		}
 	}
-	if holder == nil {
-		return nil
+	switch {
+	case holder == nil:
+	case since.IsZero() && holder.Id < r.newest.GetId():
+		r.setAside(holder.Id)
+	default:
+		return api.Errorf(ErrNotFound, from, "%s has gone to the trash with all that was in it, as item %s: restore that first", cmp.Or(holder.Path, holder.HiddenPath), holder.Id)
 	}
-	return api.Errorf(ErrNotFound, from, "%s has gone to the trash with all that was in it, as item %s: restore that first", holder.Path, holder.Id)
+	return nil
 }
 
-// mayHold reports whether an item has a file at or beneath a path that is below its own. Only the history can rule that out.
+// chosen returns the items that come back.
+func (r *removal) chosen() []*TrashItem {
+	return slices.AppendSeq(slices.Collect(maps.Values(r.items)), maps.Values(r.late))
+}
+
+// setAside keeps the items that are older than an id from coming back.
+func (r *removal) setAside(id string) {
+	for _, item := range r.chosen() {
+		if item.Id < id && !emptyDirectory(item) {
+			r.earlier = append(r.earlier, item)
+		}
+	}
+	older := func(_ string, item *TrashItem) bool { return item.Id < id }
+	maps.DeleteFunc(r.items, older)
+	maps.DeleteFunc(r.late, older)
+}
+
+func byID(a, b *TrashItem) int { return cmp.Compare(a.Id, b.Id) }
+
+// mayHold reports whether an item has a file at or beneath a path that is below its own. Only the history can rule that out,
+// and only if it has the directory as it was removed: the file may have been written in the very version that removed it.
 func (c *Client) mayHold(ctx context.Context, item *TrashItem, below string) bool {
+	if item.HiddenPath != "" {
+		return true
+	}
 	if item.Entry.GetKind() != api.Kind_DIRECTORY || item.Entry.GetFiles() == 0 {
 		return false
 	}
-	usage, err := c.At(item.Version-1).Usage(ctx, below)
+	before := c.At(item.Version - 1)
+	dir, err := before.Stat(ctx, item.Path)
+	if err != nil || dir.Changed != item.Entry.Changed || dir.Attached != item.Entry.Attached {
+		return true
+	}
+	usage, err := before.Usage(ctx, below)
 	return usage.Files > 0 || err != nil && !Absent(err)
 }
 
