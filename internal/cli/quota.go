@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -88,8 +89,8 @@ func (s *sizeValue) Type() string   { return "SIZE" }
 
 func (s *sizeValue) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
-	if err != nil {
-		return errors.New("a size is a number of bytes, with or without a unit, such as 500GB or 2TiB")
+	if err != nil || strings.Contains(text, ",") { // The parser drops commas, and would take 1,5GB for 15GB.
+		return errors.New("a size is a number of bytes, with or without a unit, such as 500GB or 1.5TiB")
 	}
 	*s = sizeValue(n)
 	return nil
