@@ -23,7 +23,7 @@ func Init(ctx context.Context, dial Dial, addresses []string, value []byte) erro
 	defer p.close()
 	members := union(addresses)
 	fresh := &pb.Record{Identity: rand.Text(), Tip: &pb.Tip{Members: members, State: &pb.State{Value: value}}}
-	ours := fresh.GetIdentity() // remembered, since the value may move on before Init returns
+	ours := map[string]bool{} // These identities have been seen with the value, which may move on before Init returns.
 	for {
 		r := p.describe(ctx, members)
 		if err := r.checkNames(members...); err != nil {
@@ -34,7 +34,7 @@ func Init(ctx context.Context, dial Dial, addresses []string, value []byte) erro
 			return err
 		}
 		if bytes.Equal(record.GetTip().GetState().GetValue(), value) {
-			ours = record.GetIdentity()
+			ours[record.GetIdentity()] = true
 		}
 		unstarted := !r.any(func(report *pb.Report) bool { return report.GetRecord().GetTip().GetBallot() > 0 })
 		switch {
@@ -42,7 +42,7 @@ func Init(ctx context.Context, dial Dial, addresses []string, value []byte) erro
 			err = fmt.Errorf("no answer from %v", without(members, r.addresses()...))
 		case unstarted:
 			err = p.found(ctx, record)
-		case record.GetIdentity() != ours:
+		case !ours[record.GetIdentity()]:
 			return fmt.Errorf("%w: register %s holds another value", ErrExists, record.GetIdentity())
 		case r.status().Waiting == "" && p.readable(ctx, members):
 			return nil

@@ -3,6 +3,7 @@ package register_test
 import (
 	"context"
 	"path"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -61,6 +62,26 @@ func TestInitWaitsWhileOnlyAMemberWithoutTheFirstRecordAnswers(t *testing.T) {
 		})
 		check(t, register.Init(t.Context(), s.Start("operator").Dial, machines[:3], []byte("0")))
 		s.wantWhole("a", "b", "c")
+	})
+}
+
+// The repeat has seen its own value. Then one roll call goes unanswered, and the value moves on.
+func TestARepeatedInitKnowsItsRegisterAfterASilence(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		var silent atomic.Bool
+		over := make(chan struct{})
+		s.Intercept(func(c registertest.Call) {
+			if c.From == "repeat" && (path.Base(c.Method) == "Read" || silent.Load()) {
+				silent.Store(true)
+				<-over
+			}
+		})
+		ended, value := make(chan error), []byte(strconv.Itoa(s.count))
+		go func() { ended <- register.Init(s.t.Context(), s.Start("repeat").Dial, machines[:3], value) }()
+		s.pass(time.Minute)
+		s.write("a")
+		close(over)
+		check(s.t, <-ended)
 	})
 }
 

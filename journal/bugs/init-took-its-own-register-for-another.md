@@ -6,7 +6,8 @@
 If it alone answered the next roll call, `Init` compared no members with its own, and gave up.
 
 **Fix.** While no node that answers names any members, `Init` waits for the rest.
+A review found a second way: a repeated `Init` forgot which register was its own after a roll call that told it nothing, and failed if the value had moved on. It now remembers.
 
-**Test.** `register.TestInitWaitsWhileOnlyAMemberWithoutTheFirstRecordAnswers`.
+**Test.** `register.TestInitWaitsWhileOnlyAMemberWithoutTheFirstRecordAnswers` and `TestARepeatedInitKnowsItsRegisterAfterASilence`.
 
 **Cost.** None.
