@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +17,9 @@ import (
 const (
 	// statusWait is how long one server may take to describe itself.
 	statusWait = 2 * time.Second
-	statusPoll = 250 * time.Millisecond
+	// statusLongWait takes its place in a second try if none has, as it may be this machine that is slow.
+	statusLongWait = 10 * time.Second
+	statusPoll     = 250 * time.Millisecond
 )
 
 func statusCommand() *cobra.Command {
@@ -34,6 +37,11 @@ With --json there is a line for each server, and a last one for the cluster.`,
 	}, func(in *invocation) error {
 		in.config.Timeout = statusWait
 		cluster := health.Survey(in.ctx, in.config)
+		if !slices.ContainsFunc(cluster.Servers, func(s health.Server) bool { return !api.CodeOf(s.Err).Transient() }) {
+			patient := in.config
+			patient.Timeout = statusLongWait
+			cluster = health.Survey(in.ctx, patient)
+		}
 		for end := time.Now().Add(wait); !cluster.Whole() && time.Now().Before(end) && retry.Sleep(in.ctx, statusPoll); {
 			cluster = health.Survey(in.ctx, in.config)
 		}
