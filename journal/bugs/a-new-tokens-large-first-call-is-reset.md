@@ -10,6 +10,8 @@ does not take from a connection without a token.
 bytes. A call for the status whose token cannot be checked no longer takes its connection out of the lobby, where nobody would have been charged for
 it.
 
-**Test.** `TestALargeFirstCallWithANewTokenIsAnswered`, and `lobby.TestAConnectionWaitsWhileItsCredentialIsLookedUp`.
+The connection was still reset if that one lookup failed, as it does when the server stalls for 2 s. It is now repeated for as long as the call lasts.
 
-**Cost.** Nothing.
+**Test.** `TestALargeFirstCallWithANewTokenIsAnswered`, `TestALookupOfANewTokenThatFailsIsRepeated`, and `lobby.TestAConnectionWaitsWhileItsCredentialIsLookedUp`.
+
+**Cost.** At a server that has no quorum, such a call waits for up to the lobby's 30 s, where it was reset after about three.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/lobby"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -84,8 +85,12 @@ func (g *Gate) tap(ctx context.Context, info *tap.Info) (context.Context, error)
 // admitLater looks up a genuine token that is not in memory. That cannot be left to the interceptor of a
 // unary call, which runs once the whole message is here: the lobby takes no large message before the token is found.
 func (g *Gate) admitLater(ctx context.Context, method string, call *callCount, decided func()) {
+	const pause = 100 * time.Millisecond
 	defer decided()
 	p, err := g.livePass(ctx, method)
+	for err.GetCode().Transient() && retry.Sleep(ctx, pause) { // The lobby's own time limit ends the call, if nothing else does.
+		p, err = g.livePass(ctx, method)
+	}
 	if err == nil {
 		_ = call.begin(ctx, p, method) // The interceptor answers with the refusal.
 	}

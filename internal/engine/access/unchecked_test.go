@@ -1,6 +1,7 @@
 package access
 
 import (
+	"context"
 	"io"
 	"net"
 	"testing"
@@ -50,4 +51,35 @@ func TestAStatusWhoseTokenCannotBeCheckedLeavesItsConnectionInTheLobby(t *testin
 	if n, _ := io.CopyN(io.Discard, near, 200); n > 100 {
 		t.Errorf("it was read for %d bytes, beyond the lobby's limit", n)
 	}
+}
+
+// asked is an unloaded tree that tells of each lookup.
+type asked struct {
+	Tree
+	tell func()
+}
+
+func (a asked) Current() *commitlog.State {
+	a.tell()
+	return nil
+}
+
+// One slow moment of the server must not make the lobby drop a valid token's large first call.
+func TestALookupOfANewTokenThatFailsIsRepeated(t *testing.T) {
+	t.Parallel()
+	keys := NewKeys()
+	ctx, endCall := context.WithCancel(metadata.NewIncomingContext(t.Context(), metadata.Pairs("authorization", "Bearer "+keys.First().Bearer())))
+	defer endCall()
+	lookups := 0
+	tree := asked{tell: func() {
+		lookups++
+		if lookups == 2 {
+			endCall()
+		}
+	}}
+	NewGate(keys, tree, time.Now).admitLater(ctx, api.Tree_SignUpload_FullMethodName, new(callCount), func() {
+		if ctx.Err() == nil {
+			t.Error("the lobby is told that the token is decided on, while its call still waits")
+		}
+	})
 }
