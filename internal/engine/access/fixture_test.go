@@ -2,6 +2,7 @@ package access_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -204,17 +205,44 @@ func first[T any](items iter.Seq2[T, error]) error {
 	return nil
 }
 
-// ask sends one request of a session, as a client that is not the SDK could.
-func (l lab) ask(h holder, request *api.Request) *api.Response {
-	stream, err := api.NewTreeClient(l.connect(h.Bearer())).Session(l.Context())
+// catchUp waits until the first server has every token made so far. It must look up a newer one, and after a stall that fails with "try again".
+func (l lab) catchUp() {
+	version := l.version()
+	l.cluster.Await(0, func(s *api.ServerStatus) bool { return s.GetVersion() >= version })
+}
+
+// insist repeats a call for as long as it is told to try again, which any call may be after a stall.
+func (l lab) insist(call func() error) (err error) {
+	l.Helper()
+	l.until("the server is available", func() bool {
+		err = call()
+		return api.CodeOf(err) != client.ErrUnavailable
+	})
+	return err
+}
+
+// ask sends one request of a session, as a client that is not the SDK could. Like any client, it repeats one that a stall or an election has failed.
+func (l lab) ask(h holder, request *api.Request) (response *api.Response) {
+	l.Helper()
+	var stream api.Tree_SessionClient
+	err := l.insist(func() (err error) {
+		stream, err = api.NewTreeClient(l.connect(h.Bearer())).Session(l.Context())
+		l.ok(err)
+		return failure(stream.Recv()) // That is the hello.
+	})
 	l.ok(err)
-	l.ok(stream.Send(&api.Requests{Requests: []*api.Request{request}}))
-	for {
-		frame, err := stream.Recv()
-		if l.ok(err); len(frame.GetResponses()) > 0 {
-			return frame.GetResponses()[0]
+	l.until("it is answered", func() bool {
+		l.ok(stream.Send(&api.Requests{Requests: []*api.Request{request}}))
+		var frame *api.Responses
+		for len(frame.GetResponses()) == 0 {
+			frame, err = stream.Recv()
+			l.ok(err)
 		}
-	}
+		response = frame.GetResponses()[0]
+		code := cmp.Or(response.GetError(), response.GetOutcome().GetError()).GetCode()
+		return code != client.ErrUnavailable && code != client.ErrUnknown || response.GetOutcome().GetStale()
+	})
+	return response
 }
 
 // fetch returns the status of a GET, and the size of its body.

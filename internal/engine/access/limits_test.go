@@ -70,6 +70,7 @@ func (l lab) atLimit(err error, name, flag string) {
 }
 
 func (l lab) rawConnection(protocols ...string) net.Conn {
+	l.catchUp()
 	config := l.cluster.Keys.ClientTLS()
 	config.NextProtos = protocols
 	conn, err := (&tls.Dialer{Config: config}).DialContext(l.Context(), "tcp", l.cluster.Addresses[0])
@@ -213,9 +214,11 @@ func TestWatchersAreBounded(t *testing.T) {
 	l := newLimitedLab(t, access.Limits{Watchers: 2})
 	abuser, other := l.credential("r:/", 0), l.credential("r:/", 0)
 	watch := func(ctx context.Context, c *api.Credential) error {
-		stream, err := api.NewTreeClient(l.connect(c.Bearer())).Watch(ctx, &api.WatchRequest{Path: "/"})
-		l.ok(err)
-		return failure(stream.Recv())
+		return l.insist(func() error {
+			stream, err := api.NewTreeClient(l.connect(c.Bearer())).Watch(ctx, &api.WatchRequest{Path: "/"})
+			l.ok(err)
+			return failure(stream.Recv())
+		})
 	}
 	ctx, stop := context.WithCancel(l.Context())
 	defer stop()
