@@ -15,12 +15,16 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // startHiding returns a cluster whose store shows nothing, once each server knows that and counts all the others as running.
 func startHiding(t *testing.T, servers int) *servertest.Cluster {
-	cluster := servertest.StartOn(t, fakestore.Calm().WithHidden(1000*time.Hour), servers, servertest.WithKeys(t))
+	const hidden = 1000 * time.Hour
+	cluster := servertest.StartOn(t, fakestore.Calm().WithHidden(hidden), servers, servertest.WithKeys(t), func(_ int, cfg *server.NodeConfig) {
+		cfg.HandoverFor = hidden // As in production, a copy lasts until the store shows its chunk.
+	})
 	ctx := within(t, 3*time.Minute)
 	c := cluster.Client()
 	for i := range servers {

@@ -65,6 +65,7 @@ type Config struct {
 	FreshBytes     int64            // see blockstore.Config; zero for the default
 	MissingAfter   time.Duration    // likewise
 	HandoverBytes  int64            // bounds the copies of fresh chunks; zero for the default, negative for none
+	HandoverFor    time.Duration    // This is how long such a copy is held; zero for the default.
 	BucketReserve  int64            // bytes to keep in the bucket, and to give up when it is full
 	DiskCache      *diskcache.Cache // may be nil
 	Commit         commit.Options
@@ -129,6 +130,7 @@ type core struct {
 // New returns a Server that answers UNAVAILABLE until it is Run.
 func New(cfg Config) *Server {
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, DefaultCache)
+	cfg.HandoverFor = cmp.Or(cfg.HandoverFor, handover.KeepFor)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{cfg: cfg, meter: objstore.Meter(cfg.Store), serverList: peer.NewServerList(cfg.Peers)}
 	s.draining, s.drain = context.WithCancel(context.Background())
@@ -199,7 +201,7 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.cfg.DiskCache.Run(ctx) })
 	wg.Go(func() { s.checkSignatures(ctx) })
 	wg.Go(func() { s.trackMembers(ctx) })
-	wg.Go(func() { s.handover.Run(ctx) })
+	wg.Go(func() { s.handover.Run(ctx, s.cfg.HandoverFor) })
 	wg.Go(func() { s.watchHiding(ctx, t) })
 	wg.Go(func() { s.trackFreshVersions(ctx, t) })
 	wg.Go(func() { s.pacer.run(ctx) })

@@ -68,7 +68,7 @@ func (s *Server) watchHiding(ctx context.Context, t *core) {
 // trackFreshVersions keeps visibility.freshFrom between one and two lifetimes of a copy in the past, until ctx ends.
 func (s *Server) trackFreshVersions(ctx context.Context, t *core) {
 	var next uint64
-	for retry.Sleep(ctx, handover.KeepFor) {
+	for retry.Sleep(ctx, s.cfg.HandoverFor) {
 		s.visibility.freshFrom.Store(next)
 		if state := t.replica.Current(); state != nil {
 			next = state.Number + 1

@@ -45,10 +45,10 @@ func New(limit int64, keys *access.Keys) *Service {
 	return &Service{keys: keys, cache: newCache(limit)}
 }
 
-// Run drops old copies until ctx ends.
-func (s *Service) Run(ctx context.Context) {
-	for retry.Sleep(ctx, KeepFor/10) {
-		s.cache.dropBefore(time.Now().Add(-KeepFor))
+// Run drops the copies that are older than keepFor, until ctx ends.
+func (s *Service) Run(ctx context.Context, keepFor time.Duration) {
+	for retry.Sleep(ctx, keepFor/10) {
+		s.cache.dropBefore(time.Now().Add(-keepFor))
 	}
 }
 
