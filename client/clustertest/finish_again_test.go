@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,9 +46,8 @@ func TestAMarkInDoubtHoldsUpNobodyWhoseTokenIsDenied(t *testing.T) {
 	ok(t, err)
 	defer w.Close()
 	ok(t, second(w.WriteAt([]byte("x"), 0)))
-	s.mu.Lock()
-	s.answers = append([]api.Code{client.ErrUnknown}, slices.Repeat([]api.Code{client.ErrDenied}, 1000)...)
-	s.mu.Unlock()
+	s.arm(false)
+	s.answerLater(client.ErrDenied)
 	wantCode(t, second(c.Begin().Mark(m, path, false).Commit(ctx)), client.ErrUnknown)
 
 	wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrDenied)
@@ -73,12 +71,11 @@ func TestAFinishWhoseOutcomeIsForgottenFinishesForNoOther(t *testing.T) {
 		}
 		m := c.NewMark()
 		must(t)(c.Begin().Mark(m, path, false).Commit(ctx))
-		s.mu.Lock()
-		s.answers = []api.Code{client.ErrUnknown, client.ErrDenied, client.ErrDenied}
-		s.loseWrite = story.loseWrite
-		s.mu.Unlock()
+		s.arm(story.loseWrite)
+		s.answerLater(client.ErrDenied)
 		wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrUnknown)
 		checks = append(checks, func() {
+			s.answerLater(api.Code_OK)
 			must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
 			wantUnfinished(t, c, path, story.dead)
 		})
@@ -98,13 +95,12 @@ func TestAFinishThatWasLostAndForgottenFinishesAFileThatHasChanged(t *testing.T)
 	put(t, c, path)
 	m := c.NewMark()
 	must(t)(c.Begin().Mark(m, path, false).Commit(ctx))
-	s.mu.Lock()
-	s.answers = []api.Code{client.ErrUnknown, client.ErrDenied, client.ErrDenied}
-	s.loseWrite = true
-	s.mu.Unlock()
+	s.arm(true)
+	s.answerLater(client.ErrDenied)
 	wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrUnknown)
 	must(t)(cluster.Client().Begin().Update(path, client.Metadata{Mode: new(uint32(0o600))}).Commit(ctx))
 	forgetOutcomes(t, cluster)
+	s.answerLater(api.Code_OK)
 	must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
 	wantUnfinished(t, c, path, false)
 }
@@ -131,19 +127,14 @@ func TestAResaveKnowsWhatBecameOfAMarkThatWasInDoubt(t *testing.T) {
 				must(t)(change.Commit(ctx))
 				change = c.Begin().Finish(m, path, false)
 			}
-			s.mu.Lock()
-			s.answers = append([]api.Code{client.ErrUnknown, client.ErrDenied}, slices.Repeat([]api.Code{client.ErrUnavailable}, 100000)...)
-			s.loseWrite = loseWrite
-			s.mu.Unlock()
+			s.arm(loseWrite)
+			s.answerLater(client.ErrUnavailable)
 			wantCode(t, second(change.Commit(ctx)), client.ErrUnknown)
 			w.NoteProgress(false, m)
 			kept, err := w.Keep(t.TempDir(), path, client.Metadata{})
 			ok(t, errors.Join(err, w.Close()))
 
-			s.mu.Lock()
-			s.answers = slices.Repeat([]api.Code{client.ErrUnavailable}, 2) // These cover an attempt that is on its way.
-			s.loseWrite = false
-			s.mu.Unlock()
+			s.answerLater(api.Code_OK)
 			ok(t, second(openWriter(t, c, path+" other").Sync()))
 			if report, err := client.FailedSaves(filepath.Dir(kept)); err != nil || report.GetExamples()[0].GetPath() == "" {
 				t.Error("the record is reported as", report, err)

@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -34,13 +36,23 @@ func (l laggard) RecvMsg(m any) error {
 	return err
 }
 
+// insist repeats a step that only prepares a test. If its client has a short Timeout, any one call may miss that on a busy machine.
+func insist[T any](t *testing.T, step func() (T, error)) T {
+	t.Helper()
+	for ctx := within(t, time.Minute); ; {
+		result, err := step()
+		if !errors.Is(err, client.ErrUnavailable) || !retry.Sleep(ctx, 10*time.Millisecond) {
+			ok(t, err)
+			return result
+		}
+	}
+}
+
 // The waiter's lease is renewed, so until it hears of its grant nobody else can have the lock either.
 func TestAWaiterWithShortDeadlinesLeavesAServerThatIsBehind(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 3, servertest.RealTick, servertest.WithKeys(t))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	admin := cluster.Client()
+	admin, ctx := cluster.Client(), t.Context()
 	ok(t, second(admin.Mkdir(ctx, "/project", client.MkdirOptions{})))
 	put(t, admin, "/project/f")
 	rival := admin.NewLock(client.Flock)
@@ -61,20 +73,16 @@ func TestAWaiterWithShortDeadlinesLeavesAServerThatIsBehind(t *testing.T) {
 		}
 		return stream, err
 	}))
-	impatient, err := client.Dial(ctx, config)
-	for err != nil && ctx.Err() == nil { // On a busy machine, any one call may miss its deadline.
-		impatient, err = client.Dial(ctx, config)
-	}
-	ok(t, err)
+	impatient := insist(t, func() (*client.Client, error) { return client.Dial(ctx, config) })
 	defer impatient.Close()
 	defer time.AfterFunc(10*time.Second, release).Stop() // The client may have begun at another server.
-	waiter := impatient.NewLock(client.Flock)
+	waiter, waiting := impatient.NewLock(client.Flock), within(t, time.Minute)
 	for {
-		err := waiter.Acquire(ctx, "/project/f", client.LockOptions{Wait: true})
+		err := waiter.Acquire(waiting, "/project/f", client.LockOptions{Wait: true})
 		if err == nil {
 			return
 		}
-		if ctx.Err() != nil {
+		if waiting.Err() != nil {
 			t.Fatalf("two servers of three are well, yet the waiter has not heard of its lock: %v", err)
 		}
 	}

@@ -18,7 +18,7 @@ func TestWhatIsSavedToTheTrashOutlivesTheCollectionOfItsBase(t *testing.T) {
 	cluster := servertest.Start(t, 1, servertest.RealTick, func(_ int, cfg *server.NodeConfig) {
 		cfg.History, cfg.Commit.CheckpointEvery = 200*time.Millisecond, 50*time.Millisecond
 	})
-	c, ctx := cluster.Client(), within(t, 2*time.Minute)
+	c, ctx := cluster.Client(), t.Context()
 	want := random(1 << 20)
 	w := openWriter(t, c, "/out")
 	ok(t, second(w.WriteAt(want, 0)))
@@ -39,8 +39,8 @@ func TestWhatIsSavedToTheTrashOutlivesTheCollectionOfItsBase(t *testing.T) {
 	stored := storedData(t, cluster)
 	must(t)(c.Put(ctx, "/garbage", random(100_000), client.PutOptions{}))
 	must(t)(c.Remove(ctx, "/garbage", client.RemoveOptions{SkipTrash: true}))
-	for storedData(t, cluster) > stored {
-		if !retry.Sleep(ctx, 20*time.Millisecond) {
+	for collecting := within(t, 2*time.Minute); storedData(t, cluster) > stored; {
+		if !retry.Sleep(collecting, 20*time.Millisecond) {
 			t.Fatal("nothing was collected")
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -180,21 +181,32 @@ func TestAStalledUploadHoldsUpNoOther(t *testing.T) {
 }
 
 // saboteur makes one write end in ErrUnknown, by losing either the write or its answer.
+// It knows the write again on whichever stream it is repeated, and lets the upkeep of leases pass.
 type saboteur struct {
 	mu        sync.Mutex
-	answers   []api.Code // These take the place of the next outcomes.
+	armed     bool
 	loseWrite bool
-	lost      *api.Write
+	once      bool                // Repeats of the victim pass, so the client does not give up.
+	victim    *api.Write          // This is the first write since arm.
+	later     api.Code            // If it is set, other writes meet the victim's fate, and get this answer.
+	spoiled   map[uint64]api.Code // By request, these take the place of outcomes.
 }
 
 func (s *saboteur) arm(loseWrite bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.answers = []api.Code{client.ErrUnknown, client.ErrDenied}
-	s.loseWrite = loseWrite
+	s.armed, s.loseWrite, s.victim = true, loseWrite, nil
+}
+
+// answerLater sets what the writes after the victim are told, such as the client's questions about it. With OK they pass.
+func (s *saboteur) answerLater(code api.Code) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.later = code
 }
 
 func (s *saboteur) use(c *client.Config) {
+	s.spoiled = map[uint64]api.Code{}
 	c.DialOptions = append(c.DialOptions, grpc.WithStreamInterceptor(func(
 		ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
 	) (grpc.ClientStream, error) {
@@ -203,26 +215,49 @@ func (s *saboteur) use(c *client.Config) {
 	}))
 }
 
+// answerTo returns what a write is to be told, or OK if it may pass. It needs s.mu.
+func (s *saboteur) answerTo(w *api.Write) api.Code {
+	matters := func(op *api.Op) bool {
+		return op.GetRenewLease() == nil && op.GetDropLease() == nil && op.GetTakeClaimLease() == nil && op.GetEndClaimLease() == nil
+	}
+	switch {
+	case !s.armed || !slices.ContainsFunc(w.GetOps(), matters):
+		return api.Code_OK
+	case s.victim == nil:
+		s.victim = w
+		return client.ErrUnknown
+	case proto.Equal(w, s.victim) && !s.once:
+		return client.ErrDenied // That makes the client give up.
+	}
+	return s.later
+}
+
 type sabotagedStream struct {
 	grpc.ClientStream
 	*saboteur
 }
 
 func (s sabotagedStream) SendMsg(m any) error {
-	frame, isFrame := m.(*api.Requests)
+	sent, isFrame := m.(*api.Requests)
+	if !isFrame {
+		return s.ClientStream.SendMsg(m)
+	}
+	encoded, _ := proto.Marshal(sent) // The SDK hands over its requests already encoded.
+	frame := new(api.Requests)
+	_ = proto.Unmarshal(encoded, frame)
 	s.mu.Lock()
-	if isFrame && s.loseWrite && len(s.answers) > 0 {
-		encoded, _ := proto.Marshal(frame) // The SDK hands over its requests already encoded.
-		frame = new(api.Requests)
-		_ = proto.Unmarshal(encoded, frame)
-		for _, request := range frame.GetRequests() {
-			s.lost = request.GetWrite()
+	for _, request := range frame.GetRequests() {
+		answer := s.answerTo(request.GetWrite())
+		if answer == api.Code_OK {
+			continue
+		}
+		s.spoiled[request.GetId()] = answer
+		if s.loseWrite {
 			request.Request = &api.Request_Write{Write: &api.Write{}}
 		}
-		m = frame
 	}
 	s.mu.Unlock()
-	return s.ClientStream.SendMsg(m)
+	return s.ClientStream.SendMsg(frame)
 }
 
 func (s sabotagedStream) RecvMsg(m any) error {
@@ -231,10 +266,14 @@ func (s sabotagedStream) RecvMsg(m any) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, response := range frame.GetResponses() {
-		if response.GetOutcome() != nil && len(s.answers) > 0 {
-			response.Response = &api.Response_Outcome{Outcome: &api.Outcome{Error: &api.Error{Code: s.answers[0]}}}
-			s.answers = s.answers[1:]
+		code, spoiled := s.spoiled[response.GetId()]
+		if !spoiled {
+			continue
 		}
+		if outcome := response.GetOutcome(); outcome.GetError().GetCode().Transient() && !outcome.GetStale() {
+			code = client.ErrUnknown // The server has yet to apply the write, so the client must not give up.
+		}
+		response.Response = &api.Response_Outcome{Outcome: &api.Outcome{Error: &api.Error{Code: code}}}
 	}
 	return err
 }
@@ -246,7 +285,7 @@ func (s *saboteur) deliver(t *testing.T, cluster *servertest.Cluster) {
 	defer conn.Close()
 	session, err := api.NewTreeClient(conn).Session(t.Context())
 	ok(t, err)
-	ok(t, session.Send(&api.Requests{Requests: []*api.Request{{Id: 1, Request: &api.Request_Write{Write: s.lost}}}}))
+	ok(t, session.Send(&api.Requests{Requests: []*api.Request{{Id: 1, Request: &api.Request_Write{Write: s.victim}}}}))
 	for answered := false; !answered; {
 		frame, err := session.Recv()
 		ok(t, err)
