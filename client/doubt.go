@@ -245,6 +245,7 @@ func (c *Client) ask(ctx context.Context, d *doubt) (*api.Outcome, error) {
 		w.message.OfToken = cmp.Or(d.Token, "none")
 	}
 	w.sequences = new(sequences)
+	w.question = true
 	w.inDoubt = true
 	outcome, err := w.run(ctx)
 	d.forgotten = w.forgotten

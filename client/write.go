@@ -51,6 +51,9 @@ func (w *write) run(ctx context.Context) (*api.Outcome, error) {
 
 	err := c.link.retry(ctx, w.attempt)
 	w.ended = err
+	if w.final == nil && w.inDoubt && !w.question && w.lacksRight() {
+		w.settle(ctx)
+	}
 	switch {
 	case w.final != nil:
 		c.seen.raise(w.final.Version)
@@ -65,6 +68,19 @@ func (w *write) run(ctx context.Context) (*api.Outcome, error) {
 	return nil, err
 }
 
+// lacksRight reports whether the last attempt was denied for what it does at some path. The token is then still good for a question.
+func (w *write) lacksRight() bool {
+	return w.last.GetCode() == ErrDenied && w.last.GetPath() != ""
+}
+
+// settle asks what became of the earlier attempts, as doubt.go describes. A denial says nothing of those.
+func (w *write) settle(ctx context.Context) {
+	d := doubt{}.identify(w)
+	outcome, err := w.client.ask(ctx, d)
+	w.final = outcome
+	w.inDoubt = err != nil || d.forgotten
+}
+
 // write is the state of one transaction over all of its attempts.
 type write struct {
 	client    *Client
@@ -73,6 +89,7 @@ type write struct {
 	sequences *sequences // of the client that message names
 	// numbered, if set, is called when the write has got its sequence, before it is sent.
 	numbered func() error
+	question bool // It only asks what became of another write.
 
 	final     *api.Outcome
 	inDoubt   bool   // some attempt may have been applied

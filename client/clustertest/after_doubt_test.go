@@ -65,3 +65,21 @@ func TestAWriterReadsNoZerosWhereItsBaseWasCut(t *testing.T) {
 		t.Fatalf("read %q, %v", data[:n], err)
 	}
 }
+
+// The first attempt goes unanswered, as when the server stalls. Callers such as the S3 endpoint try another way only after a denial.
+func TestAWriteWithoutTheRightIsDeniedAlsoWhenItIsRepeated(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	admin := cluster.Client()
+	put(t, admin, "/run/f")
+	credential, err := admin.CreateToken(ctx, "worker", client.TokenOptions{Grants: []*client.Grant{{Path: "/run", Read: true, Write: true}}})
+	ok(t, err)
+	s := saboteur{once: true}
+	c := dialWith(t, cluster, func(c *client.Config) {
+		c.Token = credential.Bearer()
+		s.use(c)
+	})
+	s.arm(false)
+	wantCode(t, second(c.Remove(ctx, "/run/f", client.RemoveOptions{})), client.ErrDenied)
+	put(t, c, "/run/next")
+}
