@@ -20,7 +20,7 @@ import (
 // slowPut keeps a Put on its way, while other requests pass it.
 type slowPut struct {
 	mu     sync.Mutex
-	latest grpc.ClientStream
+	stream slowStream // The Put was caught on this one, where the client waits for its answer.
 	caught atomic.Bool
 	held   chan *api.Request
 }
@@ -37,6 +37,7 @@ func (s slowStream) SendMsg(m any) error {
 	_ = proto.Unmarshal(encoded, &in)
 	for _, r := range in.GetRequests() {
 		if ops := r.GetWrite().GetOps(); len(ops) > 0 && ops[0].GetPut() != nil && !s.caught.Swap(true) {
+			s.stream = s
 			s.held <- r
 		} else {
 			out.Requests = append(out.Requests, r)
@@ -56,13 +57,7 @@ func TestAWriteThatIsOnItsWayDoesNotCommitAfterItsLockIsReleased(t *testing.T) {
 			ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
 		) (stream grpc.ClientStream, err error) {
 			stream, err = open(ctx, desc, conn, method, o...)
-			if err != nil {
-				return nil, err
-			}
-			slow.mu.Lock()
-			defer slow.mu.Unlock()
-			slow.latest = stream
-			return slowStream{stream, slow}, nil
+			return slowStream{stream, slow}, err
 		}))
 	})
 	other := cluster.Client()
@@ -79,10 +74,7 @@ func TestAWriteThatIsOnItsWayDoesNotCommitAfterItsLockIsReleased(t *testing.T) {
 	if granted {
 		must(t)(other.Put(ctx, "/f", []byte("second holder"), client.PutOptions{Replace: true}))
 	}
-	slow.mu.Lock()
-	latest := slowStream{slow.latest, slow}
-	slow.mu.Unlock()
-	err := latest.SendMsg(&api.Requests{Requests: []*api.Request{request}})
+	err := slow.stream.SendMsg(&api.Requests{Requests: []*api.Request{request}})
 	if !errors.Is(err, io.EOF) { // If the stream has ended, the client sends the write again by itself.
 		ok(t, err)
 	}
