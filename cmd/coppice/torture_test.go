@@ -34,8 +34,16 @@ func TestTortureAttachesToARunningCluster(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	startDev(t, dir, "--tls")
-	out := output(t, ". "+dir+`/env; "$0" torture attach --json --duration 3s --tracks 4 --rate 200`)
-	if v := parseVerdict(t, out); v.Violations > 0 || v.Acknowledged == 0 || v.Audited == 0 || len(v.Faults) > 0 {
-		t.Errorf("a violation, nothing to find one in, or faults of its own: %s", out)
+	var out []byte
+	for _, duration := range []string{"3s", "30s"} { // A starved machine may get nothing done in the first.
+		out = output(t, ". "+dir+`/env; "$0" torture attach --json --tracks 4 --rate 200 --duration `+duration)
+		v := parseVerdict(t, out)
+		if v.Violations > 0 || len(v.Faults) > 0 {
+			t.Fatalf("a violation, or faults of its own: %s", out)
+		}
+		if v.Acknowledged > 0 && v.Audited > 0 {
+			return
+		}
 	}
+	t.Errorf("nothing to find a violation in: %s", out)
 }

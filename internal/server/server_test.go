@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
@@ -65,7 +67,7 @@ func dial(t testing.TB, address string) *session {
 	must(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	s := &session{t: t, tree: api.NewTreeClient(conn)}
-	s.stream, err = s.tree.Session(t.Context())
+	s.stream, err = s.tree.Session(t.Context(), grpc.WaitForReady(true)) // A stall can fail the first attempt to connect.
 	must(t, err)
 	return s
 }
