@@ -30,3 +30,24 @@ the process is on and waits for it, also for one that the host is not running. T
 | and `GOMAXPROCS=8` | 1.1 million | 23 s | 110 s | 59 s |
 
 **What was chosen.** The last row, with one package for every eight cores. No test's limit, timing, workload or seed changed, and the detector checks the same accesses.
+
+Somebody who had not made that change judged that the detector checks no less and that every test is as strict as before, but found two faults, both mended:
+the test of a held write could now hang, as it sent that write on a stream which the client had opened and dropped, and a repeated `Init` could still disown its register.
+
+## Tests on a machine that stalls
+
+The suites of the client, `access`, the server and the S3 endpoint were run under the detector on two cores, and stopped for 1 to 4 s every second or two.
+That, a run on one core and CI's failures led to three bugs: [a denial reported as unknown](bugs/a-repeated-write-was-unknown-and-not-denied.md),
+[`status`](bugs/status-took-its-own-stall-for-an-outage.md), and [a new token's first call](bugs/a-new-tokens-large-first-call-is-reset.md). The rest was staging:
+
+| What was wrong | What replaced it | Why that is as strict |
+|---|---|---|
+| The `saboteur` spoiled the next two outcomes, which a lease's renewal or a second stream could use up. | It picks one write, and knows it again. | The same write meets the same fate, now every time. |
+| Only the first grant of a lock was held back, and a wait can be repeated on another stream. | All are held back. | The race is staged every time. |
+| Raw calls in the tests of `access` took "try again" for the answer. | They repeat, or first wait until the server has their token. | Any other answer is judged as before, and "try again" for ever still fails. |
+| Two deadlines also covered their test's preparation, and a Timeout of 2 s its dialling. | The deadlines start with the wait that they are for, and the dialling is repeated. | That wait has the time that it had on a quiet machine. |
+| The store hid chunks for 1,000 hours, and their copies lasted 30 s. | The copies last as long. | No assertion was about their age, which `handover` tests by itself. |
+| `torture attach` got nothing done in its 3 s, so there was nothing to audit. | Such a run is followed by a longer one. | A violation in either fails, and so does having audited nothing. |
+
+**Left as it is.** The mount's tests that give a client 2 or 5 s for each answer fail if a longer stall meets a step that should succeed.
+A PUT to the store has 2 minutes in all, however it progresses, which the 68 MB of `TestAShortReferenceIsTheStartOfItsObject` have missed on a starved machine.
