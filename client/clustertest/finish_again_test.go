@@ -103,13 +103,12 @@ func TestAFinishWhoseOutcomeIsForgottenIsRepeatedOnlyIfNoCountHasChanged(t *test
 		}
 		m := c.NewMark()
 		must(t)(c.Begin().Mark(m, path, false).Commit(ctx))
-		s.mu.Lock()
-		s.answers = []api.Code{client.ErrUnknown, client.ErrDenied, client.ErrDenied}
-		s.loseWrite = loseWrite
-		s.mu.Unlock()
+		s.arm(loseWrite)
+		s.answerLater(client.ErrDenied)
 		wantCode(t, second(c.Begin().Patch(line).Finish(m, path, false).Commit(ctx)), client.ErrUnknown)
 		must(t)(cluster.Client().Begin().Patch(line).Commit(ctx))
 		checks = append(checks, func() {
+			s.answerLater(api.Code_OK)
 			must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
 			wantUnfinished(t, c, path, dead)
 		})
