@@ -1,9 +1,9 @@
 package gc
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -198,14 +198,14 @@ func (c *collection) readSound(ctx context.Context, o *candidate) ([]byte, error
 		return data, nil
 	}
 	size := int(o.row.GetSize())
-	var last []byte
-	for try := range 2 * retry.MaxDamaged {
+	seen := map[[sha256.Size]byte]bool{}
+	for range 2 * retry.MaxDamaged {
 		data, err := c.get(ctx, o.id, objstore.Range{})
 		if err != nil {
 			return nil, err
 		}
-		if try == 0 || !bytes.Equal(data, last) {
-			last = data
+		if sum := sha256.Sum256(data); !seen[sum] {
+			seen[sum] = true
 			continue
 		}
 		if len(data) >= size {
