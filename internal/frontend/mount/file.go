@@ -40,6 +40,7 @@ type content struct {
 
 	stored *storedFile // It serves reads while there is nothing to save.
 	writer *client.Writer
+	unkept *unkept // The last save that failed could not be kept either.
 
 	// replaces means that it was opened with O_TRUNC, and has not been saved since. If it has been written
 	// to, other than by appends, its next save puts a new file in place of any other.
@@ -355,6 +356,10 @@ func (f *fileSystem) unlockIdle(n *node) {
 		n.dropStored()
 		writer = n.writer
 		n.writer = nil
+		if n.failed && n.unkept != nil && f.keepLater(n.unkept) {
+			writer = nil
+		}
+		n.unkept = nil
 	}
 	n.mu.Unlock()
 	if writer != nil {

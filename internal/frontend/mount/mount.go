@@ -76,6 +76,7 @@ type fileSystem struct {
 	locks      lockTable
 	lastHandle atomic.Uint64
 	keptMore   chan struct{} // It wakes reportFailedSaves.
+	unkept     chan *unkept  // These wait for room in the spool.
 	listings   sync.Map      // by handle
 	// lookingAgain has a secondOpen for each thread whose open was told to look the file up again.
 	lookingAgain sync.Map
@@ -153,6 +154,7 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 		locks:         lockTable{files: map[uint64]*lockedFile{}},
 		walks:         walkTable{byThread: map[uint32]*walk{}},
 		keptMore:      make(chan struct{}, 1),
+		unkept:        make(chan *unkept, maxUnkept),
 		view:          config.Client.View,
 		owner:         *fuse.CurrentOwner(),
 	}

@@ -18,8 +18,47 @@ import (
 	"github.com/coppicefs/coppice/internal/base/durable"
 )
 
-// reportEvery is how often the servers are reminded of saves that failed.
-const reportEvery = 15 * time.Second
+const (
+	// reportEvery is how often the servers are reminded of saves that failed.
+	reportEvery = 15 * time.Second
+	// maxUnkept bounds the closed files that wait for room in the spool. Each may hold two pages beyond the budget.
+	maxUnkept = 1024
+)
+
+// unkept is a failed save that the spool has refused, as when its disk is full. Its Writer has the only copy of the bytes.
+type unkept struct {
+	writer   *client.Writer
+	path     string
+	metadata client.Metadata
+}
+
+// keepLater takes over the Writer of a file that has been closed, unless too many wait already.
+func (f *fileSystem) keepLater(u *unkept) bool {
+	select {
+	case f.unkept <- u:
+		return true
+	default:
+		f.Logger.Error("the unsaved bytes of a file are lost: too many wait for room in the spool", "path", u.path)
+		return false
+	}
+}
+
+// keepWaiting offers each waiting file to the spool again. If it is the last time, what is refused is lost.
+func (f *fileSystem) keepWaiting(last bool) {
+	for range len(f.unkept) {
+		u := <-f.unkept
+		kept, err := u.writer.Keep(f.keptDir(), u.path, u.metadata)
+		switch {
+		case err == nil:
+			f.Logger.Error("a file that could not be saved is kept now; coppice resave tries again", "path", u.path, "kept", kept)
+		case last:
+			f.Logger.Error("the unsaved bytes of a file are lost: the spool still refuses them", "path", u.path, "error", err)
+		case f.keepLater(u):
+			continue
+		}
+		u.writer.Close()
+	}
+}
 
 func (f *fileSystem) keptDir() string { return cmp.Or(f.kept, filepath.Join(f.Spool, "kept")) }
 
@@ -54,6 +93,7 @@ func (f *fileSystem) reportFailedSaves() {
 	defer ticker.Stop()
 	told := false // The servers may have a report that is not empty.
 	for {
+		f.keepWaiting(false)
 		report, err := client.FailedSaves(f.keptDir())
 		if err == nil && (told || report.Count > 0) {
 			err = f.Client.ReportFailedSaves(f.ctx, report)
@@ -70,6 +110,7 @@ func (f *fileSystem) reportFailedSaves() {
 
 // reportAtLast tells of what was kept as the mount ended.
 func (f *fileSystem) reportAtLast() {
+	f.keepWaiting(true)
 	report, err := client.FailedSaves(f.keptDir())
 	if err == nil && report.Count > 0 {
 		_ = f.Client.ReportFailedSaves(context.WithoutCancel(f.ctx), report) // The next mount with this spool tries again.

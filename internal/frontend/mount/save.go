@@ -131,6 +131,7 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 func (f *fileSystem) recordSave(n *node, saved client.Saved, newEntry bool) {
 	n.dropStored()
 	n.replaces = false
+	n.unkept = nil
 	f.nodes.locked(func() {
 		at := &n.state
 		n.ours = n.ours || newEntry || saved.Trashed || at.saved.size == 0
@@ -189,8 +190,10 @@ func (f *fileSystem) keep(n *node, why error) {
 	n.writer.FoundAt(at.path, at.seen)
 	n.writer.NoteProgress(f.mayBePart(n), f.markOf(n))
 	kept, err := n.writer.Keep(f.keptDir(), at.path, m)
+	n.unkept = nil
 	if err != nil {
-		f.Logger.Error("a file could not be saved, nor its bytes kept", "path", at.path, "error", why, "keeping", err)
+		n.unkept = &unkept{n.writer, at.path, m}
+		f.Logger.Error("a file could not be saved, nor its bytes kept yet", "path", at.path, "error", why, "keeping", err)
 		return
 	}
 	f.Logger.Error("a file could not be saved; coppice resave tries again", "path", at.path, "error", why, "kept", kept)
