@@ -222,5 +222,21 @@ These are of the system as it was at 28ac616; the commits after it add only chec
 | 78eaac8 | extended | 7105 | the 13 standard ones | 1,239,606 | 91 | passed |
 | 78eaac8, as a control | extended; `nomads` takes shared locks, and enters by name before each turn | 7106 | `calm`, with `nomads` | 6,385 | 0 | **Failed**, as it should: P32 91 times, P49 56. |
 
-Neither harness checks P64, the order of waiters (P34), the pace of saves (P41), `--root` (P49), extended attributes (P53), expiry of tokens (P62), repair from a backup (P68), `discard` (P69), a change of keys (P70) or unknown formats (P75).
-Neither cuts a machine's power, or fills a mount's spool.
+### The promises that had no check
+
+Somebody who wrote none of the code added nine scenarios for those. *Before* is 8075fff, and *after* is that with [the one fix](bugs/a-full-spool-lost-a-failed-save.md) that they led to, which the same person wrote.
+The scenarios were put right between the runs, as the last column says.
+
+| system | seed | scenarios | operations | faults | result |
+|---|---|---|---|---|---|
+| before | 7501 | `full-disks` `full-spool` `expiry` | 46,601 | 20 | **Failed**: P42 once in `full-spool`, which was that bug. Two more files were lost there, which the check then excused, and now does not. P42 once in `expiry` was the check's mistake: all bytes had been saved, and the close said that it could not finish the file. |
+| before | 7502 | `repair` `discard` | | 1 | No verdict: both asked for `status` before the servers listened. |
+| after | 7503 | `full-spool` `repair` `discard` | not recorded | | The first two passed. `discard` was stopped: it kept a marked file in the directory, so the command was rightly refused. It now checks that refusal. |
+| after | 7504 | `habits` `formats` `new-keys` `discard` | 128,977 | 27 | Three passed. `discard` **failed**, by the check's mistake: a file that is open but not marked counts as removed with its directory, and its close says so. Its whole output must now be in the trash. |
+| after | 7505 | `full-spool` `discard` `greed` | 80,238 | 13 | Two passed. `greed` gave the servers a flag that they refused. |
+| after | 7506 | `repair` `expiry` `greed` `discard` | 63,468 | 12 | Three passed. `discard`, whose tail now changes the damaged block, **failed**: the command then takes 3 s, and is refused if the directory changes meanwhile, as its help says. The writer now stops after 6 s. |
+| after | 7507 | `full-spool` `discard` `habits` | 88,426 | 22 | passed |
+
+In the three runs of `full-spool` after the fix, 14 files were kept late, and `resave` made each whole. Beside the greedy token the others' slowest call took 0.8 s.
+Only `full-spool` has been seen to fail for a true bug. Still not checked: a signal in a wait for a lock, that `status` shows a failed save, that a backup leaves damage out,
+a commit of an unknown format, greed at `coppice-s3` or with the default limits, a full disk that is not a tmpfs, and a cut of a machine's power.

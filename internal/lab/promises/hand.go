@@ -211,6 +211,13 @@ func perform(q syscallRequest, a *syscallReply) error {
 		return unix.Link(q.Path, q.To)
 	case "unlink":
 		return unix.Unlink(q.Path)
+	case "setxattr":
+		return unix.Setxattr(q.Path, "user.tag", q.Data, 0)
+	case "getxattr":
+		a.Data = make([]byte, 4096)
+		n, err := unix.Getxattr(q.Path, "user.tag", a.Data)
+		a.Data = a.Data[:max(n, 0)]
+		return err
 	case "rmdir":
 		return unix.Rmdir(q.Path)
 	}
