@@ -27,13 +27,15 @@ import (
 //     under a write lease that outlasts any outage.
 //   - The bytes of an upload never change. Writing over them makes a new dirty span.
 //   - Appended bytes have no offset until they are saved. So before a write or a
-//     truncation that reaches them, the Writer saves.
+//     truncation that reaches them, the Writer saves. Only halfway through an append does a write change them where they lie.
 //   - While it is unknown whether a save with appends was applied, nothing more is
 //     written for as long as the answer can be had, and the appends are not sent again (doubt.go).
 
 const (
 	// A Writer saves by itself when it has maxSpans, so that a save always fits in one write.
 	maxSpans = 16_000
+	// It lets spareSpans more come while its caller is halfway through an append.
+	spareSpans = 4_000
 	// maxSaveEdits fit in one write, even if each names a chunk. Only a Writer that cannot save by itself comes to have more.
 	maxSaveEdits = 24_000
 	// It uploads all that is dirty when that takes maxDirtyPages, however scattered it is.
@@ -54,6 +56,9 @@ type WriterOptions struct {
 	// Save, if set, is called in place of Sync when the Writer has to save. It
 	// is for a caller who follows the file through moves, and must call SaveTo.
 	Save func() error
+	// Halfway, if set, reports whether the last Append was a first part, which must be saved together with the next.
+	// Meanwhile neither Append nor a WriteAt within the file has the Writer save, unless they add thousands of ranges.
+	Halfway func() bool
 }
 
 // Writer changes a file in place. Nobody else sees a change until it is saved,
@@ -176,15 +181,28 @@ func (w *Writer) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, nil
 	}
 	end := offset + int64(len(data))
-	if err := w.prepare(offset, int64(len(data)), end > w.appendsStart()); err != nil {
+	inPlace := w.halfway() && end <= w.Size()
+	if err := w.prepare(offset, int64(len(data)), end > w.appendsStart() && !inPlace); err != nil {
 		return 0, err
 	}
-	if err := w.write(&w.written, data, offset); err != nil {
+	fixed := data
+	if start := w.appendsStart(); inPlace && end > start && w.appended.end() > 0 {
+		fixed = data[:max(start-offset, 0)]
+		if err := w.write(&w.appended, data[len(fixed):], max(offset-start, 0)); err != nil {
+			return 0, err
+		}
+	}
+	if len(fixed) == 0 {
+		return len(data), nil
+	}
+	if err := w.write(&w.written, fixed, offset); err != nil {
 		return 0, err
 	}
-	w.least = max(w.least, end)
+	w.least = max(w.least, offset+int64(len(fixed)))
 	return len(data), nil
 }
+
+func (w *Writer) halfway() bool { return w.options.Halfway != nil && w.options.Halfway() }
 
 // Truncate cuts the file to size, or extends it with a hole.
 func (w *Writer) Truncate(size int64) error {
@@ -210,7 +228,8 @@ func (w *Writer) prepare(offset, length int64, reachesAppends bool) error {
 			return err
 		}
 	}
-	full := len(w.written.spans)+len(w.appended.spans)+len(w.uploader.uploads) >= maxSpans
+	spans := len(w.written.spans) + len(w.appended.spans) + len(w.uploader.uploads)
+	full := spans >= maxSpans+spareSpans || spans >= maxSpans && !w.halfway()
 	mustSave := full || len(w.doubts) > 0 || reachesAppends && w.appended.end() > 0
 	if mustSave && !w.detached && !w.orphaned {
 		err := w.save()

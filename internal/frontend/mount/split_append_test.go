@@ -3,9 +3,11 @@
 package mount
 
 import (
+	"errors"
 	"io"
 	"os"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -106,4 +108,66 @@ func TestSavesWaitForAnUnseenThreadThatIsHalfwayThroughAnAppend(t *testing.T) {
 	m.fs.seesCallers = false
 	n, _ := r.stallAppend(m, maxRequest)
 	r.holdsSavesBack(n)
+}
+
+// savedWhole checks that no version since before has a part of an append of maxRequest to a file of that size.
+func (r *rig) savedWhole(before, size uint64) {
+	r.Helper()
+	for v, last := before, r.version(); v <= last; v++ {
+		info, err := r.other.At(v).Stat(r.Context(), "/log")
+		r.ok(err)
+		if info.Size > size && info.Size != size+maxRequest {
+			r.Fatalf("version %d has %d bytes of a write of %d", v, info.Size-size, maxRequest)
+		}
+	}
+}
+
+// A Writer saves by itself before a change, once it has 16,000 ranges. Here the append's first part is the last of those.
+func TestAnAppendThatFillsItsWriterIsSavedInOnePiece(t *testing.T) {
+	const size, ranges = 1 << 16, 16_000
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/log", strings.Repeat("x", size))
+	file := r.open(m.at("log"), os.O_APPEND, "")
+	n, before := m.fs.nodes.beingWritten()[0], r.version()
+	n.mu.Lock()
+	var err error
+	for i := range int64(ranges - 1) {
+		_, failure := m.fs.write(n, []byte("y"), 2*i, false)
+		err = errors.Join(err, failure)
+	}
+	n.mu.Unlock()
+	r.ok(err)
+	_, err = file.Write(r.pagesOfX(maxRequest + 1)[1:])
+	r.ok(errors.Join(err, file.Close()))
+	r.savedWhole(before, size)
+	r.holds("/log", strings.Repeat("yx", ranges-1)+strings.Repeat("x", size-2*(ranges-1)+maxRequest))
+}
+
+// send is a write request from a thread of another namespace, which the kernel gives no number.
+func (r *rig) send(m mounted, n *node, in fuse.WriteIn, text string) {
+	r.Helper()
+	in.NodeId, in.Size = n.id, uint32(len(text))
+	if _, status := m.fs.Write(nil, &in, []byte(text)); !status.Ok() {
+		r.Fatal(status)
+	}
+}
+
+func TestAMappedPageThatIsWrittenBetweenThePartsOfAnAppendDoesNotCutIt(t *testing.T) {
+	for offset, want := range []string{"**cdef", "a**def", "ab**ef", "abc**f", "abcd**"} {
+		t.Run(want, func(t *testing.T) {
+			r := newRig(t)
+			m, long := r.mount(Config{}), noise(maxRequest)
+			r.replace("/log", "abc")
+			file := r.open(m.at("log"), os.O_APPEND, "def")
+			n, before := m.fs.nodes.beingWritten()[0], r.version()
+			r.send(m, n, fuse.WriteIn{Flags: syscall.O_APPEND}, long[:firstPartSize])
+			r.send(m, n, fuse.WriteIn{WriteFlags: fuse.WRITE_CACHE, Offset: uint64(offset)}, "**")
+			r.send(m, n, fuse.WriteIn{Flags: syscall.O_APPEND}, long[firstPartSize:])
+			r.shows(m.at("log"), want+long)
+			r.ok(file.Close())
+			r.savedWhole(before, uint64(len(want)))
+			r.holds("/log", want+long)
+		})
+	}
 }

@@ -56,7 +56,7 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 	if err == nil && in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		f.dropPrivileges(n)
 	}
-	if synchronous && err != nil && n.split.waiting.Load() != nil {
+	if synchronous && err != nil && n.split.halfway() {
 		_ = f.sync(n) // The program is told that the first part has been written.
 	}
 	if synchronous && err == nil && !rest.certain() { // Otherwise the second part saves both.
@@ -65,10 +65,10 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 			f.noteUnheard(n, in, err)
 		}
 	}
-	n.mu.Unlock()
 	if rest.possible {
 		n.split.await(in.Pid, f.timing.split, rest)
 	}
+	n.mu.Unlock()
 	if err != nil && appending || !rest.possible && in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		n.split.end()
 	}
@@ -149,6 +149,9 @@ func (s *splitAppend) await(thread uint32, lookEvery time.Duration, rest restOfW
 		}
 	}()
 }
+
+// halfway reports whether the last write, but for those of mapped pages, may have been a first part.
+func (s *splitAppend) halfway() bool { return s.waiting.Load() != nil }
 
 func (s *splitAppend) end() {
 	if first := s.waiting.Swap(nil); first != nil {
@@ -256,7 +259,7 @@ func (f *fileSystem) writerOf(n *node) *client.Writer {
 		return n.writer
 	}
 	at := f.nodes.stateOf(n)
-	o := client.WriterOptions{Spool: f.Spool, KeepRecent: true}
+	o := client.WriterOptions{Spool: f.Spool, KeepRecent: true, Halfway: n.split.halfway}
 	o.Save = func() error {
 		f.modified(n)
 		err := f.trySave(n)
