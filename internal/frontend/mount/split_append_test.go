@@ -171,3 +171,29 @@ func TestAMappedPageThatIsWrittenBetweenThePartsOfAnAppendDoesNotCutIt(t *testin
 		})
 	}
 }
+
+// between gives something the chance to happen between the two parts of an append to an empty file.
+func (r *rig) between(happen func(m mounted, n *node)) {
+	m := r.mount(Config{timing: timing{mark: time.Hour, release: time.Hour, save: time.Hour, split: time.Hour}})
+	r.replace("/log", "")
+	file := r.open(m.at("log"), os.O_APPEND, "")
+	n, before := m.fs.nodes.beingWritten()[0], r.version()
+	r.send(m, n, fuse.WriteIn{Flags: syscall.O_APPEND}, strings.Repeat("x", firstPartSize))
+	done := make(chan struct{})
+	go func() {
+		happen(m, n)
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(500 * time.Millisecond):
+	}
+	r.send(m, n, fuse.WriteIn{Flags: syscall.O_APPEND}, strings.Repeat("x", maxRequest-firstPartSize))
+	<-done
+	r.ok(file.Close())
+	r.savedWhole(before, 0)
+}
+
+func TestATimersSaveIsNotTakenForThatOfAnAppenderInAnotherNamespace(t *testing.T) {
+	newRig(t).between(func(m mounted, n *node) { m.fs.attend(n) })
+}

@@ -160,8 +160,9 @@ func (s *splitAppend) end() {
 }
 
 // lockToSave takes n's mu at a moment when no other thread is halfway through an append.
+// Thread 0 is nobody in particular: it stands for the mount itself, and for every thread outside its namespace.
 func (n *node) lockToSave(thread uint32) {
-	if first := n.split.waiting.Load(); first != nil && first.thread == thread {
+	if first := n.split.waiting.Load(); first != nil && thread != 0 && first.thread == thread {
 		first.open()
 	}
 	n.split.gate.Lock()
