@@ -119,7 +119,11 @@ func (f *fileSystem) create(dir *node, name string, a attrs, flags uint32, mark 
 // Open fixes the bytes that will be read: those that the lookup before it saw.
 func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	n := f.nodes.get(in.NodeId)
-	n.mu.Lock()
+	if in.Flags&syscall.O_TRUNC != 0 {
+		n.lockToSave(in.Pid) // Linux does not have it wait for a write, as it does a truncate.
+	} else {
+		n.mu.Lock()
+	}
 	defer n.mu.Unlock()
 	if err := f.recheck(n, in.Pid); err != nil {
 		return f.status(err)

@@ -197,3 +197,12 @@ func (r *rig) between(happen func(m mounted, n *node)) {
 func TestATimersSaveIsNotTakenForThatOfAnAppenderInAnotherNamespace(t *testing.T) {
 	newRig(t).between(func(m mounted, n *node) { m.fs.attend(n) })
 }
+
+// Linux takes no lock for such an open, as it does for a truncate.
+func TestAnOpenThatEmptiesAFileDoesNotLeaveTheEndOfAnAppend(t *testing.T) {
+	r := newRig(t)
+	var err error
+	r.between(func(m mounted, _ *node) { err = os.WriteFile(m.at("log"), nil, 0o644) })
+	r.ok(err)
+	r.holds("/log", "")
+}
