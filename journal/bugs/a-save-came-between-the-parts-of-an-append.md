@@ -21,6 +21,7 @@ On a stalled machine, `TestAnAppendOfAMebibyteArrivesWhole` failed the same way.
 4. Such an open waits as a save does.
 
 **Test.** Those of `mount/split_append_test.go`. A test with a page that took 7 s to read passed after the first fix, and was dropped for a staged one: `split-appends` still has that case.
+That scenario now passes with seed 7104, which showed the bug, and with 7219. But the look at the caller's memory now waits for its slow page before the first part is taken, so only the staged tests are sure to stall inside the hold.
 
 **Cost.** Two reads of `/proc` and one of the caller's memory for an append of within a page of 1 MiB. A writer that is held up between the parts holds up every save of its file, and every open that empties it.
 If Linux ends the write early all the same, as when the buffer is unmapped meanwhile, that lasts until the file is next written, or the thread closes it or has been seen asleep 50 times.
