@@ -111,15 +111,19 @@ func (s *S3) owner(fullKey string) *endpoint {
 // Put implements Store. The signature covers the SHA-256 of data, so the store
 // refuses a body that was damaged on the way.
 func (s *S3) Put(ctx context.Context, key string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, dog, stop := watch(ctx)
+	defer stop()
 	key = s.prefix + key
-	input := &s3.PutObjectInput{Bucket: &s.bucket, Key: &key, Body: bytes.NewReader(data)}
+	body := bytes.NewReader(data)
+	input := &s3.PutObjectInput{Bucket: &s.bucket, Key: &key, Body: watchedPayload{watchedBody{body, dog}, body}}
 	input.ServerSideEncryption = types.ServerSideEncryption(s.encryption)
 	if s.encryptionKey != "" {
 		input.SSEKMSKeyId = &s.encryptionKey
 	}
 	_, err := s.owner(key).client.PutObject(ctx, input, s3.WithAPIOptions(signPayload(digestOf(ctx, data))))
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		err = errSilent // The SDK would say that it was cancelled.
+	}
 	return translate("put", key, err)
 }
 

@@ -33,8 +33,8 @@ func (s *S3) get(ctx context.Context, key string, r Range) ([]byte, error) {
 	if r.Offset < 0 || r.Length < 0 || r.Offset+r.Length < 0 {
 		return nil, ErrRange
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, dog, stop := watch(ctx)
+	defer stop()
 	request, err := s.owner(key).getRequest(ctx, key, r)
 	if err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func (s *S3) get(ctx context.Context, key string, r Range) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readExactly(reply.Body, length)
+	return readExactly(watchedBody{reply.Body, dog}, length)
 }
 
 func (e *endpoint) getRequest(ctx context.Context, key string, r Range) (*http.Request, error) {

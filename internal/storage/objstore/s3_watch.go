@@ -1,0 +1,37 @@
+package objstore
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+)
+
+var errSilent = fmt.Errorf("%w: %w", errStalled, context.DeadlineExceeded)
+
+// watch returns a context that ends once a request's body has not moved for requestTimeout. On a thin link the whole may take longer.
+func watch(ctx context.Context) (_ context.Context, dog *watchdog, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	dog = &watchdog{Timer: time.AfterFunc(requestTimeout, func() { cancel(errSilent) }), timeout: requestTimeout}
+	return ctx, dog, func() {
+		dog.Stop()
+		cancel(nil)
+	}
+}
+
+// watchedBody puts a watchdog off with each read.
+type watchedBody struct {
+	io.Reader
+	dog *watchdog
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	b.dog.Reset(b.dog.timeout)
+	return b.Reader.Read(p)
+}
+
+// watchedPayload can also seek, as the SDK needs.
+type watchedPayload struct {
+	watchedBody
+	io.Seeker
+}
