@@ -77,8 +77,11 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 // since the recent items can hold any part of it. So a short listing is never refused, and a long one that resumes always gets further.
 func trashSender(stream api.Tree_ListTrashServer, kept *access.Holding, tailWeight int64) func(*api.TrashItem) error {
 	keep := sync.OnceValue(func() error { return kept.KeepTail(func(int64) int64 { return tailWeight }) })
-	sent := 0
+	pass, sent := access.From(stream.Context()), 0
 	return func(item *api.TrashItem) error {
+		if pass.Withholds(item) { // It neither waits for the caller nor gets that further.
+			return nil
+		}
 		if sent < queuedBytes {
 			sent += proto.Size(item)
 		} else if err := keep(); err != nil {

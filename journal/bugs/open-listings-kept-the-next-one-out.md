@@ -7,6 +7,7 @@ Jobs that share a token would have done that to each other for as long as their 
 
 **Fix.** gRPC takes a call's first 64 KiB, or its first message, without waiting for the caller. So a listing is charged after its first page, and one of the trash after 32 KiB.
 If it is refused then, the SDK resumes from its cursor, and gets further each time.
+At first the items that a token is not told of counted towards the 32 KiB, so a project's token never got past a few hundred of other people's. They no longer count.
 
 **Test.** `TestStalledCallsThatKeepATailAreRefusedAndStopNoOthers` in `engine/access`.
 

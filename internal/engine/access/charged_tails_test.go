@@ -64,6 +64,12 @@ func TestStalledCallsThatKeepATailAreRefusedAndStopNoOthers(t *testing.T) {
 		ids = append(ids, item.GetId())
 	}
 	lastButSome := ids[len(ids)-some-1]
+	ops = nil
+	for i := range some { // The token is not told of these, so they get its listing no further.
+		name := fmt.Sprint("/", i, strings.Repeat("x", 240))
+		ops = append(ops, optest.Parse("put "+name), &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: name}}})
+	}
+	l.ok(failure(l.admin.Apply(l.Context(), ops...)))
 
 	for name, open := range map[string]func(context.Context, api.TreeClient) error{
 		"listing": func(ctx context.Context, tree api.TreeClient) error {

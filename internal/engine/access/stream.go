@@ -73,6 +73,9 @@ func (r rights) censor(answer any) bool {
 	return true
 }
 
+// Withholds reports whether nothing of an item will be sent to the token. It may take out what the token may not see.
+func (p *Pass) Withholds(item *api.TrashItem) bool { return p != nil && !p.censorItem(item) }
+
 // censorItem leaves a sign of a directory that may have taken the token's own files to the trash. Otherwise older items would pass for their last state.
 func (r rights) censorItem(item *api.TrashItem) bool {
 	if item.GetPath() == "" || r.has(read, item.GetPath()) {
