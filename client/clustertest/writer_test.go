@@ -187,6 +187,7 @@ type saboteur struct {
 	armed     bool
 	loseWrite bool
 	once      bool                // Repeats of the victim pass, so the client does not give up.
+	path      string              // Its answers name this path, as the denial of a right does.
 	victim    *api.Write          // This is the first write since arm.
 	later     api.Code            // If it is set, other writes meet the victim's fate, and get this answer.
 	spoiled   map[uint64]api.Code // By request, these take the place of outcomes.
@@ -273,7 +274,7 @@ func (s sabotagedStream) RecvMsg(m any) error {
 		if outcome := response.GetOutcome(); outcome.GetError().GetCode().Transient() && !outcome.GetStale() {
 			code = client.ErrUnknown // The server has yet to apply the write, so the client must not give up.
 		}
-		response.Response = &api.Response_Outcome{Outcome: &api.Outcome{Error: &api.Error{Code: code}}}
+		response.Response = &api.Response_Outcome{Outcome: &api.Outcome{Error: &api.Error{Code: code, Path: s.path}}}
 	}
 	return err
 }
