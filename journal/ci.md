@@ -49,5 +49,6 @@ That, a run on one core and CI's failures led to three bugs: [a denial reported 
 | The store hid chunks for 1,000 hours, and their copies lasted 30 s. | The copies last as long. | No assertion was about their age, which `handover` tests by itself. |
 | `torture attach` got nothing done in its 3 s, so there was nothing to audit. | Such a run is followed by a longer one. | A violation in either fails, and so does having audited nothing. |
 
+A reviewer who wrote none of these found each as strict as before, but that `torture attach` need no longer get work done within 3 s, which was an assertion about the machine.
+
 **Left as it is.** The mount's tests that give a client 2 or 5 s for each answer fail if a longer stall meets a step that should succeed.
-A PUT to the store has 2 minutes in all, however it progresses, which the 68 MB of `TestAShortReferenceIsTheStartOfItsObject` have missed on a starved machine.
