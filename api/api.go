@@ -18,7 +18,7 @@ const (
 	MaxTarget   = 4 << 10  // bytes in a symlink's target, or a reference's key
 	MaxAttrs    = 4 << 10  // bytes in one entry's attributes, names included
 	MaxInline   = 64 << 10 // bytes in a body that travels with its Put
-	MaxChunk    = 5 << 30  // bytes in a chunk
+	MaxChunk    = 1 << 28  // bytes in a chunk with its index; a backup holds it in memory
 	MaxChunks   = 50_000   // chunks in a Put, which then fits MaxWrite
 	MaxPatches  = 1000     // patches in a Write
 	MaxEdits    = 40_000   // edits in all the patches of a Write

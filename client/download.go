@@ -89,7 +89,8 @@ func wellFormed(part *api.Part) bool {
 	if part.Get == nil {
 		return len(part.Data) == 0 || uint64(len(part.Data)) == part.Size
 	}
-	return max(part.Size, part.Before, part.After, part.Index.GetSize()) <= api.MaxChunk
+	const maxObjectPart = 5 << 30 // An imported object, or a chunk in an older tree, may be over api.MaxChunk.
+	return max(part.Size, part.Before, part.After, part.Index.GetSize()) <= maxObjectPart
 }
 
 // downloadAll fetches what locateSome has returned, and returns the first failure.

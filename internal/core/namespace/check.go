@@ -89,7 +89,7 @@ func checkContent(op *api.Put) error {
 func CheckChunks(chunks []*api.Chunk) error {
 	for _, c := range chunks {
 		if len(c.GetSha256()) != len(block.Hash{}) || c.GetSize() == 0 || c.GetSize() > api.MaxChunk-api.IndexSize(api.MaxChunk) {
-			return require(false, "", "a chunk needs a SHA-256, and a size from 1 byte to 5 GiB with its index")
+			return require(false, "", "a chunk needs a SHA-256, and a size from 1 byte to 256 MiB with its index")
 		}
 		if api.IndexSize(c.GetSize()) > 0 && len(c.GetIndexSha256()) != len(block.Hash{}) {
 			return require(false, "", "a chunk of over 64 KiB needs the SHA-256 of its index")

@@ -9,13 +9,11 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // A backup reads each chunk whole. The body is left out here, which is a failure that passes.
 func TestTheLargestChunkIsNotRefused(t *testing.T) {
-	known.Bug(t)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Length", strconv.Itoa(api.MaxChunk))
 	}))
