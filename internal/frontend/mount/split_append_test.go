@@ -206,3 +206,17 @@ func TestAnOpenThatEmptiesAFileDoesNotLeaveTheEndOfAnAppend(t *testing.T) {
 	r.ok(err)
 	r.holds("/log", "")
 }
+
+// No pwrite comes between two parts, so one shows that the append before it was whole.
+func TestAWriteAfterAnAppendThatLookedLikeAFirstPartLandsAtItsOffset(t *testing.T) {
+	r := newRig(t)
+	m, long := r.mount(hasty), noise(firstPartSize)
+	r.replace("/log", "")
+	file := r.open(m.at("log"), os.O_APPEND, "")
+	n := m.fs.nodes.beingWritten()[0]
+	r.ok(r.open(r.mount(Config{}).at("log"), os.O_APPEND, "abc").Close())
+	r.send(m, n, fuse.WriteIn{Flags: syscall.O_APPEND}, long)
+	r.send(m, n, fuse.WriteIn{Offset: 1}, "*")
+	r.ok(file.Close())
+	r.holds("/log", "a*c"+long)
+}

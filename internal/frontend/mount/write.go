@@ -40,6 +40,9 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 	if rest.possible {
 		n.split.begin()
 	}
+	if !appending && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		n.split.end() // No append is halfway, so this must land at its offset.
+	}
 	// Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
 	synchronous := pastCache && in.Flags&syscall.O_DSYNC != 0
 	n.mu.Lock()
