@@ -16,3 +16,8 @@ Each try fills what room there is, for a moment. An earlier record of the file s
 `status` shows a file only once it is kept. A save of appends that has a record is refused while that cannot be rewritten, since a later `resave` could append them twice.
 
 **Test.** `mount.TestAFailedSaveThatTheSpoolRefusedIsKeptOnceItHasRoom`, and the scenario `full-spool`.
+
+**Found in review.** Two files did not wait as the others do. One that a reader such as `tail -f` still had open was not tried again until the reader left,
+so `status` never showed it, and its bytes ended with the mount. It is now tried where it is. One that was open when the kernel's connection was cut
+had no last try, and the log never said that it was lost. It now counts as a failed save.
+The tests are `TestAReaderDoesNotStopARefusedSaveFromBeingKept` and `TestAFileThatIsOpenAsTheMountEndsIsOfferedToTheSpoolAgain`. Reads of such a file wait while it is tried.

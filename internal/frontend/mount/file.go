@@ -349,6 +349,9 @@ func (f *fileSystem) endWriting(n *node) {
 			n.end(errRemoved)
 		}
 	})
+	if n.handles > 0 && n.unkept != nil {
+		f.stillRead.Store(n, nil)
+	}
 	if n.readers > 0 && f.nodes.stateOf(n).unsaved == nil {
 		_ = f.openStored(n) // That pins the version for readers who stay. If it fails, their next read says so.
 	}

@@ -77,6 +77,7 @@ type fileSystem struct {
 	lastHandle atomic.Uint64
 	keptMore   chan struct{} // It wakes reportFailedSaves.
 	unkept     chan *unkept  // These wait for room in the spool.
+	stillRead  sync.Map      // So do these nodes, whose readers still need the Writer.
 	listings   sync.Map      // by handle
 	// lookingAgain has a secondOpen for each thread whose open was told to look the file up again.
 	lookingAgain sync.Map
@@ -244,6 +245,7 @@ func (f *fileSystem) abandon() {
 		n.mu.Lock()
 		if at := f.nodes.stateOf(n); at.unsaved != nil && !n.inTrash && (at.gone != errUnlinked || n.wouldBeLost()) {
 			f.keep(n, api.Errorf(api.Code_UNAVAILABLE, "", "the mount ended while the file was open"))
+			n.failed = true
 		}
 		f.abandonMark(n)
 		n.handles = 0

@@ -45,19 +45,31 @@ func (f *fileSystem) keepLater(u *unkept) bool {
 
 // keepWaiting offers each waiting file to the spool again. If it is the last time, what is refused is lost.
 func (f *fileSystem) keepWaiting(last bool) {
-	for range len(f.unkept) {
-		u := <-f.unkept
-		kept, err := u.writer.Keep(f.keptDir(), u.path, u.metadata)
-		switch {
-		case err == nil:
-			f.Logger.Error("a file that could not be saved is kept now; coppice resave tries again", "path", u.path, "kept", kept)
-		case last:
-			f.Logger.Error("the unsaved bytes of a file are lost: the spool still refuses them", "path", u.path, "error", err)
-		case f.keepLater(u):
-			continue
+	for key := range f.stillRead.Range {
+		n := key.(*node)
+		n.mu.Lock()
+		if !n.failed || n.unkept == nil || f.keepAgain(n.unkept, last) {
+			n.unkept = nil
+			f.stillRead.Delete(n)
 		}
-		u.writer.Close()
+		n.mu.Unlock()
 	}
+	for range len(f.unkept) {
+		if u := <-f.unkept; f.keepAgain(u, last) || !f.keepLater(u) {
+			u.writer.Close()
+		}
+	}
+}
+
+// keepAgain reports whether u's wait is over.
+func (f *fileSystem) keepAgain(u *unkept, last bool) bool {
+	kept, err := u.writer.Keep(f.keptDir(), u.path, u.metadata)
+	if err == nil {
+		f.Logger.Error("a file that could not be saved is kept now; coppice resave tries again", "path", u.path, "kept", kept)
+	} else if last {
+		f.Logger.Error("the unsaved bytes of a file are lost: the spool still refuses them", "path", u.path, "error", err)
+	}
+	return err == nil || last
 }
 
 func (f *fileSystem) keptDir() string { return cmp.Or(f.kept, filepath.Join(f.Spool, "kept")) }
