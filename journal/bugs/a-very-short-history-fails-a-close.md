@@ -13,3 +13,6 @@ So the history has to last some 10 s, and as long as any outage of the mount. On
 **Argued, not built.** A pin or a mark for every open file would cost writes for as long as any is open, and end with the lease in an outage.
 
 **Test.** `mount.TestARemovedFileIsSavedToTheTrashThoughItsLastSaveHasLeftTheHistory` and `TestAnUnmarkedFileFollowsAMoveThatHasLeftTheHistory` are expected to fail.
+
+**A read, too.** In the outside check's `collector`, whose history is 2 s, a `ReadFile` on servers that had just started failed as expired. A read pins its version only after 3 s.
+`clustertest.TestAnOpenFileOutlastsAHistoryThatEndsBeforeItsPin` is expected to fail. No fix has been tried.

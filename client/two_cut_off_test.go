@@ -1,0 +1,39 @@
+package client_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
+)
+
+// A server that is cut off from the others still says hello, and names all that it last knew to be running.
+func TestAClientGetsPastTwoServersThatAreCutOff(t *testing.T) {
+	known.Bug(t)
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a", "b", "c", "d", "e")
+		cutOff := map[string]bool{} // These are the first two that the client tries.
+		s.answer = func(a *actor, _ *api.Request) *api.Response {
+			if len(cutOff) < 2 {
+				cutOff[a.name] = true
+			}
+			if cutOff[a.name] {
+				return failed(api.Code_UNAVAILABLE)
+			}
+			return applied(11)
+		}
+		c := s.dial(func(config *client.Config) { config.InOrder = false })
+		_, err := mkdir(within(t, 8*time.Second), c) // A lock lasts that long.
+		if err != nil {
+			s.locked(func() {
+				for _, name := range s.names {
+					t.Logf("%s had %d sessions", name, s.servers[name].sessions)
+				}
+			})
+		}
+		ok(t, err)
+	})
+}
