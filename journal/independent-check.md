@@ -240,3 +240,14 @@ The scenarios were put right between the runs, as the last column says.
 In the three runs of `full-spool` after the fix, 14 files were kept late, and `resave` made each whole. Beside the greedy token the others' slowest call took 0.8 s.
 Only `full-spool` has been seen to fail for a true bug. Still not checked: a signal in a wait for a lock, that `status` shows a failed save, that a backup leaves damage out,
 a commit of an unknown format, greed at `coppice-s3` or with the default limits, a full disk that is not a tmpfs, and a cut of a machine's power.
+
+### After those fixes
+
+Somebody who wrote none of the code ran these, on 492d0f0. No check was changed. The further scenarios and the race detector were not run, since the second run failed.
+
+| harness | seed | scenarios | operations | faults | result |
+|---|---|---|---|---|---|
+| original | 7701 | the 13 standard ones | 909,031 | 91 | passed |
+| extended | 7702 | the 13 standard ones | 1,188,930 | 91 | **Failed**: P38 twice and P40 3 times in `five`, which is [a bug](bugs/two-cut-off-servers-pass-a-client-back-and-forth.md). P1 once in `collector`, which is [another](bugs/a-very-short-history-fails-a-close.md): a read failed as expired. |
+| a scenario that was not kept | 7705 | those two faults of `five`, and 100 idle clients | 100 | 2 | 14 could not write for 10 s; none, once a client tried last the server that it had left. A first pair of runs had no verdict: the clients wrote in turn, and time ran out. |
+| a scenario that was not kept | 7706 | a chunk of the largest size is backed up, restored and read | | 0 | passed; one byte more is refused |
