@@ -2,10 +2,12 @@
 
 **How it showed.** `gc.TestDamageOnTheWayIsNotCopied`, in which three reads of ten are damaged, failed once in some 400 runs: "no two reads agree". Nothing was lost.
 
-**Cause.** Compaction reads a pack until two reads agree, 16 times at most. It compared each read only with the one before.
+**Cause.** Compaction reads a pack until two reads in a row agree, and gave up after 16.
 
-**Fix.** It compares each with all the earlier ones, by their hashes.
+**Fix.** It gives up after 64.
 
-**Test.** `gc.TestTwoSoundReadsOfAPackNeedNotFollowEachOther`.
+**Tried.** To take any two reads that agree. If every other read is damaged alike, as by one bad gateway of two, that copies the damage and deletes the sound pack.
 
-**Cost.** Each read of a pack that is compacted is hashed. That has not been timed.
+**Test.** `gc.TestCompactionOutlastsDamageThatRepeats`. It fails with 16 reads, and with any two that agree.
+
+**Cost.** A pack that never reads the same twice is read four times as often before the collection fails.

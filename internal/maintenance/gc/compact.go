@@ -1,9 +1,9 @@
 package gc
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -189,7 +189,7 @@ func (c *collection) copyLive(ctx context.Context, o *candidate, into []byte) er
 	return nil
 }
 
-// readSound reads an object until two reads agree. Damage on the way would
+// readSound reads an object until two reads in a row agree. Damage on the way would
 // outlive the source, and a trace cannot afford to keep each body's hash.
 //
 // What a truncated pack lacks is made up with zeros. A live block there stays as damaged as it was, and the others live on.
@@ -198,14 +198,14 @@ func (c *collection) readSound(ctx context.Context, o *candidate) ([]byte, error
 		return data, nil
 	}
 	size := int(o.row.GetSize())
-	seen := map[[sha256.Size]byte]bool{}
-	for range 2 * retry.MaxDamaged {
+	var last []byte
+	for try := range 8 * retry.MaxDamaged {
 		data, err := c.get(ctx, o.id, objstore.Range{})
 		if err != nil {
 			return nil, err
 		}
-		if sum := sha256.Sum256(data); !seen[sum] {
-			seen[sum] = true
+		if try == 0 || !bytes.Equal(data, last) {
+			last = data
 			continue
 		}
 		if len(data) >= size {

@@ -6,10 +6,11 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-// everyOther damages every second read of a whole object, each time in another place.
+// everyOther damages the first, third and so on of each object's first whole reads, each time alike.
 type everyOther struct {
 	objstore.Store
 	mu    sync.Mutex
@@ -24,14 +25,16 @@ func (s *everyOther) Get(ctx context.Context, key string, r objstore.Range) ([]b
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reads[key]++
-	if n := s.reads[key]; n%2 == 0 {
+	if n := s.reads[key]; n%2 == 1 && n < 4*retry.MaxDamaged {
 		data = slices.Clone(data)
-		data[n%len(data)] ^= 1
+		for i := 0; i < len(data); i += 64 {
+			data[i] ^= 1
+		}
 	}
 	return data, nil
 }
 
-func TestTwoSoundReadsOfAPackNeedNotFollowEachOther(t *testing.T) {
+func TestCompactionOutlastsDamageThatRepeats(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.fill(20, "/live", "/dead")
 		w.age()
