@@ -130,6 +130,7 @@ func (l *link) run() {
 		started := time.Now()
 		if s := l.connect(old); s != nil {
 			old.retire()
+			l.tryLast(old, s)
 			old = s
 		}
 		// A server that says hello and then hangs up must not make us spin.
@@ -137,6 +138,18 @@ func (l *link) run() {
 		if old != nil {
 			old.awaitDoubt()
 		}
+	}
+}
+
+// tryLast puts a server that was left behind the others, or two that are of no use would pass the client back and forth.
+func (l *link) tryLast(left, current *session) {
+	if left == nil || left.address == current.address || l.config.InOrder {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.Index(l.servers, left.address); i >= 0 {
+		l.servers = append(slices.Delete(l.servers, i, i+1), left.address)
 	}
 }
 

@@ -7,12 +7,10 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // A server that is cut off from the others still says hello, and names all that it last knew to be running.
 func TestAClientGetsPastTwoServersThatAreCutOff(t *testing.T) {
-	known.Bug(t)
 	synctest.Test(t, func(t *testing.T) {
 		s := newStage(t, "a", "b", "c", "d", "e")
 		cutOff := map[string]bool{} // These are the first two that the client tries.

@@ -7,6 +7,8 @@ With those two faults and 100 idle clients, 14 could not write for 10 s.
 **Cause.** Such a server still says hello, and names all that it last knew to be running. At each hello a client moves that server to the front of its order, so the one that it has just left comes second, and is tried next.
 It never reaches a third. That takes five members, or servers that only follow: with two of three members cut off, no server would do.
 
-**Fix.** None.
+**Fix.** A server that a client has left goes to the end of its order. None of the 100 clients was then held up.
 
-**Test.** `client.TestAClientGetsPastTwoServersThatAreCutOff` is expected to fail.
+**Test.** `client.TestAClientGetsPastTwoServersThatAreCutOff`.
+
+**Cost.** None that is known.
