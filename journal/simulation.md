@@ -121,8 +121,10 @@ Seed 107,441 has since missed the time for its last collection in one run of fiv
 those commits make several times as many, so each collection leaves more than it found, until the catalog outgrows the cache. The real limits condemn 8,192 at a time, and a checkpoint makes a few.
 
 The first two settings are faults of the test: `--rival` is only for fault tests, and a renewal every 20 s makes two packs, which a sweep judges in far less time even with no cache.
-The small reserve was too, but a large tree can use up the real one in the same way: by [progress records](bugs/progress-records-fill-the-reserve.md), which is mended, and by
-[days of renewals](bugs/a-long-collection-fills-the-reserve.md), which is open.
+The small reserve was too, but a large tree can use up the real one in the same way: by [progress records](bugs/progress-records-fill-the-reserve.md) and by
+[days of renewals](bugs/a-long-collection-fills-the-reserve.md), both of which are mended.
 
 Seed 82 did not recover in one run of about 900. Its servers held 1 KiB of new packs, where real ones hold 1 GiB whatever their cache, and its store hid each for longer than history
 lasted, so its followers caught up only by luck. Such harsh schedules now have the real figure. It also showed [a bug of the SDK](bugs/an-impatient-waiter-stays-with-a-server-that-is-behind.md).
+
+At 492d0f0, 10,000 harsh schedules from seed 7,600,001 all passed, at the first try.

@@ -30,6 +30,7 @@ A thread outside the mount's namespace waits 5 s to sync or close after an appen
 **Left open.** If the mount may not trace the writer, and that alone stalls for 5 s between the parts, a save can still cut the write. No byte is lost.
 `TestSavesWaitForAnUnseenThreadThatIsHalfwayThroughAnAppend` is expected to fail.
 A save must fit in one write, so a Writer also saves if mapped pages bring it to 20,000 ranges between the parts, which takes 4,000 scattered pages or more.
+`TestThousandsOfMappedPagesBetweenThePartsOfAnAppendDoNotCutIt` is expected to fail.
 
 **Argued, not built.** With no bound, one whole write of that length would hold up others' `fsync` and `close` until its thread wrote again.
 The count of a thread's writes in `/proc` needs fewer rights, but never moves for asynchronous I/O, which would then hang the same way.

@@ -13,3 +13,4 @@ An append that only looked like a first part left the same true of the next ordi
 **Cost.** That save.
 
 **Left.** A mapped page that is written back after such an append, and before the next write, still moves with the appended bytes that it covers.
+That was run, and is left so: those are the bytes that the mapping showed, and a whole page at its old offset would overwrite what another mount has appended.

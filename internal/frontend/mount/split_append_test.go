@@ -220,3 +220,20 @@ func TestAWriteAfterAnAppendThatLookedLikeAFirstPartLandsAtItsOffset(t *testing.
 	r.ok(file.Close())
 	r.holds("/log", "a*c"+long)
 }
+
+func TestThousandsOfMappedPagesBetweenThePartsOfAnAppendDoNotCutIt(t *testing.T) {
+	known.Bug(t)
+	const size, ranges = 1 << 16, 20_001
+	r := newRig(t)
+	m := r.mount(Config{timing: timing{mark: time.Hour, release: time.Hour, save: time.Hour, split: time.Hour}})
+	r.write(m.at("log"), strings.Repeat("x", size))
+	file := r.open(m.at("log"), os.O_APPEND, "")
+	n, before := m.fs.nodes.beingWritten()[0], r.version()
+	r.send(m, n, fuse.WriteIn{Flags: syscall.O_APPEND}, strings.Repeat("x", firstPartSize))
+	for i := range uint64(ranges) {
+		r.send(m, n, fuse.WriteIn{WriteFlags: fuse.WRITE_CACHE, Offset: 2 * i}, "*")
+	}
+	r.send(m, n, fuse.WriteIn{Flags: syscall.O_APPEND}, strings.Repeat("x", maxRequest-firstPartSize))
+	r.ok(file.Close())
+	r.savedWhole(before, size)
+}
