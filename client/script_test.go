@@ -22,6 +22,7 @@ type stage struct {
 	t       testing.TB
 	servers map[string]*actor
 	names   []string
+	spared  []string
 
 	// answer returns nil for no answer. It is called for one request at a time.
 	answer   func(*actor, *api.Request) *api.Response
@@ -135,7 +136,7 @@ func (a *actor) respond(in *api.Requests, first bool) *api.Responses {
 	}
 	a.frames++
 	if out.Version = a.version; first || a.draining {
-		out.Hello = &api.Hello{Servers: a.names, Draining: a.draining}
+		out.Hello = &api.Hello{Servers: a.names, Spared: a.spared, Draining: a.draining}
 	}
 	if a.frozen || len(in.Requests) > 0 && len(out.Responses) == 0 {
 		return nil

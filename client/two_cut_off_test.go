@@ -1,12 +1,14 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // A server that is cut off from the others still says hello, and names all that it last knew to be running.
@@ -32,6 +34,24 @@ func TestAClientGetsPastTwoServersThatAreCutOff(t *testing.T) {
 				}
 			})
 		}
+		ok(t, err)
+	})
+}
+
+// A large cluster spares its members. They are all that can serve if the other servers are cut off from them.
+func TestAClientGetsToASparedServerIfNoOtherWillDo(t *testing.T) {
+	known.Bug(t)
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a", "b", "c", "d", "e")
+		s.spared = []string{"d", "e"}
+		s.answer = func(a *actor, _ *api.Request) *api.Response {
+			if slices.Contains(s.spared, a.name) {
+				return applied(11)
+			}
+			return failed(api.Code_UNAVAILABLE)
+		}
+		c := s.dial(func(config *client.Config) { config.Servers, config.InOrder = []string{"a"}, false })
+		_, err := mkdir(within(t, 20*time.Second), c)
 		ok(t, err)
 	})
 }
