@@ -251,3 +251,15 @@ Somebody who wrote none of the code ran these, on 492d0f0. No check was changed.
 | extended | 7702 | the 13 standard ones | 1,188,930 | 91 | **Failed**: P38 twice and P40 3 times in `five`, which is [a bug](bugs/two-cut-off-servers-pass-a-client-back-and-forth.md). P1 once in `collector`, which is [another](bugs/a-very-short-history-fails-a-close.md): a read failed as expired. |
 | a scenario that was not kept | 7705 | those two faults of `five`, and 100 idle clients | 100 | 2 | 14 could not write for 10 s; none, once a client tried last the server that it had left. A first pair of runs had no verdict: the clients wrote in turn, and time ran out. |
 | a scenario that was not kept | 7706 | a chunk of the largest size is backed up, restored and read | | 0 | passed; one byte more is refused |
+
+### After the last fixes
+
+Somebody else who wrote none of the code ran these, once each, on 496beec. No check was changed. The race detector and the other further scenarios were not run.
+
+| harness | seed | scenarios | operations | faults | result |
+|---|---|---|---|---|---|
+| extended | 7702 | `five` `mount-kills` `backups` `split-appends` `full-spool` `discard` `repair` `expiry`, two at a time | 475,181 | 59 | passed. `five` met the same ten faults as when it failed. |
+| original | 7801 | the 13 standard ones | 855,444 | 91 | passed |
+
+Staged servers tried the fix for two cut-off servers in 15 arrangements, 20 times each, with up to six bad servers of seven. Without it some client was held in all but one; with it, in three.
+Those three are [a bug that it leaves](bugs/three-cut-off-servers-keep-a-client-from-a-spared-one.md).
