@@ -10,6 +10,9 @@
 // interrupted, and any server can go on where another stopped. Only an import of
 // the same source changes those rows, for as long as their directory stays where
 // it is. So an import whose rows have gone, and whose directory has not, is done.
+//
+// What an earlier call reported may never have arrived, and the bucket or the directory may have changed since.
+// So a call first reviews the keys that others have passed, and names each that the directory lacks.
 package ingest
 
 import (
@@ -47,7 +50,7 @@ type Config struct {
 	Owned func(key string) bool
 	// Full says whether the bucket is full. It may be nil.
 	Full func() bool
-	// Report is called after each piece, one call at a time.
+	// Report is called with the keys that a piece leaves out, and again once it is committed, one call at a time.
 	Report func(*api.ImportProgress)
 }
 
@@ -57,6 +60,7 @@ type job struct {
 	req   *api.ImportRequest
 	base  string // the part of every key that is not in its path
 	seen  uint64
+	take  func(ctx context.Context, p *piece, was span, rest []span) error // It is commit, or review.
 	spans *errgroup.Group
 	slots chan struct{} // one for each span under way
 
@@ -71,13 +75,24 @@ func Run(ctx context.Context, cfg Config, req *api.ImportRequest) error {
 	for try := 1; ; try++ {
 		spans, err := j.open(ctx)
 		if err == nil {
-			err = j.workAll(ctx, spans)
+			err = j.finish(ctx, spans)
 		}
 		// A piece that an interrupted call had sent may land after its row was read here.
 		if !errors.Is(err, api.Code_CONFLICT) || try == maxTries {
 			return err
 		}
 	}
+}
+
+// finish reviews the keys outside some spans, and then imports those inside. The review comes first, since a finished import cannot be run again.
+func (j *job) finish(ctx context.Context, left []span) error {
+	j.total.Skipped = 0 // The review names again what an earlier try has named.
+	j.take = j.review
+	if err := j.workAll(ctx, outside(left)); err != nil {
+		return err
+	}
+	j.take = j.commit
+	return j.workAll(ctx, left)
 }
 
 func (j *job) workAll(ctx context.Context, spans []span) error {
@@ -180,11 +195,15 @@ func mkdirAll(path string) *api.Op {
 	return &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path, Parents: true}}}
 }
 
-func (j *job) report(p *piece, version uint64) {
+// report adds to the totals, and passes on the keys that have been left out.
+func (j *job) report(more *api.ImportProgress) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	t := &j.total
-	t.Files, t.Bytes, t.Version = t.Files+p.files, t.Bytes+p.bytes, max(t.Version, version)
-	t.Skipped, t.Skips = t.Skipped+uint64(len(p.skips)), p.skips
+	t.Files += more.GetFiles()
+	t.Bytes += more.GetBytes()
+	t.Version = max(t.Version, more.GetVersion())
+	t.Skips = more.GetSkips()
+	t.Skipped += uint64(len(t.Skips))
 	j.Report(t)
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/btree"
@@ -25,6 +27,7 @@ const writeLeaseSeconds = 600
 type piece struct {
 	*job
 	span
+	objects      []objstore.Object // It has those that are not skipped.
 	ops          []*api.Op
 	whole        []subtree
 	skips        []*api.SkippedKey
@@ -41,7 +44,7 @@ type subtree struct {
 // plan works out the operations that add the objects of a span.
 func (j *job) plan(ctx context.Context, s span, listed []objstore.Object) (*piece, error) {
 	p := &piece{job: j, span: s, ops: []*api.Op{{Op: &api.Op_Guard{Guard: &api.Guard{Path: j.req.GetPath(), Seen: j.seen}}}}}
-	objects := make([]objstore.Object, 0, len(listed))
+	p.objects = make([]objstore.Object, 0, len(listed))
 	for i, o := range listed {
 		switch why, err := p.objection(ctx, o, listed[i+1:]); {
 		case err != nil:
@@ -49,12 +52,13 @@ func (j *job) plan(ctx context.Context, s span, listed []objstore.Object) (*piec
 		case why != "":
 			p.skips = append(p.skips, &api.SkippedKey{Key: o.Key, Why: why})
 		default:
-			if objects = append(objects, o); !strings.HasSuffix(o.Key, "/") {
+			p.objects = append(p.objects, o)
+			if !strings.HasSuffix(o.Key, "/") {
 				p.files, p.bytes = p.files+1, p.bytes+uint64(o.Size)
 			}
 		}
 	}
-	p.link(j.base, objects)
+	p.link(j.base, p.objects)
 	return p, nil
 }
 
@@ -197,6 +201,9 @@ func (j *job) commit(ctx context.Context, p *piece, was span, rest []span) error
 	if err := j.awaitRoom(ctx); err != nil {
 		return err
 	}
+	if len(p.skips) > 0 { // The commit may land unanswered.
+		j.report(&api.ImportProgress{Skips: p.skips})
+	}
 	externals, err := p.store(ctx)
 	if err != nil {
 		return err
@@ -228,7 +235,35 @@ func (j *job) commit(ctx context.Context, p *piece, was span, rest []span) error
 		return api.Errorf(api.Code_CONFLICT, j.req.GetPath(), "it was replaced, or another import is filling it")
 	}
 	if err == nil {
-		j.report(p, version)
+		j.report(&api.ImportProgress{Files: p.files, Bytes: p.bytes, Version: version})
 	}
 	return err
+}
+
+// review names the objects of a piece that an earlier call has passed, and that the directory lacks. It changes nothing.
+func (j *job) review(ctx context.Context, p *piece, _ span, _ []span) error {
+	s, err := j.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	tree := namespace.NewReader(j.Log.BlockStore.Source(ctx))
+	for _, o := range p.objects {
+		found, err := tree.Lookup(s.Root, j.path(o.Key))
+		if err != nil && !namespace.Absent(err) {
+			return err
+		}
+		if err != nil || !j.standsFor(found.Entry, o) {
+			p.skips = append(p.skips, &api.SkippedKey{Key: o.Key, Why: "it, or its place in the directory, has changed since an earlier run passed it"})
+		}
+	}
+	j.report(&api.ImportProgress{Skips: p.skips})
+	return nil
+}
+
+// standsFor reports whether an entry is what an import makes of an object.
+func (j *job) standsFor(e *namespace.Entry, o objstore.Object) bool {
+	if strings.HasSuffix(o.Key, "/") {
+		return e.IsDir()
+	}
+	return e.Form == namespace.Foreign && proto.Equal(e.Reference(), j.reference(o))
 }

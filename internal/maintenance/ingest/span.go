@@ -29,7 +29,22 @@ func (s span) divides(prefix string) bool {
 	return strings.HasPrefix(s.after, prefix) || strings.HasPrefix(s.last, prefix)
 }
 
-// work lists a span and commits it, piece by piece.
+// outside returns the spans of all other keys than those of some, which are in order.
+func outside(spans []span) (others []span) {
+	after := ""
+	for _, s := range spans {
+		if after < s.after {
+			others = append(others, span{after, s.after})
+		}
+		after = s.last
+	}
+	if after < end {
+		others = append(others, span{after, end})
+	}
+	return others
+}
+
+// work lists a span and takes it, piece by piece.
 func (j *job) work(ctx context.Context, s span, size int) (err error) {
 	var listed []objstore.Object
 	for o, err := range j.List(ctx, j.req.GetPrefix(), s.after) {
@@ -51,7 +66,7 @@ func (j *job) work(ctx context.Context, s span, size int) (err error) {
 	return err
 }
 
-// advance commits a piece of about size keys from the front of listed, or all the rest of s if
+// advance takes a piece of about size keys from the front of listed, or all the rest of s if
 // there are no more than that. It returns what is left of both, and the size to try next.
 func (j *job) advance(ctx context.Context, s span, listed []objstore.Object, size int) (span, []objstore.Object, int, error) {
 	n, done := len(listed), s
@@ -72,7 +87,7 @@ func (j *job) advance(ctx context.Context, s span, listed []objstore.Object, siz
 	if n < len(listed) {
 		rest = j.share(ctx, rest[0], listed[0].Key, listed[len(listed)-1].Key)
 	}
-	if err := j.commit(ctx, p, s, rest); err != nil {
+	if err := j.take(ctx, p, s, rest); err != nil {
 		return s, nil, 0, err
 	}
 	for _, other := range rest[1:] {
