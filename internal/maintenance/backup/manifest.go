@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -118,6 +119,14 @@ func List(ctx context.Context, store objstore.Store) ([]*Manifest, error) {
 		err := getJSON(ctx, store, manifestPrefix+id, m)
 		switch {
 		case errors.Is(err, api.Code_CORRUPT):
+			// The read has waited for the store to settle. If the manifest is no longer listed, a prune has deleted it.
+			now, listErr := finishedIDs(ctx, store)
+			if listErr != nil {
+				return nil, listErr
+			}
+			if !slices.Contains(now, id) {
+				return List(ctx, store)
+			}
 			damage = err
 		case err != nil:
 			return nil, err

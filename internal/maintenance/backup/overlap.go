@@ -140,8 +140,7 @@ func (p *pruner) begin(ctx context.Context, settle time.Duration) (stopped bool,
 	if err != nil {
 		return false, err
 	}
-	isGone := func(m *Manifest) bool { return !slices.Contains(finished, m.ID) }
-	stopped = slices.ContainsFunc(markers, p.isUnfinished) || slices.ContainsFunc(finished, p.isUnjudged) || slices.ContainsFunc(p.kept, isGone)
+	stopped = slices.ContainsFunc(markers, p.isUnfinished) || slices.ContainsFunc(finished, p.isUnjudged) || !p.keptAreAmong(finished)
 	if len(markers) == 0 {
 		return stopped, nil
 	}

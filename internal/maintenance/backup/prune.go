@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -60,16 +61,43 @@ func pruneSettled(ctx context.Context, store objstore.Store, o PruneOptions) (*P
 	if i := slices.IndexFunc(all, func(m *Manifest) bool { return m.Tree != tree }); i >= 0 {
 		return nil, api.Errorf(api.Code_CONFLICT, "", "that place has backups of two trees, %s and %s, so nothing was deleted: give each a place of its own", tree, all[i].Tree)
 	}
-	newest, err := store.Head(ctx, manifestPrefix+all[len(all)-1].ID)
-	if err != nil {
-		return nil, err
-	}
-	first := firstKept(all, max(1, o.Keep))
 	p := &pruner{
-		store: store, dryRun: o.DryRun, all: all, kept: all[first:], cutoff: newest.Modified, seed: maphash.MakeSeed(),
+		store: store, dryRun: o.DryRun, all: all, kept: all[firstKept(all, max(1, o.Keep)):], seed: maphash.MakeSeed(),
 		prefixes: []string{listPrefix, sumPrefix, tree.DataPrefix(), tree.LogPrefix(), tree.PackPrefix()},
 		marker:   fmt.Sprintf("%s%016x", pruningPrefix, commitlog.Nonce()),
 	}
+	pruned, err := p.run(ctx, o)
+	if errors.Is(err, api.Code_CORRUPT) || errors.Is(err, objstore.ErrMissing) {
+		return nil, cmp.Or(p.wantKept(ctx, o.Settle), err)
+	}
+	return pruned, err
+}
+
+// wantKept fails if another prune has deleted a backup that this one keeps. What is missing of that is no damage.
+func (p *pruner) wantKept(ctx context.Context, settle time.Duration) error {
+	if !retry.Sleep(ctx, settle) {
+		return ctx.Err()
+	}
+	finished, err := finishedIDs(ctx, p.store)
+	if err != nil {
+		return err
+	}
+	if !p.keptAreAmong(finished) {
+		return api.Errorf(api.Code_CONFLICT, "", "another prune has deleted a backup that this one would keep, so this one has stopped")
+	}
+	return nil
+}
+
+func (p *pruner) keptAreAmong(ids []string) bool {
+	return !slices.ContainsFunc(p.kept, func(m *Manifest) bool { return !slices.Contains(ids, m.ID) })
+}
+
+func (p *pruner) run(ctx context.Context, o PruneOptions) (*Pruned, error) {
+	newest, err := p.store.Head(ctx, manifestPrefix+p.all[len(p.all)-1].ID)
+	if err != nil {
+		return nil, err
+	}
+	p.cutoff = newest.Modified
 	var listed uint64
 	for _, m := range p.kept {
 		listed += m.Objects
@@ -90,12 +118,12 @@ func pruneSettled(ctx context.Context, store objstore.Store, o PruneOptions) (*P
 		if err := p.end(ctx, 2*o.Settle); err != nil {
 			return nil, err
 		}
-		return pruneSettled(ctx, store, o)
+		return pruneSettled(ctx, p.store, o)
 	}
 	if err := p.giveUp(ctx); err != nil {
 		return nil, err
 	}
-	p.Backups = all[:first]
+	p.Backups = p.all[:len(p.all)-len(p.kept)]
 	for _, m := range p.Backups {
 		if err := p.delete(ctx, []string{manifestPrefix + m.ID}); err != nil {
 			return nil, err
