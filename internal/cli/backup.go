@@ -187,7 +187,7 @@ func (in *invocation) backupFrom(ctx context.Context, f *backupFlags, root commi
 	if m != nil {
 		in.printCopy(m, copier)
 	}
-	return err
+	return midway(err)
 }
 
 func describeBackup(m *backup.Manifest) object {
@@ -261,7 +261,7 @@ makes it stop.`,
 		}
 		pruned, err := backup.Prune(ctx, store, o)
 		if err != nil {
-			return hint(err, api.Code_CORRUPT, "a new backup copies again what is missing, if the tree still has it; "+
+			return hint(midway(err), api.Code_CORRUPT, "a new backup copies again what is missing, if the tree still has it; "+
 				"to give a backup up, delete its object under backups/")
 		}
 		p.printBackups(pruned.Backups)
@@ -358,13 +358,13 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 	}
 	root, err := copier.Restore(ctx, m)
 	if err != nil {
-		return hint(err, api.Code_CORRUPT, "--accept-loss restores the rest of this backup; another --id needs another place")
+		return hint(midway(err), api.Code_CORRUPT, "--accept-loss restores the rest of this backup; another --id needs another place")
 	}
 	root.Store = location
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	if err := server.InitAt(ctx, dial, f.members, root); err != nil {
-		return err
+		return midway(err)
 	}
 	p.printCopy(m, copier)
 	p.print(object{"collecting": false}, "collection is off: check with 'coppice fsck --data', and then run 'coppice gc --resume'")

@@ -57,7 +57,7 @@ same command goes on from there, on any server, and reports all damage again.`,
 		}
 		req.TimeoutMs = uint32(timeout.Milliseconds())
 		if repair != "" {
-			return in.repair(api.NewFsckClient(conn), &req, leaks, &places, repair, lost)
+			return midway(in.repair(api.NewFsckClient(conn), &req, leaks, &places, repair, lost))
 		}
 		if lost {
 			return usagef("--accept-loss needs --repair-from")

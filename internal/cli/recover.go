@@ -104,6 +104,9 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 	if err == nil && !f.DryRun {
 		err = f.found(ctx, dial, plan)
 	}
+	if !f.DryRun {
+		err = midway(err) // The marker may have been left.
+	}
 	if err != nil {
 		return err
 	}
