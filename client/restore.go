@@ -22,7 +22,7 @@ const (
 
 // RestoreOptions change what RestorePath brings back, and where.
 type RestoreOptions struct {
-	To string // If it is set, this takes the place of the path.
+	To string // If it is set, this takes the place of the path. It may end in a slash only if that was a directory.
 	// If Since is set, all that anybody has removed since then comes back, and not only the last removal.
 	Since time.Time
 }
@@ -62,6 +62,11 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 		return Restored{}, found.absence(from)
 	}
 	items := found.items
+	if top := cmp.Or(items[from], found.late[from]); top != nil {
+		if err := checkSlash(top, o.To); err != nil {
+			return Restored{}, err
+		}
+	}
 	var result Restored
 	target := func(item *TrashItem) string {
 		return path.Join(cmp.Or(o.To, from), strings.TrimPrefix(item.Path, from))
@@ -173,27 +178,46 @@ func (c *Client) restoreOverUnfinished(ctx context.Context, id, to string) (uint
 }
 
 // RestoreWithParents is RestoreTrash, but it also makes the directories that lead to the item's place, in the same transaction.
+// That place may end in a slash if the item is a directory.
 func (c *Client) RestoreWithParents(ctx context.Context, id, to string) (uint64, error) {
+	if to != "/" && strings.HasSuffix(to, "/") {
+		item, err := c.trashItem(ctx, id)
+		if err != nil {
+			return 0, err
+		}
+		if err := checkSlash(item, to); err != nil {
+			return 0, err
+		}
+		to = strings.TrimSuffix(to, "/")
+	}
 	version, err := c.RestoreTrash(ctx, id, to)
 	if !errors.Is(err, ErrNotFound) || api.AsError(err).GetPath() == id {
 		return version, err
 	}
 	if to == "" {
-		to, err = c.trashedFrom(ctx, id)
+		item, err := c.trashItem(ctx, id)
 		if err != nil {
 			return 0, err
 		}
+		to = item.Path
 	}
 	// Only now: a token may be allowed to restore a directory and not to touch its parent.
 	return c.Begin().Mkdir(path.Dir(to), MkdirOptions{Parents: true}).RestoreTrash(id, to).Commit(ctx)
 }
 
-// trashedFrom returns the path that an item had.
-func (c *Client) trashedFrom(ctx context.Context, id string) (string, error) {
-	for item, err := range c.listTrash(ctx, &api.ListTrashRequest{Id: id}) {
-		return item.GetPath(), err
+// checkSlash refuses a new place that ends in a slash if the item is no directory. A file that was meant to go into it would take its name.
+func checkSlash(item *TrashItem, to string) error {
+	if strings.HasSuffix(to, "/") && item.GetEntry().GetKind() != api.Kind_DIRECTORY {
+		return api.Errorf(ErrInvalid, to, "the path must end in the file's new name")
 	}
-	return "", api.Errorf(ErrNotFound, id, "it is not in the trash")
+	return nil
+}
+
+func (c *Client) trashItem(ctx context.Context, id string) (*TrashItem, error) {
+	for item, err := range c.listTrash(ctx, &api.ListTrashRequest{Id: id}) {
+		return item, err
+	}
+	return nil, api.Errorf(ErrNotFound, id, "it is not in the trash")
 }
 
 func emptyDirectory(item *TrashItem) bool {

@@ -81,6 +81,9 @@ func lnCommand() *cobra.Command {
 		Example: "  coppice ln -s 42 /runs/latest",
 		Args:    cobra.ExactArgs(2),
 	}, func(in *invocation) error {
+		if strings.HasSuffix(in.cmd.Flags().Arg(1), "/") {
+			return usagef("PATH must end in the link's name")
+		}
 		version, err := in.client.Symlink(in.ctx, in.args[0], in.args[1], client.PutOptions{})
 		return in.wrote(object{"path": in.args[1], "target": in.args[0]}, version, err)
 	}, otherWord, treePath)

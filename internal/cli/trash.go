@@ -87,7 +87,7 @@ If PATH went to the trash with a directory above it, nothing comes back, and tha
 	since := sinceFlag(cmd, "bring back all that anybody has removed from PATH within this `DURATION`")
 	return clientCommand(cmd, func(in *invocation) error {
 		const elsewhere = "give a NEW-PATH to restore it somewhere else"
-		what, to := in.args[0], in.arg(1, "")
+		what, to := in.args[0], cmd.Flags().Arg(1) // A last slash says that the item is a directory.
 		if !strings.HasPrefix(what, "/") {
 			version, err := in.client.RestoreWithParents(in.ctx, what, to)
 			return in.wrote(object{"id": what, "restored": 1}, version, hint(err, client.ErrExists, elsewhere))
