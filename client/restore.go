@@ -323,6 +323,7 @@ func (c *Client) mayHold(ctx context.Context, item *TrashItem, below string) boo
 func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (removal, error) {
 	r := removal{items: map[string]*TrashItem{}, late: map[string]*TrashItem{}}
 	var oldest *TrashItem
+	others := removedByOthers{}
 	alone := false // Only the newest item comes back.
 	// Each listing looks back one pause from the oldest item so far, so none reads the rest of the trash.
 	for more := true; more; {
@@ -352,10 +353,11 @@ func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (
 				continue
 			}
 			if r.newest != nil && since.IsZero() && item.Who != r.newest.Who {
+				others.add(item)
 				continue
 			}
 			switch {
-			case !alone && belongs(item, r.items):
+			case !alone && belongs(item, r.items) && !others.overtake(item):
 				r.items[item.Path] = item
 			case !emptyDirectory(item):
 				r.earlier = append(r.earlier, item)
@@ -384,4 +386,33 @@ func belongs(item *TrashItem, newer map[string]*TrashItem) bool {
 		}
 	}
 	return true
+}
+
+// removedByOthers has the paths from which other tokens have removed files, as true, and the directories above those, as false.
+type removedByOthers map[string]bool
+
+func (o removedByOthers) add(item *TrashItem) {
+	if !hasFiles(item) {
+		return
+	}
+	o[item.Path] = true
+	for dir := path.Dir(item.Path); dir != "/" && !o[dir]; dir = path.Dir(dir) {
+		o[dir] = false
+	}
+}
+
+// overtake reports whether an older item may have an earlier file from one of those paths.
+func (o removedByOthers) overtake(item *TrashItem) bool {
+	if !hasFiles(item) {
+		return false
+	}
+	_, found := o[item.Path]
+	for dir := path.Dir(item.Path); dir != "/" && !found; dir = path.Dir(dir) {
+		found = o[dir]
+	}
+	return found
+}
+
+func hasFiles(item *TrashItem) bool {
+	return item.Entry.GetKind() != api.Kind_DIRECTORY || item.Entry.GetFiles() > 0
 }

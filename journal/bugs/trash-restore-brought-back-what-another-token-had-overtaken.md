@@ -1,0 +1,12 @@
+# `trash restore` brought back a draft, where another token had removed the result
+
+**How it showed.** A job removed a draft and wrote the result. An analyst removed that, and the job then removed a scratch file, all within a minute.
+`trash restore /run` exited with 0, with the draft under the result's name, and named nothing.
+
+**Cause.** Other tokens' items are no part of the removal, and were passed over altogether.
+
+**Fix.** An item with files stays in the trash, and is named, if another token has since removed files from its path, from above it or from beneath it.
+
+**Test.** `TestARestoreByPathBringsBackNoDraftOfWhatAnotherTokenRemoved`, in `client/clustertest`.
+
+**Cost.** Such an item stays even if the other's has no file of the same name. `--since` takes every token's items.
