@@ -93,6 +93,8 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 		result.ID = max(result.ID, item.Id)
 		depth := strings.Count(item.Path, "/")
 		byDepth[depth] = append(byDepth[depth], item)
+	}
+	for _, item := range slices.AppendSeq(slices.Clone(found.earlier), maps.Values(items)) {
 		for _, dir := range wholeAbove(item, items) {
 			if dir.Id < item.Id && !emptyDirectory(item) { // The directory was made again, and its old files must not take the places of the new.
 				stays[dir.Id] = true
