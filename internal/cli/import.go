@@ -10,21 +10,28 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 func importCommand() *cobra.Command {
 	var req api.ImportRequest
-	return jobCommand(&cobra.Command{
+	var settle time.Duration
+	cmd := jobCommand(&cobra.Command{
 		Use:   "import s3://BUCKET/PREFIX PATH",
 		Short: "Adopt existing objects as files, without copying them",
 		Long: `Make a file under PATH, a new or empty directory, for each object under PREFIX.
 The files refer to the objects, which Coppice never writes or deletes. A server
 does the work, with its own credentials for the store.
 
-If it is interrupted, run it again: it goes on where it stopped. Keys that cannot
-be paths are listed and left out. A PREFIX that ends in * takes the names that
-start so, which lets several servers share a large bucket.`,
+It first waits for --settle, so that the listing shows every object that was stored
+before the command began. A PREFIX that ends in * takes the names that start so,
+which lets several servers share a large bucket.
+
+Keys that cannot be paths are listed and left out. The rest are imported, and the
+exit code is then 1. If it is interrupted, run it again: it lists each object that
+the finished part lacks, in the same way, and goes on where it stopped.`,
 		Example: "  coppice import s3://archive/2026 /archive/2026\n  coppice import 's3://archive/project000*' /archive/early",
 		Args:    cobra.ExactArgs(2),
 		PreRunE: func(_ *cobra.Command, args []string) (err error) {
@@ -33,8 +40,16 @@ start so, which lets several servers share a large bucket.`,
 		},
 	}, func(in *invocation, conn *grpc.ClientConn) error {
 		req.Path = in.args[1]
+		in.showProgress("waiting %v for the store's listing to settle", settle)
+		settled := retry.Sleep(in.ctx, settle)
+		in.showProgress("")
+		if !settled {
+			return in.ctx.Err()
+		}
 		return in.runImport(api.NewImporterClient(conn), &req)
 	}, otherWord, treePath)
+	cmd.Flags().DurationVar(&settle, "settle", backup.DefaultSettle, "how long the store may leave a new object out of its listings")
+	return cmd
 }
 
 // parseSource takes a prefix to be a directory, unless it ends in *.
@@ -74,5 +89,8 @@ func (in *invocation) runImport(importer api.ImporterClient, req *api.ImportRequ
 		"path": req.GetPath(), "files": last.GetFiles(), "bytes": last.GetBytes(), "skipped": last.GetSkipped(),
 		"version": last.GetVersion(), "seconds": time.Since(started).Seconds(),
 	}, "imported %d files, %s; skipped %d keys", last.GetFiles(), humanize.IBytes(last.GetBytes()), last.GetSkipped())
+	if last.GetSkipped() > 0 {
+		return fmt.Errorf("the import has ended, but %s lacks the %d objects that it listed as skipped", req.GetPath(), last.GetSkipped())
+	}
 	return nil
 }
