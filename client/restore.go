@@ -359,7 +359,10 @@ func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (
 				continue
 			}
 			switch {
-			case !alone && belongs(item, r.items) && !others.overtake(item):
+			case others.overtake(item):
+				r.earlier = append(r.earlier, item)
+				others.add(item) // Its own drafts must not come back without it.
+			case !alone && belongs(item, r.items):
 				r.items[item.Path] = item
 			case !emptyDirectory(item):
 				r.earlier = append(r.earlier, item)

@@ -5,7 +5,7 @@
 
 **Cause.** Other tokens' items are no part of the removal, and were passed over altogether.
 
-**Fix.** An item with files stays in the trash, and is named, if another token has since removed files from its path, from above it or from beneath it.
+**Fix.** An item with files stays in the trash, and is named, if another token has since removed files from its path, from above it or from beneath it. So do the drafts that had gone from such an item before.
 
 **Test.** `TestARestoreByPathBringsBackNoDraftOfWhatAnotherTokenRemoved`, in `client/clustertest`.
 
