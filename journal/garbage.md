@@ -32,8 +32,8 @@ is reasoning; the counter was not built.) Deletes write nothing, so everything i
 of what is kept fall by a quarter, and some time after a tree has gone quiet.
 
 **Compaction** takes packs that are at most 60% live, or 12.5% when first judged, since much of the rest is
-about to die. It reads a source until two reads agree, because the trace keeps no hashes of bodies and a bit
-flipped on the way would outlive the source. It commits only once the store shows the copy.
+about to die. A bit flipped on the way would outlive the source, so it checks each live block, by hashes that
+[a second trace gathers](bugs/compaction-copied-damage-that-repeated.md). It commits only once the store shows the copy.
 
 ## Figures
 

@@ -4,7 +4,7 @@
 
 **Cause.** Compaction reads a pack until two reads in a row agree, and gave up after 16.
 
-**Fix.** It gives up after 64.
+**Fix.** It gave up after 64. It now [checks hashes instead](compaction-copied-damage-that-repeated.md).
 
 **Tried.** To take any two reads that agree. If every other read is damaged alike, as by one bad gateway of two, that copies the damage and deletes the sound pack.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Compaction and the backup wanted the size that the catalog has, whether or not anything needed the lost bytes.
 
-**Fix.** Compaction takes a pack that two reads and a HEAD agree is short, and copies what is there. A backup sets such a pack aside, and counts only damaged
+**Fix.** Compaction takes a short pack whose live blocks match their hashes, and copies what is there. A backup sets such a pack aside, and counts only damaged
 blocks.
 
 **Test.** `cli.TestATreeThatFsckPassesCanBeCollectedAndBackedUp`.

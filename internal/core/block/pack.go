@@ -146,6 +146,12 @@ func Expand(stored []byte, hash Hash) (string, error) {
 	return codec.Freeze(data), nil
 }
 
+// HashOf returns the hash of a stored block.
+func HashOf(stored []byte) (Hash, error) {
+	data, err := expand(stored)
+	return Sum(data), err
+}
+
 var errMismatch = errors.New("the bytes do not match their hash")
 
 func expand(stored []byte) ([]byte, error) {

@@ -109,7 +109,7 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 		return err
 	}
 	c.step("compacting")
-	if err := c.compact(ctx, p.sparse); err != nil || c.DryRun {
+	if err := c.compact(ctx, k, p.sparse); err != nil || c.DryRun {
 		return err
 	}
 	c.cfg.AtPoint(ctx, BeforeFinish)

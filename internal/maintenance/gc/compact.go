@@ -1,10 +1,10 @@
 package gc
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +39,17 @@ type merge struct {
 	sources []*candidate
 	size    uint64
 	pieces  int
+}
+
+// tenants yields those of all the sources.
+func (m *merge) tenants(yield func(tenant) bool) {
+	for _, o := range m.sources {
+		for _, t := range o.tenants {
+			if !yield(t) {
+				return
+			}
+		}
+	}
 }
 
 // merges groups neighbours in age, since they tend to die together.
@@ -80,43 +91,58 @@ func (m *merge) edit() (e edit) {
 	return e
 }
 
-func (c *collection) compact(ctx context.Context, sparse []*candidate) error {
-	for left := merges(sparse); len(left) > 0; {
-		round := left[:min(len(left), mergesPerRound)]
-		if !c.DryRun {
+func (c *collection) compact(ctx context.Context, k *kept, sparse []*candidate) error {
+	left := merges(sparse)
+	if c.DryRun {
+		return c.forward(ctx, left)
+	}
+	for len(left) > 0 {
+		d, err := c.gatherDigests(ctx, k, left)
+		if err != nil {
+			return err
+		}
+		left = left[len(d.merges):]
+		for ready := d.merges; len(ready) > 0; {
 			c.cfg.AtPoint(ctx, BeforeCopy)
-			copied, err := c.copySome(ctx, round)
+			copied, err := c.copySome(ctx, ready[:min(len(ready), mergesPerRound)], d)
 			if err != nil {
 				return err
 			}
-			round = round[:copied]
 			c.cfg.AtPoint(ctx, BeforeForward)
-		}
-		left = left[len(round):]
-		for _, m := range round {
-			if err := c.amend(ctx, m.edit()); err != nil {
+			if err := c.forward(ctx, ready[:copied]); err != nil {
 				return err
 			}
-			c.report.CompactedPacks += uint64(len(m.sources))
-			c.report.CopiedBytes += m.size
-			c.doom(m.sources)
-		}
-		if err := c.deleteDoomed(ctx, AfterForward); err != nil {
-			return err
+			ready = ready[copied:]
 		}
 	}
 	return nil
 }
 
+// forward commits the merges of a round, and deletes their sources.
+func (c *collection) forward(ctx context.Context, round []*merge) error {
+	for _, m := range round {
+		if len(m.sources) == 0 {
+			continue
+		}
+		if err := c.amend(ctx, m.edit()); err != nil {
+			return err
+		}
+		c.report.CompactedPacks += uint64(len(m.sources))
+		c.report.CopiedBytes += m.size
+		c.doom(m.sources)
+	}
+	return c.deleteDoomed(ctx, AfterForward)
+}
+
 // copySome copies the first merges of a round, and returns how many. That is all of them unless the bucket is full:
 // the room that is left is for emptying it, so then the sources of each copy must go before the next is made.
 // It returns once the store shows every new pack: no peer has them in memory, so readers would have to wait.
-func (c *collection) copySome(ctx context.Context, round []*merge) (copied int, err error) {
+func (c *collection) copySome(ctx context.Context, round []*merge, d *digests) (copied int, err error) {
 	g, copying := errgroup.WithContext(ctx)
 	g.SetLimit(parallelMerges)
 	for _, m := range round {
 		m.id = c.writeLease.nextPack(m.id.Kind)
-		g.Go(func() error { return c.copy(copying, m) })
+		g.Go(func() error { return c.copy(copying, m, d) })
 		copied++
 		if c.cfg.Full() {
 			break
@@ -126,6 +152,9 @@ func (c *collection) copySome(ctx context.Context, round []*merge) (copied int, 
 		return 0, err
 	}
 	for _, m := range round[:copied] {
+		if len(m.sources) == 0 {
+			continue
+		}
 		if err := c.awaitPack(ctx, m.id); err != nil {
 			return 0, err
 		}
@@ -133,18 +162,36 @@ func (c *collection) copySome(ctx context.Context, round []*merge) (copied int, 
 	return copied, nil
 }
 
-func (c *collection) copy(ctx context.Context, m *merge) error {
-	pack := make([]byte, m.size)
-	rest := pack[copy(pack, block.PackHeader):]
+// copy stores the new pack. A source whose live blocks cannot all be read sound is taken out of the merge,
+// and stays as it is: the store may well have it whole. If no source is left, there is no new pack.
+func (c *collection) copy(ctx context.Context, m *merge, d *digests) error {
+	live := make([][]byte, len(m.sources))
 	g, reading := errgroup.WithContext(ctx)
 	g.SetLimit(parallelSources)
-	for _, o := range m.sources {
-		into := rest[:0:o.live]
-		rest = rest[o.live:]
-		g.Go(func() error { return c.copyLive(reading, o, into) })
+	for i, o := range m.sources {
+		g.Go(func() (err error) {
+			live[i], err = c.readLive(reading, o, d)
+			if block.Unreadable(err) {
+				c.cfg.Logger.Warn("leaving a pack uncompacted: its live blocks cannot be read", "pack", o.id, "error", err)
+				return nil
+			}
+			return err
+		})
 	}
 	if err := g.Wait(); err != nil {
 		return err
+	}
+	pack := append(make([]byte, 0, m.size), block.PackHeader...)
+	var sound []*candidate
+	for i, o := range m.sources {
+		if live[i] != nil {
+			pack = append(pack, live[i]...)
+			sound = append(sound, o)
+		}
+	}
+	m.sources, m.size = sound, uint64(len(pack))
+	if len(sound) == 0 {
+		return nil
 	}
 	if err := c.pace(ctx, len(pack)); err != nil {
 		return err
@@ -172,52 +219,53 @@ func (c *collection) putCopy(ctx context.Context, id block.PackID, pack []byte) 
 	return nil
 }
 
-// copyLive appends the live pieces of o to into, which has just the room for them.
-func (c *collection) copyLive(ctx context.Context, o *candidate, into []byte) error {
-	data, err := c.readSound(ctx, o)
-	if err != nil {
-		return err
+// readLive returns the live pieces of o, checked.
+func (c *collection) readLive(ctx context.Context, o *candidate, d *digests) (live []byte, err error) {
+	if data := c.recent(o.id); data != nil {
+		if live, err := o.cut(data, d); err == nil {
+			return live, nil
+		}
 	}
+	err = retry.WhileDamaged(func() error {
+		data, err := c.get(ctx, o.id, objstore.Range{})
+		if err != nil {
+			return err
+		}
+		live, err = o.cut(data, d)
+		return err
+	})
+	return live, err
+}
+
+// cut takes the live pieces out of the bytes of o, if each live block is in one of them and matches its digest.
+// A piece may span dead blocks too. What a truncated pack lacks of those is made up with zeros.
+func (o *candidate) cut(data []byte, d *digests) ([]byte, error) {
+	if size := int(o.row.GetSize()); len(data) < size {
+		data = slices.Concat(data, make([]byte, size-len(data)))
+	}
+	live := make([]byte, 0, o.live)
 	for _, t := range o.tenants {
 		for _, p := range t.pieces {
 			if uint64(p.at)+uint64(p.length()) > uint64(len(data)) {
-				return api.Errorf(api.Code_CORRUPT, "", "pack %s is too short for its blocks", o.id)
+				return nil, api.Errorf(api.Code_CORRUPT, "", "pack %s is too short for its blocks", o.id)
 			}
-			into = append(into, data[p.at:][:p.length()]...)
+			live = append(live, data[p.at:][:p.length()]...)
+		}
+		for _, b := range d.packs[t.id].all {
+			at, found := t.locate(b.span)
+			if !found || !b.matches(data[at:][:b.end-b.start]) {
+				return nil, api.Errorf(api.Code_CORRUPT, "", "the block at %d of pack %s does not match its hash", b.start, t.id)
+			}
 		}
 	}
-	return nil
+	return live, nil
 }
 
-// readSound reads an object until two reads in a row agree. Damage on the way would
-// outlive the source, and a trace cannot afford to keep each body's hash.
-//
-// What a truncated pack lacks is made up with zeros. A live block there stays as damaged as it was, and the others live on.
-func (c *collection) readSound(ctx context.Context, o *candidate) ([]byte, error) {
-	if data := c.recent(o.id); data != nil {
-		return data, nil
+// locate returns where a block of t lies in the object that holds it now, if one piece has it all.
+func (t tenant) locate(b span) (at uint32, found bool) {
+	i := sort.Search(len(t.pieces), func(i int) bool { return t.pieces[i].end >= b.end })
+	if i == len(t.pieces) || t.pieces[i].start > b.start {
+		return 0, false
 	}
-	size := int(o.row.GetSize())
-	var last []byte
-	for try := range 8 * retry.MaxDamaged {
-		data, err := c.get(ctx, o.id, objstore.Range{})
-		if err != nil {
-			return nil, err
-		}
-		if try == 0 || !bytes.Equal(data, last) {
-			last = data
-			continue
-		}
-		if len(data) >= size {
-			return data, nil
-		}
-		stored, err := c.sizeOf(ctx, o.id)
-		if err != nil {
-			return nil, err
-		}
-		if stored == len(data) {
-			return slices.Concat(data, make([]byte, size-stored)), nil
-		}
-	}
-	return nil, api.Errorf(api.Code_CORRUPT, "", "no two reads of pack %s agree with each other and its size", o.id)
+	return t.pieces[i].at + b.start - t.pieces[i].start, true
 }

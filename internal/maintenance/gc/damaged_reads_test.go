@@ -4,9 +4,12 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -44,6 +47,83 @@ func TestCompactionOutlastsDamageThatRepeats(t *testing.T) {
 		if w.collect(Request{}).GetCompactedPacks() == 0 {
 			t.Error("no pack was compacted")
 		}
+		w.readsBack(w.snapshot())
+	})
+}
+
+// badGateway damages the reads of the packs of one kind, each time alike, while it is on.
+type badGateway struct {
+	objstore.Store
+	layout block.Layout
+	kind   block.Kind
+	on     atomic.Bool
+}
+
+func (s *badGateway) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	data, err := s.Store.Get(ctx, key, r)
+	if id, _ := s.layout.ParsePack(key); id.Kind != s.kind || !s.on.Load() {
+		return data, err
+	}
+	data = slices.Clone(data)
+	for i := 0; i < len(data); i += 16 {
+		data[i] ^= 1
+	}
+	return data, err
+}
+
+func TestCompactionCopiesNoDamageHoweverOftenItRepeats(t *testing.T) {
+	for _, kind := range []block.Kind{block.Bodies, block.Nodes} {
+		t.Run(string(kind), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.fill(40, "/0", "/1", "/2", "/3", "/4", "/5", "/6", "/7")
+				gateway := &badGateway{Store: w.store, layout: w.log.BlockStore.Layout, kind: kind}
+				w.gc.cfg.Log.BlockStore.Bulk = gateway
+				// The second time, the sources are copies themselves.
+				for _, doomed := range [][]string{{"/0", "/2", "/4", "/6"}, {"/1", "/5"}} {
+					w.age()
+					for _, dir := range doomed {
+						w.destroy(dir)
+					}
+					w.age()
+					want := w.snapshot()
+					w.gc.cfg.AtPoint = func(_ context.Context, p Point) { gateway.on.Store(p == BeforeCopy) }
+					w.collect(Request{})
+					w.readsBack(want)
+
+					w.gc.cfg.AtPoint = func(context.Context, Point) {}
+					if w.collect(Request{}).GetCompactedPacks() == 0 {
+						w.t.Error("no pack was compacted once the reads were sound")
+					}
+					w.readsBack(w.snapshot())
+				}
+			})
+		})
+	}
+}
+
+func TestALostPackDoesNotStopTheCompactionOfOthers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, dir := range []string{"/lost", "/sound"} {
+			w.fill(20, dir+"/live", "/dead"+dir)
+			w.age()
+		}
+		bodyOf := func(path string) *block.Ref {
+			found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Checkpoint.Root, path)
+			w.must(err)
+			return found.Body
+		}
+		layout := w.log.BlockStore.Layout
+		lost, sound := layout.Pack(bodyOf("/lost/live/0").Pack), layout.Pack(bodyOf("/sound/live/0").Pack)
+		original, err := w.store.Get(w.ctx, lost, objstore.Range{})
+		w.must(err)
+		w.must(w.store.Delete(w.ctx, lost))
+		w.destroy("/dead")
+		w.age()
+		w.collect(Request{})
+		if w.stored(sound) {
+			t.Error("the sound pack was not compacted")
+		}
+		w.must(w.store.Put(w.ctx, lost, original))
 		w.readsBack(w.snapshot())
 	})
 }

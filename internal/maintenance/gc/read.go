@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,23 +33,15 @@ func (c *collection) untilShown(ctx context.Context, id block.PackID, request fu
 			return ctx.Err()
 		}
 	}
-	return api.Errorf(api.Code_UNAVAILABLE, "", "the store does not show %s", key)
+	return fmt.Errorf("%w: %w", api.Errorf(api.Code_UNAVAILABLE, "", "the store does not show %s", key), block.ErrMissing)
 }
 
 // awaitPack returns once the store shows a pack that has just been stored.
 func (c *collection) awaitPack(ctx context.Context, id block.PackID) error {
-	_, err := c.sizeOf(ctx, id)
-	return err
-}
-
-// sizeOf returns the size of a pack in the store.
-func (c *collection) sizeOf(ctx context.Context, id block.PackID) (size int, err error) {
-	err = c.untilShown(ctx, id, func(key string) error {
-		object, err := c.cfg.Log.BlockStore.Bulk.Head(ctx, key)
-		size = int(object.Size)
+	return c.untilShown(ctx, id, func(key string) error {
+		_, err := c.cfg.Log.BlockStore.Bulk.Head(ctx, key)
 		return err
 	})
-	return size, err
 }
 
 // pace waits until the rate allows so many bytes.

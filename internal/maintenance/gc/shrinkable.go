@@ -10,6 +10,7 @@ func init() {
 	shrink.Allow("gc.maxAmendmentRows", &maxAmendmentRows, 8, 24)
 	shrink.Allow("gc.maxMergeSources", &maxMergeSources, 1, 3)
 	shrink.Allow("gc.mergesPerRound", &mergesPerRound, 4, 16)
+	shrink.Allow("gc.maxDigests", &maxDigests, 20, 200)
 	shrink.Allow("gc.condemnBatch", &condemnBatch, 16)
 	shrink.Allow("gc.maxExpiries", &maxExpiries, 1)
 	shrink.Allow("gc.maxRoundNames", &maxRoundNames, 1, 2)

@@ -15,6 +15,13 @@ import (
 type references struct {
 	bodies map[block.PackID]spans
 	chunks []chunkID
+	meet   func(*block.Ref) // This is the tracer's. It may be nil.
+}
+
+func (r *references) met(ref *block.Ref) {
+	if r.meet != nil {
+		r.meet(ref)
+	}
 }
 
 func (r *references) note(e *namespace.Entry, descend func(*block.Ref)) {
@@ -30,6 +37,7 @@ func (r *references) note(e *namespace.Entry, descend func(*block.Ref)) {
 			r.bodies = map[block.PackID]spans{}
 		}
 		r.bodies[body.Pack] = r.bodies[body.Pack].add(spanOf(body))
+		r.met(body)
 	}
 }
 
@@ -58,8 +66,11 @@ type survey struct {
 	bytes     uint64
 }
 
-func newSurvey(pack block.PackID, earlier spans, fetch func(context.Context, block.PackID) (block.Source, error)) *survey {
-	return &survey{pack: pack, earlier: slices.Clone(earlier), fetch: fetch, begun: make(chan struct{}), visited: map[uint32]span{}}
+func (t *tracer) newSurvey(pack block.PackID) *survey {
+	return &survey{
+		pack: pack, earlier: slices.Clone(t.live[pack]), fetch: t.fetch, begun: make(chan struct{}),
+		references: references{meet: t.meet}, visited: map[uint32]span{},
+	}
 }
 
 // begin reads the pack, and visits the nodes that are wanted so far.
@@ -97,6 +108,7 @@ func (s *survey) visit(ctx context.Context, stack []block.Ref) error {
 			return err
 		}
 		s.visited[ref.Offset] = spanOf(&ref)
+		s.met(&ref)
 		s.bytes += uint64(ref.Length)
 		if err := s.noteNode(&ref, data, descend); err != nil {
 			return err

@@ -31,6 +31,7 @@ type tracer struct {
 	from  uint64
 	limit int // of the frontier
 	fetch func(context.Context, block.PackID) (block.Source, error)
+	meet  func(*block.Ref) // If it is set, it is given each live block, from many goroutines and maybe more than once.
 
 	chunks   chunkMarks
 	live     map[block.PackID]spans // for nodes, exact and merged: they double as the visited set
@@ -55,7 +56,7 @@ func comparePacks(a, b block.PackID) int {
 
 // root marks a checkpointed entry, and queues what lies beneath it.
 func (t *tracer) root(e *namespace.Entry) {
-	var found references
+	found := references{meet: t.meet}
 	found.note(e, t.queue)
 	t.mark(found)
 }
@@ -105,7 +106,7 @@ func (t *tracer) run(ctx context.Context, between func() error) error {
 		}
 		for i := range min(readAhead, len(t.order)) {
 			if id := t.order[next+i*step]; t.surveys[id] == nil && (i == 0 || len(t.surveys) < 2*readAhead) {
-				s, wanted := newSurvey(id, t.live[id], t.fetch), slices.Collect(maps.Values(t.frontier[id]))
+				s, wanted := t.newSurvey(id), slices.Collect(maps.Values(t.frontier[id]))
 				t.surveys[id] = s
 				wg.Go(func() { s.begin(ctx, wanted) })
 			}
