@@ -63,3 +63,24 @@ func TestCollectionSparesAllUntilADamagedListOfExtentsIsGone(t *testing.T) {
 		}
 	})
 }
+
+func TestASavedTraceDoesNotKeepADamagedDirectoryThatIsGone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, "/a")
+		w.must(err)
+		ref := found.Children.Ref()
+		committest.FlipBit(t, w.store, w.log.BlockStore.Layout.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
+		w.age()
+		w.gc.saveEvery = 0
+		_, err = w.gc.Collect(w.ctx, Request{})
+		w.refused(err, api.Code_CORRUPT)
+
+		w.destroy("/a")
+		w.age()
+		if w.collect(Request{}).GetDeadPacks() == 0 {
+			t.Error("nothing was collected")
+		}
+		w.readsBack(w.snapshot())
+	})
+}

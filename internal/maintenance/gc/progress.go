@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +22,7 @@ var saveEvery = time.Minute
 // A later collection may go on from a progress record whatever its own horizon: it adds
 // its roots to the old frontier, and can only keep too much. The frontier's blocks
 // are still there, since every collection drops the progress record before it condemns.
+// A trace that cannot read a block drops it too, or the frontier would lead to that block after the tree had let go of it.
 //
 // Nothing is saved to a full bucket. Old records stay until the trace has ended, and a dozen large ones would use up the reserve.
 func (c *collection) trace(ctx context.Context, k *kept, sched *schedule) (*tracer, error) {
@@ -45,6 +47,9 @@ func (c *collection) trace(ctx context.Context, k *kept, sched *schedule) (*trac
 		defer func() { saved = c.cfg.Now() }()
 		return c.save(ctx, t)
 	})
+	if block.Unreadable(err) {
+		return nil, errors.Join(err, c.dropProgress(ctx))
+	}
 	return t, err
 }
 
