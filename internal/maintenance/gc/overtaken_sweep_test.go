@@ -1,8 +1,11 @@
 package gc
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"github.com/coppicefs/coppice/api"
 )
 
 // A collector that has been overtaken would sweep by a newer catalog than its successor traces by.
@@ -37,5 +40,29 @@ func TestACollectionDoesNotWaitForCommitsThatAnOvertakenSweepHasDeleted(t *testi
 			w.t.Errorf("the collection waited %v for a commit that no kept version needs", took.Round(time.Second))
 		}
 		w.readsBack(held, w.snapshot())
+	})
+}
+
+// A backup reads the version at which it began, and holds nothing but collection off.
+func TestASweepUnderWayLeavesABackupTheCommitsOfAReleasedName(t *testing.T) {
+	inWorld(t, func(w *world) {
+		held := w.nameBetweenCheckpoints()
+		w.fill(1, "/later")
+		w.age()
+		s := w.stopAt(BeforeChunks)
+
+		w.must(w.gc.HoldForBackup(w.ctx, 1, api.HoldCollectionRequest_TAKE))
+		backedUp := w.root.Root().Head
+		w.do(release("held"))
+		w.refused(s.wake(), api.Code_CONFLICT)
+		time.Sleep(storeLag)
+
+		ctx, cancel := context.WithTimeout(w.ctx, time.Hour)
+		defer cancel()
+		log := w.newLog(nil)
+		state, err := log.StateAt(ctx, nil, backedUp)
+		w.must(err)
+		_, err = log.Open(ctx, state, held.version, nil, "/")
+		w.must(err)
 	})
 }

@@ -26,8 +26,13 @@ const (
 // A listing only ever suggests keys. Each is judged by a catalog that is new enough to know
 // of its writer, going by the number in the key, so a stale snapshot can only keep too much.
 func (c *collection) sweep(ctx context.Context) error {
-	if err := c.look(ctx); err != nil {
+	// A backup needs all that was kept when it began, and a newer snapshot may have let go of some.
+	on, err := c.lookIfOn(ctx)
+	if err != nil {
 		return err
+	}
+	if !on && !c.DryRun {
+		return errOff
 	}
 	// A collection that is under way may trace by an older snapshot than this, and need commits that this one has let go.
 	overtaken, err := c.anotherIsAtWork()
@@ -61,7 +66,7 @@ func (c *collection) sweep(ctx context.Context) error {
 // sweepIdle is a sweep with no collection around it. It commits nothing, so that an idle tree stays idle.
 func (c *collection) sweepIdle(ctx context.Context) error {
 	err := c.sweep(ctx)
-	if err == errRevoked {
+	if err == errRevoked || err == errOff {
 		return nil
 	}
 	return err
