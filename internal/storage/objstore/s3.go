@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -21,6 +22,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/cespare/xxhash/v2"
 )
 
@@ -120,7 +122,7 @@ func (s *S3) Put(ctx context.Context, key string, data []byte) error {
 	if s.encryptionKey != "" {
 		input.SSEKMSKeyId = &s.encryptionKey
 	}
-	_, err := s.owner(key).client.PutObject(ctx, input, s3.WithAPIOptions(signPayload(digestOf(ctx, data))))
+	_, err := s.owner(key).client.PutObject(ctx, input, s3.WithAPIOptions(signPayload(digestOf(ctx, data)), requireStored))
 	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
 		err = errSilent // The SDK would say that it was cancelled.
 	}
@@ -139,6 +141,36 @@ func signPayload(hexDigest string) func(*middleware.Stack) error {
 	}
 }
 
+// requireStored tells the store's acknowledgement of a PUT, which has no body, from a gateway's page or its promise
+// to pass the PUT on. The SDK would take any status from 200 to 299 for one.
+func requireStored(stack *middleware.Stack) error {
+	judge := middleware.DeserializeMiddlewareFunc("RequireStored",
+		func(ctx context.Context, in middleware.DeserializeInput, next middleware.DeserializeHandler) (middleware.DeserializeOutput, middleware.Metadata, error) {
+			out, metadata, err := next.HandleDeserialize(ctx, in)
+			if reply, ok := out.RawResponse.(*smithyhttp.Response); ok && err == nil && reply.StatusCode < http.StatusMultipleChoices {
+				err = judgeStored(reply.Response)
+			}
+			return out, metadata, err
+		})
+	return stack.Deserialize.Add(judge, middleware.After)
+}
+
+func judgeStored(reply *http.Response) error {
+	page, err := io.ReadAll(io.LimitReader(reply.Body, maxErrorBody))
+	reply.Body.Close()
+	if err != nil {
+		return err
+	}
+	reply.Body = io.NopCloser(bytes.NewReader(page))
+	switch reply.StatusCode {
+	case http.StatusOK, http.StatusCreated, http.StatusNoContent:
+		if len(bytes.TrimSpace(page)) == 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("the answer %s, %.60q, does not say that it is stored: %w", reply.Status, page, decodeError(reply))
+}
+
 // Head implements Store.
 func (s *S3) Head(ctx context.Context, key string) (Object, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -147,6 +179,9 @@ func (s *S3) Head(ctx context.Context, key string) (Object, error) {
 	out, err := s.owner(fullKey).client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: &fullKey})
 	if err != nil {
 		return Object{}, translate("head", fullKey, err)
+	}
+	if out.ETag == nil && out.LastModified == nil {
+		return Object{}, fmt.Errorf("head %s: the answer has neither an ETag nor a time, so it is not the store's", fullKey)
 	}
 	return Object{key, aws.ToInt64(out.ContentLength), unquote(out.ETag), aws.ToTime(out.LastModified)}, nil
 }
