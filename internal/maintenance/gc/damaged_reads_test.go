@@ -127,3 +127,31 @@ func TestALostPackDoesNotStopTheCompactionOfOthers(t *testing.T) {
 		w.readsBack(w.snapshot())
 	})
 }
+
+// It does not run in parallel, since it shrinks limits that all tests share.
+func TestCompactionChecksMoreBlocksThanOneTraceGathers(t *testing.T) {
+	usualDigests, usualSources := maxDigests, maxMergeSources
+	t.Cleanup(func() { maxDigests, maxMergeSources = usualDigests, usualSources })
+	maxDigests, maxMergeSources = 30, 1
+	bubble(t, options{1, checkpointEvery}, func(w *world) {
+		dirs := []string{"/0", "/1", "/2", "/3"}
+		for _, dir := range dirs {
+			w.fill(20, "/live"+dir, "/dead"+dir)
+			w.age()
+		}
+		w.destroy("/dead")
+		w.age()
+		gateway := &badGateway{Store: w.store, layout: w.log.BlockStore.Layout, kind: block.Bodies}
+		w.gc.cfg.Log.BlockStore.Bulk = gateway
+		want := w.snapshot()
+		gateway.on.Store(true)
+		w.collect(Request{})
+		w.readsBack(want)
+
+		gateway.on.Store(false)
+		if compacted := w.collect(Request{}).GetCompactedPacks(); compacted < uint64(len(dirs)) {
+			t.Errorf("only %d packs were compacted", compacted)
+		}
+		w.readsBack(w.snapshot())
+	})
+}
