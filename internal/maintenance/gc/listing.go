@@ -125,11 +125,15 @@ func (l chunkLister) drain(ctx context.Context, s *stripe) iter.Seq2[objstore.Ob
 	}
 }
 
+// between does not trust the store to start where it is told to: a chunk outside the window has no mark, and would be taken for dead.
 func (l chunkLister) between(ctx context.Context, after, before string) iter.Seq2[objstore.Object, error] {
 	return func(yield func(objstore.Object, error) bool) {
 		for o, err := range l.store.List(ctx, l.layout.DataPrefix(), after) {
 			if err == nil && o.Key >= before {
 				return
+			}
+			if err == nil && o.Key <= after {
+				continue
 			}
 			if !yield(o, err) || err != nil {
 				return

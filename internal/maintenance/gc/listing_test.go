@@ -85,3 +85,31 @@ func TestChunksAreListedSideBySideAndInOrder(t *testing.T) {
 		}
 	})
 }
+
+// fromTheStart lists as a store does that does not know the parameter start-after.
+type fromTheStart struct{ objstore.Store }
+
+func (s fromTheStart) List(ctx context.Context, prefix, _ string) iter.Seq2[objstore.Object, error] {
+	return s.Store.List(ctx, prefix, "")
+}
+
+func TestAListingThatStartsTooEarlyCostsNoChunk(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fill(100, "/old")
+		chunk, large := w.upload("/old/large", time.Second)
+		w.do(large)
+		for range 2 {
+			w.age()
+			w.collect(Request{})
+		}
+		w.do(mkdir("/young"))
+		w.age()
+		w.gc.cfg.Log.BlockStore.Bulk = fromTheStart{w.store}
+		if w.collect(Request{Routine: true}).GetFrom() == 0 {
+			t.Fatal("the collection was a full one")
+		}
+		if !w.stored(chunk) {
+			t.Error("the chunk of a live file was deleted")
+		}
+	})
+}
