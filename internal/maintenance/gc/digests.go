@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
 // maxDigests bounds the digests that one trace gathers, at 12 bytes each.
@@ -84,6 +85,10 @@ func (d *digests) add(ref *block.Ref) {
 func (c *collection) gatherDigests(ctx context.Context, k *kept, merges []*merge) (*digests, error) {
 	if err := c.look(ctx); err != nil { // Earlier merges have moved nodes.
 		return nil, err
+	}
+	// A successor may have let go of blocks that the roots lead to, and they would seem damaged.
+	if live, err := catalog.Leases.Has(c.catalog, c.writeLease.String()); err != nil || !live {
+		return nil, cmp.Or(err, error(errRevoked))
 	}
 	d := newDigests(merges)
 	t := newTracer(merges[0].sources[0].oldest(), c.fetchPack)

@@ -66,3 +66,26 @@ func TestASweepUnderWayLeavesABackupTheCommitsOfAReleasedName(t *testing.T) {
 		w.must(err)
 	})
 }
+
+// Its roots are old, and the newest catalog forwards only the nodes that its successor has kept.
+func TestAnOvertakenCompactionCallsNothingCorrupt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		overtaken := &sleeper{result: make(chan error, 1)}
+		overtaken.closeAt(string(BeforeSweep))
+		g := w.newCollector(&overtaken.gate)
+		g.cfg.Log = w.newLog(catalogOnly{w})
+		g.renewEvery = 1000 * time.Hour
+		go func() {
+			_, err := g.Collect(w.ctx, Request{})
+			overtaken.result <- err
+		}()
+		<-overtaken.reached
+		w.destroy("/b")
+		w.age()
+		w.collect(Request{})
+		w.age()
+		w.refused(overtaken.wake(), api.Code_CONFLICT)
+		w.readsBack(w.snapshot())
+	})
+}
