@@ -8,7 +8,7 @@ And a sparse pack that the store had lost failed every collection, so that no ot
 **Fix.** Once the sparse packs are known, a second trace gathers the place of each of their live blocks, and 32 bits of its hash. Compaction checks every one.
 A pack that fails eight times, or that the store does not show for two minutes, is left out of its merge and stays as it is. The log says so.
 
-At first a collection that had been overtaken made that trace by its successor's catalog, and called a sound block corrupt. So it looks for its own lease there first (`gc.TestAnOvertakenCompactionCallsNothingCorrupt`).
+At first a collection that had been overtaken made that trace by its successor's catalog, and called a sound block corrupt or missing. So it looks for its own lease there first (`gc.TestAnOvertakenCompactionGivesUp`).
 
 **Not chosen.** More reads that agree: a cache that holds a bad copy gives any number. A hash of each whole pack: that is a new format, does nothing for the packs
 that exist, and cannot tell damage to a dead block from damage to a live one.

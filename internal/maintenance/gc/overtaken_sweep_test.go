@@ -68,7 +68,7 @@ func TestASweepUnderWayLeavesABackupTheCommitsOfAReleasedName(t *testing.T) {
 }
 
 // Its roots are old, and the newest catalog forwards only the nodes that its successor has kept.
-func TestAnOvertakenCompactionCallsNothingCorrupt(t *testing.T) {
+func TestAnOvertakenCompactionGivesUp(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.litter()
 		overtaken := &sleeper{result: make(chan error, 1)}
