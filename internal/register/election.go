@@ -4,15 +4,23 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // election is what a group adds to Raft's own timers, all counted in ticks.
 type election struct {
-	silence    []int // since each member was last heard
-	leaderless int   // since there last was a leader
-	frozenFor  int   // since the state froze
-	standIn    int   // until this member stands for election early; zero if it will not
-	resigned   bool  // this node resigned a moment ago
+	silence    []int  // since each member was last heard
+	debts      []debt // what each member owes this one, if it leads
+	leaderless int    // since there last was a leader
+	frozenFor  int    // since the state froze
+	standIn    int    // until this member stands for election early; zero if it will not
+	resigned   bool   // this node resigned a moment ago
+}
+
+// debt is how long a member has had entries to acknowledge, and has acknowledged none.
+type debt struct {
+	match uint64 // This is the last entry that it has acknowledged.
+	age   int
 }
 
 func (g *group) tick() {
@@ -35,7 +43,33 @@ func (g *group) tick() {
 			g.stand()
 		}
 	}
+	g.ageDebts()
 	g.raft.Tick()
+}
+
+func (g *group) ageDebts() {
+	last, _ := g.log.LastIndex()
+	g.raft.WithProgress(func(seat uint64, _ raft.ProgressType, p tracker.Progress) {
+		d := &g.debts[seat-1]
+		d.age++
+		if !g.leading() || p.Match == last || p.Match != d.match {
+			*d = debt{match: p.Match}
+		}
+	})
+}
+
+// unheard returns the members that are of no help to a leader: they have yet to
+// acknowledge anything to it, or have stopped, as one does whose link or disk hangs.
+func (g *group) unheard() (members []string) {
+	if !g.leading() {
+		return nil
+	}
+	g.raft.WithProgress(func(seat uint64, _ raft.ProgressType, p tracker.Progress) {
+		if p.Match == 0 || g.silence[seat-1] > deadlockTicks || g.debts[seat-1].age > promiseTicks {
+			members = append(members, g.address(seat))
+		}
+	})
+	return members
 }
 
 // stand starts an election. It begins with a pre-vote, so it cannot unseat a

@@ -52,13 +52,14 @@ type effects struct {
 }
 
 func newGroup(configuration *pb.Configuration, address string) *group {
+	size := len(configuration.GetMembers())
 	g := &group{
 		configuration: configuration,
 		seat:          uint64(slices.Index(configuration.GetMembers(), address) + 1),
 		log:           raft.NewMemoryStorage(),
 		state:         configuration.GetState(),
 		applied:       1,
-		election:      election{silence: make([]int, len(configuration.GetMembers()))},
+		election:      election{silence: make([]int, size), debts: make([]debt, size)},
 	}
 	one := new(uint64(1))
 	must(g.log.ApplySnapshot(&raftpb.Snapshot{

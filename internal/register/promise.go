@@ -26,6 +26,7 @@ func (n *Node) describe() *pb.Report {
 		Forming:     n.forming,
 		Deadlocked:  n.group != nil && n.group.leaderless > deadlockTicks,
 		Resigned:    n.resignedFor > 0,
+		Unheard:     n.group.unheard(),
 	}
 	if n.saving.err != nil {
 		report.DiskError = n.saving.err.Error()

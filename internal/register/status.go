@@ -22,7 +22,7 @@ type Status struct {
 type Member struct {
 	Address   string `json:"address"`
 	Reachable bool   `json:"reachable"`
-	Votes     bool   `json:"votes"` // it serves in the newest group, and its disk has caught up
+	Votes     bool   `json:"votes"` // it serves in the newest group, its disk keeps up, and it and the leader hear each other
 	Leads     bool   `json:"leads"`
 }
 
@@ -51,16 +51,22 @@ func (r roll) status() Status {
 	}
 	var troubles []string
 	for _, address := range r.newest().GetMembers() {
-		m := Member{Address: address, Reachable: r[address] != nil, Votes: serving[address].GetSaved(), Leads: address == s.Leader}
-		s.Members = append(s.Members, m)
+		m := Member{Address: address, Reachable: r[address] != nil, Leads: address == s.Leader}
 		switch {
 		case !m.Reachable:
 			troubles = append(troubles, address+" does not answer")
 		case r[address].GetDiskError() != "":
 			troubles = append(troubles, fmt.Sprintf("%s cannot write its disk (%s)", address, r[address].GetDiskError()))
-		case !m.Votes:
+		case !serving[address].GetSaved():
 			troubles = append(troubles, address+" has yet to rejoin")
+		case s.Leader != "" && r[address].GetDeadlocked():
+			troubles = append(troubles, fmt.Sprintf("%s does not hear the leader, %s", address, s.Leader))
+		case slices.Contains(r[s.Leader].GetUnheard(), address):
+			troubles = append(troubles, fmt.Sprintf("%s does not confirm writes: its disk may hang, or its link to %s", address, s.Leader))
+		default:
+			m.Votes = true
 		}
+		s.Members = append(s.Members, m)
 	}
 	if s.Leader == "" || frozen(r.newest().GetState()) {
 		troubles = append([]string{r.obstacle()}, troubles...)

@@ -690,7 +690,9 @@ type Report struct {
 	// Its group has had time for several elections, and it still knows of no leader.
 	Deadlocked bool `protobuf:"varint,20,opt,name=deadlocked,proto3" json:"deadlocked,omitempty"`
 	// The name by which the node knows itself, whatever name it was reached by.
-	Address       string `protobuf:"bytes,21,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,21,opt,name=address,proto3" json:"address,omitempty"`
+	// If it leads: the members, itself included, whose acknowledgements it cannot count on.
+	Unheard       []string `protobuf:"bytes,22,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +802,13 @@ func (x *Report) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Report) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
 }
 
 // Ballot numbers one attempt to form a group.
@@ -1201,7 +1210,7 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\"(\n" +
 	"\fVouchRequest\x12\x18\n" +
-	"\astopped\x18\x01 \x03(\tR\astopped\"\xcd\x02\n" +
+	"\astopped\x18\x01 \x03(\tR\astopped\"\xe7\x02\n" +
 	"\x06Report\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.coppice.register.RecordR\x06record\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1216,7 +1225,8 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\n" +
 	"deadlocked\x18\x14 \x01(\bR\n" +
 	"deadlocked\x12\x18\n" +
-	"\aaddress\x18\x15 \x01(\tR\aaddress\"^\n" +
+	"\aaddress\x18\x15 \x01(\tR\aaddress\x12\x18\n" +
+	"\aunheard\x18\x16 \x03(\tR\aunheard\"^\n" +
 	"\x06Ballot\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
