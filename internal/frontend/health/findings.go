@@ -98,6 +98,8 @@ func (c Cluster) examineRegister() Finding {
 		}
 	case c.Voters < c.Members && c.Voters == c.Members/2+1:
 		return Finding{Problem: "one more failure would lose the quorum: " + c.waiting, Advice: "Stop no other member until they all vote again."}
+	case c.any(func(s Server) bool { return s.Err == nil && s.Member != nil && !s.Member.GetVotes() }):
+		return Finding{Problem: "not every member votes: " + c.waiting, Advice: "Stop no other member until they all vote again."}
 	}
 	return fine
 }
@@ -114,6 +116,11 @@ func (c Cluster) examineServer(s Server) Finding {
 		return Finding{
 			Problem: s.Address + " has not loaded the tree",
 			Advice:  "Wait for it to read the newest commits. If that lasts, its log says what it waits for.",
+		}
+	case s.Status.GetCommitter() == "" && c.Quorum:
+		return Finding{
+			Problem: s.Address + " knows of no committer, so it refuses writes and linearizable reads",
+			Advice:  "Check the network between it and the members. If it has been removed from them, stop it.",
 		}
 	case s.Lag > maxLag:
 		return Finding{

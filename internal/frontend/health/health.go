@@ -44,26 +44,53 @@ func Survey(ctx context.Context, config client.Config) Cluster {
 	return Judge(reports, membership)
 }
 
-// askMembers takes the first answer, so that a server that hangs holds nothing up.
+// askMembers returns the gloomiest answer that shows a quorum, since two members may both reach the leader
+// and not each other. If none shows one, it returns the best. It returns nil if no server answers.
 func askMembers(ctx context.Context, config client.Config) *api.Membership {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	answers := make(chan *api.Membership, len(config.Servers))
-	for _, address := range config.Servers {
+	if len(config.Servers) == 0 {
+		return nil
+	}
+	answers := make([]*api.Membership, len(config.Servers))
+	var group sync.WaitGroup
+	for i, address := range config.Servers {
 		one := config
 		one.Servers = []string{address}
-		go func() {
-			membership, _ := one.Members(ctx) // the server's own report has the reason
-			answers <- membership
-		}()
+		group.Go(func() { answers[i], _ = one.Members(ctx) }) // the server's own report has the reason
 	}
-	var last *api.Membership
-	for range config.Servers {
-		if last = cmp.Or(<-answers, last); slices.ContainsFunc(last.GetMembers(), (*api.Member).GetLeads) {
-			break
+	group.Wait()
+	best, worst := 0, -1 // The worst is of those with a quorum.
+	for i, answer := range answers {
+		voters, quorum := count(answer)
+		if most, _ := count(answers[best]); voters > most || answer != nil && len(answers[best].GetMembers()) == 0 {
+			best = i
+		}
+		if quorum && (worst < 0 || missing(answer) > missing(answers[worst])) {
+			worst = i
 		}
 	}
-	return last
+	if worst < 0 {
+		return answers[best]
+	}
+	if missing(answers[worst]) > missing(answers[best]) {
+		answers[worst].Waiting = "as " + config.Servers[worst] + " sees it, " + answers[worst].GetWaiting()
+	}
+	return answers[worst]
+}
+
+func missing(membership *api.Membership) int {
+	voters, _ := count(membership)
+	return len(membership.GetMembers()) - voters
+}
+
+// count returns how many members vote, and whether they are a majority and have a leader.
+func count(membership *api.Membership) (voters int, quorum bool) {
+	members := membership.GetMembers()
+	for _, m := range members {
+		if m.GetVotes() {
+			voters++
+		}
+	}
+	return voters, voters > len(members)/2 && slices.ContainsFunc(members, (*api.Member).GetLeads)
 }
 
 // Judge makes a Cluster of the servers' answers. The membership may be nil.
@@ -71,12 +98,9 @@ func Judge(reports []client.Report, membership *api.Membership) Cluster {
 	c := Cluster{Members: len(membership.GetMembers()), waiting: membership.GetWaiting()}
 	members := make(map[string]*api.Member)
 	for _, m := range membership.GetMembers() {
-		members[m.GetAddress()], c.Quorum = m, c.Quorum || m.GetLeads()
-		if m.GetVotes() {
-			c.Voters++
-		}
+		members[m.GetAddress()] = m
 	}
-	c.Quorum = c.Quorum && c.Voters > c.Members/2
+	c.Voters, c.Quorum = count(membership)
 	for _, r := range reports {
 		c.Version = max(c.Version, r.Status.GetVersion())
 	}
@@ -103,7 +127,8 @@ func (c Cluster) Serving() bool {
 // Whole reports whether every server serves and every member votes, so that any one may be stopped.
 func (c Cluster) Whole() bool {
 	return c.Quorum && c.Voters == c.Members && c.Committer != "" && !slices.ContainsFunc(c.Servers, func(s Server) bool {
-		return !s.Status.GetReady() || s.Status.GetDraining() || s.Lag > maxLag || s.Status.GetStore().GetTrouble() != "" || s.storeFailing() >= failingFor
+		return !s.Status.GetReady() || s.Status.GetDraining() || s.Status.GetCommitter() == "" ||
+			s.Lag > maxLag || s.Status.GetStore().GetTrouble() != "" || s.storeFailing() >= failingFor
 	})
 }
 
