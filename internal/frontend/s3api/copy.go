@@ -53,7 +53,10 @@ func (c *call) source(ctx context.Context, header string, when protocol.PreCondi
 		return excerpt{}, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
 	// The version is cut off first, since a key may hold the same words, encoded.
-	path, version, _ := strings.Cut(strings.TrimPrefix(header, "/"), "?versionId=")
+	path, version, versioned := strings.Cut(strings.TrimPrefix(header, "/"), "?versionId=")
+	if versioned && version == "" {
+		return excerpt{}, errEmptyVersion
+	}
 	path, badPath := url.QueryUnescape(path)
 	version, badVersion := url.QueryUnescape(version)
 	if badPath != nil || badVersion != nil {

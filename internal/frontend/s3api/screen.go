@@ -91,6 +91,8 @@ func (op operation) screenParameters(request *fasthttp.RequestCtx) (map[string]s
 		switch {
 		case seen[header]:
 			return nil, invalid(fmt.Sprintf("The parameter %q is given twice.", name))
+		case name == "versionId" && value == "":
+			return nil, errEmptyVersion
 		case among(generalParameters, name), among(op.parameters, name), among(op.marks, name) && name != copySource:
 		case header == contentSHA256 && utils.IsUnsignedPaylod(value):
 		case repeats(request, header, value):

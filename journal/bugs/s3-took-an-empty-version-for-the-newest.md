@@ -1,0 +1,11 @@
+# S3 takes an empty version for the newest
+
+**How it showed.** With `versionId=`, as a script sends it whose variable was never set, a get or a copy gave today's bytes, and a delete removed the object.
+
+**Cause.** An empty version is how an address says that it names none.
+
+**Fix.** As in S3, an empty `versionId` is refused, in a request's parameters and in a copy's source.
+
+**Test.** `TestAnEmptyVersionIsNotTakenForTheNewest`.
+
+**Cost.** Nothing.
