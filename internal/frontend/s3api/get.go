@@ -79,7 +79,7 @@ func (c *call) describe(ctx context.Context, in *s3.HeadObjectInput) (*s3.HeadOb
 	head.ContentLength, head.VersionId = &e.length, protocol.GetPtrFromString(aws.ToString(in.VersionId))
 	if ranged {
 		head.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", e.offset, e.offset+e.length-1, o.size()))
-	} else if k := o.label.checksum(); k.sum != "" && in.ChecksumMode == types.ChecksumModeEnabled {
+	} else if k := o.label.checksum(); k.sum != "" && e.length == o.size() && in.ChecksumMode == types.ChecksumModeEnabled {
 		k.putIn(head)
 		head.ChecksumType = k.kind()
 	}
