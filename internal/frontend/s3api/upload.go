@@ -27,8 +27,8 @@ const (
 
 // upload is a multipart upload: a write lease, under which all its parts are
 // stored, and a directory that has the object's label and one entry for each
-// part. The directory is in the bucket or, for a caller who may not write
-// there, in the highest directory above the key where it may.
+// part. The directory is in the bucket or, for a caller who may not read and
+// write there, in the highest directory above the key where it may.
 type upload struct {
 	id         string // the depth of that directory, and the write lease
 	target     place
@@ -102,7 +102,7 @@ func (c *call) startUpload(ctx context.Context, target place, l label) (id strin
 	steps := target.steps()
 	for depth, home := range steps[:len(steps)-1] {
 		id = fmt.Sprintf("%d.%s", depth, writeLease.ID())
-		_, err = c.client.Mkdir(ctx, home+"/"+uploadPrefix+id, client.MkdirOptions{Parents: depth > 0, Metadata: client.Metadata{Attrs: l.attrs()}})
+		err = c.makeUploadDir(ctx, home+"/"+uploadPrefix+id, client.MkdirOptions{Parents: depth > 0, Metadata: client.Metadata{Attrs: l.attrs()}})
 		if err == nil {
 			c.sweep(ctx, home)
 			return id, nil
@@ -113,6 +113,15 @@ func (c *call) startUpload(ctx context.Context, target place, l label) (id strin
 	}
 	_ = writeLease.Drop(ctx) // or it expires
 	return "", err
+}
+
+// makeUploadDir is denied where the caller may not read, since each later step of the upload has to.
+func (c *call) makeUploadDir(ctx context.Context, dir string, o client.MkdirOptions) error {
+	if _, err := c.look(ctx, place{path: dir}); err != nil {
+		return err
+	}
+	_, err := c.client.Mkdir(ctx, dir, o)
+	return err
 }
 
 func (c *call) abortUpload(ctx context.Context, in *s3.AbortMultipartUploadInput) error {
