@@ -136,6 +136,7 @@ func (u upload) describe(parts []part, etag string, claim checksum) (label, erro
 	}
 	l := maps.Clone(u.label)
 	delete(l, fieldKey)
+	delete(l, fieldOwner)
 	delete(l, fieldJoin)
 	l.setChecksum(sum)
 	l[fieldETag], l[fieldUpload], l[fieldParts] = etag, u.id, strconv.Itoa(len(parts))

@@ -196,6 +196,9 @@ func (c *call) storePart(ctx context.Context, u upload, number int32, b *body) (
 
 // recordPart is the reverse of partOf. It patches, because to replace an earlier part would take the right to delete.
 func (c *call) recordPart(ctx context.Context, u upload, number int32, l label, chunks []*client.Chunk, shared *api.FileRange) error {
+	if owner := u.label.field(fieldOwner); owner != nil && *owner != c.accessKey {
+		return api.Errorf(client.ErrDenied, u.target.path, "another token began this upload")
+	}
 	patch := emptying(partPath(u.dir, number), u.seen)
 	patch.Create = true
 	patch.Metadata = &api.Metadata{Attrs: map[string][]byte{labelAttr: l.encode(), chunksAttr: encodeChunks(chunks)}}

@@ -86,6 +86,7 @@ func (c *call) createUpload(ctx context.Context, in *s3response.CreateMultipartU
 		return out, err
 	}
 	l[fieldKey], l[fieldJoin] = *in.Key, string(in.ChecksumType)
+	l[fieldOwner] = c.accessKey
 	l.setChecksum(checksum{algorithm: in.ChecksumAlgorithm})
 	if err := cmp.Or(l.check(), c.rehearse(ctx, target, conditions{})); err != nil {
 		return out, err
