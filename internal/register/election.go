@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 // election is what a group adds to Raft's own timers, all counted in ticks.
@@ -49,13 +48,14 @@ func (g *group) tick() {
 
 func (g *group) ageDebts() {
 	last, _ := g.log.LastIndex()
-	g.raft.WithProgress(func(seat uint64, _ raft.ProgressType, p tracker.Progress) {
-		d := &g.debts[seat-1]
-		d.age++
-		if !g.leading() || p.Match == last || p.Match != d.match {
-			*d = debt{match: p.Match}
+	progress := g.raft.Status().Progress // Only a leader has any.
+	for i := range g.debts {
+		p, leading := progress[uint64(i+1)]
+		g.debts[i].age++
+		if !leading || p.Match == last || p.Match != g.debts[i].match {
+			g.debts[i] = debt{match: p.Match}
 		}
-	})
+	}
 }
 
 // unheard returns the members that are of no help to a leader: they have yet to
@@ -64,11 +64,12 @@ func (g *group) unheard() (members []string) {
 	if !g.leading() {
 		return nil
 	}
-	g.raft.WithProgress(func(seat uint64, _ raft.ProgressType, p tracker.Progress) {
-		if p.Match == 0 || g.silence[seat-1] > deadlockTicks || g.debts[seat-1].age > promiseTicks {
-			members = append(members, g.address(seat))
+	progress := g.raft.Status().Progress
+	for i, address := range g.configuration.GetMembers() {
+		if progress[uint64(i+1)].Match == 0 || g.silence[i] > deadlockTicks || g.debts[i].age > promiseTicks {
+			members = append(members, address)
 		}
-	})
+	}
 	return members
 }
 
