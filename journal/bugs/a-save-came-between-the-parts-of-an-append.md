@@ -24,7 +24,7 @@ On a stalled machine, `TestAnAppendOfAMebibyteArrivesWhole` failed the same way.
 That scenario now passes with seed 7104, which showed the bug, and with 7219. But the look at the caller's memory now waits for its slow page before the first part is taken, so only the staged tests are sure to stall inside the hold.
 
 **Cost.** Two reads of `/proc` and one of the caller's memory for an append of within a page of 1 MiB. A writer that is held up between the parts holds up every save of its file, and every open that empties it.
-If Linux ends the write early all the same, as when the buffer is unmapped meanwhile, that lasts until the file is next written, or the thread closes it or has been seen asleep 50 times.
+If Linux ends the write early all the same, as when the buffer is unmapped meanwhile, that lasts until the file is next written, or the thread closes it or [has been seen outside the write](a-busy-thread-held-up-saves.md) 50 times.
 A thread outside the mount's namespace waits 5 s to sync or close after an append that only looks like a first part.
 
 **Left open.** If the mount may not trace the writer, and that alone stalls for 5 s between the parts, a save can still cut the write. No byte is lost.

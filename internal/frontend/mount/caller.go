@@ -119,13 +119,14 @@ func (c caller) systemCall() systemCall {
 type restOfWrite struct {
 	possible  bool
 	registers string // If it is certain, these are the thread's until it has been sent.
+	writes    string // So is this count. It also shows of a thread that is running, as registers do not.
 }
 
 func (r restOfWrite) certain() bool { return r.registers != "" }
 
 // awaited reports whether a second part is certain, and its thread is not seen to have left the write.
 func (r restOfWrite) awaited(thread uint32) bool {
-	if !r.certain() {
+	if !r.certain() || writesEnded(thread) != r.writes {
 		return false
 	}
 	registers, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
@@ -149,7 +150,12 @@ func (f *fileSystem) restOf(in *fuse.WriteIn) restOfWrite {
 	if errors.Is(err, unix.EFAULT) {
 		return restOfWrite{}
 	}
-	return restOfWrite{possible: true, registers: call.registers}
+	return restOfWrite{possible: true, registers: call.registers, writes: writesEnded(in.Pid)}
+}
+
+// writesEnded returns the count of the writes that a thread has returned from, or "" if Linux does not tell.
+func writesEnded(thread uint32) string {
+	return procFields(fmt.Sprintf("/proc/%d/task/%[1]d/io", thread))["syscw"]
 }
 
 // fileSizeLimit returns a thread's RLIMIT_FSIZE. Unlike prlimit, /proc tells that of any user.

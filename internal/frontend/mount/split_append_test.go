@@ -3,14 +3,17 @@
 package mount
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -36,12 +39,7 @@ func (r *rig) stallAppend(m mounted, length int) (n *node, resume func()) {
 	r.ok(err)
 	threads := make(chan uint32)
 	go func() {
-		runtime.LockOSThread()
-		var all unix.Sigset_t
-		for i := range all.Val {
-			all.Val[i]--
-		}
-		_ = unix.PthreadSigmask(unix.SIG_BLOCK, &all, nil) // A signal would cut the write short. The thread ends with this goroutine.
+		blockSignals() // One would cut the write short.
 		threads <- uint32(unix.Gettid())
 		_, _ = unix.Write(pipe[1], pages)
 		unix.Close(pipe[1])
@@ -236,4 +234,54 @@ func TestThousandsOfMappedPagesBetweenThePartsOfAnAppendDoNotCutIt(t *testing.T)
 	r.send(m, n, fuse.WriteIn{Flags: syscall.O_APPEND}, strings.Repeat("x", maxRequest-firstPartSize))
 	r.ok(file.Close())
 	r.savedWhole(before, size)
+}
+
+// The write ends early, as when the rest of its buffer is unmapped meanwhile. Its thread then computes, and /proc shows none of its registers.
+func TestSavesGoOnOnceAThreadHasLeftItsAppendThoughItNeverSleeps(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(hasty)
+	r.needsToSeeCallers(m)
+	r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "")
+	reader, writer, err := os.Pipe()
+	r.ok(err)
+	defer reader.Close()
+	busy := exec.Command(os.Args[0], "-test.run=^TestWriteAndCompute$")
+	busy.Env = append(os.Environ(), "COPPICE_TEST_COMPUTE=1")
+	busy.ExtraFiles = []*os.File{writer}
+	r.ok(errors.Join(busy.Start(), writer.Close()))
+	r.Cleanup(func() { _ = busy.Process.Kill(); _ = busy.Wait() })
+	in := fuse.WriteIn{Flags: syscall.O_APPEND}
+	r.ok(binary.Read(reader, binary.NativeEndian, &in.Pid))
+	n := m.fs.nodes.beingWritten()[0]
+	r.send(m, n, in, strings.Repeat("x", firstPartSize))
+	r.holdsSavesBack(n)
+	_, err = io.CopyN(io.Discard, reader, maxRequest-4)
+	r.ok(err)
+	r.await("saves go on", n.maySave)
+}
+
+// TestWriteAndCompute is the other process of that test. It writes a mebibyte that begins with its thread's number.
+func TestWriteAndCompute(t *testing.T) {
+	if os.Getenv("COPPICE_TEST_COMPUTE") == "" {
+		return
+	}
+	blockSignals() // So the scheduler cannot put the thread to sleep.
+	_ = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0)
+	data := make([]byte, maxRequest)
+	binary.NativeEndian.PutUint32(data, uint32(unix.Gettid()))
+	_, _ = unix.FcntlInt(3, unix.F_SETPIPE_SZ, blockSize)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, 3, uintptr(unsafe.Pointer(&data[0])), maxRequest)
+	for {
+		data[0]++
+	}
+}
+
+// blockSignals is for a goroutine whose thread is to end with it.
+func blockSignals() {
+	runtime.LockOSThread()
+	var all unix.Sigset_t
+	for i := range all.Val {
+		all.Val[i]--
+	}
+	_ = unix.PthreadSigmask(unix.SIG_BLOCK, &all, nil)
 }
