@@ -115,9 +115,10 @@ func (c caller) systemCall() systemCall {
 	return call
 }
 
-// restOfWrite says whether a second part follows a request. The zero value means that none does, or that the write is over maxRequest.
+// restOfWrite says whether another part follows a request. The zero value means that none does, or that the write is over maxRequest.
 type restOfWrite struct {
 	possible  bool
+	length    uint64 // It is known only if the rest is certain.
 	registers string // If it is certain, these are the thread's until it has been sent.
 	writes    string // So is this count. It also shows of a thread that is running, as registers do not.
 }
@@ -133,24 +134,37 @@ func (r restOfWrite) awaited(thread uint32) bool {
 	return string(registers) == r.registers || string(registers) == running
 }
 
-// restOf is for a request that has the size of a first part.
+// restOf is for an append that is not known to be a later part. Where the caller cannot be seen, it goes by how the request ends.
 // Linux does not go on if the rest of the buffer cannot be read, or the file has reached the caller's limit.
 func (f *fileSystem) restOf(in *fuse.WriteIn) restOfWrite {
+	sent, page := uint64(in.Size), uint64(os.Getpagesize())
+	cached := useOf(in.Fh) == forWriting && in.Flags&unix.O_DIRECT == 0
+	looksCut := maxRequest-blockSize < sent && sent < maxRequest
+	if cached {
+		looksCut = in.Offset%page != 0 && (in.Offset+sent)%page == 0
+	} else if !looksCut {
+		return restOfWrite{}
+	}
 	call := f.writeOf(in.Pid)
-	sent := uint64(in.Size)
 	if call.length < sent {
-		return restOfWrite{possible: true}
+		return restOfWrite{possible: looksCut}
 	}
 	if call.length == sent || call.length > maxRequest || in.Offset+sent >= fileSizeLimit(in.Pid) {
 		return restOfWrite{}
 	}
-	local := unix.Iovec{Base: new(byte)}
-	local.SetLen(1)
-	_, err := unix.ProcessVMReadv(int(in.Pid), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(call.buffer + sent), Len: 1}}, 0)
-	if errors.Is(err, unix.EFAULT) {
+	// A write through the cache keeps a page of the file locked, and the buffer may be a mapping of that.
+	if !cached && unreadable(in.Pid, call.buffer+sent) {
 		return restOfWrite{}
 	}
-	return restOfWrite{possible: true, registers: call.registers, writes: writesEnded(in.Pid)}
+	return restOfWrite{possible: true, length: call.length - sent, registers: call.registers, writes: writesEnded(in.Pid)}
+}
+
+// unreadable reports whether it is certain that a thread cannot read at an address.
+func unreadable(thread uint32, address uint64) bool {
+	local := unix.Iovec{Base: new(byte)}
+	local.SetLen(1)
+	_, err := unix.ProcessVMReadv(int(thread), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: 1}}, 0)
+	return errors.Is(err, unix.EFAULT)
 }
 
 // writesEnded returns the count of the writes that a thread has returned from, or "" if Linux does not tell.
@@ -169,13 +183,14 @@ func fileSizeLimit(thread uint32) uint64 {
 	return limit
 }
 
-// writeCall is what a thread has given to write or pwrite.
+// writeCall is what a thread has given to write or pwrite. Of pwritev2, only a flag is known.
 type writeCall struct {
 	registers      string
 	buffer, length uint64
+	noAppend       bool
 }
 
-// writeOf returns the zero value if the thread is not seen to be in either call.
+// writeOf returns the zero value if the thread is not seen to be in one of those calls.
 func (f *fileSystem) writeOf(thread uint32) writeCall {
 	if !f.seesCallers {
 		return writeCall{}
@@ -186,13 +201,16 @@ func (f *fileSystem) writeOf(thread uint32) writeCall {
 	}
 	defer c.close()
 	w := writeCall{registers: c.readRegisters()}
-	var number, unused, stack uint64
-	_, err = fmt.Sscanf(w.registers, "%d %v %v %v %v %v %v %v", &number, &unused, &w.buffer, &w.length, &unused, &unused, &unused, &stack)
+	var number, unused, flags, stack uint64
+	_, err = fmt.Sscanf(w.registers, "%d %v %v %v %v %v %v %v", &number, &unused, &w.buffer, &w.length, &unused, &unused, &flags, &stack)
 	// A worker of io_uring has no stack pointer, and the other registers of whoever started it.
-	if err != nil || stack == 0 || number != unix.SYS_WRITE && number != unix.SYS_PWRITE64 {
+	if err != nil || stack == 0 {
 		return writeCall{}
 	}
-	return w
+	if number == unix.SYS_WRITE || number == unix.SYS_PWRITE64 {
+		return w
+	}
+	return writeCall{noAppend: number == unix.SYS_PWRITEV2 && flags&unix.RWF_NOAPPEND != 0}
 }
 
 func (c caller) readRegisters() string {

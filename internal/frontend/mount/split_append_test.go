@@ -26,11 +26,18 @@ const firstPartSize = maxRequest - 100
 // hasty gives up on a second part at once, if it does at all.
 var hasty = Config{timing: timing{mark: time.Hour, release: time.Hour, save: time.Hour, split: time.Microsecond}}
 
-// stallAppend has the mount take a first part from a thread that stays in its write, which is to a pipe, until resume is called.
-// The thread then leaves the write, and sends no more.
+// stallAppend has the mount take a first part from a thread of stallWrite, which sends no more.
 func (r *rig) stallAppend(m mounted, length int) (n *node, resume func()) {
 	r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "")
 	n = m.fs.nodes.beingWritten()[0]
+	in := fuse.WriteIn{Flags: syscall.O_APPEND}
+	in.Pid, resume = r.stallWrite(length)
+	r.send(m, n, in, strings.Repeat("x", firstPartSize))
+	return n, resume
+}
+
+// stallWrite returns a thread that stays in a write, which is to a pipe, until resume is called.
+func (r *rig) stallWrite(length int) (thread uint32, resume func()) {
 	pages := r.pagesOfX(length)
 	var pipe [2]int
 	r.ok(unix.Pipe2(pipe[:], unix.O_CLOEXEC))
@@ -46,14 +53,10 @@ func (r *rig) stallAppend(m mounted, length int) (n *node, resume func()) {
 	}()
 	resume = func() { _, _ = io.Copy(io.Discard, reader) }
 	r.Cleanup(func() { resume(); reader.Close() })
-	in := &fuse.WriteIn{Size: firstPartSize, Flags: syscall.O_APPEND}
-	in.NodeId, in.Pid = n.id, <-threads
+	thread = <-threads
 	_, err = reader.Read(make([]byte, 1))
 	r.ok(err)
-	if _, status := m.fs.Write(nil, in, pages[:firstPartSize]); !status.Ok() {
-		r.Fatal(status)
-	}
-	return n, resume
+	return thread, resume
 }
 
 func (n *node) maySave() bool {
@@ -142,7 +145,7 @@ func TestAnAppendThatFillsItsWriterIsSavedInOnePiece(t *testing.T) {
 	r.holds("/log", strings.Repeat("yx", ranges-1)+strings.Repeat("x", size-2*(ranges-1)+maxRequest))
 }
 
-// send is a write request from a thread of another namespace, which the kernel gives no number.
+// send is a write request. Unless it names a thread, it is from one of another namespace, which the kernel gives no number.
 func (r *rig) send(m mounted, n *node, in fuse.WriteIn, text string) {
 	r.Helper()
 	in.NodeId, in.Size = n.id, uint32(len(text))

@@ -27,14 +27,18 @@ const (
 // Write goes to the file's Writer. The kernel's offset for an append is only where it thinks that the file ends.
 func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	n := f.nodes.get(in.NodeId)
-	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
+	appending := f.appends(n, in)
 	offset := int64(in.Offset)
 	pastCache := useOf(in.Fh) == forWritingPastCache && in.WriteFlags&fuse.WRITE_CACHE == 0
 	if pastCache {
 		f.dropPages(n, offset, len(data)) // One that a mapping has changed must not be written back over this.
 	}
 	var rest restOfWrite
-	if appending && maxRequest-blockSize < len(data) && len(data) < maxRequest {
+	var later, middle bool
+	if appending {
+		later, middle = n.split.takeLaterPart(in)
+	}
+	if appending && !later {
 		rest = f.restOf(in)
 	}
 	if rest.possible {
@@ -72,7 +76,7 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 		n.split.await(in.Pid, f.timing.split, rest)
 	}
 	n.mu.Unlock()
-	if err != nil && appending || !rest.possible && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+	if err != nil && appending || !rest.possible && !middle && in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		n.split.end()
 	}
 	if pastCache {
@@ -82,6 +86,15 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 		return 0, f.status(err)
 	}
 	return uint32(len(data)), fuse.OK
+}
+
+// appends reports whether a request is an append. It has the descriptor's flags, even if the call has asked not to append.
+// The caller is looked at only if that would make a difference on this mount.
+func (f *fileSystem) appends(n *node, in *fuse.WriteIn) bool {
+	if in.Flags&syscall.O_APPEND == 0 || in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		return false
+	}
+	return in.Offset == f.nodes.stateOf(n).attrs().size || !f.writeOf(in.Pid).noAppend
 }
 
 // noteUnheard follows an append whose save has failed, under n's mu. If that is not the first request of a write, Linux drops the
@@ -113,16 +126,29 @@ func (f *fileSystem) dropPages(n *node, offset int64, length int) {
 	}
 }
 
-// splitAppend holds saves back between the two parts of one append. A request holds 256 pages, so
-// 1 MiB from a buffer that starts inside a page takes two. Linux lets no other write to the file come between them, but that of a mapped page.
+// splitAppend holds saves back between the parts of one append. Linux lets no other write to the file come between them, but that of a mapped page.
+//   - A request holds 256 pages, so 1 MiB from a buffer that starts inside a page takes two.
+//   - A handle that is given O_APPEND after its open may write through the cache. Linux then cuts a write that starts inside
+//     a page of the file at the end of one, and any write where it has to fetch a page of the buffer.
 type splitAppend struct {
-	gate    sync.Mutex // It is held from a request that may be a first part until the next, and taken before the node's mu.
+	gate    sync.Mutex // It is held from a request that may be a first part until the last, and taken before the node's mu.
 	waiting atomic.Pointer[firstPart]
 }
 
 type firstPart struct {
 	thread uint32
 	open   func() // This unlocks the gate, once.
+	rest   restOfWrite
+	taken  atomic.Uint64 // This much of the rest has come.
+}
+
+// takeLaterPart reports whether an append is known to go on with the write that saves wait for, and whether yet more of that will come.
+func (s *splitAppend) takeLaterPart(in *fuse.WriteIn) (later, middle bool) {
+	first := s.waiting.Load()
+	if first == nil || first.thread != in.Pid || !first.rest.awaited(in.Pid) {
+		return false, false
+	}
+	return true, first.taken.Add(uint64(in.Size)) < first.rest.length
 }
 
 func (s *splitAppend) begin() {
@@ -137,7 +163,7 @@ func (s *splitAppend) await(thread uint32, lookEvery time.Duration, rest restOfW
 		close(opened)
 		s.gate.Unlock()
 	})
-	s.waiting.Store(&firstPart{thread, open})
+	s.waiting.Store(&firstPart{thread: thread, open: open, rest: rest})
 	go func() {
 		defer open()
 		for looks := 0; looks < splitLooks; {
