@@ -51,6 +51,7 @@ It outlasts its terminal.
 A file that stays open for writing shows elsewhere as being written, and is saved every few seconds.
 It is certain to be saved when its close or fsync returns. If that fails, its bytes are
 kept under the spool's directory, and a line of the log says where; see 'resave'.
+If the spool has no room for them, the command does not end until it has.
 With --at, the version is pinned and the mount is read-only.
 What a killed mount has left on DIR is cleared away first.
 

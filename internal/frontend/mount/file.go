@@ -98,6 +98,9 @@ func (f *fileSystem) create(dir *node, name string, a attrs, flags uint32, mark 
 	if f.Client.Fenced() {
 		return nil, client.ErrLockLost
 	}
+	if err := f.roomToWrite(); err != nil {
+		return nil, err
+	}
 	allowed, err := f.permitNew(dir, name)
 	if err != nil {
 		return nil, err
@@ -133,6 +136,9 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	if writing {
 		if f.nodes.stateOf(n).saved.linked {
 			return fuse.EPERM
+		}
+		if err := f.roomToWrite(); err != nil {
+			return f.status(err)
 		}
 		if err := f.permit(n, intent{}); err != nil {
 			return f.status(err)
@@ -349,9 +355,6 @@ func (f *fileSystem) endWriting(n *node) {
 			n.end(errRemoved)
 		}
 	})
-	if n.handles > 0 && n.unkept != nil {
-		f.stillRead.Store(n, nil)
-	}
 	if n.readers > 0 && f.nodes.stateOf(n).unsaved == nil {
 		_ = f.openStored(n) // That pins the version for readers who stay. If it fails, their next read says so.
 	}
@@ -364,7 +367,8 @@ func (f *fileSystem) unlockIdle(n *node) {
 		n.dropStored()
 		writer = n.writer
 		n.writer = nil
-		if n.failed && n.unkept != nil && f.keepLater(n.unkept) {
+		if n.failed && n.unkept != nil {
+			n.unkept.closed = true
 			writer = nil
 		}
 		n.unkept = nil

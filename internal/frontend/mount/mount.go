@@ -47,7 +47,9 @@ type Config struct {
 	Spool  string
 	Logger *slog.Logger
 
-	timing timing // Only tests set it.
+	// Only tests set these.
+	timing    timing
+	maxUnkept int
 }
 
 // Mount is a mounted tree.
@@ -76,8 +78,7 @@ type fileSystem struct {
 	locks      lockTable
 	lastHandle atomic.Uint64
 	keptMore   chan struct{} // It wakes reportFailedSaves.
-	unkept     chan *unkept  // These wait for room in the spool.
-	stillRead  sync.Map      // So do these nodes, whose readers still need the Writer.
+	unkept     sync.Map      // These wait for room in the spool, by Writer.
 	listings   sync.Map      // by handle
 	// lookingAgain has a secondOpen for each thread whose open was told to look the file up again.
 	lookingAgain sync.Map
@@ -116,7 +117,7 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 		tending.Wait()
 		f.abandon()
 		f.walks.dropAll()
-		f.reportAtLast()
+		f.keepAtLast()
 	}()
 	if err := f.kernel.WaitMount(); err != nil {
 		_ = m.Stop() // err says more
@@ -125,7 +126,7 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	return m, nil
 }
 
-// Done is closed once the tree is unmounted, by whatever means, and no file in it is open.
+// Done is closed once the tree is unmounted, by whatever means, no file in it is open, and the spool has all that could not be saved.
 func (m *Mount) Done() <-chan struct{} { return m.done }
 
 // Stop unmounts. If the mount is in use it is detached: files that are open
@@ -155,7 +156,6 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 		locks:         lockTable{files: map[uint64]*lockedFile{}},
 		walks:         walkTable{byThread: map[uint32]*walk{}},
 		keptMore:      make(chan struct{}, 1),
-		unkept:        make(chan *unkept, maxUnkept),
 		view:          config.Client.View,
 		owner:         *fuse.CurrentOwner(),
 	}
@@ -243,7 +243,7 @@ func (f *fileSystem) tend() {
 func (f *fileSystem) abandon() {
 	for _, n := range f.nodes.beingWritten() {
 		n.mu.Lock()
-		if at := f.nodes.stateOf(n); at.unsaved != nil && !n.inTrash && (at.gone != errUnlinked || n.wouldBeLost()) {
+		if at := f.nodes.stateOf(n); at.unsaved != nil && n.writer != nil && !n.inTrash && (at.gone != errUnlinked || n.wouldBeLost()) {
 			f.keep(n, api.Errorf(api.Code_UNAVAILABLE, "", "the mount ended while the file was open"))
 			n.failed = true
 		}

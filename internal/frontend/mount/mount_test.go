@@ -34,6 +34,7 @@ type rig struct {
 type mounted struct {
 	dir, spool string
 	fs         *fileSystem
+	done       <-chan struct{}
 }
 
 func (m mounted) at(path string) string { return filepath.Join(m.dir, path) }
@@ -70,7 +71,7 @@ func (r *rig) mount(config Config) mounted {
 	}
 	r.ok(err)
 	r.Cleanup(func() { r.ok(running.Stop()); <-running.Done() })
-	m.fs = running.fs
+	m.fs, m.done = running.fs, running.Done()
 	return m
 }
 

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,55 +22,66 @@ import (
 const (
 	// reportEvery is how often the servers are reminded of saves that failed.
 	reportEvery = 15 * time.Second
-	// maxUnkept bounds the closed files that wait for room in the spool. Each may hold two pages beyond the budget.
+	// While maxUnkept files wait for room in the spool, no more are opened for writing. Each may hold two pages beyond the budget.
 	maxUnkept = 1024
 )
 
 // unkept is a failed save that the spool has refused, as when its disk is full. Its Writer has the only copy of the bytes.
+// It is under its node's mu.
 type unkept struct {
+	node     *node
 	writer   *client.Writer
 	path     string
 	metadata client.Metadata
+	closed   bool // The file has been closed, so the Writer is no longer the node's.
 }
 
-// keepLater takes over the Writer of a file that has been closed, unless too many wait already.
-func (f *fileSystem) keepLater(u *unkept) bool {
-	select {
-	case f.unkept <- u:
-		return true
-	default:
-		f.Logger.Error("the unsaved bytes of a file are lost: too many wait for room in the spool", "path", u.path)
-		return false
+func (f *fileSystem) unkeptCount() (count int) {
+	for range f.unkept.Range {
+		count++
 	}
+	return count
 }
 
-// keepWaiting offers each waiting file to the spool again. If it is the last time, what is refused is lost.
-func (f *fileSystem) keepWaiting(last bool) {
-	for key := range f.stillRead.Range {
-		n := key.(*node)
-		n.mu.Lock()
-		if !n.failed || n.unkept == nil || f.keepAgain(n.unkept, last) {
-			n.unkept = nil
-			f.stillRead.Delete(n)
+// roomToWrite refuses another file to be written, if too many wait for room in the spool.
+func (f *fileSystem) roomToWrite() error {
+	if f.unkeptCount() >= cmp.Or(f.maxUnkept, maxUnkept) {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+// keepWaiting offers each waiting file to the spool again.
+func (f *fileSystem) keepWaiting() {
+	for _, value := range f.unkept.Range {
+		u := value.(*unkept)
+		if !u.node.mu.TryLock() {
+			continue // It may be waiting through an outage, which must not hold the others up.
 		}
-		n.mu.Unlock()
-	}
-	for range len(f.unkept) {
-		if u := <-f.unkept; f.keepAgain(u, last) || !f.keepLater(u) {
+		over := f.keepAgain(u)
+		if over {
+			f.unkept.CompareAndDelete(u.writer, u)
+		}
+		if over && u.node.unkept == u {
+			u.node.unkept = nil
+		}
+		u.node.mu.Unlock()
+		if over && u.closed {
 			u.writer.Close()
 		}
 	}
 }
 
-// keepAgain reports whether u's wait is over.
-func (f *fileSystem) keepAgain(u *unkept, last bool) bool {
+// keepAgain reports whether u's wait is over. It also is if its file has been written or saved since.
+func (f *fileSystem) keepAgain(u *unkept) bool {
+	if !u.closed && (u.node.unkept != u || !u.node.failed) {
+		return true
+	}
 	kept, err := u.writer.Keep(f.keptDir(), u.path, u.metadata)
 	if err == nil {
 		f.Logger.Error("a file that could not be saved is kept now; coppice resave tries again", "path", u.path, "kept", kept)
-	} else if last {
-		f.Logger.Error("the unsaved bytes of a file are lost: the spool still refuses them", "path", u.path, "error", err)
 	}
-	return err == nil || last
+	return err == nil
 }
 
 func (f *fileSystem) keptDir() string { return cmp.Or(f.kept, filepath.Join(f.Spool, "kept")) }
@@ -105,7 +117,7 @@ func (f *fileSystem) reportFailedSaves() {
 	defer ticker.Stop()
 	told := false // The servers may have a report that is not empty.
 	for {
-		f.keepWaiting(false)
+		f.keepWaiting()
 		report, err := client.FailedSaves(f.keptDir())
 		if err == nil && (told || report.Count > 0) {
 			err = f.Client.ReportFailedSaves(f.ctx, report)
@@ -120,11 +132,22 @@ func (f *fileSystem) reportFailedSaves() {
 	}
 }
 
-// reportAtLast tells of what was kept as the mount ended.
-func (f *fileSystem) reportAtLast() {
-	f.keepWaiting(true)
-	report, err := client.FailedSaves(f.keptDir())
-	if err == nil && report.Count > 0 {
-		_ = f.Client.ReportFailedSaves(context.WithoutCancel(f.ctx), report) // The next mount with this spool tries again.
+// keepAtLast follows the unmount. It returns once the spool has every failed save, however long that takes, and tells the servers of them.
+func (f *fileSystem) keepAtLast() {
+	for {
+		f.keepWaiting()
+		report, err := client.FailedSaves(f.keptDir())
+		if err == nil && report.Count > 0 {
+			_ = f.Client.ReportFailedSaves(context.WithoutCancel(f.ctx), report) // The next mount with this spool tries again.
+		}
+		waiting := f.unkeptCount()
+		if waiting == 0 {
+			return
+		}
+		f.Logger.Error("the mount ends once the spool has room for its failed saves; if it is killed, their unsaved bytes are lost", "files", waiting, "dir", f.keptDir())
+		select {
+		case <-time.After(reportEvery):
+		case <-f.keptMore:
+		}
 	}
 }

@@ -192,7 +192,8 @@ func (f *fileSystem) keep(n *node, why error) {
 	kept, err := n.writer.Keep(f.keptDir(), at.path, m)
 	n.unkept = nil
 	if err != nil {
-		n.unkept = &unkept{n.writer, at.path, m}
+		n.unkept = &unkept{node: n, writer: n.writer, path: at.path, metadata: m}
+		f.unkept.Store(n.writer, n.unkept)
 		f.Logger.Error("a file could not be saved, nor its bytes kept yet", "path", at.path, "error", why, "keeping", err)
 		return
 	}
