@@ -18,3 +18,4 @@ Where it cannot see the length, they wait after a request that starts inside a p
 **Left open.** The length of a `writev`, or of a caller that the mount may not trace, is not seen. If pages of its buffer have to be fetched, it can still be cut.
 Nothing in the request tells such a part from a whole write, and a wait after every append would hold up each `fsync` of another thread for 5 s.
 `TestNoSaveComesAfterAnUnseenPartThatEndsInsideAPage` is expected to fail.
+A process that is killed between two parts leaves the first, as it can on a local disk.
