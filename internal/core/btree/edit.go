@@ -177,9 +177,11 @@ func (e *Editor[V]) split(n *node[V], appending bool) *node[V] {
 	right := &node[V]{keys: roomy(n.keys[at:]), height: n.height, ownsKeys: true, owner: e.owner}
 	n.keys = n.keys[:at]
 	if n.height == 0 {
-		right.values, n.values = roomy(n.values[at:]), n.values[:at]
+		right.values = roomy(n.values[at:])
+		n.values = slices.Delete(n.values, at, len(n.values)) // This clears them, so that n does not keep them once they are replaced.
 	} else {
-		right.children, n.children = roomy(n.children[at:]), n.children[:at]
+		right.children = roomy(n.children[at:])
+		n.children = slices.Delete(n.children, at, len(n.children))
 	}
 	return right
 }

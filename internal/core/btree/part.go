@@ -58,9 +58,9 @@ func (f *Format[V]) grow(t *Tree[V], owner Owner) {
 			from, to := i*len(n.keys)/parts, (i+1)*len(n.keys)/parts
 			part := &node[V]{keys: n.keys[from:to], height: n.height, owner: owner}
 			if n.height == 0 {
-				part.values = n.values[from:to:to]
+				part.values = slices.Clone(n.values[from:to])
 			} else {
-				part.children = n.children[from:to:to]
+				part.children = slices.Clone(n.children[from:to])
 			}
 			t.node.keys, t.node.children = append(t.node.keys, n.keys[from]), append(t.node.children, Tree[V]{node: part})
 		}

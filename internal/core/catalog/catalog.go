@@ -82,13 +82,12 @@ func (c *Change) Size() int {
 	return size
 }
 
-// Decode reads what Append wrote. It copies the key and the value, or whoever keeps a catalog would keep every commit that changed it.
+// Decode reads what Append wrote.
 func (c *Change) Decode(in *codec.Reader) {
-	c.Key = strings.Clone(in.Text())
+	c.Key = in.Text()
 	c.Delete = in.Byte() == 0
 	if !c.Delete {
 		c.Row.decode(in)
-		c.Row.Value = strings.Clone(c.Row.Value)
 	}
 }
 

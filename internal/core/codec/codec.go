@@ -2,12 +2,13 @@
 // varints, fixed words and length-prefixed strings, in a fixed order.
 //
 // Protobuf would do for the rest, but it promises no canonical form, and
-// decoding here copies nothing: strings share the memory of their block.
+// decoding here need copy nothing: strings share the memory of their block.
 package codec
 
 import (
 	"encoding/binary"
 	"errors"
+	"strings"
 	"unsafe"
 )
 
@@ -34,10 +35,14 @@ func View(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }
 type Reader struct {
 	rest   string
 	failed bool
+	copies bool
 }
 
 // NewReader reads from s.
 func NewReader(s string) *Reader { return &Reader{rest: s} }
+
+// NewCopyingReader is NewReader for input whose parts outlive one another. What it returns does not keep s in memory.
+func NewCopyingReader(s string) *Reader { return &Reader{rest: s, copies: true} }
 
 // Fail marks the input as malformed.
 func (r *Reader) Fail() { r.rest, r.failed = "", true }
@@ -52,6 +57,13 @@ func (r *Reader) Close() error {
 
 // Take reads the next n bytes.
 func (r *Reader) Take(n uint64) string {
+	if r.copies {
+		return strings.Clone(r.next(n))
+	}
+	return r.next(n)
+}
+
+func (r *Reader) next(n uint64) string {
 	if n > uint64(len(r.rest)) {
 		r.Fail()
 		return ""
@@ -63,7 +75,7 @@ func (r *Reader) Take(n uint64) string {
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if s := r.Take(1); s != "" {
+	if s := r.next(1); s != "" {
 		return s[0]
 	}
 	return 0
@@ -91,7 +103,7 @@ func (r *Reader) Uint32() uint32 {
 
 // Fixed reads eight bytes.
 func (r *Reader) Fixed() uint64 {
-	if s := r.Take(8); s != "" {
+	if s := r.next(8); s != "" {
 		return binary.BigEndian.Uint64(View(s))
 	}
 	return 0

@@ -110,7 +110,7 @@ func (s *splicer) spliceLeaf(old []Extent, start, end uint64, with []Extent) []T
 	return s.leaves(list)
 }
 
-// leaves shares extents out among leaves of about equal weight.
+// leaves shares extents out among leaves of about equal weight. Each gets an array of its own, or it would keep the bytes of those that are dropped.
 func (r Reader) leaves(list []Extent) (leaves []Tree) {
 	weigh := func(x Extent) int { return extentWeight + len(x.Data) }
 	total := 0
@@ -123,7 +123,7 @@ func (r Reader) leaves(list []Extent) (leaves []Tree) {
 		for weight := 0; count < len(list) && weight < share; count++ {
 			weight += weigh(list[count])
 		}
-		leaf := &Node{Extents: list[:count:count], size: Length(list[:count])}
+		leaf := &Node{Extents: slices.Clone(list[:count]), size: Length(list[:count])}
 		leaves = append(leaves, leaf.Tree())
 		list = list[count:]
 	}
@@ -133,7 +133,7 @@ func (r Reader) leaves(list []Extent) (leaves []Tree) {
 // parents shares children out evenly among nodes of a height.
 func (r Reader) parents(children []Tree, height uint8) (parents []Tree) {
 	for some := range slices.Chunk(children, evenShare(len(children), r.Fanout)) {
-		parent := &Node{Height: height, Children: some}
+		parent := &Node{Height: height, Children: slices.Clone(some)}
 		for _, child := range some {
 			parent.size += child.Size
 		}

@@ -31,6 +31,7 @@ const (
 // Extent is a run of bytes of a file.
 type Extent struct {
 	Kind   Kind
+	cut    uint32 // So many bytes have been cut off Data, which still keeps them in memory.
 	Size   uint64
 	Offset uint64
 	Chunk  *Chunk
@@ -49,11 +50,15 @@ type Chunk struct {
 // ObjectSize returns the length of the chunk's data and index together.
 func (c *Chunk) ObjectSize() uint64 { return c.Size + api.IndexSize(c.Size) }
 
+// DataBytes returns how much memory x.Data keeps alive.
+func (x Extent) DataBytes() int { return len(x.Data) + int(x.cut) }
+
 // slice returns the bytes of x from start up to end.
 func (x Extent) slice(start, end uint64) Extent {
 	x.Size = end - start
 	switch x.Kind {
 	case Inline:
+		x.cut += uint32(uint64(len(x.Data)) - x.Size)
 		x.Data = x.Data[start:end]
 	case Stored, Foreign:
 		x.Offset += start
@@ -92,6 +97,7 @@ func join(list []Extent, x Extent) []Extent {
 	last.Size += x.Size
 	if x.Kind == Inline {
 		last.Data += x.Data
+		last.cut = 0
 	}
 	return list
 }

@@ -194,6 +194,9 @@ func (e *Editor) set(p place, entry *Entry) {
 		return
 	}
 	parent := p.dirs[len(p.dirs)-1]
+	if p.entry == nil {
+		p.name = strings.Clone(p.name) // A new key must not keep its whole path in memory.
+	}
 	var err error
 	if entry == nil {
 		err = e.nodes.Delete(&parent.Children, p.name)

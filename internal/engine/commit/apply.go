@@ -193,7 +193,7 @@ func (g *ExternalSubtree) decode() (*namespace.Entry, error) {
 	if refusal := g.GetRefusal(); refusal != nil {
 		return nil, refusal
 	}
-	in := codec.NewReader(codec.Freeze(g.GetEntry()))
+	in := codec.NewCopyingReader(codec.Freeze(g.GetEntry()))
 	entry := new(namespace.Entry)
 	entry.Decode(in)
 	if in.Close() != nil {

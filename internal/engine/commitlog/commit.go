@@ -122,7 +122,7 @@ func decodeWho(in *codec.Reader, last string) string {
 }
 
 func decodeCommit(data string) (*Commit, error) {
-	in := codec.NewReader(data)
+	in := codec.NewCopyingReader(data) // Otherwise whoever kept one name would keep the whole commit.
 	if got := in.Byte(); got != extendedFormat && got != format {
 		return nil, errors.New("its format is unknown to this binary")
 	}

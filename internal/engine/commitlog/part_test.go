@@ -10,7 +10,6 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/namespace"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func putOf(path string, e namespace.Entry) namespace.Change {
@@ -49,11 +48,14 @@ func replayed(t *testing.T, later ...namespace.Change) (*State, weak.Pointer[byt
 	return d.Freeze(), weak.Make(unsafe.StringData(data))
 }
 
+// wantCommitWeighed fails if the directory keeps the first commit alive, and does not weigh as much.
 func wantCommitWeighed(t *testing.T, later ...namespace.Change) {
-	s, _ := replayed(t, later...)
+	s, commit := replayed(t, later...)
 	quiet, _ := s.Root.Children.GetDirty("quiet")
-	if weight := s.Part(quiet).Weight(1 << 30); weight < 1<<20 {
-		t.Errorf("a directory whose names keep a commit of 1 MiB weighs %d bytes", weight)
+	part := s.Part(quiet)
+	runtime.GC()
+	if weight := part.Weight(1 << 30); commit.Value() != nil && weight < 1<<20 {
+		t.Errorf("a directory whose one name keeps a commit of 1 MiB weighs %d bytes", weight)
 	}
 }
 
@@ -63,14 +65,7 @@ func TestAPartWeighsTheCommitsThatItsEntriesPointInto(t *testing.T) {
 }
 
 func TestAPartWeighsTheCommitThatAReplacedFilesNameCameFrom(t *testing.T) {
-	known.Bug(t)
-	s, commit := replayed(t, putOf("/quiet/f", namespace.Entry{Form: namespace.Small}))
-	quiet, _ := s.Root.Children.GetDirty("quiet")
-	part := s.Part(quiet)
-	runtime.GC()
-	if weight := part.Weight(1 << 30); commit.Value() != nil && weight < 1<<20 {
-		t.Errorf("a directory whose one name keeps a commit of 1 MiB weighs %d bytes", weight)
-	}
+	wantCommitWeighed(t, putOf("/quiet/f", namespace.Entry{Form: namespace.Small}))
 }
 
 func TestAPartWeighsWhatWasAppendedToItsFiles(t *testing.T) {

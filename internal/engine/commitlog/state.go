@@ -24,8 +24,6 @@ type Version struct {
 	Damage error
 	// Missing has a block of each pack that the replay has not waited for. The store may only be hiding them.
 	Missing []block.Ref
-
-	sizes *commitSizes
 }
 
 // State is a version together with its trash, its catalog, and the commits that made it. It is immutable.
@@ -202,7 +200,6 @@ func (d *Draft) End() {
 		d.state.Trash.Expire(*floor)
 	}
 	d.state.Head, d.state.tail = d.commit.ID, &link{d.commit, d.state.tail}
-	d.state.sizes = &commitSizes{d.commit.Number, int64(d.commit.Size), d.state.sizes}
 	d.state.Changes += len(d.commit.Changes)
 	d.state.TailWeight += d.commit.Weight() + d.Tree.Kept() - d.kept
 	d.kept = d.Tree.Kept()
