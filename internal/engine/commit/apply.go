@@ -38,7 +38,7 @@ func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *Request, m m
 	undoable := m.trial || !oneStep(req) || disturbsClaims(draft, req)
 	if !undoable {
 		_, growth := footprint(req.GetWrite().GetOps())
-		undoable = mayPassShare(draft, req.GetWho(), growth)
+		undoable = mayPassShare(draft, req.GetWho(), growth) || movesIntoShare(draft, req, growth)
 	}
 	if undoable {
 		undo := draft.Mark()

@@ -89,7 +89,7 @@ func (b *batch) fill(requests []*pending) {
 	results := make([]result, len(jobs))
 	var left []*pending
 	for _, i := range b.draft.Tree.Spread(scopes, growth, b.baseBlocks, func(e *namespace.Editor, i int) bool {
-		if near[jobs[i].who] {
+		if near[jobs[i].who] || near != nil && movesIntoShare(b.draft, jobs[i].Request, growth) {
 			return false
 		}
 		results[i] = b.attemptAndCharge(e, jobs[i].pending)

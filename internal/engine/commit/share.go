@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"slices"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -16,18 +18,24 @@ const maxShare = 1 << 58
 
 func overShare(t namespace.Totals) bool { return t.Bytes > maxShare || t.Files+t.Dirs > maxShare }
 
-// shareOf returns the totals of a token's own paths, or else zero if those cannot pass maxShare by growing so much.
-func shareOf(draft *commitlog.Draft, who string, growth namespace.Totals) (share namespace.Totals, err error) {
+// ownPaths returns a token's own paths, or none if those cannot pass maxShare while the tree grows by so much.
+func ownPaths(draft *commitlog.Draft, who string, growth namespace.Totals) ([]string, error) {
 	if who == "" || !overShare(draft.Tree.Totals().Plus(growth)) {
-		return share, nil
+		return nil, nil
 	}
 	rows := draft.Catalog()
 	rows.Meter = nil // Whether this is read depends on the totals of "/", so it must not decide whether a write is too costly.
 	token, err := catalog.Tokens.Get(rows, who)
+	return access.OwnPaths(token.Value), err
+}
+
+// shareOf returns the totals of ownPaths.
+func shareOf(draft *commitlog.Draft, who string, growth namespace.Totals) (share namespace.Totals, err error) {
+	paths, err := ownPaths(draft, who, growth)
 	if err != nil {
 		return share, err
 	}
-	for _, path := range access.OwnPaths(token.Value) {
+	for _, path := range paths {
 		totals, err := draft.Tree.TotalsAt(path)
 		if err != nil {
 			return share, err
@@ -41,6 +49,18 @@ func shareOf(draft *commitlog.Draft, who string, growth namespace.Totals) (share
 func mayPassShare(draft *commitlog.Draft, who string, growth namespace.Totals) bool {
 	share, err := shareOf(draft, who, growth)
 	return err != nil || overShare(share.Plus(growth))
+}
+
+// movesIntoShare is mayPassShare for a oneStep request that is a move. That adds nothing to the tree, but any amount to ownPaths if it comes from outside them.
+func movesIntoShare(draft *commitlog.Draft, req *Request, growth namespace.Totals) bool {
+	ops := req.GetWrite().GetOps()
+	move := ops[len(ops)-1].GetMove()
+	if move == nil {
+		return false
+	}
+	paths, err := ownPaths(draft, req.GetWho(), growth)
+	within := slices.ContainsFunc(paths, func(own string) bool { return api.Within(move.GetFrom(), own) })
+	return err != nil || len(paths) > 0 && !within
 }
 
 // withinShare does one operation, and fails if that takes its token beyond its share. One that is beyond it may still shrink.
@@ -62,18 +82,17 @@ func (tx transaction) withinShare(do func() error) error {
 	return nil
 }
 
-// nearShare returns the tokens whose jobs cannot be done side by side, because together those may pass the share.
+// nearShare returns the tokens whose jobs cannot be done side by side, because those may pass the share.
+// Tokens can have paths in common, so each must have room for what all the jobs add.
 func (b *batch) nearShare(jobs []job, all namespace.Totals) map[string]bool {
 	if !overShare(b.draft.Tree.Totals().Plus(all)) {
 		return nil
 	}
-	growths := map[string]namespace.Totals{}
-	for _, j := range jobs {
-		growths[j.who] = growths[j.who].Plus(j.growth)
-	}
 	near := map[string]bool{}
-	for who, growth := range growths {
-		near[who] = mayPassShare(b.draft, who, growth)
+	for _, j := range jobs {
+		if _, known := near[j.who]; !known {
+			near[j.who] = mayPassShare(b.draft, j.who, all)
+		}
 	}
 	return near
 }
