@@ -215,8 +215,13 @@ func (h *Holding) Need(bytes int64) error {
 }
 
 // Want is Need for what the call can do without. All such calls together get half of the token's memory.
+// One gets a quarter, so that it leaves room for what it will need later, and for KeepTail.
 func (h *Holding) Want(bytes int64) bool {
-	return h == nil || h.resize(bytes, h.account.memory.limit/2)
+	if h == nil {
+		return true
+	}
+	limit := h.account.memory.limit
+	return bytes <= limit/4 && h.resize(bytes, limit/2)
 }
 
 func (h *Holding) resize(bytes, limit int64) bool {
