@@ -37,7 +37,7 @@ type Rows interface {
 // Editor changes claims, as part of a commit. After an error, the caller must undo what it has set.
 type Editor struct {
 	Rows
-	// NewKey returns a key that sorts after that of every row which was set before the call.
+	// NewKey returns a catalog.ChangeKey that sorts after that of every row which was set before the call.
 	NewKey func() string
 }
 

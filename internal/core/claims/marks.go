@@ -74,6 +74,12 @@ func LiveMarks(b catalog.Catalog, path string) (uint64, error) {
 	return uint64(node.GetClaims()), err
 }
 
+// MarkedSince reports whether the file at a path has had some mark without a break since a version.
+func MarkedSince(b catalog.Catalog, path string, version uint64) (bool, error) {
+	node, err := Marks.Find(b, path)
+	return node != "" && node < catalog.ChangeKey(version+1, 0), err
+}
+
 // Writer returns one of those who have marked the file at a path, or nil.
 func Writer(b catalog.Catalog, path string) (*api.Holder, error) {
 	node, err := Marks.Find(b, path)

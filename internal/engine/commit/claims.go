@@ -111,6 +111,10 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	if err != nil {
 		return err
 	}
+	ownPast, err := tx.writersIfOwnPast(index, op.GetCopy())
+	if err != nil {
+		return err
+	}
 	// The tree's own refusals come first, but for a failed guard: a writer's saves cause that, and its name says more.
 	err = tx.do(index, op)
 	if busy != nil && d.heedsMark && (err == nil || errors.Is(err, api.Code_CONFLICT)) {
@@ -130,7 +134,7 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 		return err
 	}
 	if wasFile && isFile && busy == nil {
-		return tx.countLiveMarks(d.path)
+		return tx.countLiveMarks(d.path, ownPast)
 	}
 	return tx.claims().Detach(claims.Marks, d.path)
 }
@@ -275,13 +279,42 @@ func (tx transaction) finish(op *api.Mark) error {
 	return tx.setWriters(path, max(file.Writers(), 1)-1)
 }
 
-// countLiveMarks has a file's entry count its live marks, if it has any, and no dead writers.
-func (tx transaction) countLiveMarks(path string) error {
+// writersIfOwnPast returns a file's count of writers if op puts back that very file as it was at some time under its marks, and otherwise 0.
+func (tx transaction) writersIfOwnPast(index int, op *api.Copy) (uint64, error) {
+	if op == nil || op.GetFrom() != op.GetTo() {
+		return 0, nil
+	}
+	version := tx.commit.Number
+	if op.GetAt().GetWhich() != nil {
+		version = tx.startOf(index).GetVersion()
+	}
+	marked, err := claims.MarkedSince(tx.draft.Catalog(), op.GetTo(), version)
+	if err != nil || !marked {
+		return 0, err
+	}
+	r, root := tx.draft.Tree.View()
+	file, err := r.Lookup(root, op.GetTo())
+	if err != nil || file.PathAttached > version {
+		return 0, err
+	}
+	return file.Writers(), nil
+}
+
+// countLiveMarks has a file that has just been rewritten count its live marks, if it has any. A copy still counts
+// the writers of its source, or a part would pass for the whole. Those of its own past include the live ones.
+func (tx transaction) countLiveMarks(path string, ownPast uint64) error {
 	live, err := claims.LiveMarks(tx.draft.Catalog(), path)
 	if err != nil || live == 0 {
 		return err
 	}
-	return tx.setWriters(path, live)
+	file, err := tx.draft.Tree.File(path)
+	if err != nil {
+		return err
+	}
+	if ownPast > 0 {
+		return tx.setWriters(path, max(ownPast, file.Writers()))
+	}
+	return tx.setWriters(path, live+file.Writers())
 }
 
 func (tx transaction) setWriters(path string, writers uint64) error {
