@@ -25,6 +25,8 @@ const (
 	moveDelay = 3 * time.Second
 	// sparedWithin is shorter: a server that has just become the committer may be falling behind.
 	sparedWithin = time.Second
+	// leftMemory is how long a client must stay with one server to forget which it has left.
+	leftMemory = time.Minute
 )
 
 // link keeps one session with one server, for a Client and its forks.
@@ -32,6 +34,9 @@ const (
 // It makes before it breaks: a doubted session is left only once another
 // server has said hello. When a whole machine is busy no other is faster, so the
 // doubted one speaks first and its clients stay where they are.
+//
+// A server that it has left is tried again only after all the others, whatever a hello
+// says of them: the server that says so may be cut off. So each gets its turn.
 type link struct {
 	config Config
 	ctx    context.Context // ends on close
@@ -50,9 +55,11 @@ type link struct {
 	recent    recentUploads
 
 	mu          sync.Mutex
-	servers     []string      // in the order in which they are tried
-	running     []string      // by the last hello or, before one, as configured
-	destination string        // the last newcomer chosen
+	servers     []string // in the order in which they are tried
+	running     []string // by the last hello or, before one, as configured
+	destination string   // the last newcomer chosen
+	left        []string // These servers have been left lately, the last of them at leftAt.
+	leftAt      time.Time
 	failure     *Error        // of the last dial, if it failed
 	denied      bool          // Every server has denied the token, so requests fail without waiting for the next dial.
 	changed     chan struct{} // closed and replaced after each dial
@@ -130,27 +137,41 @@ func (l *link) run() {
 		started := time.Now()
 		if s := l.connect(old); s != nil {
 			old.retire()
-			l.tryLast(old, s)
 			old = s
 		}
 		// A server that says hello and then hangs up must not make us spin.
 		retry.Sleep(l.ctx, firstBackoff-time.Since(started))
 		if old != nil {
 			old.awaitDoubt()
+			l.tryLast(old.address)
 		}
 	}
 }
 
-// tryLast puts a server that was left behind the others, or two that are of no use would pass the client back and forth.
-func (l *link) tryLast(left, current *session) {
-	if left == nil || left.address == current.address || l.config.InOrder {
+// tryLast puts a server that is being left behind the others.
+func (l *link) tryLast(address string) {
+	if l.config.InOrder {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if i := slices.Index(l.servers, left.address); i >= 0 {
-		l.servers = append(slices.Delete(l.servers, i, i+1), left.address)
+	l.forgetLeft()
+	l.leftAt = time.Now()
+	if i := slices.Index(l.servers, address); i >= 0 {
+		l.servers = append(slices.Delete(l.servers, i, i+1), address)
+		l.left = append(without(l.left, address), address)
 	}
+}
+
+// forgetLeft forgets the servers that were left long ago. It needs the mutex.
+func (l *link) forgetLeft() {
+	if time.Since(l.leftAt) > leftMemory {
+		l.left = nil
+	}
+}
+
+func without(servers []string, address string) []string {
+	return slices.DeleteFunc(servers, func(other string) bool { return other == address })
 }
 
 // connect tries the servers in turn, from the one after old's. It returns nil
@@ -233,20 +254,31 @@ func (l *link) learn(s *session, hello *api.Hello) {
 	running := slices.DeleteFunc(slices.Clone(named), func(address string) bool {
 		return slices.Contains(hello.Absent, address) || slices.Contains(hello.Spared, address)
 	})
-	if slices.Contains(hello.Spared, s.address) {
-		time.AfterFunc(rand.N(sparedWithin), s.shun)
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.forgetLeft()
 	before := l.running
 	l.running = running
+	if s == l.current.Load() { // This hello brings news, so a server that it adds has come back.
+		l.left = slices.DeleteFunc(l.left, func(address string) bool {
+			return slices.Contains(running, address) && !slices.Contains(before, address)
+		})
+	}
+	untried := func(address string) bool { return !slices.Contains(l.left, address) }
+	if slices.Contains(hello.Spared, s.address) {
+		stay := rand.N(sparedWithin)
+		if len(l.left) > 0 && !slices.ContainsFunc(running, untried) {
+			stay += leftMemory // It may be the only one that can serve.
+		}
+		time.AfterFunc(stay, s.shun)
+	}
 	for _, address := range named {
 		if !slices.Contains(l.servers, address) {
 			l.servers = append(l.servers, address)
 		}
 	}
 	if !l.config.InOrder {
-		move := len(running) > 0 && running[0] != s.address && !slices.Contains(before, running[0])
+		move := len(running) > 0 && running[0] != s.address && !slices.Contains(before, running[0]) && untried(running[0])
 		if move {
 			l.destination = running[0]
 			time.AfterFunc(moveDelay+rand.N(moveDelay), s.shun)
@@ -256,13 +288,15 @@ func (l *link) learn(s *session, hello *api.Hello) {
 	l.servers = l.servers[:min(len(l.servers), maxServers)]
 }
 
-// sortServers starts the order at the server in use. One that has left is not
+// sortServers starts the order at the server in use. One that is no longer named is not
 // forgotten: it may be the server that told of it that is cut off.
 func (l *link) sortServers(current string) {
 	rank := func(address string) int {
 		switch {
 		case address == current:
 			return 0
+		case slices.Contains(l.left, address):
+			return 4 + slices.Index(l.left, address)
 		case !slices.Contains(l.running, address):
 			return 3
 		case address == l.destination:
