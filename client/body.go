@@ -50,12 +50,12 @@ const (
 
 // body fetches the bytes of one large file.
 type body struct {
-	ctx  context.Context
-	view View
-	path string
-	size int64
-	pool *readPool
-	head []*api.Part // These came with the open, and hold the first jumpBytes.
+	ctx    context.Context
+	link   *link
+	source *source
+	size   int64
+	pool   *readPool
+	head   []*api.Part // These came with the open, and hold the first jumpBytes.
 	// narrowed, unless 0, is the end of a range that is wanted whole.
 	narrowed int64
 

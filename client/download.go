@@ -63,7 +63,7 @@ func (b *body) locateSome(offset, end int64) ([]*segment, error) {
 
 // locate asks a server for the parts of a range of the file.
 func (b *body) locate(ctx context.Context, offset, length int64) ([]*api.Part, error) {
-	content, err := b.view.read(ctx, b.path, offset, length)
+	content, err := b.source.read(ctx, offset, length)
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +184,7 @@ func objectOf(signed *api.SignedRequest) string {
 func (b *body) bytesOf(g *segment, download func() ([]byte, error)) ([]byte, error) {
 	part := g.part
 	data := part.Data
-	if recent, ok := b.view.client.link.recent.readPart(part); ok {
+	if recent, ok := b.link.recent.readPart(part); ok {
 		data = recent
 	} else if part.Get != nil {
 		fetched, err := download()
@@ -205,7 +205,7 @@ func (b *body) bytesOf(g *segment, download func() ([]byte, error)) ([]byte, err
 
 // download returns the checked range that a part names, from the disk cache or the store.
 func (b *body) download(part *api.Part, r *room) ([]byte, error) {
-	cache := b.view.client.link.config.DiskCache
+	cache := b.link.config.DiskCache
 	if data, ok := cache.get(part); ok {
 		return data, nil
 	}
@@ -219,7 +219,6 @@ func (b *body) download(part *api.Part, r *room) ([]byte, error) {
 
 // fromStore fetches and checks the range that a part names. If that takes an index, the two are fetched side by side.
 func (b *body) fromStore(part *api.Part, r *room) (data, index []byte, err error) {
-	link := b.view.client.link
 	t := transfer{
 		method: http.MethodGet, signed: part.Get, sign: b.signer(part, (*api.Part).GetGet), room: r,
 		offset: int64(part.ObjectOffset), size: int64(part.Before + part.Size + part.After), sha256: part.Sha256, etag: part.Etag,
@@ -231,7 +230,7 @@ func (b *body) fromStore(part *api.Part, r *room) (data, index []byte, err error
 		}
 	}
 	if part.Index == nil {
-		data, err = link.get(b.ctx, t)
+		data, err = b.link.get(b.ctx, t)
 		return data, nil, err
 	}
 
@@ -245,7 +244,7 @@ func (b *body) fromStore(part *api.Part, r *room) (data, index []byte, err error
 			cancel()
 		}
 	}()
-	data, err = link.get(ctx, t)
+	data, err = b.link.get(ctx, t)
 	if err != nil && !indexFailed.Load() {
 		return nil, nil, err
 	}
@@ -258,7 +257,7 @@ func (b *body) indexOf(ctx context.Context, part *api.Part) ([]byte, error) {
 	if index := b.pool.indexes.get(part.Index.Sha256); index != nil {
 		return index, nil
 	}
-	index, err := b.view.client.link.get(ctx, transfer{
+	index, err := b.link.get(ctx, transfer{
 		method: http.MethodGet, signed: part.Index.Get, size: int64(part.Index.Size), sha256: part.Index.Sha256,
 		sign: b.signer(part, func(again *api.Part) *api.SignedRequest { return again.GetIndex().GetGet() }),
 	})

@@ -36,6 +36,16 @@ const maxReadFile = 4 << 30
 // ReadFile returns the whole of a file. If there is none, Info.Version still tells when that was so.
 // It refuses a file of over 4 GiB with [ErrInvalid]: use [View.Open].
 func (v View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
+	for tries := 1; ; tries++ {
+		data, info, err := v.readFile(ctx, path)
+		// The caller has asked for no version in particular, and has been given nothing of the one that has gone.
+		if v.at != nil || !errors.Is(err, ErrExpired) || tries == maxExpiries {
+			return data, info, err
+		}
+	}
+}
+
+func (v View) readFile(ctx context.Context, path string) ([]byte, Info, error) {
 	content, err := v.readStart(ctx, path)
 	info := Info{Entry: content.GetEntry(), Version: content.GetVersion()}
 	if err != nil || isInline(content) {
@@ -94,12 +104,12 @@ func (c *Client) newFile(ctx context.Context, path string, content *api.Content)
 	f.end = f.Size()
 	if !isInline(content) {
 		ctx, cancel := context.WithCancel(ctx)
-		unpin := c.pinLater(content.Version)
-		f.body = &body{ctx: ctx, view: c.At(content.Version), path: path, size: f.Size(), pool: c.link.budget.reading, head: content.Parts}
+		source := &source{client: c, path: path, version: content.Version, unpin: c.pinLater(content.Version)}
+		f.body = &body{ctx: ctx, link: c.link, source: source, size: f.Size(), pool: c.link.budget.reading, head: content.Parts}
 		f.release = func() {
 			cancel()
 			f.body.close()
-			unpin()
+			source.close()
 		}
 	}
 	return f

@@ -14,7 +14,7 @@ import (
 const (
 	// leaseDuration is how long a pin or write lease outlives a holder that dies or is cut off.
 	leaseDuration = 2 * time.Minute
-	// pinAfter is how long a read may last before it pins its version.
+	// pinAfter is how long a read may last before it pins its version, unless the history is very short.
 	pinAfter = 3 * time.Second
 	// dropWait bounds the wait for a drop that only saves the lease from expiring.
 	dropWait = time.Second
@@ -120,10 +120,20 @@ func (v View) Hold(ctx context.Context) (held View, release func(), err error) {
 	return v.client.At(version), v.client.pinLater(version), nil
 }
 
+// pinDelay leaves a pin most of the history in which to be committed.
+func (l *link) pinDelay() time.Duration {
+	const share = 4
+	ms := l.historyMs.Load()
+	if ms == 0 || ms/share >= uint64(pinAfter.Milliseconds()) {
+		return pinAfter
+	}
+	return time.Duration(ms) * time.Millisecond / share
+}
+
 func (c *Client) pinLater(version uint64) (release func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
-	timer := time.AfterFunc(pinAfter, func() {
+	timer := time.AfterFunc(c.link.pinDelay(), func() {
 		defer close(done)
 		if pin := c.pinWhile(ctx, version); pin != nil {
 			select {

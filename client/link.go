@@ -46,6 +46,7 @@ type link struct {
 	current   atomic.Pointer[session]
 	newest    watermark // of any server, for Write.since
 	ids       atomic.Uint64
+	historyMs atomic.Uint64 // by the last hello
 	timeout   timeout
 	prober    prober
 	transfers transfers

@@ -23,6 +23,7 @@ type stage struct {
 	servers map[string]*actor
 	names   []string
 	spared  []string
+	history time.Duration
 
 	// answer returns nil for no answer. It is called for one request at a time.
 	answer   func(*actor, *api.Request) *api.Response
@@ -136,7 +137,7 @@ func (a *actor) respond(in *api.Requests, first bool) *api.Responses {
 	}
 	a.frames++
 	if out.Version = a.version; first || a.draining {
-		out.Hello = &api.Hello{Servers: a.names, Spared: a.spared, Draining: a.draining}
+		out.Hello = &api.Hello{Servers: a.names, Spared: a.spared, Draining: a.draining, HistoryMs: uint64(a.history.Milliseconds())}
 	}
 	if a.frozen || len(in.Requests) > 0 && len(out.Responses) == 0 {
 		return nil

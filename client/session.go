@@ -191,6 +191,7 @@ func (s *session) receive() {
 func (s *session) deliver(frame *api.Responses) {
 	s.link.newest.raise(frame.Version)
 	if frame.Hello != nil {
+		s.link.historyMs.Store(frame.Hello.HistoryMs)
 		s.link.learn(s, frame.Hello)
 	}
 	if frame.GetHello().GetDraining() {

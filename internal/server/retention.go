@@ -29,6 +29,28 @@ func (c Config) foundingRetention() catalog.Retention {
 	return catalog.Retention{HistoryMs: cmp.Or(c.History, DefaultHistory).Milliseconds(), TrashMs: cmp.Or(c.Trash, DefaultTrash).Milliseconds()}
 }
 
+// knownHistory is the length of the history, as a server knew it at a version.
+type knownHistory struct{ version, ms uint64 }
+
+// historyMs returns the length of the history, by which clients know how soon to pin a version.
+// It never waits for the store: what was last known, or else the server's flag, stands in for a row that is not in memory.
+func (s *Server) historyMs(t *core) uint64 {
+	state, last := t.replica.Current(), t.history.Load()
+	if last == nil {
+		last = &knownHistory{ms: uint64(s.cfg.foundingRetention().HistoryMs)}
+	}
+	if last.version == state.Number {
+		return last.ms
+	}
+	known := &knownHistory{version: state.Number, ms: last.ms}
+	kept, err := catalog.Open(t.log.BlockStore.Resident(), state.Catalog).Retention()
+	if err == nil && kept.HistoryMs > 0 {
+		known.ms = uint64(kept.HistoryMs)
+	}
+	t.history.Store(known)
+	return known.ms
+}
+
 // lengthenRetention sees to it, once, that the tree keeps at least what this server's flags ask for.
 func (s *Server) lengthenRetention(ctx context.Context, t *core) {
 	asked := s.cfg.askedRetention()

@@ -126,6 +126,7 @@ type core struct {
 
 	lockWaiters rowWaiters
 	touched     touchedPaths
+	history     atomic.Pointer[knownHistory]
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.

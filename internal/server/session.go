@@ -39,6 +39,7 @@ type session struct {
 	open       atomic.Int32 // requests received and not yet answered
 	sayHello   atomic.Bool  // the next frame carries a hello
 	serverList *[]string    // as of the last hello
+	historyMs  uint64       // likewise
 }
 
 // call is one request, and then its response.
@@ -147,9 +148,11 @@ func (se *session) sendHello() {
 
 func (se *session) send(stream api.Tree_SessionServer, frame *api.Responses, calls []*call) error {
 	frame.Responses, frame.Hello, frame.Version = frame.Responses[:0], nil, se.tree.replica.Current().Number
-	if serverList := se.server.serverList.Servers(); se.sayHello.Swap(false) || serverList != se.serverList {
-		se.serverList = serverList
+	serverList, historyMs := se.server.serverList.Servers(), se.server.historyMs(se.tree)
+	if se.sayHello.Swap(false) || serverList != se.serverList || historyMs != se.historyMs {
+		se.serverList, se.historyMs = serverList, historyMs
 		frame.Hello = se.server.hello()
+		frame.Hello.HistoryMs = historyMs
 	}
 	var slots, charged int64
 	for _, c := range calls {

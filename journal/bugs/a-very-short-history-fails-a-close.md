@@ -3,7 +3,7 @@
 **How it showed.** With `--history 2s`, a file was removed while it was being written. Its save to the trash failed as expired. And a file that had no live mark,
 since it had not been written yet, was moved, and its close gave `ESTALE`. Either way the close says so, and the unsaved bytes are kept on the machine. With 12 s the save to the trash worked.
 
-**Cause.** A mount looks for each open file every 5 s. It finds a move in the history, and makes an item in the trash from the last version that it saw, which it pins 3 s after it finds the file gone.
+**Cause.** A mount looks for each open file every 5 s. It finds a move in the history, and makes an item in the trash from the last version that it saw, which it pins up to 3 s after it finds the file gone.
 So the history has to last some 10 s, and as long as any outage of the mount. Only a live mark [leads to a file without it](an-open-file-was-lost-when-its-move-left-the-history.md).
 
 **Fix.** None.
@@ -14,5 +14,4 @@ So the history has to last some 10 s, and as long as any outage of the mount. On
 
 **Test.** `mount.TestARemovedFileIsSavedToTheTrashThoughItsLastSaveHasLeftTheHistory` and `TestAnUnmarkedFileFollowsAMoveThatHasLeftTheHistory` are expected to fail.
 
-**A read, too.** In the outside check's `collector`, whose history is 2 s, a `ReadFile` on servers that had just started failed as expired. A read pins its version only after 3 s.
-`clustertest.TestAnOpenFileOutlastsAHistoryThatEndsBeforeItsPin` is expected to fail. No fix has been tried.
+**A read, too,** could fail as expired. That is [mended](a-read-expired-before-its-pin.md), by means that do not help here: in both tests the path no longer leads to the file.

@@ -1,0 +1,70 @@
+package client_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// half answers a read of a file of two bytes with the one at its offset, which is the number of the version.
+func half(version uint64, read *api.Read) *api.Response {
+	return &api.Response{Response: &api.Response_Content{Content: &api.Content{
+		Version: version, Entry: &api.Entry{Kind: api.Kind_FILE, Size: 2},
+		Parts: []*api.Part{{Offset: read.GetOffset(), Size: 1, Data: []byte{byte(version)}}},
+	}}}
+}
+
+func TestAnOpenFileIsPinnedWellWithinTheHistory(t *testing.T) {
+	for history, pins := range map[time.Duration]int{0: 0, 2 * time.Second: 1, 24 * time.Hour: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t, "a")
+			s.history = history
+			s.answer = func(_ *actor, r *api.Request) *api.Response {
+				if r.GetRead() != nil {
+					return half(10, r.GetRead())
+				}
+				return applied(11)
+			}
+			f, err := s.dial().Open(t.Context(), "/f")
+			ok(t, err)
+			defer f.Close()
+			time.Sleep(time.Second)
+			if writes := s.received(); len(writes) != pins {
+				t.Errorf("with a history of %v, the first second had %v", history, writes)
+			}
+		})
+	}
+}
+
+// The file is replaced, and its version expires, between the requests for its two bytes.
+func TestReadFileStartsAgainIfTheNewestVersionExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		newest := uint64(10)
+		s.answer = func(_ *actor, r *api.Request) *api.Response {
+			switch read := r.GetRead(); {
+			case read == nil:
+				found := []*api.Found{{Entry: &api.Entry{Changed: newest}}}
+				return &api.Response{Response: &api.Response_Stats{Stats: &api.Stats{Version: newest, Found: found}}}
+			case read.GetAt().GetNumber() == 10 && read.GetOffset() > 0:
+				newest = 20
+				return &api.Response{Response: &api.Response_Error{Error: api.Errorf(client.ErrExpired, "", "")}}
+			case read.GetAt() != nil:
+				return half(read.GetAt().GetNumber(), read)
+			default:
+				return half(newest, read)
+			}
+		}
+		c := s.dial()
+		data, info, err := c.ReadFile(t.Context(), "/f")
+		ok(t, err)
+		if string(data) != "\x14\x14" || info.Version != 20 {
+			t.Errorf("got %v of version %d", data, info.Version)
+		}
+		_, _, err = c.At(10).ReadFile(t.Context(), "/f")
+		wantCode(t, err, client.ErrExpired)
+	})
+}

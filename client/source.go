@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// maxExpiries is how many versions may expire under one read before it fails.
+const maxExpiries = 3
+
+// source is the version and path from which an open file is read.
+//
+// An outage can outlast the history before the version has been pinned, or outlast the pin.
+// The reads then go on at the newest version, but only if its stamps prove that it has the very same file.
+type source struct {
+	client *Client
+	path   string
+
+	mu      sync.Mutex
+	version uint64
+	unpin   func() // It is nil once the source is closed.
+}
+
+func (s *source) read(ctx context.Context, offset, length int64) (*api.Content, error) {
+	for tries := 1; ; tries++ {
+		s.mu.Lock()
+		version := s.version
+		s.mu.Unlock()
+		content, expired := s.client.At(version).read(ctx, s.path, offset, length)
+		if !errors.Is(expired, ErrExpired) || tries == maxExpiries {
+			return content, expired
+		}
+		now, err := s.client.Stat(ctx, s.path)
+		if api.CodeOf(err).Transient() {
+			return nil, err
+		}
+		if err != nil || max(now.Changed, now.PathAttached) > version {
+			return nil, expired
+		}
+		s.moveTo(now.Version)
+	}
+}
+
+func (s *source) moveTo(version uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unpin == nil || version <= s.version {
+		return
+	}
+	go s.unpin() // It may wait for a server.
+	s.version = version
+	s.unpin = s.client.pinLater(version)
+}
+
+func (s *source) close() {
+	s.mu.Lock()
+	unpin := s.unpin
+	s.unpin = nil
+	s.mu.Unlock()
+	if unpin != nil {
+		unpin()
+	}
+}
