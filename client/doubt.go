@@ -260,7 +260,7 @@ func (c *Client) ask(ctx context.Context, d *doubt) (*api.Outcome, error) {
 
 // untouchedSince reports whether it is certain that no file was made or patched at path after a version.
 func (c *Client) untouchedSince(ctx context.Context, path string, since uint64) (bool, error) {
-	now, err := c.Stat(ctx, path)
+	now, err := c.statInFull(ctx, path)
 	switch {
 	case err != nil && !Absent(err):
 		return false, err

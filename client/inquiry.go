@@ -150,7 +150,7 @@ func (m *Mark) settle(ctx context.Context) error {
 // sameWritersSince reports whether it is certain that the file at path has counted the same writers ever since a version.
 // Each change of the count is an update in the history, which others' writes and appends are not.
 func (c *Client) sameWritersSince(ctx context.Context, path string, since uint64) (bool, error) {
-	now, err := c.Stat(ctx, path)
+	now, err := c.statInFull(ctx, path)
 	same := err == nil && now.PathAttached <= since
 	if same && now.Changed > since {
 		same, err = c.lacksEvents(ctx, path, since, now.Version, func(e *Event) bool {

@@ -104,7 +104,7 @@ func (c *Client) voidStray(ctx context.Context, record *keptRecord, m Metadata) 
 // adoptEmptyFile has the record name the new, empty file that a save before the stray, or one whose outcome is lost, may have made.
 // It may be another's after all. So it must have the mode and attributes that the save would give it, and no writer's place is taken there.
 func (c *Client) adoptEmptyFile(ctx context.Context, record *keptRecord, m Metadata) error {
-	info, err := c.Stat(ctx, string(record.Path))
+	info, err := c.statInFull(ctx, string(record.Path))
 	if api.CodeOf(err).Transient() {
 		return err
 	}
@@ -218,7 +218,7 @@ func (r resave) run() (Saved, error) {
 // The latter takes just the changes, and so works after the history has let go of what they lie over.
 func (r resave) besideDoubts() (Saved, error) {
 	unsettled := r.doubts[0].unsettled
-	info, err := r.client.Stat(r.ctx, r.path)
+	info, err := r.client.statInFull(r.ctx, r.path)
 	if err == nil && info.Size > 0 {
 		return Saved{}, unsettled
 	}

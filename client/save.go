@@ -187,15 +187,9 @@ func (w *Writer) measureBase() (int64, error) {
 	if w.baseEnd() == 0 {
 		return 0, nil
 	}
-	info, err := w.client.At(w.base.version).Stat(w.ctx, w.base.path)
+	info, err := w.client.At(w.base.version).statInFull(w.ctx, w.base.path)
 	if err != nil {
 		return 0, err
-	}
-	if info.Size == 0 {
-		// A token that may not read the file can be told that too, so a read must confirm it.
-		if err := w.readBase(make([]byte, 1), 0); err != nil {
-			return 0, err
-		}
 	}
 	w.base.size = min(w.base.size, int64(info.Size))
 	return int64(info.Size), nil

@@ -97,6 +97,17 @@ func (v View) Stat(ctx context.Context, path string) (Info, error) {
 	return Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached, Allowance: found.Allowance}, asError(found.Error)
 }
 
+// statInFull is Stat for a caller who relies on a file's size or stamps. A token that has been granted
+// the path and may not read it is told of an empty file that has never changed: here it is denied instead.
+func (v View) statInFull(ctx context.Context, path string) (Info, error) {
+	info, err := v.Stat(ctx, path)
+	if err != nil || info.Kind != api.Kind_FILE || info.Size > 0 {
+		return info, err
+	}
+	_, err = v.numbered(info.Version).read(ctx, path, 0, 1)
+	return info, err
+}
+
 // StatAll looks up any number of paths at one version, and returns an Info for each.
 func (v View) StatAll(ctx context.Context, paths []string) ([]Info, error) {
 	infos := make([]Info, 0, len(paths))
