@@ -79,7 +79,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_tree_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Requests is one frame. An empty one is a ping, answered with a frame.
@@ -1531,9 +1531,11 @@ func (x *Difference) GetAfter() *Entry {
 }
 
 type WatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
-	After         uint64                 `protobuf:"varint,2,opt,name=after" json:"after,omitempty"` // a version; 0 for now
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	After uint64                 `protobuf:"varint,2,opt,name=after" json:"after,omitempty"` // a version; 0 for now
+	// Look for this write in each commit that has an event. The log has its outcome for longer than the reply cache does.
+	Sought        *WriteID `protobuf:"bytes,3,opt,name=sought" json:"sought,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1582,18 +1584,88 @@ func (x *WatchRequest) GetAfter() uint64 {
 	return 0
 }
 
+func (x *WatchRequest) GetSought() *WriteID {
+	if x != nil {
+		return x.Sought
+	}
+	return nil
+}
+
+// WriteID has the fields of a Write that identify it.
+type WriteID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        []byte                 `protobuf:"bytes,1,opt,name=client" json:"client,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
+	OfToken       string                 `protobuf:"bytes,3,opt,name=of_token,json=ofToken" json:"of_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteID) Reset() {
+	*x = WriteID{}
+	mi := &file_api_tree_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteID) ProtoMessage() {}
+
+func (x *WriteID) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tree_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteID.ProtoReflect.Descriptor instead.
+func (*WriteID) Descriptor() ([]byte, []int) {
+	return file_api_tree_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *WriteID) GetClient() []byte {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
+func (x *WriteID) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *WriteID) GetOfToken() string {
+	if x != nil {
+		return x.OfToken
+	}
+	return ""
+}
+
 // Events holds the changes of whole versions. The first frame is empty and says where the feed starts.
 type Events struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*Event               `protobuf:"bytes,1,rep,name=events" json:"events,omitempty"`
-	Through       uint64                 `protobuf:"varint,2,opt,name=through" json:"through,omitempty"` // resume after this version
+	Through       uint64                 `protobuf:"varint,2,opt,name=through" json:"through,omitempty"`   // resume after this version
+	Searched      bool                   `protobuf:"varint,3,opt,name=searched" json:"searched,omitempty"` // the commit of these events has been searched for the write that is sought
+	Applied       bool                   `protobuf:"varint,4,opt,name=applied" json:"applied,omitempty"`   // and it applied that write
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_api_tree_proto_msgTypes[20]
+	mi := &file_api_tree_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1677,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[20]
+	mi := &file_api_tree_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1690,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{20}
+	return file_api_tree_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -1633,6 +1705,20 @@ func (x *Events) GetThrough() uint64 {
 		return x.Through
 	}
 	return 0
+}
+
+func (x *Events) GetSearched() bool {
+	if x != nil {
+		return x.Searched
+	}
+	return false
+}
+
+func (x *Events) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
 }
 
 // Event is a change at or beneath the watched path, or to one of its ancestors' places.
@@ -1652,7 +1738,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tree_proto_msgTypes[21]
+	mi := &file_api_tree_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1750,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[21]
+	mi := &file_api_tree_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1763,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{21}
+	return file_api_tree_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -1744,7 +1830,7 @@ type ListVersionsRequest struct {
 
 func (x *ListVersionsRequest) Reset() {
 	*x = ListVersionsRequest{}
-	mi := &file_api_tree_proto_msgTypes[22]
+	mi := &file_api_tree_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1842,7 @@ func (x *ListVersionsRequest) String() string {
 func (*ListVersionsRequest) ProtoMessage() {}
 
 func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[22]
+	mi := &file_api_tree_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1855,7 @@ func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{22}
+	return file_api_tree_proto_rawDescGZIP(), []int{23}
 }
 
 type NamedVersion struct {
@@ -1784,7 +1870,7 @@ type NamedVersion struct {
 
 func (x *NamedVersion) Reset() {
 	*x = NamedVersion{}
-	mi := &file_api_tree_proto_msgTypes[23]
+	mi := &file_api_tree_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1882,7 @@ func (x *NamedVersion) String() string {
 func (*NamedVersion) ProtoMessage() {}
 
 func (x *NamedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[23]
+	mi := &file_api_tree_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1895,7 @@ func (x *NamedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVersion.ProtoReflect.Descriptor instead.
 func (*NamedVersion) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{23}
+	return file_api_tree_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NamedVersion) GetName() string {
@@ -1853,7 +1939,7 @@ type ListTrashRequest struct {
 
 func (x *ListTrashRequest) Reset() {
 	*x = ListTrashRequest{}
-	mi := &file_api_tree_proto_msgTypes[24]
+	mi := &file_api_tree_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1951,7 @@ func (x *ListTrashRequest) String() string {
 func (*ListTrashRequest) ProtoMessage() {}
 
 func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[24]
+	mi := &file_api_tree_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1964,7 @@ func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashRequest.ProtoReflect.Descriptor instead.
 func (*ListTrashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{24}
+	return file_api_tree_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListTrashRequest) GetPath() string {
@@ -1935,7 +2021,7 @@ type TrashItem struct {
 
 func (x *TrashItem) Reset() {
 	*x = TrashItem{}
-	mi := &file_api_tree_proto_msgTypes[25]
+	mi := &file_api_tree_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2033,7 @@ func (x *TrashItem) String() string {
 func (*TrashItem) ProtoMessage() {}
 
 func (x *TrashItem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[25]
+	mi := &file_api_tree_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2046,7 @@ func (x *TrashItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashItem.ProtoReflect.Descriptor instead.
 func (*TrashItem) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{25}
+	return file_api_tree_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TrashItem) GetId() string {
@@ -2031,7 +2117,7 @@ type SignUploadRequest struct {
 
 func (x *SignUploadRequest) Reset() {
 	*x = SignUploadRequest{}
-	mi := &file_api_tree_proto_msgTypes[26]
+	mi := &file_api_tree_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2129,7 @@ func (x *SignUploadRequest) String() string {
 func (*SignUploadRequest) ProtoMessage() {}
 
 func (x *SignUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[26]
+	mi := &file_api_tree_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2142,7 @@ func (x *SignUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignUploadRequest.ProtoReflect.Descriptor instead.
 func (*SignUploadRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{26}
+	return file_api_tree_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignUploadRequest) GetWriteLease() *Lease {
@@ -2097,7 +2183,7 @@ type SignUploadResponse struct {
 
 func (x *SignUploadResponse) Reset() {
 	*x = SignUploadResponse{}
-	mi := &file_api_tree_proto_msgTypes[27]
+	mi := &file_api_tree_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2195,7 @@ func (x *SignUploadResponse) String() string {
 func (*SignUploadResponse) ProtoMessage() {}
 
 func (x *SignUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[27]
+	mi := &file_api_tree_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2208,7 @@ func (x *SignUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignUploadResponse.ProtoReflect.Descriptor instead.
 func (*SignUploadResponse) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{27}
+	return file_api_tree_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignUploadResponse) GetPuts() []*SignedRequest {
@@ -2257,13 +2343,20 @@ const file_api_tree_proto_rawDesc = "" +
 	"Difference\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12&\n" +
 	"\x06before\x18\x02 \x01(\v2\x0e.coppice.EntryR\x06before\x12$\n" +
-	"\x05after\x18\x03 \x01(\v2\x0e.coppice.EntryR\x05after\"8\n" +
+	"\x05after\x18\x03 \x01(\v2\x0e.coppice.EntryR\x05after\"b\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"J\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12(\n" +
+	"\x06sought\x18\x03 \x01(\v2\x10.coppice.WriteIDR\x06sought\"X\n" +
+	"\aWriteID\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x19\n" +
+	"\bof_token\x18\x03 \x01(\tR\aofToken\"\x80\x01\n" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.coppice.EventR\x06events\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"\xb6\x02\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1a\n" +
+	"\bsearched\x18\x03 \x01(\bR\bsearched\x12\x18\n" +
+	"\aapplied\x18\x04 \x01(\bR\aapplied\"\xb6\x02\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x10\n" +
@@ -2338,7 +2431,7 @@ func file_api_tree_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tree_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tree_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_tree_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_tree_proto_goTypes = []any{
 	(Event_Type)(0),             // 0: coppice.Event.Type
 	(*Requests)(nil),            // 1: coppice.Requests
@@ -2361,91 +2454,93 @@ var file_api_tree_proto_goTypes = []any{
 	(*Differences)(nil),         // 18: coppice.Differences
 	(*Difference)(nil),          // 19: coppice.Difference
 	(*WatchRequest)(nil),        // 20: coppice.WatchRequest
-	(*Events)(nil),              // 21: coppice.Events
-	(*Event)(nil),               // 22: coppice.Event
-	(*ListVersionsRequest)(nil), // 23: coppice.ListVersionsRequest
-	(*NamedVersion)(nil),        // 24: coppice.NamedVersion
-	(*ListTrashRequest)(nil),    // 25: coppice.ListTrashRequest
-	(*TrashItem)(nil),           // 26: coppice.TrashItem
-	(*SignUploadRequest)(nil),   // 27: coppice.SignUploadRequest
-	(*SignUploadResponse)(nil),  // 28: coppice.SignUploadResponse
-	nil,                         // 29: coppice.SignedRequest.HeaderEntry
-	(*Write)(nil),               // 30: coppice.Write
-	(*AwaitLock)(nil),           // 31: coppice.AwaitLock
-	(*TestLock)(nil),            // 32: coppice.TestLock
-	(*Error)(nil),               // 33: coppice.Error
-	(*Outcome)(nil),             // 34: coppice.Outcome
-	(*LockState)(nil),           // 35: coppice.LockState
-	(*At)(nil),                  // 36: coppice.At
-	(*Entry)(nil),               // 37: coppice.Entry
-	(*CopyGrant)(nil),           // 38: coppice.CopyGrant
-	(Kind)(0),                   // 39: coppice.Kind
-	(*Lease)(nil),               // 40: coppice.Lease
-	(*Chunk)(nil),               // 41: coppice.Chunk
+	(*WriteID)(nil),             // 21: coppice.WriteID
+	(*Events)(nil),              // 22: coppice.Events
+	(*Event)(nil),               // 23: coppice.Event
+	(*ListVersionsRequest)(nil), // 24: coppice.ListVersionsRequest
+	(*NamedVersion)(nil),        // 25: coppice.NamedVersion
+	(*ListTrashRequest)(nil),    // 26: coppice.ListTrashRequest
+	(*TrashItem)(nil),           // 27: coppice.TrashItem
+	(*SignUploadRequest)(nil),   // 28: coppice.SignUploadRequest
+	(*SignUploadResponse)(nil),  // 29: coppice.SignUploadResponse
+	nil,                         // 30: coppice.SignedRequest.HeaderEntry
+	(*Write)(nil),               // 31: coppice.Write
+	(*AwaitLock)(nil),           // 32: coppice.AwaitLock
+	(*TestLock)(nil),            // 33: coppice.TestLock
+	(*Error)(nil),               // 34: coppice.Error
+	(*Outcome)(nil),             // 35: coppice.Outcome
+	(*LockState)(nil),           // 36: coppice.LockState
+	(*At)(nil),                  // 37: coppice.At
+	(*Entry)(nil),               // 38: coppice.Entry
+	(*CopyGrant)(nil),           // 39: coppice.CopyGrant
+	(Kind)(0),                   // 40: coppice.Kind
+	(*Lease)(nil),               // 41: coppice.Lease
+	(*Chunk)(nil),               // 42: coppice.Chunk
 }
 var file_api_tree_proto_depIdxs = []int32{
 	2,  // 0: coppice.Requests.requests:type_name -> coppice.Request
-	30, // 1: coppice.Request.write:type_name -> coppice.Write
+	31, // 1: coppice.Request.write:type_name -> coppice.Write
 	6,  // 2: coppice.Request.stat:type_name -> coppice.Stat
 	10, // 3: coppice.Request.read:type_name -> coppice.Read
-	31, // 4: coppice.Request.await_lock:type_name -> coppice.AwaitLock
-	32, // 5: coppice.Request.test_lock:type_name -> coppice.TestLock
+	32, // 4: coppice.Request.await_lock:type_name -> coppice.AwaitLock
+	33, // 5: coppice.Request.test_lock:type_name -> coppice.TestLock
 	5,  // 6: coppice.Responses.responses:type_name -> coppice.Response
 	4,  // 7: coppice.Responses.hello:type_name -> coppice.Hello
-	33, // 8: coppice.Response.error:type_name -> coppice.Error
-	34, // 9: coppice.Response.outcome:type_name -> coppice.Outcome
+	34, // 8: coppice.Response.error:type_name -> coppice.Error
+	35, // 9: coppice.Response.outcome:type_name -> coppice.Outcome
 	7,  // 10: coppice.Response.stats:type_name -> coppice.Stats
 	11, // 11: coppice.Response.content:type_name -> coppice.Content
-	35, // 12: coppice.Response.lock_state:type_name -> coppice.LockState
-	36, // 13: coppice.Stat.at:type_name -> coppice.At
+	36, // 12: coppice.Response.lock_state:type_name -> coppice.LockState
+	37, // 13: coppice.Stat.at:type_name -> coppice.At
 	8,  // 14: coppice.Stats.found:type_name -> coppice.Found
-	37, // 15: coppice.Found.entry:type_name -> coppice.Entry
-	33, // 16: coppice.Found.error:type_name -> coppice.Error
+	38, // 15: coppice.Found.entry:type_name -> coppice.Entry
+	34, // 16: coppice.Found.error:type_name -> coppice.Error
 	9,  // 17: coppice.Found.allowance:type_name -> coppice.Allowance
 	11, // 18: coppice.Found.body:type_name -> coppice.Content
-	36, // 19: coppice.Read.at:type_name -> coppice.At
-	37, // 20: coppice.Content.entry:type_name -> coppice.Entry
+	37, // 19: coppice.Read.at:type_name -> coppice.At
+	38, // 20: coppice.Content.entry:type_name -> coppice.Entry
 	12, // 21: coppice.Content.parts:type_name -> coppice.Part
-	33, // 22: coppice.Content.error:type_name -> coppice.Error
+	34, // 22: coppice.Content.error:type_name -> coppice.Error
 	14, // 23: coppice.Part.get:type_name -> coppice.SignedRequest
 	13, // 24: coppice.Part.index:type_name -> coppice.Index
 	14, // 25: coppice.Index.get:type_name -> coppice.SignedRequest
-	29, // 26: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
-	38, // 27: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
-	36, // 28: coppice.ListRequest.at:type_name -> coppice.At
-	37, // 29: coppice.Page.entries:type_name -> coppice.Entry
-	36, // 30: coppice.DiffRequest.from:type_name -> coppice.At
-	36, // 31: coppice.DiffRequest.to:type_name -> coppice.At
+	30, // 26: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
+	39, // 27: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
+	37, // 28: coppice.ListRequest.at:type_name -> coppice.At
+	38, // 29: coppice.Page.entries:type_name -> coppice.Entry
+	37, // 30: coppice.DiffRequest.from:type_name -> coppice.At
+	37, // 31: coppice.DiffRequest.to:type_name -> coppice.At
 	19, // 32: coppice.Differences.differences:type_name -> coppice.Difference
-	37, // 33: coppice.Difference.before:type_name -> coppice.Entry
-	37, // 34: coppice.Difference.after:type_name -> coppice.Entry
-	22, // 35: coppice.Events.events:type_name -> coppice.Event
-	0,  // 36: coppice.Event.type:type_name -> coppice.Event.Type
-	39, // 37: coppice.Event.kind:type_name -> coppice.Kind
-	37, // 38: coppice.TrashItem.entry:type_name -> coppice.Entry
-	40, // 39: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	41, // 40: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	14, // 41: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	14, // 42: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
-	1,  // 43: coppice.Tree.Session:input_type -> coppice.Requests
-	15, // 44: coppice.Tree.List:input_type -> coppice.ListRequest
-	17, // 45: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	20, // 46: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	23, // 47: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	25, // 48: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	27, // 49: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	3,  // 50: coppice.Tree.Session:output_type -> coppice.Responses
-	16, // 51: coppice.Tree.List:output_type -> coppice.Page
-	18, // 52: coppice.Tree.Diff:output_type -> coppice.Differences
-	21, // 53: coppice.Tree.Watch:output_type -> coppice.Events
-	24, // 54: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	26, // 55: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	28, // 56: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	50, // [50:57] is the sub-list for method output_type
-	43, // [43:50] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	38, // 33: coppice.Difference.before:type_name -> coppice.Entry
+	38, // 34: coppice.Difference.after:type_name -> coppice.Entry
+	21, // 35: coppice.WatchRequest.sought:type_name -> coppice.WriteID
+	23, // 36: coppice.Events.events:type_name -> coppice.Event
+	0,  // 37: coppice.Event.type:type_name -> coppice.Event.Type
+	40, // 38: coppice.Event.kind:type_name -> coppice.Kind
+	38, // 39: coppice.TrashItem.entry:type_name -> coppice.Entry
+	41, // 40: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	42, // 41: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	14, // 42: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	14, // 43: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
+	1,  // 44: coppice.Tree.Session:input_type -> coppice.Requests
+	15, // 45: coppice.Tree.List:input_type -> coppice.ListRequest
+	17, // 46: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	20, // 47: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	24, // 48: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	26, // 49: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	28, // 50: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	3,  // 51: coppice.Tree.Session:output_type -> coppice.Responses
+	16, // 52: coppice.Tree.List:output_type -> coppice.Page
+	18, // 53: coppice.Tree.Diff:output_type -> coppice.Differences
+	22, // 54: coppice.Tree.Watch:output_type -> coppice.Events
+	25, // 55: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	27, // 56: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	29, // 57: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	51, // [51:58] is the sub-list for method output_type
+	44, // [44:51] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }
@@ -2477,7 +2572,7 @@ func file_api_tree_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tree_proto_rawDesc), len(file_api_tree_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

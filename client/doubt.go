@@ -41,6 +41,7 @@ type doubt struct {
 	Awaited  uint64  `json:"awaited"`
 	Since    uint64  `json:"since"`
 	Finishes bool    `json:"finishes,omitempty"` // The save takes its writer off the file's count.
+	AtPath   bool    `json:"at_path,omitempty"`  // It could be applied only while its file was at Path.
 	// Kept, if it is set, names a former record of the changes. The save is any that is made from that, and has only a path.
 	Kept rawName `json:"kept,omitempty"`
 
@@ -241,9 +242,7 @@ func (c *Client) ask(ctx context.Context, d *doubt) (*api.Outcome, error) {
 	w.message.Sequence = d.Sequence
 	w.message.Awaited = d.Awaited
 	w.message.Since = d.Since
-	if d.Token != c.link.config.tokenID() {
-		w.message.OfToken = cmp.Or(d.Token, "none")
-	}
+	w.message.OfToken = c.otherToken(d)
 	w.sequences = new(sequences)
 	w.question = true
 	w.inDoubt = true
@@ -258,6 +257,14 @@ func (c *Client) ask(ctx context.Context, d *doubt) (*api.Outcome, error) {
 	return nil, w.ended
 }
 
+// otherToken returns the id of the token that sent d, unless that is c's own.
+func (c *Client) otherToken(d *doubt) string {
+	if d.Token == c.link.config.tokenID() {
+		return ""
+	}
+	return cmp.Or(d.Token, "none")
+}
+
 // untouchedSince reports whether it is certain that no file was made or patched at path after a version.
 func (c *Client) untouchedSince(ctx context.Context, path string, since uint64) (bool, error) {
 	now, err := c.statInFull(ctx, path)
@@ -269,18 +276,14 @@ func (c *Client) untouchedSince(ctx context.Context, path string, since uint64) 
 	case since == 0: // A watch would take this for now.
 		return false, nil
 	}
-	return c.lacksEvents(ctx, path, since, now.Version, func(e *Event) bool {
+	writes := func(e *Event) bool {
 		return e.GetPath() == path && (e.GetType() == api.Event_PUT || e.GetType() == api.Event_PATCH)
-	})
-}
-
-// lacksEvents reports whether the history of path has no such event after one version, and at least until another.
-func (c *Client) lacksEvents(ctx context.Context, path string, since, until uint64, such func(*Event) bool) (bool, error) {
+	}
 	for page, err := range c.WatchPages(ctx, path, since) {
-		if err != nil || slices.ContainsFunc(page.GetEvents(), such) {
+		if err != nil || slices.ContainsFunc(page.GetEvents(), writes) {
 			return false, err
 		}
-		if page.GetThrough() >= until {
+		if page.GetThrough() >= now.Version {
 			break
 		}
 	}

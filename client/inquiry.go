@@ -18,7 +18,7 @@ import (
 //
 // So when a write that changes a mark ends in ErrUnknown, the client goes on asking what became of it, as doubt.go describes.
 // Its sequence stays awaited meanwhile, or the client's other writes would have the servers drop the outcome.
-// The Mark makes no further change until it has the answer.
+// The Mark makes no further change until it has the answer. If the servers have forgotten that, it is looked for in the file's history.
 //
 // A file that is kept before then may be resaved long after the servers have dropped the outcome. So the answer is appended
 // to its record. That needs no lock, and if it is lost, Resave is only more careful.
@@ -99,8 +99,22 @@ func (w *write) inquire(err error) error {
 type unsureChange struct {
 	*inquiry
 	path    string // It is empty if the change named only the claim.
+	atPath  bool   // See doubt.
 	finish  bool
 	counted bool // The file counted the writer before.
+}
+
+func (u *unsureChange) doubt() *doubt {
+	d := u.sent
+	d.Path = rawName(u.path)
+	d.AtPath = u.atPath
+	d.Finishes = u.finish
+	return &d
+}
+
+// needsFileAt reports whether ops are refused unless their file is at path. A finish alone follows its claim to wherever that is.
+func needsFileAt(ops []*api.Op, path string) bool {
+	return slices.ContainsFunc(ops, func(op *api.Op) bool { return op.GetMark().GetPath() == path || op.GetGuard().GetPath() == path })
 }
 
 // doubtChange notes a change that has ended with err, if it may have been applied.
@@ -138,7 +152,7 @@ func (m *Mark) settle(ctx context.Context) error {
 	known := !u.forgotten
 	if u.forgotten {
 		var err error
-		known, err = c.sameWritersSince(ctx, u.path, u.sent.Since)
+		u.applied, known, err = c.searchHistory(ctx, u.doubt())
 		if err != nil {
 			return err
 		}
@@ -147,20 +161,43 @@ func (m *Mark) settle(ctx context.Context) error {
 	return nil
 }
 
-// sameWritersSince reports whether it is certain that the file at path has counted the same writers ever since a version.
-// Each change of the count is an update in the history, which others' writes and appends are not.
-func (c *Client) sameWritersSince(ctx context.Context, path string, since uint64) (bool, error) {
+// searchHistory is for a change of a mark whose outcome has been forgotten. It returns the version that applied it, or 0 if none did.
+// Each change of a file's count is an update in the history, and its commit names the write that made it.
+func (c *Client) searchHistory(ctx context.Context, d *doubt) (applied uint64, known bool, err error) {
+	path := string(d.Path)
 	now, err := c.statInFull(ctx, path)
-	same := err == nil && now.PathAttached <= since
-	if same && now.Changed > since {
-		same, err = c.lacksEvents(ctx, path, since, now.Version, func(e *Event) bool {
-			return e.GetPath() == path && e.GetType() != api.Event_PATCH
-		})
+	if err != nil && !Absent(err) || d.Since == 0 { // A watch would take 0 for now.
+		return 0, false, ifTransient(err)
 	}
+	stayed := err == nil && now.PathAttached <= d.Since
+	if stayed && now.Changed <= d.Since {
+		return 0, true, nil
+	}
+	known = stayed || d.AtPath
+	mayCount := func(e *Event) bool { return e.GetPath() == path && e.GetType() != api.Event_PATCH }
+	sought := &api.WriteID{Client: d.Client, Sequence: d.Sequence, OfToken: c.otherToken(d)}
+	for page, err := range c.watchPages(ctx, path, d.Since, sought) {
+		if err != nil {
+			return 0, false, ifTransient(err)
+		}
+		if page.GetApplied() {
+			return page.GetThrough(), true, nil
+		}
+		if !page.GetSearched() && slices.ContainsFunc(page.GetEvents(), mayCount) {
+			known = false
+		}
+		if page.GetThrough() >= now.Version {
+			break
+		}
+	}
+	return 0, known, nil
+}
+
+func ifTransient(err error) error {
 	if api.CodeOf(err).Transient() {
-		return false, err
+		return err
 	}
-	return same, nil
+	return nil
 }
 
 // learn takes in the answer about the change in doubt. If that is not known, the writer takes nobody's place, and may leave its own behind.
@@ -199,10 +236,7 @@ func (m *Mark) progress(open bool) progress {
 	}
 	p := progress{Open: open, Marked: u.counted, Since: m.since}
 	if u.counted == u.finish {
-		d := u.sent
-		d.Path = rawName(u.path)
-		d.Finishes = u.finish
-		p.Change = &d
+		p.Change = u.doubt()
 		p.inquiry = u.inquiry
 	}
 	return p

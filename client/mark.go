@@ -157,7 +157,7 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 		}
 	case errors.Is(err, ErrUnknown):
 		m.live = false
-		m.doubtChange(err, unsureChange{path: m.path, finish: m.finish, counted: counted})
+		m.doubtChange(err, unsureChange{path: m.path, atPath: needsFileAt(ops, m.path), finish: m.finish, counted: counted})
 	case first:
 		m.leaveLease()
 	}
@@ -183,7 +183,7 @@ func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*ap
 	if err == nil {
 		m.unclaimed = !m.finish
 	}
-	m.doubtChange(err, unsureChange{path: m.path, finish: m.finish, counted: m.unclaimed})
+	m.doubtChange(err, unsureChange{path: m.path, atPath: true, finish: m.finish, counted: m.unclaimed})
 	return outcome, err
 }
 

@@ -139,13 +139,16 @@ func (c *Client) settleProgress(ctx context.Context, p *progress) error {
 	if err != nil {
 		return api.Errorf(ErrUnknown, string(d.Path), "an earlier change of its mark may have been applied, or may yet be: %v", err)
 	}
-	if d.forgotten && p.Marked {
-		p.Marked, err = c.sameWritersSince(ctx, string(d.Path), d.Since)
+	applied := outcome.GetVersion()
+	if d.forgotten {
+		var known bool
+		applied, known, err = c.searchHistory(ctx, d)
 		if err != nil {
 			return err
 		}
+		p.Marked = p.Marked && known
 	}
-	p.learn(outcome.GetVersion())
+	p.learn(applied)
 	return nil
 }
 

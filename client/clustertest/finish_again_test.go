@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -120,7 +121,6 @@ func TestAFinishWhoseOutcomeIsForgottenIsRepeatedOnlyIfNoCountHasChanged(t *test
 }
 
 func TestAFinishThatWasLostAndForgottenFinishesAFileThatHasChanged(t *testing.T) {
-	known.Bug(t)
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
 	var s saboteur
 	c := dialWith(t, cluster, s.use)
@@ -133,6 +133,111 @@ func TestAFinishThatWasLostAndForgottenFinishesAFileThatHasChanged(t *testing.T)
 	wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrUnknown)
 	must(t)(cluster.Client().Begin().Update(path, client.Metadata{Mode: new(uint32(0o600))}).Commit(ctx))
 	forgetOutcomes(t, cluster)
+	s.answerLater(api.Code_OK)
+	must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
+	wantUnfinished(t, c, path, false)
+}
+
+// During the outage another writer marks the file, and finishes or dies, and the file is moved. The events do not say who did what.
+func TestAForgottenFinishIsFoundInTheHistory(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	admin := cluster.Client()
+	worker, err := admin.CreateToken(ctx, "worker", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true}}})
+	ok(t, err)
+	var checks []func(*testing.T)
+	for story := range 8 {
+		loseWrite, dead, resave := story&1 != 0, story&2 != 0, story&4 != 0
+		var s saboteur
+		c := dialWith(t, cluster, func(config *client.Config) {
+			config.Token = worker.Bearer()
+			s.use(config)
+		})
+		path := fmt.Sprint(strings.Repeat("/d", api.MaxClaimDepth), "/", story)
+		moved := path + " moved"
+		put(t, admin, path)
+		w, m := openWriter(t, c, path), c.NewMark()
+		ok(t, second(w.WriteAt([]byte("x"), 0)))
+		must(t)(c.Begin().Mark(m, path, false).Commit(ctx))
+		s.arm(loseWrite)
+		s.answerLater(client.ErrDenied)
+		wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrUnknown)
+
+		other := admin.NewMark()
+		must(t)(admin.Begin().Mark(other, path, false).Commit(ctx))
+		if !dead {
+			must(t)(admin.Begin().Finish(other, path, false).Commit(ctx))
+		}
+		if !resave {
+			must(t)(admin.Move(ctx, path, moved, client.MoveOptions{}))
+			path = moved
+		}
+		checks = append(checks, func(t *testing.T) {
+			if resave {
+				w.NoteProgress(false, m)
+				kept, err := w.Keep(t.TempDir(), path, client.Metadata{})
+				ok(t, errors.Join(err, w.Close()))
+				ok(t, second(admin.Resave(ctx, kept, "")))
+			} else {
+				s.answerLater(api.Code_OK)
+				must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
+			}
+			wantUnfinished(t, admin, path, dead)
+		})
+	}
+	forgetOutcomes(t, cluster)
+	for story, check := range checks {
+		t.Run(fmt.Sprint(story), check)
+	}
+}
+
+// The finish names only its claim, so it is applied where the file has gone, and the history of the old path does not show it.
+func TestAForgottenFinishThatFollowedAMoveFinishesForNoOther(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var s saboteur
+	admin := cluster.Client()
+	worker, err := admin.CreateToken(ctx, "worker", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true}}})
+	ok(t, err)
+	c := dialWith(t, cluster, func(config *client.Config) {
+		config.Token = worker.Bearer()
+		s.use(config)
+	})
+	put(t, admin, "/log")
+	dead, m := admin.NewMark(), c.NewMark()
+	must(t)(admin.Begin().Mark(dead, "/log", false).Commit(ctx))
+	dead.Abandon(ctx)
+	must(t)(c.Begin().Mark(m, "/log", false).Commit(ctx))
+	must(t)(admin.Move(ctx, "/log", "/moved", client.MoveOptions{}))
+	s.arm(false)
+	s.answerLater(client.ErrDenied)
+	wantCode(t, second(c.Begin().Finish(m, "/log", false).Commit(ctx)), client.ErrUnknown)
+	must(t)(admin.DropLeases(ctx, &client.LeaseFilter{Token: "worker"}))
+	forgetOutcomes(t, cluster)
+
+	s.answerLater(api.Code_OK)
+	must(t)(c.Begin().Finish(m, "/moved", false).Commit(ctx))
+	wantUnfinished(t, admin, "/moved", true)
+}
+
+func TestAFinishThatWasLostFinishesAFileWhoseHistoryHasGoneToo(t *testing.T) {
+	known.Bug(t)
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t), servertest.RealTick, shortMemory, func(_ int, cfg *server.NodeConfig) {
+		cfg.History = 200 * time.Millisecond
+	})
+	var s saboteur
+	admin, c, ctx := cluster.Client(), dialWith(t, cluster, s.use), within(t, time.Minute)
+	path := strings.Repeat("/d", api.MaxClaimDepth) + "/log"
+	put(t, c, path)
+	m := c.NewMark()
+	must(t)(c.Begin().Mark(m, path, false).Commit(ctx))
+	s.arm(true)
+	s.answerLater(client.ErrDenied)
+	wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrUnknown)
+	changed := must(t)(admin.Begin().Update(path, client.Metadata{Mode: new(uint32(0o600))}).Commit(ctx))
+	for !errors.Is(second(admin.At(changed).Stat(ctx, "/")), client.ErrExpired) {
+		forgetOutcomes(t, cluster)
+	}
 	s.answerLater(api.Code_OK)
 	must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
 	wantUnfinished(t, c, path, false)

@@ -12,9 +12,12 @@ If a file is kept before then, its record names the write, and `Resave` asks.
 **Tests.** `TestAFinishThatIsRepeatedDoesNotFinishForADeadWriter` and the random stories of `TestAFileCountsItsWriterOnceUnderFaults`, in `client/clustertest`.
 
 **Cost.** One more write after such an outcome, for which the client's next saves wait. If an outage lasts so long that the outcome is forgotten,
-the history is asked. If that has only patches of the file since, such as others' appends, no count has changed and the write was not applied: `TestAFinishWhoseOutcomeIsForgottenIsRepeatedOnlyIfNoCountHasChanged`.
-Otherwise the writer takes nobody's place, since the event of its own finish is like that of another's, or of a `chmod`. A whole file may then stay unfinished until `coppice finish`.
-`TestAFinishThatWasLostAndForgottenFinishesAFileThatHasChanged` shows that, and is expected to fail.
+the history is asked. The event of the writer's own finish is like that of another's, or of a `chmod`, but its commit still has the outcome. So a watch can name a write,
+and is told which commit applied it (`WatchRequest.sought`): `TestAFinishThatWasLostAndForgottenFinishesAFileThatHasChanged` and `TestAForgottenFinishIsFoundInTheHistory`.
+That it is not found proves nothing if the write named only its claim and the file has moved: `TestAForgottenFinishThatFollowedAMoveFinishesForNoOther`. A mount's saves always name the path.
+
+**What remains.** If the history has gone too, nothing records the outcome. Then, or if the token may not read the file, the writer takes nobody's place, and a whole file may stay unfinished until `coppice finish`.
+`TestAFinishThatWasLostFinishesAFileWhoseHistoryHasGoneToo` shows that, and is expected to fail.
 
 **What failed.** At first the client asked until it had an answer, and so one whose token had expired waited for ever: `TestAMarkInDoubtHoldsUpNobodyWhoseTokenIsDenied`.
 And a write's `since` could be older than the client's own last write, which then looked like a later change: `TestAFinishWhoseOutcomeIsForgottenFinishesForNoOther`.

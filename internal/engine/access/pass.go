@@ -146,8 +146,15 @@ func (p *Pass) Write(w *api.Write) (spared []string, err *api.Error) {
 			r.SkipTrash = false
 		}
 	}
-	subtle.XORBytes(w.Client, w.Client, p.mask[:])
+	p.Mask(w.Client)
 	return spared, nil
+}
+
+// Mask changes a client id of this token's into the one that the log has.
+func (p *Pass) Mask(client []byte) {
+	if p != nil {
+		subtle.XORBytes(client, client, p.mask[:])
+	}
 }
 
 // Explain gives the true reason for the refusal of a write that spared these paths.
