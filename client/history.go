@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -26,7 +27,16 @@ func (c *Client) DiffPages(ctx context.Context, from, to View, path string) iter
 			skip = yielded
 			return tree.Diff(ctx, request)
 		}
-		for page, err := range resume(ctx, c.link, open) {
+		// So it may get some pages each time, and yet no further. Timeout bounds that.
+		var stuckSince time.Time
+		stuck := func() bool {
+			if stuckSince.IsZero() {
+				stuckSince = time.Now()
+			}
+			timeout := c.link.config.Timeout
+			return timeout > 0 && time.Since(stuckSince) > timeout
+		}
+		for page, err := range resumeUnless(ctx, c.link, open, stuck) {
 			if err != nil {
 				yield(nil, err)
 				return
@@ -40,6 +50,9 @@ func (c *Client) DiffPages(ctx context.Context, from, to View, path string) iter
 			n := min(skip, len(page.Differences))
 			page.Differences, skip = page.Differences[n:], skip-n
 			yielded += len(page.Differences)
+			if len(page.Differences) > 0 {
+				stuckSince = time.Time{}
+			}
 			if !yield(page, nil) {
 				return
 			}

@@ -78,9 +78,7 @@ type failures struct {
 // wait records a failure, pauses, and reports whether to try again.
 func (f *failures) wait(ctx context.Context, s *session, code api.Code) bool {
 	again := f.session == s
-	if f.record(s, code) > shunAfter && len(s.link.known()) > 1 {
-		s.shun()
-	}
+	f.count(s, code)
 	var pause time.Duration
 	var proberDone <-chan struct{}
 	if again && code != ErrOverloaded && f.prober == nil {
@@ -108,8 +106,8 @@ func (f *failures) wait(ctx context.Context, s *session, code api.Code) bool {
 	return ctx.Err() == nil
 }
 
-// record returns for how long the session has been failing this request.
-func (f *failures) record(s *session, code api.Code) time.Duration {
+// count notes a failure, and shuns the session if it has been failing this request for too long.
+func (f *failures) count(s *session, code api.Code) {
 	now := time.Now()
 	if f.first.IsZero() {
 		f.first = now
@@ -117,7 +115,9 @@ func (f *failures) record(s *session, code api.Code) time.Duration {
 	if f.session != s || code == ErrOverloaded {
 		f.session, f.since = s, now
 	}
-	return now.Sub(f.since)
+	if now.Sub(f.since) > shunAfter && len(s.link.known()) > 1 {
+		s.shun()
+	}
 }
 
 func (f *failures) end() {

@@ -18,7 +18,13 @@ type opener[T any] func(context.Context, api.TreeClient) (grpc.ServerStreamingCl
 
 // resume yields the messages of a stream, over as many servers as it takes.
 func resume[T any](ctx context.Context, l *link, open opener[T]) iter.Seq2[*T, error] {
+	return resumeUnless(ctx, l, open, func() bool { return false })
+}
+
+// resumeUnless is resume, but asks at each break whether to give up.
+func resumeUnless[T any](ctx context.Context, l *link, open opener[T], stuck func() bool) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {
+		var breaks failures
 		for {
 			var r reception[T]
 			err := l.retry(ctx, func(attempt context.Context, s *session) *Error {
@@ -32,16 +38,18 @@ func resume[T any](ctx context.Context, l *link, open opener[T]) iter.Seq2[*T, e
 			if failure == nil {
 				return
 			}
-			if !failure.Code.Transient() || !retry.Sleep(ctx, maxFailoverBackoff) {
+			if !failure.Code.Transient() || stuck() || !retry.Sleep(ctx, maxFailoverBackoff) {
 				yield(nil, gaveUp(ctx, failure))
 				return
 			}
+			breaks.count(r.session, failure.Code) // A server may manage each first message, and nothing more.
 		}
 	}
 }
 
 // reception is a stream on one server, one message ahead of its reader.
 type reception[T any] struct {
+	session *session
 	stream  grpc.ServerStreamingClient[T]
 	message *T
 	err     error
@@ -51,6 +59,7 @@ type reception[T any] struct {
 // start waits for the first message. The attempt's context bounds only that wait.
 func (r *reception[T]) start(ctx, attempt context.Context, s *session, open opener[T]) *Error {
 	ctx, cancel := context.WithCancel(ctx)
+	r.session = s
 	done := s.attend()
 	r.stop = func() { cancel(); done() }
 	defer context.AfterFunc(attempt, cancel)()
