@@ -131,32 +131,38 @@ func (l *link) pinDelay() time.Duration {
 }
 
 func (c *Client) pinLater(version uint64) (release func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan struct{})
+	wanted, cancel := context.WithCancel(context.Background())
+	pinned, done := make(chan struct{}), make(chan struct{})
 	timer := time.AfterFunc(c.link.pinDelay(), func() {
 		defer close(done)
-		if pin := c.pinWhile(ctx, version); pin != nil {
+		if pin := c.pinWhile(wanted, version); pin != nil {
+			close(pinned)
 			select {
-			case <-ctx.Done():
+			case <-wanted.Done():
 			case <-c.link.ctx.Done():
 			}
 			pin.stop()
-			pin.lease.abandon(ctx)
+			pin.lease.abandon(wanted)
 		}
 	})
 	return sync.OnceFunc(func() {
 		cancel()
-		if !timer.Stop() {
+		timer.Stop()
+		select {
+		case <-pinned:
 			<-done
+		default:
 		}
 	})
 }
 
-// pinWhile tries for as long as a pin is wanted and might be had.
-func (c *Client) pinWhile(ctx context.Context, version uint64) *Pin {
+// pinWhile tries for as long as a pin is wanted and might be had. A try that is under way goes on, since a pin that nobody knows of cannot be dropped.
+func (c *Client) pinWhile(wanted context.Context, version uint64) *Pin {
 	for {
-		pin, err := c.Pin(ctx, version)
-		if !api.CodeOf(err).Transient() || c.link.ctx.Err() != nil || !retry.Sleep(ctx, time.Second) {
+		try, cancel := context.WithTimeout(c.link.ctx, leaseDuration)
+		pin, err := c.Pin(try, version)
+		cancel()
+		if !api.CodeOf(err).Transient() || c.link.ctx.Err() != nil || !retry.Sleep(wanted, time.Second) {
 			return pin
 		}
 	}

@@ -68,3 +68,28 @@ func TestReadFileStartsAgainIfTheNewestVersionExpires(t *testing.T) {
 		wantCode(t, err, client.ErrExpired)
 	})
 }
+
+// Otherwise a read that ends at the wrong moment would keep its version for minutes.
+func TestAPinThatIsGrantedAfterItsReadHasEndedIsDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		s.history = 2 * time.Second
+		answer := failed(client.ErrUnknown)
+		s.answer = func(_ *actor, r *api.Request) *api.Response {
+			if r.GetRead() != nil {
+				return half(10, r.GetRead())
+			}
+			return answer
+		}
+		f, err := s.dial().Open(t.Context(), "/f")
+		ok(t, err)
+		time.Sleep(time.Second)
+		ok(t, f.Close())
+		s.locked(func() { answer = applied(11) })
+		time.Sleep(time.Second)
+		writes := s.received()
+		if last := writes[len(writes)-1]; last.Ops[0].GetDropLease() == nil {
+			t.Errorf("the last write is %v", last)
+		}
+	})
+}

@@ -6,8 +6,9 @@
 
 **Fix.** A server's hello tells the length of the history, and a read pins after a quarter of that, if that is sooner. If the version goes all the same, an open file is read on at
 the newest version, provided that its stamps show that neither it nor its path has changed (`client/source.go`). A `ReadFile` of the newest version starts again, since it has handed nothing over.
+Sooner pins more often meet the end of their read, so a request for one is no longer cut off then: the pin is dropped when it has been granted.
 
-**Tests.** `client.TestAnOpenFileIsPinnedWellWithinTheHistory` and `TestReadFileStartsAgainIfTheNewestVersionExpires`. In `clustertest`, `TestAnOpenFileOutlastsAHistoryThatEndsBeforeItsPin`,
+**Tests.** `client.TestAnOpenFileIsPinnedWellWithinTheHistory`, `TestAPinThatIsGrantedAfterItsReadHasEndedIsDropped` and `TestReadFileStartsAgainIfTheNewestVersionExpires`. In `clustertest`, `TestAnOpenFileOutlastsAHistoryThatEndsBeforeItsPin`,
 `TestAnOpenFileWhoseVersionHasGoneIsReadOnlyFromTheSameFile` and `TestASessionIsToldHowLongTheHistoryIs`.
 
 **Cost.** A field in the hello, and a lookup in memory for each version on each server. With a history of under 12 s, more reads spend two writes on a pin.
