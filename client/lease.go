@@ -141,8 +141,9 @@ func (c *Client) pinLater(version uint64) (release func()) {
 			case <-wanted.Done():
 			case <-c.link.ctx.Done():
 			}
-			pin.stop()
-			pin.lease.abandon(wanted)
+			ctx, cancel := context.WithTimeout(c.link.ctx, leaseDuration)
+			defer cancel()
+			_ = pin.Release(ctx) // Otherwise it expires.
 		}
 	})
 	return sync.OnceFunc(func() {
@@ -150,8 +151,12 @@ func (c *Client) pinLater(version uint64) (release func()) {
 		timer.Stop()
 		select {
 		case <-pinned:
-			<-done
 		default:
+			return
+		}
+		select {
+		case <-done:
+		case <-time.After(dropWait): // The drop goes on by itself.
 		}
 	})
 }
