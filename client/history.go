@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -26,7 +27,16 @@ func (c *Client) DiffPages(ctx context.Context, from, to View, path string) iter
 			skip = yielded
 			return tree.Diff(ctx, request)
 		}
-		for page, err := range resume(ctx, c.link, open) {
+		// So it may get some pages each time, and yet no further. Timeout bounds that.
+		var stuckSince time.Time
+		stuck := func() bool {
+			if stuckSince.IsZero() {
+				stuckSince = time.Now()
+			}
+			timeout := c.link.config.Timeout
+			return timeout > 0 && time.Since(stuckSince) > timeout
+		}
+		for page, err := range resumeUnless(ctx, c.link, open, stuck) {
 			if err != nil {
 				yield(nil, err)
 				return
@@ -40,6 +50,9 @@ func (c *Client) DiffPages(ctx context.Context, from, to View, path string) iter
 			n := min(skip, len(page.Differences))
 			page.Differences, skip = page.Differences[n:], skip-n
 			yielded += len(page.Differences)
+			if len(page.Differences) > 0 {
+				stuckSince = time.Time{}
+			}
 			if !yield(page, nil) {
 				return
 			}
@@ -57,8 +70,12 @@ func (c *Client) Watch(ctx context.Context, path string, after uint64) iter.Seq2
 // WatchPages is Watch in batches of whole versions. A later watch can go on
 // after a batch's Through. The first batch is empty, and says where the feed starts.
 func (c *Client) WatchPages(ctx context.Context, path string, after uint64) iter.Seq2[*api.Events, error] {
+	return c.watchPages(ctx, path, after, nil)
+}
+
+func (c *Client) watchPages(ctx context.Context, path string, after uint64, sought *api.WriteID) iter.Seq2[*api.Events, error] {
 	return func(yield func(*api.Events, error) bool) {
-		request := &api.WatchRequest{Path: path, After: after}
+		request := &api.WatchRequest{Path: path, After: after, Sought: sought}
 		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[api.Events], error) {
 			return tree.Watch(ctx, request)
 		}

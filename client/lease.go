@@ -14,7 +14,7 @@ import (
 const (
 	// leaseDuration is how long a pin or write lease outlives a holder that dies or is cut off.
 	leaseDuration = 2 * time.Minute
-	// pinAfter is how long a read may last before it pins its version.
+	// pinAfter is how long a read may last before it pins its version, unless the history is very short.
 	pinAfter = 3 * time.Second
 	// dropWait bounds the wait for a drop that only saves the lease from expiring.
 	dropWait = time.Second
@@ -120,33 +120,54 @@ func (v View) Hold(ctx context.Context) (held View, release func(), err error) {
 	return v.client.At(version), v.client.pinLater(version), nil
 }
 
+// pinDelay leaves a pin most of the history in which to be committed.
+func (l *link) pinDelay() time.Duration {
+	const share = 4
+	ms := l.historyMs.Load()
+	if ms == 0 || ms/share >= uint64(pinAfter.Milliseconds()) {
+		return pinAfter
+	}
+	return time.Duration(ms) * time.Millisecond / share
+}
+
 func (c *Client) pinLater(version uint64) (release func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan struct{})
-	timer := time.AfterFunc(pinAfter, func() {
+	wanted, cancel := context.WithCancel(context.Background())
+	pinned, done := make(chan struct{}), make(chan struct{})
+	timer := time.AfterFunc(c.link.pinDelay(), func() {
 		defer close(done)
-		if pin := c.pinWhile(ctx, version); pin != nil {
+		if pin := c.pinWhile(wanted, version); pin != nil {
+			close(pinned)
 			select {
-			case <-ctx.Done():
+			case <-wanted.Done():
 			case <-c.link.ctx.Done():
 			}
-			pin.stop()
-			pin.lease.abandon(ctx)
+			ctx, cancel := context.WithTimeout(c.link.ctx, leaseDuration)
+			defer cancel()
+			_ = pin.Release(ctx) // Otherwise it expires.
 		}
 	})
 	return sync.OnceFunc(func() {
 		cancel()
-		if !timer.Stop() {
-			<-done
+		timer.Stop()
+		select {
+		case <-pinned:
+		default:
+			return
+		}
+		select {
+		case <-done:
+		case <-time.After(dropWait): // The drop goes on by itself.
 		}
 	})
 }
 
-// pinWhile tries for as long as a pin is wanted and might be had.
-func (c *Client) pinWhile(ctx context.Context, version uint64) *Pin {
+// pinWhile tries for as long as a pin is wanted and might be had. A try that is under way goes on, since a pin that nobody knows of cannot be dropped.
+func (c *Client) pinWhile(wanted context.Context, version uint64) *Pin {
 	for {
-		pin, err := c.Pin(ctx, version)
-		if !api.CodeOf(err).Transient() || c.link.ctx.Err() != nil || !retry.Sleep(ctx, time.Second) {
+		try, cancel := context.WithTimeout(c.link.ctx, leaseDuration)
+		pin, err := c.Pin(try, version)
+		cancel()
+		if !api.CodeOf(err).Transient() || c.link.ctx.Err() != nil || !retry.Sleep(wanted, time.Second) {
 			return pin
 		}
 	}
