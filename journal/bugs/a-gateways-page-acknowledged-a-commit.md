@@ -6,7 +6,7 @@ which is all that a commit, a checkpoint or a backup waits for. It also took suc
 **Cause.** The AWS SDK takes any status from 200 to 299 for success. Only [the uploads of chunks](redirected-upload-acknowledged.md) had been mended.
 
 **Fix.** Only 200, 201 or 204 with no body acknowledges a PUT. The answer to a HEAD must have an ETag or a time of modification. Anything else is a passing failure, and is sent again.
-A page that is served from a file has both, so a HEAD still takes that for an object.
+A page that is served from a file has both, so a HEAD still takes that for an object, [though not for a stop marker](a-gateways-page-was-taken-for-a-stop-marker.md).
 
 **Test.** `sockettest.TestOnlyTheStoresOwnAnswerAcknowledgesAPut` and `sockettest.TestAGatewaysPageIsNoObject`.
 

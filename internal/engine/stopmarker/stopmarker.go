@@ -41,8 +41,34 @@ const (
 	readWait = time.Second
 )
 
-// Content is what a marker holds. Only its existence counts.
+// Content is what a marker holds. One that holds anything else counts once it is listed.
 const Content = "coppice recover has replaced a register of this tree. Do not delete this object.\n"
+
+// Exists reports whether the store shows the marker with this key. It asks until it has the store's own answer.
+func Exists(ctx context.Context, store objstore.Store, key string) (bool, error) {
+	_, err := objstore.Retry(doubting{store}).Head(ctx, key)
+	if errors.Is(err, objstore.ErrMissing) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// doubting does not take a gateway's page for a marker. To a HEAD, a page that is served from
+// a file is like any object. But it has a size of its own, and it cannot pass for a listing.
+type doubting struct{ objstore.Store }
+
+func (s doubting) Head(ctx context.Context, key string) (objstore.Object, error) {
+	object, err := s.Store.Head(ctx, key)
+	if err != nil || object.Size == int64(len(Content)) {
+		return object, err
+	}
+	for listed, err := range s.List(ctx, key, "") {
+		if err != nil || listed.Key == key {
+			return listed, err
+		}
+	}
+	return objstore.Object{}, fmt.Errorf("an answer shows an object of %d bytes, which is not a marker's size, and is not listed", object.Size)
+}
 
 // ErrStopped is the answer of a server that has seen its marker.
 var ErrStopped = api.Errorf(api.Code_UNAVAILABLE, "", "this cluster has stopped for good, because 'coppice recover' was run on its bucket")
@@ -62,7 +88,7 @@ type Watcher struct {
 // NewWatcher returns a Watcher of the marker with this key.
 func NewWatcher(store objstore.Store, key string) *Watcher {
 	stopped := make(chan struct{})
-	return &Watcher{store: objstore.Retry(store), key: key, stopped: stopped, stop: sync.OnceFunc(func() { close(stopped) })}
+	return &Watcher{store: store, key: key, stopped: stopped, stop: sync.OnceFunc(func() { close(stopped) })}
 }
 
 // Run makes routine looks until it has found the marker, and then returns true, or until ctx ends.
@@ -99,11 +125,11 @@ func (w *Watcher) LastAnswer() time.Time {
 // look returns nil if the store says that there is no marker, and has never said otherwise.
 func (w *Watcher) look(ctx context.Context) error {
 	began := time.Now()
-	_, err := w.store.Head(ctx, w.key)
-	if err == nil {
+	found, err := Exists(ctx, w.store, w.key)
+	if found {
 		w.stop()
 	}
-	absent := errors.Is(err, objstore.ErrMissing)
+	absent := !found && err == nil
 
 	w.mu.Lock()
 	defer w.mu.Unlock()

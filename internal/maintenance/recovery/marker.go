@@ -22,7 +22,7 @@ func (l bucketLog) currentEra(ctx context.Context) (uint32, error) {
 	}
 	// A register runs on into the next era if it uses up its own.
 	for era := uint32((uint64(highest) + epochsAhead) / commitlog.EraEpochs); era <= maxEra; era++ {
-		marked, err := exists(ctx, l.store, l.tree.StopMarker(era))
+		marked, err := stopmarker.Exists(ctx, l.store, l.tree.StopMarker(era))
 		if err != nil || !marked {
 			return era, err
 		}
@@ -36,7 +36,7 @@ func (l bucketLog) stopEras(ctx context.Context, last uint32) (time.Duration, er
 	var hidden time.Duration
 	for era := range last + 1 {
 		key := l.tree.StopMarker(era)
-		marked, err := exists(ctx, l.store, key)
+		marked, err := stopmarker.Exists(ctx, l.store, key)
 		if err != nil {
 			return 0, err
 		}
