@@ -122,7 +122,7 @@ func (s *S3) Put(ctx context.Context, key string, data []byte) error {
 	if s.encryptionKey != "" {
 		input.SSEKMSKeyId = &s.encryptionKey
 	}
-	_, err := s.owner(key).client.PutObject(ctx, input, s3.WithAPIOptions(signPayload(digestOf(ctx, data)), requireStored))
+	_, err := s.owner(key).client.PutObject(ctx, input, s3.WithAPIOptions(signPayload(digestOf(ctx, data)), requireAnswer(acknowledgesPut)))
 	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
 		err = errSilent // The SDK would say that it was cancelled.
 	}
@@ -141,34 +141,43 @@ func signPayload(hexDigest string) func(*middleware.Stack) error {
 	}
 }
 
-// requireStored tells the store's acknowledgement of a PUT, which has no body, from a gateway's page or its promise
-// to pass the PUT on. The SDK would take any status from 200 to 299 for one.
-func requireStored(stack *middleware.Stack) error {
-	judge := middleware.DeserializeMiddlewareFunc("RequireStored",
+// requireAnswer fails a request unless the status, and the start of the body, are those of the store's acknowledgement.
+// The SDK would take any status from 200 to 299 for one, even with a gateway's page or its promise to pass the request on.
+func requireAnswer(acknowledges func(status int, start []byte) bool) func(*middleware.Stack) error {
+	judge := middleware.DeserializeMiddlewareFunc("RequireAnswer",
 		func(ctx context.Context, in middleware.DeserializeInput, next middleware.DeserializeHandler) (middleware.DeserializeOutput, middleware.Metadata, error) {
 			out, metadata, err := next.HandleDeserialize(ctx, in)
 			if reply, ok := out.RawResponse.(*smithyhttp.Response); ok && err == nil && reply.StatusCode < http.StatusMultipleChoices {
-				err = judgeStored(reply.Response)
+				err = judgeAnswer(reply.Response, acknowledges)
 			}
 			return out, metadata, err
 		})
-	return stack.Deserialize.Add(judge, middleware.After)
+	return func(stack *middleware.Stack) error { return stack.Deserialize.Add(judge, middleware.After) }
 }
 
-func judgeStored(reply *http.Response) error {
-	page, err := io.ReadAll(io.LimitReader(reply.Body, maxErrorBody))
-	reply.Body.Close()
+func judgeAnswer(reply *http.Response, acknowledges func(status int, start []byte) bool) error {
+	body := reply.Body
+	start, err := io.ReadAll(io.LimitReader(body, maxErrorBody))
+	reply.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(bytes.NewReader(start), body), body}
+	if err == nil && acknowledges(reply.StatusCode, start) {
+		return nil
+	}
+	defer body.Close()
 	if err != nil {
 		return err
 	}
-	reply.Body = io.NopCloser(bytes.NewReader(page))
-	switch reply.StatusCode {
-	case http.StatusOK, http.StatusCreated, http.StatusNoContent:
-		if len(bytes.TrimSpace(page)) == 0 {
-			return nil
-		}
-	}
-	return fmt.Errorf("the answer %s, %.60q, does not say that it is stored: %w", reply.Status, page, decodeError(reply))
+	return fmt.Errorf("the answer %s, %.60q, does not say that it is done: %w", reply.Status, start, decodeError(reply))
+}
+
+func acknowledgesPut(status int, start []byte) bool {
+	return (status == http.StatusOK || status == http.StatusCreated || status == http.StatusNoContent) && len(bytes.TrimSpace(start)) == 0
+}
+
+func acknowledgesDelete(status int, start []byte) bool {
+	return status == http.StatusOK && bytes.Contains(start, []byte("DeleteResult"))
 }
 
 // Head implements Store.
@@ -226,7 +235,7 @@ func (s *S3) deleteBatch(ctx context.Context, e *endpoint, batch []types.ObjectI
 	out, err := e.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{
 		Bucket: &s.bucket,
 		Delete: &types.Delete{Objects: batch, Quiet: new(true)},
-	})
+	}, s3.WithAPIOptions(requireAnswer(acknowledgesDelete)))
 	if err != nil {
 		return translate("delete", *batch[0].Key, err)
 	}

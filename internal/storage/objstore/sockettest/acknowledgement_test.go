@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
@@ -53,5 +54,41 @@ func TestAGatewaysPageIsNoObject(t *testing.T) {
 	store := fakestoretest.Open(t, objstore.S3Config{Endpoints: []string{gateway.URL}, Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
 	if object, err := store.Head(t.Context(), "key"); err == nil || errors.Is(err, objstore.ErrMissing) {
 		t.Errorf("the Head gave %+v and %v", object, err)
+	}
+}
+
+// A prune deletes a backup's objects once it has deleted the manifest, or the marker that lets the backup finish.
+func TestOnlyTheStoresOwnAnswerAcknowledgesADelete(t *testing.T) {
+	const (
+		prolog = `<?xml version="1.0" encoding="UTF-8"?>` + "\n"
+		root   = `<DeleteResult xmlns="http://s3.amazonaws.com/doc/2006-03-01/"`
+	)
+	long := root + ">" + strings.Repeat("<Error><Key>key</Key><Code>NoSuchKey</Code></Error>", 2000)
+	for _, answer := range []struct {
+		status  int
+		body    string
+		deleted bool
+	}{
+		{http.StatusOK, prolog + root + "/>", true},
+		{http.StatusOK, prolog + "   " + root + "></DeleteResult>", true},
+		{http.StatusOK, "<DeleteResult><Deleted><Key>key</Key></Deleted></DeleteResult>", true},
+		{http.StatusOK, long + "</DeleteResult>", true},
+		{http.StatusOK, long + "<Error><Key>key</Key><Code>InternalError</Code></Error></DeleteResult>", false},
+		{http.StatusOK, "<html><body>Down for maintenance</body></html>", false},
+		{http.StatusOK, "Please sign in", false},
+		{http.StatusOK, "<Error><Code>InternalError</Code></Error>", false},
+		{http.StatusOK, "", false},
+		{http.StatusAccepted, "", false},
+	} {
+		gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			w.WriteHeader(answer.status)
+			_, _ = io.WriteString(w, answer.body)
+		}))
+		t.Cleanup(gateway.Close)
+		store := fakestoretest.Open(t, objstore.S3Config{Endpoints: []string{gateway.URL}, Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
+		if err := store.Delete(t.Context(), "key"); (err == nil) != answer.deleted {
+			t.Errorf("%d, %.60q: the Delete gave %v", answer.status, answer.body, err)
+		}
 	}
 }
