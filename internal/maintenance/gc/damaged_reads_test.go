@@ -155,3 +155,19 @@ func TestCompactionChecksMoreBlocksThanOneTraceGathers(t *testing.T) {
 		w.readsBack(w.snapshot())
 	})
 }
+
+// A server keeps the packs that its peers send it without checking them, and on a quiet tree they stay for good.
+func TestADamagedPackInMemoryFailsNoTrace(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.litter()
+		w.age()
+		id := w.latest().Checkpoint.Root.Children.Ref().Pack
+		pack, err := w.store.Get(w.ctx, w.log.BlockStore.Layout.Pack(id), objstore.Range{})
+		w.must(err)
+		w.gc.cfg.Log.BlockStore.Keep(id, make([]byte, len(pack)))
+		if w.collect(Request{}).GetDeadPacks() == 0 {
+			t.Error("nothing was collected")
+		}
+		w.readsBack(w.snapshot())
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -78,11 +79,35 @@ type packSource struct {
 	forward *catalog.Forward // nil if the object is the pack itself
 }
 
+// recentSource yields the blocks of a pack from memory, where a peer may have left a damaged copy, and those that fail from the store.
+type recentSource struct {
+	packSource
+	stored func() (block.Source, error)
+}
+
+func (s *recentSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	value, err := s.packSource.Load(ref, decode)
+	if !errors.Is(err, api.Code_CORRUPT) {
+		return value, err
+	}
+	stored, err := s.stored()
+	if err != nil {
+		return nil, err
+	}
+	return stored.Load(ref, decode)
+}
+
 // fetchPack reads what is left of a pack, wherever that is.
 func (c *collection) fetchPack(ctx context.Context, id block.PackID) (block.Source, error) {
-	if data := c.recent(id); data != nil {
-		return &packSource{data: data}, c.pace(ctx, len(data)) // the rate bounds decoding too
+	data := c.recent(id)
+	if data == nil {
+		return c.fetchStored(ctx, id)
 	}
+	stored := sync.OnceValues(func() (block.Source, error) { return c.fetchStored(ctx, id) })
+	return &recentSource{packSource{data: data}, stored}, c.pace(ctx, len(data)) // the rate bounds decoding too
+}
+
+func (c *collection) fetchStored(ctx context.Context, id block.PackID) (block.Source, error) {
 	row, err := catalog.Forwards.Get(c.catalog, id.String())
 	if err != nil {
 		return nil, err
