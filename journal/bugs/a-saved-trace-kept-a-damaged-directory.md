@@ -9,4 +9,4 @@ as the manual says. Every later collection still failed at that block, `coppice 
 
 **Test.** `gc.TestASavedTraceDoesNotKeepADamagedDirectoryThatIsGone`.
 
-**Cost.** While the block is kept, each collection traces from the start before it fails, and the records that it saves on the way stay in the bucket until one succeeds.
+**Cost.** While the block is kept, each collection traces from the start before it fails. [Only the first saves its progress](failing-traces-filled-the-bucket.md).

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -82,5 +83,44 @@ func TestASavedTraceDoesNotKeepADamagedDirectoryThatIsGone(t *testing.T) {
 			t.Error("nothing was collected")
 		}
 		w.readsBack(w.snapshot())
+	})
+}
+
+// Each collection traces from the start until the block is gone, and only one that succeeds frees progress records.
+func TestTracesThatFailAtADamagedDirectoryDoNotFillTheBucket(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fill(20, "/a")
+		w.age()
+		w.fill(20, "/b")
+		w.age()
+		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, "/a")
+		w.must(err)
+		ref := found.Children.Ref()
+		committest.FlipBit(t, w.store, w.log.BlockStore.Layout.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
+		w.age()
+		w.gc.saveEvery = 0
+		records := 0
+		w.gc.cfg.AtPoint = func(_ context.Context, p Point) {
+			if p == AfterProgress {
+				records++
+			}
+		}
+		for try := range 3 {
+			records = 0
+			_, err = w.gc.Collect(w.ctx, Request{})
+			w.refused(err, api.Code_CORRUPT)
+			if (records > 0) != (try == 0) {
+				t.Errorf("try %d saved %d records", try, records)
+			}
+		}
+
+		w.destroy("/a")
+		w.age()
+		w.collect(Request{})
+		records = 0
+		w.collect(Request{})
+		if records == 0 {
+			t.Error("no progress is saved, though the directory is gone")
+		}
 	})
 }

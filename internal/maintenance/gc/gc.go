@@ -150,6 +150,7 @@ type Collector struct {
 	packCursor    string                // The routine sweep of packs goes on after this key.
 	chunkCursor   string                // The search for late chunks goes on after this key.
 	newestChunkMs int64                 // By this time, listings showed all the chunks that the search has met.
+	metDamage     bool                  // A trace could not read a block, and none has ended since.
 	deleted       recentKeys
 }
 

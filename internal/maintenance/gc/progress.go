@@ -25,6 +25,7 @@ var saveEvery = time.Minute
 // A trace that cannot read a block drops it too, or the frontier would lead to that block after the tree had let go of it.
 //
 // Nothing is saved to a full bucket. Old records stay until the trace has ended, and a dozen large ones would use up the reserve.
+// Nor is anything saved after a trace that could not read a block, until one has ended: each would add its records, and fail too.
 func (c *collection) trace(ctx context.Context, k *kept, sched *schedule) (*tracer, error) {
 	from := sched.from
 	t, err := c.resume(ctx, from)
@@ -41,14 +42,18 @@ func (c *collection) trace(ctx context.Context, k *kept, sched *schedule) (*trac
 	saved := c.cfg.Now()
 	err = t.run(ctx, func() error {
 		c.report.TracedBlocks, c.report.TracedBytes = t.blocks, t.bytes
-		if c.step("tracing"); c.DryRun || c.cfg.Full() || c.cfg.Now().Sub(saved) < c.saveEvery {
+		if c.step("tracing"); c.DryRun || c.cfg.Full() || c.metDamage || c.cfg.Now().Sub(saved) < c.saveEvery {
 			return nil
 		}
 		defer func() { saved = c.cfg.Now() }()
 		return c.save(ctx, t)
 	})
 	if block.Unreadable(err) {
+		c.metDamage = true
 		return nil, errors.Join(err, c.dropProgress(ctx))
+	}
+	if err == nil {
+		c.metDamage = false
 	}
 	return t, err
 }
