@@ -7,6 +7,8 @@
 **Fix.** Compaction takes a short pack whose live blocks match their hashes, and copies what is there. A backup sets such a pack aside, and counts only damaged
 blocks.
 
-**Test.** `cli.TestATreeThatFsckPassesCanBeCollectedAndBackedUp`.
+A trace still failed at a truncated pack that compaction had written, since it asked for a range that ended with the lost bytes. It now reads what is there.
+
+**Test.** `cli.TestATreeThatFsckPassesCanBeCollectedAndBackedUp` and `gc.TestACopyThatHasLostOnlyDeadDirectoriesStopsNoCollection`.
 
 **Cost.** Nothing.

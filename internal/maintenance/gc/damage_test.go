@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 func TestCollectionSparesAllUntilADamagedDirectoryIsGone(t *testing.T) {
@@ -122,5 +123,40 @@ func TestTracesThatFailAtADamagedDirectoryDoNotFillTheBucket(t *testing.T) {
 		if records == 0 {
 			t.Error("no progress is saved, though the directory is gone")
 		}
+	})
+}
+
+func TestACopyThatHasLostOnlyDeadDirectoriesStopsNoCollection(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dirs := []string{"/0", "/1", "/2", "/3", "/4", "/5", "/6", "/7"}
+		w.fill(40, dirs...)
+		w.age()
+		for _, dir := range dirs[2:] {
+			w.destroy(dir)
+		}
+		w.age()
+		w.collect(Request{})
+		w.age()
+
+		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, "/1")
+		w.must(err)
+		ref := found.Children.Ref()
+		home, offset, err := w.log.Catalog(w.ctx, w.latest()).Locate(ref)
+		w.must(err)
+		if home == ref.Pack {
+			t.Fatal("the directory was not moved")
+		}
+		key := w.log.BlockStore.Layout.Pack(home)
+		pack, err := w.store.Get(w.ctx, key, objstore.Range{})
+		w.must(err)
+		w.must(w.store.Put(w.ctx, key, pack[:offset+ref.Length-1]))
+		w.age()
+		_, err = w.gc.Collect(w.ctx, Request{})
+		w.refused(err, api.Code_CORRUPT)
+
+		w.destroy("/1")
+		w.age()
+		w.collect(Request{})
+		w.readsBack(w.snapshot())
 	})
 }

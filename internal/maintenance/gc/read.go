@@ -122,6 +122,10 @@ func (c *collection) fetchStored(ctx context.Context, id block.PackID) (block.So
 		part = objstore.Range{Offset: int64(src.start), Length: int64(f.GetTo()[last] + f.GetLength()[last] - src.start)}
 	}
 	src.data, err = c.get(ctx, id, part)
+	if errors.Is(err, objstore.ErrRange) { // The object is truncated, but what it lacks may be dead by now.
+		src.start = 0
+		src.data, err = c.get(ctx, id, objstore.Range{})
+	}
 	return src, err
 }
 
