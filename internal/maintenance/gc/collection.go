@@ -109,12 +109,13 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 		return err
 	}
 	c.step("compacting")
-	if err := c.compact(ctx, k, p.sparse); err != nil || c.DryRun {
+	compacted, err := c.compact(ctx, k, p.sparse)
+	if err != nil || c.DryRun {
 		return err
 	}
 	c.cfg.AtPoint(ctx, BeforeFinish)
 	sched.next.PackCursor = c.packCursor
-	last := changing(catalog.Schedules.Set("", sched.after(p, c.writeLease.version())))
+	last := changing(catalog.Schedules.Set("", sched.after(p, compacted, c.writeLease.version())))
 	if swept {
 		last.change = append(last.change, catalog.ChunkSweeps.Delete(""))
 	}

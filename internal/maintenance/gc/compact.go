@@ -91,31 +91,36 @@ func (m *merge) edit() (e edit) {
 	return e
 }
 
-func (c *collection) compact(ctx context.Context, k *kept, sparse []*candidate) error {
+// compact reports whether it has dealt with all the sparse packs. An old tree's take many traces,
+// so a routine collection that has spent its time on them, and has gained something, leaves the rest to the next.
+func (c *collection) compact(ctx context.Context, k *kept, sparse []*candidate) (done bool, err error) {
 	left := merges(sparse)
 	if c.DryRun {
-		return c.forward(ctx, left)
+		return true, c.forward(ctx, left)
 	}
-	for len(left) > 0 {
+	for began := c.cfg.Now(); len(left) > 0; {
+		if c.Routine && c.report.GetCompactedPacks() > 0 && c.cfg.Now().Sub(began) > c.sweepFor {
+			return false, nil
+		}
 		d, err := c.gatherDigests(ctx, k, left)
 		if err != nil {
-			return err
+			return false, err
 		}
 		left = left[len(d.merges):]
 		for ready := d.merges; len(ready) > 0; {
 			c.cfg.AtPoint(ctx, BeforeCopy)
 			copied, err := c.copySome(ctx, ready[:min(len(ready), mergesPerRound)], d)
 			if err != nil {
-				return err
+				return false, err
 			}
 			c.cfg.AtPoint(ctx, BeforeForward)
 			if err := c.forward(ctx, ready[:copied]); err != nil {
-				return err
+				return false, err
 			}
 			ready = ready[copied:]
 		}
 	}
-	return nil
+	return true, nil
 }
 
 // forward commits the merges of a round, and deletes their sources.

@@ -137,7 +137,7 @@ type Collector struct {
 	maxMarks       int
 	renewEvery     time.Duration
 	saveEvery      time.Duration
-	sweepFor       time.Duration // After so long, a routine collection leaves further windows of chunks to the next.
+	sweepFor       time.Duration // After so long, a routine collection leaves further windows of chunks, or further traces for compaction, to the next.
 
 	upkeep upkeep
 

@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
 // The tree has many times the chunks that one trace can mark, as the lab's has after some months, and one trace of it takes
@@ -142,5 +144,49 @@ func TestAnOldQuietTreeComesToRest(t *testing.T) {
 		if now := w.latest().Number; now != version {
 			t.Errorf("the idle tree made %d commits", now-version)
 		}
+	})
+}
+
+// The sparse packs have many times the blocks whose hashes one trace can gather, and each step takes longer than the time between collections.
+// It does not run in parallel, since it shrinks limits that all tests share.
+func TestALongCompactionTakesTurnsWithOtherWorkAndEnds(t *testing.T) {
+	usualDigests, usualSources := maxDigests, maxMergeSources
+	t.Cleanup(func() { maxDigests, maxMergeSources = usualDigests, usualSources })
+	maxDigests, maxMergeSources = 30, 1
+	bubble(t, options{1, checkpointEvery}, func(w *world) {
+		var sparse []string
+		for i := range 6 {
+			live := fmt.Sprint("/live/", i)
+			w.fill(20, live, fmt.Sprint("/dead/", i), fmt.Sprint("/dead/too", i))
+			w.age()
+			found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Checkpoint.Root, live+"/0")
+			w.must(err)
+			sparse = append(sparse, w.log.BlockStore.Layout.Pack(found.Body.Pack))
+		}
+		w.destroy("/dead")
+		w.age()
+		steps := 0
+		w.gc.cfg.AtPoint = func(_ context.Context, p Point) {
+			if p == BeforeCopy {
+				steps++
+				time.Sleep(history)
+			}
+		}
+		for turn := 0; slices.ContainsFunc(sparse, w.stored); turn++ {
+			steps = 0
+			w.collect(Request{Routine: true})
+			if steps != 1 || turn > 4*len(sparse) {
+				t.Fatalf("turn %d took %d steps", turn, steps)
+			}
+		}
+
+		w.running()
+		time.Sleep(30 * time.Minute)
+		version := w.latest().Number
+		time.Sleep(10 * time.Minute)
+		if now := w.latest().Number; now != version {
+			t.Errorf("the idle tree made %d commits", now-version)
+		}
+		w.readsBack(w.snapshot())
 	})
 }

@@ -132,6 +132,11 @@ func (c *collection) due(ctx context.Context, limit uint64) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	for _, g := range last.GetGenerations() {
+		if g.GetSize() > 0 && outgrown(g) { // Its compaction is unfinished.
+			return true, nil
+		}
+	}
 	_, next, err := c.nextHorizon(limit)
 	if err != nil {
 		return false, err
@@ -175,6 +180,9 @@ func (c *collection) schedule(k *kept) (*schedule, error) {
 	return sched, c.scheduleChunks(sched)
 }
 
+// outgrown reports whether enough has been written since a generation was traced for it to be due.
+func outgrown(g *catalog.Generation) bool { return 2*g.GetWrittenSince() >= g.GetSize() }
+
 // includeOlder takes in the oldest generation that is due, or that an unfinished trace began from, and all after it.
 func (s *schedule) includeOlder(b catalog.Catalog, k *kept) error {
 	written, err := writtenBetween(b, s.nursery, k.horizon.Number)
@@ -184,7 +192,7 @@ func (s *schedule) includeOlder(b catalog.Catalog, k *kept) error {
 	unfinished, err := catalog.UnfinishedTraces.Get(b, "")
 	for i, g := range s.next.GetGenerations() {
 		resumes := unfinished.Value != nil && unfinished.Value.GetFrom() == g.GetFrom()
-		if g.WrittenSince += written; resumes || 2*g.GetWrittenSince() >= g.GetSize() {
+		if g.WrittenSince += written; resumes || outgrown(g) {
 			s.from, s.next.Generations = g.GetFrom(), s.next.GetGenerations()[:i]
 			break
 		}
@@ -204,8 +212,13 @@ func (k *kept) unripe() uint64 {
 
 // after returns the row for the next collection. A generation's size includes
 // the younger one that is made with it, since a trace of the older takes in both.
-func (s *schedule) after(p *plan, version uint64) *catalog.Schedule {
-	s.next.Generations = append(s.next.Generations, &catalog.Generation{From: s.from, Size: p.remaining})
+// A generation whose compaction is unfinished is due again at once.
+func (s *schedule) after(p *plan, compacted bool, version uint64) *catalog.Schedule {
+	survivors := &catalog.Generation{From: s.from, Size: p.remaining}
+	if !compacted {
+		survivors.WrittenSince = p.remaining
+	}
+	s.next.Generations = append(s.next.Generations, survivors)
 	if s.unripe > s.from && p.unripe > 0 && p.unripe <= p.remaining/2 {
 		s.next.Generations = append(s.next.Generations, &catalog.Generation{From: s.unripe, Size: p.unripe})
 	}
