@@ -135,7 +135,7 @@ credentials of both stores. --store is by default where the servers have it.
 
 Collection is off until the command has read the tree and copied what is new. It
 resumes within a few minutes if the command dies. A place takes the backups of
-one tree only.
+one tree only, so a tree that was restored needs a new one.
 
 If the tree is damaged, the command names the damage, backs up all the rest, and
 exits with code 10. Such a backup does not count towards 'prune --keep'.`,
@@ -297,6 +297,7 @@ func backupRestoreCommand(places *backupFlags) *cobra.Command {
 		Long: `Copy a backup into --store, an empty place, and give its tree to running servers
 that have none. They need that --store, and the keys of the old cluster. If the
 command is cut short, run it again. Collection is off until 'coppice gc --resume'.
+The new cluster needs a new place for its own backups.
 
 It refuses a place that holds a tree, backups, or part of another backup.`,
 		Example: "  coppice backup restore s3://vault/tree --store s3://new/tree --keys keys --peers a:7300,b:7300,c:7300",

@@ -51,15 +51,18 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 		return nil, err
 	}
 	log := openLog(ctx, c.from, root.Tree)
-	state, closing, uploads, err := closedState(ctx, log, root.Head)
+	state, closing, err := closedState(ctx, log, root.Head)
 	if err != nil {
 		return nil, fmt.Errorf("loading version %d: %w", root.Head.Number, err)
 	}
-	source := withObject{c.from, root.Tree.Pack(state.Head.Pack()), closing}
+	source := withObject{c.from, root.Tree.Pack(state.Head.Pack()), closing.object}
 	m := &Manifest{
 		ID:   fmt.Sprintf("%s-%08x", time.UnixMilli(state.TimeMs).UTC().Format("20060102T150405.000Z"), uint32(state.Head.Epoch.Nonce)),
 		Root: commitlog.Root{Tree: root.Tree, Epoch: state.Head.Epoch, Head: state.Head}.Encode(),
-		Tree: root.Tree, Version: root.Head.Number, TimeMs: state.TimeMs, Uploads: uploads,
+		Tree: root.Tree, Version: root.Head.Number, TimeMs: state.TimeMs, Uploads: closing.uploads, RestoredFrom: closing.restoredFrom,
+	}
+	if err := c.wantOwnBackups(ctx, m); err != nil {
+		return nil, err
 	}
 	if err := c.begin(ctx, m); err != nil {
 		return nil, err
@@ -156,16 +159,26 @@ func load(ctx context.Context, log commitlog.Log, head commitlog.ID) (*commitlog
 	}
 }
 
-// closedState returns the state after a backup's own commit, which follows head, the object of that commit,
-// and the numbers of the write leases that it ends.
-func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (_ *commitlog.State, closing []byte, uploads []uint64, _ error) {
+// closingCommit is a backup's own commit, and what that hides of the tree.
+type closingCommit struct {
+	object       []byte
+	uploads      []uint64 // These are the numbers of the write leases that it ends.
+	restoredFrom uint64   // This is the tree's own catalog.RestoredFromKey, which it replaces.
+}
+
+// closedState returns the state after a backup's own commit, which follows head.
+func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (*commitlog.State, *closingCommit, error) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	state, err := load(ctx, log, head)
 	if err != nil {
-		return nil, nil, nil, err
+		return nil, nil, err
 	}
 	log.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
+	from, err := catalog.Settings.Get(log.Catalog(ctx, state), catalog.RestoredFromKey)
+	if err != nil {
+		return nil, nil, err
+	}
 	c := &commitlog.Commit{
 		ID: commitlog.ID{Number: head.Number + 1, Epoch: head.Epoch.Next()}, Parent: head, EpochStart: head.Number + 1,
 		TimeMs: state.TimeMs, Checkpoint: state.Checkpoint,
@@ -177,9 +190,10 @@ func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (_ *
 		catalog.Settings.Set(catalog.RestoredFromKey, &catalog.Setting{Value: c.Epoch.Nonce}),
 		catalog.Backups.Delete(""),
 	}
+	var uploads []uint64
 	for lease, err := range catalog.Leases.Scan(log.Catalog(ctx, state), "") {
 		if err != nil {
-			return nil, nil, nil, err
+			return nil, nil, err
 		}
 		c.Rows = append(c.Rows, catalog.EndLease(lease)...)
 		if lease.Value.GetPinned() == 0 {
@@ -188,7 +202,7 @@ func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (_ *
 	}
 	canonical := c.Seal(0)
 	state, err = log.Advance(ctx, state, []*commitlog.Commit{c})
-	return state, commitlog.PackCommit(c.Hash, canonical), slices.Compact(uploads), err
+	return state, &closingCommit{commitlog.PackCommit(c.Hash, canonical), slices.Compact(uploads), from.Value.GetValue()}, err
 }
 
 // withObject is a store in which Get finds one more object, always whole.

@@ -40,6 +40,21 @@ type Manifest struct {
 	Damaged uint64 `json:"damaged,omitempty"`
 	// Uploads has the numbers of the write leases that were live at the version, in order.
 	Uploads []uint64 `json:"uploads,omitempty"`
+	// RestoredFrom is the tree's catalog.RestoredFromKey. A restored tree keeps its ID, so only this tells it from the original.
+	RestoredFrom uint64 `json:"restored_from,omitempty"`
+}
+
+// sameTree reports whether two backups are of one tree, and not of two that a restore has parted.
+func (m *Manifest) sameTree(other *Manifest) bool {
+	return m.Tree == other.Tree && m.RestoredFrom == other.RestoredFrom
+}
+
+// treeName names the tree of a backup in an error.
+func (m *Manifest) treeName() string {
+	if m.RestoredFrom == 0 {
+		return string(m.Tree)
+	}
+	return fmt.Sprintf("%s (restored from the backup whose ID ends in %08x)", m.Tree, uint32(m.RestoredFrom))
 }
 
 // putJSON stores a value, followed by the hash of its encoding.

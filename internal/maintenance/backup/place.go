@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -59,6 +60,21 @@ func (c *Copier) claimForBackups(ctx context.Context, tree block.Layout) error {
 		return api.Errorf(api.Code_EXISTS, "", "that place belongs to tree %s, and this is tree %s: choose another place", treeOf(key), tree)
 	}
 	return put(ctx, c.to, backupsMarker, []byte("Backups of a Coppice tree are stored here.\n"))
+}
+
+// wantOwnBackups refuses a place whose backups are of the tree that this one was restored from, or of a restored copy of it.
+// A prune would count the backups of both, and a restore would take whichever is newest.
+func (c *Copier) wantOwnBackups(ctx context.Context, m *Manifest) error {
+	all, err := List(ctx, c.to)
+	if err != nil && !errors.Is(err, api.Code_CORRUPT) {
+		return err
+	}
+	for _, other := range all {
+		if !m.sameTree(other) {
+			return api.Errorf(api.Code_EXISTS, "", "that place belongs to tree %s, and this is tree %s: choose another place", other.treeName(), m.treeName())
+		}
+	}
+	return nil
 }
 
 // claimForRestore marks the destination as that of one backup, if it is empty but for an earlier try at the same restore.

@@ -58,8 +58,9 @@ func pruneSettled(ctx context.Context, store objstore.Store, o PruneOptions) (*P
 		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no finished backup is listed there")
 	}
 	tree := all[0].Tree
-	if i := slices.IndexFunc(all, func(m *Manifest) bool { return m.Tree != tree }); i >= 0 {
-		return nil, api.Errorf(api.Code_CONFLICT, "", "that place has backups of two trees, %s and %s, so nothing was deleted: give each a place of its own", tree, all[i].Tree)
+	if i := slices.IndexFunc(all, func(m *Manifest) bool { return !m.sameTree(all[0]) }); i >= 0 {
+		return nil, api.Errorf(api.Code_CONFLICT, "", "that place has backups of two trees, %s and %s, so nothing was deleted: give each a place of its own",
+			all[0].treeName(), all[i].treeName())
 	}
 	p := &pruner{
 		store: store, dryRun: o.DryRun, all: all, kept: all[firstKept(all, max(1, o.Keep)):], seed: maphash.MakeSeed(),
