@@ -326,7 +326,8 @@ func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (
 	r := removal{items: map[string]*TrashItem{}, late: map[string]*TrashItem{}}
 	var oldest *TrashItem
 	others := removedByOthers{}
-	alone := false // Only the newest item comes back.
+	overtaken := map[string]*TrashItem{} // These were saved to the trash. Two listings may show one, so they are keyed by id.
+	alone := false                       // Only the newest item comes back.
 	// Each listing looks back one pause from the oldest item so far, so none reads the rest of the trash.
 	for more := true; more; {
 		more = false
@@ -348,7 +349,11 @@ func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (
 				return r, nil
 			}
 			if !whole && !alone && savedToTrash(item) && r.late[item.Path] == nil && belongs(item, r.items) {
-				r.late[item.Path] = item
+				if others.overtake(item) {
+					overtaken[item.Id] = item
+				} else {
+					r.late[item.Path] = item
+				}
 			}
 			if !whole && item.Replaced {
 				r.replaced = cmp.Or(r.replaced, item)
@@ -375,6 +380,7 @@ func (c *Client) lastRemoval(ctx context.Context, dir string, since time.Time) (
 			}
 		}
 	}
+	r.earlier = slices.AppendSeq(r.earlier, maps.Values(overtaken))
 	return r, nil
 }
 

@@ -3,6 +3,7 @@ package clustertest
 import (
 	"testing"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -41,6 +42,33 @@ func TestARestoreByPathBringsBackNoDraftOfWhatAnotherTokenRemoved(t *testing.T) 
 		}
 	}
 	if done.Items != 1 || len(done.Left) != len(results) {
+		t.Errorf("%d items came back, and %d were named as left", done.Items, len(done.Left))
+	}
+}
+
+// The draft was saved to the trash by its writer, whose file had been removed while it was open.
+func TestARestoreByPathBringsBackNoSavedDraftOfWhatAnotherTokenRemoved(t *testing.T) {
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	admin := cluster.Client()
+	credential, err := admin.CreateToken(ctx, "job", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
+	ok(t, err)
+	job := dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
+	must(t)(job.Mkdir(ctx, "/run", client.MkdirOptions{}))
+	draft := &api.Patch{Path: "/run/calls", ToTrash: true, Edits: []*api.Edit{{Append: true, Content: &api.Edit_Data{Data: []byte("a draft")}}}}
+	must(t)(job.Begin().Patch(draft).Commit(ctx))
+	must(t)(job.Put(ctx, "/run/calls", []byte("months of work"), client.PutOptions{}))
+	must(t)(admin.Remove(ctx, "/run/calls", client.RemoveOptions{}))
+	for _, scratch := range []string{"/run/a", "/run/b"} {
+		must(t)(job.Put(ctx, scratch, nil, client.PutOptions{}))
+		must(t)(job.Remove(ctx, scratch, client.RemoveOptions{}))
+	}
+
+	done, err := admin.RestorePath(ctx, "/run", client.RestoreOptions{})
+	ok(t, err)
+	if data, _, err := admin.ReadFile(ctx, "/run/calls"); !client.Absent(err) {
+		t.Errorf("/run/calls has %q (%v)", data, err)
+	}
+	if done.Items != 2 || len(done.Left) != 1 {
 		t.Errorf("%d items came back, and %d were named as left", done.Items, len(done.Left))
 	}
 }

@@ -10,3 +10,5 @@
 **Test.** `TestARestoreByPathBringsBackNoDraftOfWhatAnotherTokenRemoved`, in `client/clustertest`.
 
 **Cost.** Such an item stays even if the other's has no file of the same name. `--since` takes every token's items.
+
+**Review.** A draft that its writer had saved straight to the trash still came back in that way. It now stays too, and is named: `TestARestoreByPathBringsBackNoSavedDraftOfWhatAnotherTokenRemoved`.
