@@ -2,17 +2,19 @@ package ingest
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 const (
 	// top, put after a prefix, makes a key that follows those with that prefix, and that a store accepts.
 	top = string(utf8.MaxRune)
-	// end follows every key. It is never sent to the store.
+	// end follows every key that an import takes. It is never sent to the store.
 	end = "\xff"
 
 	// A piece has as many keys as keep it within maxOps operations, up to maxPiece.
@@ -44,10 +46,30 @@ func outside(spans []span) (others []span) {
 	return others
 }
 
+// list lists the import's keys that follow after. It fails at one that is out of order or beyond end, since spans and pieces would lose or misplace that.
+func (j *job) list(ctx context.Context, after string) iter.Seq2[objstore.Object, error] {
+	return func(yield func(objstore.Object, error) bool) {
+		last := after
+		for o, err := range j.List(ctx, j.req.GetPrefix(), after) {
+			switch {
+			case err != nil:
+			case o.Key <= last:
+				err = api.Errorf(api.Code_INVALID, "", "the store lists %q after %q, and an import needs its keys in order", o.Key, last)
+			case o.Key >= end:
+				err = api.Errorf(api.Code_INVALID, "", "the store lists %q, and an import cannot take a key that starts with that byte", o.Key)
+			}
+			if !yield(o, err) || err != nil {
+				return
+			}
+			last = o.Key
+		}
+	}
+}
+
 // work lists a span and takes it, piece by piece.
 func (j *job) work(ctx context.Context, s span, size int) (err error) {
 	var listed []objstore.Object
-	for o, err := range j.List(ctx, j.req.GetPrefix(), s.after) {
+	for o, err := range j.list(ctx, s.after) {
 		if err != nil {
 			return err
 		}
@@ -168,7 +190,7 @@ func (j *job) takeSlot() bool {
 
 // firstAfter returns the first of the import's keys that follows after.
 func (j *job) firstAfter(ctx context.Context, after string) (key string, found bool, err error) {
-	for o, err := range j.List(ctx, j.req.GetPrefix(), after) {
+	for o, err := range j.list(ctx, after) {
 		return o.Key, err == nil, err
 	}
 	return "", false, nil
