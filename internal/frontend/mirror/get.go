@@ -15,6 +15,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/durable"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 	largeGet     = 1 << 20 // bytes, beyond which a file counts against parallelLarge
 )
 
-// Getter copies out of the tree. A local file appears whole or not at all.
+// Getter copies out of the tree. A local file appears whole or not at all, even after a power cut.
 type Getter struct {
 	View     client.View
 	Progress *Progress
@@ -67,18 +68,19 @@ func (g Getter) File(ctx context.Context, from, local string) error {
 // overwrite copies into what is there.
 func (g Getter) overwrite(f *client.File, local string) error {
 	out, err := os.OpenFile(local, os.O_WRONLY, 0)
-	if err == nil {
-		err = g.copy(f, out)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		g.Progress.done(1, f.Info().Version)
+	if err := errors.Join(g.copy(f, out), out.Close()); err != nil {
+		return err
 	}
-	return err
+	g.Progress.done(1, f.Info().Version)
+	return nil
 }
 
 func (g Getter) copy(f *client.File, out *os.File) error {
 	_, err := f.WriteTo(io.MultiWriter(out, g.Progress))
-	return errors.Join(err, out.Close())
+	return err
 }
 
 func (g Getter) save(f *client.File, root *os.Root, name string) error {
@@ -87,7 +89,11 @@ func (g Getter) save(f *client.File, root *os.Root, name string) error {
 		if err != nil {
 			return err
 		}
-		if err := g.copy(f, out); err != nil {
+		err = g.copy(f, out)
+		if err == nil {
+			err = durable.Sync(out) // A power cut could otherwise leave the name with a part of the file.
+		}
+		if err := errors.Join(err, out.Close()); err != nil {
 			return err
 		}
 		return root.Chtimes(temporary, f.Info().ModTime(), f.Info().ModTime())
