@@ -253,13 +253,16 @@ func inspectMember(ctx context.Context, dial register.Dial, address string) (*pe
 // Its caller should first look closer, with recovery.CheckCopy.
 // It waits out an election, or a register that is slow to answer, until ctx ends.
 func Relocate(ctx context.Context, reg register.Register, store objstore.Store, to commitlog.Location) error {
-	var doubt error // Once a swap's outcome is unknown, the lack of a quorum no longer means that nothing happened.
+	var doubt error // Once a swap's outcome is unknown, no later failure means that nothing happened.
 	for {
 		err := relocate(ctx, reg, store, to)
-		if errors.Is(err, register.ErrUnknown) {
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(err, register.ErrUnknown):
 			doubt = err
-		} else if !errors.Is(err, register.ErrUnavailable) {
-			return err
+		case !errors.Is(err, register.ErrUnavailable):
+			return cmp.Or(doubt, err)
 		}
 		if !retry.Sleep(ctx, 100*time.Millisecond) {
 			return cmp.Or(doubt, err)
