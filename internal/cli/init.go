@@ -71,6 +71,9 @@ func makeTree(ctx context.Context, p *printer, flags keyFlags, members []string,
 	if errors.Is(err, register.ErrExists) {
 		return api.Errorf(api.Code_EXISTS, "", "these servers already have a tree")
 	}
+	if errors.Is(err, register.ErrUnknown) {
+		return hintedError{midway(err), "run it again: that finishes the tree, and may then say that the servers have one"}
+	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		return hintedError{err, "the servers must be running, with the same --keys as this command"}
 	}

@@ -15,6 +15,7 @@ import (
 //
 // Init may be repeated: it finishes what an earlier call began, and succeeds
 // if the register has these members and this value. Otherwise it is ErrExists.
+// If ctx ends first, the error is ErrUnknown.
 func Init(ctx context.Context, dial Dial, addresses []string, value []byte) error {
 	if err := checkStart(addresses, &pb.State{Value: value}); err != nil {
 		return err
@@ -48,7 +49,7 @@ func Init(ctx context.Context, dial Dial, addresses []string, value []byte) erro
 			return nil
 		}
 		if !p.clock.sleep(ctx, 1) {
-			return fmt.Errorf("register: init is unfinished, and may be repeated (%s): %w", explain(r, err), ctx.Err())
+			return fmt.Errorf("%w: init is unfinished, and may be repeated (%s): %w", ErrUnknown, explain(r, err), ctx.Err())
 		}
 	}
 }
