@@ -193,6 +193,8 @@ func perform(q syscallRequest, a *syscallReply) error {
 		return unix.Flock(q.FD, q.Flags)
 	case "fcntl":
 		return unix.FcntlFlock(uintptr(q.FD), unix.F_SETLKW, &unix.Flock_t{Type: int16(q.Flags)})
+	case "lock-until-signal":
+		return lockUntilSignal(q)
 	case "stat":
 		var st unix.Stat_t
 		err := unix.Stat(q.Path, &st)
