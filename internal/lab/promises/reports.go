@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -130,7 +131,13 @@ func (l *ledger) restoreExcept(name string, place []string, lost map[string]erro
 	c := next.dial()
 	defer c.Close()
 	parallel(slices.Collect(maps.Keys(l.files)), 32, func(path string) {
-		data, _, err := c.ReadFile(l.ctx, path)
+		patience := 5 * time.Minute
+		if lost[path] != nil {
+			patience = 10 * time.Second // A chunk that was left out may only be hidden, so its reader waits.
+		}
+		ctx, cancel := context.WithTimeout(l.ctx, patience)
+		defer cancel()
+		data, _, err := c.ReadFile(ctx, path)
 		l.operations.Add(1)
 		switch {
 		case err == nil && !bytes.Equal(data, blob(l.files[path])):
