@@ -263,3 +263,29 @@ Somebody else who wrote none of the code ran these, once each, on 496beec. No ch
 
 Staged servers tried the fix for two cut-off servers in 15 arrangements, 20 times each, with up to six bad servers of seven. Without it some client was held in all but one; with it, in three.
 Those three are [a bug that it leaves](bugs/three-cut-off-servers-keep-a-client-from-a-spared-one.md).
+
+### Every scenario, and four more
+
+All are of the system as it was at 2814bee. An author of the code made the first run. Somebody who wrote none of it made the others, once each and four scenarios at a time, at a load average of up to about 80,
+and added `signals`, `failed-saves`, `damaged-backup` and `imports`. No existing check was changed.
+
+| harness | seed | scenarios | operations | faults | result |
+|---|---|---|---|---|---|
+| original, with `RACE=1` | 7901 | the 13 standard ones | not kept | not kept | passed |
+| original | 8101 | the 13 standard ones | 875,082 | 91 | passed |
+| extended | 8103 | the four new ones | 34,062 | 24 | **Failed**: P34 4 times in `signals`, which is [a bug](bugs/a-signal-does-not-end-a-wait-begun-in-an-outage.md). |
+| extended | 8102 | the 33 others that are not standard | 1,586,392 | 160 | **Failed**, with no hole: P47 once each in `zombies` and `one-link`, which is [a bug](bugs/a-replaced-file-stays-unfinished-in-the-trash.md). P42 twice for one file in `full-spool`, which is [another](bugs/resave-takes-the-mounts-empty-file-for-anothers.md). |
+| extended | 8102 | the 13 standard ones, and `damaged-backup`, which now waits only 10 s for a file that is known to be lost | 896,841 | 94 | **Failed**: P47 once each in `calm` and `stalls`, in the same way. |
+
+As controls, the new scenarios ran twice with seed 8104, against a copy with four deliberate bugs each time. Each run was stopped once they had shown.
+
+| deliberate bug | caught as |
+|---|---|
+| A signal takes 8 s to end a wait; an ended wait stays in the queue | P34, by one check each |
+| A mount reports a failed save only once; nobody reports that it has been saved | P42; P74 |
+| A backup does not count damage; it copies a flawed pack under its own key | P68; P68 twice, for the copy and for the next backup's restore |
+| An import that is cut off exits 7; one that goes on skips some keys | P4; P1 |
+
+Not seen to fail: the new scenarios' checks for two holders, for what `status` shows another token, for wrong bytes in a restore, and for an import's totals and earlier writes.
+Still not checked: a fatal signal in a wait for a lock, the bytes of files that were imported under faults, a commit of an unknown format, greed at `coppice-s3` or with the default limits,
+a full disk that is not a tmpfs, and a cut of a machine's power.
