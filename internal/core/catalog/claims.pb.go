@@ -162,7 +162,7 @@ type Claim struct {
 	Node          string                 `protobuf:"bytes,2,opt,name=node" json:"node,omitempty"` // of its file
 	Held          []*api.LockRange       `protobuf:"bytes,3,rep,name=held" json:"held,omitempty"`
 	Wanted        []*api.LockRange       `protobuf:"bytes,4,rep,name=wanted" json:"wanted,omitempty"` // to take the place of held, while the owner waits
-	Ticket        string                 `protobuf:"bytes,5,opt,name=ticket" json:"ticket,omitempty"` // its place in the queue, while it waits
+	Ticket        string                 `protobuf:"bytes,5,opt,name=ticket" json:"ticket,omitempty"` // its place in the queue, while it waits; of a mark, when it was set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -35,7 +35,7 @@ func (e Editor) Mark(lease *api.Lease, op *api.Mark) error {
 	if err := e.count(leaseOf(key), node, +1); err != nil {
 		return err
 	}
-	return e.rewrite(key, nil, &catalog.Claim{Kind: catalog.Claim_MARK, Node: node})
+	return e.rewrite(key, nil, &catalog.Claim{Kind: catalog.Claim_MARK, Node: node, Ticket: e.NewKey()})
 }
 
 // Unmark removes a mark, and returns where its file is. That is empty if there
@@ -74,10 +74,34 @@ func LiveMarks(b catalog.Catalog, path string) (uint64, error) {
 	return uint64(node.GetClaims()), err
 }
 
-// MarkedSince reports whether the file at a path has had some mark without a break since a version.
-func MarkedSince(b catalog.Catalog, path string, version uint64) (bool, error) {
+// MarksSince returns how many of a lease's marks on the file at a path were on that file in a version already.
+func MarksSince(b catalog.Catalog, path string, lease *api.Lease, version uint64) (count uint64, err error) {
+	marks, err := ownMarks(b, path, lease)
+	for _, c := range marks {
+		if set := c.Value.GetTicket(); set != "" && set < catalog.ChangeKey(version+1, 0) {
+			count++
+		}
+	}
+	return count, err
+}
+
+// ownMarks returns the marks that a lease has on the file at a path.
+func ownMarks(b catalog.Catalog, path string, lease *api.Lease) (marks []claim, err error) {
 	node, err := Marks.Find(b, path)
-	return node != "" && node < catalog.ChangeKey(version+1, 0), err
+	if err != nil || node == "" {
+		return nil, err
+	}
+	own := LeaseKey(lease)
+	for c, err := range inRoleFrom(b, node, catalog.Claim_MARK, shared, " "+own+"/") {
+		if err != nil {
+			return nil, err
+		}
+		if leaseOf(c.Key) != own {
+			break
+		}
+		marks = append(marks, c)
+	}
+	return marks, nil
 }
 
 // Writer returns one of those who have marked the file at a path, or nil.

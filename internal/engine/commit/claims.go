@@ -111,7 +111,7 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	if err != nil {
 		return err
 	}
-	ownPast, err := tx.writersIfOwnPast(index, op.GetCopy())
+	counted, err := tx.marksInSource(index, op.GetCopy())
 	if err != nil {
 		return err
 	}
@@ -134,7 +134,7 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 		return err
 	}
 	if wasFile && isFile && busy == nil {
-		return tx.countLiveMarks(d.path, ownPast)
+		return tx.countLiveMarks(d.path, counted)
 	}
 	return tx.claims().Detach(claims.Marks, d.path)
 }
@@ -279,8 +279,9 @@ func (tx transaction) finish(op *api.Mark) error {
 	return tx.setWriters(path, max(file.Writers(), 1)-1)
 }
 
-// writersIfOwnPast returns a file's count of writers if op puts back that very file as it was at some time under its marks, and otherwise 0.
-func (tx transaction) writersIfOwnPast(index int, op *api.Copy) (uint64, error) {
+// marksInSource returns how many of the sender's marks on the file that op replaces are among the writers of op's source.
+// That can be told only if the source is that very file, now or in a version since it was put at its path.
+func (tx transaction) marksInSource(index int, op *api.Copy) (uint64, error) {
 	if op == nil || op.GetFrom() != op.GetTo() {
 		return 0, nil
 	}
@@ -288,8 +289,8 @@ func (tx transaction) writersIfOwnPast(index int, op *api.Copy) (uint64, error) 
 	if op.GetAt().GetWhich() != nil {
 		version = tx.startOf(index).GetVersion()
 	}
-	marked, err := claims.MarkedSince(tx.draft.Catalog(), op.GetTo(), version)
-	if err != nil || !marked {
+	marks, err := claims.MarksSince(tx.draft.Catalog(), op.GetTo(), tx.GetWrite().GetFence().GetLease(), version)
+	if err != nil || marks == 0 {
 		return 0, err
 	}
 	r, root := tx.draft.Tree.View()
@@ -297,12 +298,12 @@ func (tx transaction) writersIfOwnPast(index int, op *api.Copy) (uint64, error) 
 	if err != nil || file.PathAttached > version {
 		return 0, err
 	}
-	return file.Writers(), nil
+	return marks, nil
 }
 
-// countLiveMarks has a file that has just been rewritten count its live marks, if it has any. A copy still counts
-// the writers of its source, or a part would pass for the whole. Those of its own past include the live ones.
-func (tx transaction) countLiveMarks(path string, ownPast uint64) error {
+// countLiveMarks has a file that has just been rewritten count its live marks, of which it has counted some already.
+// A copy still counts the writers of its source, or a part would pass for the whole.
+func (tx transaction) countLiveMarks(path string, counted uint64) error {
 	live, err := claims.LiveMarks(tx.draft.Catalog(), path)
 	if err != nil || live == 0 {
 		return err
@@ -311,10 +312,7 @@ func (tx transaction) countLiveMarks(path string, ownPast uint64) error {
 	if err != nil {
 		return err
 	}
-	if ownPast > 0 {
-		return tx.setWriters(path, max(ownPast, file.Writers()))
-	}
-	return tx.setWriters(path, live+file.Writers())
+	return tx.setWriters(path, file.Writers()+live-counted)
 }
 
 func (tx transaction) setWriters(path string, writers uint64) error {
