@@ -28,7 +28,11 @@ func (e Editor) Mark(lease *api.Lease, op *api.Mark) error {
 	if _, err := e.Unmark(lease, op.GetClaim()); err != nil {
 		return err
 	}
-	node, err := e.ensure(Marks, op.GetPath())
+	return e.addMark(key, op.GetPath())
+}
+
+func (e Editor) addMark(key, path string) error {
+	node, err := e.ensure(Marks, path)
 	if err != nil {
 		return err
 	}
@@ -83,6 +87,26 @@ func MarksSince(b catalog.Catalog, path string, lease *api.Lease, version uint64
 		}
 	}
 	return count, err
+}
+
+// KeepOwnMarks cuts loose the marks of the file at a path, but for those of one lease.
+func (e Editor) KeepOwnMarks(lease *api.Lease, path string) error {
+	marks, err := ownMarks(e.Catalog(), path, lease)
+	if err != nil {
+		return err
+	}
+	if err := e.Detach(Marks, path); err != nil {
+		return err
+	}
+	for _, c := range marks {
+		if err := e.remove(c); err != nil {
+			return err
+		}
+		if err := e.addMark(c.Key, path); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ownMarks returns the marks that a lease has on the file at a path.

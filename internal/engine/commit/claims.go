@@ -100,7 +100,8 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 // is how a file is rewritten, and a shell rewrites a lock file each time that it opens one with ">".
 // A Copy over a directory, which is how that is restored, rewrites each file that both directories have, as far as locks go.
 func (tx transaction) displace(index int, op *api.Op, d displacement) error {
-	busy := claims.CheckNoWriters(tx.draft.Catalog(), d.path, tx.GetWrite().GetFence().GetLease())
+	lease := tx.GetWrite().GetFence().GetLease()
+	busy := claims.CheckNoWriters(tx.draft.Catalog(), d.path, lease)
 	if busy != nil && !errors.Is(busy, api.Code_BUSY) {
 		return busy
 	}
@@ -133,10 +134,15 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	if err != nil {
 		return err
 	}
-	if wasFile && isFile && busy == nil {
-		return tx.countLiveMarks(d.path, counted)
+	if !wasFile || !isFile {
+		return tx.claims().Detach(claims.Marks, d.path)
 	}
-	return tx.claims().Detach(claims.Marks, d.path)
+	if busy != nil {
+		if err := tx.claims().KeepOwnMarks(lease, d.path); err != nil {
+			return err
+		}
+	}
+	return tx.countLiveMarks(d.path, counted)
 }
 
 // moveClaims has claims follow a move, and cuts loose those of what it has replaced.

@@ -20,7 +20,7 @@ func (c *claimant) putBack(v *commitlog.State, from, to string) api.Code {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	op := optest.Parse(fmt.Sprintf("cp %s %s -replace", from, to))
+	op := optest.Parse(fmt.Sprintf("cp %s %s -replace -force", from, to))
 	op.GetCopy().At = &api.At{Which: &api.At_Number{Number: v.Number}}
 	w := WriteOf(op)
 	w.Fence = c.fence
@@ -43,6 +43,25 @@ func TestARestoreOfAnothersPartIsNotMadeWholeByAMarkThatOverlapped(t *testing.T)
 		}
 		second.want(api.Code_OK, mark(&api.Mark{Finish: true}))
 		wantUnfinished(t, n, "/f", true)
+	})
+}
+
+func TestAForcedRewriteKeepsItsSendersMark(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("put /f")
+		first, second := newClaimant(t, n, "one", 60), newClaimant(t, n, "two", 60)
+		first.want(api.Code_OK, mark(&api.Mark{Path: "/f"}))
+		second.want(api.Code_OK, mark(&api.Mark{Path: "/f"}))
+		second.want(api.Code_OK, optest.Parse("put /f half -replace -force"))
+		first.want(api.Code_OK, mark(&api.Mark{Finish: true}))
+		wantUnfinished(t, n, "/f", true)
+		first.want(api.Code_BUSY, optest.Parse("rm /f"))
+		second.want(api.Code_OK, mark(&api.Mark{Finish: true}))
+		wantUnfinished(t, n, "/f", false)
+		first.end()
+		second.end()
+		wantNoClaims(t, n)
 	})
 }
 
@@ -77,7 +96,7 @@ func followWriters(t *testing.T, n *Node, seed uint64) {
 		i := rng.IntN(len(paths))
 		path, other, sender := paths[i], paths[1-i], clients[rng.IntN(len(clients))]
 		file := files[path]
-		busy := slices.ContainsFunc(file.live, func(writer int) bool { return owners[writer] != sender })
+		own := slices.DeleteFunc(slices.Clone(file.live), func(writer int) bool { return owners[writer] != sender })
 		switch choice := rng.IntN(20); {
 		case choice < 5 && len(file.live) < 3:
 			resume := rng.IntN(3) == 0
@@ -98,11 +117,9 @@ func followWriters(t *testing.T, n *Node, seed uint64) {
 			sender.want(api.Code_OK, optest.Ops("mv %s /aside; mv %s %[1]s; mv /aside %[2]s", path, other)...)
 			file, files[other] = files[other], modelFile{step, file.live, file.dead}
 			file.attached = step
-		case busy:
-			sender.want(api.Code_BUSY, optest.Ops("put %s -replace", path)...)
 		case choice == 11:
-			sender.want(api.Code_OK, optest.Ops("put %s -replace", path)...)
-			file = modelFile{step, file.live, 0}
+			sender.want(api.Code_OK, optest.Ops("put %s -replace -force", path)...)
+			file = modelFile{step, own, 0}
 		default:
 			from, then := path, history[max(0, len(history)-1-rng.IntN(8))]
 			if rng.IntN(4) == 0 {
@@ -113,7 +130,7 @@ func followWriters(t *testing.T, n *Node, seed uint64) {
 			}
 			source := then.files[from]
 			same := from == path && source.attached == file.attached
-			file = modelFile{step, file.live, source.dead}
+			file = modelFile{step, own, source.dead}
 			for _, writer := range source.live {
 				if !same || !slices.Contains(file.live, writer) {
 					file.dead++
