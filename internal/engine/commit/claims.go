@@ -100,7 +100,8 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 // is how a file is rewritten, and a shell rewrites a lock file each time that it opens one with ">".
 // A Copy over a directory, which is how that is restored, rewrites each file that both directories have, as far as locks go.
 func (tx transaction) displace(index int, op *api.Op, d displacement) error {
-	busy := claims.CheckNoWriters(tx.draft.Catalog(), d.path, tx.GetWrite().GetFence().GetLease())
+	lease := tx.GetWrite().GetFence().GetLease()
+	busy := claims.CheckNoWriters(tx.draft.Catalog(), d.path, lease)
 	if busy != nil && !errors.Is(busy, api.Code_BUSY) {
 		return busy
 	}
@@ -111,7 +112,7 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	if err != nil {
 		return err
 	}
-	ownPast, err := tx.writersIfOwnPast(index, op.GetCopy())
+	counted, err := tx.marksInSource(index, op.GetCopy())
 	if err != nil {
 		return err
 	}
@@ -133,10 +134,15 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	if err != nil {
 		return err
 	}
-	if wasFile && isFile && busy == nil {
-		return tx.countLiveMarks(d.path, ownPast)
+	if !wasFile || !isFile {
+		return tx.claims().Detach(claims.Marks, d.path)
 	}
-	return tx.claims().Detach(claims.Marks, d.path)
+	if busy != nil {
+		if err := tx.claims().KeepOwnMarks(lease, d.path); err != nil {
+			return err
+		}
+	}
+	return tx.countLiveMarks(d.path, counted)
 }
 
 // moveClaims has claims follow a move, and cuts loose those of what it has replaced.
@@ -279,8 +285,9 @@ func (tx transaction) finish(op *api.Mark) error {
 	return tx.setWriters(path, max(file.Writers(), 1)-1)
 }
 
-// writersIfOwnPast returns a file's count of writers if op puts back that very file as it was at some time under its marks, and otherwise 0.
-func (tx transaction) writersIfOwnPast(index int, op *api.Copy) (uint64, error) {
+// marksInSource returns how many of the sender's marks on the file that op replaces are among the writers of op's source.
+// That can be told only if the source is that very file, now or in a version since it was put at its path.
+func (tx transaction) marksInSource(index int, op *api.Copy) (uint64, error) {
 	if op == nil || op.GetFrom() != op.GetTo() {
 		return 0, nil
 	}
@@ -288,8 +295,8 @@ func (tx transaction) writersIfOwnPast(index int, op *api.Copy) (uint64, error) 
 	if op.GetAt().GetWhich() != nil {
 		version = tx.startOf(index).GetVersion()
 	}
-	marked, err := claims.MarkedSince(tx.draft.Catalog(), op.GetTo(), version)
-	if err != nil || !marked {
+	marks, err := claims.MarksSince(tx.draft.Catalog(), op.GetTo(), tx.GetWrite().GetFence().GetLease(), version)
+	if err != nil || marks == 0 {
 		return 0, err
 	}
 	r, root := tx.draft.Tree.View()
@@ -297,12 +304,12 @@ func (tx transaction) writersIfOwnPast(index int, op *api.Copy) (uint64, error) 
 	if err != nil || file.PathAttached > version {
 		return 0, err
 	}
-	return file.Writers(), nil
+	return marks, nil
 }
 
-// countLiveMarks has a file that has just been rewritten count its live marks, if it has any. A copy still counts
-// the writers of its source, or a part would pass for the whole. Those of its own past include the live ones.
-func (tx transaction) countLiveMarks(path string, ownPast uint64) error {
+// countLiveMarks has a file that has just been rewritten count its live marks, of which it has counted some already.
+// A copy still counts the writers of its source, or a part would pass for the whole.
+func (tx transaction) countLiveMarks(path string, counted uint64) error {
 	live, err := claims.LiveMarks(tx.draft.Catalog(), path)
 	if err != nil || live == 0 {
 		return err
@@ -311,10 +318,7 @@ func (tx transaction) countLiveMarks(path string, ownPast uint64) error {
 	if err != nil {
 		return err
 	}
-	if ownPast > 0 {
-		return tx.setWriters(path, max(ownPast, file.Writers()))
-	}
-	return tx.setWriters(path, live+file.Writers())
+	return tx.setWriters(path, file.Writers()+live-counted)
 }
 
 func (tx transaction) setWriters(path string, writers uint64) error {
