@@ -73,6 +73,21 @@ func (g *group) unheard() (members []string) {
 	return members
 }
 
+// owing returns the members that have not acknowledged an entry to this leader, and those of them that are overdue.
+func (g *group) owing(index uint64) (members, overdue []string) {
+	progress := g.raft.Status().Progress
+	for i, address := range g.configuration.GetMembers() {
+		if progress[uint64(i+1)].Match >= index {
+			continue
+		}
+		members = append(members, address)
+		if g.debts[i].age > promiseTicks {
+			overdue = append(overdue, address)
+		}
+	}
+	return members, overdue
+}
+
 // stand starts an election. It begins with a pre-vote, so it cannot unseat a
 // leader that a quorum still hears.
 func (g *group) stand() { _ = g.raft.Campaign() }

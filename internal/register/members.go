@@ -79,6 +79,9 @@ func (n *Node) change(ctx context.Context, request *pb.ChangeRequest) error {
 	case r[n.address] == nil || !r.covers(members) || !r.covers(successors):
 		return fmt.Errorf("%w: too few of %v are running", ErrUnavailable, successors)
 	}
+	if err := n.tryDisks(ctx, r, successors); err != nil {
+		return err
+	}
 	if err := n.propose(ctx, &pb.Command{Successors: successors}); err != nil {
 		return err
 	}
@@ -87,6 +90,39 @@ func (n *Node) change(ctx context.Context, request *pb.ChangeRequest) error {
 		n.logger.Info("register: the new members have no group yet", "error", err)
 	}
 	return nil
+}
+
+// tryDisks puts an empty entry in the log, and returns nil once enough of the successors have saved it.
+// A member whose disk hangs answers a roll call like any other, but could not help to form their group.
+func (n *Node) tryDisks(ctx context.Context, r roll, successors []string) error {
+	var g *group
+	var term, index uint64
+	n.update(func() {
+		if n.group.leading() && n.group.raft.Propose(nil) == nil {
+			n.applyEffects()
+			g, term, index = n.group, n.group.term(), n.record.GetTip().GetIndex()
+		}
+	})
+	outcome := ErrUnavailable
+	err := n.await(ctx, func() bool {
+		if n.group != g || !g.leading() || g.term() != term {
+			return true
+		}
+		owing, overdue := g.owing(index)
+		if r.able(without(successors, owing...)).covers(successors) {
+			outcome = nil
+			return true
+		}
+		if !r.able(without(successors, overdue...)).covers(successors) {
+			outcome = fmt.Errorf("%w: too few of %v would be left, since %v do not confirm writes", ErrUnavailable, successors, overdue)
+			return true
+		}
+		return false
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return outcome
 }
 
 // Resign hands leadership to another member, and keeps this node from taking it
