@@ -34,8 +34,11 @@ func (c *call) completeUpload(ctx context.Context, in *s3.CompleteMultipartUploa
 	}
 	if errors.Is(err, errNoSuchUpload) {
 		// The client may be trying again because it missed the answer.
-		_, o, missing := c.find(ctx, address{bucket: *in.Bucket, key: *in.Key})
-		if missing == nil && o.label[fieldUpload] == *in.UploadId && o.etag == etag {
+		_, o, failure := c.find(ctx, address{bucket: *in.Bucket, key: *in.Key})
+		if failure != nil && !errors.Is(failure, errNoSuchKey) {
+			return out, failure
+		}
+		if o.label[fieldUpload] == *in.UploadId && o.etag == etag {
 			l, err = o.label, nil
 		}
 	}
