@@ -136,6 +136,7 @@ type ServerStatus struct {
 	StoppedByRecovery bool              `protobuf:"varint,37,opt,name=stopped_by_recovery,json=stoppedByRecovery" json:"stopped_by_recovery,omitempty"` // It has seen the marker that `coppice recover` leaves, and serves no more.
 	FailedSaves       []*FailedSaves    `protobuf:"bytes,45,rep,name=failed_saves,json=failedSaves" json:"failed_saves,omitempty"`                      // Only an administrator of "/" is told these.
 	Tokens            []*TokenUsage     `protobuf:"bytes,50,rep,name=tokens" json:"tokens,omitempty"`                                                   // The admin of "/" is told of 256 at most, and any other token of itself.
+	Stuck             string            `protobuf:"bytes,63,opt,name=stuck" json:"stuck,omitempty"`                                                     // This is why it cannot read the newest commits, if it has tried more than once.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -350,6 +351,13 @@ func (x *ServerStatus) GetTokens() []*TokenUsage {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *ServerStatus) GetStuck() string {
+	if x != nil {
+		return x.Stuck
+	}
+	return ""
 }
 
 // TokenUsage is one token as one server has seen it.
@@ -1804,7 +1812,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\xe5\b\n" +
+	"\rStatusRequest\"\xfb\b\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -1834,7 +1842,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06damage\x18\x17 \x03(\v2\x15.coppice.DamagedBlockR\x06damage\x12.\n" +
 	"\x13stopped_by_recovery\x18% \x01(\bR\x11stoppedByRecovery\x127\n" +
 	"\ffailed_saves\x18- \x03(\v2\x14.coppice.FailedSavesR\vfailedSaves\x12+\n" +
-	"\x06tokens\x182 \x03(\v2\x13.coppice.TokenUsageR\x06tokens\x1a;\n" +
+	"\x06tokens\x182 \x03(\v2\x13.coppice.TokenUsageR\x06tokens\x12\x14\n" +
+	"\x05stuck\x18? \x01(\tR\x05stuck\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x80\x02\n" +

@@ -51,6 +51,9 @@ func (s *Server) Describe() *api.ServerStatus {
 		status.Writes = t.committer.DescribeWrites(state)
 		status.Ready, status.Committing = true, t.committer.Accepting()
 		status.Version, status.Epoch, status.Checkpointed = state.Number, uint64(state.Head.Epoch.Number), state.Checkpoint.Number
+		if err := t.replica.Stuck(); err != nil {
+			status.Stuck = strings.ToValidUTF8(err.Error(), "?")
+		}
 		resident := catalog.Open(t.log.BlockStore.Resident(), state.Catalog) // the rest is not worth waiting for
 		status.Horizon, _ = resident.Horizon()
 		off, _ := catalog.Settings.Get(resident, catalog.CollectionOffKey)

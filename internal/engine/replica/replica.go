@@ -44,6 +44,7 @@ type Replica struct {
 	versionCache versionCache
 	decoders     chan struct{} // It has a slot for each commit that is being decoded for a Feed.
 	missed       commitlog.ID  // the last target that Run failed to reach
+	stuck        atomic.Pointer[error]
 
 	mu      sync.Mutex
 	target  commitlog.ID       // the newest head known to be confirmed
@@ -65,6 +66,14 @@ func New(log commitlog.Log, reg register.Register, logger *slog.Logger) *Replica
 
 // Current returns the newest confirmed state here, or nil before there is one.
 func (r *Replica) Current() *commitlog.State { return r.current.Load() }
+
+// Stuck returns why the replica cannot reach the root, from the second failed attempt in a row. Otherwise it returns nil.
+func (r *Replica) Stuck() error {
+	if err := r.stuck.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
 
 // Learn tells the replica of a head that the register has confirmed.
 func (r *Replica) Learn(head commitlog.ID) {
@@ -145,10 +154,14 @@ func (r *Replica) Run(ctx context.Context) {
 		}
 		led, err := r.follow(ctx, timeout)
 		if err != nil {
+			if timeout > firstTimeout {
+				r.stuck.Store(new(err))
+			}
 			r.retreat(ctx, err)
 			timeout = min(2*timeout, maxTimeout)
 			continue
 		}
+		r.stuck.Store(nil)
 		timeout = firstTimeout
 		if s := r.Current(); s != nil && s.NeedsReload() && !led && reloaded == nil {
 			reload(nil)

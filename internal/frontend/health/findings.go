@@ -122,6 +122,11 @@ func (c Cluster) examineServer(s Server) Finding {
 			Problem: s.Address + " knows of no committer, so it refuses writes and linearizable reads",
 			Advice:  "Check the network between it and the members. If it has been removed from them, stop it.",
 		}
+	case s.Status.GetStuck() != "":
+		return Finding{
+			Problem: s.Address + " cannot read the newest commits, so it refuses linearizable reads: " + s.Status.GetStuck(),
+			Advice:  `Check its way to the store and to the committer. If every server says so, see "No server can start" in docs/operations.md.`,
+		}
 	case s.Lag > maxLag:
 		return Finding{
 			Problem: fmt.Sprintf("%s is %d versions behind", s.Address, s.Lag),

@@ -127,7 +127,7 @@ func (c Cluster) Serving() bool {
 // Whole reports whether every server serves and every member votes, so that any one may be stopped.
 func (c Cluster) Whole() bool {
 	return c.Quorum && c.Voters == c.Members && c.Committer != "" && !slices.ContainsFunc(c.Servers, func(s Server) bool {
-		return !s.Status.GetReady() || s.Status.GetDraining() || s.Status.GetCommitter() == "" ||
+		return !s.Status.GetReady() || s.Status.GetDraining() || s.Status.GetCommitter() == "" || s.Status.GetStuck() != "" ||
 			s.Lag > maxLag || s.Status.GetStore().GetTrouble() != "" || s.storeFailing() >= failingFor
 	})
 }
