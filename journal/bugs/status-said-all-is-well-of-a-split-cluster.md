@@ -8,8 +8,9 @@ One member of five could not write its disk, and no finding said so.
 noticed only by its lag. A member that answers and does not vote was noticed only if the quorum had none to spare.
 
 **Fix.** All the servers that the command names are asked, and the gloomiest answer that shows a quorum counts. The other two are findings of their own.
+At first an answer that was late, or showed no quorum, was left out, so the leader's word alone still sufficed when the others' roll calls timed out. Now the cluster is not whole then.
 
-**Test.** `TestAClusterIsNotWholeWhileTwoMembersCannotReachEachOther`, `TestAllIsNotWellWhenAFollowerIsCutOffFromTheMembers` and
+**Test.** `TestAClusterIsNotWholeWhileTwoMembersCannotReachEachOther`, `TestTheWordOfOneServerDoesNotMakeAClusterWhole`, `TestAllIsNotWellWhenAFollowerIsCutOffFromTheMembers` and
 `TestAllIsNotWellWhenOneOfFiveAnswersAndDoesNotVote`.
 
 **Cost.** `status` waits for the slowest roll call, within its usual limit. A removed member that still runs, and is still named in `COPPICE_SERVER`, now fails `status --wait`.

@@ -100,6 +100,8 @@ func (c Cluster) examineRegister() Finding {
 		return Finding{Problem: "one more failure would lose the quorum: " + c.waiting, Advice: "Stop no other member until they all vote again."}
 	case c.any(func(s Server) bool { return s.Err == nil && s.Member != nil && !s.Member.GetVotes() }):
 		return Finding{Problem: "not every member votes: " + c.waiting, Advice: "Stop no other member until they all vote again."}
+	case c.waiting != "" && !c.any(func(s Server) bool { return s.Status.GetCommitter() == "" }): // Such a server has a finding of its own.
+		return Finding{Problem: c.waiting, Advice: "Stop no member meanwhile. If it lasts, check the network between the servers."}
 	}
 	return fine
 }

@@ -44,8 +44,7 @@ func Survey(ctx context.Context, config client.Config) Cluster {
 	return Judge(reports, membership)
 }
 
-// askMembers returns the gloomiest answer that shows a quorum, since two members may both reach the leader
-// and not each other. If none shows one, it returns the best. It returns nil if no server answers.
+// askMembers returns nil if no server answers.
 func askMembers(ctx context.Context, config client.Config) *api.Membership {
 	if len(config.Servers) == 0 {
 		return nil
@@ -58,7 +57,14 @@ func askMembers(ctx context.Context, config client.Config) *api.Membership {
 		group.Go(func() { answers[i], _ = one.Members(ctx) }) // the server's own report has the reason
 	}
 	group.Wait()
+	return reconcile(config.Servers, answers)
+}
+
+// reconcile returns the gloomiest answer that shows a quorum, since two members may both reach the leader
+// and not each other. If none shows one, it returns the best. That nothing is amiss takes the word of all.
+func reconcile(servers []string, answers []*api.Membership) *api.Membership {
 	best, worst := 0, -1 // The worst is of those with a quorum.
+	var doubt string
 	for i, answer := range answers {
 		voters, quorum := count(answer)
 		if most, _ := count(answers[best]); voters > most || answer != nil && len(answers[best].GetMembers()) == 0 {
@@ -67,13 +73,17 @@ func askMembers(ctx context.Context, config client.Config) *api.Membership {
 		if quorum && (worst < 0 || missing(answer) > missing(answers[worst])) {
 			worst = i
 		}
+		if !quorum {
+			doubt = servers[i] + " does not confirm that it reaches a quorum of the members"
+		}
 	}
 	if worst < 0 {
 		return answers[best]
 	}
 	if missing(answers[worst]) > missing(answers[best]) {
-		answers[worst].Waiting = "as " + config.Servers[worst] + " sees it, " + answers[worst].GetWaiting()
+		answers[worst].Waiting = "as " + servers[worst] + " sees it, " + answers[worst].GetWaiting()
 	}
+	answers[worst].Waiting = cmp.Or(answers[worst].GetWaiting(), doubt)
 	return answers[worst]
 }
 
@@ -126,7 +136,7 @@ func (c Cluster) Serving() bool {
 
 // Whole reports whether every server serves and every member votes, so that any one may be stopped.
 func (c Cluster) Whole() bool {
-	return c.Quorum && c.Voters == c.Members && c.Committer != "" && !slices.ContainsFunc(c.Servers, func(s Server) bool {
+	return c.Quorum && c.Voters == c.Members && c.waiting == "" && c.Committer != "" && !slices.ContainsFunc(c.Servers, func(s Server) bool {
 		return !s.Status.GetReady() || s.Status.GetDraining() || s.Status.GetCommitter() == "" || s.Status.GetStuck() != "" ||
 			s.Lag > maxLag || s.Status.GetStore().GetTrouble() != "" || s.storeFailing() >= failingFor
 	})
