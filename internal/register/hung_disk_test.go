@@ -27,3 +27,40 @@ func TestASlowDiskDoesNotPreventARemoval(t *testing.T) {
 		s.wantWhole("a", "b")
 	})
 }
+
+// Three of the four would have to write. A blank node has never tried its disk, so it reports no error.
+func TestANewcomerThatCannotWriteIsRefused(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Crash("c")
+		s.Boot("d")
+		s.Disk("d").SetLatency(1000 * time.Hour)
+		wantError(s.t, s.Node("a").Add(s.t.Context(), "d"), register.ErrUnavailable)
+		s.write("a")
+		s.Disk("d").SetLatency(time.Millisecond)
+		s.Crash("d")
+		s.Boot("d")
+		check(s.t, s.Node("a").Add(s.t.Context(), "d"))
+		check(s.t, s.Node("a").Remove(s.t.Context(), "c", false))
+		s.wantWhole("a", "b", "d")
+	})
+}
+
+func TestAPowerCutAfterANewcomersDiskWasTriedChangesNothing(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Boot("d")
+		s.Disk("b").SetLatency(2 * time.Second)
+		s.Disk("c").SetLatency(2 * time.Second)
+		ended := make(chan error)
+		go func(leader *register.Node) { ended <- leader.Add(s.t.Context(), "d") }(s.Node("a"))
+		s.pass(time.Second)
+		s.Crash(machines...)
+		<-ended
+		for _, address := range machines[:4] {
+			s.Disk(address).SetLatency(time.Millisecond)
+			s.Boot(address)
+		}
+		s.wantWhole("a", "b", "c")
+		check(s.t, s.Node("b").Add(s.t.Context(), "d"))
+		s.wantWhole(machines[:4]...)
+	})
+}

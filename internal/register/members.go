@@ -79,6 +79,14 @@ func (n *Node) change(ctx context.Context, request *pb.ChangeRequest) error {
 	case r[n.address] == nil || !r.covers(members) || !r.covers(successors):
 		return fmt.Errorf("%w: too few of %v are running", ErrUnavailable, successors)
 	}
+	// A newcomer is in no group, so it is a promise that tries its disk.
+	for _, address := range without(successors, members...) {
+		ballot := &pb.Ballot{Identity: record.GetIdentity(), Number: r.nextBallot(), Coordinator: n.address}
+		r[address] = n.collect(ctx, ballot, []string{address}, nil)[address]
+		if r[address] == nil {
+			return fmt.Errorf("%w: %s has not confirmed that it can write its disk", ErrUnavailable, address)
+		}
+	}
 	if err := n.tryDisks(ctx, r, successors); err != nil {
 		return err
 	}

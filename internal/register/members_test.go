@@ -154,7 +154,8 @@ func TestAPowerCutAtEveryStepOfAChangeOfMembers(t *testing.T) {
 		play(t, 3, func(s *scenario) {
 			s.write("a")
 			s.Boot("d")
-			struck := s.atRejoinCall(step, func() { s.Crash(machines...) })
+			// The first promise only tries the newcomer's disk. By the second, the change is decided.
+			struck := s.atCallFromPromise(2, step, func() { s.Crash(machines...) })
 			_ = s.Node("a").Add(s.t.Context(), "d")
 			<-struck
 			for _, address := range machines[:4] {

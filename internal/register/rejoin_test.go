@@ -142,10 +142,15 @@ func TestRestartsAtEveryStepOfARejoin(t *testing.T) {
 
 // atRejoinCall strikes just before one of a's calls is handled, counting from its first promise.
 func (s *scenario) atRejoinCall(step int32, strike func()) (struck <-chan struct{}) {
-	var calls atomic.Int32
+	return s.atCallFromPromise(1, step, strike)
+}
+
+// atCallFromPromise is atRejoinCall, with the steps counted from the nth request for a promise.
+func (s *scenario) atCallFromPromise(nth, step int32, strike func()) (struck <-chan struct{}) {
+	var promises, calls atomic.Int32
 	done := make(chan struct{})
 	s.Intercept(func(c registertest.Call) {
-		if c.From == "a" && (calls.Load() > 0 || path.Base(c.Method) == "Promise") && calls.Add(1) == step+1 {
+		if c.From == "a" && (calls.Load() > 0 || path.Base(c.Method) == "Promise" && promises.Add(1) >= nth) && calls.Add(1) == step+1 {
 			strike()
 			close(done)
 		}
