@@ -100,6 +100,8 @@ func (c Cluster) examineRegister() Finding {
 		return Finding{Problem: "one more failure would lose the quorum: " + c.waiting, Advice: "Stop no other member until they all vote again."}
 	case c.any(func(s Server) bool { return s.Err == nil && s.Member != nil && !s.Member.GetVotes() }):
 		return Finding{Problem: "not every member votes: " + c.waiting, Advice: "Stop no other member until they all vote again."}
+	case c.waiting != "" && !c.any(func(s Server) bool { return s.Status.GetCommitter() == "" }): // Such a server has a finding of its own.
+		return Finding{Problem: c.waiting, Advice: "Stop no member meanwhile. If it lasts, check the network between the servers."}
 	}
 	return fine
 }
@@ -121,6 +123,11 @@ func (c Cluster) examineServer(s Server) Finding {
 		return Finding{
 			Problem: s.Address + " knows of no committer, so it refuses writes and linearizable reads",
 			Advice:  "Check the network between it and the members. If it has been removed from them, stop it.",
+		}
+	case s.Status.GetStuck() != "":
+		return Finding{
+			Problem: s.Address + " cannot read the newest commits, so it refuses linearizable reads: " + s.Status.GetStuck(),
+			Advice:  `Check its way to the store and to the committer. If every server says so, see "No server can start" in docs/operations.md.`,
 		}
 	case s.Lag > maxLag:
 		return Finding{
