@@ -63,6 +63,8 @@ type announcement struct {
 	ofPart bool
 	// onPart means that a dead writer has left bytes in it. Its entry says so, but one that takes the name back, or goes to the trash, would not.
 	onPart bool
+	// joint means that it was unfinished when it was opened, or that another has changed its length since.
+	joint  bool
 	dead   uint64       // This many other writers had died at it when it was opened, or last caught up.
 	mark   *client.Mark // Use markOf.
 	clones []openClone
@@ -115,6 +117,7 @@ func (f *fileSystem) announce(n *node, handle uint64, wanted bool) {
 		a.wanted = false
 		at := f.nodes.stateOf(n)
 		a.onPart = at.dead > 0 && at.attrs().size > 0
+		a.joint = at.unfinished && at.attrs().size > 0
 		a.dead = at.dead
 	}
 	if a.awaitRelease > 0 {
@@ -277,12 +280,27 @@ func (f *fileSystem) finish(n *node) error {
 	case f.nodes.stateOf(n).gone == nil:
 		return err
 	}
-	// A file that was replaced has gone to the trash with all its bytes. If this mount replaced it, the new one has the mark.
 	if f.nodes.stateOf(n).gone == errOverwritten {
-		_, _ = mark.Finish(f.ctx, nil) // If that fails, the new file may stay unfinished.
+		return f.finishReplaced(n)
 	}
 	mark.Forget()
 	return nil
+}
+
+// finishReplaced is finish for a file that has gone to the trash with all its bytes, but unfinished. It adds a whole item,
+// unless some of the bytes may be a part of another's work: nothing records what became of the file's other writers.
+func (f *fileSystem) finishReplaced(n *node) (err error) {
+	at := f.nodes.stateOf(n)
+	if at.saved.size > 0 && !n.ofPart && !n.onPart && !n.joint {
+		_, err = f.writerOf(n).SaveToTrash(at.path, at.saved.metadata())
+	}
+	if api.CodeOf(err).Transient() {
+		return err
+	}
+	// If this mount replaced it, the new file has the mark.
+	_, _ = f.markOf(n).Finish(f.ctx, nil) // If that fails, the new file may stay unfinished.
+	f.markOf(n).Forget()
+	return err
 }
 
 // leaveReplaced comes before n stands for the file that has replaced it. A live mark moves there with the next save.

@@ -3,18 +3,119 @@
 package mount
 
 import (
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
+// wholeInTrash returns the paths of the items that are not unfinished.
+func (r *rig) wholeInTrash() (paths []string) {
+	r.Helper()
+	for item, err := range r.other.Trash(r.Context()) {
+		r.ok(err)
+		if !item.Entry.Unfinished {
+			paths = append(paths, item.Path)
+		}
+	}
+	return paths
+}
+
+// trashedBeside checks the one whole item, which was saved to the trash when another file had its path.
+func (r *rig) trashedBeside(path, want string) {
+	r.Helper()
+	whole := r.wholeInTrash()
+	if len(whole) != 1 {
+		r.Fatalf("the whole items are %q", whole)
+	}
+	_, err := fmt.Sscanf(whole[0], path+".~%d~", new(uint64))
+	r.ok(err)
+	r.trashed(whole[0], want)
+}
+
 func TestAFileThatIsReplacedBetweenItsLastSaveAndItsCloseIsWholeInTheTrash(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
-	file, _ := r.openMarked(r.mount(Config{}), "f", "all of it")
+	m := r.mount(Config{})
+	file, _ := r.openMarked(m, "f", "all of it")
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
 	r.ok(file.Close())
+	r.awaitReleases(m)
 	r.holds("/f", "another")
-	r.trashed("/f", "all of it")
+	r.trashedBeside("/f", "all of it")
+}
+
+func TestAnOpenDraftThatIsPublishedAndThenReplacedIsWholeInTheTrash(t *testing.T) {
+	r := newRig(t)
+	m, rival := r.mount(Config{}), r.mount(Config{})
+	file, _ := r.openMarked(m, "draft", "all")
+	r.ok(os.Rename(m.at("draft"), m.at("f")))
+	r.more(file, " of it")
+	r.ok(file.Sync())
+	r.write(rival.at("another"), "another")
+	r.ok(os.Rename(rival.at("another"), rival.at("f")))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holds("/f", "another")
+	r.trashedBeside("/f", "all of it")
+}
+
+func TestAReplacedFileWhoseCloseTimedOutBecomesWholeInTheTrash(t *testing.T) {
+	r := newRig(t)
+	var cut atomic.Bool
+	m := r.mount(Config{Client: r.impatientClient(&cut)})
+	file, n := r.openMarked(m, "f", "all of it")
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.await("the mount knows", func() bool {
+		m.fs.keepTrack(n)
+		return m.fs.nodes.stateOf(n).gone == errOverwritten
+	})
+	cut.Store(true)
+	err := file.Close()
+	cut.Store(false)
+	if !errors.Is(err, syscall.ETIMEDOUT) && !errors.Is(err, syscall.EHOSTDOWN) {
+		r.ok(err) // A close that is not known to be the last leaves the finish to the release.
+	}
+	r.await("it is whole", func() bool {
+		m.fs.attend(n)
+		return len(r.wholeInTrash()) > 0
+	})
+	r.trashed(r.wholeInTrash()[0], "all of it")
+}
+
+func TestAReplacedFileThatHasAnotherWritersPartIsNotWholeInTheTrash(t *testing.T) {
+	for _, when := range []string{"before the open", "before a save", "before a look"} {
+		t.Run(when, func(t *testing.T) {
+			r := newRig(t)
+			m, rival := r.mount(Config{}), r.mount(Config{})
+			part := func(now string) {
+				if when == now {
+					r.ok(r.open(rival.at("f"), os.O_CREATE|os.O_APPEND, "half a li").Sync())
+				}
+			}
+			part("before the open")
+			file := r.open(m.at("f"), os.O_CREATE|os.O_APPEND, "one\n")
+			r.ok(file.Sync())
+			part("before a save")
+			r.more(file, "two\n")
+			r.ok(file.Sync())
+			part("before a look")
+			n := m.fs.nodes.beingWritten()[0]
+			r.await("the mount has looked", func() bool {
+				if when == "before a look" {
+					m.fs.keepTrack(n)
+				}
+				return m.fs.nodes.stateOf(n).saved.size == uint64(len("one\ntwo\nhalf a li"))
+			})
+			r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+			r.ok(file.Close())
+			r.awaitReleases(m)
+			if whole := r.wholeInTrash(); len(whole) > 0 {
+				t.Fatalf("%q pass for whole", whole)
+			}
+		})
+	}
 }
