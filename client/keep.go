@@ -229,7 +229,7 @@ func (w *Writer) fill(kept *keptFile, treePath string, m Metadata) (err error) {
 	*record = keptRecord{Path: rawName(treePath), Cut: w.cut, Least: w.least, Doubts: w.doubts, Stray: w.stray, progress: w.progress}
 	base := place{rawName(w.base.path), w.base.version}
 	for _, p := range []place{base, w.found} {
-		if p.Path == record.Path && base.Version != 0 {
+		if p.Path == record.Path {
 			record.Seen = max(record.Seen, p.Version)
 		}
 	}

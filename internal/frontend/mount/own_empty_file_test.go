@@ -11,11 +11,9 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestResaveKnowsTheEmptyFileThatAMountMadeWhileASaveWasInDoubt(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	var deaf atomic.Bool
 	m := r.impatientMount(&deaf)
