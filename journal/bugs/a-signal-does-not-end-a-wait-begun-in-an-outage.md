@@ -1,7 +1,5 @@
 # A signal does not end a wait for a lock that began in an outage
 
-**Open.**
-
 **How it showed.** In the scenario `signals` of the outside check, a program asked for a `flock` or an `fcntl` lock while there was no quorum, and got a signal 2 s later.
 The call gave `EINTR` only when the servers were back, 8 s after the signal. Waits that had begun before the outage ended at once. [locks.md](../../docs/locks.md) promises that a signal ends a wait.
 
@@ -11,4 +9,11 @@ By reading, the same holds for `aliasOf`, when the process has `fcntl` locks on 
 
 The wait is bounded by `--timeout`, and then fails with `EHOSTDOWN`. With the long timeout that lets jobs wait through an outage, `flock -w` and Ctrl-C wait as long. Nothing is lost, and no lock is left behind.
 
-**Test.** `TestASignalEndsAWaitThatBeganInAnOutageBesideAnOpenFile`, which is marked as expected to fail. It passes without the unrelated file.
+**Fix.** All that comes before the grant ends with the signal. That includes the save of the file that is to be locked, as in `exec 9>lock; flock -w 5 9`.
+A save or a search that has begun cannot be called back, so it goes on with nobody waiting for it. One that has not begun is left out.
+
+**Left open.** A `flock` that changes its mode first releases the old lock, and no signal ends that. If the call returned meanwhile, nobody would hear that the lock had been lost,
+and the release could take away a lock that the program asked for afterwards. `TestASignalEndsAChangeOfAFlocksModeInAnOutage` is expected to fail.
+Nor does a signal end the look at the file that follows a grant, if an outage begins just then.
+
+**Test.** `TestASignalEndsAWaitThatBeganInAnOutageBesideAnOpenFile`, `TestASignalEndsAWaitThatBeganInAnOutageBesideAnotherLock` and `TestASignalEndsAWaitForALockOnAFileThatCannotBeSavedYet`.

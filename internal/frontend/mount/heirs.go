@@ -47,6 +47,17 @@ func (f *fileSystem) locateFile(n *node) (sighting, error) {
 	return s, err
 }
 
+// findFile is locateFile for a caller who does not hold n's mu, with a wait that ctx can end.
+func (f *fileSystem) findFile(ctx context.Context, n *node) (sighting, error) {
+	if err := n.lockWithin(ctx); err != nil {
+		return sighting{}, ctx.Err()
+	}
+	return unlessInterrupted(ctx, func() (sighting, error) {
+		defer n.mu.Unlock()
+		return f.locateFile(n)
+	})
+}
+
 func (f *fileSystem) locateHeir(n *node) (sighting, error) {
 	for range maxMoves {
 		from := f.nodes.stateOf(n).filePlace()
@@ -132,17 +143,17 @@ func (ft fate) afterRewrites(events []*client.Event) fate {
 }
 
 // sameFile returns those of the others that are nodes of n's file. No node's mu may be held.
-func (f *fileSystem) sameFile(n *node, others []*node) ([]*node, error) {
+func (f *fileSystem) sameFile(ctx context.Context, n *node, others []*node) ([]*node, error) {
 	if len(others) == 0 {
 		return nil, nil
 	}
 	for range maxMoves {
-		paths, oneVersion, err := f.filePaths(append([]*node{n}, others...))
+		paths, oneVersion, err := f.filePaths(ctx, append([]*node{n}, others...))
 		if err != nil || paths[0] == "" {
 			return nil, err
 		}
 		if !oneVersion {
-			after, err := f.filePath(n)
+			after, err := f.filePath(ctx, n)
 			if err != nil {
 				return nil, err
 			}
@@ -162,7 +173,7 @@ func (f *fileSystem) sameFile(n *node, others []*node) ([]*node, error) {
 }
 
 // filePaths is filePath for several nodes. It takes one request, and so tells of one version, unless some of the files have to be traced.
-func (f *fileSystem) filePaths(nodes []*node) (paths []string, oneVersion bool, err error) {
+func (f *fileSystem) filePaths(ctx context.Context, nodes []*node) (paths []string, oneVersion bool, err error) {
 	paths = make([]string, len(nodes))
 	var named []int
 	var places []place
@@ -179,7 +190,7 @@ func (f *fileSystem) filePaths(nodes []*node) (paths []string, oneVersion bool, 
 	if len(named) < 2 || named[0] != 0 {
 		return paths, true, nil // There is nothing to compare.
 	}
-	infos, err := f.view.StatAll(f.ctx, asked)
+	infos, err := f.view.StatAll(ctx, asked)
 	if err != nil {
 		return nil, false, err
 	}
@@ -190,7 +201,7 @@ func (f *fileSystem) filePaths(nodes []*node) (paths []string, oneVersion bool, 
 			continue
 		}
 		oneVersion = false
-		paths[i], err = f.filePath(nodes[i])
+		paths[i], err = f.filePath(ctx, nodes[i])
 		if err != nil {
 			return nil, false, err
 		}
@@ -199,11 +210,9 @@ func (f *fileSystem) filePaths(nodes []*node) (paths []string, oneVersion bool, 
 }
 
 // filePath returns the path of n's file, or "" if it has none that this mount can learn.
-func (f *fileSystem) filePath(n *node) (string, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	s, err := f.locateFile(n)
-	if api.CodeOf(err).Transient() {
+func (f *fileSystem) filePath(ctx context.Context, n *node) (string, error) {
+	s, err := f.findFile(ctx, n)
+	if api.CodeOf(err).Transient() || errors.Is(err, context.Canceled) {
 		return "", err
 	}
 	if err != nil {

@@ -253,8 +253,16 @@ func (s severable) Write(data []byte) (int, error) {
 
 // impatientClient gives up after a short while, if it is cut off.
 func (r *rig) impatientClient(cut *atomic.Bool) *client.Client {
+	return r.severableClient(cut, 5*time.Second)
+}
+
+func (r *rig) patientClient(cut *atomic.Bool) *client.Client {
+	return r.severableClient(cut, 2*time.Minute)
+}
+
+func (r *rig) severableClient(cut *atomic.Bool, timeout time.Duration) *client.Client {
 	config := r.cluster.Config(r.cluster.Admin)
-	config.Timeout = 5 * time.Second
+	config.Timeout = timeout
 	config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		return severable{conn, cut}, err

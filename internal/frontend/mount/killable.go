@@ -66,6 +66,23 @@ func (n *node) lockWithin(ctx context.Context) error {
 	}
 }
 
+// unlessInterrupted returns what work does, or returns early if ctx ends. The work then goes on unheard, so it must not be what grants or releases a lock.
+func unlessInterrupted[T any](ctx context.Context, work func() (T, error)) (T, error) {
+	var result, none T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = work()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
 // beingKilled relies on Linux making SIGKILL pending in every thread of a process that a signal is ending without a core dump.
 func beingKilled(thread uint32) bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))

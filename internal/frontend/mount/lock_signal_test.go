@@ -4,6 +4,7 @@ package mount
 
 import (
 	"math"
+	"os"
 	"sync/atomic"
 	"testing"
 
@@ -15,7 +16,6 @@ import (
 
 // The signal must end the call, and not the client's timeout. It does if no other file is open for writing.
 func TestASignalEndsAWaitThatBeganInAnOutageBesideAnOpenFile(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	var cut atomic.Bool
 	m := r.mount(Config{Client: r.impatientClient(&cut)})
@@ -30,6 +30,83 @@ func TestASignalEndsAWaitThatBeganInAnOutageBesideAnOpenFile(t *testing.T) {
 	cut.Store(true)
 	defer cut.Store(false)
 	if status := m.fs.SetLkw(interrupt, in); status != fuse.EINTR {
+		t.Errorf("the wait ended with %v", status)
+	}
+}
+
+// waitFor asks for an exclusive lock on a file in the root, and has a signal come once ready has returned.
+func (m mounted) waitFor(name string, in fuse.LkIn, ready func(*node)) fuse.Status {
+	n := m.fs.nodes.child(m.fs.nodes.get(fuse.FUSE_ROOT_ID), name)
+	in.NodeId = n.id
+	in.Lk = fuse.FileLock{End: math.MaxInt64, Typ: unix.F_WRLCK}
+	interrupt := make(chan struct{})
+	status := make(chan fuse.Status)
+	go func() { status <- m.fs.SetLkw(interrupt, &in) }()
+	ready(n)
+	close(interrupt)
+	return <-status
+}
+
+// As in: exec 9>lock; flock -w 5 9
+func TestASignalEndsAWaitForALockOnAFileThatCannotBeSavedYet(t *testing.T) {
+	r := newRig(t)
+	var cut atomic.Bool
+	m := r.mount(Config{Client: r.patientClient(&cut)})
+	file := r.open(m.at("lock"), os.O_CREATE, "pid")
+	cut.Store(true)
+	status := m.waitFor("lock", fuse.LkIn{LkFlags: fuse.LK_FLOCK}, func(n *node) {
+		r.await("the save has begun", func() bool {
+			free := n.mu.TryLock()
+			if free {
+				n.mu.Unlock()
+			}
+			return !free
+		})
+	})
+	cut.Store(false)
+	if status != fuse.EINTR {
+		t.Errorf("the wait ended with %v", status)
+	}
+	r.ok(flock(r.openToRead(m.at("lock")), unix.LOCK_EX|unix.LOCK_NB))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holds("/lock", "pid")
+}
+
+func TestASignalEndsAWaitThatBeganInAnOutageBesideAnotherLock(t *testing.T) {
+	r := newRig(t)
+	var cut atomic.Bool
+	m := r.mount(Config{Client: r.patientClient(&cut)})
+	for _, name := range []string{"held", "lock"} {
+		r.replace("/"+name, "")
+		r.openToRead(m.at(name))
+	}
+	held := m.fs.nodes.child(m.fs.nodes.get(fuse.FUSE_ROOT_ID), "held")
+	if status := m.fs.SetLk(nil, &fuse.LkIn{InHeader: fuse.InHeader{NodeId: held.id}, Owner: 1, Lk: fuse.FileLock{Typ: unix.F_RDLCK}}); !status.Ok() {
+		t.Fatal(status)
+	}
+	cut.Store(true)
+	defer cut.Store(false)
+	if status := m.waitFor("lock", fuse.LkIn{Owner: 1}, func(*node) {}); status != fuse.EINTR {
+		t.Errorf("the wait ended with %v", status)
+	}
+}
+
+func TestASignalEndsAChangeOfAFlocksModeInAnOutage(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	var cut atomic.Bool
+	m := r.mount(Config{Client: r.impatientClient(&cut)})
+	r.replace("/lock", "")
+	r.openToRead(m.at("lock"))
+	n := m.fs.nodes.child(m.fs.nodes.get(fuse.FUSE_ROOT_ID), "lock")
+	in := fuse.LkIn{InHeader: fuse.InHeader{NodeId: n.id}, LkFlags: fuse.LK_FLOCK, Lk: fuse.FileLock{End: math.MaxInt64, Typ: unix.F_RDLCK}}
+	if status := m.fs.SetLk(nil, &in); !status.Ok() {
+		t.Fatal(status)
+	}
+	cut.Store(true)
+	defer cut.Store(false)
+	if status := m.waitFor("lock", in, func(*node) {}); status != fuse.EINTR {
 		t.Errorf("the wait ended with %v", status)
 	}
 }

@@ -79,16 +79,14 @@ func lockOptions(lk fuse.FileLock) client.LockOptions {
 // GetLk gives the process id 0 for the owner that is in the way, as NFS may.
 func (f *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	n := f.nodes.get(in.NodeId)
-	o, err := f.ownerOf(n, in, false)
+	o, err := f.ownerOf(f.ctx, n, in, false)
 	if err != nil {
 		return f.status(err)
 	}
 	defer f.locks.done(o)
 	blocker := f.locks.blockerHere(o, lockOptions(in.Lk).Range())
 	if blocker == nil && !f.nodes.stateOf(n).pending() {
-		n.mu.Lock()
-		s, err := f.locateFile(n)
-		n.mu.Unlock()
+		s, err := f.findFile(f.ctx, n)
 		if err == nil {
 			_, blocker, err = o.lock.Test(f.ctx, s.path, lockOptions(in.Lk))
 		}
@@ -106,11 +104,11 @@ func (f *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fu
 }
 
 // ownerOf returns the owner that makes a request. Call done afterwards.
-func (f *fileSystem) ownerOf(n *node, in *fuse.LkIn, locking bool) (*owner, error) {
+func (f *fileSystem) ownerOf(ctx context.Context, n *node, in *fuse.LkIn, locking bool) (*owner, error) {
 	if in.LkFlags&fuse.LK_FLOCK != 0 {
 		return f.locks.use(f.Client, n, in, locking), nil
 	}
-	alias, err := f.aliasOf(n, in.Owner)
+	alias, err := f.aliasOf(ctx, n, in.Owner)
 	if err != nil {
 		return nil, err
 	}
@@ -118,8 +116,8 @@ func (f *fileSystem) ownerOf(n *node, in *fuse.LkIn, locking bool) (*owner, erro
 }
 
 // aliasOf returns the node through which a process has locked n's file, or else n. So the process is one owner through all its descriptors.
-func (f *fileSystem) aliasOf(n *node, process uint64) (*node, error) {
-	same, err := f.sameFile(n, f.locks.lockedBy(process, n))
+func (f *fileSystem) aliasOf(ctx context.Context, n *node, process uint64) (*node, error) {
+	same, err := f.sameFile(ctx, n, f.locks.lockedBy(process, n))
 	if len(same) == 0 {
 		return n, err
 	}
@@ -127,15 +125,18 @@ func (f *fileSystem) aliasOf(n *node, process uint64) (*node, error) {
 }
 
 // withWriters returns the other nodes of n's file that are open for writing, and then n. If that fails, it still returns n.
-func (f *fileSystem) withWriters(n *node) ([]*node, error) {
+func (f *fileSystem) withWriters(ctx context.Context, n *node) ([]*node, error) {
 	others := slices.DeleteFunc(f.nodes.beingWritten(), func(other *node) bool { return other == n })
-	same, err := f.sameFile(n, others)
+	same, err := f.sameFile(ctx, n, others)
 	return append(same, n), err
 }
 
 func (f *fileSystem) setLock(ctx context.Context, in *fuse.LkIn, wait bool) error {
 	n := f.nodes.get(in.NodeId)
-	o, err := f.ownerOf(n, in, in.Lk.Typ != syscall.F_UNLCK)
+	if in.Lk.Typ == syscall.F_UNLCK {
+		ctx = f.ctx // No program expects a signal to stop a release.
+	}
+	o, err := f.ownerOf(ctx, n, in, in.Lk.Typ != syscall.F_UNLCK)
 	if err != nil {
 		return err
 	}
@@ -167,12 +168,12 @@ func (f *fileSystem) setLock(ctx context.Context, in *fuse.LkIn, wait bool) erro
 func (f *fileSystem) lock(ctx context.Context, in *fuse.LkIn, o *owner, want client.LockOptions, holding bool) error {
 	n := f.nodes.get(in.NodeId)
 	// A change of mode may let others in, and a new file needs a place in the tree.
-	nodes, err := f.withWriters(n)
+	nodes, err := f.withWriters(ctx, n)
 	if err != nil {
 		return err
 	}
 	for _, each := range nodes {
-		if err := f.saveNow(each); err != nil {
+		if err := f.saveWithin(ctx, each); err != nil {
 			return err
 		}
 	}
@@ -196,7 +197,7 @@ func (f *fileSystem) lock(ctx context.Context, in *fuse.LkIn, o *owner, want cli
 
 // refreshFile refreshes n, and the other nodes through which its file may be written under the lock.
 func (f *fileSystem) refreshFile(n *node, locker uint32, crowded bool) error {
-	nodes, err := f.withWriters(n)
+	nodes, err := f.withWriters(f.ctx, n)
 	if err != nil {
 		return err
 	}
@@ -221,10 +222,7 @@ func (f *fileSystem) acquire(ctx context.Context, n *node, o *owner, want client
 				return err
 			}
 		}
-		n.mu.Lock()
-		_, err := f.locateFile(n)
-		n.mu.Unlock()
-		if err != nil {
+		if _, err := f.findFile(ctx, n); err != nil {
 			return err
 		}
 	}
@@ -235,6 +233,19 @@ func (f *fileSystem) saveNow(n *node) error {
 	n.lockToSave(0)
 	defer n.mu.Unlock()
 	return f.save(n)
+}
+
+// saveWithin is saveNow with a wait that ctx can end. A save that has begun goes on, and the close reports it if it fails.
+func (f *fileSystem) saveWithin(ctx context.Context, n *node) error {
+	_, err := unlessInterrupted(ctx, func() (any, error) {
+		n.lockToSave(0)
+		defer n.mu.Unlock()
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		return nil, f.save(n)
+	})
+	return err
 }
 
 // unlock releases a range, whatever it returns. If it fails, what was written under the lock may not have been saved.
@@ -264,7 +275,7 @@ func (f *fileSystem) unlock(n *node, o *owner, bytes client.LockOptions) error {
 
 // saveOrDrop sees to it that what has been written to n's file, through any of its nodes, is saved now or never.
 func (f *fileSystem) saveOrDrop(n *node) error {
-	nodes, err := f.withWriters(n)
+	nodes, err := f.withWriters(f.ctx, n)
 	if err != nil {
 		// No server answers, so the others are known only by what was last learnt of them.
 		at := f.nodes.stateOf(n).filePlace()
@@ -325,7 +336,7 @@ func (f *fileSystem) drop(n *node, why error) {
 
 // unlockAtClose releases a process's fcntl locks on a file, as POSIX has it do at the close of any descriptor.
 func (f *fileSystem) unlockAtClose(n *node, process uint64) error {
-	alias, _ := f.aliasOf(n, process) // If no server answers, a lock that was taken through another node lasts until that is closed.
+	alias, _ := f.aliasOf(f.ctx, n, process) // If no server answers, a lock that was taken through another node lasts until that is closed.
 	o := f.locks.useProcess(alias, process)
 	if o == nil {
 		return nil
