@@ -81,14 +81,51 @@ func TestAWriteThatAsksNotToAppendLandsAtItsOffset(t *testing.T) {
 }
 
 func TestAWriteThatAsksToAppendFollowsAnotherMountsAppend(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
+	m := r.mount(Config{})
+	r.needsToSeeCallers(m)
+	r.appendsAfterAnotherMount(m)
+}
+
+func (r *rig) appendsAfterAnotherMount(m mounted) {
 	r.replace("/log", "")
-	file := r.open(r.mount(Config{}).at("log"), 0, "")
+	file := r.open(m.at("log"), 0, "")
 	r.writeWith(unix.RWF_APPEND, file, "def", 0)
 	r.ok(r.open(r.mount(Config{}).at("log"), os.O_APPEND, "abc").Close())
 	r.ok(file.Close())
 	r.holds("/log", "abcdef")
+}
+
+// After the first save, the kernel's end of the file is not the mount's.
+func TestWritesThatAskToAppendGoOnDoingSoAfterASave(t *testing.T) {
+	for name, flags := range map[string]int{"through the cache": os.O_RDWR, "past it": os.O_WRONLY} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m, rival := r.mount(Config{}), r.mount(Config{})
+			r.needsToSeeCallers(m)
+			file, err := os.OpenFile(m.at("log"), os.O_CREATE|flags, 0o644)
+			r.ok(err)
+			defer file.Close()
+			r.more(file, "head ")
+			r.ok(file.Sync())
+			for _, text := range []string{"1", "2", "3"} {
+				r.writeWith(unix.RWF_APPEND, file, text, 0)
+				r.ok(r.open(rival.at("log"), os.O_APPEND, "ab").Close())
+				r.writeWith(unix.RWF_APPEND, file, text, 0)
+				r.ok(file.Sync())
+			}
+			r.ok(file.Close())
+			r.holds("/log", "head ab11ab22ab33")
+		})
+	}
+}
+
+func TestAnUnseenWriteThatAsksToAppendFollowsAnotherMountsAppend(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{})
+	m.fs.seesCallers = false
+	r.appendsAfterAnotherMount(m)
 }
 
 func TestAnUnseenWriteThatAsksNotToAppendLandsAtItsOffset(t *testing.T) {

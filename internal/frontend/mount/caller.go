@@ -183,11 +183,11 @@ func fileSizeLimit(thread uint32) uint64 {
 	return limit
 }
 
-// writeCall is what a thread has given to write or pwrite. Of pwritev2, only a flag is known.
+// writeCall is what a thread has given to write or pwrite. Of pwritev2, only the flags are known.
 type writeCall struct {
 	registers      string
 	buffer, length uint64
-	noAppend       bool
+	flags          uint64
 }
 
 // writeOf returns the zero value if the thread is not seen to be in one of those calls.
@@ -210,7 +210,10 @@ func (f *fileSystem) writeOf(thread uint32) writeCall {
 	if number == unix.SYS_WRITE || number == unix.SYS_PWRITE64 {
 		return w
 	}
-	return writeCall{noAppend: number == unix.SYS_PWRITEV2 && flags&unix.RWF_NOAPPEND != 0}
+	if number == unix.SYS_PWRITEV2 {
+		return writeCall{flags: flags}
+	}
+	return writeCall{}
 }
 
 func (c caller) readRegisters() string {

@@ -97,6 +97,9 @@ type node struct {
 	// findable is its latest mark, for requests that do not hold mu. They may only call its Find.
 	findable atomic.Pointer[client.Mark]
 
+	// extended means that a write at a fixed offset has made the file longer since its last save.
+	extended atomic.Bool
+
 	split splitAppend
 	// These are held, before mu, while a lock or a reader brings the node up to date. A lock may wait for a reader.
 	refreshing, following sync.Mutex

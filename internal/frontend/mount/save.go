@@ -132,6 +132,7 @@ func (f *fileSystem) recordSave(n *node, saved client.Saved, newEntry bool) {
 	n.dropStored()
 	n.replaces = false
 	n.unkept = nil
+	n.extended.Store(false)
 	f.nodes.locked(func() {
 		at := &n.state
 		n.ours = n.ours || newEntry || saved.Trashed || at.saved.size == 0

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -88,13 +89,21 @@ func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 	return uint32(len(data)), fuse.OK
 }
 
-// appends reports whether a request is an append. It has the descriptor's flags, even if the call has asked not to append.
-// The caller is looked at only if that would make a difference on this mount.
+// appends reports whether a request is an append. It has the descriptor's flags, whatever the call has asked for.
+// The caller is looked at only if that could make a difference.
 func (f *fileSystem) appends(n *node, in *fuse.WriteIn) bool {
-	if in.Flags&syscall.O_APPEND == 0 || in.WriteFlags&fuse.WRITE_CACHE != 0 {
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return false
 	}
-	return in.Offset == f.nodes.stateOf(n).attrs().size || !f.writeOf(in.Pid).noAppend
+	at := f.nodes.stateOf(n)
+	atEnd := in.Offset == at.attrs().size
+	if in.Flags&syscall.O_APPEND != 0 {
+		return atEnd || f.writeOf(in.Pid).flags&unix.RWF_NOAPPEND == 0
+	}
+	// The kernel may have the end of a shared file anywhere. Once a plain write has made
+	// a file longer, its next save overwrites what others have appended in any case.
+	mayAppend := at.shared || atEnd && !n.extended.Load()
+	return mayAppend && f.writeOf(in.Pid).flags&unix.RWF_APPEND != 0
 }
 
 // noteUnheard follows an append whose save has failed, under n's mu. If that is not the first request of a write, Linux drops the
@@ -322,7 +331,11 @@ func (f *fileSystem) write(n *node, data []byte, offset int64, appending bool) (
 	if err := f.startOver(n); err != nil {
 		return offset, err
 	}
+	size := w.Size()
 	_, err = w.WriteAt(data, offset)
+	if w.Size() > size {
+		n.extended.Store(true)
+	}
 	return offset, err
 }
 
