@@ -152,7 +152,7 @@ func (m *Mark) settle(ctx context.Context) error {
 	known := !u.forgotten
 	if u.forgotten {
 		var err error
-		u.applied, known, err = c.searchHistory(ctx, u.doubt())
+		u.applied, known, err = c.searchHistory(ctx, u.doubt(), m.since)
 		if err != nil {
 			return err
 		}
@@ -163,13 +163,16 @@ func (m *Mark) settle(ctx context.Context) error {
 
 // searchHistory is for a change of a mark whose outcome has been forgotten. It returns the version that applied it, or 0 if none did.
 // Each change of a file's count is an update in the history, and its commit names the write that made it.
-func (c *Client) searchHistory(ctx context.Context, d *doubt) (applied uint64, known bool, err error) {
+//
+// A finish that names only its claim may have gone to a file that has moved away. So the file at
+// the path tells of that one only if it has been there ever since markedSince, when the mark was set.
+func (c *Client) searchHistory(ctx context.Context, d *doubt, markedSince uint64) (applied uint64, known bool, err error) {
 	path := string(d.Path)
 	now, err := c.statInFull(ctx, path)
 	if err != nil && !Absent(err) || d.Since == 0 { // A watch would take 0 for now.
 		return 0, false, ifTransient(err)
 	}
-	stayed := err == nil && now.PathAttached <= d.Since
+	stayed := err == nil && now.PathAttached <= d.Since && (d.AtPath || now.PathAttached <= markedSince)
 	if stayed && now.Changed <= d.Since {
 		return 0, true, nil
 	}

@@ -142,7 +142,7 @@ func (c *Client) settleProgress(ctx context.Context, p *progress) error {
 	applied := outcome.GetVersion()
 	if d.forgotten {
 		var known bool
-		applied, known, err = c.searchHistory(ctx, d)
+		applied, known, err = c.searchHistory(ctx, d, p.Since)
 		if err != nil {
 			return err
 		}

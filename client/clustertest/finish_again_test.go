@@ -220,6 +220,37 @@ func TestAForgottenFinishThatFollowedAMoveFinishesForNoOther(t *testing.T) {
 	wantUnfinished(t, admin, "/moved", true)
 }
 
+// As before, but another file has taken the name, as when a log is rotated. That this one has not changed says nothing of the finish.
+func TestAForgottenFinishIsNotJudgedByAFileThatHasTakenItsName(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var s saboteur
+	admin := cluster.Client()
+	worker, err := admin.CreateToken(ctx, "worker", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true}}})
+	ok(t, err)
+	c := dialWith(t, cluster, func(config *client.Config) {
+		config.Token = worker.Bearer()
+		s.use(config)
+	})
+	put(t, admin, "/log")
+	dead, m := admin.NewMark(), c.NewMark()
+	must(t)(admin.Begin().Mark(dead, "/log", false).Commit(ctx))
+	dead.Abandon(ctx)
+	must(t)(c.Begin().Mark(m, "/log", false).Commit(ctx))
+	must(t)(admin.Move(ctx, "/log", "/moved", client.MoveOptions{}))
+	put(t, admin, "/log")
+	put(t, c, "/other") // The finish is sent after the client has seen a later version.
+	s.arm(false)
+	s.answerLater(client.ErrDenied)
+	wantCode(t, second(c.Begin().Finish(m, "/log", false).Commit(ctx)), client.ErrUnknown)
+	forgetOutcomes(t, cluster)
+	must(t)(admin.DropLeases(ctx, &client.LeaseFilter{Token: "worker"}))
+
+	s.answerLater(api.Code_OK)
+	must(t)(c.Begin().Finish(m, "/moved", false).Commit(ctx))
+	wantUnfinished(t, admin, "/moved", true)
+}
+
 func TestAFinishThatWasLostFinishesAFileWhoseHistoryHasGoneToo(t *testing.T) {
 	known.Bug(t)
 	cluster := servertest.Start(t, 1, servertest.WithKeys(t), servertest.RealTick, shortMemory, func(_ int, cfg *server.NodeConfig) {
