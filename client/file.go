@@ -104,7 +104,7 @@ func (c *Client) newFile(ctx context.Context, path string, content *api.Content)
 	f.end = f.Size()
 	if !isInline(content) {
 		ctx, cancel := context.WithCancel(ctx)
-		source := &source{client: c, path: path, version: content.Version, unpin: c.pinLater(content.Version)}
+		source := &source{client: c, path: path, opened: content.Entry, version: content.Version, unpin: c.pinLater(content.Version)}
 		f.body = &body{ctx: ctx, link: c.link, source: source, size: f.Size(), pool: c.link.budget.reading, head: content.Parts}
 		f.release = func() {
 			cancel()

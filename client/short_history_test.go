@@ -93,3 +93,31 @@ func TestAPinThatIsGrantedAfterItsReadHasEndedIsDropped(t *testing.T) {
 		}
 	})
 }
+
+// A tree that has been restored from a backup, or recovered with a loss, may use the number of the reader's version again.
+func TestAnOpenFileIsNotReadFromAnotherWithItsVersionsNumber(t *testing.T) {
+	for _, expired := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t, "a")
+			changed := uint64(9)
+			s.answer = func(_ *actor, r *api.Request) *api.Response {
+				read := r.GetRead()
+				switch {
+				case read == nil:
+					return found(20)
+				case expired && read.GetAt().GetNumber() == 10 && changed != 9:
+					return &api.Response{Response: &api.Response_Error{Error: api.Errorf(client.ErrExpired, "", "")}}
+				}
+				response := half(max(10, read.GetAt().GetNumber()), read)
+				response.GetContent().Entry.Changed = changed
+				return response
+			}
+			f, err := s.dial().Open(t.Context(), "/f")
+			ok(t, err)
+			defer f.Close()
+			s.locked(func() { changed = 5 })
+			_, err = f.ReadAt(make([]byte, 2), 0)
+			wantCode(t, err, client.ErrExpired)
+		})
+	}
+}

@@ -18,6 +18,7 @@ const maxExpiries = 3
 type source struct {
 	client *Client
 	path   string
+	opened *Entry
 
 	mu      sync.Mutex
 	version uint64
@@ -30,6 +31,9 @@ func (s *source) read(ctx context.Context, offset, length int64) (*api.Content, 
 		version := s.version
 		s.mu.Unlock()
 		content, expired := s.client.At(version).read(ctx, s.path, offset, length)
+		if expired == nil && !s.isOpened(content.Entry) {
+			return nil, api.Errorf(ErrExpired, s.path, "the version that was opened has gone, and its number has been used again")
+		}
 		if !errors.Is(expired, ErrExpired) || tries == maxExpiries {
 			return content, expired
 		}
@@ -42,6 +46,11 @@ func (s *source) read(ctx context.Context, offset, length int64) (*api.Content, 
 		}
 		s.moveTo(now.Version)
 	}
+}
+
+// isOpened is false only in a tree that has gone back, such as one that was restored from a backup.
+func (s *source) isOpened(e *Entry) bool {
+	return e.Changed == s.opened.Changed && e.Attached == s.opened.Attached && e.Size == s.opened.Size && e.MtimeNs == s.opened.MtimeNs
 }
 
 func (s *source) moveTo(version uint64) {
