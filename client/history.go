@@ -27,14 +27,18 @@ func (c *Client) DiffPages(ctx context.Context, from, to View, path string) iter
 			skip = yielded
 			return tree.Diff(ctx, request)
 		}
-		// So it may get some pages each time, and yet no further. Timeout bounds that.
+		// So it may get some pages each time, and yet no further. Timeout bounds that, but not
+		// for a few breaks: they come with a rolling restart, and skipping alone may take longer.
+		const fewBreaks = 10
 		var stuckSince time.Time
+		breaks := 0
 		stuck := func() bool {
-			if stuckSince.IsZero() {
+			if breaks == 0 {
 				stuckSince = time.Now()
 			}
+			breaks++
 			timeout := c.link.config.Timeout
-			return timeout > 0 && time.Since(stuckSince) > timeout
+			return breaks > fewBreaks && timeout > 0 && time.Since(stuckSince) > timeout
 		}
 		for page, err := range resumeUnless(ctx, c.link, open, stuck) {
 			if err != nil {
@@ -51,7 +55,7 @@ func (c *Client) DiffPages(ctx context.Context, from, to View, path string) iter
 			page.Differences, skip = page.Differences[n:], skip-n
 			yielded += len(page.Differences)
 			if len(page.Differences) > 0 {
-				stuckSince = time.Time{}
+				breaks = 0
 			}
 			if !yield(page, nil) {
 				return

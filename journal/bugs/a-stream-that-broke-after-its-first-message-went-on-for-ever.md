@@ -5,8 +5,10 @@ The client asked that server again for as long as its context lasted, although a
 
 **Cause.** An attempt counted as a success once it had its first message. A watch sends one again each time, and a diff starts from the beginning.
 
-**Fix.** A stream's breaks count against its server as a request's failures do. A diff gives up once it has got no further for `Timeout`.
+**Fix.** A stream's breaks count against its server as a request's failures do. A diff gives up once it has got no further for `Timeout`, and in over ten breaks.
 
 **Tests.** `client.TestAWatchLeavesAServerThatFailsAfterEachFirstFrame` and `TestADiffThatGetsNoFurtherFailsInTime`.
+
+**What failed.** At first `Timeout` alone ended a diff. One that took longer than that to get back to where it was then failed at the second server of a rolling restart: `TestASlowDiffOutlastsARollingRestart`.
 
 **Cost.** A client moves to another server if one stream breaks twice on the same one. A watch still waits for as long as no server can read the next commit.
