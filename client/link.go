@@ -27,6 +27,8 @@ const (
 	sparedWithin = time.Second
 	// leftMemory is how long a client must stay with one server to forget which it has left.
 	leftMemory = time.Minute
+	// Only maxUnlikely of the servers that are not running go before those that were left. Many may have gone for good, and each takes a second.
+	maxUnlikely = 2
 )
 
 // link keeps one session with one server, for a Client and its forks.
@@ -35,8 +37,8 @@ const (
 // server has said hello. When a whole machine is busy no other is faster, so the
 // doubted one speaks first and its clients stay where they are.
 //
-// A server that it has left is tried again only after all the others, whatever a hello
-// says of them: the server that says so may be cut off. So each gets its turn.
+// A server that it has left is tried again only after the other running ones, and after a few that a hello
+// does not name as running: the server that says so may be cut off. Those take turns, so each gets one.
 type link struct {
 	config Config
 	ctx    context.Context // ends on close
@@ -158,9 +160,18 @@ func (l *link) tryLast(address string) {
 	defer l.mu.Unlock()
 	l.forgetLeft()
 	l.leftAt = time.Now()
-	if i := slices.Index(l.servers, address); i >= 0 {
-		l.servers = append(slices.Delete(l.servers, i, i+1), address)
-		l.left = append(without(l.left, address), address)
+	if slices.Contains(l.servers, address) {
+		l.servers = putLast(l.servers, address)
+		l.left = putLast(l.left, address)
+	}
+}
+
+// passOver puts a server that has not answered behind the others, so that the next of its rank gets a turn.
+func (l *link) passOver(address string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.config.InOrder && slices.Contains(l.servers, address) {
+		l.servers = putLast(l.servers, address)
 	}
 }
 
@@ -171,8 +182,8 @@ func (l *link) forgetLeft() {
 	}
 }
 
-func without(servers []string, address string) []string {
-	return slices.DeleteFunc(servers, func(other string) bool { return other == address })
+func putLast(servers []string, address string) []string {
+	return append(slices.DeleteFunc(servers, func(other string) bool { return other == address }), address)
 }
 
 // connect tries the servers in turn, from the one after old's. It returns nil
@@ -197,6 +208,7 @@ func (l *link) connect(old *session) *session {
 				return s
 			}
 			denied = denied && failure.Code == ErrDenied
+			l.passOver(address)
 		}
 		wait = min(2*wait, lastHelloWait)
 		most := maxDialBackoff
@@ -292,14 +304,20 @@ func (l *link) learn(s *session, hello *api.Hello) {
 // sortServers starts the order at the server in use. One that is no longer named is not
 // forgotten: it may be the server that told of it that is cut off.
 func (l *link) sortServers(current string) {
+	unlikely := slices.DeleteFunc(slices.Clone(l.servers), func(address string) bool {
+		return address == current || slices.Contains(l.left, address) || slices.Contains(l.running, address)
+	})
+	unlikely = unlikely[:min(len(unlikely), maxUnlikely)]
 	rank := func(address string) int {
 		switch {
 		case address == current:
 			return 0
 		case slices.Contains(l.left, address):
 			return 4 + slices.Index(l.left, address)
-		case !slices.Contains(l.running, address):
+		case slices.Contains(unlikely, address):
 			return 3
+		case !slices.Contains(l.running, address):
+			return 4 + len(l.left)
 		case address == l.destination:
 			return 1
 		}

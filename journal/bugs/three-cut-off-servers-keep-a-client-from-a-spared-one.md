@@ -7,12 +7,15 @@ one of six or more in which only the committer can serve, or good servers that h
 
 **Cause.** Each hello sorts the servers that it names as running ahead of the rest. That undoes the move to the end of all but the server that was left last.
 
-**Fix.** A server that the client has left is tried again only after all the others, whatever a hello says. That is forgotten once the client has stayed with one server
+**Fix.** A server that the client has left is tried again only after the other running ones, and two that are spared, absent or no longer named. Those take turns. What it has left is forgotten once the client has stayed with one server
 for a minute, or when that server tells that the other has come back. If a spared server is all that is left, the client stays with it for that minute.
 
 **Tests.** `client.TestAClientGetsToASparedServerIfNoOtherWillDo`, `TestEveryServerGetsItsTurnWhateverTheHellosSay` and `TestAClientStaysAWhileWithASparedServerIfNoOtherWillDo`.
 
-**Cost.** In a second failover within a minute, servers that are absent are tried before the one that was left, which takes a second for each that is silent.
+**What failed.** At first all other servers went before one that was left. A client forgets no address, so after an election it could wait a second for each server that had ever gone,
+and lose its locks: `TestAClientGetsBackToAServerThatItHasLeftHoweverManyHaveGone`. `TestAClientGetsToAServerThatNoneNamesHoweverManyHaveGone` shows that each still gets its turn.
+
+**Cost.** In a second failover within a minute, up to two servers that are absent are tried before the one that was left, which takes a second for each that is silent.
 After an outage of the whole cluster, a spared server may keep its share of clients for a minute.
 
 **What remains.** It takes a second to give up on a server that says hello and cannot serve. So a client that meets eight of those in a row still loses its locks.
