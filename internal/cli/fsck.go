@@ -211,7 +211,8 @@ leaked   %d objects, %s
 damaged  %d`,
 		t.GetVersion(), t.GetNodes(), t.GetBodies(), t.GetChunks(), t.GetCommits(), skipped, t.GetLeakedObjects(), humanize.IBytes(t.GetLeakedBytes()), t.GetDamaged())
 	if t.GetDamaged() > 0 && t.GetDamaged() == t.GetSpared() {
-		return hintedError{api.Errorf(api.Code_CORRUPT, "", "the catalog is damaged, and has good spare copies"), "nothing is lost: checkpoints replace those blocks, and so does --repair-from"}
+		return hintedError{api.Errorf(api.Code_CORRUPT, "", "the log or the catalog is damaged, and has good spare copies"),
+			"nothing is lost: --repair-from mends it, with or without a backup in that place, and in time the tree stops needing it"}
 	}
 	if t.GetDamaged() > 0 {
 		return hintedError{api.Errorf(api.Code_CORRUPT, "", "the tree is damaged"), "put the objects back with --repair-from, or remove the damaged files, and use 'coppice discard' on the damaged directories"}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -74,11 +75,13 @@ func TestKeysNameTheirPacks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		id := rapid.Make[block.PackID]().Draw(t, "id")
 		id.Kind = rapid.SampledFrom([]block.Kind{block.Nodes, block.Bodies, block.Catalog, block.Commit}).Draw(t, "kind")
-		if got, ok := layout.ParsePack(layout.Pack(id)); !ok || got != id {
-			t.Fatalf("%s parses as %v, %v", layout.Pack(id), got, ok)
-		}
-		if _, ok := block.Layout("another").ParsePack(layout.Pack(id)); ok {
-			t.Fatalf("%s is taken for another tree's", layout.Pack(id))
+		for _, key := range append(layout.Copies(id), layout.Pack(id)) {
+			if got, ok := layout.ParsePack(key); !ok || got != id {
+				t.Fatalf("%s parses as %v, %v", key, got, ok)
+			}
+			if _, ok := block.Layout("another").ParsePack(key); ok {
+				t.Fatalf("%s is taken for another tree's", key)
+			}
 		}
 	})
 }
@@ -102,7 +105,7 @@ func FuzzParsePack(f *testing.F) {
 	f.Add(layout.Pack(block.PackID{Number: 9, Nonce: 3, Part: 1, Kind: block.Commit}))
 	f.Add(layout.Pack(block.PackID{Number: 9, Nonce: 3, Part: 1, Kind: block.Nodes}))
 	f.Fuzz(func(t *testing.T, key string) {
-		if id, ok := layout.ParsePack(key); ok && layout.Pack(id) != key {
+		if id, ok := layout.ParsePack(key); ok && !slices.Contains(layout.Copies(id), key) {
 			t.Errorf("%q is taken for %s", key, id)
 		}
 	})

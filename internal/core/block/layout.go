@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -14,6 +15,7 @@ import (
 //	log/TREE/stop-ERA        the marker that a recovery leaves
 //	packs/TREE/SHARD/PACK    blocks
 //	data/TREE/LEASE/HASH     a chunk of a large file
+//	KEY-spare                the second of two Copies
 //
 // Stores throttle by prefix, so packs, which take most reads, are spread over many.
 type Layout string
@@ -58,16 +60,28 @@ func (l Layout) Pack(id PackID) string {
 	return fmt.Sprintf("%s%02x/%s", l.PackPrefix(), shard, id)
 }
 
-// ParsePack is the inverse of Pack.
+const spareSuffix = "-spare"
+
+// Copies returns the keys under which a pack is stored, all with the same bytes. The first is the one that Pack gives.
+// No server can start without the commits of the tail, so a commit has a second object, its spare, which sorts just after it.
+func (l Layout) Copies(id PackID) []string {
+	key := l.Pack(id)
+	if id.Kind == Commit {
+		return []string{key, key + spareSuffix}
+	}
+	return []string{key}
+}
+
+// ParsePack returns the pack of which key is one of the Copies.
 func (l Layout) ParsePack(key string) (id PackID, ok bool) {
 	if rest, isCommit := strings.CutPrefix(key, l.LogPrefix()); isCommit {
 		id.Kind = Commit
 		_, err := fmt.Sscanf(rest, "%8x-%16x/%16x", &id.Part, &id.Nonce, &id.Number)
 		ok = err == nil
 	} else {
-		id, ok = ParsePackID(path.Base(key))
+		id, ok = ParsePackID(strings.TrimSuffix(path.Base(key), spareSuffix))
 	}
-	return id, ok && l.Pack(id) == key
+	return id, ok && slices.Contains(l.Copies(id), key)
 }
 
 // Chunk is a chunk's key. The hash in it means that a key has only one possible content.

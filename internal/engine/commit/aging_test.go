@@ -152,7 +152,7 @@ func (s *narrow) Get(ctx context.Context, key string, r objstore.Range) ([]byte,
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if hidden := s.hidden.Load(); hidden != nil && *hidden == key {
+	if hidden := s.hidden.Load(); hidden != nil && strings.HasPrefix(key, *hidden) { // So is its spare.
 		return nil, objstore.ErrMissing
 	}
 	retry.Sleep(ctx, s.delay)

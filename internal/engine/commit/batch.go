@@ -9,6 +9,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -46,7 +47,7 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 	b.draft = commitlog.NewDraft(b.source, head)
 	err := b.draft.Begin(c)
 	if err == nil && c.Number == c.EpochStart {
-		err = b.draft.Set(commitlog.EpochRow(c))
+		err = b.openEpoch()
 	}
 	if err == nil && head.Number == 1 {
 		err = b.found()
@@ -58,6 +59,18 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 	}
 	b.source.Source = b.baseBlocks // from here on, a request that would wait is set aside
 	return b, err
+}
+
+// openEpoch sets the rows of an epoch's first commit.
+func (b *batch) openEpoch() error {
+	if err := b.draft.Set(commitlog.EpochRow(b.commit)); err != nil {
+		return err
+	}
+	// Only a check needs this setting, so if its block cannot be read it is left to the next epoch.
+	if has, err := catalog.Settings.Has(b.draft.Catalog(), catalog.SparesFromKey); err == nil && !has {
+		return b.draft.Set(catalog.Settings.Set(catalog.SparesFromKey, &catalog.Setting{Value: b.commit.Number}))
+	}
+	return nil
 }
 
 // found gives a new tree the rows that it starts with.

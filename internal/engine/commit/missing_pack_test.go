@@ -2,6 +2,7 @@ package commit_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -16,19 +17,23 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-// hide takes a pack out of the store, and returns a function that puts it back.
+// hide takes every copy of a pack out of the store, and returns a function that puts the first back.
 func hide(t *testing.T, c *Cluster, id block.PackID) (show func()) {
 	t.Helper()
-	key := c.Register.Root().Tree.Pack(id)
-	pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
+	return hideKeys(t, c, c.Register.Root().Tree.Copies(id)...)
+}
+
+func hideKeys(t *testing.T, c *Cluster, keys ...string) (show func()) {
+	t.Helper()
+	pack, err := c.Store.Get(t.Context(), keys[0], objstore.Range{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := c.Store.Delete(t.Context(), key); err != nil {
+	if err := c.Store.Delete(t.Context(), keys...); err != nil {
 		t.Fatal(err)
 	}
 	return func() {
-		if err := c.Store.Put(t.Context(), key, pack); err != nil {
+		if err := c.Store.Put(t.Context(), keys[0], pack); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -108,7 +113,7 @@ func TestALostCommitIsNamedAndCanBePutBack(t *testing.T) {
 				id := a.Latest().Head.Pack()
 				a.Do("put /second")
 				a.Kill()
-				mend := harm(t, c, id)
+				mend := harm(t, c, c.Register.Root().Tree.Copies(id)...)
 
 				var log bytes.Buffer
 				c.Logger = slog.New(slog.NewTextHandler(&log, nil))
@@ -125,26 +130,66 @@ func TestALostCommitIsNamedAndCanBePutBack(t *testing.T) {
 	}
 }
 
-// Each of harmsToAPack returns a function that undoes it.
-var harmsToAPack = map[string]func(*testing.T, *Cluster, block.PackID) func(){
-	"missing": hide,
-	"damaged": func(t *testing.T, c *Cluster, id block.PackID) func() {
-		flip := func() { FlipBit(t, c.Store, c.Register.Root().Tree.Pack(id), len(block.PackHeader)) }
-		flip()
-		return flip
+// Each of harmsToAPack returns a function that undoes it for the first key.
+var harmsToAPack = map[string]func(*testing.T, *Cluster, ...string) func(){
+	"missing": hideKeys,
+	"damaged": func(t *testing.T, c *Cluster, keys ...string) func() {
+		for _, key := range keys {
+			FlipBit(t, c.Store, key, len(block.PackHeader))
+		}
+		return func() { FlipBit(t, c.Store, keys[0], len(block.PackHeader)) }
 	},
 }
 
 func TestADamagedCommitDoesNotStopAStart(t *testing.T) {
-	known.Bug(t)
+	for name, harm := range harmsToAPack {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *Cluster) {
+				a := c.Lead("a", commit.Options{})
+				a.Do("put /first")
+				id := a.Latest().Head.Pack()
+				a.Do("put /second")
+				head := a.Latest().Head.Pack()
+				a.Kill()
+				harm(t, c, c.Register.Root().Tree.Pack(id))
+				harm(t, c, c.Register.Root().Tree.Pack(head))
+				wantPaths(t, wantStart(t, c), "/first", "/second")
+			})
+		})
+	}
+}
+
+// withoutSpares does not answer the PUT of a spare until it is open.
+type withoutSpares struct {
+	objstore.Store
+	open chan struct{}
+}
+
+func (s withoutSpares) Put(ctx context.Context, key string, data []byte) error {
+	if strings.HasSuffix(key, "-spare") {
+		select {
+		case <-s.open:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return s.Store.Put(ctx, key, data)
+}
+
+func TestACommitIsPublishedOnlyWithItsSpare(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
-		a := c.Lead("a", commit.Options{})
-		a.Do("put /first")
-		id := a.Latest().Head.Pack()
-		a.Do("put /second")
-		a.Kill()
-		harmsToAPack["damaged"](t, c, id)
-		wantStart(t, c)
+		store := withoutSpares{c.Store, make(chan struct{})}
+		c.Store = store
+		a := c.Lead("a", commit.Options{StoreTimeout: time.Hour})
+		a.Latest()
+		Pass(time.Second)
+		call := a.Send(Write("put /f"))
+		Pass(time.Minute)
+		if head := c.Register.Root().Head; head.Number != 1 {
+			t.Errorf("version %d was published", head.Number)
+		}
+		close(store.open)
+		wantCode(t, call, api.Code_OK)
 	})
 }
 
@@ -154,19 +199,20 @@ func TestAMissingPackOfTheCatalogDoesNotStopAStart(t *testing.T) {
 		a := c.Lead("a", commit.Options{})
 		a.Do("put /first")
 		Checkpoint()
-		hide(t, c, a.Latest().Checkpoint.Catalog.Pack)
+		hideKeys(t, c, c.Register.Root().Tree.Pack(a.Latest().Checkpoint.Catalog.Pack))
 		a.Kill()
 		wantStart(t, c)
 	})
 }
 
-func wantStart(t *testing.T, c *Cluster) {
+func wantStart(t *testing.T, c *Cluster) *Node {
 	t.Helper()
 	b := c.Lead("b", commit.Options{})
 	Pass(10 * time.Minute)
 	if b.Replica.Current() == nil {
-		t.Error("the server has not started after ten minutes")
+		t.Fatal("the server has not started after ten minutes")
 	}
+	return b
 }
 
 // The time for which a pack has been missing starts again when the store shows it.

@@ -75,10 +75,10 @@ func TestAFollowerThatWasCutOffDoesNotWaitOutAnOldRoot(t *testing.T) {
 		reg := cutOff{Register: c.Register.As("follower"), healed: make(chan struct{})}
 		reg.view, _ = reg.Register.Watch()
 		log := commitlog.Log{BlockStore: blockstore.New(t.Context(), blockstore.Config{Layout: c.Register.Root().Tree, Store: store, CacheBytes: 1 << 20})}
-		old := log.BlockStore.Layout.Pack(c.Register.Root().Head.Pack())
+		old := log.BlockStore.Layout.Copies(c.Register.Root().Head.Pack())
 		second := a.Do("put /second")
 		Checkpoint()
-		if err := store.Delete(t.Context(), old); err != nil { // as a collection would
+		if err := store.Delete(t.Context(), old...); err != nil { // as a collection would
 			t.Fatal(err)
 		}
 

@@ -55,7 +55,7 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 	if err != nil {
 		return nil, fmt.Errorf("loading version %d: %w", root.Head.Number, err)
 	}
-	source := withObject{c.from, root.Tree.Pack(state.Head.Pack()), closing}
+	source := withObject{c.from, root.Tree.Copies(state.Head.Pack()), closing}
 	m := &Manifest{
 		ID:   fmt.Sprintf("%s-%08x", time.UnixMilli(state.TimeMs).UTC().Format("20060102T150405.000Z"), uint32(state.Head.Epoch.Nonce)),
 		Root: commitlog.Root{Tree: root.Tree, Epoch: state.Head.Epoch, Head: state.Head}.Encode(),
@@ -191,15 +191,15 @@ func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (_ *
 	return state, commitlog.PackCommit(c.Hash, canonical), slices.Compact(uploads), err
 }
 
-// withObject is a store in which Get finds one more object, always whole.
+// withObject is a store in which Get finds one more object, under each of its keys and always whole.
 type withObject struct {
 	objstore.Store
-	key  string
+	keys []string
 	data []byte
 }
 
 func (s withObject) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
-	if key == s.key {
+	if slices.Contains(s.keys, key) {
 		return s.data, nil
 	}
 	return s.Store.Get(ctx, key, r)

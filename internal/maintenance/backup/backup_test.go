@@ -247,8 +247,8 @@ func TestABackupThatFailedIsNotListedAndResumes(t *testing.T) {
 		}
 		m, resumed, err := w.take(vault)
 		w.must(err)
-		// Each run has a closing commit of its own.
-		if got, want := resumed.Skipped.Load(), failed.Objects.Load()-1; got != want || got == 0 {
+		// Each run has a closing commit of its own, in two copies.
+		if got, want := resumed.Skipped.Load(), failed.Objects.Load()-2; got != want || got == 0 {
 			t.Errorf("it skipped %d objects, want %d", got, want)
 		}
 		w.restore(vault, m.ID).wantSound(w.Paths())

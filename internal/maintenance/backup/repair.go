@@ -20,12 +20,18 @@ var ErrMayBeHidden = errors.New("the backups have only part of it, which would r
 
 // Repair mends one object from the backups, and reports whether it has written anything. Calls must not overlap.
 //
+// If the tree has a good second copy of the object, that is taken, and no backup is needed.
+//
 // A chunk or a commit has a hash, and is replaced whole. A pack has none, and its copy in the backups may
 // have rotted too. So only the blocks that the findings blame are replaced, each by bytes that match its hash.
 //
 // A pack that is missing may only be hidden. So it is written only if all its bytes are known to be right, or with AcceptLoss.
 func (c *Copier) Repair(ctx context.Context, key string, findings ...*api.Damage) (bool, error) {
 	tree := treeOf(key)
+	repaired, err := c.repairFromOtherCopy(ctx, tree, key)
+	if err != nil || repaired {
+		return repaired, err
+	}
 	if id, ok := tree.ParsePack(key); ok && id.Kind != block.Commit {
 		return c.repairPack(ctx, tree, key, findings)
 	}
@@ -35,6 +41,27 @@ func (c *Copier) Repair(ctx context.Context, key string, findings ...*api.Damage
 	}
 	err = c.copy(ctx, c.from, tree, item{Key: key, Size: size}, key)
 	return err == nil, err
+}
+
+// repairFromOtherCopy replaces an object by the same under another of its keys, if that is sound.
+func (c *Copier) repairFromOtherCopy(ctx context.Context, tree block.Layout, key string) (bool, error) {
+	id, ok := tree.ParsePack(key)
+	if !ok {
+		return false, nil
+	}
+	for _, other := range tree.Copies(id) {
+		if other == key {
+			continue
+		}
+		data, err := whole(ctx, c.to, other)
+		if err != nil {
+			return false, err
+		}
+		if _, err := commitlog.OpenCommit(commitlog.IDOf(id), data); err == nil {
+			return c.putMended(ctx, key, data)
+		}
+	}
+	return false, nil
 }
 
 func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, findings []*api.Damage) (bool, error) {
@@ -84,6 +111,10 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 			return false, err
 		}
 	}
+	return c.putMended(ctx, key, mended)
+}
+
+func (c *Copier) putMended(ctx context.Context, key string, mended []byte) (bool, error) {
 	if err := put(ctx, c.to, key, mended); err != nil {
 		return false, err
 	}

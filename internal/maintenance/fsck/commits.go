@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -67,24 +68,31 @@ func (w *walk) commit(version uint64) (link, error) {
 		err = damaged("the catalog does not say where commit %d is", version)
 	}
 	var c *commitlog.Commit
-	var size int
-	key := w.Layout.Pack(id.Pack())
+	var sound []Object
 	if err == nil {
-		err = w.insist(w.ctx, key, w.start, func(ctx context.Context) error {
-			pack, err := w.get(ctx, key, objstore.Range{})
-			if err == nil {
-				size = len(pack)
-				c, err = commitlog.OpenCommit(id, pack)
-			}
-			return w.unlessLetGo(err)
+		err = w.eachCopy(id.Pack(), func(key string) error {
+			return w.insist(w.ctx, key, w.start, func(ctx context.Context) error {
+				pack, err := w.get(ctx, key, objstore.Range{})
+				if err != nil {
+					return w.unlessLetGo(err)
+				}
+				opened, err := commitlog.OpenCommit(id, pack)
+				if err != nil {
+					return err
+				}
+				c = cmp.Or(c, opened)
+				sound = append(sound, Object{Key: key, Size: uint64(len(pack))})
+				return nil
+			})
 		})
 	}
 	if err != nil {
 		return link{}, w.judge("", err)
 	}
-	err = w.visit(w.ctx, Object{Key: key, Size: uint64(size)})
-	if err != nil {
-		return link{}, err
+	for _, object := range sound {
+		if err := w.visit(w.ctx, object); err != nil {
+			return link{}, err
+		}
 	}
 	w.commits.Add(1)
 	t := w.tasks()

@@ -89,7 +89,7 @@ func TestDamageInWhatIsOnlyHeld(t *testing.T) {
 		for _, body := range bodies {
 			w.Flip(body)
 		}
-		w.remove(w.layout.Pack(head.Pack()))
+		w.Lose(head.Pack())
 		w.Flip(w.Latest().Checkpoint.ReplyCache)
 		awaitStore()
 		w.wantDamage(w.check(nil),
@@ -150,7 +150,7 @@ func TestTheCommitsOfANameBehindTheHorizon(t *testing.T) {
 		if r := w.check(nil); len(r.damage)+len(r.leaks) > 0 {
 			t.Errorf("got %v and %v", r.damage, r.leaks)
 		}
-		w.remove(w.layout.Pack(head.Pack()))
+		w.Lose(head.Pack())
 		awaitStore()
 		w.wantDamage(w.check(nil), " in the name v: log/...is missing")
 	})

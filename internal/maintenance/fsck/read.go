@@ -33,9 +33,8 @@ func (e missingError) Unwrap() error { return e.error }
 
 // blockError is an objectError that was met in reading a block from its place.
 type blockError struct {
-	ref    *block.Ref
-	at     place
-	spared bool
+	ref *block.Ref
+	at  place
 	error
 }
 
@@ -147,9 +146,8 @@ func (c *check) spare(ctx context.Context, failure blockError) (data string, err
 	if err != nil {
 		return "", err
 	}
-	failure.spared = true
 	w := &walk{c, ctx, "the catalog", hasRow(catalog.Packs.Key(ref.Pack.String()))}
-	return data, unlessReleased(w.judge("", failure))
+	return data, unlessReleased(w.judge("", sparedError{failure}))
 }
 
 // relocate asks the newest catalog about a block that is not at its place. It returns nil if it has moved.

@@ -96,8 +96,8 @@ func describe(holder, path string, err error) *api.Damage {
 		damage.Block = failed.ref.Append(nil)
 		damage.Offset = failed.at.offset
 		damage.ObjectSize = failed.at.size
-		damage.Spared = failed.spared
 	}
+	_, damage.Spared = errors.AsType[sparedError](err)
 	if damage.GetSpared() {
 		damage.Detail += "; its spare copy is good"
 	}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -221,7 +222,7 @@ type withoutObject struct {
 }
 
 func (s withoutObject) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
-	if key == s.key {
+	if strings.HasPrefix(key, s.key) { // Its spare is gone too.
 		return nil, objstore.ErrMissing
 	}
 	return s.Store.Get(ctx, key, r)

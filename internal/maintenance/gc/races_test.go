@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -324,11 +325,11 @@ func TestLostEpochLeavesOrphans(t *testing.T) {
 		w.depose()
 		w.do(name("held", 0)) // so that the orphan's number is one that is kept
 		w.fill(1, "/more")
-		orphan := w.log.BlockStore.Layout.Pack(commitlog.ID{Number: lost.Head.Number + 1, Epoch: lost.Epoch}.Pack())
-		if !w.stored(orphan) {
+		orphan := w.log.BlockStore.Layout.Copies(commitlog.ID{Number: lost.Head.Number + 1, Epoch: lost.Epoch}.Pack())
+		if !w.stored(orphan[0]) || !w.stored(orphan[1]) {
 			t.Fatal("the lost epoch stored no commit")
 		}
-		if w.leaksNothing(); w.stored(orphan) {
+		if w.leaksNothing(); slices.ContainsFunc(orphan, w.stored) {
 			t.Error("the lost epoch's commit is still stored")
 		}
 	})

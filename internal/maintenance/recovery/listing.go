@@ -50,6 +50,21 @@ func (l bucketLog) key(e commitlog.Epoch, number uint64) string {
 	return l.tree.Pack(commitlog.ID{Number: number, Epoch: e}.Pack())
 }
 
+func (l bucketLog) copies(e commitlog.Epoch, number uint64) []string {
+	return l.tree.Copies(commitlog.ID{Number: number, Epoch: e}.Pack())
+}
+
+// stored reports whether the store shows a commit under either of its keys.
+func (l bucketLog) stored(ctx context.Context, e commitlog.Epoch, number uint64) (bool, error) {
+	for _, key := range l.copies(e, number) {
+		found, err := exists(ctx, l.store, key)
+		if found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
 // listEpochs returns the epochs that have a commit in the listing, and the number of the highest
 // that a committer made. The first epoch of an era is that of a recovery, which may have come to nothing.
 func (l bucketLog) listEpochs(ctx context.Context) (epochs map[commitlog.Epoch]*epoch, highest uint32, err error) {
@@ -141,14 +156,14 @@ func (l bucketLog) readRecords(ctx context.Context, from, to uint32) ([]commitlo
 // findEnd moves e.last to the epoch's last stored commit.
 func (l bucketLog) findEnd(ctx context.Context, e *epoch) (err error) {
 	e.last, err = gallop(e.last, func(number uint64) (bool, error) {
-		key, err := l.listedFrom(ctx, e.Epoch, number)
+		key, err := l.listedAfter(ctx, slices.Max(l.copies(e.Epoch, number-1)))
 		return key != "", err
 	})
 	if err != nil {
 		return err
 	}
 	for range maxProbeRounds {
-		e.last, err = gallop(e.last, func(number uint64) (bool, error) { return exists(ctx, l.store, l.key(e.Epoch, number)) })
+		e.last, err = gallop(e.last, func(number uint64) (bool, error) { return l.stored(ctx, e.Epoch, number) })
 		if err != nil {
 			return err
 		}
@@ -191,7 +206,7 @@ func (l bucketLog) lastBeyondGap(ctx context.Context, e *epoch) (uint64, error) 
 	for i := range found {
 		g.Go(func() error {
 			number := e.last + 1 + uint64(i)
-			stored, err := exists(ctx, l.store, l.key(e.Epoch, number))
+			stored, err := l.stored(ctx, e.Epoch, number)
 			if stored {
 				found[i] = number
 			}
@@ -202,9 +217,8 @@ func (l bucketLog) lastBeyondGap(ctx context.Context, e *epoch) (uint64, error) 
 	return slices.Max(found), err
 }
 
-// listedFrom returns the key of the epoch's first listed commit from this number on, or "".
-func (l bucketLog) listedFrom(ctx context.Context, e commitlog.Epoch, number uint64) (string, error) {
-	before := l.key(e, number-1)
+// listedAfter returns the first key that is listed after a commit's, in the same epoch, or "".
+func (l bucketLog) listedAfter(ctx context.Context, before string) (string, error) {
 	for object, err := range l.store.List(ctx, path.Dir(before)+"/", before) {
 		return object.Key, err
 	}

@@ -210,7 +210,8 @@ func TestTheEndOfAnEpochThatAnotherBuiltOnIsMissed(t *testing.T) {
 		n.Do("put /lost-too")
 		n.Kill()
 		key := root.Tree.Pack(root.Head.Pack())
-		must(t, c.Store.Delete(t.Context(), key, root.Tree.Pack(c.Register.Root().Head.Pack())))
+		c.Lose(root.Head.Pack())
+		c.Lose(c.Register.Root().Head.Pack())
 		wantLoss(t, c.Store, key)
 	})
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -84,13 +85,14 @@ type Plan struct {
 	// Stranded counts the later commits, which cannot be used since something before them is missing.
 	// A crash leaves a few, none of them acknowledged.
 	Stranded int
-	// Damaged counts the calls of Config.Damage, but for blocks that have a good spare copy.
+	// Damaged counts the calls of Config.Damage, but for what has a good spare copy.
 	Damaged int
 	// Unchecked names the parts of the tree whose check ran out of time.
 	Unchecked []string
 
 	checkpoint *commitlog.Checkpoint
 	epoch      commitlog.Epoch
+	newest     []commitlog.ID // These commits may lack a copy.
 }
 
 // Survey stops the old servers, finds the newest version that the bucket can rebuild, and checks it.
@@ -136,7 +138,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 		return nil, err
 	}
 	plan := &Plan{
-		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint,
+		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint, newest: mayLackACopy(state),
 		epoch: commitlog.Epoch{Number: (era + 1) * commitlog.EraEpochs, Nonce: commitlog.Nonce()},
 	}
 	report := func(d *api.Damage) {
@@ -239,17 +241,57 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	if marked {
 		return commitlog.Root{}, api.Errorf(api.Code_CONFLICT, "", "another recovery of this tree has begun meanwhile")
 	}
+	if err := p.completeCopies(ctx, store); err != nil {
+		return commitlog.Root{}, err
+	}
 	c := &commitlog.Commit{
 		ID: commitlog.ID{Number: p.Head.Number + 1, Epoch: p.epoch}, Parent: p.Head, EpochStart: p.Head.Number + 1,
 		TimeMs: p.TimeMs, Checkpoint: p.checkpoint,
 	}
 	c.Rows = []catalog.Change{commitlog.EpochRow(c), catalog.Settings.Set(catalog.CollectionOffKey, &catalog.Setting{Value: 1})}
 	canonical, key := c.Seal(0), p.Tree.Pack(c.Pack())
-	err = store.Put(ctx, key, commitlog.PackCommit(c.Hash, canonical))
+	err = blockstore.PutCopies(ctx, store, p.Tree, c.Pack(), commitlog.PackCommit(c.Hash, canonical))
 	if err == nil {
 		_, err = getShown(ctx, store, key)
 	}
 	return commitlog.Root{Tree: p.Tree, Epoch: p.epoch, Head: c.ID}, err
+}
+
+// completeCopies gives both keys to the commits that the new root publishes. A crash may have come between their two PUTs.
+func (p *Plan) completeCopies(ctx context.Context, store objstore.Store) error {
+	const atOnce = 8 // A commit can be large.
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(atOnce)
+	log := bucketLog{store, p.Tree}.loader(ctx)
+	for _, id := range p.newest {
+		g.Go(func() error {
+			for _, key := range p.Tree.Copies(id.Pack()) {
+				if err := restoreCopy(ctx, store, log, id, key); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return g.Wait()
+}
+
+// restoreCopy stores a commit under one of its keys, unless that exists.
+func restoreCopy(ctx context.Context, store objstore.Store, log commitlog.Log, id commitlog.ID, key string) error {
+	found, err := exists(ctx, store, key)
+	if found || err != nil {
+		return err
+	}
+	var good []byte
+	err = log.BlockStore.Pack(ctx, id.Pack(), func(pack []byte) error {
+		good = pack
+		_, err := commitlog.OpenCommit(id, pack)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return store.Put(ctx, key, good)
 }
 
 // madeByRecovery recognises what Root stores. Whoever else turns collection off does it by a write, which has an outcome.

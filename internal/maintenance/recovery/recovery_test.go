@@ -141,13 +141,15 @@ func TestALostCommitIsNotPassedOverInSilence(t *testing.T) {
 			n := c.Lead("a", commit.Options{CheckpointEvery: time.Hour})
 			n.Do("put /kept")
 			n.Do("put /lost")
-			key := c.Register.Root().Tree.Pack(c.Register.Root().Head.Pack())
+			keys := c.Register.Root().Tree.Copies(c.Register.Root().Head.Pack())
 			for i := range commit.MaxUnpublished + 1 {
 				n.Do("put /%d", i)
 			}
 			n.Kill()
 			Pass(time.Minute)
-			spoil(t, c.Store, key)
+			for _, key := range keys {
+				spoil(t, c.Store, key)
+			}
 			if _, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store}); !errors.Is(err, recovery.ErrLoss) {
 				t.Errorf("%s: got %v", name, err)
 			}
@@ -170,7 +172,7 @@ func TestCollectedCommitsAreNoGap(t *testing.T) {
 			t.Fatal(code)
 		}
 		n.Kill()
-		must(t, c.Store.Delete(t.Context(), old.Tree.Pack(old.Head.Pack())))
+		c.Lose(old.Head.Pack())
 		_, n, _ = rebuild(t, recovery.Config{Store: c.Store})
 		wantPaths(t, n, "/0", "/1", "/2")
 	})

@@ -240,15 +240,33 @@ func (s *search) readDownFrom(ctx context.Context, last commitlog.ID, count uint
 	return nil
 }
 
+// read takes a commit for stored if either of its copies is good. It may have been published, and lost the other since.
+// If it never was, it is like any commit that was stored and not published: its writes' outcome was unknown.
 func (s *search) read(ctx context.Context, id commitlog.ID) (*header, error) {
+	var h *header
+	before := slices.Max(s.log.copies(id.Epoch, id.Number-1))
+	for _, key := range s.log.copies(id.Epoch, id.Number) {
+		found, err := s.readCopy(ctx, id, key, before)
+		if err != nil || found.Number != 0 {
+			return found, err
+		}
+		if h == nil || h.missing || found.hidden != nil {
+			h = found
+		}
+		before = key
+	}
+	return h, nil
+}
+
+// readCopy reads a commit from one key. A listing would have that key just after before.
+func (s *search) readCopy(ctx context.Context, id commitlog.ID, key, before string) (*header, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	key := s.log.key(id.Epoch, id.Number)
 	for range retry.MaxDamaged {
 		pack, err := s.log.store.Get(ctx, key, objstore.Range{})
 		if errors.Is(err, objstore.ErrMissing) {
 			var listed string
-			listed, err = s.log.listedFrom(ctx, id.Epoch, id.Number)
+			listed, err = s.log.listedAfter(ctx, before)
 			if err != nil || listed != key {
 				return &header{missing: true}, err
 			}
@@ -269,6 +287,15 @@ func (s *search) read(ctx context.Context, id commitlog.ID) (*header, error) {
 		}
 	}
 	return &header{damaged: true}, nil
+}
+
+// mayLackACopy returns the commits of a state's tail that may never have been published, and so never stored under both keys.
+func mayLackACopy(state *commitlog.State) (ids []commitlog.ID) {
+	tail := state.Since(state.Base)
+	for _, c := range tail[max(0, len(tail)-commit.MaxUnpublished):] {
+		ids = append(ids, c.ID)
+	}
+	return ids
 }
 
 func condemnsPack(row catalog.Change) bool {

@@ -128,7 +128,7 @@ func TestNothingIsGivenUpIfNoVersionHasItsRoot(t *testing.T) {
 		must(t, err)
 		must(t, c.Store.Delete(t.Context(), key))
 		for id := old.Head; id.Number > 1; id.Number-- {
-			must(t, c.Store.Delete(t.Context(), tree.Pack(id.Pack())))
+			c.Lose(id.Pack())
 		}
 
 		_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})

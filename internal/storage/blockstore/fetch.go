@@ -1,9 +1,12 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
@@ -191,21 +194,40 @@ func (d *Store) collected(ctx context.Context, ref *block.Ref) bool {
 }
 
 func (d *Store) get(ctx context.Context, pack block.PackID, r objstore.Range) ([]byte, error) {
+	return d.getCopy(ctx, pack, d.Layout.Pack(pack), r)
+}
+
+// getCopy reads from one of the keys of a pack.
+func (d *Store) getCopy(ctx context.Context, pack block.PackID, key string, r objstore.Range) ([]byte, error) {
 	select {
 	case d.reads <- struct{}{}:
 		defer func() { <-d.reads }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	data, err := d.Store.Get(ctx, d.Layout.Pack(pack), r)
+	data, err := d.Store.Get(ctx, key, r)
 	if err == nil || errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRange) {
 		return data, err
 	}
-	failure := api.Errorf(api.Code_UNAVAILABLE, "", "reading %s: %v", d.Layout.Pack(pack), err)
+	failure := api.Errorf(api.Code_UNAVAILABLE, "", "reading %s: %v", key, err)
 	if errors.Is(err, block.ErrMissing) && pack.Kind != block.Catalog { // The store has had its time, and a replay may skip what needs the pack.
 		return nil, errors.Join(failure, block.ErrMissing)
 	}
 	return nil, failure
+}
+
+// anyCopy calls read with each key of a pack, until that succeeds. If it never does, the error is that
+// of the first key: an old pack has no spare, so the lack of one says nothing.
+func (d *Store) anyCopy(pack block.PackID, read func(key string) error) error {
+	var first error
+	for _, key := range d.Layout.Copies(pack) {
+		err := read(key)
+		if err == nil {
+			return nil
+		}
+		first = cmp.Or(first, err)
+	}
+	return first
 }
 
 // Pack finds a whole pack that is known to have been stored, and hands it to
@@ -214,11 +236,13 @@ func (d *Store) Pack(ctx context.Context, id block.PackID, open func([]byte) err
 	err := d.search(ctx, Want{Pack: id}, true,
 		func(offered []byte) bool { return open(offered) == nil },
 		func() error {
-			pack, err := d.get(ctx, id, objstore.Range{})
-			if err != nil {
-				return err
-			}
-			return open(pack)
+			return d.anyCopy(id, func(key string) error {
+				pack, err := d.getCopy(ctx, id, key, objstore.Range{})
+				if err != nil {
+					return err
+				}
+				return open(pack)
+			})
 		})
 	if err != nil {
 		return err
@@ -237,5 +261,14 @@ func (d *Store) Put(ctx context.Context, id block.PackID, pack []byte) error {
 	if id.Kind == block.Commit {
 		store = d.Store
 	}
-	return store.Put(ctx, d.Layout.Pack(id), pack)
+	return PutCopies(ctx, store, d.Layout, id, pack)
+}
+
+// PutCopies stores a pack under each of its keys, side by side. It counts as stored only when all are.
+func PutCopies(ctx context.Context, store objstore.Store, tree block.Layout, id block.PackID, pack []byte) error {
+	g, ctx := errgroup.WithContext(ctx)
+	for _, key := range tree.Copies(id) {
+		g.Go(func() error { return store.Put(ctx, key, pack) })
+	}
+	return g.Wait()
 }

@@ -40,3 +40,11 @@ func FlipBit(t testing.TB, store objstore.Store, key string, offset int) {
 		t.Fatal(err)
 	}
 }
+
+// Lose deletes every copy of a pack.
+func (c *Cluster) Lose(id block.PackID) {
+	c.t.Helper()
+	if err := c.Store.Delete(context.Background(), c.Register.Root().Tree.Copies(id)...); err != nil {
+		c.t.Fatal(err)
+	}
+}

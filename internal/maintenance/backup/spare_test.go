@@ -1,0 +1,119 @@
+package backup_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// wantOnlySpared demands that a check blames just one object, and finds nothing lost.
+func (w *world) wantOnlySpared(key string) {
+	w.t.Helper()
+	found := w.damage()
+	if len(found) == 0 {
+		w.t.Errorf("a check does not report %s", key)
+	}
+	for _, d := range found {
+		if d.GetObject() != key || !d.GetSpared() {
+			w.t.Errorf("a check reports {%v}, and %s was harmed", d, key)
+		}
+	}
+}
+
+func TestOneBadCopyIsReportedBackedUpAndRepaired(t *testing.T) {
+	packs := map[string]func(*world) block.PackID{
+		"commit": func(w *world) block.PackID { return w.Register.Root().Head.Pack() },
+	}
+	harms := map[string]func(*world, string){
+		"missing": func(w *world, key string) { w.must(w.Store.Delete(w.t.Context(), key)) },
+		"zeroed": func(w *world, key string) {
+			object, err := w.Store.Head(w.t.Context(), key)
+			w.must(err)
+			w.must(w.Store.Put(w.t.Context(), key, make([]byte, object.Size)))
+		},
+	}
+	for kind, pack := range packs {
+		for name, harm := range harms {
+			for i, which := range []string{"first", "spare"} {
+				t.Run(kind+"/"+name+"/"+which, func(t *testing.T) {
+					synctest.Test(t, func(t *testing.T) {
+						w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+						w.fill("/a")
+						Checkpoint()
+						w.stopCheckpoints()
+						w.fill("/b")
+						paths := w.Paths()
+						key := w.Register.Root().Tree.Copies(pack(w))[i]
+						Pass(time.Minute)
+						harm(w, key)
+						Pass(time.Minute)
+						w.wantOnlySpared(key)
+
+						m, _, err := w.take(vault)
+						w.must(err)
+						w.repairAll(hostile())
+						w.wantSound(paths)
+						w.Kill()
+
+						restored := w.restore(vault, m.ID)
+						Pass(2 * time.Minute) // The store hides what was restored for a while.
+						restored.repairAll(hostile())
+						restored.wantSound(paths)
+					})
+				})
+			}
+		}
+	}
+}
+
+// stopCheckpoints keeps the newest checkpoint what it is.
+func (w *world) stopCheckpoints() {
+	w.Kill()
+	w.Node = w.Lead("b", commit.Options{CheckpointEvery: 1000 * time.Hour})
+	w.Latest()
+}
+
+// spareless is the store as a binary from before spares used it.
+type spareless struct{ objstore.Store }
+
+func (s spareless) Put(ctx context.Context, key string, data []byte) error {
+	if strings.HasSuffix(key, "-spare") {
+		return nil
+	}
+	return s.Store.Put(ctx, key, data)
+}
+
+func TestATreeFromBeforeSparesIsSound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, vault := hostile(), hostile()
+		old := start(t, spareless{store}, commitlog.NewRoot())
+		old.fill("/a")
+		_, err := old.commit(t.Context(), &commit.Amendment{Change: commit.RowsOf(catalog.Settings.Delete(catalog.SparesFromKey))})
+		old.must(err)
+		Checkpoint()
+		paths := old.Paths()
+		old.wantSound(paths)
+		m, _, err := old.take(vault)
+		old.must(err)
+		old.Kill()
+		old.restore(vault, m.ID).wantSound(paths)
+
+		w := start(t, store, old.Register.Root())
+		w.wantSound(paths)
+		w.Do("put /new")
+		spare := w.Register.Root().Tree.Copies(w.Register.Root().Head.Pack())[1]
+		Pass(time.Minute)
+		w.must(store.Delete(t.Context(), spare))
+		Pass(time.Minute)
+		w.wantOnlySpared(spare)
+	})
+}
