@@ -196,6 +196,7 @@ func TestRecoverGoesOnFromBeforeADamagedCommit(t *testing.T) {
 	versions := c.crashAfter("/before", "/damaged", "/later")
 	key := c.keyOf("%016x", versions[1])
 	committest.FlipBit(t, c.s3, key, len(block.PackHeader)+40)
+	committest.FlipBit(t, c.s3, key+"-spare", len(block.PackHeader)+40)
 	c.Wipe(0)
 	c.Restart(0)
 	rebuild := recoverArgs(c.Cluster, c.Addresses[0])
@@ -207,13 +208,29 @@ func TestRecoverGoesOnFromBeforeADamagedCommit(t *testing.T) {
 	c.run(0, "damaged  0", "fsck")
 }
 
+func TestALostCopyOfACommitIsRepairedWithoutABackup(t *testing.T) {
+	t.Parallel()
+	c := startTailCluster(t)
+	c.awaitCheckpoint(c.mkdirs("/old"))
+	key := c.keyOf("%016x", c.crashAfter("/lost", "/later")[0])
+	if err := c.s3.Delete(t.Context(), key); err != nil {
+		t.Fatal(err)
+	}
+	c.Restart(0)
+	c.Await(0, (*api.ServerStatus).GetReady)
+	c.run(0, "later\nlost\nold\n", "ls", "/")
+	c.run(10, key+" is missing; its spare copy is good", "fsck", "--visibility-timeout", "100ms")
+	bucket := "s3://" + c.Store.Config.Bucket + "/"
+	c.run(0, "repaired "+key, c.withStore("fsck", "--repair-from", bucket+"empty", "--store", bucket+c.Store.Config.Prefix, "--visibility-timeout", "100ms")...)
+}
+
 func TestRecoverGoesOnFromBeforeALostPackOfTheCatalog(t *testing.T) {
 	t.Parallel()
 	c := startTailCluster(t)
 	c.awaitCheckpoint(c.mkdirs("/old"))
 	key := c.keyOf("%016x-*-k*", c.Status(0).GetCheckpointed())
 	c.crashAfter("/later")
-	if err := c.s3.Delete(t.Context(), key); err != nil {
+	if err := c.s3.Delete(t.Context(), key, key+"-spare"); err != nil {
 		t.Fatal(err)
 	}
 	c.Wipe(0)

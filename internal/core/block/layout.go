@@ -63,10 +63,10 @@ func (l Layout) Pack(id PackID) string {
 const spareSuffix = "-spare"
 
 // Copies returns the keys under which a pack is stored, all with the same bytes. The first is the one that Pack gives.
-// No server can start without the commits of the tail, so a commit has a second object, its spare, which sorts just after it.
+// No server can start without the tail and the catalog, so their packs each have a second object, the spare, which sorts just after the first.
 func (l Layout) Copies(id PackID) []string {
 	key := l.Pack(id)
-	if id.Kind == Commit {
+	if id.Kind == Commit || id.Kind == Catalog {
 		return []string{key, key + spareSuffix}
 	}
 	return []string{key}

@@ -170,6 +170,12 @@ func (r *Ref) OpenSpare(pack []byte) (string, error) {
 	return r.Open(pack[blocks:], 0)
 }
 
+// HalvesAgree reports whether a whole pack of the catalog has its header, and then the same bytes twice.
+func HalvesAgree(pack []byte) bool {
+	blocks, ok := bytes.CutPrefix(pack, []byte(PackHeader))
+	return ok && bytes.Equal(blocks[:len(blocks)/2], blocks[len(blocks)/2:])
+}
+
 // Open takes the block out of bytes of its pack that start at offset from, and checks it.
 func (r *Ref) Open(pack []byte, from uint32) (string, error) {
 	if r.Offset < from || uint64(r.Offset-from)+uint64(r.Length) > uint64(len(pack)) {

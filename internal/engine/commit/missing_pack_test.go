@@ -13,7 +13,6 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -194,15 +193,36 @@ func TestACommitIsPublishedOnlyWithItsSpare(t *testing.T) {
 }
 
 func TestAMissingPackOfTheCatalogDoesNotStopAStart(t *testing.T) {
-	known.Bug(t)
-	simulate(t, func(t *testing.T, c *Cluster) {
-		a := c.Lead("a", commit.Options{})
-		a.Do("put /first")
-		Checkpoint()
-		hideKeys(t, c, c.Register.Root().Tree.Pack(a.Latest().Checkpoint.Catalog.Pack))
-		a.Kill()
-		wantStart(t, c)
-	})
+	replaceBy := func(data []byte) func(*testing.T, *Cluster, *block.Ref, []string) {
+		return func(t *testing.T, c *Cluster, _ *block.Ref, keys []string) {
+			if err := c.Store.Put(t.Context(), keys[0], data); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	for name, harm := range map[string]func(t *testing.T, c *Cluster, ref *block.Ref, keys []string){
+		"missing":   func(t *testing.T, c *Cluster, _ *block.Ref, keys []string) { hideKeys(t, c, keys[0]) },
+		"cut short": replaceBy([]byte(block.PackHeader)),
+		"zeroed":    replaceBy(make([]byte, 1<<20)),
+		"missing, and a bit of its spare flipped": func(t *testing.T, c *Cluster, ref *block.Ref, keys []string) {
+			hideKeys(t, c, keys[0])
+			FlipBit(t, c.Store, keys[1], int(ref.Offset+ref.Length-1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *Cluster) {
+				a := c.Lead("a", commit.Options{})
+				a.Do("put /first")
+				Checkpoint()
+				ref := a.Latest().Checkpoint.Catalog
+				harm(t, c, ref, c.Register.Root().Tree.Copies(ref.Pack))
+				a.Kill()
+				b := wantStart(t, c)
+				b.Do("put /second")
+				wantPaths(t, b, "/first", "/second")
+			})
+		})
+	}
 }
 
 func wantStart(t *testing.T, c *Cluster) *Node {

@@ -134,9 +134,10 @@ func TestAMissingReplyCacheIsNamedAndAwaited(t *testing.T) {
 		Checkpoint()
 		c.Logger = slog.New(slog.NewTextHandler(log, nil))
 		b := c.Start("b", commit.Options{})
-		key := c.Register.Root().Tree.Pack(b.Latest().Checkpoint.ReplyCache.Pack)
+		keys := c.Register.Root().Tree.Copies(b.Latest().Checkpoint.ReplyCache.Pack)
+		key := keys[0]
 		pack, err := store.Get(t.Context(), key, objstore.Range{})
-		if err := errors.Join(err, store.Delete(t.Context(), key)); err != nil {
+		if err := errors.Join(err, store.Delete(t.Context(), keys...)); err != nil {
 			t.Fatal(err)
 		}
 		a.Kill()

@@ -52,7 +52,7 @@ func (a *agingCatalog) step(changes map[uint64]uint64) (written, reads uint64) {
 		written += pack.Size
 	}
 	for a.packs = append(a.packs, cp.Packs...); a.packs[0].ID.Number < cp.CatalogSince; a.packs = a.packs[1:] {
-		if err := a.store.Delete(ctx, l.BlockStore.Layout.Pack(a.packs[0].ID)); err != nil {
+		if err := a.store.Delete(ctx, l.BlockStore.Layout.Copies(a.packs[0].ID)...); err != nil {
 			a.t.Fatal(err)
 		}
 	}

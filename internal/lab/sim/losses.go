@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -94,10 +95,25 @@ func (w *world) packs(kinds ...block.Kind) (keys []string) {
 	return keys
 }
 
-// losePack takes about a third of the packs, since most are soon garbage.
+const spareSuffix = "-spare"
+
+// withSpare returns the first key of each object that has been stored twice.
+func (w *world) withSpare() (keys []string) {
+	for key := range w.contents.Range {
+		if first, ok := strings.CutSuffix(key.(string), spareSuffix); ok && w.store.Usage(key.(string)).Objects > 0 {
+			keys = append(keys, first)
+		}
+	}
+	return keys
+}
+
+// losePack takes about a third of the packs, since most are soon garbage. Their spares go with them.
 func (w *world) losePack(ctx context.Context, d dice, _ *machine) {
 	keys := slices.DeleteFunc(w.packs(block.Nodes, block.Bodies, block.Catalog), func(string) bool { return !d.chance(3) })
 	w.logger.Info("lost", "packs", keys)
+	for _, key := range slices.Clone(keys) {
+		keys = append(keys, key+spareSuffix)
+	}
 	putBack := w.losses.lose(keys...)
 	<-ctx.Done()
 	putBack()
@@ -149,10 +165,12 @@ func (w *world) awaitCheckpoint(ctx context.Context, c *client.Client, dir strin
 }
 
 // liveWithoutArchive demands that lost packs fail only what needs them: neither a start nor a checkpoint.
+// Nor does the loss of the first copy of every commit, and of every pack of the catalog.
 func (w *world) liveWithoutArchive(ctx context.Context) error {
 	for _, m := range w.machines {
 		m.crash()
 	}
+	defer w.losses.lose(w.withSpare()...)()
 	w.bootAll()
 	if err := w.callRoll(ctx); err != nil {
 		return err

@@ -64,10 +64,10 @@ func TestALostPackThatNothingNeedsDoesNotMakeABackupIncomplete(t *testing.T) {
 		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
 		w.fill("/first")
 		Checkpoint()
-		key := w.Register.Root().Tree.Pack(w.Latest().Checkpoint.Catalog.Pack)
+		pack := w.Latest().Checkpoint.Catalog.Pack
 		w.fill("/second")
 		Checkpoint()
-		w.must(w.Store.Delete(t.Context(), key))
+		w.Lose(pack)
 		Pass(time.Minute)
 		w.wantSound(w.Paths())
 

@@ -28,7 +28,7 @@ var ErrMayBeHidden = errors.New("the backups have only part of it, which would r
 // A pack that is missing may only be hidden. So it is written only if all its bytes are known to be right, or with AcceptLoss.
 func (c *Copier) Repair(ctx context.Context, key string, findings ...*api.Damage) (bool, error) {
 	tree := treeOf(key)
-	repaired, err := c.repairFromOtherCopy(ctx, tree, key)
+	repaired, err := c.repairFromOtherCopy(ctx, tree, key, findings)
 	if err != nil || repaired {
 		return repaired, err
 	}
@@ -44,7 +44,7 @@ func (c *Copier) Repair(ctx context.Context, key string, findings ...*api.Damage
 }
 
 // repairFromOtherCopy replaces an object by the same under another of its keys, if that is sound.
-func (c *Copier) repairFromOtherCopy(ctx context.Context, tree block.Layout, key string) (bool, error) {
+func (c *Copier) repairFromOtherCopy(ctx context.Context, tree block.Layout, key string, findings []*api.Damage) (bool, error) {
 	id, ok := tree.ParsePack(key)
 	if !ok {
 		return false, nil
@@ -57,11 +57,26 @@ func (c *Copier) repairFromOtherCopy(ctx context.Context, tree block.Layout, key
 		if err != nil {
 			return false, err
 		}
-		if _, err := commitlog.OpenCommit(commitlog.IDOf(id), data); err == nil {
+		if intact(id, data, findings) {
 			return c.putMended(ctx, key, data)
 		}
 	}
 	return false, nil
+}
+
+// intact checks a commit against its hash. A pack of the catalog has none, but has all its bytes twice, and the findings give its size and some of its blocks.
+func intact(id block.PackID, data []byte, findings []*api.Damage) bool {
+	if id.Kind == block.Commit {
+		_, err := commitlog.OpenCommit(commitlog.IDOf(id), data)
+		return err == nil
+	}
+	for _, d := range findings {
+		ref := fsck.BlockOf(d)
+		if ref != nil && (d.GetObjectSize() != uint64(len(data)) || blockIn(data, d.GetOffset(), ref) == nil) {
+			return false
+		}
+	}
+	return len(findings) > 0 && block.HalvesAgree(data)
 }
 
 func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, findings []*api.Damage) (bool, error) {

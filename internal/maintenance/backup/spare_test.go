@@ -31,7 +31,8 @@ func (w *world) wantOnlySpared(key string) {
 
 func TestOneBadCopyIsReportedBackedUpAndRepaired(t *testing.T) {
 	packs := map[string]func(*world) block.PackID{
-		"commit": func(w *world) block.PackID { return w.Register.Root().Head.Pack() },
+		"commit":  func(w *world) block.PackID { return w.Register.Root().Head.Pack() },
+		"catalog": func(w *world) block.PackID { return w.Latest().Checkpoint.Catalog.Pack },
 	}
 	harms := map[string]func(*world, string){
 		"missing": func(w *world, key string) { w.must(w.Store.Delete(w.t.Context(), key)) },

@@ -57,24 +57,32 @@ func Inventory(
 			return err
 		}
 	}
-	return c.eachPack(ctx, func(w *walk, key string, size uint64) error {
-		_, flawed := blamed.Load(key)
-		found, err := c.sizeOf(ctx, key)
-		if errors.Is(err, api.Code_CORRUPT) {
-			// Every block that is needed has been read by now, or blamed. But one that was read has not been copied yet.
-			id, _ := c.Layout.ParsePack(key)
-			if _, wasRead := needed.Load(id); wasRead {
-				if err := w.judge("", err); err != nil {
-					return err
-				}
+	return c.eachPack(ctx, func(w *walk, id block.PackID, size uint64) error {
+		var lost error // This is about a copy that was needed, and is missing.
+		sound := false
+		for _, key := range c.copies(id) {
+			_, flawed := blamed.Load(key)
+			found, err := c.sizeOf(ctx, key)
+			missing := errors.Is(err, api.Code_CORRUPT)
+			if err != nil && !missing {
+				return err
 			}
-			return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: true, Missing: true}))
+			// Every block that is needed has been read by now, or blamed. But one that was read has not been copied yet.
+			if _, wasRead := needed.Load(id); wasRead && missing {
+				lost = err
+			}
+			// For the same reason, a pack of the wrong size has lost nothing more.
+			flawed = flawed || missing || found != size
+			sound = sound || !flawed
+			object := Object{Key: key, Size: size, Flawed: flawed || blind.Load(), Missing: missing, Found: found}
+			if err := w.judge("", visit(ctx, object)); err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return w.judge("", err)
+		if lost != nil && sound {
+			lost = sparedError{lost}
 		}
-		// Every block that is needed has been read by now, so a pack of the wrong size has lost nothing more.
-		return w.judge("", visit(ctx, Object{Key: key, Size: size, Flawed: flawed || found != size || blind.Load(), Found: found}))
+		return w.judge("", lost)
 	})
 }
 

@@ -51,26 +51,28 @@ func CheckOffline(
 
 // checkPacks looks for each pack that the catalog keeps, without reading it.
 func (c *check) checkPacks(ctx context.Context) error {
-	return c.eachPack(ctx, func(w *walk, key string, size uint64) error {
-		return w.judge("", c.insist(ctx, key, c.start, func(ctx context.Context) error {
-			object, err := c.Store.Head(ctx, key)
-			if err == nil && uint64(object.Size) != size {
-				return damaged("%s has %d bytes, not %d", key, object.Size, size)
-			}
-			return err
+	return c.eachPack(ctx, func(w *walk, id block.PackID, size uint64) error {
+		return w.judge("", w.eachCopy(id, func(key string) error {
+			return c.insist(ctx, key, c.start, func(ctx context.Context) error {
+				object, err := c.Store.Head(ctx, key)
+				if err == nil && uint64(object.Size) != size {
+					return damaged("%s has %d bytes, not %d", key, object.Size, size)
+				}
+				return err
+			})
 		}))
 	})
 }
 
-// eachPack calls inspect with the key and the size of each pack that the catalog keeps.
-func (c *check) eachPack(ctx context.Context, inspect func(w *walk, key string, size uint64) error) error {
+// eachPack calls inspect with the id and the size of each pack that the catalog keeps.
+func (c *check) eachPack(ctx context.Context, inspect func(w *walk, id block.PackID, size uint64) error) error {
 	return each(c, catalog.Packs, "", func(row catalog.Item[*catalog.Pack]) error {
 		w := &walk{c, ctx, "the packs", hasRow(catalog.Packs.Key(row.Key))}
 		id, ok := block.ParsePackID(row.Key)
 		if !ok {
 			return w.judge("", damaged("%q does not name a pack", row.Key))
 		}
-		return inspect(w, c.Layout.Pack(id), row.Value.GetSize())
+		return inspect(w, id, row.Value.GetSize())
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -15,7 +14,7 @@ const (
 )
 
 type page struct {
-	pack   block.PackID
+	key    string
 	offset uint32
 }
 
@@ -60,11 +59,11 @@ func (ps *pages) join(p page) (r *reading, first bool) {
 }
 
 // paged makes one try at the bytes of a block. The caller's hash says whether it worked.
-func (c *check) paged(ctx context.Context, at place, length uint32) (stored []byte) {
+func (c *check) paged(ctx context.Context, key string, at place, length uint32) (stored []byte) {
 	for from := at.offset; len(stored) < int(length); from = at.offset + uint32(len(stored)) {
 		start := from - from%pageSize
-		data := c.pages.get(page{at.pack, start}, func() []byte {
-			key, r := c.Layout.Pack(at.pack), objstore.Range{Offset: int64(start), Length: min(pageSize, int64(at.size)-int64(start))}
+		data := c.pages.get(page{key, start}, func() []byte {
+			r := objstore.Range{Offset: int64(start), Length: min(pageSize, int64(at.size)-int64(start))}
 			ctx, cancel := context.WithTimeout(ctx, c.timeout)
 			defer cancel()
 			data, _ := c.get(ctx, key, r)

@@ -105,39 +105,58 @@ func (c *check) block(ctx context.Context, ref *block.Ref) (data string, err err
 			c.served(at.pack)
 		}
 	}()
-	if data, err := ref.Open(c.paged(ctx, at, ref.Length), ref.Offset); err == nil {
-		return data, nil
+	if ref.Pack.Kind == block.Catalog {
+		return c.catalogBlock(ctx, ref, at)
 	}
 	for was := (place{}); at != was && err == nil; {
 		was = at
-		err = c.insist(ctx, c.Layout.Pack(at.pack), c.storedBy(at), func(ctx context.Context) error {
-			stored, err := c.get(ctx, c.Layout.Pack(at.pack), objstore.Range{Offset: int64(at.offset), Length: int64(ref.Length)})
-			if err == nil {
-				data, err = ref.Open(stored, ref.Offset)
-			} else if errors.Is(err, objstore.ErrMissing) {
-				err = c.relocate(ctx, ref, &at)
-			}
-			return err
-		})
+		data, err = c.blockIn(ctx, c.Layout.Pack(at.pack), ref, &at)
 	}
-	if _, failed := errors.AsType[objectError](err); !failed {
-		return data, err
-	}
-	return c.spare(ctx, blockError{ref: ref, at: at, error: err})
+	return data, err
 }
 
-// spare returns the spare copy of a damaged block, if it has a good one. It then reports the damage itself.
-func (c *check) spare(ctx context.Context, failure blockError) (data string, err error) {
-	ref, key := failure.ref, c.Layout.Pack(failure.at.pack)
-	if ref.Pack.Kind != block.Catalog {
-		return "", failure
+// blockIn reads a block from one object. If the block has moved, it only updates at.
+func (c *check) blockIn(ctx context.Context, key string, ref *block.Ref, at *place) (data string, err error) {
+	if data, err := ref.Open(c.paged(ctx, key, *at, ref.Length), ref.Offset); err == nil {
+		return data, nil
 	}
-	err = c.insist(ctx, key, c.start, func(ctx context.Context) error {
-		pack, err := c.get(ctx, key, objstore.Range{})
+	err = c.insist(ctx, key, c.storedBy(*at), func(ctx context.Context) error {
+		stored, err := c.get(ctx, key, objstore.Range{Offset: int64(at.offset), Length: int64(ref.Length)})
+		if err == nil {
+			data, err = ref.Open(stored, ref.Offset)
+		} else if errors.Is(err, objstore.ErrMissing) {
+			err = c.relocate(ctx, ref, at)
+		}
+		return err
+	})
+	if _, failed := errors.AsType[objectError](err); failed {
+		return "", blockError{ref, *at, err}
+	}
+	return data, err
+}
+
+// catalogBlock reads a block of the catalog, which never moves, from each copy of its pack. If it can return the block, it reports any damage itself.
+func (c *check) catalogBlock(ctx context.Context, ref *block.Ref, at place) (data string, err error) {
+	w := &walk{c, ctx, "the catalog", hasRow(catalog.Packs.Key(ref.Pack.String()))}
+	err = w.eachCopy(ref.Pack, func(key string) error {
+		found, err := c.blockIn(ctx, key, ref, &at)
+		if failure, failed := errors.AsType[blockError](err); failed {
+			found, err = w.secondHalf(key, failure)
+		}
+		data = cmp.Or(data, found)
+		return err
+	})
+	return data, unlessReleased(err)
+}
+
+// secondHalf returns a damaged block from the second half of the same object, if it is good there. It then reports the damage itself.
+func (w *walk) secondHalf(key string, failure blockError) (data string, err error) {
+	err = w.insist(w.ctx, key, w.start, func(ctx context.Context) error {
+		pack, err := w.get(ctx, key, objstore.Range{})
 		if err != nil {
 			return err
 		}
-		data, err = ref.OpenSpare(pack)
+		data, err = failure.ref.OpenSpare(pack)
 		return err
 	})
 	if errors.Is(err, api.Code_CORRUPT) {
@@ -146,8 +165,7 @@ func (c *check) spare(ctx context.Context, failure blockError) (data string, err
 	if err != nil {
 		return "", err
 	}
-	w := &walk{c, ctx, "the catalog", hasRow(catalog.Packs.Key(ref.Pack.String()))}
-	return data, unlessReleased(w.judge("", sparedError{failure}))
+	return data, w.judge("", sparedError{failure})
 }
 
 // relocate asks the newest catalog about a block that is not at its place. It returns nil if it has moved.

@@ -264,7 +264,9 @@ func (w *world) leaksNothing() {
 	for row, err := range catalog.Packs.Scan(b, "") {
 		id, err := packOf(row.Key, err)
 		w.must(err)
-		named[layout.Pack(id)] = true
+		for _, key := range layout.Copies(id) {
+			named[key] = true
+		}
 	}
 	for row, err := range catalog.Forwards.Scan(b, "") {
 		w.must(err)

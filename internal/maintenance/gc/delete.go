@@ -41,7 +41,9 @@ func (o *candidate) removal() []catalog.Change {
 // doom queues packs for deletion. Their rows must be gone already.
 func (c *collection) doom(packs []*candidate) {
 	for _, o := range packs {
-		c.doomed = append(c.doomed, object{c.cfg.Log.BlockStore.Layout.Pack(o.id), o.row.GetSize()})
+		for _, key := range c.cfg.Log.BlockStore.Layout.Copies(o.id) {
+			c.doomed = append(c.doomed, object{key, o.row.GetSize()})
+		}
 	}
 }
 

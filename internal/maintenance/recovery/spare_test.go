@@ -70,3 +70,17 @@ func TestOneCopyOfEachCommitIsEnough(t *testing.T) {
 		})
 	}
 }
+
+func TestALostPackOfTheCatalogCostsNoVersion(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("put /early")
+		Checkpoint()
+		n.Do("put /late")
+		key := c.Register.Root().Tree.Pack(n.Latest().Checkpoint.Catalog.Pack)
+		n.Kill()
+		must(t, c.Store.Delete(t.Context(), key))
+		_, n, _ = rebuild(t, recovery.Config{Store: c.Store})
+		wantPaths(t, n, "/early", "/late")
+	})
+}

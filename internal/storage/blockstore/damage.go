@@ -95,14 +95,19 @@ func (d *Store) fetchDamaged(ctx context.Context, ref *block.Ref, damage error) 
 		d.damage.note(ref, false)
 		return "", damage
 	}
-	// Only the pack's length says where the spare copy is, so all of it is read.
+	// Only the pack's length says where its second half is, so all of it is read.
 	err = d.search(ctx, Want{ref.Pack, ref}, false, func([]byte) bool { return false }, func() error {
-		pack, err := d.get(ctx, ref.Pack, objstore.Range{})
-		if err != nil {
+		return d.anyCopy(ref.Pack, func(key string) error {
+			pack, err := d.getCopy(ctx, ref.Pack, key, objstore.Range{})
+			if err != nil {
+				return err
+			}
+			data, err = ref.Open(pack, 0)
+			if err != nil {
+				data, err = ref.OpenSpare(pack)
+			}
 			return err
-		}
-		data, err = ref.OpenSpare(pack)
-		return err
+		})
 	})
 	if err == nil || errors.Is(err, api.Code_CORRUPT) {
 		d.damage.note(ref, err == nil)

@@ -193,8 +193,13 @@ func (d *Store) collected(ctx context.Context, ref *block.Ref) bool {
 	return gone && err == nil
 }
 
-func (d *Store) get(ctx context.Context, pack block.PackID, r objstore.Range) ([]byte, error) {
-	return d.getCopy(ctx, pack, d.Layout.Pack(pack), r)
+// get reads from the first copy of a pack that the store gives. The bytes may be damaged.
+func (d *Store) get(ctx context.Context, pack block.PackID, r objstore.Range) (data []byte, err error) {
+	err = d.anyCopy(pack, func(key string) (err error) {
+		data, err = d.getCopy(ctx, pack, key, r)
+		return err
+	})
+	return data, err
 }
 
 // getCopy reads from one of the keys of a pack.

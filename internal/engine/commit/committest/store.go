@@ -14,17 +14,18 @@ func (c *Cluster) Flip(ref *block.Ref) {
 	FlipBit(c.t, c.Store, c.Register.Root().Tree.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
 }
 
-// Destroy damages a block of the catalog, and its spare copy too.
+// Destroy damages a block of the catalog, and all its spare copies too.
 func (c *Cluster) Destroy(ref *block.Ref) {
 	c.t.Helper()
-	c.Flip(ref)
-	object, err := c.Store.Head(context.Background(), c.Register.Root().Tree.Pack(ref.Pack))
-	if err != nil {
-		c.t.Fatal(err)
+	for _, key := range c.Register.Root().Tree.Copies(ref.Pack) {
+		object, err := c.Store.Head(context.Background(), key)
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		last := int(ref.Offset + ref.Length - 1)
+		FlipBit(c.t, c.Store, key, last)
+		FlipBit(c.t, c.Store, key, last+(int(object.Size)-len(block.PackHeader))/2)
 	}
-	spare := *ref
-	spare.Offset += uint32(int(object.Size)-len(block.PackHeader)) / 2
-	c.Flip(&spare)
 }
 
 // FlipBit damages the byte at an offset of an object.
