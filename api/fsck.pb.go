@@ -444,7 +444,7 @@ type Damage struct {
 	Block         []byte `protobuf:"bytes,5,opt,name=block" json:"block,omitempty"`
 	Offset        uint32 `protobuf:"varint,6,opt,name=offset" json:"offset,omitempty"`
 	ObjectSize    uint64 `protobuf:"varint,7,opt,name=object_size,json=objectSize" json:"object_size,omitempty"`
-	Spared        bool   `protobuf:"varint,8,opt,name=spared" json:"spared,omitempty"`   // The block's spare copy is good, so nothing is lost.
+	Spared        bool   `protobuf:"varint,8,opt,name=spared" json:"spared,omitempty"`   // A spare copy is good, so nothing is lost.
 	Missing       bool   `protobuf:"varint,9,opt,name=missing" json:"missing,omitempty"` // The store has not shown the object at all.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -37,6 +37,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
 - [retention.md](retention.md): how long history and trash are kept is stated by the tree, and not by each server
 - [backup.md](backup.md): copying one version to another bucket under load, and starting from it
+- [spares.md](spares.md): a second object for each commit and each pack of the catalog, and what that costs
 - [stop-marker.md](stop-marker.md): a recovery that stops the old cluster, and trusts neither the listing nor the bucket
 - [reading-history.md](reading-history.md): a diff that reads ahead, and a watch that skips
 

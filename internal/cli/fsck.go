@@ -41,6 +41,8 @@ func fsckCommand() *cobra.Command {
 versions, the trash and history. A server reads them from the store, past its
 caches, while writes and collections go on. Nothing is repaired, unless
 --repair-from names a place of backups: see 'coppice backup' for the store's flags.
+A commit or a pack of the catalog is mended from its other copy, so for those the
+place may be empty.
 The objects that imported files refer to are not checked.
 
 Damage is reported by path, and makes the exit code 10. What several paths or

@@ -38,15 +38,14 @@ It has the checkpoint and the whole tail, names the block, and is listed as inco
 Its lease was refused like any write once the tail was three quarters full, so that is now admitted up to nine tenths. The cost is that backups may leave a tenth of the tail for discards, and not a quarter.
 The tests are `TestABlockThatTheTailChangesDoesNotStopABackup` in `maintenance/backup`, and `TestATailThatWasSkippedHasSomeRoomForABackup` in `engine/commit`.
 
+**A lost commit or pack of the catalog** cannot be skipped, and [has a spare instead](one-lost-object-stopped-every-start.md).
+
 **What it cost.** A change takes at least 6 bytes more in a commit, before compression, and 48 in memory. Older commits stay readable, but an older binary cannot read the new ones.
 
 **What is left.**
 
 - Checkpoints wait until the block is back or discarded, so under a steady load writes are refused after some minutes. Reads go on. `TestADamagedBlockThatTheTailChangesDoesNotStopCheckpoints` shows it, and is expected to fail.
 - A listing of the trash stops at an item that came out of the block, so those are emptied one at a time.
-- A start still fails on a commit of the tail that is damaged or missing, and on a part of the catalog that is missing or has both copies damaged. Nothing says what such a commit changed, so
-  no later answer could be trusted, and the catalog has the tokens and says where blocks are. The log names the object, and `recover --accept-loss` goes on from before it.
-  `TestADamagedCommitDoesNotStopAStart` and `TestAMissingPackOfTheCatalogDoesNotStopAStart` are expected to fail. The cure is a second copy under another key, which doubles the PUTs of commits.
 
 **Tried, and undone.** A prototype wrote each unknown node out as a link with a false hash, and let checkpoints go on. The test that is expected to fail then passed, and five others failed.
 After a good copy was put back, or a hidden pack had shown again, the acknowledged writes still read as corrupt, for good. The error named a sound pack, so no repair could find the one to blame.
