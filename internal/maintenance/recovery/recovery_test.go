@@ -224,3 +224,19 @@ func TestWhatCannotBeRecovered(t *testing.T) {
 		wantPaths(t, n, "/f")
 	})
 }
+
+// Its root has no block, and all its files may be in the trash.
+func TestAnEmptyTreeIsRecovered(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("put /f")
+		last := n.Do("rm /f -trash")
+		Checkpoint()
+		n.Kill()
+		_, n, plan := rebuild(t, recovery.Config{Store: c.Store})
+		if plan.Head.Number < last {
+			t.Errorf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
+		}
+		wantPaths(t, n)
+	})
+}

@@ -179,6 +179,9 @@ func (s *search) load(ctx context.Context, h *header) (*commitlog.State, error) 
 		return nil, err
 	}
 	s.loader.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
+	if state.Root.Children.Empty() {
+		return state, nil
+	}
 	_, err = namespace.NewReader(s.loader.BlockStore.Urgent(ctx)).Root(state.Root.Children)
 	if block.Unreadable(err) {
 		return state, err
