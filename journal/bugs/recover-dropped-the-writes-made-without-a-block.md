@@ -21,11 +21,18 @@ at the root only if the tail changed it. Now it always reads the root, and goes 
 and the tree is whole once the block is back. The tests are `TestTheTailIsNotGivenUpForATreeThatLacksTheSameRoot` and `TestNothingIsGivenUpIfNoVersionHasItsRoot`.
 
 The cost is that it may go back further than before: to the end of the last change to the tree that a checkpoint wrote. It names those versions, and needs `--accept-loss`.
-They can be many, since a server that has the root's block in memory goes on writing. Writing the rebuilt tree out as a new checkpoint would keep them. That was weighed, and not built.
+They can be many, since a server that has the root's block in memory goes on writing.
 
 **Going further back lost old files.** In a quiet tree, compaction may have run since the root was written. The earlier catalog looked for the moved blocks in packs that had been deleted,
 so files of any age were lost, and putting the root back did not help. The search now stops at a commit that condemns a pack, and gives up nothing.
 The cost is that such a tree cannot be read until the block is back. The test is `TestALostRootDoesNotCostTheOldFilesThatWereMovedSince`.
 
-**Left open.** The versions that are given up are all in the log: `TestALostRootCostsNoVersionThatTheLogHas` is expected to fail.
-The recovery's commit could name the earlier checkpoint, and keep them. That was weighed: the collector takes each checkpoint to be built on the one before, and would free blocks that are in use.
+**The cure.** The versions that were given up were all in the log. So `recover` now first replays from the newest checkpoint of history that has its root, and its own commit names
+the result as a new checkpoint (`maintenance/recovery/rebuild.go`). It goes back, as above, only if that fails.
+
+- The collector takes each checkpoint to be built on the one before. So that commit removes the checkpoints in between from the catalog, and the trees of named versions that were built on them.
+- The trash is rebuilt too, unless a pack has been condemned since: only the newest checkpoint's trash is kept. Then it is that one, with whatever it has lost.
+
+The tests are `TestALostRootCostsNoVersionThatTheLogHas` and `TestARebuiltTreeOutlivesCollections`. Two of those above now demand the last write too.
+
+The cost is that all the commits since that checkpoint are in memory at once, in `recover`, and in a server that opens one of those versions. `recover` still names the lost pack, and needs `--accept-loss`.

@@ -16,9 +16,8 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-func collect(t *testing.T, n *Node, history time.Duration) *api.Collection {
-	t.Helper()
-	report, err := gc.New(gc.Config{
+func collectorConfig(n *Node, history time.Duration) gc.Config {
+	return gc.Config{
 		History: history, Trash: time.Second, Log: n.Log, Latest: n.Replica.Latest, Logger: slog.New(slog.DiscardHandler),
 		Commit: func(_ context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
 			write := WriteOf(ops...)
@@ -29,7 +28,12 @@ func collect(t *testing.T, n *Node, history time.Duration) *api.Collection {
 			}
 			return outcome.GetVersion(), nil
 		},
-	}).Collect(t.Context(), gc.Request{})
+	}
+}
+
+func collect(t *testing.T, n *Node, history time.Duration) *api.Collection {
+	t.Helper()
+	report, err := gc.New(collectorConfig(n, history)).Collect(t.Context(), gc.Request{})
 	must(t, err)
 	return report
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
@@ -93,6 +94,7 @@ type Plan struct {
 	checkpoint *commitlog.Checkpoint
 	epoch      commitlog.Epoch
 	newest     []commitlog.ID // These commits may lack a copy.
+	rebuilds   bool           // The checkpoint lacks its root, so Root writes another.
 }
 
 // Survey stops the old servers, finds the newest version that the bucket can rebuild, and checks it.
@@ -140,6 +142,10 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	plan := &Plan{
 		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint, newest: mayLackACopy(state),
 		epoch: commitlog.Epoch{Number: (era + 1) * commitlog.EraEpochs, Nonce: commitlog.Nonce()},
+	}
+	if s.rebuilt != nil {
+		plan.rebuilds = true
+		cfg.Progress(fmt.Sprintf("the root's top block is lost: the tree will be rebuilt from version %d and the commits since", s.rebuilt.base))
 	}
 	report := func(d *api.Damage) {
 		if !d.GetSpared() {
@@ -241,7 +247,10 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	if marked {
 		return commitlog.Root{}, api.Errorf(api.Code_CONFLICT, "", "another recovery of this tree has begun meanwhile")
 	}
-	if err := p.completeCopies(ctx, store); err != nil {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	log := bucketLog{store, p.Tree}.loader(ctx)
+	if err := p.completeCopies(ctx, store, log); err != nil {
 		return commitlog.Root{}, err
 	}
 	c := &commitlog.Commit{
@@ -249,6 +258,17 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 		TimeMs: p.TimeMs, Checkpoint: p.checkpoint,
 	}
 	c.Rows = []catalog.Change{commitlog.EpochRow(c), catalog.Settings.Set(catalog.CollectionOffKey, &catalog.Setting{Value: 1})}
+	if p.rebuilds {
+		checkpoint, rows, err := p.writeRebuilt(ctx, log)
+		if err != nil {
+			return commitlog.Root{}, err
+		}
+		c.Checkpoint = checkpoint
+		c.Rows = append(c.Rows, rows...)
+		for _, id := range checkpoint.Unremoved {
+			c.Untrashed = append(c.Untrashed, trash.Removal{ID: id})
+		}
+	}
 	canonical, key := c.Seal(0), p.Tree.Pack(c.Pack())
 	err = blockstore.PutCopies(ctx, store, p.Tree, c.Pack(), commitlog.PackCommit(c.Hash, canonical))
 	if err == nil {
@@ -258,11 +278,10 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 }
 
 // completeCopies gives both keys to the commits that the new root publishes. A crash may have come between their two PUTs.
-func (p *Plan) completeCopies(ctx context.Context, store objstore.Store) error {
+func (p *Plan) completeCopies(ctx context.Context, store objstore.Store, log commitlog.Log) error {
 	const atOnce = 8 // A commit can be large.
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(atOnce)
-	log := bucketLog{store, p.Tree}.loader(ctx)
 	for _, id := range p.newest {
 		g.Go(func() error {
 			for _, key := range p.Tree.Copies(id.Pack()) {
@@ -296,5 +315,5 @@ func restoreCopy(ctx context.Context, store objstore.Store, log commitlog.Log, i
 
 // madeByRecovery recognises what Root stores. Whoever else turns collection off does it by a write, which has an outcome.
 func madeByRecovery(c *commitlog.Commit) bool {
-	return len(c.Outcomes) == 0 && len(c.Rows) == 2 && c.Rows[1].Key == catalog.Settings.Key(catalog.CollectionOffKey)
+	return len(c.Outcomes) == 0 && len(c.Rows) >= 2 && c.Rows[1].Key == catalog.Settings.Key(catalog.CollectionOffKey)
 }

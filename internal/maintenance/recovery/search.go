@@ -14,7 +14,6 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
-	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
@@ -52,6 +51,7 @@ type search struct {
 
 	passed
 	rootless  *candidate // The newest version that loads, if it lacks the root's top block.
+	rebuilt   *rebuilt   // This is set if the search has ended at such a version, and the log can make up for the block.
 	collected bool       // One of the commits that have been tried condemns a pack.
 }
 
@@ -94,7 +94,7 @@ func (s settledStore) Get(ctx context.Context, key string, r objstore.Range) ([]
 
 // newest returns the state of the last commit, of the highest epoch, from which a server could start.
 //
-// Without the root's top block nothing can be read or written. So it passes over such a version, but only for one that has its root.
+// Without the root's top block nothing can be read or written. Unless the log can rebuild that, it passes over such a version, but only for one that has its root.
 // It does not go back past a collection for that: an earlier catalog would look for old files where they no longer are.
 func (s *search) newest(ctx context.Context, epochs []*epoch) (*commitlog.State, error) {
 	for i, e := range epochs {
@@ -162,6 +162,10 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 		case state == nil && s.rootless != nil:
 			return s.backToRootless(), nil // The catalogs from here back have probably been collected.
 		case state != nil && s.rootless == nil:
+			if r, err := rebuild(ctx, s.loader, state); err == nil {
+				s.rebuilt = r
+				return r.forChecking(), nil
+			}
 			s.rootless = &candidate{state, s.passed}
 		}
 		s.unloadable[h.checkpoint] = true
@@ -173,19 +177,24 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 
 // load returns the state at h. If that lacks the root's top block, it returns an error too.
 func (s *search) load(ctx context.Context, h *header) (*commitlog.State, error) {
-	// Servers go on without a block that the tail changes, and make no checkpoint meanwhile. So the tail may be hours of writes.
-	state, err := (&commitlog.Loader{Log: s.loader, PastDamage: true}).StateAt(ctx, nil, h.ID)
+	state, err := loadPastDamage(ctx, s.loader, h.ID)
 	if err != nil {
 		return nil, err
 	}
-	s.loader.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
-	if state.Root.Children.Empty() {
-		return state, nil
-	}
-	_, err = namespace.NewReader(s.loader.BlockStore.Urgent(ctx)).Root(state.Root.Children)
-	if block.Unreadable(err) {
+	if err := readRoot(ctx, s.loader, state.Root); block.Unreadable(err) {
 		return state, err
 	}
+	return state, nil
+}
+
+// loadPastDamage returns the state at head, and guides the log by it.
+// Servers go on without a block that the tail changes, and make no checkpoint meanwhile. So the tail may be hours of writes.
+func loadPastDamage(ctx context.Context, log commitlog.Log, head commitlog.ID) (*commitlog.State, error) {
+	state, err := (&commitlog.Loader{Log: log, PastDamage: true}).StateAt(ctx, nil, head)
+	if err != nil {
+		return nil, err
+	}
+	log.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
 	return state, nil
 }
 
@@ -285,7 +294,7 @@ func (s *search) readCopy(ctx context.Context, id commitlog.ID, key, before stri
 		if err == nil {
 			return &header{
 				ID: c.ID, parent: c.Parent, epochStart: c.EpochStart, checkpoint: c.Checkpoint.Number,
-				recovery: madeByRecovery(c), condemns: slices.ContainsFunc(c.Rows, condemnsPack),
+				recovery: madeByRecovery(c), condemns: condemns(c),
 			}, nil
 		}
 	}
@@ -294,15 +303,16 @@ func (s *search) readCopy(ctx context.Context, id commitlog.ID, key, before stri
 
 // mayLackACopy returns the commits of a state's tail that may never have been published, and so never stored under both keys.
 func mayLackACopy(state *commitlog.State) (ids []commitlog.ID) {
-	tail := state.Since(state.Base)
+	tail := state.Since(state.Checkpoint.Number)
 	for _, c := range tail[max(0, len(tail)-commit.MaxUnpublished):] {
 		ids = append(ids, c.ID)
 	}
 	return ids
 }
 
-func condemnsPack(row catalog.Change) bool {
-	return row.Delete && strings.HasPrefix(row.Key, catalog.Packs.Key(""))
+// condemns reports whether a commit ends the life of a pack.
+func condemns(c *commitlog.Commit) bool {
+	return slices.ContainsFunc(c.Rows, func(row catalog.Change) bool { return row.Delete && strings.HasPrefix(row.Key, catalog.Packs.Key("")) })
 }
 
 // getShown reads an object that is known to have been stored.

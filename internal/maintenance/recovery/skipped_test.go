@@ -8,7 +8,6 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -76,7 +75,7 @@ func TestATreeWhoseRootIsLostGoesOnFromTheCheckpointBefore(t *testing.T) {
 		_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 		Pass(2 * time.Minute)
 		n.Do("put /recovered")
-		wantPaths(t, n, "/early", "/late", "/recovered")
+		wantPaths(t, n, "/early", "/last", "/late", "/recovered")
 	})
 }
 
@@ -103,7 +102,7 @@ func TestTheTailIsNotGivenUpForATreeThatLacksTheSameRoot(t *testing.T) {
 		}
 		_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 		n.Do("put /recovered")
-		wantPaths(t, n, "/recovered", "/sound")
+		wantPaths(t, n, "/last", "/recovered", "/sound")
 	})
 }
 
@@ -143,7 +142,6 @@ func TestNothingIsGivenUpIfNoVersionHasItsRoot(t *testing.T) {
 
 // The log has every commit, and can rebuild all that the lost pack held.
 func TestALostRootCostsNoVersionThatTheLogHas(t *testing.T) {
-	known.Bug(t)
 	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
 		n := c.Lead("a", commit.Options{})
 		n.Do("put /early")

@@ -1,0 +1,117 @@
+package recovery_test
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/maintenance/fsck"
+	"github.com/coppicefs/coppice/internal/maintenance/gc"
+	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// writeNames runs the collector's routine work for long enough that names get trees of their own.
+func writeNames(t *testing.T, n *Node) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	cfg := collectorConfig(n, 24*time.Hour)
+	cfg.Trash = 24 * time.Hour
+	cfg.OnDuty = func(context.Context) bool { return true }
+	go gc.New(cfg).Run(ctx)
+	Pass(5 * time.Minute)
+}
+
+// The new checkpoint uses blocks that the lost ones had replaced. A collection must keep those, even if the lost pack comes back.
+func TestARebuiltTreeOutlivesCollections(t *testing.T) {
+	for _, test := range []struct{ collected, putBack bool }{{}, {putBack: true}, {collected: true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+				n := c.Lead("a", commit.Options{Memory: 24 * time.Hour})
+				n.Do("mkdir /0; mkdir /1")
+				for round := range 3 {
+					for i := range 100 {
+						n.Do("put /%d/%03d %s -replace", round%2, i, rand.Text()+rand.Text()+rand.Text())
+					}
+					Checkpoint()
+				}
+				n.Do("rm /0/000 -trash")
+				Checkpoint()
+				Pass(time.Hour)
+				for i := 5; i < 100; i++ {
+					n.Do("rm /1/%03d", i)
+				}
+				if !test.collected {
+					n.Do("rm /0/001 -trash")
+				}
+				Checkpoint()
+				names := []uint64{n.Do("name precious"), n.Do("name checkpointed")} // Only the first gets a tree of its own.
+				named := n.Paths()
+				writeNames(t, n)
+				if test.collected && collect(t, n, 30*time.Minute).GetDeadPacks() == 0 {
+					t.Fatal("nothing was collected")
+				}
+				Checkpoint()
+				key := c.Register.Root().Tree.Pack(n.Latest().Checkpoint.Root.Children.Ref().Pack)
+				last := Write("put /last")
+				last.Since = n.Latest().Number
+				if code := n.Send(last).Code(); code != api.Code_OK {
+					t.Fatal(code)
+				}
+				paths := n.Paths()
+				n.Kill()
+				pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
+				must(t, err)
+				must(t, c.Store.Delete(t.Context(), key))
+
+				c, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+				if code := n.Send(last).Code(); code != api.Code_OK {
+					t.Errorf("a repeat of the last write got %v", code)
+				}
+				if test.putBack {
+					must(t, c.Store.Put(t.Context(), key, pack))
+				}
+				must(t, gc.New(collectorConfig(n, time.Second)).Switch(t.Context(), true))
+				// The horizon goes through the time of the lost checkpoints, and then beyond.
+				for _, history := range []time.Duration{2 * time.Hour, 30 * time.Minute, 10 * time.Minute, 5 * time.Minute, time.Second, time.Second} {
+					cfg := collectorConfig(n, history)
+					cfg.Trash = 24 * time.Hour
+					_, err := gc.New(cfg).Collect(t.Context(), gc.Request{})
+					must(t, err)
+					Checkpoint()
+					n.Kill()
+					n = c.Lead("again", commit.Options{})
+					wantPaths(t, n, paths...)
+					v, err := n.Replica.Resolve(t.Context(), &api.At{Which: &api.At_Name{Name: "precious"}})
+					must(t, err)
+					if !slices.Equal(n.PathsOf(v), named) {
+						t.Errorf("the name holds %v", n.PathsOf(v))
+					}
+					_, err = fsck.CheckOffline(t.Context(), c.Store, n.Log, n.Latest(), time.Hour, func(d *api.Damage) {
+						if d.GetHolder() != "the packs" { // The lost pack has a row until it is found dead.
+							t.Errorf("with %v of history: {%v}", history, d)
+						}
+					})
+					must(t, err)
+				}
+				writeNames(t, n)
+				for _, version := range names {
+					if has, err := catalog.NamedTrees.Has(n.Log.Catalog(t.Context(), n.Latest()), catalog.Ascending(version)); err != nil || !has {
+						t.Errorf("version %d has no tree of its own: %v", version, err)
+					}
+				}
+				n.Kill()
+				_, n, _ = rebuild(t, recovery.Config{Store: c.Store})
+				wantPaths(t, n, paths...)
+			})
+		})
+	}
+}
