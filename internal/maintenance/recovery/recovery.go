@@ -26,9 +26,11 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -84,13 +86,15 @@ type Plan struct {
 	// Stranded counts the later commits, which cannot be used since something before them is missing.
 	// A crash leaves a few, none of them acknowledged.
 	Stranded int
-	// Damaged counts the calls of Config.Damage, but for blocks that have a good spare copy.
+	// Damaged counts the calls of Config.Damage, but for what has a good spare copy.
 	Damaged int
 	// Unchecked names the parts of the tree whose check ran out of time.
 	Unchecked []string
 
 	checkpoint *commitlog.Checkpoint
 	epoch      commitlog.Epoch
+	newest     []commitlog.ID // These commits may lack a copy.
+	rebuilds   bool           // The checkpoint lacks its root, so Root writes another.
 }
 
 // Survey stops the old servers, finds the newest version that the bucket can rebuild, and checks it.
@@ -136,8 +140,12 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 		return nil, err
 	}
 	plan := &Plan{
-		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint,
+		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint, newest: mayLackACopy(state),
 		epoch: commitlog.Epoch{Number: (era + 1) * commitlog.EraEpochs, Nonce: commitlog.Nonce()},
+	}
+	if s.rebuilt != nil {
+		plan.rebuilds = true
+		cfg.Progress(fmt.Sprintf("the root's top block is lost: the tree will be rebuilt from version %d and the commits since", s.rebuilt.base))
 	}
 	report := func(d *api.Damage) {
 		if !d.GetSpared() {
@@ -239,20 +247,73 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	if marked {
 		return commitlog.Root{}, api.Errorf(api.Code_CONFLICT, "", "another recovery of this tree has begun meanwhile")
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	log := bucketLog{store, p.Tree}.loader(ctx)
+	if err := p.completeCopies(ctx, store, log); err != nil {
+		return commitlog.Root{}, err
+	}
 	c := &commitlog.Commit{
 		ID: commitlog.ID{Number: p.Head.Number + 1, Epoch: p.epoch}, Parent: p.Head, EpochStart: p.Head.Number + 1,
 		TimeMs: p.TimeMs, Checkpoint: p.checkpoint,
 	}
 	c.Rows = []catalog.Change{commitlog.EpochRow(c), catalog.Settings.Set(catalog.CollectionOffKey, &catalog.Setting{Value: 1})}
+	if p.rebuilds {
+		checkpoint, rows, err := p.writeRebuilt(ctx, log)
+		if err != nil {
+			return commitlog.Root{}, err
+		}
+		c.Checkpoint = checkpoint
+		c.Rows = append(c.Rows, rows...)
+		for _, id := range checkpoint.Unremoved {
+			c.Untrashed = append(c.Untrashed, trash.Removal{ID: id})
+		}
+	}
 	canonical, key := c.Seal(0), p.Tree.Pack(c.Pack())
-	err = store.Put(ctx, key, commitlog.PackCommit(c.Hash, canonical))
+	err = blockstore.PutCopies(ctx, store, p.Tree, c.Pack(), commitlog.PackCommit(c.Hash, canonical))
 	if err == nil {
 		_, err = getShown(ctx, store, key)
 	}
 	return commitlog.Root{Tree: p.Tree, Epoch: p.epoch, Head: c.ID}, err
 }
 
+// completeCopies gives both keys to the commits that the new root publishes. A crash may have come between their two PUTs.
+func (p *Plan) completeCopies(ctx context.Context, store objstore.Store, log commitlog.Log) error {
+	const atOnce = 8 // A commit can be large.
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(atOnce)
+	for _, id := range p.newest {
+		g.Go(func() error {
+			for _, key := range p.Tree.Copies(id.Pack()) {
+				if err := restoreCopy(ctx, store, log, id, key); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return g.Wait()
+}
+
+// restoreCopy stores a commit under one of its keys, unless that exists.
+func restoreCopy(ctx context.Context, store objstore.Store, log commitlog.Log, id commitlog.ID, key string) error {
+	found, err := exists(ctx, store, key)
+	if found || err != nil {
+		return err
+	}
+	var good []byte
+	err = log.BlockStore.Pack(ctx, id.Pack(), func(pack []byte) error {
+		good = pack
+		_, err := commitlog.OpenCommit(id, pack)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return store.Put(ctx, key, good)
+}
+
 // madeByRecovery recognises what Root stores. Whoever else turns collection off does it by a write, which has an outcome.
 func madeByRecovery(c *commitlog.Commit) bool {
-	return len(c.Outcomes) == 0 && len(c.Rows) == 2 && c.Rows[1].Key == catalog.Settings.Key(catalog.CollectionOffKey)
+	return len(c.Outcomes) == 0 && len(c.Rows) >= 2 && c.Rows[1].Key == catalog.Settings.Key(catalog.CollectionOffKey)
 }
