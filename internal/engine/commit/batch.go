@@ -153,6 +153,10 @@ func (b *batch) seal(sizeHint int) []byte {
 	beside.Go(b.remember)
 	b.sequencer.Writes.Add(uint64(len(b.commit.Outcomes)))
 	canonical := b.commit.Seal(sizeHint)
+	if len(canonical) >= largeCommit && b.sequencer.linkIsThin() {
+		b.commit.Single = true
+		canonical = b.commit.Seal(len(canonical))
+	}
 	b.draft.End()
 	return canonical
 }

@@ -36,12 +36,11 @@ func putOf(path string, data []byte) *api.Op {
 
 func TestAThinLinkOnlySlowsWrites(t *testing.T) {
 	const size = 48 << 10
-	// A body crosses the link twice in a commit, and again in a checkpoint. Those yield to a burst, but over a long run they take a third.
-	// Share is how much of the link those crossings must use.
+	// A body crosses the link again in a checkpoint. Those yield to a burst, but over a long run they take half.
 	for _, test := range []struct {
-		mbits, files, writers, crossings int
-		share                            float64
-	}{{100, 2000, 1000, 2, 0.7}, {10, 400, 32, 3, 0.66}, {2, 200, 200, 3, 0.66}} {
+		mbits, files, writers int
+		share                 float64
+	}{{100, 2000, 1000, 0.7}, {10, 400, 32, 0.33}, {2, 200, 200, 0.33}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			onLink(t, int64(test.mbits), func(t *testing.T, a *Node, _ *fakestore.InProcess) {
 				began := time.Now()
@@ -59,7 +58,7 @@ func TestAThinLinkOnlySlowsWrites(t *testing.T) {
 				writers.Wait()
 				share := float64(test.files*size*8) / time.Since(began).Seconds() / float64(test.mbits*1e6)
 				t.Logf("saved at %.0f%% of the link's rate", 100*share)
-				if share*float64(test.crossings) < test.share {
+				if share < test.share {
 					t.Error("that is too little")
 				}
 				version := a.Latest().Number

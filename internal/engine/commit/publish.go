@@ -27,6 +27,7 @@ const MaxUnpublished = 2*maxFlights + 1
 // flight is a sealed commit on its way to being published.
 type flight struct {
 	id      commitlog.ID
+	single  bool // See commitlog.Commit.
 	answers []*pending
 	stored  chan struct{}
 	sealed  time.Time
@@ -49,9 +50,16 @@ func (seq *sequencer) store(ctx context.Context, f *flight, canonical []byte, ba
 	seq.cfg.Log.BlockStore.Send(fresh)
 	var record errgroup.Group
 	if f.id.Number == seq.root.Head.Number+1 {
-		record.Go(func() error { return seq.storeEpochRecord(ctx, f.id) })
+		record.Go(func() error { return seq.storeEpochRecord(ctx) })
 	}
-	err := seq.cfg.Log.BlockStore.Put(ctx, fresh.ID, fresh.Pack)
+	if len(canonical) >= largeCommit {
+		seq.tasks.Go(func() { seq.linkScore.add(seq.gaugeLink(ctx)) })
+	}
+	put := seq.cfg.Log.BlockStore.Put
+	if f.single {
+		put = seq.cfg.Log.BlockStore.PutSingle
+	}
+	err := put(ctx, fresh.ID, fresh.Pack)
 	err = errors.Join(err, record.Wait())
 	if err != nil {
 		if errors.Is(err, context.Canceled) {
@@ -63,9 +71,9 @@ func (seq *sequencer) store(ctx context.Context, f *flight, canonical []byte, ba
 	close(f.stored)
 }
 
-func (seq *sequencer) storeEpochRecord(ctx context.Context, first commitlog.ID) error {
-	blocks, record := seq.cfg.Log.BlockStore, commitlog.EpochRecord{Epoch: first.Epoch, First: first.Number}
-	return blocks.Store.Put(ctx, blocks.Layout.EpochRecord(first.Epoch.Number), record.Encode())
+func (seq *sequencer) storeEpochRecord(ctx context.Context) error {
+	blocks, record := seq.cfg.Log.BlockStore, commitlog.EpochRecord{Epoch: seq.epoch, First: seq.root.Head.Number + 1}
+	return blocks.Store.Put(ctx, blocks.Layout.EpochRecord(seq.epoch.Number), record.Encode())
 }
 
 // publish swings the root along the flights, in order, each time as far as they

@@ -30,6 +30,7 @@ type sequencer struct {
 	parking    chan struct{} // a slot for each request whose blocks are being fetched
 	rehearsals rehearsalSlots
 	lastSize   int
+	linkScore  linkScore
 	tasks      sync.WaitGroup
 	end        context.CancelCauseFunc
 }
@@ -141,7 +142,7 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 		return nil
 	}
 	canonical := b.seal(seq.lastSize + seq.lastSize/4)
-	f := &flight{id: c.ID, answers: b.answers, stored: make(chan struct{}), sealed: time.Now()}
+	f := &flight{id: c.ID, single: c.Single, answers: b.answers, stored: make(chan struct{}), sealed: time.Now()}
 	seq.tasks.Go(func() { seq.store(ctx, f, canonical, b.baseBlocks.Blocks()) })
 	seq.lastSize = c.Size
 	seq.loneWriter = commitlog.ClientID{}

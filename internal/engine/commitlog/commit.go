@@ -24,7 +24,8 @@ type Commit struct {
 	Untrashed  []trash.Removal
 	TrashFloor *trash.Position // If it is set, the items before it expire at the end of the commit.
 	Outcomes   []Outcome
-	Size       int // of the canonical form
+	Single     bool // It is stored without a spare, since the link to the store was thin.
+	Size       int  // of the canonical form
 }
 
 // Idle reports whether c does nothing but announce a checkpoint.
@@ -62,7 +63,11 @@ func trim[T any](s []T) []T {
 
 // Seal sets c.Hash, and returns the canonical form. SizeHint saves growing it.
 func (c *Commit) Seal(sizeHint int) []byte {
-	b := codec.AppendUint(append(make([]byte, 0, sizeHint), c.formatNumber()), c.Number)
+	first := c.formatNumber()
+	if c.Single {
+		first |= singleFlag
+	}
+	b := codec.AppendUint(append(make([]byte, 0, sizeHint), first), c.Number)
 	b = c.Parent.append(c.Epoch.append(b))
 	b = codec.AppendFixed(codec.AppendUint(b, c.EpochStart), uint64(c.TimeMs))
 	b = c.Checkpoint.append(b)
@@ -123,12 +128,13 @@ func decodeWho(in *codec.Reader, last string) string {
 
 func decodeCommit(data string) (*Commit, error) {
 	in := codec.NewCopyingReader(data) // Otherwise whoever kept one name would keep the whole commit.
-	if got := in.Byte(); got != extendedFormat && got != format {
+	first := in.Byte()
+	if got := first &^ singleFlag; got != extendedFormat && got != format {
 		return nil, errors.New("its format is unknown to this binary")
 	}
 	c := &Commit{
 		ID: ID{Number: in.Uint(), Epoch: decodeEpoch(in)}, Parent: decodeID(in),
-		EpochStart: in.Uint(), TimeMs: int64(in.Fixed()), Checkpoint: decodeCheckpoint(in), Size: len(data),
+		EpochStart: in.Uint(), TimeMs: int64(in.Fixed()), Checkpoint: decodeCheckpoint(in), Single: first&singleFlag != 0, Size: len(data),
 	}
 	c.Changes = make([]namespace.Change, in.Count(4))
 	who := ""

@@ -23,6 +23,9 @@ const format = 3
 // extendedFormat is the number of a commit with a change that format 3 could not hold.
 const extendedFormat = 4
 
+// singleFlag is added to the format's number in a commit that has no spare.
+const singleFlag = 128
+
 // Epoch is one committer's tenure. The nonce keeps its keys apart from those of
 // an epoch that had the same number under a register since lost.
 type Epoch struct {

@@ -7,11 +7,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -116,5 +119,44 @@ func TestATreeFromBeforeSparesIsSound(t *testing.T) {
 		w.must(store.Delete(t.Context(), spare))
 		Pass(time.Minute)
 		w.wantOnlySpared(spare)
+	})
+}
+
+func TestACommitThatAThinLinkLeftWithoutASpareIsSound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		faults := fakestore.Hostile()
+		faults.LinkBytesPerSecond = 10e6 / 8
+		store, vault := fakestore.NewInProcess(faults, 1), hostile()
+		c := New(t, objstore.Retry(store))
+		c.Hedge = true
+		w := &world{c, c.Lead("a", commit.Options{CheckpointEvery: time.Hour}), t}
+		w.Burst("/", 64, 8)
+		singles := w.Singles()
+		if len(singles) == 0 {
+			t.Fatal("every commit has a spare")
+		}
+		store.SetFaults(fakestore.Hostile())
+		Pass(time.Minute)
+		paths := w.Paths()
+		w.wantSound(paths)
+		m, _, err := w.take(vault)
+		w.must(err)
+		w.restore(vault, m.ID).wantSound(paths)
+
+		key := w.Register.Root().Tree.Pack(singles[0])
+		w.must(w.Store.Delete(t.Context(), key))
+		Pass(time.Minute)
+		if found := w.damage(); len(found) != 1 || found[0].GetObject() != key || found[0].GetSpared() {
+			t.Errorf("a check reports %v, and the only copy of %s is lost", found, key)
+		}
+		w.repairAll(vault)
+		w.wantSound(paths)
+
+		w.Kill()
+		plan, err := recovery.Survey(t.Context(), recovery.Config{Store: w.Store, Damage: func(d *api.Damage) { t.Error(d) }})
+		w.must(err)
+		root, err := plan.Root(t.Context(), w.Store)
+		w.must(err)
+		start(t, w.Store, root).wantSound(paths)
 	})
 }

@@ -71,6 +71,9 @@ func (w *walk) commit(version uint64) (link, error) {
 	var sound []Object
 	if err == nil {
 		err = w.eachCopy(id.Pack(), func(key string) error {
+			if c != nil && c.Single {
+				return nil // The first copy says that there is no other.
+			}
 			return w.insist(w.ctx, key, w.start, func(ctx context.Context) error {
 				pack, err := w.get(ctx, key, objstore.Range{})
 				if err != nil {

@@ -305,7 +305,9 @@ func (s *search) readCopy(ctx context.Context, id commitlog.ID, key, before stri
 func mayLackACopy(state *commitlog.State) (ids []commitlog.ID) {
 	tail := state.Since(state.Checkpoint.Number)
 	for _, c := range tail[max(0, len(tail)-commit.MaxUnpublished):] {
-		ids = append(ids, c.ID)
+		if !c.Single {
+			ids = append(ids, c.ID)
+		}
 	}
 	return ids
 }

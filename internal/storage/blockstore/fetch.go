@@ -269,6 +269,12 @@ func (d *Store) Put(ctx context.Context, id block.PackID, pack []byte) error {
 	return PutCopies(ctx, store, d.Layout, id, pack)
 }
 
+// PutSingle is Put for a commit that says that it has no spare.
+func (d *Store) PutSingle(ctx context.Context, id block.PackID, pack []byte) error {
+	d.Keep(id, pack)
+	return d.Store.Put(ctx, d.Layout.Pack(id), pack)
+}
+
 // PutCopies stores a pack under each of its keys, side by side. It counts as stored only when all are.
 func PutCopies(ctx context.Context, store objstore.Store, tree block.Layout, id block.PackID, pack []byte) error {
 	g, ctx := errgroup.WithContext(ctx)

@@ -2,9 +2,12 @@ package committest
 
 import (
 	"crypto/rand"
+	"fmt"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -119,4 +122,33 @@ func (n *Node) PathsOf(v *commitlog.Version) (paths []string) {
 		paths = append(paths, "/"+e.Name)
 	}
 	return paths
+}
+
+// Burst has so many writers create files of 48 KiB at once, one after another, and waits for them. The files do not compress.
+func (n *Node) Burst(prefix string, writers, filesEach int) {
+	var all sync.WaitGroup
+	for w := range writers {
+		all.Go(func() {
+			for i := range filesEach {
+				data := make([]byte, 48<<10)
+				_, _ = rand.Read(data)
+				put := &api.Put{Path: fmt.Sprint(prefix, w, "-", i), Content: &api.Put_Data{Data: data}}
+				if code := n.Send(WriteOf(&api.Op{Op: &api.Op_Put{Put: put}})).Code(); code != api.Code_OK {
+					n.t.Errorf("%s: %v", put.GetPath(), code)
+				}
+			}
+		})
+	}
+	all.Wait()
+}
+
+// Singles returns the commits of the tail that have no spare.
+func (n *Node) Singles() (ids []block.PackID) {
+	s := n.Latest()
+	for _, c := range s.Since(s.Checkpoint.Number) {
+		if c.Single {
+			ids = append(ids, c.Pack())
+		}
+	}
+	return ids
 }

@@ -1,0 +1,73 @@
+package commit
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/base/uplink"
+)
+
+// A spare would halve the rate at which a thin link takes large commits, so there they get none. That gives
+// up protection, so it needs better evidence than uplink's, to which a slow store looks like a full link.
+//
+// A thin link delays a PUT by its size, and a slow store delays small ones too. So a large commit that is late gets
+// some tiny PUTs beside it, one after another. The link has held that commit up if it goes on for twice as long again as
+// they took. Chance can do that now and then, so each such commit adds one to a score, and each other takes one away.
+const (
+	largeCommit = 512 << 10
+	lateAfter   = 200 * time.Millisecond
+	tinyPuts    = 3
+	// The link counts as thin from a score of thinScore. A large commit that is not late ends that, and so does a lack of news.
+	thinScore, maxScore = 3, 8
+	scoreLasts          = 10 * time.Second
+	// fastLink is a rate, in bytes a second, at which a link is not thin even if it is full.
+	fastLink = 32 << 20
+)
+
+// linkScore is the evidence that the link to the store is thin.
+type linkScore struct {
+	mu      sync.Mutex
+	score   int
+	changed time.Time
+}
+
+// add changes the score, unless n is 0, and returns it.
+func (s *linkScore) add(n int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.changed) > scoreLasts {
+		s.score = 0
+	}
+	if n != 0 {
+		s.score = min(max(s.score+n, 0), maxScore)
+		s.changed = time.Now()
+	}
+	return s.score
+}
+
+func (seq *sequencer) linkIsThin() bool {
+	_, rate := seq.cfg.Log.BlockStore.Link.Load()
+	return rate < fastLink && seq.linkScore.add(0) >= thinScore
+}
+
+// gaugeLink runs beside the PUTs of a large commit, and returns what that adds to the score. Its context must end when they do.
+func (seq *sequencer) gaugeLink(ctx context.Context) int {
+	if !retry.Sleep(ctx, lateAfter) {
+		return -maxScore
+	}
+	began := time.Now()
+	for range tinyPuts {
+		if err := seq.storeEpochRecord(ctx); err != nil { // It has the same bytes each time.
+			return -1
+		}
+	}
+	if !retry.Sleep(ctx, 2*time.Since(began)) {
+		return -1
+	}
+	if !seq.cfg.Log.BlockStore.Link.Congested(uplink.Urgent) { // The commit is waiting to be tried again, and not for the link.
+		return -1
+	}
+	return 1
+}
