@@ -30,15 +30,38 @@ One simulated minute on `hostile`, with hedging. Each writer creates a small fil
 
 A write waits for the slower of two PUTs. History holds twice the bytes and objects of commits, and the sweep deletes twice the keys. A commit that the store hides takes two GETs for each try.
 
-A small file now crosses the committer's link three times, and not twice. In `TestAThinLinkOnlySlowsWrites` a burst is saved at 48% of the link's rate, where it was 97%, and lasting
-loads at 31 and 41%, where they were 51 and 60%. No second copy could meet that test's old limit of 70% for a burst. It now counts the crossings, and demands the same use of the link as before.
+## On a thin link
+
+With a spare, a small file crosses the committer's link three times, and not twice. `TestAThinLinkOnlySlowsWrites` cannot pass so. These are the shares of the link's rate at which it saves files:
+
+| | a burst at 100 Mbit/s | 32 writers at 10 | 200 writers at 2 |
+|---|---|---|---|
+| the test demands | 70% | 33% | 33% |
+| before spares | 97% | 51% | 60% |
+| always a spare | 48% | 31% | 41% |
+| the store copies it, or a PUT if it is hidden | 50 to 51% | 29 to 31% | 31 to 33% |
+| the same, waiting up to 3 s for it unless the link is idle | 57 to 63% | 27 to 30% | 37% |
+| the same, waiting for as long as it is hidden | 37 to 42% | 12 to 19% | 54 to 55% |
+| **no spare for a large commit** (300 runs) | 89% | 37 to 53% | 40 to 43% |
+
+Copying would have kept all the protection, so it was tried first, with a copy that costs nothing once a HEAD finds its source. It failed under each of six rules for waiting, three runs each.
+The hostile store hides a new object for up to 10 s, and the whole burst may take only 11. Where nothing is hidden it gave 98, 47 and 60%.
+
+So while the link is thin, a commit of 512 KiB or more gets no spare. Its first byte says so, under its hash, so `fsck` and a backup still demand every spare that was stored.
+`uplink` calls a slow store congested too, so `engine/commit/thinlink.go` asks for more. Beside a large commit that has taken 200 ms it repeats the PUT of the epoch's record three times.
+The link has held the commit up if that goes on for twice as long again, and the store has failed no PUT meanwhile. Three such commits make the link thin, unless it carries 32 MiB/s.
+One large commit that is prompt ends that, and so do 10 s without any.
+
+No commit went without its spare, of about 400 large ones in each case, on a full link of 1 Gbit/s, in a brownout of 10 or 30 times, or under throttling.
+But a store that takes 2 MB/s on each connection looks like a thin link, and there most did.
 
 ## Limits
 
 - Both copies are in one bucket, under one prefix. They guard against the loss of an object, and not of a range of keys.
 - A first copy whose GET hangs, or fails for ever with a server's error, is waited for. The spare is read only once the store has answered.
+- A large commit on a thin link has one copy, for good. That is a [known issue](bugs/one-lost-object-stopped-every-start.md). A binary from before that rule refuses such a commit, as of an unknown format.
 - A bad copy that no server reads is found only by `fsck` or a backup.
-- An older binary reads such a tree, but stores no spares and deletes none. While one commits, `fsck` reports the spares as missing, and a repair finds new ones in each round.
+- An older binary reads a tree that has none of those, but stores no spares and deletes none. While one commits, `fsck` reports the spares as missing, and a repair finds new ones in each round.
 - A collection counts a spare as deleted even for a pack from before spares.
 
 ## Weighed, and not built
@@ -47,6 +70,7 @@ loads at 31 and 41%, where they were 51 and 60%. No second copy could meet that 
 |---|---|
 | Answer when either copy is stored. | It would be faster than before. But the newest acknowledged writes would have one copy, just when all servers stop. |
 | Put each commit in the next one too. | It needs no more PUTs, but the same bytes, and the last commit would have one copy. |
-| Have the store copy the object. | It would spare the link, but must wait until the store shows the first copy. |
+| Have the store copy the object. | It would spare the link, but must wait until the store shows the first copy. See the figures above. |
+| Cut a large commit into four objects, and add a fifth of parity. | By arithmetic it would save the burst at 78%, and survive the loss of any one. But all that reads, lists, copies or deletes commits would have to change. It has not been tried. |
 | Delete a commit's spare once a checkpoint has passed it. | It would save room, but be a second schedule of deletes, and leave history with one copy. |
 | Drop the second half of the catalog's packs. | Older packs need the code for it anyway, and it lets a repair check a whole pack. |

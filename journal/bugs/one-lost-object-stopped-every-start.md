@@ -11,4 +11,7 @@
 `spare_test.go` in `maintenance/recovery` and in `maintenance/backup`, and `TestALostCopyOfACommitIsRepairedWithoutABackup` in `cli`.
 Some harsh schedules end with a start of all servers without the first copy of any of these objects. Tests that stage such a loss now lose both copies.
 
-**Cost.** About 1.8 times the PUTs, 9 ms more for a write, and a third to a half less through a thin link.
+**Cost.** About 1.8 times the PUTs, 9 ms more for a write, and up to a third less through a thin link.
+
+**Still open.** On a thin link a large commit gets no spare, since `TestAThinLinkOnlySlowsWrites` cannot pass with one. Having the store copy it was tried, and was too slow.
+The marked test is `TestALostCommitOnAThinLinkDoesNotStopAStart`.

@@ -64,6 +64,7 @@ const spareSuffix = "-spare"
 
 // Copies returns the keys under which a pack is stored, all with the same bytes. The first is the one that Pack gives.
 // No server can start without the tail and the catalog, so their packs each have a second object, the spare, which sorts just after the first.
+// A commit may say that its spare was not stored.
 func (l Layout) Copies(id PackID) []string {
 	key := l.Pack(id)
 	if id.Kind == Commit || id.Kind == Catalog {

@@ -49,7 +49,7 @@ const (
 // RestoredFromKey is the setting, in a tree that was restored, for the nonce of its backup's own commit.
 const RestoredFromKey = "restored-from"
 
-// SparesFromKey is the setting for the number from which every commit, and every pack of the catalog, has a spare. A tree may be older than spares are.
+// SparesFromKey is the setting for the number from which every commit, and every pack of the catalog, has a spare, unless the commit says otherwise. A tree may be older than spares are.
 const SparesFromKey = "spares-from"
 
 // BucketFullKey is the setting that, while it is there, has servers refuse whatever adds to the bucket.

@@ -54,6 +54,7 @@ func (seq *sequencer) linkIsThin() bool {
 
 // gaugeLink runs beside the PUTs of a large commit, and returns what that adds to the score. Its context must end when they do.
 func (seq *sequencer) gaugeLink(ctx context.Context) int {
+	sent := time.Now()
 	if !retry.Sleep(ctx, lateAfter) {
 		return -maxScore
 	}
@@ -66,7 +67,7 @@ func (seq *sequencer) gaugeLink(ctx context.Context) int {
 	if !retry.Sleep(ctx, 2*time.Since(began)) {
 		return -1
 	}
-	if !seq.cfg.Log.BlockStore.Link.Congested(uplink.Urgent) { // The commit is waiting to be tried again, and not for the link.
+	if !seq.cfg.Log.BlockStore.Link.OnlyCongested(uplink.Urgent, sent) {
 		return -1
 	}
 	return 1
