@@ -122,7 +122,7 @@ func TestDev(t *testing.T) {
 	}
 	dev, processes := startDev(t, dir, "--port", strconv.Itoa(port))
 	output(t, client+`echo kept | "$0" put - /note`)
-	output(t, client+`"$0" import s3://nowhere/x /x 2>&1 | grep '"nowhere" is not there'`)
+	output(t, client+`"$0" import --settle 0 s3://nowhere/x /x 2>&1 | grep '"nowhere" is not there'`)
 	checkReport(t, output(t, client+`"$0" bench moves --duration 2s`+smallBench))
 
 	// It outlives a server, which its argv brings back.

@@ -185,7 +185,7 @@ func references(r *run) {
 	defer cancel()
 	r.mustCLI("mkdir", "/imported")
 	for _, dir := range []string{"outside", "tree2", "tree-packs"} {
-		r.mustCLI("import", "s3://coppice/"+dir, "/imported/"+dir)
+		r.mustCLI("import", "--settle", "0", "s3://coppice/"+dir, "/imported/"+dir)
 	}
 	must(c.Copy(ctx, "/imported", "/clone", client.CopyOptions{}))
 	for key, want := range objects {
