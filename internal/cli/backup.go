@@ -296,7 +296,8 @@ func backupRestoreCommand(places *backupFlags) *cobra.Command {
 		Short: "Start a new cluster from a backup",
 		Long: `Copy a backup into --store, an empty place, and give its tree to running servers
 that have none. They need that --store, and the keys of the old cluster. If the
-command is cut short, run it again. Collection is off until 'coppice gc --resume'.
+command is cut short, run it again, unless 'coppice status' shows the tree.
+Collection is off until 'coppice gc --resume'.
 The new cluster needs a new place for its own backups.
 
 It refuses a place that holds a tree, backups, or part of another backup.`,
@@ -317,6 +318,12 @@ It refuses a place that holds a tree, backups, or part of another backup.`,
 	cmd.Flags().StringSliceVar(&f.members, "peers", nil, "the `ADDRESS`es of the new register's members, running and blank")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 2*time.Minute, "how long to wait for the members")
 	return cmd
+}
+
+// rootOf reports whether a root is one that a restore of this backup makes.
+func rootOf(m *backup.Manifest, root commitlog.Root) bool {
+	theirs, err := commitlog.DecodeRoot(m.Root)
+	return err == nil && theirs.Tree == root.Tree && theirs.Head == root.Head
 }
 
 func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
@@ -340,13 +347,17 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 	if err := backup.WantNoBackups(ctx, stores.tree); err != nil {
 		return err
 	}
-	if err := awaitBlank(ctx, dial, f.members, location, f.timeout); err != nil {
+	begun, err := awaitBlank(ctx, dial, f.members, location, f.timeout)
+	if err != nil {
 		return err
 	}
 	copier := f.newCopier(stores.backups, stores.tree)
 	m, err := copier.Choose(ctx, f.id)
 	if err != nil {
 		return err
+	}
+	if begun != nil && !rootOf(m, *begun) {
+		return errNotBlank
 	}
 	if f.acceptLoss {
 		var printing sync.Mutex
@@ -362,6 +373,9 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 		return hint(midway(err), api.Code_CORRUPT, "--accept-loss restores the rest of this backup; another --id needs another place")
 	}
 	root.Store = location
+	if begun != nil {
+		root = *begun
+	}
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	if err := server.InitAt(ctx, dial, f.members, root); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server"
@@ -46,7 +47,8 @@ those that are only paused or come back later. That rests on their clocks and
 on the store's delay: only revoking their credentials is certain.
 
 It then waits until the log stands still, finds its end, and checks the tree.
-If something is missing it names that, and exits with code 10.`,
+If something is missing it names that, and exits with code 10.
+If it is cut short, run it again, unless 'coppice status' shows the tree.`,
 		Example: `  coppice recover --store s3://lab/tree --dry-run
   coppice recover --store s3://lab/tree --peers a:7300,b:7300,c:7300`,
 		Args: cobra.NoArgs,
@@ -87,8 +89,9 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 		return err
 	}
 	defer s3.Close()
+	var begun *commitlog.Root
 	if !f.DryRun {
-		err = awaitBlank(ctx, dial, f.members, server.LocationOf(f.store.config), f.timeout)
+		begun, err = awaitBlank(ctx, dial, f.members, server.LocationOf(f.store.config), f.timeout)
 		if err != nil {
 			return err
 		}
@@ -97,12 +100,14 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 	defer hedged.Close()
 	f.Store = objstore.Retry(hedged)
 	f.Damage = p.printDamage
-	plan, err := recovery.Survey(ctx, f.Config)
+	survey := f.Config
+	survey.DryRun = f.DryRun || begun != nil // The earlier run has left its marker, and another would stop the register that it began.
+	plan, err := recovery.Survey(ctx, survey)
 	if errors.Is(err, recovery.ErrLoss) {
 		return hintedError{err, "put the missing objects back if you can; a longer --settle may show them; or else --accept-loss"}
 	}
 	if err == nil && !f.DryRun {
-		err = f.found(ctx, dial, plan)
+		err = f.found(ctx, dial, plan, begun)
 	}
 	if !f.DryRun {
 		err = midway(err) // The marker may have been left.
@@ -132,23 +137,46 @@ func describeCoverage(unchecked []string) string {
 }
 
 // awaitBlank comes before the work that is slow or cannot be taken back. The members must also have their store at this location.
-func awaitBlank(ctx context.Context, dial register.Dial, members []string, at commitlog.Location, timeout time.Duration) error {
+// If an earlier command was cut short when it had given only some of them its root, awaitBlank returns that.
+func awaitBlank(ctx context.Context, dial register.Dial, members []string, at commitlog.Location, timeout time.Duration) (*commitlog.Root, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := register.AwaitBlank(ctx, dial, members)
+	value, err := register.AwaitBlank(ctx, dial, members)
 	if err == nil {
 		err = server.WantBlankAt(ctx, dial, members, at)
 	}
 	if errors.Is(err, register.ErrExists) {
-		return errNotBlank
+		return nil, errNotBlank
 	}
-	return err
+	if err != nil || value == nil {
+		return nil, err
+	}
+	begun, err := commitlog.DecodeRoot(value)
+	if err != nil || begun.Store != at {
+		return nil, errNotBlank
+	}
+	return &begun, nil
 }
 
-func (f *recoverFlags) found(ctx context.Context, dial register.Dial, plan *recovery.Plan) error {
+// root returns a new root for a plan, or the one that an earlier run began with, if that still follows the end of the log.
+func (f *recoverFlags) root(ctx context.Context, plan *recovery.Plan, begun *commitlog.Root) (commitlog.Root, error) {
+	if begun == nil {
+		return plan.Root(ctx, f.Store)
+	}
+	voided, err := stopmarker.Exists(ctx, f.Store, begun.Tree.StopMarker(begun.Epoch.Era()))
+	if err != nil {
+		return commitlog.Root{}, err
+	}
+	if voided || begun.Tree != plan.Tree || begun.Head.Number != plan.Head.Number+1 {
+		return commitlog.Root{}, errNotBlank
+	}
+	return *begun, nil
+}
+
+func (f *recoverFlags) found(ctx context.Context, dial register.Dial, plan *recovery.Plan, begun *commitlog.Root) error {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	root, err := plan.Root(ctx, f.Store)
+	root, err := f.root(ctx, plan, begun)
 	if err == nil {
 		root.Store = server.LocationOf(f.store.config)
 		err = server.InitAt(ctx, dial, f.members, root)

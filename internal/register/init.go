@@ -37,11 +37,10 @@ func Init(ctx context.Context, dial Dial, addresses []string, value []byte) erro
 		if bytes.Equal(record.GetTip().GetState().GetValue(), value) {
 			ours[record.GetIdentity()] = true
 		}
-		unstarted := !r.any(func(report *pb.Report) bool { return report.GetRecord().GetTip().GetBallot() > 0 })
 		switch {
 		case len(r) < len(members):
 			err = fmt.Errorf("no answer from %v", without(members, r.addresses()...))
-		case unstarted:
+		case !r.started():
 			err = p.found(ctx, record)
 		case !ours[record.GetIdentity()]:
 			return fmt.Errorf("%w: register %s holds another value", ErrExists, record.GetIdentity())
@@ -54,23 +53,33 @@ func Init(ctx context.Context, dial Dial, addresses []string, value []byte) erro
 	}
 }
 
-// AwaitBlank waits until every node at these addresses answers. It returns ErrExists if one has a register.
-func AwaitBlank(ctx context.Context, dial Dial, addresses []string) error {
+// AwaitBlank waits until every node at these addresses answers. It returns ErrExists if one has a register,
+// unless that is one of these members which never started. Then it returns the value with which Init would finish it.
+func AwaitBlank(ctx context.Context, dial Dial, addresses []string) (begun []byte, err error) {
 	p := newPeers(dial, newClock(0))
 	defer p.close()
 	members := union(addresses)
 	for {
 		r := p.describe(ctx, members)
-		if r.any(func(report *pb.Report) bool { return report.GetRecord().GetIdentity() != "" }) {
-			return ErrExists
+		if r.started() {
+			return nil, ErrExists
 		}
 		if len(r) == len(members) {
-			return r.checkNames(members...)
+			if err := r.checkNames(members...); err != nil {
+				return nil, err
+			}
+			record, err := r.founding(&pb.Record{Tip: &pb.Tip{Members: members}})
+			return record.GetTip().GetState().GetValue(), err
 		}
 		if !p.clock.sleep(ctx, 1) {
-			return fmt.Errorf("no answer from %v: %w", without(members, r.addresses()...), ctx.Err())
+			return nil, fmt.Errorf("no answer from %v: %w", without(members, r.addresses()...), ctx.Err())
 		}
 	}
+}
+
+// started reports whether any of these nodes has been in a group.
+func (r roll) started() bool {
+	return r.any(func(report *pb.Report) bool { return report.GetRecord().GetTip().GetBallot() > 0 })
 }
 
 func explain(r roll, err error) string {
