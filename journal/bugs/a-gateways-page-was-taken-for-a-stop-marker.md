@@ -9,7 +9,7 @@ A recovery that got such an answer left no marker, and the old cluster went on a
 Until then the marker counts as neither there nor absent, so nothing is published or deleted.
 
 **Not chosen.** A GET after each HEAD that finds something. On a slow store the two would not fit in a look, and a replaced server would go on answering reads.
-A page of exactly 81 bytes therefore still passes for a marker.
+A page of exactly 81 bytes therefore [still stops a server](../answers-that-pass-for-the-stores.md).
 
 **Test.** `stopmarker.TestAGatewaysPageStopsNoServer`, `stopmarker.TestAMarkerStopsAServerBeforeItIsListed` and `recovery.TestAGatewaysPageDoesNotLeaveTheOldClusterRunning`.
 

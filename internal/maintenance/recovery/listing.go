@@ -163,6 +163,7 @@ func (l bucketLog) findEnd(ctx context.Context, e *epoch) (err error) {
 
 // gallop returns a number, from or later, whose successor fails the test. Unless it is from, it passes the test itself.
 func gallop(from uint64, test func(uint64) (bool, error)) (uint64, error) {
+	const maxStep = 1 << 32 // A gateway that answers every HEAD with a page would otherwise take the step round to zero.
 	step, growing := uint64(1), true
 	for {
 		passed, err := test(from + step)
@@ -175,7 +176,7 @@ func gallop(from uint64, test func(uint64) (bool, error)) (uint64, error) {
 		growing = growing && passed
 		switch {
 		case growing:
-			step *= 2
+			step = min(2*step, maxStep)
 		case step == 1:
 			return from, nil
 		default:

@@ -2,12 +2,16 @@ package recovery
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/stopmarker"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // maxEra leaves room above it for the era of the new register, and for looking past the end of that.
@@ -36,7 +40,7 @@ func (l bucketLog) stopEras(ctx context.Context, last uint32) (time.Duration, er
 	var hidden time.Duration
 	for era := range last + 1 {
 		key := l.tree.StopMarker(era)
-		marked, err := stopmarker.Exists(ctx, l.store, key)
+		marked, err := l.readsMarker(ctx, key)
 		if err != nil {
 			return 0, err
 		}
@@ -48,11 +52,32 @@ func (l bucketLog) stopEras(ctx context.Context, last uint32) (time.Duration, er
 			return 0, err
 		}
 		stored := time.Now()
-		_, err = getShown(ctx, l.store, key)
+		err = l.awaitMarker(ctx, key)
 		if err != nil {
 			return 0, err
 		}
 		hidden = max(hidden, time.Since(stored))
 	}
 	return stopmarker.Lease + 2*hidden, nil
+}
+
+// readsMarker goes by the marker's content, so that no gateway's page can pass for it.
+func (l bucketLog) readsMarker(ctx context.Context, key string) (bool, error) {
+	data, err := l.store.Get(ctx, key, objstore.Range{})
+	if errors.Is(err, objstore.ErrMissing) {
+		return false, nil
+	}
+	return string(data) == stopmarker.Content, err
+}
+
+func (l bucketLog) awaitMarker(ctx context.Context, key string) error {
+	for {
+		shown, err := l.readsMarker(ctx, key)
+		if shown || err != nil {
+			return err
+		}
+		if !retry.Sleep(ctx, showPause) {
+			return fmt.Errorf("the store does not show %s: %w", key, ctx.Err())
+		}
+	}
 }
