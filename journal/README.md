@@ -38,6 +38,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [retention.md](retention.md): how long history and trash are kept is stated by the tree, and not by each server
 - [backup.md](backup.md): copying one version to another bucket under load, and starting from it
 - [stop-marker.md](stop-marker.md): a recovery that stops the old cluster, and trusts neither the listing nor the bucket
+- [answers-that-pass-for-the-stores.md](answers-that-pass-for-the-stores.md): the answers of a gateway that no client can tell from the store's
 - [reading-history.md](reading-history.md): a diff that reads ahead, and a watch that skips
 
 **Speed**
