@@ -48,11 +48,14 @@ func TestANewcomerThatCannotWriteIsRefused(t *testing.T) {
 func TestAPowerCutAfterANewcomersDiskWasTriedChangesNothing(t *testing.T) {
 	play(t, 3, func(s *scenario) {
 		s.Boot("d")
-		s.Disk("b").SetLatency(2 * time.Second)
-		s.Disk("c").SetLatency(2 * time.Second)
+		s.Disk("b").SetLatency(1000 * time.Hour)
+		s.Disk("c").SetLatency(1000 * time.Hour)
 		ended := make(chan error)
 		go func(leader *register.Node) { ended <- leader.Add(s.t.Context(), "d") }(s.Node("a"))
 		s.pass(time.Second)
+		if s.Disk("d").Image() == nil {
+			s.t.Error("the newcomer has saved no promise")
+		}
 		s.Crash(machines...)
 		<-ended
 		for _, address := range machines[:4] {
