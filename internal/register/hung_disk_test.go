@@ -1,6 +1,7 @@
 package register_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +43,23 @@ func TestANewcomerThatCannotWriteIsRefused(t *testing.T) {
 		check(s.t, s.Node("a").Add(s.t.Context(), "d"))
 		check(s.t, s.Node("a").Remove(s.t.Context(), "c", false))
 		s.wantWhole("a", "b", "d")
+	})
+}
+
+// A client repeats a call that was unavailable, so it is the second refusal that the operator reads.
+func TestANewcomerWithAFullDiskIsToldSo(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Boot("d")
+		s.Disk("d").SetFull(true)
+		wantError(s.t, s.Node("a").Add(s.t.Context(), "d"), register.ErrUnavailable)
+		err := s.Node("a").Add(s.t.Context(), "d")
+		if wantError(s.t, err, register.ErrInvalid); !strings.Contains(err.Error(), "d cannot write its disk") {
+			s.t.Errorf("the refusal says %q", err)
+		}
+		s.Disk("d").SetFull(false)
+		s.pass(time.Second)
+		check(s.t, s.Node("a").Add(s.t.Context(), "d"))
+		s.wantWhole(machines[:4]...)
 	})
 }
 

@@ -69,11 +69,15 @@ func (n *Node) change(ctx context.Context, request *pb.ChangeRequest) error {
 			ErrInvalid, len(successors), safeMembers)
 	}
 	everyone := union(members, successors)
-	r := n.peers.callRoll(ctx, record.GetIdentity(), everyone).able(everyone)
+	r := n.peers.callRoll(ctx, record.GetIdentity(), everyone)
+	diskError := r[request.GetAddress()].GetDiskError()
+	r = r.able(everyone)
 	if err := r.checkNames(without(successors, members...)...); err != nil {
 		return err
 	}
 	switch {
+	case !request.GetRemove() && diskError != "":
+		return fmt.Errorf("%w: %s cannot write its disk (%s)", ErrInvalid, request.GetAddress(), diskError)
 	case !request.GetRemove() && r[request.GetAddress()] == nil:
 		return fmt.Errorf("%w: %s does not answer, or belongs to another register", ErrInvalid, request.GetAddress())
 	case r[n.address] == nil || !r.covers(members) || !r.covers(successors):
