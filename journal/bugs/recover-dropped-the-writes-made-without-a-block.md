@@ -31,7 +31,7 @@ The cost is that such a tree cannot be read until the block is back. The test is
 the result as a new checkpoint (`maintenance/recovery/rebuild.go`). It goes back, as above, only if that fails.
 
 - The collector takes each checkpoint to be built on the one before. So that commit removes the checkpoints in between from the catalog, and the trees of named versions that were built on them.
-- The trash is rebuilt too, unless a pack has been condemned since: only the newest checkpoint's trash is kept. Then it is that one, with whatever it has lost.
+- The trash is rebuilt too, unless [one of its nodes has been condemned since](a-rebuilt-root-lost-the-trash.md): only the newest checkpoint's trash is kept. Then it is that one, with whatever it has lost.
 
 The tests are `TestALostRootCostsNoVersionThatTheLogHas` and `TestARebuiltTreeOutlivesCollections`. Two of those above now demand the last write too.
 

@@ -18,6 +18,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -28,6 +29,7 @@ var replyLimits = commitlog.ReplyLimits{Age: time.Hour, Bytes: 192 << 20}
 type rebuilt struct {
 	state *commitlog.State
 	base  uint64
+	trash trash.Stored // The state's trash is built on this.
 }
 
 // readRoot fails if a tree's top block cannot be read.
@@ -64,13 +66,47 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 		return nil, err
 	}
 	state.Root = replayed.Root
+	stored := newest.Trash
 	// The trash may have lost nodes with the root. But a collection keeps only the newest checkpoint's, so those of base may have gone.
 	tail := rootless.Since(newest.Number)
-	if !slices.ContainsFunc(slices.Concat(commits, tail), condemns) {
+	if !slices.ContainsFunc(slices.Concat(commits, tail), condemns) || keepsTrash(ctx, log, rootless, replayed.Trash) {
 		state.Trash = replayed.Trash
+		stored = base.Trash
 	}
 	state, err = log.Advance(ctx, state, tail)
-	return &rebuilt{state, base.Number}, err
+	return &rebuilt{state, base.Number, stored}, err
+}
+
+// keepsTrash reports whether every node of a trash can be read, from a pack that s keeps.
+func keepsTrash(ctx context.Context, log commitlog.Log, s *commitlog.State, t trash.Trash) bool {
+	src := keptSource{log.BlockStore.Scan(ctx, DefaultSettle), log.Catalog(ctx, s)}
+	for _, err := range trash.NewReader(src).Scan(t, trash.Range{To: trash.Newest}) {
+		if err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// keptSource refuses the blocks of a pack that has been condemned, even if that has yet to be deleted.
+type keptSource struct {
+	block.Source
+	catalog catalog.Catalog
+}
+
+func (s keptSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	pack, _, err := s.catalog.Locate(ref)
+	if err != nil {
+		return nil, err
+	}
+	kept, err := catalog.Packs.Has(s.catalog, pack.String())
+	if err != nil {
+		return nil, err
+	}
+	if !kept {
+		return nil, catalog.Collected(ref)
+	}
+	return s.Source.Load(ref, decode)
 }
 
 // checkpointWithRoot returns the newest checkpoint whose root can be read, among those that history keeps before that of s.
@@ -95,10 +131,13 @@ func checkpointWithRoot(ctx context.Context, log commitlog.Log, s *commitlog.Sta
 	}
 }
 
-// forChecking returns the state with the base that its tree comes from, which a check takes for the live tree.
+// forChecking returns the state with the base and the stored trash that it is built on, which a check takes for the live ones.
 func (r *rebuilt) forChecking() *commitlog.State {
 	state := *r.state
 	state.Base = r.base
+	state.Checkpoint = new(*state.Checkpoint)
+	state.Checkpoint.Trash = r.trash
+	state.Checkpoint.Trash.Floor = state.Trash.Floor
 	return &state
 }
 
