@@ -28,7 +28,7 @@ so files of any age were lost, and putting the root back did not help. The searc
 The cost is that such a tree cannot be read until the block is back. The test is `TestALostRootDoesNotCostTheOldFilesThatWereMovedSince`.
 
 **The cure.** The versions that were given up were all in the log. So `recover` now first replays from the newest checkpoint of history that has its root, and its own commit names
-the result as a new checkpoint (`maintenance/recovery/rebuild.go`). It goes back, as above, only if that fails.
+the result in the place of the newest checkpoint (`maintenance/recovery/rebuild.go`). It goes back, as above, only if that fails, and says why.
 
 - The collector takes each checkpoint to be built on the one before. So that commit removes the checkpoints in between from the catalog, and the trees of named versions that were built on them.
 - The trash is rebuilt too, unless [one of its nodes has been condemned since](a-rebuilt-root-lost-the-trash.md): only the newest checkpoint's trash is kept. Then it is that one, with whatever it has lost.
@@ -36,3 +36,13 @@ the result as a new checkpoint (`maintenance/recovery/rebuild.go`). It goes back
 The tests are `TestALostRootCostsNoVersionThatTheLogHas` and `TestARebuiltTreeOutlivesCollections`. Two of those above now demand the last write too.
 
 The cost is that all the commits since that checkpoint are in memory at once, in `recover`, and in a server that opens one of those versions. `recover` still names the lost pack, and needs `--accept-loss`.
+
+**Then** the rebuild took in the tail too, and so failed if the tail changed another lost block, and all the tail was given up. Now it ends at the newest checkpoint, whose number it keeps,
+and the servers replay the tail as after any start. The test is `TestALostRootDoesNotCostATailThatChangesAnotherLostBlock`.
+
+It also ran a second time within `--timeout`, so a long one could never finish with the default. Now it runs once, and is stored before that wait begins.
+The test is `TestALongRebuildIsNotCutShortByTheWaitForTheRoot`.
+
+**Left open.** If a commit before the newest checkpoint changes another lost block, or has lost both its copies, there is nothing to rebuild from, and `recover` goes back.
+`TestALostRootAndALostDirectoryCostNoVersion` is expected to fail. Skipping that change would leave an unknown node, which no checkpoint can hold.
+Ending the rebuild before it would leave later checkpoints announced in the tail, and servers would take those up.

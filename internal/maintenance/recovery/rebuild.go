@@ -2,11 +2,13 @@ package recovery
 
 // Without the root's top block nothing can be read or written. But that block is only the outcome of commits, and history may still have them:
 //
-//	base ──── later checkpoints, which lack the root ──── head ── the recovery's commit
-//	  └─────────────── replay, and write out ───────────────┘     names that as its checkpoint
+//	base ──── checkpoints that lack the root ──── newest ── tail ── the recovery's commit
+//	  └─────────────── replay, and write out ───────┘               names that in the place of newest
 //
-// The collector takes each checkpoint to be built on the one before. So that commit removes the later ones from the catalog,
+// The collector takes each checkpoint to be built on the one before. So that commit removes those in between from the catalog,
 // and history then finds their versions by a replay from base.
+//
+// The tail is left for the servers to replay. It may change another block that is lost, and they can go on without that, but no checkpoint can.
 
 import (
 	"context"
@@ -25,9 +27,10 @@ import (
 // replyLimits need not be those of the servers, since it is always safe to forget an outcome.
 var replyLimits = commitlog.ReplyLimits{Age: time.Hour, Bytes: 192 << 20}
 
-// rebuilt is a state whose tree comes from an earlier checkpoint than its newest.
+// rebuilt is the state of the newest checkpoint, with a tree that comes from an earlier one.
 type rebuilt struct {
 	state *commitlog.State
+	head  *commitlog.State // This is state after its tail.
 	base  uint64
 	trash trash.Stored // The state's trash is built on this.
 }
@@ -68,13 +71,16 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 	state.Root = replayed.Root
 	stored := newest.Trash
 	// The trash may have lost nodes with the root. But a collection keeps only the newest checkpoint's, so those of base may have gone.
-	tail := rootless.Since(newest.Number)
-	if !slices.ContainsFunc(slices.Concat(commits, tail), condemns) || keepsTrash(ctx, log, rootless, replayed.Trash) {
+	collected := slices.ContainsFunc(slices.Concat(commits, rootless.Since(newest.Number)), condemns)
+	if !collected || keepsTrash(ctx, log, rootless, replayed.Trash) {
 		state.Trash = replayed.Trash
 		stored = base.Trash
 	}
-	state, err = log.Advance(ctx, state, tail)
-	return &rebuilt{state, base.Number, stored}, err
+	head, err := log.CatchUp(ctx, state, rootless)
+	if err != nil {
+		return nil, err
+	}
+	return &rebuilt{state, head, base.Number, stored}, nil
 }
 
 // keepsTrash reports whether every node of a trash can be read, from a pack that s keeps.
@@ -131,9 +137,9 @@ func checkpointWithRoot(ctx context.Context, log commitlog.Log, s *commitlog.Sta
 	}
 }
 
-// forChecking returns the state with the base and the stored trash that it is built on, which a check takes for the live ones.
+// forChecking returns the head with the base and the stored trash that it is built on, which a check takes for the live ones.
 func (r *rebuilt) forChecking() *commitlog.State {
-	state := *r.state
+	state := *r.head
 	state.Base = r.base
 	state.Checkpoint = new(*state.Checkpoint)
 	state.Checkpoint.Trash = r.trash
@@ -141,18 +147,9 @@ func (r *rebuilt) forChecking() *commitlog.State {
 	return &state
 }
 
-// writeRebuilt stores the tree at the plan's head as a checkpoint. It returns that, and the rows for the commit that names it.
-// It starts afresh, since a node remembers its block, and an earlier call may have failed to store that.
-func (p *Plan) writeRebuilt(ctx context.Context, log commitlog.Log) (*commitlog.Checkpoint, []catalog.Change, error) {
-	rootless, err := loadPastDamage(ctx, log, p.Head)
-	if err != nil {
-		return nil, nil, err
-	}
-	r, err := rebuild(ctx, log, rootless)
-	if err != nil {
-		return nil, nil, err
-	}
-	rows, err := r.forgetLater(log.Catalog(ctx, rootless))
+// write stores the checkpoint. It returns that, and the rows for the commit that names it.
+func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Checkpoint, []catalog.Change, error) {
+	rows, err := r.forgetLater(log.Catalog(ctx, r.head))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -160,15 +157,15 @@ func (p *Plan) writeRebuilt(ctx context.Context, log commitlog.Log) (*commitlog.
 	if err != nil {
 		return nil, nil, err
 	}
-	packer := log.NewPacker(ctx, block.WriteLease{Number: p.Head.Number, Nonce: commitlog.Nonce()})
-	checkpoint, err := packer.CheckpointState(ctx, r.state, replies.Snapshot(p.TimeMs))
+	packer := log.NewPacker(ctx, block.WriteLease{Number: r.state.Number, Nonce: commitlog.Nonce()})
+	checkpoint, err := packer.CheckpointState(ctx, r.state, replies.Snapshot(r.state.TimeMs))
 	return checkpoint, rows, errors.Join(err, packer.Wait())
 }
 
 // forgetLater returns the changes that remove from the catalog all that was derived from the checkpoints after the base.
 func (r *rebuilt) forgetLater(b catalog.Catalog) ([]catalog.Change, error) {
 	rows := []catalog.Change{catalog.UnfinishedTraces.Delete("")} // Its marks may be of another trash.
-	for row, err := range catalog.Checkpoints.Scan(b, "") {
+	for row, err := range catalog.Checkpoints.Scan(b, catalog.Descending(r.state.Number-1)) {
 		if err != nil {
 			return nil, err
 		}
@@ -188,7 +185,7 @@ func (r *rebuilt) forgetLater(b catalog.Catalog) ([]catalog.Change, error) {
 			return nil, err
 		}
 		if version := name.Value.GetVersion(); version > r.base { // It needs a tree of its own again.
-			rows = append(rows, catalog.NewNames.Set(catalog.Ascending(version), &catalog.NewName{TimeMs: r.state.TimeMs}))
+			rows = append(rows, catalog.NewNames.Set(catalog.Ascending(version), &catalog.NewName{TimeMs: r.head.TimeMs}))
 		}
 	}
 	return rows, nil

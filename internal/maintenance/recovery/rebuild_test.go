@@ -5,14 +5,17 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
@@ -114,4 +117,85 @@ func TestARebuiltTreeOutlivesCollections(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowPacks is a store that takes minutes over the PUT of a pack.
+type slowPacks struct{ objstore.Store }
+
+func (s slowPacks) Put(ctx context.Context, key string, data []byte) error {
+	if strings.HasPrefix(key, "packs/") && !retry.Sleep(ctx, 5*time.Minute) {
+		return ctx.Err()
+	}
+	return s.Store.Put(ctx, key, data)
+}
+
+// A rebuild's work follows the commits since its base, and the command gives Root only its --timeout.
+func TestALongRebuildIsNotCutShortByTheWaitForTheRoot(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("put /early")
+		Checkpoint()
+		n.Kill()
+		c.Lose(n.Replica.Current().Checkpoint.Root.Children.Ref().Pack)
+
+		store := slowPacks{c.Store}
+		plan, err := recovery.Survey(t.Context(), recovery.Config{Store: store, AcceptLoss: true})
+		must(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		root, err := plan.Root(ctx, store)
+		must(t, err)
+		wantPaths(t, At(t, c.Store, root).Lead("new", commit.Options{}), "/early")
+	})
+}
+
+// loseRootAndDirectory loses the root's block, and that of /dir, which has been written to since the last checkpoint that has its root.
+// It returns the last version, and the means to put back the directory's block.
+func loseRootAndDirectory(t *testing.T, c *Cluster, inTail bool) (last uint64, putBack func()) {
+	n := c.Lead("a", commit.Options{})
+	rootKey := func() string { return c.Register.Root().Tree.Pack(n.Latest().Checkpoint.Root.Children.Ref().Pack) }
+	n.Do("mkdir /dir; put /dir/old")
+	Checkpoint()
+	dirKey := rootKey()
+	for _, path := range []string{"/early", "/late"} {
+		n.Do("put %s", path)
+		Checkpoint()
+	}
+	n.Do("put /dir/new")
+	last = n.Do("put /last")
+	if !inTail {
+		Checkpoint()
+		last = n.Do("put /after")
+	}
+	key := rootKey()
+	n.Kill()
+	pack, err := c.Store.Get(t.Context(), dirKey, objstore.Range{})
+	must(t, err)
+	must(t, c.Store.Delete(t.Context(), dirKey, key))
+	return last, func() { must(t, c.Store.Put(t.Context(), dirKey, pack)) }
+}
+
+func TestALostRootDoesNotCostATailThatChangesAnotherLostBlock(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		_, putBack := loseRootAndDirectory(t, c, true)
+		_, n, _ := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		Pass(2 * time.Minute)
+		n.Do("put /recovered")
+		putBack()
+		Pass(2 * time.Minute)
+		wantPaths(t, n, "/dir", "/dir/new", "/dir/old", "/early", "/last", "/late", "/recovered")
+	})
+}
+
+// The log has every commit, but the lost checkpoint cannot be rebuilt without the directory's block.
+func TestALostRootAndALostDirectoryCostNoVersion(t *testing.T) {
+	known.Bug(t)
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		last, _ := loseRootAndDirectory(t, c, false)
+		plan, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, AcceptLoss: true})
+		must(t, err)
+		if plan.Head.Number < last {
+			t.Errorf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
+		}
+	})
 }

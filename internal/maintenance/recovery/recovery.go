@@ -93,11 +93,12 @@ type Plan struct {
 
 	checkpoint *commitlog.Checkpoint
 	epoch      commitlog.Epoch
-	newest     []commitlog.ID // These commits may lack a copy.
-	rebuilds   bool           // The checkpoint lacks its root, so Root writes another.
+	newest     []commitlog.ID   // These commits may lack a copy.
+	rows       []catalog.Change // These go with a checkpoint that has been rebuilt.
 }
 
 // Survey stops the old servers, finds the newest version that the bucket can rebuild, and checks it.
+// If that has lost its root, Survey stores another, which may take long.
 func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	cfg = cfg.withDefaults()
 	ctx, cancel := context.WithCancel(ctx)
@@ -144,8 +145,10 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 		epoch: commitlog.Epoch{Number: (era + 1) * commitlog.EraEpochs, Nonce: commitlog.Nonce()},
 	}
 	if s.rebuilt != nil {
-		plan.rebuilds = true
 		cfg.Progress(fmt.Sprintf("the root's top block is lost: the tree will be rebuilt from version %d and the commits since", s.rebuilt.base))
+	}
+	if s.unrebuilt != nil {
+		cfg.Progress("the root's top block is lost, and cannot be rebuilt: " + api.AsError(s.unrebuilt).GetDetail())
 	}
 	report := func(d *api.Damage) {
 		if !d.GetSpared() {
@@ -170,6 +173,13 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	}
 	if plan.Damaged > 0 && !cfg.AcceptLoss {
 		return nil, fmt.Errorf("%w: version %d is the newest that can be rebuilt", ErrLoss, state.Number)
+	}
+	if s.rebuilt != nil && !cfg.DryRun {
+		cfg.Progress("storing the rebuilt tree")
+		plan.checkpoint, plan.rows, err = s.rebuilt.write(ctx, s.loader)
+		if err != nil {
+			return nil, err
+		}
 	}
 	return plan, nil
 }
@@ -247,10 +257,7 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	if marked {
 		return commitlog.Root{}, api.Errorf(api.Code_CONFLICT, "", "another recovery of this tree has begun meanwhile")
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	log := bucketLog{store, p.Tree}.loader(ctx)
-	if err := p.completeCopies(ctx, store, log); err != nil {
+	if err := p.completeCopies(ctx, store); err != nil {
 		return commitlog.Root{}, err
 	}
 	c := &commitlog.Commit{
@@ -258,16 +265,9 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 		TimeMs: p.TimeMs, Checkpoint: p.checkpoint,
 	}
 	c.Rows = []catalog.Change{commitlog.EpochRow(c), catalog.Settings.Set(catalog.CollectionOffKey, &catalog.Setting{Value: 1})}
-	if p.rebuilds {
-		checkpoint, rows, err := p.writeRebuilt(ctx, log)
-		if err != nil {
-			return commitlog.Root{}, err
-		}
-		c.Checkpoint = checkpoint
-		c.Rows = append(c.Rows, rows...)
-		for _, id := range checkpoint.Unremoved {
-			c.Untrashed = append(c.Untrashed, trash.Removal{ID: id})
-		}
+	c.Rows = append(c.Rows, p.rows...)
+	for _, id := range p.checkpoint.Unremoved {
+		c.Untrashed = append(c.Untrashed, trash.Removal{ID: id})
 	}
 	canonical, key := c.Seal(0), p.Tree.Pack(c.Pack())
 	err = blockstore.PutCopies(ctx, store, p.Tree, c.Pack(), commitlog.PackCommit(c.Hash, canonical))
@@ -278,10 +278,11 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 }
 
 // completeCopies gives both keys to the commits that the new root publishes. A crash may have come between their two PUTs.
-func (p *Plan) completeCopies(ctx context.Context, store objstore.Store, log commitlog.Log) error {
+func (p *Plan) completeCopies(ctx context.Context, store objstore.Store) error {
 	const atOnce = 8 // A commit can be large.
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(atOnce)
+	log := bucketLog{store, p.Tree}.loader(ctx)
 	for _, id := range p.newest {
 		g.Go(func() error {
 			for _, key := range p.Tree.Copies(id.Pack()) {

@@ -52,6 +52,7 @@ type search struct {
 	passed
 	rootless  *candidate // The newest version that loads, if it lacks the root's top block.
 	rebuilt   *rebuilt   // This is set if the search has ended at such a version, and the log can make up for the block.
+	unrebuilt error      // This is why it cannot.
 	collected bool       // One of the commits that have been tried condemns a pack.
 }
 
@@ -162,9 +163,9 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 		case state == nil && s.rootless != nil:
 			return s.backToRootless(), nil // The catalogs from here back have probably been collected.
 		case state != nil && s.rootless == nil:
-			if r, err := rebuild(ctx, s.loader, state); err == nil {
-				s.rebuilt = r
-				return r.forChecking(), nil
+			s.rebuilt, s.unrebuilt = rebuild(ctx, s.loader, state)
+			if s.unrebuilt == nil {
+				return s.rebuilt.forChecking(), nil
 			}
 			s.rootless = &candidate{state, s.passed}
 		}
