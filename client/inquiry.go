@@ -212,6 +212,9 @@ func (m *Mark) learn(known bool) {
 		m.unclaimed = false
 	case u.applied != 0 || !known:
 		m.unclaimed = m.lease == nil
+		if u.applied != 0 {
+			m.last = markedAt{u.path, u.applied}
+		}
 		if !u.counted {
 			m.since = u.applied
 		}

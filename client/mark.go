@@ -31,8 +31,16 @@ type Mark struct {
 	live   bool        // The servers have the claim, unless the lease has ended.
 	// unclaimed means that the file counts this writer with no claim, as it does a dead one.
 	unclaimed bool
+	vouched   bool          // Whoever made it knows that its file counts it.
 	since     uint64        // If the file counts this writer, it has done so since this version.
+	last      markedAt      // The mark was last set there.
 	unsure    *unsureChange // The other fields say nothing of this change yet. See inquiry.go.
+}
+
+// markedAt is a path in a version.
+type markedAt struct {
+	path    string
+	version uint64
 }
 
 // MarkOptions adjusts a mark.
@@ -55,6 +63,7 @@ func (c *Client) NewMark() *Mark {
 func (m *Mark) ForCopy() *Mark {
 	copied := m.client.NewMark()
 	copied.unclaimed = true
+	copied.vouched = true
 	return copied
 }
 
@@ -72,6 +81,9 @@ func (c *Client) Mark(ctx context.Context, path string, o MarkOptions) (*Mark, u
 
 // Mark leaves the file at path marked by m, after all the transaction's operations, whenever those are added.
 // However many transactions do that, and whatever their outcomes, the file counts m once. Resume is as in [MarkOptions].
+//
+// A lost mark does not follow its file. If path is where m was last set, and the file there has been replaced since, the transaction
+// fails with [ErrConflict], unless it has a guard of its own on path. At any other path, the caller must make sure that the file is m's.
 func (t *Tx) Mark(m *Mark, path string, resume bool) *Tx {
 	t.mark = &markChange{Mark: m, path: path, resume: resume}
 	return t
@@ -101,10 +113,10 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 	mayClaim := m.mustClaim || !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
 		if m.Lost() || m.lease != nil && !mayClaim {
-			since := m.since
+			since, last := m.since, m.last
 			m.Abandon(ctx)
 			m.unclaimed = true
-			m.since = since
+			m.since, m.last = since, last
 		}
 		if m.lease == nil && (m.finish || !mayClaim) {
 			return m.commitUnclaimed(ctx, send, ops)
@@ -137,9 +149,10 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 			return nil, err
 		}
 	}
+	ops, again := m.ownPlace(ops)
 	// After an unknown outcome the claim may be on a file that has moved away, which a finish must leave unfinished.
 	if !m.finish || !m.live || m.resume {
-		ops = withMark(ops, &api.Mark{Claim: m.number.Load(), Path: m.path, Resume: m.resume, Again: m.unclaimed})
+		ops = withMark(ops, &api.Mark{Claim: m.number.Load(), Path: m.path, Resume: m.resume, Again: again})
 	}
 	if m.finish {
 		ops = withMark(ops, &api.Mark{Claim: m.number.Load(), Finish: true})
@@ -150,6 +163,7 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 		if !counted {
 			m.since = outcome.GetVersion()
 		}
+		m.last = markedAt{m.path, outcome.GetVersion()}
 		m.live = true
 		m.unclaimed = false
 		if m.finish {
@@ -172,7 +186,8 @@ func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*ap
 	if err := m.client.voidAbandoned(ctx); err != nil {
 		return nil, err
 	}
-	op := &api.Mark{Path: m.path, Resume: m.resume, Again: m.unclaimed, Count: api.Mark_UNCLAIMED}
+	ops, again := m.ownPlace(ops)
+	op := &api.Mark{Path: m.path, Resume: m.resume, Again: again, Count: api.Mark_UNCLAIMED}
 	if m.finish {
 		op.Count = api.Mark_NOT_COUNTED
 	}
@@ -181,10 +196,38 @@ func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*ap
 		m.since = outcome.GetVersion()
 	}
 	if err == nil {
+		m.last = markedAt{m.path, outcome.GetVersion()}
 		m.unclaimed = !m.finish
 	}
 	m.doubtChange(err, unsureChange{path: m.path, atPath: true, finish: m.finish, counted: m.unclaimed})
 	return outcome, err
+}
+
+// ownPlace reports whether the file counts the writer with no claim once ops are done. It returns ops with any guard that this takes.
+// The writer must take no other's place, so it follows the file back through ops, to where that is known to have counted it.
+func (m *markChange) ownPlace(ops []*api.Op) (guarded []*api.Op, counted bool) {
+	if !m.unclaimed || m.vouched || m.resume {
+		return ops, m.unclaimed
+	}
+	path := m.path
+	for _, op := range slices.Backward(ops) {
+		move, clone := op.GetMove(), op.GetCopy()
+		switch {
+		case op.GetGuard().GetPath() == path: // The caller has said which file it means.
+			return ops, true
+		case op.GetPut().GetPath() == path:
+			return ops, false
+		case move != nil && api.Within(path, move.GetTo()):
+			path = move.GetFrom() + path[len(move.GetTo()):]
+		case clone != nil && api.Within(path, clone.GetTo()):
+			// As with a live mark, the source must be the same file, since it was marked.
+			return ops, clone.GetFrom() == clone.GetTo() && clone.GetAt().GetNumber() >= m.since
+		}
+	}
+	if path != m.last.path { // The caller has followed the file there.
+		return ops, true
+	}
+	return append(m.client.Begin().IfSame(path, m.last.version).ops, ops...), true
 }
 
 func withMark(ops []*api.Op, mark *api.Mark) []*api.Op {
@@ -278,7 +321,8 @@ func (m *Mark) Forget() {
 func (m *Mark) renew() {
 	m.leaveLease()
 	m.number.Store(m.client.claims.numbers.Add(1))
-	m.unclaimed, m.since, m.unsure = false, 0, nil
+	m.unclaimed, m.vouched = false, false
+	m.since, m.last, m.unsure = 0, markedAt{}, nil
 }
 
 func (c *Client) dropMark(ctx context.Context, lease *claimLease, claim uint64) {

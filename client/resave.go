@@ -306,6 +306,7 @@ func (r resave) patch(before *Tx) (Saved, error) { return r.patchCounting(before
 func (r resave) patchCounting(before *Tx, counted bool) (Saved, error) {
 	m := r.client.NewMark()
 	m.unclaimed = counted
+	m.vouched = counted
 	before.mark = &markChange{Mark: m, path: r.path, finish: !r.record.Open, neverClaim: true}
 	return r.saveTo(before, r.path, SaveOptions{Trash: true, Metadata: r.metadata})
 }

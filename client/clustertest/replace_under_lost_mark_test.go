@@ -1,0 +1,97 @@
+package clustertest
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// The copy that such a save makes counts the lost mark only if its base did.
+func TestAnEditThatReplacesItsFileUnderALostMarkIsWholeUnlessThatWasAPart(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	for i := range 8 {
+		dead, savesFirst, marksAgain := i&1 != 0, i&2 != 0, i&4 != 0
+		t.Run(fmt.Sprint(dead, savesFirst, marksAgain), func(t *testing.T) {
+			s, ctx := newStory(t, cluster, i), t.Context()
+			ok(t, second(s.admin.Put(ctx, s.path, make([]byte, api.MaxInline), client.PutOptions{})))
+			if dead {
+				m, _, err := s.admin.Mark(ctx, s.path, client.MarkOptions{})
+				ok(t, err)
+				m.Abandon(ctx)
+			}
+			w := openWriter(t, s.c, s.path)
+			m, _, err := s.c.Mark(ctx, s.path, client.MarkOptions{})
+			ok(t, err)
+			if savesFirst {
+				ok(t, second(w.WriteAt([]byte("first"), 0)))
+				ok(t, second(w.Sync()))
+			}
+			s.endLeases()
+			ok(t, second(w.WriteAt([]byte("edit"), api.MaxInline)))
+			tx := s.c.Begin().Finish(m, s.path, false)
+			if marksAgain {
+				ok(t, second(w.SaveTo(s.c.Begin().Mark(m, s.path, false), s.path, client.SaveOptions{Replace: true})))
+			}
+			ok(t, second(w.SaveTo(tx, s.path, client.SaveOptions{Replace: !marksAgain})))
+			wantUnfinished(t, s.admin, s.path, dead)
+		})
+	}
+}
+
+func TestACopyOfAPartIsNotMadeWholeByALostMark(t *testing.T) {
+	t.Parallel()
+	s, ctx := newStory(t, servertest.Start(t, 1, servertest.WithKeys(t)), 0), t.Context()
+	put(t, s.admin, "/part")
+	put(t, s.admin, "/f")
+	_, _, err := s.admin.Mark(ctx, "/part", client.MarkOptions{})
+	ok(t, err)
+	m, _, err := s.c.Mark(ctx, "/f", client.MarkOptions{})
+	ok(t, err)
+	s.endLeases()
+	ok(t, second(s.c.Begin().Copy("/part", "/f", client.CopyOptions{Replace: true}).Finish(m, "/f", false).Commit(ctx)))
+	wantUnfinished(t, s.admin, "/f", true)
+}
+
+func TestALostMarkDoesNotFinishAPartThatHasReplacedItsFile(t *testing.T) {
+	t.Parallel()
+	s, ctx := newStory(t, servertest.Start(t, 1, servertest.WithKeys(t)), 0), t.Context()
+	put(t, s.admin, "/part")
+	put(t, s.admin, "/f")
+	_, _, err := s.admin.Mark(ctx, "/part", client.MarkOptions{})
+	ok(t, err)
+	m, _, err := s.c.Mark(ctx, "/f", client.MarkOptions{})
+	ok(t, err)
+	s.endLeases()
+	ok(t, second(s.admin.Copy(ctx, "/part", "/f", client.CopyOptions{Replace: true, Force: true})))
+	if _, err := s.c.Begin().Finish(m, "/f", false).Commit(ctx); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("the finish gave %v", err)
+	}
+	wantUnfinished(t, s.admin, "/f", true)
+}
+
+func TestALostMarkFinishesTheFileThatItsTransactionMovesOrGuards(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	for i, moves := range []bool{true, false} {
+		s, ctx := newStory(t, cluster, i), t.Context()
+		from, to := s.newPath(), s.newPath()
+		put(t, s.admin, from)
+		m, _, err := s.c.Mark(ctx, from, client.MarkOptions{})
+		ok(t, err)
+		tx := s.c.Begin().Move(from, to, client.MoveOptions{}).Finish(m, to, false)
+		if !moves {
+			to = from
+			version, err := s.c.Begin().Put(to, []byte("rewritten"), client.PutOptions{Replace: true}).Commit(ctx)
+			ok(t, err)
+			tx = s.c.Begin().IfSame(to, version).Finish(m, to, false)
+		}
+		s.endLeases()
+		ok(t, second(tx.Commit(ctx)))
+		wantUnfinished(t, s.admin, to, false)
+	}
+}
