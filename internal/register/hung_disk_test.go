@@ -1,6 +1,7 @@
 package register_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -45,14 +46,34 @@ func TestANewcomerThatCannotWriteIsRefused(t *testing.T) {
 	})
 }
 
+// A client repeats a call that was unavailable, so it is the second refusal that the operator reads.
+func TestANewcomerWithAFullDiskIsToldSo(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Boot("d")
+		s.Disk("d").SetFull(true)
+		wantError(s.t, s.Node("a").Add(s.t.Context(), "d"), register.ErrUnavailable)
+		err := s.Node("a").Add(s.t.Context(), "d")
+		if wantError(s.t, err, register.ErrInvalid); !strings.Contains(err.Error(), "d cannot write its disk") {
+			s.t.Errorf("the refusal says %q", err)
+		}
+		s.Disk("d").SetFull(false)
+		s.pass(time.Second)
+		check(s.t, s.Node("a").Add(s.t.Context(), "d"))
+		s.wantWhole(machines[:4]...)
+	})
+}
+
 func TestAPowerCutAfterANewcomersDiskWasTriedChangesNothing(t *testing.T) {
 	play(t, 3, func(s *scenario) {
 		s.Boot("d")
-		s.Disk("b").SetLatency(2 * time.Second)
-		s.Disk("c").SetLatency(2 * time.Second)
+		s.Disk("b").SetLatency(1000 * time.Hour)
+		s.Disk("c").SetLatency(1000 * time.Hour)
 		ended := make(chan error)
 		go func(leader *register.Node) { ended <- leader.Add(s.t.Context(), "d") }(s.Node("a"))
 		s.pass(time.Second)
+		if s.Disk("d").Image() == nil {
+			s.t.Error("the newcomer has saved no promise")
+		}
 		s.Crash(machines...)
 		<-ended
 		for _, address := range machines[:4] {

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +75,12 @@ func TestANameLetsGoOfTheLog(t *testing.T) {
 		}
 		time.Sleep(10 * time.Minute)
 		tree, kept := int64(files*300), w.fake.Usage("").Bytes
+		for o, err := range w.store.List(w.ctx, "", "") {
+			w.must(err)
+			if first, spare := strings.CutSuffix(o.Key, "-spare"); spare && w.stored(first) {
+				kept -= o.Size // What is stored twice counts once.
+			}
+		}
 		t.Logf("eleven names on a tree of %d bytes keep %d", tree, kept)
 		if kept > 20*tree+100_000 {
 			t.Errorf("eleven names on a tree of %d bytes keep %d", tree, kept)
@@ -221,7 +228,7 @@ type withoutObject struct {
 }
 
 func (s withoutObject) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
-	if key == s.key {
+	if strings.HasPrefix(key, s.key) { // Its spare is gone too.
 		return nil, objstore.ErrMissing
 	}
 	return s.Store.Get(ctx, key, r)
