@@ -210,6 +210,14 @@ func (m *Mark) AmongTheDead(version uint64) bool {
 	return m.unclaimed && m.unsure == nil && m.since <= version
 }
 
+// Counted reports whether the mark is still set, and was one of its file's Writers in a version. It waits to learn what became of a change in doubt.
+func (m *Mark) Counted(ctx context.Context, version uint64) (bool, error) {
+	if err := m.settle(ctx); err != nil {
+		return false, err
+	}
+	return m.Set() && m.since <= version, nil
+}
+
 // Lost reports whether the client knows that the mark has ended with its lease.
 func (m *Mark) Lost() (lost bool) {
 	m.client.claims.locked(func() { lost = m.lease != nil && m.lease.ended })

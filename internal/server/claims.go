@@ -92,9 +92,13 @@ func catalogOf(latest *commitlog.State) *catalog.Tree {
 	return new(latest.Catalog)
 }
 
-// addWriter tells who is writing the file at path and how many have died at it, if e is unfinished and latest is not nil.
+// addWriter counts the writers of the file at path, if e is unfinished. Unless latest is nil, it also tells who is writing it and how many have died.
 func addWriter(src block.Source, latest *catalog.Tree, path string, file *namespace.Entry, e *api.Entry) error {
-	if latest == nil || !e.GetUnfinished() {
+	if !e.GetUnfinished() {
+		return nil
+	}
+	e.Writers = file.Writers()
+	if latest == nil {
 		return nil
 	}
 	rows := catalog.Open(src, *latest)

@@ -8,8 +8,7 @@ That finds the file replaced, forgets the mark and reports success. A file that 
 
 **Fix.** The close saves a replaced file to the trash too, as a whole item. Another file has the path, so the item is `PATH.~VERSION~`. If that fails, so does the close, and after an outage the mount tries again.
 
-No whole item is made of a file that was unfinished when it was opened, or whose length another has changed since. It may hold a part of that writer's work, and [nothing records](a-mount-makes-a-whole-file-of-a-part.md) whether that one finished.
-A change in place by another writer, at the same length, is not noticed, as it is not for a removed file. What a save says of unseen changes was no use for this: it also says so after a rename.
+No whole item is made if [another writer had not finished the file](a-replaced-file-was-whole-with-anothers-edit.md).
 
 **Cost.** One more commit at such a close, and one more item, which shares its chunks with the unfinished one. The close needs the right to read.
 

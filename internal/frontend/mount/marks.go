@@ -63,11 +63,11 @@ type announcement struct {
 	ofPart bool
 	// onPart means that a dead writer has left bytes in it. Its entry says so, but one that takes the name back, or goes to the trash, would not.
 	onPart bool
-	// joint means that it was unfinished when it was opened, or that another has changed its length since.
-	joint  bool
-	dead   uint64       // This many other writers had died at it when it was opened, or last caught up.
-	mark   *client.Mark // Use markOf.
-	clones []openClone
+	// stranger means that it has come to stand for a file which replaced it, and has not been saved there. Its mark may still be that of the former.
+	stranger bool
+	dead     uint64       // This many other writers had died at it when it was opened, or last caught up.
+	mark     *client.Mark // Use markOf.
+	clones   []openClone
 	// unclosed has the handles for writing that have had no flush, and so are certainly still open.
 	unclosed map[uint64]bool
 	older    census // It was taken at the first open.
@@ -117,7 +117,6 @@ func (f *fileSystem) announce(n *node, handle uint64, wanted bool) {
 		a.wanted = false
 		at := f.nodes.stateOf(n)
 		a.onPart = at.dead > 0 && at.attrs().size > 0
-		a.joint = at.unfinished && at.attrs().size > 0
 		a.dead = at.dead
 	}
 	if a.awaitRelease > 0 {
@@ -289,9 +288,10 @@ func (f *fileSystem) finish(n *node) error {
 
 // finishReplaced is finish for a file that has gone to the trash with all its bytes, but unfinished. It adds a whole item,
 // unless some of the bytes may be a part of another's work: nothing records what became of the file's other writers.
-func (f *fileSystem) finishReplaced(n *node) (err error) {
+func (f *fileSystem) finishReplaced(n *node) error {
 	at := f.nodes.stateOf(n)
-	if at.saved.size > 0 && !n.ofPart && !n.onPart && !n.joint {
+	alone, err := f.aloneUnfinished(n)
+	if alone {
 		_, err = f.writerOf(n).SaveToTrash(at.path, at.saved.metadata())
 	}
 	if api.CodeOf(err).Transient() {
@@ -303,11 +303,30 @@ func (f *fileSystem) finishReplaced(n *node) (err error) {
 	return err
 }
 
+// aloneUnfinished reports whether n shows saved bytes, of a version in which no other writer had left its file unfinished.
+func (f *fileSystem) aloneUnfinished(n *node) (bool, error) {
+	at := f.nodes.stateOf(n)
+	if at.saved.size == 0 || n.ofPart || n.onPart || n.stranger {
+		return false, nil
+	}
+	counted, err := f.markOf(n).Counted(f.ctx, at.body.seen)
+	if err != nil {
+		return false, err
+	}
+	info, err := f.Client.At(at.body.seen).Stat(f.ctx, at.body.path)
+	if err != nil {
+		return false, err
+	}
+	// The size differs if another's change followed n's last save in the same version.
+	return info.Size == at.saved.size && (!info.Unfinished || counted && info.Writers == 1), nil
+}
+
 // leaveReplaced comes before n stands for the file that has replaced it. A live mark moves there with the next save.
 // Any other is counted by the old file, and must not take a dead writer's place in the new one.
 func (f *fileSystem) leaveReplaced(n *node) {
 	n.onPart = false
 	n.dead = 0
+	n.stranger = true
 	if mark := f.markOf(n); !mark.Live() {
 		mark.Forget()
 	}

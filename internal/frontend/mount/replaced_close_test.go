@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -117,5 +118,59 @@ func TestAReplacedFileThatHasAnotherWritersPartIsNotWholeInTheTrash(t *testing.T
 				t.Fatalf("%q pass for whole", whole)
 			}
 		})
+	}
+}
+
+func TestAReplacedFileThatAnotherChangedInPlaceIsWholeInTheTrashOnlyIfThatOneHadFinished(t *testing.T) {
+	for _, learnt := range []string{"by a save", "by a look"} {
+		for _, finished := range []bool{false, true} {
+			t.Run(fmt.Sprint(learnt, ", finished: ", finished), func(t *testing.T) {
+				r := newRig(t)
+				m, rival := r.mount(Config{}), r.mount(Config{})
+				file, n := r.openMarked(m, "f", "all of it")
+				edit := r.open(rival.at("f"), 0, "ALL")
+				r.ok(edit.Sync())
+				if finished {
+					r.ok(edit.Close())
+					r.awaitReleases(rival)
+				}
+				if learnt == "by a save" {
+					_, err := file.WriteAt([]byte("it"), 7)
+					r.ok(err)
+					r.ok(file.Sync())
+				} else {
+					version := r.version()
+					r.await("the mount has looked", func() bool {
+						m.fs.keepTrack(n)
+						return m.fs.nodes.stateOf(n).body.seen >= version
+					})
+				}
+				r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+				r.ok(file.Close())
+				r.awaitReleases(m)
+				if finished {
+					r.trashedBeside("/f", "ALL of it")
+				} else if whole := r.wholeInTrash(); len(whole) > 0 {
+					t.Fatalf("%q pass for whole", whole)
+				}
+			})
+		}
+	}
+}
+
+// The file counts one writer, but that is not this mount, whose mark was on the file before.
+func TestAReplacedFileThatALockHasBroughtIsNotWholeInTheTrash(t *testing.T) {
+	r := newRig(t)
+	m, rival := r.mount(Config{}), r.mount(Config{})
+	file, _ := r.openMarked(m, "f", "all of it")
+	r.committed(r.other.Put(t.Context(), "/f", []byte("rewritten"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(r.open(rival.at("f"), 0, "RE").Sync())
+	r.ok(flock(file, syscall.LOCK_EX))
+	r.ok(flock(file, syscall.LOCK_UN))
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	if whole := r.wholeInTrash(); !slices.Equal(whole, []string{"/f"}) { // That is what the edit overwrote.
+		t.Fatalf("%q pass for whole", whole)
 	}
 }

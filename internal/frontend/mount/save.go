@@ -131,12 +131,12 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 func (f *fileSystem) recordSave(n *node, saved client.Saved, newEntry bool) {
 	n.dropStored()
 	n.replaces = false
+	n.stranger = false
 	n.unkept = nil
 	n.extended.Store(false)
 	f.nodes.locked(func() {
 		at := &n.state
 		n.ours = n.ours || newEntry || saved.Trashed || at.saved.size == 0
-		n.joint = n.joint || uint64(saved.Size) != at.unsaved.size
 		at.body = place{saved.Path, saved.Version}
 		if saved.Version >= at.seen {
 			at.place = at.body
@@ -163,7 +163,6 @@ func (f *fileSystem) catchUp(n *node, s sighting) {
 		n.writer.Rebase(s.path, s.seen, int64(s.saved.size))
 	}
 	f.noteDeaths(n, s)
-	n.joint = n.joint || s.unfinished && s.saved.size != at.saved.size
 	changed := !at.sameContent(s)
 	if changed {
 		n.dropStored()

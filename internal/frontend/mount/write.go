@@ -418,7 +418,7 @@ func (f *fileSystem) resize(n *node, size uint64) error {
 		return err
 	}
 	if size == 0 {
-		n.ofPart, n.onPart, n.joint = false, false, false
+		n.ofPart, n.onPart = false, false
 	}
 	f.modified(n)
 	return nil
