@@ -18,7 +18,7 @@ import (
 func TestASignalEndsAWaitThatBeganInAnOutageBesideAnOpenFile(t *testing.T) {
 	r := newRig(t)
 	var cut atomic.Bool
-	m := r.mount(Config{Client: r.impatientClient(&cut)})
+	m := r.mount(Config{Client: r.patientClient(&cut)})
 	r.replace("/lock", "")
 	r.replace("/unrelated", "")
 	r.openToRead(m.at("lock"))

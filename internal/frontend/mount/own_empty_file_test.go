@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,13 +11,48 @@ import (
 	"syscall"
 	"testing"
 
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
+
+// garbledStream takes the outcomes out of the answers to writes while deaf is set.
+type garbledStream struct {
+	grpc.ClientStream
+	deaf *atomic.Bool
+}
+
+func (s garbledStream) RecvMsg(m any) error {
+	err := s.ClientStream.RecvMsg(m)
+	frame, _ := m.(*api.Responses)
+	for _, response := range frame.GetResponses() {
+		if response.GetOutcome() != nil && s.deaf.Load() {
+			response.Response = nil
+		}
+	}
+	return err
+}
+
+// garbledMount leaves each write in doubt while deaf is set. That takes no timeout, so it need not have a short one.
+func (r *rig) garbledMount(deaf *atomic.Bool) mounted {
+	config := r.cluster.Config("")
+	config.DialOptions = append(config.DialOptions, grpc.WithStreamInterceptor(func(
+		ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
+	) (grpc.ClientStream, error) {
+		stream, err := open(ctx, desc, conn, method, o...)
+		return garbledStream{stream, deaf}, err
+	}))
+	c, err := client.Dial(r.Context(), config)
+	r.ok(err)
+	r.Cleanup(func() { c.Close() })
+	return r.mount(Config{Client: c})
+}
 
 func TestResaveKnowsTheEmptyFileThatAMountMadeWhileASaveWasInDoubt(t *testing.T) {
 	r := newRig(t)
 	var deaf atomic.Bool
-	m := r.impatientMount(&deaf)
+	m := r.garbledMount(&deaf)
 	r.committed(r.other.Mkdir(t.Context(), "/run", client.MkdirOptions{}))
 	r.replace("/other", "")
 	_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
