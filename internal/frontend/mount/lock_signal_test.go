@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -89,6 +90,19 @@ func TestASignalEndsAWaitThatBeganInAnOutageBesideAnotherLock(t *testing.T) {
 	defer cut.Store(false)
 	if status := m.waitFor("lock", fuse.LkIn{Owner: 1}, func(*node) {}); status != fuse.EINTR {
 		t.Errorf("the wait ended with %v", status)
+	}
+}
+
+// A program with a fast timer has a signal before any commit can end, however often it asks.
+func TestASignalDoesNotKeepAProgramFromALockThatIsFree(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{timing: timing{mark: time.Hour, release: time.Hour, save: time.Hour, signal: time.Hour}})
+	r.open(m.at("lock"), os.O_CREATE, "pid")
+	if status := m.waitFor("lock", fuse.LkIn{Owner: 1}, func(*node) {}); !status.Ok() {
+		t.Fatalf("asking for a free lock ended with %v", status)
+	}
+	if status := m.waitFor("lock", fuse.LkIn{Owner: 2}, func(*node) {}); status != fuse.EINTR {
+		t.Errorf("the wait for a held one ended with %v", status)
 	}
 }
 

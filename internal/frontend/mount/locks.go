@@ -40,18 +40,26 @@ func (f *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	return f.lockStatus(f.setLock(f.ctx, in, false))
 }
 
-// SetLkw is the one request that any signal interrupts.
+// SetLkw is the one request that any signal interrupts. It first asks without waiting, and a signal leaves that time to end.
+// Otherwise a program whose timer is faster than a commit would never get even a free lock.
 func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	ctx, cancel := context.WithCancel(f.ctx)
-	defer cancel()
+	trying, endTry := context.WithCancel(f.ctx)
+	defer endTry()
+	waiting, endWait := context.WithCancel(trying)
+	defer endWait()
 	go func() {
 		select {
 		case <-interrupt:
-			cancel()
-		case <-ctx.Done():
+			endWait()
+			retry.Sleep(trying, f.timing.signal)
+			endTry()
+		case <-trying.Done():
 		}
 	}()
-	err := f.setLock(ctx, in, true)
+	err := f.setLock(trying, in, false)
+	if errors.Is(err, client.ErrBusy) {
+		err = f.setLock(waiting, in, true)
+	}
 	if errors.Is(err, context.Canceled) {
 		return fuse.EINTR
 	}

@@ -36,11 +36,12 @@ type timing struct {
 	look    time.Duration // It bounds a look at one process in /proc.
 	tail    time.Duration // This is the least time between looks for what others have appended to a file that is being read.
 	split   time.Duration // This is the time between looks at a thread that may be halfway through an append.
+	signal  time.Duration // After a signal, a request for a lock has this long to learn whether it must wait at all.
 }
 
 var defaultTiming = timing{
 	mark: 700 * time.Millisecond, release: 100 * time.Millisecond, save: 2 * time.Second,
-	look: time.Second, tail: 500 * time.Millisecond, split: 100 * time.Millisecond,
+	look: time.Second, tail: 500 * time.Millisecond, split: 100 * time.Millisecond, signal: time.Second,
 }
 
 const (

@@ -64,6 +64,7 @@ func (r *rig) mount(config Config) mounted {
 	config.timing.look = time.Minute
 	config.timing.tail = cmp.Or(config.timing.tail, time.Hour)
 	config.timing.split = cmp.Or(config.timing.split, defaultTiming.split)
+	config.timing.signal = cmp.Or(config.timing.signal, defaultTiming.signal)
 	config.Spool, config.Logger = m.spool, slog.New(slog.NewTextHandler(r.Output(), nil))
 	running, err := Start(r.Context(), m.dir, config)
 	if err != nil && !mayMount() {
