@@ -33,6 +33,7 @@ type Lock struct {
 	lease   *claimLease  // It is nil unless the servers may know of the lock.
 	held    []*LockRange // Changing it takes the mutex of the client's claims as well.
 	changes uint64       // How many changes have been sent. Each ends the wait that the one before began.
+	awaited uint64       // A call is waiting for this change to be granted, unless it is 0.
 	unsure  bool         // The servers may have something other than held, or a wait.
 }
 
@@ -127,9 +128,10 @@ func (l *Lock) request(ctx context.Context, path string, o LockOptions) (granted
 	if len(l.held) > 0 {
 		path = ""
 		o.Seen = nil
-	} else if l.unsure {
-		// The servers may still have the owner on another file.
-		if err := l.set(ctx, nil); err != nil {
+	}
+	if l.unsure && (len(l.held) == 0 || o.Wait) {
+		// The servers may still have the owner on another file, or with more than it holds, which it would keep while it waits.
+		if err := l.set(ctx, l.held); err != nil {
 			return false, err
 		}
 	}
@@ -163,9 +165,11 @@ func (l *Lock) obtain(ctx context.Context, op *api.Lock, seen *uint64) (granted 
 		return true, nil
 	}
 	lease, changes := l.lease, l.changes
+	l.awaited = changes
 	l.mu.Unlock()
 	err = l.await(ctx, lease)
 	l.mu.Lock()
+	l.awaited = 0
 	if l.changes != changes {
 		return false, nil
 	}
@@ -263,11 +267,12 @@ func (l *Lock) afterCall() {
 }
 
 // repair ends a wait that nobody is interested in, and takes back a change whose outcome is unknown.
+// A call that has been waiting since before such a change then asks again.
 func (l *Lock) repair(ctx context.Context) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer l.afterCall()
-	if !l.unsure || len(l.waiter) > 0 {
+	if !l.unsure || l.awaited == l.changes {
 		return
 	}
 	if err := l.set(ctx, l.held); errors.Is(err, ErrBusy) {
