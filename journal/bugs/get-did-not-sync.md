@@ -5,6 +5,7 @@
 **Cause.** The new file was renamed before its contents were synced.
 
 **Fix.** It is synced first. The directory is not, so a power cut may still leave the old file, or none.
+At first that made `get` fail on a file system whose `fsync` gives `EINVAL` or `ENOTSUP`. Those two are now excused (`durable.TestSyncIfSupportedExcusesOnlyTheLackOfTheCall`).
 
 **Test.** `TestACopyThatHasItsNameIsWholeAfterAPowerCut`, in `mirror/clustertest`.
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 )
 
 // Observer is told of each file or directory that has been synced. Only package durabletest sets it.
@@ -18,6 +19,15 @@ var Observer atomic.Pointer[func(*os.File)]
 // Sync makes a file's contents, or a directory's list of names, durable.
 // A new file also needs SyncDir, or it may lose its name.
 func Sync(f *os.File) error { return observed(f, (*os.File).Sync) }
+
+// SyncIfSupported is Sync, but does not fail on a file system that has no such call. It is for copies, never for the only one.
+func SyncIfSupported(f *os.File) error {
+	err := Sync(f)
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
 
 // SyncData is Sync without the file's times, which is faster for a file that does not grow.
 func SyncData(f *os.File) error { return observed(f, syncData) }

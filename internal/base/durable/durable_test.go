@@ -3,6 +3,7 @@ package durable_test
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/coppicefs/coppice/internal/base/durable"
@@ -22,6 +23,21 @@ func TestSyncsReachTheKernel(t *testing.T) {
 	}
 	if durable.SyncData(w) == nil {
 		t.Error("SyncData made no system call")
+	}
+}
+
+func TestSyncIfSupportedExcusesOnlyTheLackOfTheCall(t *testing.T) {
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	if err := durable.SyncIfSupported(w); err != nil && runtime.GOOS == "linux" { // Elsewhere a pipe may give another error.
+		t.Error(err)
+	}
+	w.Close()
+	if durable.SyncIfSupported(w) == nil {
+		t.Error("a closed file was synced")
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 	largeGet     = 1 << 20 // bytes, beyond which a file counts against parallelLarge
 )
 
-// Getter copies out of the tree. A local file appears whole or not at all, even after a power cut.
+// Getter copies out of the tree. A local file appears whole or not at all, even after a power cut, if its file system can sync.
 type Getter struct {
 	View     client.View
 	Progress *Progress
@@ -91,7 +91,7 @@ func (g Getter) save(f *client.File, root *os.Root, name string) error {
 		}
 		err = g.copy(f, out)
 		if err == nil {
-			err = durable.Sync(out) // A power cut could otherwise leave the name with a part of the file.
+			err = durable.SyncIfSupported(out) // A power cut could otherwise leave the name with a part of the file.
 		}
 		if err := errors.Join(err, out.Close()); err != nil {
 			return err
