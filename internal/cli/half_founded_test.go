@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
@@ -95,6 +96,19 @@ func TestARecoveryThatHasFoundedOneMemberCanBeRunAgain(t *testing.T) {
 	wantServing(t, c)
 }
 
+func readCommit(t *testing.T, store objstore.Store, tree block.Layout, id commitlog.ID) *commitlog.Commit {
+	t.Helper()
+	pack, err := store.Get(t.Context(), tree.Pack(id.Pack()), objstore.Range{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := commitlog.OpenCommit(id, pack)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
 func TestARecoveryDoesNotFinishARegisterThatIsOutOfDate(t *testing.T) {
 	t.Parallel()
 	for name, overtake := range map[string]func(*testing.T, *servertest.Cluster, commitlog.Root){
@@ -105,6 +119,22 @@ func TestARecoveryDoesNotFinishARegisterThatIsOutOfDate(t *testing.T) {
 			}
 			wantServing(t, c)
 			wipeAll(c)
+		},
+		"the log ends in another commit of the same number": func(t *testing.T, c *servertest.Cluster, root commitlog.Root) {
+			store := fakestoretest.Open(t, c.Store.Config)
+			other := readCommit(t, store, root.Tree, readCommit(t, store, root.Tree, root.Head).Parent)
+			other.Epoch = other.Epoch.Next()
+			other.EpochStart = other.Number
+			other.Rows = append(other.Rows, commitlog.EpochRow(other))
+			canonical := other.Seal(0)
+			if err := store.Put(t.Context(), root.Tree.Pack(other.Pack()), commitlog.PackCommit(other.Hash, canonical)); err != nil {
+				t.Fatal(err)
+			}
+		},
+		"its own commit is lost": func(t *testing.T, c *servertest.Cluster, root commitlog.Root) {
+			if err := fakestoretest.Open(t, c.Store.Config).Delete(t.Context(), root.Tree.Copies(root.Head.Pack())...); err != nil {
+				t.Fatal(err)
+			}
 		},
 		"another recovery has begun": func(t *testing.T, c *servertest.Cluster, root commitlog.Root) {
 			err := fakestoretest.Open(t, c.Store.Config).Put(t.Context(), root.Tree.StopMarker(root.Epoch.Era()), []byte(stopmarker.Content))

@@ -11,7 +11,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
-	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server"
@@ -163,11 +162,11 @@ func (f *recoverFlags) root(ctx context.Context, plan *recovery.Plan, begun *com
 	if begun == nil {
 		return plan.Root(ctx, f.Store)
 	}
-	voided, err := stopmarker.Exists(ctx, f.Store, begun.Tree.StopMarker(begun.Epoch.Era()))
+	admitted, err := plan.Admits(ctx, f.Store, *begun)
 	if err != nil {
 		return commitlog.Root{}, err
 	}
-	if voided || begun.Tree != plan.Tree || begun.Head.Number != plan.Head.Number+1 {
+	if !admitted {
 		return commitlog.Root{}, errNotBlank
 	}
 	return *begun, nil

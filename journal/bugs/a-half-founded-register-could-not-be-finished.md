@@ -6,8 +6,10 @@
 
 **Fix.** If no member has ever been in a group, the command goes on with the root that they have. A restore does so if that root is of the same backup and place.
 A recovery leaves no second marker, which would stop that very register. It reads the log again, and requires that the root follows its end, and that no later recovery has marked its era.
+At first it compared only numbers. It then reported success for a root that followed another commit than the one it had found, or whose own commit was lost.
+Now `Plan.Admits` reads that commit and compares its parent's hash. If the root's top block has been lost, the earlier run must have rebuilt it.
 
-**Test.** `cli.TestARecoveryThatHasFoundedOneMemberCanBeRunAgain`, `TestARestoreThatHasFoundedOneMemberCanBeRunAgain` and `TestARecoveryDoesNotFinishARegisterThatIsOutOfDate`.
+**Test.** `cli.TestARecoveryThatHasFoundedOneMemberCanBeRunAgain`, `TestARestoreThatHasFoundedOneMemberCanBeRunAgain` and `TestARecoveryDoesNotFinishARegisterThatIsOutOfDate`, and `recovery.TestAnEarlierRootIsAdmittedOnlyIfItHasRebuiltWhatIsLost`.
 
 **Cost.** Members that are refused for such a root are refused only after `recover` has waited for the log.
 
