@@ -8,7 +8,7 @@
 
 | who | what follows |
 |---|---|
-| A server | It reads the spare if the first copy fails. If both do, the first one's error counts, since an old object has no spare. |
+| A server | It reads the spare if the first copy fails, or goes unanswered for 3 s. If both do, the first one's error counts, since an old object has no spare. |
 | The collector | The spare sorts just after the first copy and gets the same verdict, as does an orphan's. |
 | `fsck` | It reads both, and reports a bad copy as spared. The setting `spares-from` says which objects are too old to have one. An epoch's first commit makes that, if the tree lacks it. |
 | A backup | Spares are objects like any other. One bad copy does not make it incomplete. |
@@ -58,7 +58,7 @@ But a store that takes 2 MB/s on each connection looks like a thin link, and the
 ## Limits
 
 - Both copies are in one bucket, under one prefix. They guard against the loss of an object, and not of a range of keys.
-- A first copy whose GET hangs, or fails for ever with a server's error, is waited for. The spare is read only once the store has answered.
+- A server [reads past a copy that the store never answers for](bugs/an-unanswered-copy-stopped-a-start.md). `fsck`, a backup and `recover` need an answer for each key that they read.
 - A large commit on a thin link has one copy, for good. That is a [known issue](bugs/one-lost-object-stopped-every-start.md). A binary from before that rule refuses such a commit, as of an unknown format.
 - A bad copy that no server reads is found only by `fsck` or a backup.
 - An older binary reads a tree that has none of those, but stores no spares and deletes none. While one commits, `fsck` reports the spares as missing, and a repair finds new ones in each round.

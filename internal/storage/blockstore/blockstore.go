@@ -59,6 +59,8 @@ type Store struct {
 	lifetime context.Context
 	cache    *otter.Cache[cacheKey, *cached]
 	reads    chan struct{} // a slot for each request to the store
+	// otherReads has the slots for reading one copy of a pack while the other goes unanswered.
+	otherReads chan struct{}
 
 	ahead chan struct{} // and for each of those that a scan makes
 
@@ -83,6 +85,8 @@ type Store struct {
 const (
 	// maxReads bounds the requests that a Store has open to the object store.
 	maxReads = 2048
+	// maxOtherReads is low, since on a thin link every read is overdue.
+	maxOtherReads = 4
 	// A generation of Store.edited should outlast a checkpoint.
 	editedBytes    = 192 << 20
 	editedLifetime = 4 * time.Second
@@ -126,13 +130,14 @@ func New(ctx context.Context, cfg Config) *Store {
 			MaximumWeight: uint64(max(cfg.CacheBytes, 1)),
 			Weigher:       func(_ cacheKey, c *cached) uint32 { return c.weight },
 		}),
-		reads:   make(chan struct{}, maxReads),
-		ahead:   make(chan struct{}, maxAhead),
-		edited:  lately[cacheKey, string]{bytes: editedBytes, maxAge: editedLifetime},
-		scanned: lately[cacheKey, struct{}]{bytes: int(cfg.CacheBytes / 4)},
-		windows: windows{lately[page, window]{bytes: windowBytes}},
-		missed:  lately[block.PackID, time.Time]{bytes: maxMissed},
-		flights: map[flightKey]*flight{},
+		reads:      make(chan struct{}, maxReads),
+		otherReads: make(chan struct{}, maxOtherReads),
+		ahead:      make(chan struct{}, maxAhead),
+		edited:     lately[cacheKey, string]{bytes: editedBytes, maxAge: editedLifetime},
+		scanned:    lately[cacheKey, struct{}]{bytes: int(cfg.CacheBytes / 4)},
+		windows:    windows{lately[page, window]{bytes: windowBytes}},
+		missed:     lately[block.PackID, time.Time]{bytes: maxMissed},
+		flights:    map[flightKey]*flight{},
 	}
 }
 

@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -21,6 +20,8 @@ const (
 	// flightTime is how long one search for a block lasts. Whoever still waits then starts another.
 	flightTime = 10 * time.Second
 	maxPause   = 400 * time.Millisecond
+	// otherCopyAfter is how long one copy of a pack may go unanswered before the other is asked for.
+	otherCopyAfter = 3 * time.Second
 )
 
 // flight is one search for a block, shared by all who wait for it.
@@ -195,18 +196,18 @@ func (d *Store) collected(ctx context.Context, ref *block.Ref) bool {
 
 // get reads from the first copy of a pack that the store gives. The bytes may be damaged.
 func (d *Store) get(ctx context.Context, pack block.PackID, r objstore.Range) (data []byte, err error) {
-	err = d.anyCopy(pack, func(key string) (err error) {
-		data, err = d.getCopy(ctx, pack, key, r)
-		return err
+	err = d.anyCopy(ctx, pack, r, func(stored []byte) error {
+		data = stored
+		return nil
 	})
 	return data, err
 }
 
-// getCopy reads from one of the keys of a pack.
-func (d *Store) getCopy(ctx context.Context, pack block.PackID, key string, r objstore.Range) ([]byte, error) {
+// getCopy reads from one of the keys of a pack, once one of the slots is free.
+func (d *Store) getCopy(ctx context.Context, slots chan struct{}, pack block.PackID, key string, r objstore.Range) ([]byte, error) {
 	select {
-	case d.reads <- struct{}{}:
-		defer func() { <-d.reads }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -221,18 +222,58 @@ func (d *Store) getCopy(ctx context.Context, pack block.PackID, key string, r ob
 	return nil, failure
 }
 
-// anyCopy calls read with each key of a pack, until that succeeds. If it never does, the error is that
+// anyCopy hands each copy of a pack to open, until that succeeds. If it never does, the error is that
 // of the first key: an old pack has no spare, so the lack of one says nothing.
-func (d *Store) anyCopy(pack block.PackID, read func(key string) error) error {
-	var first error
-	for _, key := range d.Layout.Copies(pack) {
-		err := read(key)
-		if err == nil {
-			return nil
+func (d *Store) anyCopy(ctx context.Context, pack block.PackID, r objstore.Range, open func([]byte) error) error {
+	keys := d.Layout.Copies(pack)
+	if len(keys) == 1 {
+		data, err := d.getCopy(ctx, d.reads, pack, keys[0], r)
+		if err != nil {
+			return err
 		}
-		first = cmp.Or(first, err)
+		return open(data)
 	}
-	return first
+	err := d.openEither(ctx, pack, keys[0], keys[1], r, open)
+	if err == nil || d.openEither(ctx, pack, keys[1], keys[0], r, open) == nil {
+		return nil
+	}
+	return err
+}
+
+// openEither hands one copy of a pack to open. The store may never answer for that key, so while it has not, the other is tried now and then.
+func (d *Store) openEither(ctx context.Context, pack block.PackID, key, other string, r objstore.Range, open func([]byte) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		data []byte
+		err  error
+	}
+	own, others := make(chan answer, 1), make(chan answer, 1)
+	go func() {
+		data, err := d.getCopy(ctx, d.reads, pack, key, r)
+		own <- answer{data, err}
+	}()
+	overdue := time.NewTimer(otherCopyAfter)
+	defer overdue.Stop()
+	for {
+		select {
+		case a := <-own:
+			if a.err != nil {
+				return a.err
+			}
+			return open(a.data)
+		case <-overdue.C:
+			go func() {
+				data, err := d.getCopy(ctx, d.otherReads, pack, other, r)
+				others <- answer{data, err}
+			}()
+		case a := <-others:
+			if a.err == nil && open(a.data) == nil {
+				return nil
+			}
+			overdue.Reset(otherCopyAfter)
+		}
+	}
 }
 
 // Pack finds a whole pack that is known to have been stored, and hands it to
@@ -240,15 +281,7 @@ func (d *Store) anyCopy(pack block.PackID, read func(key string) error) error {
 func (d *Store) Pack(ctx context.Context, id block.PackID, open func([]byte) error) error {
 	err := d.search(ctx, Want{Pack: id}, true,
 		func(offered []byte) bool { return open(offered) == nil },
-		func() error {
-			return d.anyCopy(id, func(key string) error {
-				pack, err := d.getCopy(ctx, id, key, objstore.Range{})
-				if err != nil {
-					return err
-				}
-				return open(pack)
-			})
-		})
+		func() error { return d.anyCopy(ctx, id, objstore.Range{}, open) })
 	if err != nil {
 		return err
 	}
