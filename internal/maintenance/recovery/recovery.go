@@ -95,6 +95,7 @@ type Plan struct {
 	epoch      commitlog.Epoch
 	newest     []commitlog.ID   // These commits may lack a copy.
 	rows       []catalog.Change // These go with a checkpoint that has been rebuilt.
+	rebuilds   bool             // The newest checkpoint lacks its root, and the log can make up for that.
 }
 
 // Survey stops the old servers, finds the newest version that the bucket can rebuild, and checks it.
@@ -145,6 +146,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 		epoch: commitlog.Epoch{Number: (era + 1) * commitlog.EraEpochs, Nonce: commitlog.Nonce()},
 	}
 	if s.rebuilt != nil {
+		plan.rebuilds = true
 		cfg.Progress(fmt.Sprintf("the root's top block is lost: the tree will be rebuilt from version %d and the commits since", s.rebuilt.base))
 	}
 	if s.unrebuilt != nil {
