@@ -230,7 +230,11 @@ func (m *Mark) progress(open bool) progress {
 	case <-u.done:
 		if u.failure == nil && !u.forgotten {
 			m.learn(true)
-			return m.progress(open)
+			p := m.progress(open)
+			if u.counted && u.finish {
+				p.Until = u.applied
+			}
+			return p
 		}
 	default:
 	}

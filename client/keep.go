@@ -60,6 +60,8 @@ type progress struct {
 	Open   bool   `json:"open,omitempty"`         // More was to be written.
 	Marked bool   `json:"marked,omitempty"`       // The file counts this writer.
 	Since  uint64 `json:"marked_since,omitempty"` // It has done so since this version.
+	// Until, unless it is 0, is the version in which a write in doubt took the writer off the count.
+	Until uint64 `json:"marked_until,omitempty"`
 	// Claimed means that it may have a claim there, which outlives it by some seconds.
 	Claimed bool `json:"claimed,omitempty"`
 	// Change, if it is set, is a write in doubt that would make the opposite of Marked true.
@@ -69,11 +71,19 @@ type progress struct {
 
 // learn takes in the version that applied the Change, or 0 if none did.
 func (p *progress) learn(applied uint64) {
-	if applied != 0 {
-		p.Marked = !p.Change.Finishes
-		p.Since = applied
+	switch {
+	case applied == 0:
+	case p.Change.Finishes:
+		p.Marked, p.Until = false, applied
+	default:
+		p.Marked, p.Since = true, applied
 	}
 	p.Change = nil
+}
+
+// countedIn reports whether the file counted the writer in a version.
+func (p *progress) countedIn(version uint64) bool {
+	return p.Since <= version && (p.Marked || version < p.Until)
 }
 
 // NoteProgress tells the next Keep whether more may be written to the file, and with which mark. [Client.Resave]

@@ -253,7 +253,7 @@ func (r resave) create() (Saved, error) {
 	tx := r.client.Begin()
 	if base := r.record.Base; base != nil {
 		tx.Copy(string(base.Path), r.path, CopyOptions{From: r.client.At(base.Version)})
-		return r.patchCounting(tx, r.record.Marked && r.record.Since <= base.Version) // The copy counts the writers of that version.
+		return r.patchCounting(tx, r.record.countedIn(base.Version)) // The copy counts the writers of that version.
 	}
 	return r.patch(tx.Put(r.path, nil, PutOptions{}))
 }

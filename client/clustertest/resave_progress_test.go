@@ -218,3 +218,35 @@ func TestKeptAppendsDoNotFinishAnothersEmptyFile(t *testing.T) {
 	ok(t, second(other.Resave(ctx, kept, "")))
 	wantUnfinished(t, other, path, true)
 }
+
+// The save of the last close was applied, but its answer was lost. The copy starts from an earlier version, which counts the writer.
+func TestAResaveToANewPathIsWholeThoughTheLastSaveWasApplied(t *testing.T) {
+	t.Parallel()
+	for _, writers := range []int{1, 2} {
+		cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+		var s saboteur
+		c, other := dialWith(t, cluster, s.use), cluster.Client()
+		must(t)(c.Put(ctx, "/out", []byte("half...."), client.PutOptions{}))
+		if writers == 2 {
+			dead, _, err := other.Mark(ctx, "/out", client.MarkOptions{})
+			ok(t, err)
+			dead.Abandon(ctx)
+		}
+		mark, _, err := c.Mark(ctx, "/out", client.MarkOptions{})
+		ok(t, err)
+		w := openWriter(t, c, "/out")
+		ok(t, second(w.WriteAt([]byte("rest"), 4)))
+		s.arm(false)
+		wantCode(t, second(w.SaveTo(c.Begin().Finish(mark, "/out", false), "/out", client.SaveOptions{})), client.ErrUnknown)
+		w.NoteProgress(false, mark)
+		kept, err := w.Keep(t.TempDir(), "/out", client.Metadata{})
+		ok(t, errors.Join(err, w.Close()))
+		mark.Abandon(ctx)
+
+		ok(t, second(other.Resave(ctx, kept, "/new")))
+		wantUnfinished(t, other, "/new", writers == 2)
+		if writers == 1 {
+			wantFile(t, other, "/new", []byte("halfrest"))
+		}
+	}
+}
