@@ -14,7 +14,6 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
-	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
@@ -52,6 +51,7 @@ type search struct {
 
 	passed
 	rootless  *candidate // The newest version that loads, if it lacks the root's top block.
+	rebuilt   *rebuilt   // This is set if the search has ended at such a version, and the log can make up for the block.
 	collected bool       // One of the commits that have been tried condemns a pack.
 }
 
@@ -94,7 +94,7 @@ func (s settledStore) Get(ctx context.Context, key string, r objstore.Range) ([]
 
 // newest returns the state of the last commit, of the highest epoch, from which a server could start.
 //
-// Without the root's top block nothing can be read or written. So it passes over such a version, but only for one that has its root.
+// Without the root's top block nothing can be read or written. Unless the log can rebuild that, it passes over such a version, but only for one that has its root.
 // It does not go back past a collection for that: an earlier catalog would look for old files where they no longer are.
 func (s *search) newest(ctx context.Context, epochs []*epoch) (*commitlog.State, error) {
 	for i, e := range epochs {
@@ -162,6 +162,10 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 		case state == nil && s.rootless != nil:
 			return s.backToRootless(), nil // The catalogs from here back have probably been collected.
 		case state != nil && s.rootless == nil:
+			if r, err := rebuild(ctx, s.loader, state); err == nil {
+				s.rebuilt = r
+				return r.forChecking(), nil
+			}
 			s.rootless = &candidate{state, s.passed}
 		}
 		s.unloadable[h.checkpoint] = true
@@ -173,16 +177,24 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 
 // load returns the state at h. If that lacks the root's top block, it returns an error too.
 func (s *search) load(ctx context.Context, h *header) (*commitlog.State, error) {
-	// Servers go on without a block that the tail changes, and make no checkpoint meanwhile. So the tail may be hours of writes.
-	state, err := (&commitlog.Loader{Log: s.loader, PastDamage: true}).StateAt(ctx, nil, h.ID)
+	state, err := loadPastDamage(ctx, s.loader, h.ID)
 	if err != nil {
 		return nil, err
 	}
-	s.loader.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
-	_, err = namespace.NewReader(s.loader.BlockStore.Urgent(ctx)).Root(state.Root.Children)
-	if block.Unreadable(err) {
+	if err := readRoot(ctx, s.loader, state.Root); block.Unreadable(err) {
 		return state, err
 	}
+	return state, nil
+}
+
+// loadPastDamage returns the state at head, and guides the log by it.
+// Servers go on without a block that the tail changes, and make no checkpoint meanwhile. So the tail may be hours of writes.
+func loadPastDamage(ctx context.Context, log commitlog.Log, head commitlog.ID) (*commitlog.State, error) {
+	state, err := (&commitlog.Loader{Log: log, PastDamage: true}).StateAt(ctx, nil, head)
+	if err != nil {
+		return nil, err
+	}
+	log.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
 	return state, nil
 }
 
@@ -240,15 +252,33 @@ func (s *search) readDownFrom(ctx context.Context, last commitlog.ID, count uint
 	return nil
 }
 
+// read takes a commit for stored if either of its copies is good. It may have been published, and lost the other since.
+// If it never was, it is like any commit that was stored and not published: its writes' outcome was unknown.
 func (s *search) read(ctx context.Context, id commitlog.ID) (*header, error) {
+	var h *header
+	before := slices.Max(s.log.copies(id.Epoch, id.Number-1))
+	for _, key := range s.log.copies(id.Epoch, id.Number) {
+		found, err := s.readCopy(ctx, id, key, before)
+		if err != nil || found.Number != 0 {
+			return found, err
+		}
+		if h == nil || h.missing || found.hidden != nil {
+			h = found
+		}
+		before = key
+	}
+	return h, nil
+}
+
+// readCopy reads a commit from one key. A listing would have that key just after before.
+func (s *search) readCopy(ctx context.Context, id commitlog.ID, key, before string) (*header, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	key := s.log.key(id.Epoch, id.Number)
 	for range retry.MaxDamaged {
 		pack, err := s.log.store.Get(ctx, key, objstore.Range{})
 		if errors.Is(err, objstore.ErrMissing) {
 			var listed string
-			listed, err = s.log.listedFrom(ctx, id.Epoch, id.Number)
+			listed, err = s.log.listedAfter(ctx, before)
 			if err != nil || listed != key {
 				return &header{missing: true}, err
 			}
@@ -264,15 +294,27 @@ func (s *search) read(ctx context.Context, id commitlog.ID) (*header, error) {
 		if err == nil {
 			return &header{
 				ID: c.ID, parent: c.Parent, epochStart: c.EpochStart, checkpoint: c.Checkpoint.Number,
-				recovery: madeByRecovery(c), condemns: slices.ContainsFunc(c.Rows, condemnsPack),
+				recovery: madeByRecovery(c), condemns: condemns(c),
 			}, nil
 		}
 	}
 	return &header{damaged: true}, nil
 }
 
-func condemnsPack(row catalog.Change) bool {
-	return row.Delete && strings.HasPrefix(row.Key, catalog.Packs.Key(""))
+// mayLackACopy returns the commits of a state's tail that may never have been published, and so never stored under both keys.
+func mayLackACopy(state *commitlog.State) (ids []commitlog.ID) {
+	tail := state.Since(state.Checkpoint.Number)
+	for _, c := range tail[max(0, len(tail)-commit.MaxUnpublished):] {
+		if !c.Single {
+			ids = append(ids, c.ID)
+		}
+	}
+	return ids
+}
+
+// condemns reports whether a commit ends the life of a pack.
+func condemns(c *commitlog.Commit) bool {
+	return slices.ContainsFunc(c.Rows, func(row catalog.Change) bool { return row.Delete && strings.HasPrefix(row.Key, catalog.Packs.Key("")) })
 }
 
 // getShown reads an object that is known to have been stored.
