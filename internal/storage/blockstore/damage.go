@@ -97,7 +97,7 @@ func (d *Store) fetchDamaged(ctx context.Context, ref *block.Ref, damage error) 
 	}
 	// Only the pack's length says where its second half is, so all of it is read.
 	err = d.search(ctx, Want{ref.Pack, ref}, false, func([]byte) bool { return false }, func() error {
-		return d.anyCopy(ctx, ref.Pack, objstore.Range{}, func(pack []byte) (err error) {
+		return d.anyCopy(ctx, ref.Pack, objstore.Range{}, nil, func(pack []byte) (err error) {
 			data, err = ref.Open(pack, 0)
 			if err != nil {
 				data, err = ref.OpenSpare(pack)

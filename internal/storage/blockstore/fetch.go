@@ -139,7 +139,7 @@ func (d *Store) readBlock(ctx context.Context, ref *block.Ref) (string, error) {
 	p, err := d.locate(ctx, ref)
 	if errors.Is(err, api.Code_CORRUPT) {
 		// Most blocks have never been moved, and those do not need the damaged part of the catalog.
-		stored, _ := d.get(ctx, ref.Pack, objstore.Range{Offset: int64(ref.Offset), Length: int64(ref.Length)})
+		stored, _ := d.get(ctx, ref.Pack, objstore.Range{Offset: int64(ref.Offset), Length: int64(ref.Length)}, nil)
 		if data, openErr := ref.Open(stored, ref.Offset); openErr == nil {
 			return data, nil
 		}
@@ -152,14 +152,20 @@ func (d *Store) readBlock(ctx context.Context, ref *block.Ref) (string, error) {
 	}
 	d.BlockReads.Add(1)
 	start := windowStart(p)
-	stored, err := d.get(ctx, p.pack, objstore.Range{Offset: int64(start), Length: int64(p.end() - start)})
+	open := func(stored []byte) (string, error) {
+		return ref.Open(stored[min(len(stored), int(p.offset-start)):], ref.Offset)
+	}
+	stored, err := d.get(ctx, p.pack, objstore.Range{Offset: int64(start), Length: int64(p.end() - start)}, func(stored []byte) bool {
+		_, err := open(stored)
+		return err == nil
+	})
 	switch {
 	case err == nil:
 		d.noteShown(ref.Pack)
 		if start < p.offset {
 			d.windows.add(p.pack, window{start, stored})
 		}
-		return ref.Open(stored[min(len(stored), int(p.offset-start)):], ref.Offset)
+		return open(stored)
 	case errors.Is(err, objstore.ErrRange):
 		return "", ref.Corrupt("the pack is too short")
 	case errors.Is(err, objstore.ErrMissing) && p.pack.Kind != block.Catalog && d.collected(ctx, ref):
@@ -195,8 +201,9 @@ func (d *Store) collected(ctx context.Context, ref *block.Ref) bool {
 }
 
 // get reads from the first copy of a pack that the store gives. The bytes may be damaged.
-func (d *Store) get(ctx context.Context, pack block.PackID, r objstore.Range) (data []byte, err error) {
-	err = d.anyCopy(ctx, pack, r, func(stored []byte) error {
+// If sound is set, a copy must pass it to be taken while the other may still come.
+func (d *Store) get(ctx context.Context, pack block.PackID, r objstore.Range, sound func([]byte) bool) (data []byte, err error) {
+	err = d.anyCopy(ctx, pack, r, sound, func(stored []byte) error {
 		data = stored
 		return nil
 	})
@@ -224,7 +231,7 @@ func (d *Store) getCopy(ctx context.Context, slots chan struct{}, pack block.Pac
 
 // anyCopy hands each copy of a pack to open, until that succeeds. If it never does, the error is that
 // of the first key: an old pack has no spare, so the lack of one says nothing.
-func (d *Store) anyCopy(ctx context.Context, pack block.PackID, r objstore.Range, open func([]byte) error) error {
+func (d *Store) anyCopy(ctx context.Context, pack block.PackID, r objstore.Range, sound func([]byte) bool, open func([]byte) error) error {
 	keys := d.Layout.Copies(pack)
 	if len(keys) == 1 {
 		data, err := d.getCopy(ctx, d.reads, pack, keys[0], r)
@@ -233,15 +240,15 @@ func (d *Store) anyCopy(ctx context.Context, pack block.PackID, r objstore.Range
 		}
 		return open(data)
 	}
-	err := d.openEither(ctx, pack, keys[0], keys[1], r, open)
-	if err == nil || d.openEither(ctx, pack, keys[1], keys[0], r, open) == nil {
+	err := d.openEither(ctx, pack, keys[0], keys[1], r, sound, open)
+	if err == nil || d.openEither(ctx, pack, keys[1], keys[0], r, sound, open) == nil {
 		return nil
 	}
 	return err
 }
 
 // openEither hands one copy of a pack to open. The store may never answer for that key, so while it has not, the other is tried now and then.
-func (d *Store) openEither(ctx context.Context, pack block.PackID, key, other string, r objstore.Range, open func([]byte) error) error {
+func (d *Store) openEither(ctx context.Context, pack block.PackID, key, other string, r objstore.Range, sound func([]byte) bool, open func([]byte) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -268,7 +275,7 @@ func (d *Store) openEither(ctx context.Context, pack block.PackID, key, other st
 				others <- answer{data, err}
 			}()
 		case a := <-others:
-			if a.err == nil && open(a.data) == nil {
+			if a.err == nil && (sound == nil || sound(a.data)) && open(a.data) == nil {
 				return nil
 			}
 			overdue.Reset(otherCopyAfter)
@@ -281,7 +288,7 @@ func (d *Store) openEither(ctx context.Context, pack block.PackID, key, other st
 func (d *Store) Pack(ctx context.Context, id block.PackID, open func([]byte) error) error {
 	err := d.search(ctx, Want{Pack: id}, true,
 		func(offered []byte) bool { return open(offered) == nil },
-		func() error { return d.anyCopy(ctx, id, objstore.Range{}, open) })
+		func() error { return d.anyCopy(ctx, id, objstore.Range{}, nil, open) })
 	if err != nil {
 		return err
 	}

@@ -164,7 +164,7 @@ func (s *scan) readSpan(span []fetch, decode block.Decoder) {
 	select {
 	case d.ahead <- struct{}{}:
 		d.BlockReads.Add(1)
-		w.bytes, _ = d.get(ctx, pack, objstore.Range{Offset: int64(w.start), Length: int64(span[len(span)-1].end() - w.start)})
+		w.bytes, _ = d.get(ctx, pack, objstore.Range{Offset: int64(w.start), Length: int64(span[len(span)-1].end() - w.start)}, nil)
 		<-d.ahead
 		s.windows.add(pack, w)
 	case <-ctx.Done():
