@@ -264,12 +264,27 @@ func stopMarkers(root commitlog.Root) (keys []string) {
 	return keys
 }
 
+// restore copies one object, from the backup's other copy of it if need be.
 func (c *Copier) restore(ctx context.Context, m *Manifest, it item) error {
-	err := c.copyIfAbsent(ctx, renamed{c.from, m.keyOf(it)}, m.Tree, it)
-	if errors.Is(err, api.Code_CORRUPT) {
-		return c.Lost(err)
+	own := renamed{c.from, m.keyOf(it)}
+	damage := c.copyIfAbsent(ctx, own, m.Tree, it)
+	if !errors.Is(damage, api.Code_CORRUPT) {
+		return damage
 	}
-	return err
+	for _, key := range copiesOf(it.Key) {
+		if key == it.Key {
+			continue
+		}
+		other := renamed{c.from, m.keyOf(item{Key: key, Aside: it.Aside})}
+		if err := c.copy(ctx, other, m.Tree, it, it.Key); !errors.Is(err, api.Code_CORRUPT) {
+			return err
+		}
+	}
+	if err := c.Lost(damage); err != nil || !errors.Is(damage, errRotten) {
+		return err
+	}
+	it.Aside = true // It is copied without its sum, for the sake of its other blocks.
+	return c.copy(ctx, own, m.Tree, it, it.Key)
 }
 
 // renamed is a store in which Get finds one object, whatever key it is given.

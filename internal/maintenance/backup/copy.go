@@ -142,13 +142,31 @@ func (c *Copier) saveSum(ctx context.Context, key string, sum block.Hash) error 
 	return put(ctx, c.to, sumPrefix+key, sum[:])
 }
 
-// checkSum tells Lost of a pack that has changed since saveSum. If that is accepted the pack is copied, for the sake of its other blocks.
+// errRotten is joined to the error for a pack that has changed since saveSum.
+var errRotten = errors.New("it has changed since it was backed up")
+
+// checkSum refuses a pack that has changed since saveSum. The sum of any of its copies will do, since a sum can rot too.
 func (c *Copier) checkSum(ctx context.Context, key string, sum block.Hash) error {
-	want, err := whole(ctx, c.from, sumPrefix+key)
-	if err != nil || want == nil || bytes.Equal(sum[:], want) {
-		return err
+	var rotten error
+	for _, copyKey := range copiesOf(key) {
+		want, err := whole(ctx, c.from, sumPrefix+copyKey)
+		if err != nil || bytes.Equal(sum[:], want) {
+			return err
+		}
+		if want != nil {
+			rotten = fmt.Errorf("%w: %w", api.Errorf(api.Code_CORRUPT, "", "%s is damaged", key), errRotten)
+		}
 	}
-	return c.Lost(api.Errorf(api.Code_CORRUPT, "", "%s is damaged", key))
+	return rotten
+}
+
+// copiesOf returns all the keys that have the same bytes as one, itself included.
+func copiesOf(key string) []string {
+	tree := treeOf(key)
+	if id, ok := tree.ParsePack(key); ok {
+		return tree.Copies(id)
+	}
+	return []string{key}
 }
 
 // sound checks a chunk or a commit against its hash. A pack has none of its own, so it must equal the previous read.

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -159,4 +161,55 @@ func TestACommitThatAThinLinkLeftWithoutASpareIsSound(t *testing.T) {
 		w.must(err)
 		start(t, w.Store, root).wantSound(paths)
 	})
+}
+
+func TestARestoreTakesTheGoodCopy(t *testing.T) {
+	harms := map[string]func(*world, objstore.Store, string){
+		"missing": func(w *world, vault objstore.Store, key string) { w.must(vault.Delete(w.t.Context(), key)) },
+		"rotten":  func(w *world, vault objstore.Store, key string) { FlipBit(w.t, vault, key, 20) },
+	}
+	for name, harm := range harms {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+				w.fill("/a")
+				Checkpoint()
+				w.stopCheckpoints()
+				w.fill("/b")
+				paths := w.Paths()
+				m, _, err := w.take(vault)
+				w.must(err)
+				root := w.Register.Root()
+				pairs := [][]string{root.Tree.Copies(root.Head.Pack()), root.Tree.Copies(w.Latest().Checkpoint.Catalog.Pack)}
+				w.Kill()
+				Pass(2 * time.Minute)
+				for _, keys := range pairs {
+					good, err := vault.Get(t.Context(), keys[0], objstore.Range{})
+					w.must(err)
+					for _, key := range keys {
+						harm(w, vault, key)
+						Pass(2 * time.Minute)
+						restored := w.restore(vault, m.ID)
+						Pass(2 * time.Minute)
+						restored.wantSound(paths)
+						restored.Kill()
+						w.must(vault.Put(t.Context(), key, good))
+						Pass(2 * time.Minute)
+					}
+
+					for _, key := range keys {
+						harm(w, vault, key)
+					}
+					Pass(2 * time.Minute)
+					if _, err := backup.NewCopier(vault, hostile()).Restore(t.Context(), m); !errors.Is(err, api.Code_CORRUPT) {
+						t.Errorf("with no good copy of %s, a restore gave %v", keys[0], err)
+					}
+					for _, key := range keys {
+						w.must(vault.Put(t.Context(), key, good))
+					}
+					Pass(2 * time.Minute)
+				}
+			})
+		})
+	}
 }
