@@ -85,7 +85,8 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 
 // keepsTrash reports whether every node of a trash can be read, from a pack that s keeps.
 func keepsTrash(ctx context.Context, log commitlog.Log, s *commitlog.State, t trash.Trash) bool {
-	src := keptSource{log.BlockStore.Scan(ctx, DefaultSettle), log.Catalog(ctx, s)}
+	const patience = time.Hour // A node that is missing fails at once.
+	src := keptSource{log.BlockStore.Scan(ctx, patience), log.Catalog(ctx, s)}
 	for _, err := range trash.NewReader(src).Scan(t, trash.Range{To: trash.Newest}) {
 		if err != nil {
 			return false

@@ -1,11 +1,13 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,6 +47,7 @@ type header struct {
 type search struct {
 	log        bucketLog
 	loader     commitlog.Log
+	reads      *watchedStore // The loader reads through this.
 	timeout    time.Duration
 	headers    map[block.PackID]*header
 	unloadable map[uint64]bool // The checkpoints that lack something.
@@ -70,8 +73,9 @@ type passed struct {
 }
 
 func newSearch(ctx context.Context, cfg Config, log bucketLog) *search {
+	reads := &watchedStore{Store: log.store}
 	return &search{
-		log: log, loader: log.loader(ctx), timeout: max(cfg.Settle, DefaultSettle),
+		log: log, loader: bucketLog{reads, log.tree}.loader(ctx), reads: reads, timeout: max(cfg.Settle, DefaultSettle),
 		headers: map[block.PackID]*header{}, unloadable: map[uint64]bool{},
 	}
 }
@@ -91,6 +95,31 @@ func (s settledStore) Get(ctx context.Context, key string, r objstore.Range) ([]
 		return nil, fmt.Errorf("it is missing: %w", block.ErrMissing)
 	}
 	return data, err
+}
+
+// watchedStore tells a store that fails from one that has lost something. To a loader both are UNAVAILABLE.
+type watchedStore struct {
+	objstore.Store
+	unanswered sync.Map // It has the error for each key whose last read was refused or ran out of time.
+}
+
+func (s *watchedStore) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	data, err := s.Store.Get(ctx, key, r)
+	switch {
+	case err == nil || errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRange):
+		s.unanswered.Delete(key)
+	case !errors.Is(ctx.Err(), context.Canceled):
+		s.unanswered.Store(key, err)
+	}
+	return data, err
+}
+
+// wantAnswers fails if some object has not been read, and may still be there.
+func (s *watchedStore) wantAnswers() error {
+	for key, err := range s.unanswered.Range {
+		return api.Errorf(api.Code_UNAVAILABLE, "", "the store did not give %s, so it is not known what is lost: %v", key, err)
+	}
+	return nil
 }
 
 // newest returns the state of the last commit, of the highest epoch, from which a server could start.
@@ -155,18 +184,21 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 
 	if !s.unloadable[h.checkpoint] {
 		state, err := s.load(ctx, h)
-		switch {
-		case err == nil:
+		if err == nil {
 			return state, nil
-		case ctx.Err() != nil:
-			return nil, ctx.Err()
+		}
+		if state != nil && s.rootless == nil {
+			s.rebuilt, s.unrebuilt = rebuild(ctx, s.loader, state)
+		}
+		if failure := cmp.Or(ctx.Err(), s.reads.wantAnswers()); failure != nil {
+			return nil, failure // Each way on from here may give something up.
+		}
+		switch {
+		case s.rebuilt != nil:
+			return s.rebuilt.forChecking(), nil
 		case state == nil && s.rootless != nil:
 			return s.backToRootless(), nil // The catalogs from here back have probably been collected.
 		case state != nil && s.rootless == nil:
-			s.rebuilt, s.unrebuilt = rebuild(ctx, s.loader, state)
-			if s.unrebuilt == nil {
-				return s.rebuilt.forChecking(), nil
-			}
 			s.rootless = &candidate{state, s.passed}
 		}
 		s.unloadable[h.checkpoint] = true

@@ -34,7 +34,7 @@ func collectKeepingTrash(t *testing.T, n *Node) {
 
 func trashPaths(t *testing.T, n *Node) (paths []string) {
 	t.Helper()
-	for item, err := range trash.NewReader(n.Log.BlockStore.Source(t.Context())).Scan(n.Latest().Trash, trash.Range{To: trash.Newest}) {
+	for item, err := range trash.NewReader(n.Log.BlockStore.Scan(t.Context(), time.Minute)).Scan(n.Latest().Trash, trash.Range{To: trash.Newest}) {
 		must(t, err)
 		paths = append(paths, item.Path)
 	}
