@@ -139,13 +139,25 @@ func checkpointWithRoot(ctx context.Context, log commitlog.Log, s *commitlog.Sta
 }
 
 // forChecking returns the head with the base and the stored trash that it is built on, which a check takes for the live ones.
-func (r *rebuilt) forChecking() *commitlog.State {
+// Its catalog has no later checkpoint, so that a check does not blame the versions that will be rebuilt.
+func (r *rebuilt) forChecking(ctx context.Context, log commitlog.Log) (*commitlog.State, error) {
+	rows, err := r.forgetLater(log.Catalog(ctx, r.head))
+	if err != nil {
+		return nil, err
+	}
+	rows = append(rows, catalog.Checkpoints.Delete(catalog.Descending(r.state.Number)))
+	d := commitlog.NewDraft(log.BlockStore.Urgent(ctx), r.head)
+	scratch := &commitlog.Commit{ID: r.head.Head, TimeMs: r.head.TimeMs, Checkpoint: r.head.Checkpoint}
+	if err := errors.Join(d.Begin(scratch), d.Set(rows...)); err != nil {
+		return nil, err
+	}
 	state := *r.head
+	state.Catalog = d.Freeze().Catalog
 	state.Base = r.base
 	state.Checkpoint = new(*state.Checkpoint)
 	state.Checkpoint.Trash = r.trash
 	state.Checkpoint.Trash.Floor = state.Trash.Floor
-	return &state
+	return &state, nil
 }
 
 // write stores the checkpoint. It returns that, and the rows for the commit that names it.

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -198,4 +199,38 @@ func TestALostRootAndALostDirectoryCostNoVersion(t *testing.T) {
 			t.Errorf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
 		}
 	})
+}
+
+func TestARebuildDoesNotCallLostWhatItBringsBack(t *testing.T) {
+	for _, missing := range []bool{true, false} {
+		simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+			n := c.Lead("a", commit.Options{})
+			n.Do("put /early")
+			Checkpoint()
+			n.Do("name precious")
+			writeNames(t, n)
+			Checkpoint()
+			root := n.Latest().Checkpoint.Root.Children.Ref()
+			n.Kill()
+			if missing {
+				c.Lose(root.Pack)
+			} else {
+				FlipBit(t, c.Store, c.Register.Root().Tree.Pack(root.Pack), int(root.Offset+root.Length-1))
+			}
+
+			if _, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, DryRun: true}); !errors.Is(err, recovery.ErrLoss) {
+				t.Errorf("without leave to accept a loss, a survey gave %v", err)
+			}
+			_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true, Damage: func(d *api.Damage) {
+				if d.GetPath() != "" {
+					t.Errorf("this is said to be lost: {%v}", d)
+				}
+			}})
+			v, err := n.Replica.Resolve(t.Context(), &api.At{Which: &api.At_Name{Name: "precious"}})
+			must(t, err)
+			if paths := n.PathsOf(v); !slices.Equal(paths, []string{"/early"}) {
+				t.Errorf("the name holds %v", paths)
+			}
+		})
+	}
 }

@@ -156,6 +156,9 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 		}
 		cfg.Damage(d)
 	}
+	if s.rebuilt != nil {
+		report(&api.Damage{Holder: fmt.Sprintf("the checkpoint of version %d", state.Checkpoint.Number), Detail: "it lacks the root's top block, and can be rebuilt"})
+	}
 	if s.confirmed > state.Number {
 		report(&api.Damage{
 			Holder: fmt.Sprintf("versions %d to %d", state.Number+1, s.confirmed),

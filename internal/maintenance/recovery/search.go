@@ -195,7 +195,7 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 		}
 		switch {
 		case s.rebuilt != nil:
-			return s.rebuilt.forChecking(), nil
+			return s.rebuilt.forChecking(ctx, s.loader)
 		case state == nil && s.rootless != nil:
 			return s.backToRootless(), nil // The catalogs from here back have probably been collected.
 		case state != nil && s.rootless == nil:
