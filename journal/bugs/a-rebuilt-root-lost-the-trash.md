@@ -10,4 +10,7 @@ Without one the trash was rebuilt, but `recover` still said that it was lost.
 
 **Tests.** `TestALostRootDoesNotCostTheTrashAfterACollection` and `TestARebuiltTrashUsesNoCondemnedNode` in `maintenance/recovery`.
 
-**Cost.** Such a recovery reads all the trash's own nodes, however short `--check-for` is. If the collection did take one of them, the trash is the newest, with whatever that has lost.
+**Cost.** Such a recovery reads all the trash's own nodes, however short `--check-for` is.
+
+**Left open.** If the collection did take one of them, the trash is the newest, with whatever that has lost. Its items are then in no object, so only a collector that kept
+the trash of every checkpoint in history could mend it. `TestALostRootDoesNotCostATrashWhoseOldNodesWereCollected` is expected to fail.

@@ -15,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -70,42 +71,49 @@ func TestALostRootDoesNotCostTheTrashAfterACollection(t *testing.T) {
 	})
 }
 
+// collectOldTrash makes a checkpoint that replaces nodes of the trash, collects the old ones, and kills the server.
+// It returns what the trash holds, the key of that checkpoint's nodes, and the key and the bytes of the collected pack.
+func collectOldTrash(t *testing.T, c *Cluster) (want []string, key, oldKey string, old []byte) {
+	const files, discarded = 300, 125
+	n := c.Lead("a", commit.Options{})
+	var puts, removes []string
+	for i := range files {
+		puts = append(puts, fmt.Sprintf("put /%03d", i))
+		removes = append(removes, fmt.Sprintf("rm /%03d -trash", i))
+	}
+	n.Do("%s", strings.Join(puts, "; "))
+	removed := n.Do("%s", strings.Join(removes, "; "))
+	Checkpoint()
+	tree := c.Register.Root().Tree
+	oldKey = tree.Pack(n.Latest().Checkpoint.Trash.Runs[0].Root.Pack)
+	old, err := c.Store.Get(t.Context(), oldKey, objstore.Range{})
+	must(t, err)
+	n.Do("put /early")
+	Checkpoint()
+	Pass(time.Hour)
+
+	want = trashPaths(t, n) // This brings the nodes into memory, so that they can be merged.
+	ops := optest.Ops("put /late")
+	for i := 1; i < discarded; i++ {
+		ops = append(ops, &api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: catalog.ChangeKey(removed, i)}}})
+	}
+	want = slices.Delete(want, 1, discarded)
+	n.DoOps(ops...)
+	Checkpoint()
+	collectKeepingTrash(t, n)
+	key = tree.Pack(n.Latest().Checkpoint.Root.Children.Ref().Pack)
+	n.Kill()
+	if _, err := c.Store.Head(t.Context(), oldKey); !errors.Is(err, objstore.ErrMissing) {
+		t.Fatalf("the trash's old nodes were not collected: %v", err)
+	}
+	return want, key, oldKey, old
+}
+
 // The lost checkpoint replaced nodes of the trash, and a collection has condemned the old ones.
 func TestARebuiltTrashUsesNoCondemnedNode(t *testing.T) {
 	for _, deleted := range []bool{true, false} {
 		simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
-			const files, discarded = 300, 125
-			n := c.Lead("a", commit.Options{})
-			var puts, removes []string
-			for i := range files {
-				puts = append(puts, fmt.Sprintf("put /%03d", i))
-				removes = append(removes, fmt.Sprintf("rm /%03d -trash", i))
-			}
-			n.Do("%s", strings.Join(puts, "; "))
-			removed := n.Do("%s", strings.Join(removes, "; "))
-			Checkpoint()
-			tree := c.Register.Root().Tree
-			oldKey := tree.Pack(n.Latest().Checkpoint.Trash.Runs[0].Root.Pack)
-			old, err := c.Store.Get(t.Context(), oldKey, objstore.Range{})
-			must(t, err)
-			n.Do("put /early")
-			Checkpoint()
-			Pass(time.Hour)
-
-			want := trashPaths(t, n) // This brings the nodes into memory, so that they can be merged.
-			ops := optest.Ops("put /late")
-			for i := 1; i < discarded; i++ {
-				ops = append(ops, &api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: catalog.ChangeKey(removed, i)}}})
-			}
-			want = slices.Delete(want, 1, discarded)
-			n.DoOps(ops...)
-			Checkpoint()
-			collectKeepingTrash(t, n)
-			key := tree.Pack(n.Latest().Checkpoint.Root.Children.Ref().Pack)
-			n.Kill()
-			if _, err := c.Store.Head(t.Context(), oldKey); !errors.Is(err, objstore.ErrMissing) {
-				t.Fatalf("the trash's old nodes were not collected: %v", err)
-			}
+			want, key, oldKey, old := collectOldTrash(t, c)
 			if !deleted { // The collection was killed before its deletes.
 				must(t, c.Store.Put(t.Context(), oldKey, old))
 			}
@@ -113,7 +121,7 @@ func TestARebuiltTrashUsesNoCondemnedNode(t *testing.T) {
 			must(t, err)
 			must(t, c.Store.Delete(t.Context(), key))
 
-			c, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+			c, n, _ := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 			wantPaths(t, n, "/early", "/late")
 			n.Kill()
 			must(t, c.Store.Put(t.Context(), key, pack))
@@ -123,4 +131,17 @@ func TestARebuiltTrashUsesNoCondemnedNode(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The items are in no object any more: a collection keeps only the newest checkpoint's trash.
+func TestALostRootDoesNotCostATrashWhoseOldNodesWereCollected(t *testing.T) {
+	known.Bug(t)
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		want, key, _, _ := collectOldTrash(t, c)
+		must(t, c.Store.Delete(t.Context(), key))
+		_, n, _ := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		if got := trashPaths(t, n); !slices.Equal(got, want) {
+			t.Errorf("the trash holds %v, want %v", got, want)
+		}
+	})
 }
