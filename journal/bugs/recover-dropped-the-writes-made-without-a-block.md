@@ -46,3 +46,6 @@ The test is `TestALongRebuildIsNotCutShortByTheWaitForTheRoot`.
 **Left open.** If a commit before the newest checkpoint changes another lost block, or has lost both its copies, there is nothing to rebuild from, and `recover` goes back.
 `TestALostRootAndALostDirectoryCostNoVersion` is expected to fail. Skipping that change would leave an unknown node, which no checkpoint can hold.
 Ending the rebuild before it would leave later checkpoints announced in the tail, and servers would take those up.
+
+A copy from an old version, or a restore from the trash, logs the blocks of its source. If those were in the lost pack, the rebuilt source is whole and the copy is not.
+`recover` names it, and collection stops until it is discarded. `TestALostRootDoesNotCostACopyFromItsVersion` is expected to fail. The commit does not say which version the source was in, so a replay cannot copy it again.

@@ -234,3 +234,28 @@ func TestARebuildDoesNotCallLostWhatItBringsBack(t *testing.T) {
 		})
 	}
 }
+
+// Such a copy names its source's blocks, and not its path. The rebuilt source has other blocks.
+func TestALostRootDoesNotCostACopyFromItsVersion(t *testing.T) {
+	known.Bug(t)
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("put /early")
+		Checkpoint()
+		from := n.Latest().Checkpoint
+		op := &api.Copy{From: "/", To: "/copy", At: &api.At{Which: &api.At_Number{Number: from.Number}}}
+		source := &commit.ExternalSubtree{Version: from.Number, Base: from.Number, Entry: from.Root.Append(nil)}
+		request := &commit.Request{Write: WriteOf(&api.Op{Op: &api.Op_Copy{Copy: op}}), Externals: []*commit.ExternalSubtree{source}}
+		if code := n.SendRequest(request).Code(); code != api.Code_OK {
+			t.Fatal(code)
+		}
+		n.Kill()
+		c.Lose(from.Root.Children.Ref().Pack)
+
+		rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true, Damage: func(d *api.Damage) {
+			if d.GetPath() != "" {
+				t.Errorf("this is lost: {%v}", d)
+			}
+		}})
+	})
+}
