@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -197,5 +198,64 @@ func TestALostRootAndALostDirectoryCostNoVersion(t *testing.T) {
 		if plan.Head.Number < last {
 			t.Errorf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
 		}
+	})
+}
+
+func TestARebuildDoesNotCallLostWhatItBringsBack(t *testing.T) {
+	for _, missing := range []bool{true, false} {
+		simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+			n := c.Lead("a", commit.Options{})
+			n.Do("put /early")
+			Checkpoint()
+			n.Do("name precious")
+			writeNames(t, n)
+			Checkpoint()
+			root := n.Latest().Checkpoint.Root.Children.Ref()
+			n.Kill()
+			if missing {
+				c.Lose(root.Pack)
+			} else {
+				FlipBit(t, c.Store, c.Register.Root().Tree.Pack(root.Pack), int(root.Offset+root.Length-1))
+			}
+
+			if _, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, DryRun: true}); !errors.Is(err, recovery.ErrLoss) {
+				t.Errorf("without leave to accept a loss, a survey gave %v", err)
+			}
+			_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true, Damage: func(d *api.Damage) {
+				if d.GetPath() != "" {
+					t.Errorf("this is said to be lost: {%v}", d)
+				}
+			}})
+			v, err := n.Replica.Resolve(t.Context(), &api.At{Which: &api.At_Name{Name: "precious"}})
+			must(t, err)
+			if paths := n.PathsOf(v); !slices.Equal(paths, []string{"/early"}) {
+				t.Errorf("the name holds %v", paths)
+			}
+		})
+	}
+}
+
+// Such a copy names its source's blocks, and not its path. The rebuilt source has other blocks.
+func TestALostRootDoesNotCostACopyFromItsVersion(t *testing.T) {
+	known.Bug(t)
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("put /early")
+		Checkpoint()
+		from := n.Latest().Checkpoint
+		op := &api.Copy{From: "/", To: "/copy", At: &api.At{Which: &api.At_Number{Number: from.Number}}}
+		source := &commit.ExternalSubtree{Version: from.Number, Base: from.Number, Entry: from.Root.Append(nil)}
+		request := &commit.Request{Write: WriteOf(&api.Op{Op: &api.Op_Copy{Copy: op}}), Externals: []*commit.ExternalSubtree{source}}
+		if code := n.SendRequest(request).Code(); code != api.Code_OK {
+			t.Fatal(code)
+		}
+		n.Kill()
+		c.Lose(from.Root.Children.Ref().Pack)
+
+		rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true, Damage: func(d *api.Damage) {
+			if d.GetPath() != "" {
+				t.Errorf("this is lost: {%v}", d)
+			}
+		}})
 	})
 }
