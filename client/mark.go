@@ -211,7 +211,7 @@ func (m *markChange) ownPlace(ops []*api.Op) (guarded []*api.Op, counted bool) {
 	}
 	path := m.path
 	for _, op := range slices.Backward(ops) {
-		move, clone := op.GetMove(), op.GetCopy()
+		move, clone, remove := op.GetMove(), op.GetCopy(), op.GetRemove()
 		switch {
 		case op.GetGuard().GetPath() == path: // The caller has said which file it means.
 			return ops, true
@@ -219,13 +219,21 @@ func (m *markChange) ownPlace(ops []*api.Op) (guarded []*api.Op, counted bool) {
 			return ops, false
 		case move != nil && api.Within(path, move.GetTo()):
 			path = move.GetFrom() + path[len(move.GetTo()):]
+		case move != nil && api.Within(path, move.GetFrom()), remove != nil && api.Within(path, remove.GetPath()):
+			return ops, false // Another has come since, as from the trash.
 		case clone != nil && api.Within(path, clone.GetTo()):
 			// As with a live mark, the source must be the same file, since it was marked.
-			return ops, clone.GetFrom() == clone.GetTo() && clone.GetAt().GetNumber() >= m.since
+			source := clone.GetAt().GetNumber()
+			if clone.GetFrom() != clone.GetTo() || source < m.since {
+				return ops, false
+			}
+			if source <= m.last.version { // Only a guard vouches for a later one.
+				return ops, true
+			}
 		}
 	}
-	if path != m.last.path { // The caller has followed the file there.
-		return ops, true
+	if path != m.last.path {
+		return ops, m.path != m.last.path // A caller who names another path has followed the file there.
 	}
 	return append(m.client.Begin().IfSame(path, m.last.version).ops, ops...), true
 }

@@ -95,3 +95,44 @@ func TestALostMarkFinishesTheFileThatItsTransactionMovesOrGuards(t *testing.T) {
 		wantUnfinished(t, s.admin, to, false)
 	}
 }
+
+func TestALostMarkDoesNotFinishAPartThatItsTransactionPutsAtItsPath(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	for i, how := range []string{"moved", "restored", "restored after a move", "edited"} {
+		t.Run(how, func(t *testing.T) {
+			s, ctx := newStory(t, cluster, i), t.Context()
+			own, part := s.newPath(), s.newPath()
+			put(t, s.admin, own)
+			ok(t, second(s.admin.Put(ctx, part, make([]byte, api.MaxInline+1), client.PutOptions{})))
+			dead, _, err := s.admin.Mark(ctx, part, client.MarkOptions{})
+			ok(t, err)
+			dead.Abandon(ctx)
+			m, _, err := s.c.Mark(ctx, own, client.MarkOptions{})
+			ok(t, err)
+			s.endLeases()
+			tx := s.c.Begin().Finish(m, own, false)
+			switch how {
+			case "moved":
+				ok(t, second(tx.Move(part, own, client.MoveOptions{Replace: true}).Commit(ctx)))
+			case "restored", "restored after a move":
+				version, err := s.admin.Remove(ctx, part, client.RemoveOptions{})
+				ok(t, err)
+				if how == "restored" {
+					tx.Remove(own, client.RemoveOptions{})
+				} else {
+					tx.Move(own, s.newPath(), client.MoveOptions{})
+				}
+				ok(t, second(tx.RestoreTrash(api.TrashID(version, 0), own).Commit(ctx)))
+			case "edited":
+				ok(t, second(s.admin.Move(ctx, part, own, client.MoveOptions{Replace: true})))
+				w := openWriter(t, s.c, own)
+				ok(t, second(w.WriteAt([]byte("edit"), 0)))
+				if _, err := w.SaveTo(tx, own, client.SaveOptions{Replace: true}); !errors.Is(err, client.ErrConflict) {
+					t.Errorf("the save gave %v", err)
+				}
+			}
+			wantUnfinished(t, s.admin, own, true)
+		})
+	}
+}
