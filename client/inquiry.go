@@ -217,6 +217,7 @@ func (m *Mark) learn(known bool) {
 		m.unclaimed = m.lease == nil
 		if u.applied != 0 {
 			m.last = markedAt{u.path, u.applied}
+			m.astray = false
 		}
 		if !u.counted {
 			m.since = u.applied
@@ -230,7 +231,7 @@ func (m *Mark) learn(known bool) {
 func (m *Mark) progress(open bool) progress {
 	u := m.unsure
 	if u == nil {
-		return progress{Open: open, Marked: m.Set(), Since: m.since}
+		return progress{Open: open, Marked: m.Set() && !m.astray, Since: m.since}
 	}
 	select {
 	case <-u.done:
@@ -240,7 +241,7 @@ func (m *Mark) progress(open bool) progress {
 		}
 	default:
 	}
-	p := progress{Open: open, Marked: u.counted, Since: m.since}
+	p := progress{Open: open, Marked: u.counted && !m.astray, Since: m.since}
 	if u.counted == u.finish {
 		p.Change = u.doubt()
 		p.inquiry = u.inquiry

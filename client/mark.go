@@ -32,6 +32,7 @@ type Mark struct {
 	// unclaimed means that the file counts this writer with no claim, as it does a dead one.
 	unclaimed bool
 	vouched   bool          // Whoever made it knows that its file counts it.
+	astray    bool          // Its claim may be on another file than the writer's. See Redirect.
 	since     uint64        // If the file counts this writer, it has done so since this version.
 	last      markedAt      // The mark was last set there.
 	unsure    *unsureChange // The other fields say nothing of this change yet. See inquiry.go.
@@ -65,6 +66,22 @@ func (m *Mark) ForCopy() *Mark {
 	copied.unclaimed = true
 	copied.vouched = true
 	return copied
+}
+
+// Redirect is for a writer who goes on with whichever file has its name, which that was given in the version attached.
+// If m was last set before then, the file may not count it. So m takes no dead writer's place there, whether it is lost now or later.
+func (m *Mark) Redirect(ctx context.Context, attached uint64) error {
+	if err := m.settle(ctx); err != nil {
+		return err
+	}
+	switch {
+	case attached <= m.last.version:
+	case m.lease == nil:
+		m.Forget()
+	default:
+		m.astray = true
+	}
+	return nil
 }
 
 // Mark marks a file, and returns the version that did so or refused to.
@@ -113,9 +130,9 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 	mayClaim := m.mustClaim || !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
 		if m.Lost() || m.lease != nil && !mayClaim {
-			since, last := m.since, m.last
+			since, last, astray := m.since, m.last, m.astray
 			m.Abandon(ctx)
-			m.unclaimed = true
+			m.unclaimed = !astray
 			m.since, m.last = since, last
 		}
 		if m.lease == nil && (m.finish || !mayClaim) {
@@ -164,6 +181,7 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 			m.since = outcome.GetVersion()
 		}
 		m.last = markedAt{m.path, outcome.GetVersion()}
+		m.astray = false
 		m.live = true
 		m.unclaimed = false
 		if m.finish {
@@ -248,6 +266,7 @@ func (m *Mark) leaveLease() {
 	}
 	m.lease = nil
 	m.live = false
+	m.astray = false
 }
 
 // Set reports whether a file may be unfinished because of the mark.

@@ -136,3 +136,23 @@ func TestALostMarkDoesNotFinishAPartThatItsTransactionPutsAtItsPath(t *testing.T
 		})
 	}
 }
+
+func TestResaveTakesNoPlaceInAPartToWhichALiveMarkWasRedirected(t *testing.T) {
+	t.Parallel()
+	s, ctx := newStory(t, servertest.Start(t, 1, servertest.WithKeys(t)), 0), t.Context()
+	put(t, s.admin, "/f")
+	m, _, err := s.c.Mark(ctx, "/f", client.MarkOptions{})
+	ok(t, err)
+	dead := s.admin.NewMark()
+	attached, err := s.admin.Begin().Put("/f", []byte("half"), client.PutOptions{Replace: true, Force: true}).Mark(dead, "/f", false).Commit(ctx)
+	ok(t, err)
+	dead.Abandon(ctx)
+	ok(t, m.Redirect(ctx, attached))
+	w := openWriter(t, s.c, "/f")
+	ok(t, second(w.Append([]byte("line"))))
+	w.NoteProgress(false, m)
+	kept, err := w.Keep(s.keptDir, "/f", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+	ok(t, second(s.admin.Resave(ctx, kept, "")))
+	wantUnfinished(t, s.admin, "/f", true)
+}

@@ -164,6 +164,9 @@ func (f *fileSystem) joinSuccessor(n *node) error {
 	if !at.pending() {
 		f.leaveReplaced(n)
 	}
+	if err := f.markOf(n).Redirect(f.ctx, s.attached); err != nil {
+		return err
+	}
 	if s.saved.mode == 0 {
 		err = f.putEmpty(n)
 	} else {

@@ -1,0 +1,65 @@
+//go:build linux
+
+package mount
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+func (r *rig) replaceWithAPart(path string) {
+	r.Helper()
+	dead := r.other.NewMark()
+	r.committed(r.other.Begin().Put(path, []byte("half"), client.PutOptions{Replace: true, Force: true}).Mark(dead, path, false).Commit(r.Context()))
+	dead.Abandon(r.Context())
+}
+
+// The file is too deep for a claim, so its mark is as a lost one.
+func TestANewFileFinishesWhatItsCommitInDoubtMadeButNoPartThatHasReplacedThat(t *testing.T) {
+	r := newQuietRig(t)
+	dir := strings.Repeat("/d", api.MaxClaimDepth)
+	r.committed(r.other.Mkdir(t.Context(), dir, client.MkdirOptions{Parents: true}))
+	m := r.mount(Config{Root: dir})
+	// This leaves the file as a timer's commit does if that is applied, and its answer comes too late.
+	openInDoubt := func(name string) *os.File {
+		file := r.open(m.at(name), os.O_CREATE|os.O_APPEND, "line")
+		n, path := m.fs.nodes.beingWritten()[0], api.Join(dir, name)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		r.committed(m.fs.Client.Begin().Put(path, nil, client.PutOptions{}).Mark(n.mark, path, false).Commit(t.Context()))
+		return file
+	}
+	r.ok(openInDoubt("own").Close())
+	r.awaitReleases(m)
+	r.holds(dir+"/own", "line")
+
+	file := openInDoubt("replaced")
+	r.replaceWithAPart(dir + "/replaced")
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holdsUnfinished(dir+"/replaced", "halfline")
+}
+
+func TestAnAppenderWhoseLeaseHasEndedUnseenFinishesNoPartThatHasReplacedItsFile(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	file := r.open(m.at("f"), os.O_CREATE|os.O_APPEND, "first")
+	r.ok(file.Sync())
+	r.more(file, "line")
+	r.replaceWithAPart("/f")
+	m.keepTrack()
+	leases, err := r.other.Leases(t.Context(), &client.LeaseFilter{})
+	r.ok(err)
+	for _, lease := range leases {
+		if lease.GetKind() == api.HeldLease_LOCKS {
+			r.committed(r.other.DropLeases(t.Context(), &client.LeaseFilter{Id: lease.GetId()}))
+		}
+	}
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holdsUnfinished("/f", "halfline")
+}
