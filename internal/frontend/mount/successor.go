@@ -93,10 +93,6 @@ func (f *fileSystem) successor(n *node) (sighting, error) {
 // saveUnderName saves n under its name, wherever its directory is now.
 func (f *fileSystem) saveUnderName(n *node) error {
 	pending := f.nodes.stateOf(n).pending()
-	joins := n.writer.OnlyAppended() || pending && !n.replaces
-	if !joins && !f.AllowOther {
-		return f.putWhole(n, func(*client.Tx, *client.SaveOptions) error { return nil })
-	}
 	if pending {
 		err := f.putWhole(n, func(_ *client.Tx, o *client.SaveOptions) error {
 			o.Exclusive = true
@@ -105,6 +101,11 @@ func (f *fileSystem) saveUnderName(n *node) error {
 		if !errors.Is(err, client.ErrExists) {
 			return err
 		}
+	}
+	// Only now is it known what an earlier save in doubt has left to save.
+	joins := n.writer.OnlyAppended() || pending && !n.replaces
+	if !joins && !f.AllowOther {
+		return f.putWhole(n, func(*client.Tx, *client.SaveOptions) error { return nil })
 	}
 	take := f.replaceSuccessor
 	if joins {

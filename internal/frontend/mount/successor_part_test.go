@@ -3,8 +3,11 @@
 package mount
 
 import (
+	"errors"
 	"os"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
@@ -62,4 +65,37 @@ func TestAnAppenderWhoseLeaseHasEndedUnseenFinishesNoPartThatHasReplacedItsFile(
 	r.ok(file.Close())
 	r.awaitReleases(m)
 	r.holdsUnfinished("/f", "halfline")
+}
+
+// Once that save turns out to have been applied, nothing is left to save but the metadata.
+func TestARewriteWhoseFirstSaveTimedOutDoesNotTakeOverItsSuccessor(t *testing.T) {
+	r := newQuietRig(t)
+	dir := strings.Repeat("/d", api.MaxClaimDepth)
+	r.committed(r.other.Mkdir(t.Context(), dir, client.MkdirOptions{Parents: true}))
+	for name, root := range map[string]string{"claimed": "/", "unclaimed": dir} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := &rig{TB: t, cluster: r.cluster, other: r.other}
+			var deaf atomic.Bool
+			m, path := r.impatientMount(&deaf), api.Join(root, "f")
+			r.open(m.at(name), os.O_CREATE|os.O_EXCL, "") // That gives the mount its lease.
+			file := r.open(m.at(path), os.O_CREATE|os.O_TRUNC, "head")
+			appender := r.open(m.at(path), os.O_APPEND, "line")
+			deaf.Store(true)
+			_ = file.Sync() // It times out.
+			deaf.Store(false)
+			if _, err := r.other.Stat(t.Context(), path); err != nil {
+				t.Skip("the connection broke before the save was sent:", err)
+			}
+			r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(t.Context()); return err == nil })
+			private := client.Metadata{Mode: new(uint32(0o600))}
+			r.committed(r.other.Put(t.Context(), path, []byte("secret"), client.PutOptions{Replace: true, Force: true, Metadata: private}))
+			if err := errors.Join(file.Close(), appender.Close()); errors.Is(err, syscall.ESTALE) {
+				t.Error("a close gave", err)
+			}
+			if info, err := r.other.Stat(t.Context(), path); err != nil || info.Mode != 0o600 {
+				t.Fatal("it has become", info, err)
+			}
+		})
+	}
 }
