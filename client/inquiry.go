@@ -215,12 +215,12 @@ func (m *Mark) learn(known bool) {
 		m.unclaimed = false
 	case u.applied != 0 || !known:
 		m.unclaimed = m.lease == nil
+		if !u.counted || m.astray {
+			m.since = u.applied
+		}
 		if u.applied != 0 {
 			m.last = markedAt{u.path, u.applied}
 			m.astray = false
-		}
-		if !u.counted {
-			m.since = u.applied
 		}
 	case !u.counted || m.unclaimed:
 		m.leaveLease() // It was taken for this change.

@@ -177,7 +177,7 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 	outcome, err = m.client.sendUnderBy(ctx, send, m.lease, ops)
 	switch {
 	case err == nil:
-		if !counted {
+		if !counted || m.astray {
 			m.since = outcome.GetVersion()
 		}
 		m.last = markedAt{m.path, outcome.GetVersion()}
@@ -285,7 +285,7 @@ func (m *Mark) Counted(ctx context.Context, version uint64) (bool, error) {
 	if err := m.settle(ctx); err != nil {
 		return false, err
 	}
-	return m.Set() && m.since <= version, nil
+	return m.Set() && !m.astray && m.since <= version, nil
 }
 
 // Lost reports whether the client knows that the mark has ended with its lease.
