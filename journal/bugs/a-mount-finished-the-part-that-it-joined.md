@@ -12,3 +12,4 @@ not now, not if it turns out to be lost later, and not in a resave.
 
 **Cost.** If such a new file is moved away and back before its close, and its mark is lost, the mount cannot tell it from another's, and it stays unfinished.
 That is a case of [a save in doubt that is not followed through a move](a-save-in-doubt-is-not-followed-through-a-move.md).
+`TestANewFileFinishesWhatItsCommitInDoubtMadeThoughThatIsMovedAwayAndBack` shows it, and is marked as expected to fail.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func (r *rig) replaceWithAPart(path string) {
@@ -21,30 +22,49 @@ func (r *rig) replaceWithAPart(path string) {
 	dead.Abandon(r.Context())
 }
 
-// The file is too deep for a claim, so its mark is as a lost one.
+// mountTooDeep mounts a directory whose files can have no claims, so that their marks are as lost ones.
+func (r *rig) mountTooDeep() (m mounted, dir string) {
+	r.Helper()
+	dir = strings.Repeat("/d", api.MaxClaimDepth)
+	r.committed(r.other.Mkdir(r.Context(), dir, client.MkdirOptions{Parents: true}))
+	return r.mount(Config{Root: dir}), dir
+}
+
+// createInDoubt leaves a new file as a timer's commit does if that is applied, and its answer comes too late.
+func (r *rig) createInDoubt(m mounted, dir, name string) *os.File {
+	r.Helper()
+	file := r.open(m.at(name), os.O_CREATE|os.O_APPEND, "line")
+	n, path := m.fs.nodes.beingWritten()[0], api.Join(dir, name)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	r.committed(m.fs.Client.Begin().Put(path, nil, client.PutOptions{}).Mark(n.mark, path, false).Commit(r.Context()))
+	return file
+}
+
 func TestANewFileFinishesWhatItsCommitInDoubtMadeButNoPartThatHasReplacedThat(t *testing.T) {
 	r := newQuietRig(t)
-	dir := strings.Repeat("/d", api.MaxClaimDepth)
-	r.committed(r.other.Mkdir(t.Context(), dir, client.MkdirOptions{Parents: true}))
-	m := r.mount(Config{Root: dir})
-	// This leaves the file as a timer's commit does if that is applied, and its answer comes too late.
-	openInDoubt := func(name string) *os.File {
-		file := r.open(m.at(name), os.O_CREATE|os.O_APPEND, "line")
-		n, path := m.fs.nodes.beingWritten()[0], api.Join(dir, name)
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		r.committed(m.fs.Client.Begin().Put(path, nil, client.PutOptions{}).Mark(n.mark, path, false).Commit(t.Context()))
-		return file
-	}
-	r.ok(openInDoubt("own").Close())
+	m, dir := r.mountTooDeep()
+	r.ok(r.createInDoubt(m, dir, "own").Close())
 	r.awaitReleases(m)
 	r.holds(dir+"/own", "line")
 
-	file := openInDoubt("replaced")
+	file := r.createInDoubt(m, dir, "replaced")
 	r.replaceWithAPart(dir + "/replaced")
 	r.ok(file.Close())
 	r.awaitReleases(m)
 	r.holdsUnfinished(dir+"/replaced", "halfline")
+}
+
+func TestANewFileFinishesWhatItsCommitInDoubtMadeThoughThatIsMovedAwayAndBack(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	m, dir := r.mountTooDeep()
+	file := r.createInDoubt(m, dir, "f")
+	r.committed(r.other.Move(t.Context(), dir+"/f", dir+"/g", client.MoveOptions{}))
+	r.committed(r.other.Move(t.Context(), dir+"/g", dir+"/f", client.MoveOptions{}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holds(dir+"/f", "line")
 }
 
 func TestAnAppenderWhoseLeaseHasEndedUnseenFinishesNoPartThatHasReplacedItsFile(t *testing.T) {
