@@ -215,11 +215,12 @@ func (m *Mark) learn(known bool) {
 		m.unclaimed = false
 	case u.applied != 0 || !known:
 		m.unclaimed = m.lease == nil
+		if !u.counted || m.astray {
+			m.since = u.applied
+		}
 		if u.applied != 0 {
 			m.last = markedAt{u.path, u.applied}
-		}
-		if !u.counted {
-			m.since = u.applied
+			m.astray = false
 		}
 	case !u.counted || m.unclaimed:
 		m.leaveLease() // It was taken for this change.
@@ -230,7 +231,7 @@ func (m *Mark) learn(known bool) {
 func (m *Mark) progress(open bool) progress {
 	u := m.unsure
 	if u == nil {
-		return progress{Open: open, Marked: m.Set(), Since: m.since}
+		return progress{Open: open, Marked: m.Set() && !m.astray, Since: m.since}
 	}
 	select {
 	case <-u.done:
@@ -244,7 +245,7 @@ func (m *Mark) progress(open bool) progress {
 		}
 	default:
 	}
-	p := progress{Open: open, Marked: u.counted, Since: m.since}
+	p := progress{Open: open, Marked: u.counted && !m.astray, Since: m.since}
 	if u.counted == u.finish {
 		p.Change = u.doubt()
 		p.inquiry = u.inquiry

@@ -32,6 +32,7 @@ type Mark struct {
 	// unclaimed means that the file counts this writer with no claim, as it does a dead one.
 	unclaimed bool
 	vouched   bool          // Whoever made it knows that its file counts it.
+	astray    bool          // Its claim may be on another file than the writer's. See Redirect.
 	since     uint64        // If the file counts this writer, it has done so since this version.
 	last      markedAt      // The mark was last set there.
 	unsure    *unsureChange // The other fields say nothing of this change yet. See inquiry.go.
@@ -65,6 +66,22 @@ func (m *Mark) ForCopy() *Mark {
 	copied.unclaimed = true
 	copied.vouched = true
 	return copied
+}
+
+// Redirect is for a writer who goes on with whichever file has its name, which that was given in the version attached.
+// If m was last set before then, the file may not count it. So m takes no dead writer's place there, whether it is lost now or later.
+func (m *Mark) Redirect(ctx context.Context, attached uint64) error {
+	if err := m.settle(ctx); err != nil {
+		return err
+	}
+	switch {
+	case attached <= m.last.version:
+	case m.lease == nil:
+		m.Forget()
+	default:
+		m.astray = true
+	}
+	return nil
 }
 
 // Mark marks a file, and returns the version that did so or refused to.
@@ -113,9 +130,9 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 	mayClaim := m.mustClaim || !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
 		if m.Lost() || m.lease != nil && !mayClaim {
-			since, last := m.since, m.last
+			since, last, astray := m.since, m.last, m.astray
 			m.Abandon(ctx)
-			m.unclaimed = true
+			m.unclaimed = !astray
 			m.since, m.last = since, last
 		}
 		if m.lease == nil && (m.finish || !mayClaim) {
@@ -160,10 +177,11 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 	outcome, err = m.client.sendUnderBy(ctx, send, m.lease, ops)
 	switch {
 	case err == nil:
-		if !counted {
+		if !counted || m.astray {
 			m.since = outcome.GetVersion()
 		}
 		m.last = markedAt{m.path, outcome.GetVersion()}
+		m.astray = false
 		m.live = true
 		m.unclaimed = false
 		if m.finish {
@@ -211,7 +229,7 @@ func (m *markChange) ownPlace(ops []*api.Op) (guarded []*api.Op, counted bool) {
 	}
 	path := m.path
 	for _, op := range slices.Backward(ops) {
-		move, clone := op.GetMove(), op.GetCopy()
+		move, clone, remove := op.GetMove(), op.GetCopy(), op.GetRemove()
 		switch {
 		case op.GetGuard().GetPath() == path: // The caller has said which file it means.
 			return ops, true
@@ -219,13 +237,21 @@ func (m *markChange) ownPlace(ops []*api.Op) (guarded []*api.Op, counted bool) {
 			return ops, false
 		case move != nil && api.Within(path, move.GetTo()):
 			path = move.GetFrom() + path[len(move.GetTo()):]
+		case move != nil && api.Within(path, move.GetFrom()), remove != nil && api.Within(path, remove.GetPath()):
+			return ops, false // Another has come since, as from the trash.
 		case clone != nil && api.Within(path, clone.GetTo()):
 			// As with a live mark, the source must be the same file, since it was marked.
-			return ops, clone.GetFrom() == clone.GetTo() && clone.GetAt().GetNumber() >= m.since
+			source := clone.GetAt().GetNumber()
+			if clone.GetFrom() != clone.GetTo() || source < m.since {
+				return ops, false
+			}
+			if source <= m.last.version { // Only a guard vouches for a later one.
+				return ops, true
+			}
 		}
 	}
-	if path != m.last.path { // The caller has followed the file there.
-		return ops, true
+	if path != m.last.path {
+		return ops, m.path != m.last.path // A caller who names another path has followed the file there.
 	}
 	return append(m.client.Begin().IfSame(path, m.last.version).ops, ops...), true
 }
@@ -240,6 +266,7 @@ func (m *Mark) leaveLease() {
 	}
 	m.lease = nil
 	m.live = false
+	m.astray = false
 }
 
 // Set reports whether a file may be unfinished because of the mark.
@@ -258,7 +285,7 @@ func (m *Mark) Counted(ctx context.Context, version uint64) (bool, error) {
 	if err := m.settle(ctx); err != nil {
 		return false, err
 	}
-	return m.Set() && m.since <= version, nil
+	return m.Set() && !m.astray && m.since <= version, nil
 }
 
 // Lost reports whether the client knows that the mark has ended with its lease.
