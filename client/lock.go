@@ -129,12 +129,6 @@ func (l *Lock) request(ctx context.Context, path string, o LockOptions) (granted
 		path = ""
 		o.Seen = nil
 	}
-	if l.unsure && (len(l.held) == 0 || o.Wait) {
-		// The servers may still have the owner on another file, or with more than it holds, which it would keep while it waits.
-		if err := l.set(ctx, l.held); err != nil {
-			return false, err
-		}
-	}
 	// The servers must never have less than the owner believes. So it first gets all that it lacks, which may fail or wait, and only then gives anything up.
 	wanted := lockranges.With(l.held, o.Range())
 	both := lockranges.Strongest(l.held, o.Range())
@@ -158,6 +152,13 @@ func (l *Lock) request(ctx context.Context, path string, o LockOptions) (granted
 
 // obtain asks for at least all that is held, and waits if op says so.
 func (l *Lock) obtain(ctx context.Context, op *api.Lock, seen *uint64) (granted bool, err error) {
+	if l.needsRepair() || l.unsure && len(l.held) == 0 {
+		// The servers may still have the owner on another file, or with more than it holds. It would
+		// keep that while it waits, or give it up ahead of the writes that are on their way.
+		if err := l.set(ctx, l.held); err != nil {
+			return false, err
+		}
+	}
 	if err := l.send(ctx, op, seen); err != nil {
 		return false, err
 	}
@@ -266,13 +267,16 @@ func (l *Lock) afterCall() {
 	}
 }
 
+// needsRepair reports whether the servers may have anything but what is held, and the wait of a call that is still waiting.
+func (l *Lock) needsRepair() bool { return l.unsure && l.awaited != l.changes }
+
 // repair ends a wait that nobody is interested in, and takes back a change whose outcome is unknown.
 // A call that has been waiting since before such a change then asks again.
 func (l *Lock) repair(ctx context.Context) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer l.afterCall()
-	if !l.unsure || l.awaited == l.changes {
+	if !l.needsRepair() {
 		return
 	}
 	if err := l.set(ctx, l.held); errors.Is(err, ErrBusy) {

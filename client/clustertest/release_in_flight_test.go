@@ -25,6 +25,15 @@ type slowPut struct {
 	held   chan *api.Request
 }
 
+func (s *slowPut) use(c *client.Config) {
+	c.DialOptions = append(c.DialOptions, grpc.WithStreamInterceptor(func(
+		ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
+	) (stream grpc.ClientStream, err error) {
+		stream, err = open(ctx, desc, conn, method, o...)
+		return slowStream{stream, s}, err
+	}))
+}
+
 // slowStream is one of the client's streams. On a busy machine it may open another.
 type slowStream struct {
 	grpc.ClientStream
@@ -52,14 +61,7 @@ func TestAWriteThatIsOnItsWayDoesNotCommitAfterItsLockIsReleased(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
 	slow := &slowPut{held: make(chan *api.Request, 1)}
-	c := dialWith(t, cluster, func(c *client.Config) {
-		c.DialOptions = append(c.DialOptions, grpc.WithStreamInterceptor(func(
-			ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
-		) (stream grpc.ClientStream, err error) {
-			stream, err = open(ctx, desc, conn, method, o...)
-			return slowStream{stream, slow}, err
-		}))
-	})
+	c := dialWith(t, cluster, slow.use)
 	other := cluster.Client()
 	put(t, other, "/f")
 	lock := c.NewLock(client.Flock)
@@ -83,4 +85,38 @@ func TestAWriteThatIsOnItsWayDoesNotCommitAfterItsLockIsReleased(t *testing.T) {
 		wantFile(t, other, "/f", []byte("second holder"))
 	}
 	ok(t, next.Acquire(ctx, "/f", client.LockOptions{Wait: true}))
+}
+
+// The Release has given up waiting for the write. A request for another range names all that is held, and so would make the release.
+func TestAnotherRangeDoesNotReleaseOneWhoseWriteIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	slow := &slowPut{held: make(chan *api.Request, 1)}
+	c, other := dialWith(t, cluster, slow.use), cluster.Client()
+	put(t, other, "/f")
+	lock, next := c.NewLock(client.Fcntl), other.NewLock(client.Fcntl)
+	ok(t, lock.Acquire(ctx, "/f", client.LockOptions{Length: 2}))
+	written := make(chan error)
+	go func() {
+		written <- second(c.Put(ctx, "/data", []byte("first holder"), client.PutOptions{Replace: true}))
+	}()
+	request := <-slow.held
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	wantCode(t, lock.Release(ended, 0, 1), client.ErrUnavailable)
+
+	_ = lock.Acquire(within(t, time.Second), "/f", client.LockOptions{Offset: 9, Length: 1}) // It may wait for the write.
+	granted := next.Acquire(ctx, "/f", client.LockOptions{Length: 1}) == nil
+	if granted {
+		must(t)(other.Put(ctx, "/data", []byte("second holder"), client.PutOptions{Replace: true}))
+	}
+	err := slow.stream.SendMsg(&api.Requests{Requests: []*api.Request{request}})
+	if !errors.Is(err, io.EOF) { // If the stream has ended, the client sends the write again by itself.
+		ok(t, err)
+	}
+	<-written
+	if granted {
+		wantFile(t, other, "/data", []byte("second holder"))
+	}
+	ok(t, next.Acquire(ctx, "/f", client.LockOptions{Length: 1, Wait: true}))
 }
