@@ -29,3 +29,25 @@ func TestTheVersionOfAResumedMarkShowsItsFile(t *testing.T) {
 		}
 	}
 }
+
+// The mark has no claim, or has it already, and leaves the count of writers as it was.
+func TestTheVersionOfAMarkThatChangesNothingShowsItsFile(t *testing.T) {
+	for _, idle := range []*api.Mark{
+		{Path: "/out", Count: api.Mark_UNCLAIMED, Resume: true}, {Path: "/out", Count: api.Mark_UNCLAIMED, Again: true}, {Claim: 1, Path: "/out"},
+	} {
+		simulate(t, func(t *testing.T, c *Cluster) {
+			n := c.Lead("a", commit.Options{})
+			n.Do("put /out mine")
+			writer := newClaimant(t, n, "one", 60)
+			wantCode(t, writer.send(mark(&api.Mark{Claim: idle.GetClaim(), Path: "/out", Count: idle.GetCount()})), api.Code_OK)
+
+			marked := writer.send(mark(idle))
+			displaced := n.Send(Write("guard / seen=1; mv /out /aside; put /out theirs; mkdir -p /"))
+			wantCode(t, marked, api.Code_OK)
+			wantCode(t, displaced, api.Code_OK)
+			if version := marked.Outcome().GetVersion(); displaced.Outcome().GetVersion() <= version {
+				t.Errorf("version %d of the mark {%v} shows another's file", version, idle)
+			}
+		})
+	}
+}
