@@ -165,14 +165,14 @@ func (m *Mark) settle(ctx context.Context) error {
 // Each change of a file's count is an update in the history, and its commit names the write that made it.
 //
 // A finish that names only its claim may have gone to a file that has moved away. So the file at
-// the path tells of that one only if it was there before markedSince, when the mark was set: in that version it may have come after the mark.
+// the path tells of that one only if it has been there ever since markedSince, when the mark was set. No other can have come later in that version.
 func (c *Client) searchHistory(ctx context.Context, d *doubt, markedSince uint64) (applied uint64, known bool, err error) {
 	path := string(d.Path)
 	now, err := c.statInFull(ctx, path)
 	if err != nil && !Absent(err) || d.Since == 0 { // A watch would take 0 for now.
 		return 0, false, ifTransient(err)
 	}
-	stayed := err == nil && now.PathAttached <= d.Since && (d.AtPath || now.PathAttached < markedSince)
+	stayed := err == nil && now.PathAttached <= d.Since && (d.AtPath || now.PathAttached <= markedSince)
 	if stayed && now.Changed <= d.Since {
 		return 0, true, nil
 	}

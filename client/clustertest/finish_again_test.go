@@ -1,16 +1,12 @@
 package clustertest
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -255,57 +251,22 @@ func TestAForgottenFinishIsNotJudgedByAFileThatHasTakenItsName(t *testing.T) {
 	wantUnfinished(t, admin, "/moved", true)
 }
 
-// rotation has the file moved away, and another put in its place, in the very version that marks it.
-// It adds that to the same write, as nothing makes two writes share a commit on cue.
-type rotation struct{ grpc.ClientStream }
-
-func (r rotation) SendMsg(m any) error {
-	sent, isFrame := m.(*api.Requests)
-	if !isFrame {
-		return r.ClientStream.SendMsg(m)
-	}
-	encoded, _ := proto.Marshal(sent)
-	frame := new(api.Requests)
-	_ = proto.Unmarshal(encoded, frame)
-	for _, request := range frame.GetRequests() {
-		if w := request.GetWrite(); len(w.GetOps()) == 1 && w.GetOps()[0].GetMark().GetPath() == "/log" {
-			w.Ops = append(w.Ops, &api.Op{Op: &api.Op_Move{Move: &api.Move{From: "/log", To: "/moved"}}}, &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: "/log"}}})
-		}
-	}
-	return r.ClientStream.SendMsg(frame)
-}
-
-func TestAForgottenFinishIsNotJudgedByAFileThatTookItsNameAsItWasMarked(t *testing.T) {
+// The file came to its path in the very version that marked it, as a new file usually does.
+func TestAFinishThatWasLostAndForgottenFinishesAFileThatWasMadeWithItsMark(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
 	var s saboteur
-	admin := cluster.Client()
-	worker, err := admin.CreateToken(ctx, "worker", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
-	ok(t, err)
-	c := dialWith(t, cluster, func(config *client.Config) {
-		config.Token = worker.Bearer()
-		s.use(config)
-		config.DialOptions = append(config.DialOptions, grpc.WithChainStreamInterceptor(func(
-			ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
-		) (grpc.ClientStream, error) {
-			stream, err := open(ctx, desc, conn, method, o...)
-			return rotation{stream}, err
-		}))
-	})
-	put(t, admin, "/log")
-	dead, m := admin.NewMark(), c.NewMark()
-	must(t)(admin.Begin().Mark(dead, "/log", false).Commit(ctx))
-	dead.Abandon(ctx)
-	must(t)(c.Begin().Mark(m, "/log", false).Commit(ctx))
-	s.arm(false)
+	c := dialWith(t, cluster, s.use)
+	m := c.NewMark()
+	must(t)(c.Begin().Put("/log", nil, client.PutOptions{}).Mark(m, "/log", false).Commit(ctx))
+	s.arm(true)
 	s.answerLater(client.ErrDenied)
 	wantCode(t, second(c.Begin().Finish(m, "/log", false).Commit(ctx)), client.ErrUnknown)
 	forgetOutcomes(t, cluster)
-	must(t)(admin.DropLeases(ctx, &client.LeaseFilter{Token: "worker"}))
 
 	s.answerLater(api.Code_OK)
-	must(t)(c.Begin().Finish(m, "/moved", false).Commit(ctx))
-	wantUnfinished(t, admin, "/moved", true)
+	must(t)(c.Begin().Finish(m, "/log", false).Commit(ctx))
+	wantUnfinished(t, c, "/log", false)
 }
 
 func TestAFinishThatWasLostFinishesAFileWhoseHistoryHasGoneToo(t *testing.T) {

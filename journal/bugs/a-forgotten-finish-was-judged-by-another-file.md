@@ -5,10 +5,11 @@ The answer was lost, the outcome forgotten, and the claim ended. A second finish
 
 **Cause.** The file at the old path had not changed since the finish was sent, which was taken for proof that it had not been applied.
 
-**Fix.** If a finish names only its claim, the file at the path tells of it only if it was there before the version that set the mark.
+**Fix.** If a finish names only its claim, the file at the path tells of it only if it has been there since the mark was set.
 
 **Test.** `clustertest.TestAForgottenFinishIsNotJudgedByAFileThatHasTakenItsName`.
 
-**What failed.** At first that version itself would do. But it may hold other writes after the mark: `TestAForgottenFinishIsNotJudgedByAFileThatTookItsNameAsItWasMarked`.
+**What failed.** Demanding that the file was there before the version of the mark left every file that was made with its mark unfinished: `TestAFinishThatWasLostAndForgottenFinishesAFileThatWasMadeWithItsMark`.
+It was not needed, since the committer lets [no other file come in that version](a-mark-that-changed-nothing-shared-its-version.md).
 
-**Cost.** If such a finish is lost and forgotten, and the file was made with the mark, or moved or rewritten under it, it stays unfinished until `coppice finish`. A mount's saves always name the path.
+**Cost.** If such a finish is lost and forgotten, and the file was moved or rewritten under the mark, it stays unfinished until `coppice finish`. A mount's saves always name the path.
