@@ -83,7 +83,7 @@ func (c *Client) Mark(ctx context.Context, path string, o MarkOptions) (*Mark, u
 // However many transactions do that, and whatever their outcomes, the file counts m once. Resume is as in [MarkOptions].
 //
 // A lost mark does not follow its file. If path is where m was last set, and the file there has been replaced since, the transaction
-// fails with [ErrConflict], unless it has a guard of its own on path. At any other path, the caller must make sure that the file is m's.
+// fails with [ErrConflict], unless it has a guard of its own on path. With such a guard, or at any other path, the caller must make sure that the file is m's.
 func (t *Tx) Mark(m *Mark, path string, resume bool) *Tx {
 	t.mark = &markChange{Mark: m, path: path, resume: resume}
 	return t
