@@ -275,8 +275,8 @@ func (c *Copier) restore(ctx context.Context, m *Manifest, it item) error {
 		if key == it.Key {
 			continue
 		}
-		other := renamed{c.from, m.keyOf(item{Key: key, Aside: it.Aside})}
-		if err := c.copy(ctx, other, m.Tree, it, it.Key); !errors.Is(err, api.Code_CORRUPT) {
+		// A copy that was set aside is never taken: it may be flawed, and has no sum.
+		if err := c.copy(ctx, renamed{c.from, key}, m.Tree, item{Key: it.Key, Size: it.Size}, it.Key); !errors.Is(err, api.Code_CORRUPT) {
 			return err
 		}
 	}

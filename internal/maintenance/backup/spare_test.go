@@ -213,3 +213,45 @@ func TestARestoreTakesTheGoodCopy(t *testing.T) {
 		})
 	}
 }
+
+// The spare was flawed in the tree already, so what the backup has of the spare cannot stand in for the first.
+func TestARestoreDoesNotTakeAFlawedCopyForAGoodOne(t *testing.T) {
+	for name, both := range map[string]bool{"the spare": false, "both": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+				w.fill("/a")
+				Checkpoint()
+				w.stopCheckpoints()
+				w.fill("/b")
+				top := w.Latest().Checkpoint.Catalog
+				keys := w.Register.Root().Tree.Copies(top.Pack)
+				Pass(time.Minute)
+				FlipBit(t, w.Store, keys[1], int(top.Offset))
+				if both {
+					Pass(time.Minute)
+					for _, key := range keys { // A pack of the wrong size is set aside too.
+						pack, err := w.Store.Get(t.Context(), key, objstore.Range{})
+						w.must(err)
+						w.must(w.Store.Put(t.Context(), key, append(pack, 0)))
+					}
+				}
+				Pass(time.Minute)
+				m, _, err := w.take(vault)
+				w.must(err)
+				w.Kill()
+				Pass(2 * time.Minute)
+				for object, err := range vault.List(t.Context(), "", "") {
+					w.must(err)
+					if strings.HasSuffix(object.Key, keys[0]) {
+						w.must(vault.Delete(t.Context(), object.Key))
+					}
+				}
+				Pass(2 * time.Minute)
+				if _, err := backup.NewCopier(vault, hostile()).Restore(t.Context(), m); !errors.Is(err, api.Code_CORRUPT) {
+					t.Errorf("with no good copy of %s, a restore gave %v", keys[0], err)
+				}
+			})
+		})
+	}
+}
