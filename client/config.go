@@ -57,6 +57,7 @@ type Config struct {
 	NoRetryOverloaded bool
 	// Timeout bounds the wait for each single answer of a server, retries
 	// included. It does not bound a whole transfer. Zero leaves it to the context.
+	// A chunk that the store does not take is tried for some minutes, or for Timeout if that is longer.
 	Timeout time.Duration
 
 	// Budget bounds the memory of reads and writes. By default a client and its forks have one of DefaultBudget bytes.

@@ -58,6 +58,8 @@ type transfer struct {
 	// moved is told how many bytes of an attempt's body have been sent or received so far.
 	moved func(bytes int64)
 
+	patience time.Duration // If it is longer than storeWait, it takes its place.
+
 	room *room // If it is set, it bounds the memory of a GET.
 
 	// A GET is of a range of its object. At most one of the other fields says how to check it.
@@ -111,7 +113,7 @@ func (ts *transfers) run(ctx context.Context, t transfer) ([]byte, error) {
 		if !failure.Code.Transient() {
 			strikes++
 		}
-		if strikes == maxStrikes || time.Since(firstFailed) > storeWait+t.stall() || !retry.Sleep(ctx, pause.next(maxStoreBackoff)) {
+		if strikes == maxStrikes || time.Since(firstFailed) > max(storeWait, t.patience)+t.stall() || !retry.Sleep(ctx, pause.next(maxStoreBackoff)) {
 			if failure.Code == ErrCorrupt && strikes < maxStrikes { // it may have been damaged on the way
 				failure = api.Errorf(ErrUnavailable, "", "time ran out before a second look: %s", failure.Detail)
 			}

@@ -208,12 +208,13 @@ func (wl *WriteLease) store(ctx context.Context, chunk *Chunk, data []byte) erro
 		defer finish(ctx)
 	}
 	_, err = link.transfers.run(ctx, transfer{
-		method:  http.MethodPut,
-		signed:  signed,
-		size:    int64(len(data) + len(index)),
-		body:    data,
-		trailer: index,
-		sign:    func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk, false) },
+		method:   http.MethodPut,
+		signed:   signed,
+		size:     int64(len(data) + len(index)),
+		body:     data,
+		trailer:  index,
+		patience: link.config.Timeout,
+		sign:     func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk, false) },
 	})
 	if errors.Is(err, ErrOverQuota) {
 		wl.reportFull(ctx, chunk)

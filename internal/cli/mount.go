@@ -52,6 +52,7 @@ A file that stays open for writing shows elsewhere as being written, and is save
 It is certain to be saved when its close or fsync returns. If that fails, its bytes are
 kept under the spool's directory, and a line of the log says where; see 'resave'.
 If the spool has no room for them, the command does not end until it has.
+While the store does not answer, a save waits for --timeout, but at least for some minutes.
 With --at, the version is pinned and the mount is read-only.
 What a killed mount has left on DIR is cleared away first.
 
@@ -90,7 +91,7 @@ this user's mounts share. Give them the same --disk-cache, or each its own --cac
 		}
 		return in.connected(func(in *invocation) error { return runMount(in, flags) })
 	}, localPath)
-	cmd.Flag("timeout").Usage = "fail a system call when a request has had no answer for this long (default " + answerTimeout.String() + ")"
+	cmd.Flag("timeout").Usage = "fail a system call when a request to the servers has had no answer for this long (default " + answerTimeout.String() + ")"
 	return cmd
 }
 
