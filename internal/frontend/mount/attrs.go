@@ -91,30 +91,6 @@ func (a attrs) metadata() client.Metadata {
 	return m
 }
 
-// changesFrom returns the metadata that turns old into a, and leaves alone what others may have changed.
-func (a attrs) changesFrom(old attrs) client.Metadata {
-	m := client.Metadata{ModTime: time.Unix(0, a.mtime)}
-	if a.mode != old.mode {
-		m.Mode = new(a.mode & permissions)
-	}
-	if a.owner != old.owner {
-		m.Attrs = map[string][]byte{uidAttr: decimal(a.owner.Uid), gidAttr: decimal(a.owner.Gid)}
-	}
-	return m
-}
-
-// over returns a, which is a change of old, as the same change of latest.
-func (a attrs) over(old, latest attrs) attrs {
-	if a.mode == old.mode {
-		a.mode = latest.mode
-	}
-	if a.owner == old.owner {
-		a.owner = latest.owner
-	}
-	a.xattrs = latest.xattrs // A change of these does not wait for a save.
-	return a
-}
-
 // unprivileged returns a's mode without the set-id bits that a write or a change of owner takes off.
 func (a attrs) unprivileged() uint32 {
 	if a.mode&syscall.S_IXGRP != 0 {

@@ -293,7 +293,8 @@ func (f *fileSystem) finishReplaced(n *node) error {
 	at := f.nodes.stateOf(n)
 	alone, err := f.aloneUnfinished(n)
 	if alone {
-		_, err = f.writerOf(n).SaveToTrash(at.path, at.saved.metadata())
+		f.learnLastAttrs(n)
+		_, err = f.writerOf(n).SaveToTrash(at.path, f.nodes.stateOf(n).saved.metadata())
 	}
 	if api.CodeOf(err).Transient() {
 		return err

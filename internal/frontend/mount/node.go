@@ -48,7 +48,7 @@ type state struct {
 	sighting
 	parent  *node // nil for the root, and for what was moved from elsewhere
 	name    string
-	unsaved *attrs // of a file with writes to save; never changed in place
+	unsaved *edits // of a file with writes to save; never changed in place
 	gone    error  // why it is no longer in the tree
 	// body is where a version has the content that saved describes. The entry may have changed since.
 	body place
@@ -71,7 +71,7 @@ func (s state) pending() bool { return s.seen == 0 }
 
 func (s state) attrs() attrs {
 	if s.unsaved != nil {
-		return *s.unsaved
+		return s.unsaved.over(s.saved)
 	}
 	return s.saved
 }
@@ -150,6 +150,16 @@ func (n *node) confirm(s sighting) {
 		at.unfinished = s.unfinished
 		at.body = s.place
 	}
+	if at.writers > 0 || at.unsaved != nil {
+		at.takeAttrs(s.saved) // A save may make a new entry with them.
+	}
+}
+
+// takeAttrs takes from a later sighting the attributes that say nothing of the content.
+func (s *state) takeAttrs(later attrs) {
+	s.saved.mode = later.mode
+	s.saved.owner = later.owner
+	s.saved.xattrs = later.xattrs
 }
 
 // is reports whether n can stand for s, found under n's name. If s is the older of the two, n is the better answer anyway.

@@ -4,14 +4,17 @@ package mount
 
 import (
 	"os"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
-	"github.com/coppicefs/coppice/internal/lab/known"
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/client"
 )
 
 // A job writes its log, somebody on another machine shuts others out of it, and somebody on the job's machine looks at it.
 func TestAWriterDoesNotUndoAChangeOfModeThatWasMadeElsewhere(t *testing.T) {
-	known.Bug(t)
 	r := newQuietRig(t)
 	m, other := r.mount(Config{}), r.mount(Config{})
 	file := r.open(m.at("log"), os.O_CREATE, "one")
@@ -29,7 +32,6 @@ func TestAWriterDoesNotUndoAChangeOfModeThatWasMadeElsewhere(t *testing.T) {
 
 // The mode that is asked for is the one that the mount last saw, and not the one that the file has.
 func TestAWritersChangeOfModeIsSavedThoughItsMountSeesNoDifference(t *testing.T) {
-	known.Bug(t)
 	r := newQuietRig(t)
 	m, other := r.mount(Config{}), r.mount(Config{})
 	file := r.open(m.at("log"), os.O_CREATE, "one")
@@ -41,5 +43,131 @@ func TestAWritersChangeOfModeIsSavedThoughItsMountSeesNoDifference(t *testing.T)
 	r.ok(file.Close())
 	if mode := r.stat(other.at("log")).Mode(); mode != 0o600 {
 		t.Errorf("the mode is %v", mode)
+	}
+}
+
+func (r *rig) hasMode(path string, want os.FileMode) {
+	r.Helper()
+	if mode := r.stat(path).Mode(); mode != want {
+		r.Errorf("the mode is %v, want %v", mode, want)
+	}
+}
+
+func (r *rig) hasOwner(path string, uid, gid uint32) {
+	r.Helper()
+	if s := r.stat(path).Sys().(*syscall.Stat_t); s.Uid != uid || s.Gid != gid {
+		r.Errorf("the owner is %d:%d, want %d:%d", s.Uid, s.Gid, uid, gid)
+	}
+}
+
+func TestAWritersChownChangesWhatItNamesAndNothingElse(t *testing.T) {
+	for name, unsaved := range map[string]string{"saved": "", "unsaved": "two"} {
+		t.Run(name, func(t *testing.T) {
+			r := newQuietRig(t)
+			m, other := r.mount(Config{}), r.mount(Config{})
+			file := r.open(m.at("log"), os.O_CREATE, "one")
+			r.ok(file.Chown(1, 2))
+			r.ok(file.Sync())
+			r.ok(os.Chown(other.at("log"), 3, 4))
+			r.more(file, unsaved)
+			r.ok(file.Chown(1, -1))
+			r.ok(file.Close())
+			r.hasOwner(other.at("log"), 1, 4)
+		})
+	}
+}
+
+func TestTakingTheSetIDBitsOffDoesNotUndoAChangeOfModeThatWasMadeElsewhere(t *testing.T) {
+	for name, unsaved := range map[string]string{"saved": "", "unsaved": "two"} {
+		t.Run(name, func(t *testing.T) {
+			r := newQuietRig(t)
+			m, other := r.mount(Config{}), r.mount(Config{})
+			file := r.open(m.at("tool"), os.O_CREATE, "one")
+			r.ok(file.Chmod(os.ModeSetuid | 0o755))
+			r.ok(file.Sync())
+			r.ok(os.Chmod(other.at("tool"), os.ModeSetuid|0o700))
+			r.more(file, unsaved)
+			r.ok(file.Chown(-1, 7))
+			r.ok(file.Close())
+			r.hasMode(other.at("tool"), 0o700)
+		})
+	}
+}
+
+func TestARewriteOfAnEmptyFileKeepsAttributesThatWereSetElsewhere(t *testing.T) {
+	r := newQuietRig(t)
+	m, other := r.mount(Config{}), r.mount(Config{})
+	r.write(m.at("log"), "")
+	r.awaitReleases(m)
+	file := r.open(m.at("log"), os.O_TRUNC, "one")
+	r.ok(os.Chmod(other.at("log"), 0o600))
+	r.ok(unix.Setxattr(other.at("log"), "user.sample", []byte("7"), 0))
+	r.ok(file.Close())
+	r.hasMode(other.at("log"), 0o600)
+	_, err := unix.Getxattr(other.at("log"), "user.sample", nil)
+	r.ok(err)
+}
+
+func TestAFileThatTakesItsNameBackHasItsLastMode(t *testing.T) {
+	r := newQuietRig(t)
+	m, other := r.mount(Config{}), r.mount(Config{})
+	file, _ := r.openMarked(m, "log", "one")
+	r.ok(os.Chmod(other.at("log"), 0o600))
+	r.write(other.at("log"), "another's")
+	r.more(file, "two")
+	r.ok(file.Close())
+	r.shows(other.at("log"), "onetwo")
+	r.hasMode(other.at("log"), 0o600)
+}
+
+func TestAFileThatIsSavedToTheTrashHasItsLastMode(t *testing.T) {
+	r := newQuietRig(t)
+	m, other := r.mount(Config{}), r.mount(Config{})
+	file, _ := r.openMarked(m, "log", "one")
+	r.ok(os.Chmod(other.at("log"), 0o600))
+	r.committed(r.other.Remove(t.Context(), "/log", client.RemoveOptions{Force: true}))
+	r.more(file, "two")
+	r.fails(file.Close(), syscall.ESTALE)
+	_, err := r.other.RestorePath(t.Context(), "/log", client.RestoreOptions{To: "/restored"})
+	r.ok(err)
+	r.holds("/restored", "onetwo")
+	r.hasMode(other.at("restored"), 0o600)
+}
+
+func TestANewFileThatJoinsAnotherKeepsItsExtendedAttributes(t *testing.T) {
+	r := newQuietRig(t)
+	m, other := r.mount(Config{}), r.mount(Config{})
+	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "two")
+	r.ok(unix.Fsetxattr(int(file.Fd()), "user.sample", []byte("7"), 0))
+	r.write(other.at("log"), "one")
+	r.ok(os.Chmod(other.at("log"), 0o600))
+	r.ok(file.Close())
+	r.shows(other.at("log"), "onetwo")
+	r.hasMode(other.at("log"), 0o600)
+	_, err := unix.Getxattr(other.at("log"), "user.sample", nil)
+	r.ok(err)
+}
+
+func TestAChangeOfModeIsTakenBackAfterASaveInDoubt(t *testing.T) {
+	for name, flags := range map[string]int{"written": 0, "appended": os.O_APPEND} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newQuietRig(t)
+			var deaf atomic.Bool
+			m, other := r.impatientMount(&deaf), r.mount(Config{})
+			file := r.open(m.at("log"), os.O_CREATE|flags, "one")
+			r.ok(file.Chmod(0o600))
+			r.ok(file.Sync())
+			r.more(file, "two")
+			r.ok(file.Chmod(0o666))
+			deaf.Store(true)
+			r.fails(file.Sync(), syscall.ETIMEDOUT)
+			deaf.Store(false)
+			r.awaitMarked("/log", "onetwo")
+			r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(t.Context()); return err == nil })
+			r.ok(file.Chmod(0o600))
+			r.ok(file.Close())
+			r.hasMode(other.at("log"), 0o600)
+		})
 	}
 }

@@ -52,11 +52,12 @@ func (f *fileSystem) saveToTrash(n *node) error {
 	if at.pending() {
 		at.path = api.Join(f.nodes.stateOf(at.parent).path, at.name)
 	}
+	f.learnLastAttrs(n)
 	save := f.writerOf(n).SaveToTrash
 	if part {
 		save = n.writer.SavePartToTrash
 	}
-	_, err := save(at.path, at.attrs().metadata())
+	_, err := save(at.path, f.nodes.stateOf(n).attrs().metadata())
 	n.failed = err != nil
 	if n.failed {
 		if at.unsaved != nil {
@@ -69,6 +70,18 @@ func (f *fileSystem) saveToTrash(n *node) error {
 	n.partInTrash = part
 	f.markOf(n).Forget()
 	return nil
+}
+
+// learnLastAttrs comes before a new entry is made for a file that another has removed or replaced, perhaps after a chmod.
+// If the history cannot tell, the attributes that were last seen have to do: that is no reason to leave the bytes unsaved.
+func (f *fileSystem) learnLastAttrs(n *node) {
+	at := f.nodes.stateOf(n)
+	if at.pending() || at.gone == errUnlinked {
+		return
+	}
+	if s, err := f.lastSighting(at.place); err == nil && at.sameEntry(s) {
+		f.nodes.locked(func() { n.state.takeAttrs(s.saved) })
+	}
 }
 
 // trySave is save for a caller who will try again, or whose request fails with no effect.
@@ -101,23 +114,26 @@ func (c *content) wouldBeLost() bool {
 func (f *fileSystem) saveOptions(n *node) client.SaveOptions {
 	at := f.nodes.stateOf(n)
 	if n.replaces && !n.writer.OnlyAppended() && (at.saved.size+at.unsaved.size > 0 || at.unfinished) {
-		return client.SaveOptions{Replace: true, Force: true, Trash: true, Metadata: at.unsaved.metadata()}
+		return client.SaveOptions{Replace: true, Force: true, Trash: true, Metadata: at.attrs().metadata()}
 	}
-	return client.SaveOptions{Trash: !n.ours, Metadata: at.unsaved.changesFrom(at.saved)}
+	return client.SaveOptions{Trash: !n.ours, Metadata: at.unsaved.metadata(at.saved)}
 }
 
 // saveOwnEntry changes n's own entry, wherever that is now.
 func (f *fileSystem) saveOwnEntry(n *node) error {
-	o := f.saveOptions(n)
+	if err := f.renewMode(n, f.nodes.stateOf(n).edits()); err != nil {
+		return err
+	}
+	var o client.SaveOptions
 	var saved client.Saved
 	_, err := f.guarded(n, func(tx *client.Tx, path string) (version uint64, err error) {
-		attempt := o
+		o = f.saveOptions(n) // An attempt that fails may bring news of the attributes.
 		if at := f.nodes.stateOf(n); o.Replace && at.saved.size == 0 && at.body == at.place {
 			tx.IfUnchanged(at.path, at.seen)
-			attempt.Trash = false // The trash is spared an empty file.
-			attempt.SkipTrash = true
+			o.Trash = false // The trash is spared an empty file.
+			o.SkipTrash = true
 		}
-		saved, err = n.writer.SaveTo(f.withMark(tx, n, path, false), path, attempt)
+		saved, err = n.writer.SaveTo(f.withMark(tx, n, path, false), path, o)
 		return saved.Version, err
 	})
 	if err != nil {
@@ -146,7 +162,7 @@ func (f *fileSystem) recordSave(n *node, saved client.Saved, newEntry bool) {
 			at.gone = nil
 		}
 		at.changed = saved.Version
-		at.saved = *at.unsaved
+		at.saved = at.attrs()
 		at.saved.size = uint64(saved.Size)
 		at.unsaved = nil
 		at.shared = at.shared || saved.Merged
@@ -169,9 +185,9 @@ func (f *fileSystem) catchUp(n *node, s sighting) {
 	}
 	f.nodes.locked(func() {
 		if at.unsaved != nil {
-			a := at.unsaved.over(at.saved, s.saved)
-			a.size = uint64(n.writer.Size())
-			n.state.unsaved = &a
+			e := *at.unsaved
+			e.size = uint64(n.writer.Size())
+			n.state.unsaved = &e
 		}
 		n.state.saved = s.saved
 		n.state.changed = s.changed
@@ -185,9 +201,9 @@ func (f *fileSystem) catchUp(n *node, s sighting) {
 // keep leaves what could not be saved in a local file, and logs where.
 func (f *fileSystem) keep(n *node, why error) {
 	at := f.nodes.stateOf(n)
-	m := at.unsaved.changesFrom(at.saved)
+	m := at.unsaved.metadata(at.saved)
 	if at.pending() || n.replaces {
-		m = at.unsaved.metadata()
+		m = at.attrs().metadata()
 	}
 	n.writer.FoundAt(at.path, at.seen)
 	n.writer.NoteProgress(f.mayBePart(n), f.markOf(n))

@@ -31,12 +31,10 @@ func (f *fileSystem) setAttr(n *node, in *fuse.SetAttrIn) error {
 			return err
 		}
 	}
-	at := f.nodes.stateOf(n)
-	a, change := changed(at.attrs(), in)
-	if at.unsaved == nil {
-		return f.update(n, a, change)
+	if f.nodes.stateOf(n).unsaved == nil {
+		return f.commitAttrs(n, in)
 	}
-	f.nodes.locked(func() { n.state.unsaved = &a })
+	f.nodes.edit(n, func(e *edits) { e.note(in) })
 	if !resized {
 		return nil
 	}
@@ -55,27 +53,48 @@ func (f *fileSystem) setAttr(n *node, in *fuse.SetAttrIn) error {
 	return err
 }
 
-// changed returns what a request makes of a, and the same as a change that leaves all else alone.
-func changed(a attrs, in *fuse.SetAttrIn) (attrs, client.Metadata) {
-	m := client.Metadata{Attrs: map[string][]byte{}}
+// note adds all of a request but its size.
+func (e *edits) note(in *fuse.SetAttrIn) {
 	if mode, ok := in.GetMode(); ok {
-		a.mode, m.Mode = a.kind()|mode&permissions, new(mode&permissions)
+		e.mode = new(mode & permissions)
+		e.unprivileged = false
 	}
-	if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 && a.unprivileged() != a.mode {
-		a.mode = a.unprivileged()
-		m.Mode = new(a.mode & permissions)
+	if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
+		e.unprivileged = true
 	}
 	if mtime, ok := in.GetMTime(); ok {
-		a.mtime = api.Nanoseconds(mtime)
-		m.ModTime = time.Unix(0, a.mtime)
+		e.mtime = api.Nanoseconds(mtime)
 	}
-	if uid, ok := in.GetUID(); ok && uid != a.owner.Uid {
-		a.owner.Uid, m.Attrs[uidAttr] = uid, decimal(uid)
+	if uid, ok := in.GetUID(); ok {
+		e.uid = &uid
 	}
-	if gid, ok := in.GetGID(); ok && gid != a.owner.Gid {
-		a.owner.Gid, m.Attrs[gidAttr] = gid, decimal(gid)
+	if gid, ok := in.GetGID(); ok {
+		e.gid = &gid
 	}
-	return a, m
+}
+
+// commitAttrs is setAttr for a node that has nothing to save.
+func (f *fileSystem) commitAttrs(n *node, in *fuse.SetAttrIn) error {
+	e := f.nodes.stateOf(n).edits()
+	e.note(in)
+	if err := f.renewMode(n, e); err != nil && err != errUnlinked {
+		return err
+	}
+	saved := f.nodes.stateOf(n).saved
+	change := e.metadata(saved)
+	if _, ok := in.GetMTime(); !ok {
+		change.ModTime = time.Time{}
+	}
+	return f.update(n, e.over(saved), change)
+}
+
+// renewMode has a writer learn n's latest mode, if e is about to take the set-id bits off it. Only a whole mode can be sent.
+func (f *fileSystem) renewMode(n *node, e edits) error {
+	if !e.derivesMode(f.nodes.stateOf(n).saved) {
+		return nil
+	}
+	_, err := f.locate(n)
+	return err
 }
 
 func (f *fileSystem) update(n *node, a attrs, change client.Metadata) error {

@@ -92,6 +92,7 @@ func (f *fileSystem) successor(n *node) (sighting, error) {
 
 // saveUnderName saves n under its name, wherever its directory is now.
 func (f *fileSystem) saveUnderName(n *node) error {
+	f.learnLastAttrs(n)
 	pending := f.nodes.stateOf(n).pending()
 	if pending {
 		err := f.putWhole(n, func(_ *client.Tx, o *client.SaveOptions) error {
@@ -138,7 +139,7 @@ func (f *fileSystem) putWhole(n *node, guard func(*client.Tx, *client.SaveOption
 	n.ofPart = n.ofPart || n.onPart
 	var saved client.Saved
 	_, err := f.guarded(at.parent, func(tx *client.Tx, dir string) (version uint64, err error) {
-		o := client.SaveOptions{Replace: true, Force: true, Metadata: at.unsaved.metadata()}
+		o := client.SaveOptions{Replace: true, Force: true, Metadata: at.attrs().metadata()}
 		if err := guard(tx, &o); err != nil {
 			return 0, err
 		}
@@ -209,6 +210,9 @@ func (f *fileSystem) putEmpty(n *node) error {
 		at.changed = p.seen
 		at.saved = at.attrs()
 		at.saved.size = 0
+		if at.unsaved != nil {
+			at.unsaved = &edits{size: at.unsaved.size, mtime: at.unsaved.mtime} // The rest has been saved.
+		}
 	})
 	return nil
 }

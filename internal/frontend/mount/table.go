@@ -162,7 +162,7 @@ func (t *table) addPending(dir *node, name string, a attrs) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := t.add(dir, name, sighting{place: place{path: api.Join(dir.state.path, name)}, saved: a})
-	n.ino, n.lookups, n.state.unsaved = inodeNumber(n.state.path, -n.id), 1, &a
+	n.ino, n.lookups, n.state.unsaved = inodeNumber(n.state.path, -n.id), 1, &edits{mtime: a.mtime}
 	return n
 }
 

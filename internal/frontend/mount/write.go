@@ -432,19 +432,13 @@ func (f *fileSystem) modified(n *node) {
 	n.awaitRelease = 0
 	n.uses++
 	n.abandonClones()
-	f.nodes.locked(func() {
-		a := n.state.attrs()
-		a.size = uint64(n.writer.Size())
-		a.mtime = time.Now().UnixNano()
-		n.state.unsaved = &a
+	f.nodes.edit(n, func(e *edits) {
+		e.size = uint64(n.writer.Size())
+		e.mtime = time.Now().UnixNano()
 	})
 }
 
 // dropPrivileges takes the set-id bits off a program that has just been written to.
 func (f *fileSystem) dropPrivileges(n *node) {
-	f.nodes.locked(func() {
-		a := n.state.attrs()
-		a.mode = a.unprivileged()
-		n.state.unsaved = &a
-	})
+	f.nodes.edit(n, func(e *edits) { e.unprivileged = true })
 }

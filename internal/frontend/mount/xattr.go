@@ -133,21 +133,21 @@ func (f *fileSystem) changeXattr(n *node, name string, value *string, flags uint
 			return syscall.ENOSPC
 		}
 	}
-	if !at.pending() {
-		saved := at.saved
-		saved.xattrs = x
-		err := f.update(n, saved, client.Metadata{Attrs: map[string][]byte{xattrPrefix + name: stored}})
-		if api.CodeOf(err) == api.Code_INVALID {
-			return syscall.ENOSPC // The attributes of other clients take the room.
-		}
-		if err != nil {
-			return err
-		}
+	if at.pending() {
+		f.nodes.edit(n, func(e *edits) { e.xattrs = x })
+		return nil
 	}
-	if at.unsaved != nil {
-		unsaved := *at.unsaved
-		unsaved.xattrs = x
-		f.nodes.locked(func() { n.state.unsaved = &unsaved })
+	saved := at.saved
+	saved.xattrs = x
+	err := f.update(n, saved, client.Metadata{Attrs: map[string][]byte{xattrPrefix + name: stored}})
+	if api.CodeOf(err) == api.Code_INVALID {
+		return syscall.ENOSPC // The attributes of other clients take the room.
 	}
-	return nil
+	if err == nil && at.unsaved != nil {
+		f.nodes.edit(n, func(e *edits) {
+			e.xattrs = maps.Clone(e.xattrs)
+			delete(e.xattrs, name)
+		})
+	}
+	return err
 }
