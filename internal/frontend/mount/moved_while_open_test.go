@@ -45,3 +45,17 @@ func TestAFileThatIsMovedWhileItsFirstSaveIsInDoubtIsFinishedWhereItIs(t *testin
 	r.holds("/g", "result")
 	r.lacks("/f")
 }
+
+// Both programs are on one machine, where the second would see what the first has written and append after it.
+func TestAnAppendUnderAFilesNewNameFollowsItsMountsUnsavedWrites(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	file, _ := r.openMarked(m, "f", "saved,")
+	r.more(file, "unsaved,")
+	r.committed(r.other.Move(t.Context(), "/f", "/g", client.MoveOptions{}))
+	r.ok(r.open(m.at("g"), os.O_APPEND, "appended").Close())
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holds("/g", "saved,unsaved,appended")
+}
