@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // A job writes its log, somebody on another machine shuts others out of it, and somebody on the job's machine looks at it.
@@ -170,4 +171,23 @@ func TestAChangeOfModeIsTakenBackAfterASaveInDoubt(t *testing.T) {
 			r.hasMode(other.at("log"), 0o600)
 		})
 	}
+}
+
+func TestARewriteInDoubtDoesNotUndoAChangeOfModeThatWasMadeElsewhere(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	var deaf atomic.Bool
+	m, other := r.impatientMount(&deaf), r.mount(Config{})
+	r.replace("/other", "")
+	_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
+	r.ok(err)
+	file := r.open(m.at("log"), os.O_CREATE|os.O_TRUNC, "one")
+	deaf.Store(true)
+	r.fails(file.Sync(), syscall.ETIMEDOUT)
+	deaf.Store(false)
+	r.awaitMarked("/log", "one")
+	r.ok(os.Chmod(other.at("log"), 0o600))
+	r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(t.Context()); return err == nil })
+	r.ok(file.Close())
+	r.hasMode(other.at("log"), 0o600)
 }
