@@ -97,17 +97,14 @@ func TestARewriteWhoseFirstSaveTimedOutDoesNotTakeOverItsSuccessor(t *testing.T)
 			t.Parallel()
 			r := &rig{TB: t, cluster: r.cluster, other: r.other}
 			var deaf atomic.Bool
-			m, path := r.impatientMount(&deaf), api.Join(root, "f")
+			m, path := r.garbledMount(&deaf), api.Join(root, "f")
 			r.open(m.at(name), os.O_CREATE|os.O_EXCL, "") // That gives the mount its lease.
 			file := r.open(m.at(path), os.O_CREATE|os.O_TRUNC, "head")
 			appender := r.open(m.at(path), os.O_APPEND, "line")
 			deaf.Store(true)
-			_ = file.Sync() // It times out.
+			r.fails(file.Sync(), syscall.ETIMEDOUT)
 			deaf.Store(false)
-			if _, err := r.other.Stat(t.Context(), path); err != nil {
-				t.Skip("the connection broke before the save was sent:", err)
-			}
-			r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(t.Context()); return err == nil })
+			r.holdsUnfinished(path, "headline")
 			private := client.Metadata{Mode: new(uint32(0o600))}
 			r.committed(r.other.Put(t.Context(), path, []byte("secret"), client.PutOptions{Replace: true, Force: true, Metadata: private}))
 			if err := errors.Join(file.Close(), appender.Close()); errors.Is(err, syscall.ESTALE) {
