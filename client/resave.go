@@ -226,7 +226,8 @@ func (r resave) besideDoubts() (Saved, error) {
 		return Saved{}, unsettled
 	}
 	if err == nil {
-		return r.patch(r.client.Begin().IfUnchanged(r.path, info.Version))
+		own := r.path == string(r.record.Path) && info.PathAttached <= max(r.record.Seen, r.record.Since)
+		return r.patchCounting(r.client.Begin().IfUnchanged(r.path, info.Version), own && r.record.Marked && !r.record.Uncounted)
 	}
 	saved, err := r.create()
 	if errors.Is(err, ErrExists) {
@@ -299,7 +300,7 @@ func (r resave) outwaitClaim() {
 	}
 }
 
-// patch saves the changes to a new file, or to an empty one.
+// patch saves the changes to a new file.
 func (r resave) patch(before *Tx) (Saved, error) { return r.patchCounting(before, r.record.Marked) }
 
 // patchCounting is told whether the file may count the writer who kept the changes.

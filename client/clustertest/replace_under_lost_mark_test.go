@@ -156,3 +156,28 @@ func TestResaveTakesNoPlaceInAPartToWhichALiveMarkWasRedirected(t *testing.T) {
 	ok(t, second(s.admin.Resave(ctx, kept, "")))
 	wantUnfinished(t, s.admin, "/f", true)
 }
+
+// Only the Writer's token could settle the doubt, so the changes may go only to a new or empty file.
+func TestResaveBesideADoubtFinishesNoEmptyFileOfAnother(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	plain := dialAs(t, cluster, "plain", false)
+	var s saboteur
+	c := dialWith(t, cluster, s.use)
+	for _, path := range []string{"/part", "/own"} {
+		must(t)(c.Put(ctx, path, nil, client.PutOptions{}))
+	}
+	dead, _, err := plain.Mark(ctx, "/part", client.MarkOptions{})
+	ok(t, err)
+	dead.Abandon(ctx)
+	m, _, err := c.Mark(ctx, "/own", client.MarkOptions{})
+	ok(t, err)
+	w := openWriter(t, c, "/own")
+	ok(t, second(w.Append([]byte("line"))))
+	saveInDoubt(t, w, &s, true)
+	w.NoteProgress(false, m)
+	kept, err := w.Keep(t.TempDir(), "/own", client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+	ok(t, second(plain.Resave(ctx, kept, "/part")))
+	wantUnfinished(t, plain, "/part", true)
+}
