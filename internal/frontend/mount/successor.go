@@ -94,10 +94,7 @@ func (f *fileSystem) successor(n *node) (sighting, error) {
 func (f *fileSystem) saveUnderName(n *node) error {
 	pending := f.nodes.stateOf(n).pending()
 	if pending {
-		err := f.putWhole(n, func(_ *client.Tx, o *client.SaveOptions) error {
-			o.Exclusive = true
-			return nil
-		})
+		err := f.putWhole(n, exclusively)
 		if !errors.Is(err, client.ErrExists) {
 			return err
 		}
@@ -118,6 +115,11 @@ func (f *fileSystem) saveUnderName(n *node) error {
 		}
 	}
 	return errOverwritten
+}
+
+func exclusively(_ *client.Tx, o *client.SaveOptions) error {
+	o.Exclusive = true
+	return nil
 }
 
 // replaceSuccessor replaces only the file whose rights it has checked.
@@ -162,6 +164,13 @@ func (f *fileSystem) joinSuccessor(n *node) error {
 		return err
 	}
 	at := f.nodes.stateOf(n)
+	if at.pending() && s.saved.mode == 0 && !n.writer.Dirty() && n.writer.Size() > 0 {
+		// A save in doubt has made the file, which has gone since. An empty one must not pass for it.
+		if _, err := n.writer.Sync(); err != nil { // This only takes note of that save.
+			return err
+		}
+		return f.putWhole(n, exclusively)
+	}
 	if !at.pending() {
 		f.leaveReplaced(n)
 	}

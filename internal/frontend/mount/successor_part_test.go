@@ -116,3 +116,27 @@ func TestARewriteWhoseFirstSaveTimedOutDoesNotTakeOverItsSuccessor(t *testing.T)
 		})
 	}
 }
+
+func TestNoEmptyFileStandsInForOneThatWasMovedWhileItsFirstSaveWasInDoubt(t *testing.T) {
+	r := newQuietRig(t)
+	var deaf atomic.Bool
+	m := r.garbledMount(&deaf)
+	r.replace("/other", "")
+	_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
+	r.ok(err)
+	for name, content := range map[string]string{"small": "result", "large": noise(api.MaxInline + 1)} {
+		file := r.open(m.at(name), os.O_CREATE|os.O_APPEND, content)
+		r.committed(r.other.SetQuota(t.Context(), "/", client.Quota{Bytes: 1}))
+		r.fails(file.Sync(), syscall.EDQUOT) // That leaves nothing to upload.
+		r.committed(r.other.SetQuota(t.Context(), "/", client.Quota{}))
+		deaf.Store(true)
+		r.fails(file.Sync(), syscall.ETIMEDOUT)
+		deaf.Store(false)
+		r.committed(r.other.Move(t.Context(), "/"+name, "/moved-"+name, client.MoveOptions{}))
+		r.ok(file.Close())
+		r.awaitReleases(m)
+		if got, _, err := r.other.WithUnfinished().ReadFile(t.Context(), "/"+name); !client.Absent(err) {
+			r.same(name, got, err, content)
+		}
+	}
+}
