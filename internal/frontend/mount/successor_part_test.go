@@ -97,17 +97,14 @@ func TestARewriteWhoseFirstSaveTimedOutDoesNotTakeOverItsSuccessor(t *testing.T)
 			t.Parallel()
 			r := &rig{TB: t, cluster: r.cluster, other: r.other}
 			var deaf atomic.Bool
-			m, path := r.impatientMount(&deaf), api.Join(root, "f")
+			m, path := r.garbledMount(&deaf), api.Join(root, "f")
 			r.open(m.at(name), os.O_CREATE|os.O_EXCL, "") // That gives the mount its lease.
 			file := r.open(m.at(path), os.O_CREATE|os.O_TRUNC, "head")
 			appender := r.open(m.at(path), os.O_APPEND, "line")
 			deaf.Store(true)
-			_ = file.Sync() // It times out.
+			r.fails(file.Sync(), syscall.ETIMEDOUT)
 			deaf.Store(false)
-			if _, err := r.other.Stat(t.Context(), path); err != nil {
-				t.Skip("the connection broke before the save was sent:", err)
-			}
-			r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(t.Context()); return err == nil })
+			r.holdsUnfinished(path, "headline")
 			private := client.Metadata{Mode: new(uint32(0o600))}
 			r.committed(r.other.Put(t.Context(), path, []byte("secret"), client.PutOptions{Replace: true, Force: true, Metadata: private}))
 			if err := errors.Join(file.Close(), appender.Close()); errors.Is(err, syscall.ESTALE) {
@@ -117,5 +114,29 @@ func TestARewriteWhoseFirstSaveTimedOutDoesNotTakeOverItsSuccessor(t *testing.T)
 				t.Fatal("it has become", info, err)
 			}
 		})
+	}
+}
+
+func TestNoEmptyFileStandsInForOneThatWasMovedWhileItsFirstSaveWasInDoubt(t *testing.T) {
+	r := newQuietRig(t)
+	var deaf atomic.Bool
+	m := r.garbledMount(&deaf)
+	r.replace("/other", "")
+	_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
+	r.ok(err)
+	for name, content := range map[string]string{"small": "result", "large": noise(api.MaxInline + 1)} {
+		file := r.open(m.at(name), os.O_CREATE|os.O_APPEND, content)
+		r.committed(r.other.SetQuota(t.Context(), "/", client.Quota{Bytes: 1}))
+		r.fails(file.Sync(), syscall.EDQUOT) // That leaves nothing to upload.
+		r.committed(r.other.SetQuota(t.Context(), "/", client.Quota{}))
+		deaf.Store(true)
+		r.fails(file.Sync(), syscall.ETIMEDOUT)
+		deaf.Store(false)
+		r.committed(r.other.Move(t.Context(), "/"+name, "/moved-"+name, client.MoveOptions{}))
+		r.ok(file.Close())
+		r.awaitReleases(m)
+		if got, _, err := r.other.WithUnfinished().ReadFile(t.Context(), "/"+name); !client.Absent(err) {
+			r.same(name, got, err, content)
+		}
 	}
 }
