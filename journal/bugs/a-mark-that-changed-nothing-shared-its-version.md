@@ -5,8 +5,11 @@ The version of the mark then showed the other file. A guard with that version, o
 
 **Cause.** As in [the case of a new claim](a-resumed-mark-shared-its-version.md): a mark that left the count of writers as it was set no stamp, so the other write did not wait.
 
-**Fix.** Every mark stamps its file, unless that has been done in this commit.
+**Fix.** The committer notes the paths that a commit has marked. A write that would displace one of those waits for the next commit.
 
-**Test.** `commit.TestTheVersionOfAMarkThatChangesNothingShowsItsFile`.
+**Test.** `commit.TestTheVersionOfAMarkThatChangesNothingShowsItsFile` and `TestNoPlainWriteDisplacesAFileInTheVersionThatRepeatsItsMark`.
 
-**Cost.** A mark that is repeated, with no other change of its file, is one more update in the log.
+**What failed.** At first every mark stamped its file. But a mount repeats the mark of an open file that has no claim every 2 s, to get one. So a file that nobody wrote
+kept changing, and others' guards on it and on its directories failed: `mount.TestAQuietOpenFileWithNoClaimDoesNotKeepChanging`, `commit.TestAMarkThatChangesNothingFailsNoGuard`.
+
+**Cost.** A set of paths for each commit.

@@ -250,9 +250,8 @@ func (tx transaction) mark(op *api.Mark) error {
 		unclaimed++
 	case api.Mark_NOT_COUNTED:
 	}
-	// A mark stamps its file even if the count stays as it was, so that its version is exact.
-	exact := op.GetCount() == api.Mark_NOT_COUNTED || file.Changed == tx.commit.Number
-	if exact && live == wasLive && live+unclaimed == file.Writers() {
+	// A new claim stamps the file even if it takes a dead writer's place, so that its version is exact.
+	if live == wasLive && live+unclaimed == file.Writers() {
 		return nil
 	}
 	return tx.setWriters(op.GetPath(), live+unclaimed)

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"iter"
+	"path"
 	"slices"
 
 	"github.com/coppicefs/coppice/api"
@@ -16,7 +17,7 @@ import (
 // Invariant: a write's version shows what that write left. Only changes in place, such as appends, may follow one another in a commit.
 //
 // So before a write is applied, all its paths are looked at. It waits for the next commit if one that it changes, or a directory above
-// that, was attached or vacated in this commit, or if something that it moves, replaces or removes has changed in this commit.
+// that, was attached or vacated in this commit, or if something that it moves, replaces or removes has changed or been marked in this commit.
 // A transaction that names or pins its own version needs all of that version to be exact, so it closes its commit. A commit is filled thus:
 //
 //	writes that have waited, oldest first ─▶ new writes ─▶ one that closes the commit
@@ -73,17 +74,32 @@ func targetsOf(op *api.Op) iter.Seq[target] {
 func (b *batch) obstacle(e *namespace.Editor, p *pending) string {
 	for _, op := range p.GetWrite().GetOps() {
 		for t := range targetsOf(op) {
-			if e.Disturbs(t.path, t.displaces) {
+			if b.disturbs(e, t) {
 				return t.path
 			}
 		}
 		if restore := op.GetRestoreTrash(); restore != nil && restore.GetTo() == "" {
-			if t := b.formerPlace(restore.GetId()); t.path != "" && e.Disturbs(t.path, t.displaces) {
+			if t := b.formerPlace(restore.GetId()); t.path != "" && b.disturbs(e, t) {
 				return t.path
 			}
 		}
 	}
 	return ""
+}
+
+func (b *batch) disturbs(e *namespace.Editor, t target) bool {
+	return e.Disturbs(t.path, t.displaces) || t.displaces && b.marked[t.path]
+}
+
+// noteMarks is for a write that has been applied. A mark that changes nothing leaves no stamp, but its writer knows the file by its version too.
+func (b *batch) noteMarks(p *pending) {
+	for _, op := range p.GetWrite().GetOps() {
+		if mark := op.GetMark(); mark != nil && !mark.GetFinish() {
+			for at := mark.GetPath(); !b.marked[at]; at = path.Dir(at) {
+				b.marked[at] = true
+			}
+		}
+	}
 }
 
 // formerPlace returns where an item of the trash was. If that cannot be read now, it could be anywhere.

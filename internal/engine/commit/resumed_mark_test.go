@@ -1,7 +1,9 @@
 package commit_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -47,6 +49,51 @@ func TestTheVersionOfAMarkThatChangesNothingShowsItsFile(t *testing.T) {
 			wantCode(t, displaced, api.Code_OK)
 			if version := marked.Outcome().GetVersion(); displaced.Outcome().GetVersion() <= version {
 				t.Errorf("version %d of the mark {%v} shows another's file", version, idle)
+			}
+		})
+	}
+}
+
+// A mount repeats the mark of an open file that has no claim every few seconds.
+func TestAMarkThatChangesNothingFailsNoGuard(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("put /out mine")
+		seen := n.DoOps(mark(&api.Mark{Path: "/out", Count: api.Mark_UNCLAIMED}))
+		n.DoOps(mark(&api.Mark{Path: "/out", Count: api.Mark_UNCLAIMED, Again: true}))
+		if changed := n.Latest().Root.Changed; changed != seen {
+			t.Errorf("the tree changed in version %d, after %d", changed, seen)
+		}
+	})
+}
+
+// The marks wait for the commit that makes their files, and so come first in the next. The other writes are enough to be applied side by side.
+func TestNoPlainWriteDisplacesAFileInTheVersionThatRepeatsItsMark(t *testing.T) {
+	for _, text := range []string{"mv %s/out %[1]s/aside", "mv %s %[1]s-aside", "put %s/out theirs -replace", "rm %s/out", "rm -r -force %s", "cp /empty %s -replace -force"} {
+		simulate(t, func(t *testing.T, c *Cluster) {
+			n := c.Lead("a", commit.Options{Cadence: time.Second})
+			n.Do("mkdir /empty")
+			const files = 200
+			var made, marked, displaced [files]*Call
+			for i := range files {
+				w := Write("mkdir /d%d; put /d%[1]d/out mine", i)
+				w.Ops = append(w.Ops, mark(&api.Mark{Path: fmt.Sprint("/d", i, "/out"), Count: api.Mark_UNCLAIMED}))
+				made[i] = n.Send(w)
+			}
+			for i := range files {
+				marked[i] = n.Send(WriteOf(mark(&api.Mark{Path: fmt.Sprint("/d", i, "/out"), Count: api.Mark_UNCLAIMED, Again: true})))
+			}
+			wantCode(t, made[files-1], api.Code_OK)
+			for i := range files {
+				displaced[i] = n.Send(Write(text, fmt.Sprint("/d", i)))
+			}
+			for i := range files {
+				wantCode(t, marked[i], api.Code_OK)
+				wantCode(t, displaced[i], api.Code_OK)
+				if version := marked[i].Outcome().GetVersion(); displaced[i].Outcome().GetVersion() <= version {
+					t.Errorf("%q: version %d of the mark does not show its file", text, version)
+					break
+				}
 			}
 		})
 	}
