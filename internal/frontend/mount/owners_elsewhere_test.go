@@ -191,3 +191,57 @@ func TestARewriteInDoubtDoesNotUndoAChangeOfModeThatWasMadeElsewhere(t *testing.
 	r.ok(file.Close())
 	r.hasMode(other.at("log"), 0o600)
 }
+
+// The writer's own commit comes between its open and the other's chmod.
+func TestARewriteOfAnEmptyFileKeepsAModeThatWasSetAfterItsOwnChange(t *testing.T) {
+	r := newQuietRig(t)
+	m, other := r.mount(Config{}), r.mount(Config{})
+	r.write(m.at("log"), "")
+	r.awaitReleases(m)
+	file := r.open(m.at("log"), os.O_TRUNC, "one")
+	r.ok(unix.Fsetxattr(int(file.Fd()), "user.sample", []byte("7"), 0))
+	r.ok(os.Chmod(other.at("log"), 0o600))
+	r.ok(file.Close())
+	r.shows(other.at("log"), "one")
+	r.hasMode(other.at("log"), 0o600)
+}
+
+func TestANewFileThatJoinsAnotherChangesItsOwnerAndModeOnlyWithTheRight(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it takes root")
+	}
+	for name, c := range map[string]struct {
+		owner, group int
+		wantGroup    uint32
+		wantMode     os.FileMode
+	}{"another's": {1002, 7, 7, 0o666}, "its own": {1001, 7, 1001, 0o600}} {
+		t.Run(name, func(t *testing.T) {
+			r := newQuietRig(t)
+			m, other := r.mount(Config{AllowOther: true}), r.mount(Config{})
+			r.ok(os.Chmod(m.dir, 0o777))
+			file := r.openAs(1001, m.dir, "log", os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+			r.more(file, "two")
+			r.ok(file.Chown(1001, 1001))
+			r.ok(file.Chmod(0o600))
+			r.write(other.at("log"), "one")
+			r.ok(os.Chown(other.at("log"), c.owner, c.group))
+			r.ok(os.Chmod(other.at("log"), 0o666))
+			r.ok(file.Close())
+			r.shows(other.at("log"), "onetwo")
+			r.hasOwner(other.at("log"), uint32(c.owner), c.wantGroup)
+			r.hasMode(other.at("log"), c.wantMode)
+		})
+	}
+}
+
+func TestANewFileJoinsAnotherThatHasNoRoomForItsExtendedAttributes(t *testing.T) {
+	r := newQuietRig(t)
+	m, other := r.mount(Config{}), r.mount(Config{})
+	large := make([]byte, maxXattrs*2/3)
+	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "two")
+	r.ok(unix.Fsetxattr(int(file.Fd()), "user.mine", large, 0))
+	r.write(other.at("log"), "one")
+	r.ok(unix.Setxattr(other.at("log"), "user.theirs", large, 0))
+	r.ok(file.Close())
+	r.shows(other.at("log"), "onetwo")
+}

@@ -126,13 +126,19 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 	}
 	var o client.SaveOptions
 	var saved client.Saved
+	first := true
 	_, err := f.guarded(n, func(tx *client.Tx, path string) (version uint64, err error) {
 		o = f.saveOptions(n) // An attempt that fails may bring news of the attributes.
-		if at := f.nodes.stateOf(n); o.Replace && at.saved.size == 0 && at.body == at.place {
+		switch at := f.nodes.stateOf(n); {
+		case !o.Replace || at.saved.size > 0:
+		case at.body == at.place:
 			tx.IfUnchanged(at.path, at.seen)
 			o.Trash = false // The trash is spared an empty file.
 			o.SkipTrash = true
+		case first: // The new entry must not undo a chmod. Later attempts do not insist, or a busy writer would starve them.
+			tx.IfUnchanged(at.path, at.seen)
 		}
+		first = false
 		saved, err = n.writer.SaveTo(f.withMark(tx, n, path, false), path, o)
 		return saved.Version, err
 	})

@@ -172,6 +172,7 @@ func (f *fileSystem) joinSuccessor(n *node) error {
 	if s.saved.mode == 0 {
 		err = f.putEmpty(n)
 	} else {
+		f.fitEdits(n, s)
 		f.catchUp(n, s)
 		n.ours = false
 	}
@@ -183,6 +184,23 @@ func (f *fileSystem) joinSuccessor(n *node) error {
 		n.link(at.parent, at.name)
 	})
 	return f.saveOwnEntry(n)
+}
+
+// fitEdits gives up the edits of n that its successor cannot take. They are no reason to leave the bytes unsaved.
+func (f *fileSystem) fitEdits(n *node, s sighting) {
+	at := f.nodes.stateOf(n)
+	if f.AllowOther && !at.speaksFor(s.saved.owner.Uid) {
+		f.nodes.edit(n, func(e *edits) { e.mode, e.uid, e.gid = nil, nil, nil })
+	}
+	if e := at.edits(); len(e.xattrs) > 0 && e.over(s.saved).xattrs.storedSize() > maxXattrs {
+		f.Logger.Warn("a new file has joined another that has no room for its extended attributes", "path", s.path)
+		f.nodes.edit(n, func(e *edits) { e.xattrs = nil })
+	}
+}
+
+// speaksFor reports whether whoever may change this file's mode and owner may also change those of a file that belongs to uid.
+func (s state) speaksFor(uid uint32) bool {
+	return s.saved.owner.Uid == 0 || s.saved.owner.Uid == uid || s.attrs().owner.Uid == uid
 }
 
 // putEmpty makes n stand for a new, empty file under its name, beneath its unsaved writes. The file is marked.
