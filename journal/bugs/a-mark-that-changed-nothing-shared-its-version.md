@@ -11,5 +11,6 @@ The version of the mark then showed the other file. A guard with that version, o
 
 **What failed.** At first every mark stamped its file. But a mount repeats the mark of an open file that has no claim every 2 s, to get one. So a file that nobody wrote
 kept changing, and others' guards on it and on its directories failed: `mount.TestAQuietOpenFileWithNoClaimDoesNotKeepChanging`, `commit.TestAMarkThatChangesNothingFailsNoGuard`.
+Then every ancestor of a marked path was noted, which no meter counted, and which costs the square of the path's length. Now only the top 32 levels are: `commit.TestNotingADeepMarkCostsNoMoreThanAShallowOne`.
 
-**Cost.** A set of paths for each commit.
+**Cost.** A set of paths for each commit. Below 32 levels, a write may wait a commit for a mark that it would not have disturbed.

@@ -88,14 +88,32 @@ func (b *batch) obstacle(e *namespace.Editor, p *pending) string {
 }
 
 func (b *batch) disturbs(e *namespace.Editor, t target) bool {
-	return e.Disturbs(t.path, t.displaces) || t.displaces && b.marked[t.path]
+	return e.Disturbs(t.path, t.displaces) || t.displaces && b.mayHaveMarked(t.path)
+}
+
+// mayHaveMarked reports whether this commit may have marked a file at or beneath a path.
+func (b *batch) mayHaveMarked(path string) bool { return b.marked[topOf(path)] }
+
+// topOf cuts a deep path short. To note each of its ancestors would cost the square of its length, and a needless wait does no harm.
+func topOf(path string) string {
+	const levels = 32
+	slashes := 0
+	for i := range len(path) {
+		if path[i] == '/' {
+			slashes++
+		}
+		if slashes > levels {
+			return path[:i]
+		}
+	}
+	return path
 }
 
 // noteMarks is for a write that has been applied. A mark that changes nothing leaves no stamp, but its writer knows the file by its version too.
 func (b *batch) noteMarks(p *pending) {
 	for _, op := range p.GetWrite().GetOps() {
 		if mark := op.GetMark(); mark != nil && !mark.GetFinish() {
-			for at := mark.GetPath(); !b.marked[at]; at = path.Dir(at) {
+			for at := topOf(mark.GetPath()); !b.marked[at]; at = path.Dir(at) {
 				b.marked[at] = true
 			}
 		}
