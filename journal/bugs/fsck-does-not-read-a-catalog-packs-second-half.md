@@ -2,8 +2,8 @@
 
 Open. No data is lost, and no read fails.
 
-**How it showed.** The scenario `damage`, seed 8202, flipped byte 254 of a pack of the catalog of 425 bytes, and then byte 316 of its spare. Each time `fsck --data` exited 0.
-The scenario excuses that for a pack if no read fails, so it passed. But P69 says that `fsck` finds all damage.
+**How it showed.** With real servers, a bit was flipped at eight places in turn, in each copy of two live packs of the catalog. `fsck --data` exited 10 for all 16 in a first half, and 0 for all 16 in a second.
+P69 says that it finds all damage. The scenario `damage` does not show this: it excuses a pack if no read fails, and its restarts replace the catalog's pack that it spoils.
 
 **Cause.** Such a pack has all its blocks twice. `fsck.catalogBlock` reads a block from the first half of each copy, and from the second only if that fails.
 
