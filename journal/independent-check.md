@@ -289,3 +289,31 @@ As controls, the new scenarios ran twice with seed 8104, against a copy with fou
 Not seen to fail: the new scenarios' checks for two holders, for what `status` shows another token, for wrong bytes in a restore, and for an import's totals and earlier writes.
 Still not checked: a fatal signal in a wait for a lock, the bytes of files that were imported under faults, a commit of an unknown format, greed at `coppice-s3` or with the default limits,
 a full disk that is not a tmpfs, and a cut of a machine's power.
+
+### After spares
+
+Somebody who wrote none of the code ran all 50 scenarios on 1952e8b, once each, six at a time and for a while twelve, at a load average of 30 to 75. No check was changed. The race detector was not used.
+
+| harness | seed | scenarios | operations | faults | result |
+|---|---|---|---|---|---|
+| extended | 8202 | the 37 that are not standard | 1,728,947 | 184 | No promise was reported broken. **A hole** in `thin-link`, which is [a bug](bugs/a-thin-link-is-not-always-seen-to-be-thin.md). A hole leaves no directory. |
+| extended | 8202 | the 13 standard ones | 1,199,956 | 91 | passed |
+
+Two scenarios passed with less of a fault than they mean to have, and are as they were.
+
+- **`imports` no longer cuts an import off.** The command now first waits 30 s for `--settle`, and the fault comes after 10 s. No import exited 8, and the killed ones had written nothing. It needs `--settle 0`.
+- **`damage` spoils no live pack of the catalog, and no commit.** It lists the keys once, and its restarts replace that pack. `fsck` exited 0 for all four such flips. So it tries no spare.
+
+These runs looked into the three. Their changes to the harness and the system were not kept.
+
+| what | seed | result |
+|---|---|---|
+| `imports`, with `--settle 0` | 8202 | passed: 13,115 operations and 11 faults. Four imports exited 8 and two were killed, each part of the way. |
+| A bit is flipped in each half of each copy of the catalog's packs | 8203 | `fsck` finds it in the first half of a live pack, and never in the second, which is [a bug](bugs/fsck-does-not-read-a-catalog-packs-second-half.md). |
+| `thin-link`, counting the spares | 8211 to 8216 | **All six under 70%** of the link's rate: 58 to 66%. |
+| the same at that time, on 2814bee | 8211 to 8216 | 94 to 98% |
+| the same, tracing the link's score | 8217 | 73% |
+| the same, with the link always taken for thin | 8218, 8219 | 89% twice |
+
+Earlier, a reviewer ran `one-link` with seed 7732, on a branch without the fix for [a replaced file that stays unfinished in the trash](bugs/a-replaced-file-stays-unfinished-in-the-trash.md).
+It broke P47 once, with that bug's message. Its evidence was not kept.
