@@ -299,9 +299,9 @@ Somebody who wrote none of the code ran all 50 scenarios on 1952e8b, once each, 
 | extended | 8202 | the 37 that are not standard | 1,728,947 | 184 | No promise was reported broken. **A hole** in `thin-link`, which is [a bug](bugs/a-thin-link-is-not-always-seen-to-be-thin.md). A hole leaves no directory. |
 | extended | 8202 | the 13 standard ones | 1,199,956 | 91 | passed |
 
-Two scenarios passed with less of a fault than they mean to have, and are as they were.
+Two scenarios passed with less of a fault than they mean to have.
 
-- **`imports` no longer cuts an import off.** The command now first waits 30 s for `--settle`, and the fault comes after 10 s. No import exited 8, and the killed ones had written nothing. It needs `--settle 0`.
+- **`imports` no longer cuts an import off.** The command now first waits 30 s for `--settle`, and the fault comes after 10 s. No import exited 8, and the killed ones had written nothing. It has since been given `--settle 0`.
 - **`damage` spoils no live pack of the catalog, and no commit.** It lists the keys once, and its restarts replace that pack. `fsck` exited 0 for all four such flips. So it tries no spare.
 
 These runs looked into the three. Their changes to the harness and the system were not kept.

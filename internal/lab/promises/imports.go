@@ -57,7 +57,7 @@ func imports(r *run) {
 	var dirs []string
 	for round, what := range slices.Sorted(maps.Keys(cuts)) {
 		dir := fmt.Sprint("/imports/", round)
-		args := []string{"import", "s3://archive/" + project + "/run0*", dir}
+		args := []string{"import", "--settle", "0", "s3://archive/" + project + "/run0*", dir}
 		files := func() uint64 {
 			usage, err := c.Usage(r.ctx, dir)
 			if errors.Is(err, client.ErrNotFound) {
