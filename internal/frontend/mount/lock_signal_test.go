@@ -106,6 +106,25 @@ func TestASignalDoesNotKeepAProgramFromALockThatIsFree(t *testing.T) {
 	}
 }
 
+// The release may have a long save to make first, or be in an outage.
+func TestASignalEndsAWaitForALockThatALastCloseIsReleasing(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{timing: timing{mark: time.Hour, release: time.Hour, save: time.Hour, signal: time.Hour}})
+	r.replace("/lock", "")
+	r.openToRead(m.at("lock"))
+	const handle = math.MaxUint64
+	if status := m.waitFor("lock", fuse.LkIn{Fh: handle, LkFlags: fuse.LK_FLOCK}, func(*node) {}); !status.Ok() {
+		t.Fatal(status)
+	}
+	defer m.fs.locks.endClose(m.fs.locks.beginClose(handle)[0])
+	status := make(chan fuse.Status, 1)
+	go func() { status <- m.waitFor("lock", fuse.LkIn{LkFlags: fuse.LK_FLOCK}, func(*node) {}) }()
+	r.await("the wait has ended", func() bool { return len(status) > 0 })
+	if got := <-status; got != fuse.EINTR {
+		t.Errorf("the wait ended with %v", got)
+	}
+}
+
 func TestASignalEndsAChangeOfAFlocksModeInAnOutage(t *testing.T) {
 	known.Bug(t)
 	r := newRig(t)

@@ -37,7 +37,7 @@ var errUnconfirmed = fmt.Errorf("the lock will be released, but it may have been
 
 // SetLk takes or releases a lock, and never waits for another owner.
 func (f *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	return f.lockStatus(f.setLock(f.ctx, in, false))
+	return f.lockStatus(f.setLock(f.ctx, nil, in))
 }
 
 // SetLkw is the one request that any signal interrupts. It first asks without waiting, and a signal leaves that time to end.
@@ -56,10 +56,7 @@ func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Statu
 		case <-trying.Done():
 		}
 	}()
-	err := f.setLock(trying, in, false)
-	if errors.Is(err, client.ErrBusy) {
-		err = f.setLock(waiting, in, true)
-	}
+	err := f.setLock(trying, waiting, in)
 	if errors.Is(err, context.Canceled) {
 		return fuse.EINTR
 	}
@@ -139,7 +136,8 @@ func (f *fileSystem) withWriters(ctx context.Context, n *node) ([]*node, error) 
 	return append(same, n), err
 }
 
-func (f *fileSystem) setLock(ctx context.Context, in *fuse.LkIn, wait bool) error {
+// setLock waits for an owner that is in the way for as long as waiting lasts, unless that is nil.
+func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error {
 	n := f.nodes.get(in.NodeId)
 	if in.Lk.Typ == syscall.F_UNLCK {
 		ctx = f.ctx // No program expects a signal to stop a release.
@@ -161,10 +159,13 @@ func (f *fileSystem) setLock(ctx context.Context, in *fuse.LkIn, wait bool) erro
 		}
 		held = nil
 	}
-	want.Wait = wait
 	for {
 		closes := f.locks.closesDone(o)
 		err := f.lock(ctx, in, o, want, len(held) > 0)
+		if errors.Is(err, client.ErrBusy) && waiting != nil {
+			want.Wait = true
+			return f.lock(waiting, in, o, want, len(held) > 0)
+		}
 		// The kernel does not wait for the release at a last close, so the process that closed may have started this one.
 		if !errors.Is(err, client.ErrBusy) || !f.locks.awaitCloses(o, closes) {
 			return err

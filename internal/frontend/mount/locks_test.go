@@ -213,9 +213,9 @@ func TestALateReleaseLeavesTheNextOwnerItsLock(t *testing.T) {
 		lk := fuse.FileLock{End: math.MaxInt64, Typ: unix.F_RDLCK}
 		return &fuse.LkIn{InHeader: fuse.InHeader{NodeId: n.id}, Fh: handle, Owner: 1, LkFlags: fuse.LK_FLOCK, Lk: lk}
 	}
-	r.ok(m.fs.setLock(t.Context(), request(1000), false))
+	r.ok(m.fs.setLock(t.Context(), nil, request(1000)))
 	closing := m.fs.locks.beginClose(1000)[0]
-	r.ok(m.fs.setLock(t.Context(), request(2000), false))
+	r.ok(m.fs.setLock(t.Context(), nil, request(2000)))
 	r.ok(m.fs.unlock(n, closing, client.LockOptions{}))
 	m.fs.locks.endClose(closing)
 	r.fails(r.other.NewLock(client.Flock).Acquire(t.Context(), "/f", client.LockOptions{}), client.ErrBusy)
