@@ -14,4 +14,8 @@ So the history has to last some 10 s, and as long as any outage of the mount. On
 
 **Test.** `mount.TestARemovedFileIsSavedToTheTrashThoughItsLastSaveHasLeftTheHistory` and `TestAnUnmarkedFileFollowsAMoveThatHasLeftTheHistory` are expected to fail.
 
+**A replaced file** with nothing left to save is [made whole in the trash](a-replaced-file-stays-unfinished-in-the-trash.md) from such a version too. Its close failed if that had gone, though the trash had every byte.
+It now succeeds, and the mount logs a warning (`TestTheCloseOfAReplacedFileSucceedsThoughItsLastSaveHasLeftTheHistory`).
+The item stays unfinished, so `TestAReplacedFileIsWholeInTheTrashThoughItsLastSaveHasLeftTheHistory` is expected to fail.
+
 **A read, too,** could fail as expired. That is [mended](a-read-expired-before-its-pin.md), by means that do not help here: in both tests the path no longer leads to the file.

@@ -298,10 +298,18 @@ func (f *fileSystem) finishReplaced(n *node) error {
 	if api.CodeOf(err).Transient() {
 		return err
 	}
-	// If this mount replaced it, the new file has the mark.
+	f.releaseSuccessor(n)
+	if errors.Is(err, client.ErrExpired) || client.Absent(err) { // No version has it any more, but the trash has every byte.
+		f.Logger.Warn("a file was saved and then replaced, and stays unfinished in the trash", "path", at.path, "error", err)
+		return nil
+	}
+	return err
+}
+
+// releaseSuccessor ends the mark of a file that has been replaced. If this mount replaced it, the new file has that mark.
+func (f *fileSystem) releaseSuccessor(n *node) {
 	_, _ = f.markOf(n).Finish(f.ctx, nil) // If that fails, the new file may stay unfinished.
 	f.markOf(n).Forget()
-	return err
 }
 
 // aloneUnfinished reports whether n shows saved bytes, of a version in which no other writer had left its file unfinished.

@@ -33,3 +33,29 @@ func TestAnUnmarkedFileFollowsAMoveThatHasLeftTheHistory(t *testing.T) {
 	r.ok(file.Close())
 	r.comesToHold("/moved", "new")
 }
+
+// closeReplacedLongAgo closes a file that was replaced with all its bytes saved, in a version that the history no longer has.
+func (r *rig) closeReplacedLongAgo() {
+	r.Helper()
+	m := r.mount(Config{})
+	file, n := r.openMarked(m, "f", "all of it")
+	r.unseenBy(n, func() {
+		r.committed(r.other.Put(r.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+		m.fs.nodes.locked(func() { n.end(errOverwritten) }) // A look finds that, but the host may stall for longer than this history.
+	})
+	r.ok(file.Close())
+	r.awaitReleases(m)
+}
+
+func TestTheCloseOfAReplacedFileSucceedsThoughItsLastSaveHasLeftTheHistory(t *testing.T) {
+	r := newForgetfulRig(t)
+	r.closeReplacedLongAgo()
+	r.comesToHold("/f", "another")
+}
+
+func TestAReplacedFileIsWholeInTheTrashThoughItsLastSaveHasLeftTheHistory(t *testing.T) {
+	known.Bug(t)
+	r := newForgetfulRig(t)
+	r.closeReplacedLongAgo()
+	r.trashedBeside("/f", "all of it")
+}
