@@ -148,6 +148,9 @@ func (w *Writer) setDoubts(left []*doubt) {
 	_ = w.kept.noteDoubts(left) // A doubt that stays in the record only makes Resave more careful.
 }
 
+// Settle finds out what became of saves with appends that ended in ErrUnknown, as the next save would.
+func (w *Writer) Settle() error { return w.resolveNewDoubts() }
+
 // resolveDoubts finds out what became of the saves that ended in ErrUnknown. If it succeeds, those that are left are unsettled.
 func (w *Writer) resolveDoubts() error {
 	var left []*doubt

@@ -261,6 +261,13 @@ func (m *Mark) Counted(ctx context.Context, version uint64) (bool, error) {
 	return m.Set() && m.since <= version, nil
 }
 
+// LastSet returns where and in which version the mark is last known to have been set. That is 0 if it never was.
+// It waits to learn what became of a change in doubt.
+func (m *Mark) LastSet(ctx context.Context) (path string, version uint64, err error) {
+	err = m.settle(ctx)
+	return m.last.path, m.last.version, err
+}
+
 // Lost reports whether the client knows that the mark has ended with its lease.
 func (m *Mark) Lost() (lost bool) {
 	m.client.claims.locked(func() { lost = m.lease != nil && m.lease.ended })

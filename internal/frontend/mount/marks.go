@@ -25,7 +25,7 @@ import (
 //
 // Invariants:
 //   - Every save gets its transaction from withMark.
-//   - A mark is finished only when all that was written has been saved. Otherwise it is abandoned.
+//   - A mark is finished only when all that was written has been saved, or its file has been replaced by another's. Otherwise it is abandoned.
 //   - A new file that is closed before its first timer costs nothing more than its save.
 
 // timing is when the mount attends to a file that is open.
@@ -66,9 +66,11 @@ type announcement struct {
 	onPart bool
 	// stranger means that it has come to stand for a file which replaced it, and has not been saved there. Its mark may still be that of the former.
 	stranger bool
-	dead     uint64       // This many other writers had died at it when it was opened, or last caught up.
-	mark     *client.Mark // Use markOf.
-	clones   []openClone
+	// astray means that a commit which would have given it a new entry has ended in doubt since its last save. Its mark may be there.
+	astray bool
+	dead   uint64       // This many other writers had died at it when it was opened, or last caught up.
+	mark   *client.Mark // Use markOf.
+	clones []openClone
 	// unclosed has the handles for writing that have had no flush, and so are certainly still open.
 	unclosed map[uint64]bool
 	older    census // It was taken at the first open.
@@ -218,6 +220,9 @@ func (f *fileSystem) attend(n *node) {
 
 // saveInBackground leaves a file alone that has been put in n's place, or two writers would take the name from each other for ever.
 func (f *fileSystem) saveInBackground(n *node) error {
+	if err := f.adoptLateEntry(n); err != nil {
+		return err
+	}
 	if f.removed(n) {
 		return errRemoved
 	}
@@ -351,7 +356,11 @@ func (f *fileSystem) endAnnouncement(n *node) {
 	if n.timer == nil {
 		return
 	}
-	if f.nodes.stateOf(n).unsaved == nil {
+	at := f.nodes.stateOf(n)
+	if at.unsaved != nil && at.gone == errOverwritten && !n.astray {
+		f.releaseSuccessor(n)
+	}
+	if at.unsaved == nil {
 		err := f.finish(n)
 		if api.CodeOf(err).Transient() || errors.Is(err, client.ErrFenced) {
 			n.timer.Reset(f.timing.save)

@@ -73,6 +73,9 @@ func (f *fileSystem) saveToTrash(n *node) error {
 
 // trySave is save for a caller who will try again, or whose request fails with no effect.
 func (f *fileSystem) trySave(n *node) error {
+	if err := f.adoptLateEntry(n); err != nil {
+		return err
+	}
 	at := f.nodes.stateOf(n)
 	switch {
 	case at.unsaved == nil:
@@ -121,6 +124,7 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 		return saved.Version, err
 	})
 	if err != nil {
+		n.astray = n.astray || o.Replace && api.CodeOf(err).Transient()
 		return err
 	}
 	f.recordSave(n, saved, o.Replace)
@@ -132,6 +136,7 @@ func (f *fileSystem) recordSave(n *node, saved client.Saved, newEntry bool) {
 	n.dropStored()
 	n.replaces = false
 	n.stranger = false
+	n.astray = false
 	n.unkept = nil
 	n.extended.Store(false)
 	f.nodes.locked(func() {

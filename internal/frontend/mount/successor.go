@@ -147,6 +147,7 @@ func (f *fileSystem) putWhole(n *node, guard func(*client.Tx, *client.SaveOption
 		return saved.Version, err
 	})
 	if err != nil {
+		n.astray = n.astray || api.CodeOf(err).Transient()
 		return err
 	}
 	f.recordSave(n, saved, true)
@@ -188,13 +189,44 @@ func (f *fileSystem) putEmpty(n *node) error {
 		tx.Put(path, nil, client.PutOptions{Metadata: at.attrs().metadata()}).Mark(f.markOf(n), path, false)
 	})
 	if err != nil {
+		n.astray = n.astray || api.CodeOf(err).Transient()
 		return err
 	}
-	p := dir.child(at.name)
+	empty := at.attrs()
+	empty.size = 0
+	n.replaces = false
+	f.standFor(n, dir.child(at.name), empty)
+	return nil
+}
+
+// adoptLateEntry makes n stand for the entry that a commit in doubt has made for it, if one has. That commit set its mark too.
+func (f *fileSystem) adoptLateEntry(n *node) error {
+	at := f.nodes.stateOf(n)
+	if !n.astray || n.writer == nil || at.unsaved == nil || at.gone != nil && at.gone != errOverwritten {
+		return nil
+	}
+	if err := n.writer.Settle(); err != nil {
+		return err
+	}
+	path, version, err := f.markOf(n).LastSet(f.ctx)
+	if err != nil || version <= at.seen {
+		return err
+	}
+	info, err := f.Client.At(version).Stat(f.ctx, path)
+	if api.CodeOf(err).Transient() {
+		return err
+	}
+	if info.GetAttached() == version { // If that version cannot tell, n is saved under its name once more.
+		f.standFor(n, place{path, version}, attrsOf(info.Entry, f.owner))
+	}
+	return nil
+}
+
+// standFor makes n stand for an entry that was made for it at p, beneath its unsaved writes.
+func (f *fileSystem) standFor(n *node, p place, saved attrs) {
 	n.dropStored()
 	n.ours = true
-	n.replaces = false
-	n.writer.Rebase(p.path, p.seen, 0)
+	n.writer.Rebase(p.path, p.seen, int64(saved.size))
 	f.nodes.locked(func() {
 		at := &n.state
 		at.body = p
@@ -203,8 +235,9 @@ func (f *fileSystem) putEmpty(n *node) error {
 		}
 		at.attached = p.seen
 		at.changed = p.seen
-		at.saved = at.attrs()
-		at.saved.size = 0
+		at.saved = saved
+		if at.gone == errOverwritten {
+			at.gone = nil
+		}
 	})
-	return nil
 }
