@@ -50,6 +50,19 @@ func (r *rig) garbledMount(deaf *atomic.Bool) mounted {
 }
 
 func TestResaveKnowsTheEmptyFileThatAMountMadeWhileASaveWasInDoubt(t *testing.T) {
+	t.Run("by the timer", func(t *testing.T) { resaveOntoOwnEmptyFile(t, mounted.attend) })
+	// The timer first settles the doubt, but it goes on if the servers have forgotten.
+	t.Run("with the doubt unsettled", func(t *testing.T) {
+		resaveOntoOwnEmptyFile(t, func(m mounted) {
+			n := m.fs.nodes.beingWritten()[0]
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			_ = m.fs.markAhead(n) // It is called until the file is there.
+		})
+	})
+}
+
+func resaveOntoOwnEmptyFile(t *testing.T, makeFile func(mounted)) {
 	r := newRig(t)
 	var deaf atomic.Bool
 	m := r.garbledMount(&deaf)
@@ -66,7 +79,7 @@ func TestResaveKnowsTheEmptyFileThatAMountMadeWhileASaveWasInDoubt(t *testing.T)
 	r.fails(err, syscall.ETIMEDOUT)
 	deaf.Store(false)
 	r.await("the timer has made the file", func() bool {
-		m.attend()
+		makeFile(m)
 		_, err := r.other.Stat(t.Context(), "/run/log")
 		return err == nil
 	})
