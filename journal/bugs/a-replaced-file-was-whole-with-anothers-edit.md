@@ -8,8 +8,10 @@ The first mount's close then added it to the trash as a whole item, with the unf
 **Fix.** The item is a copy of the file in one version, and that version counts the file's writers. An entry now tells the count, as `writers`.
 The item is made only if the mount's own mark is the only one in it, so the file would have been whole had it been closed then. A writer who had finished by then is no longer in the way.
 None is made if a lock has brought the descriptor to a file that it has not saved, which does not count its mark.
+Nor is one made if the mount's mark was lost and a look then found no dead writer: somebody has resumed or finished the file, so its one writer is another.
+That is not noticed if the other has died too, or if the look comes before the mount learns of its loss. Those cases are part of [an open bug](a-mount-makes-a-whole-file-of-a-part.md).
 
-**Test.** `TestAReplacedFileThatAnotherChangedInPlaceIsWholeInTheTrashOnlyIfThatOneHadFinished` and `TestAReplacedFileThatALockHasBroughtIsNotWholeInTheTrash`.
+**Test.** `TestAReplacedFileThatAnotherChangedInPlaceIsWholeInTheTrashOnlyIfThatOneHadFinished`, `TestAReplacedFileThatALockHasBroughtIsNotWholeInTheTrash` and `TestAReplacedFileThatAnotherHadResumedIsNotWholeInTheTrash`.
 
 **Cost.** `api.Entry` has a new field, and such a close makes one more read. An older server does not tell the count, so the file then stays unfinished in the trash.
 So it does if another writer had only marked it, or finished it after the mount's last look.

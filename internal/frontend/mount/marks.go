@@ -64,7 +64,8 @@ type announcement struct {
 	ofPart bool
 	// onPart means that a dead writer has left bytes in it. Its entry says so, but one that takes the name back, or goes to the trash, would not.
 	onPart bool
-	// stranger means that it has come to stand for a file which replaced it, and has not been saved there. Its mark may still be that of the former.
+	// stranger means that its file may not count its mark, until the next save. Either it has come to stand for
+	// a file which replaced it, or its mark was lost and another has taken the place of the dead.
 	stranger bool
 	// astray means that a commit which would have given it a new entry has ended in doubt since its last save. Its mark may be there.
 	astray bool
@@ -145,6 +146,7 @@ func (f *fileSystem) noteDeaths(n *node, s sighting) {
 	noOthers := s.dead == 0 || s.dead == 1 && mark.AmongTheDead(s.seen) // In doubt, what is known of a death stands.
 	n.onPart = !noOthers && (n.onPart || others > n.dead && s.saved.size > 0)
 	n.dead = others
+	n.stranger = n.stranger || mark.Set() && !mark.Live() && s.dead == 0
 }
 
 // lockToClose is lockToSave for a close, and finds out whether that is the last.

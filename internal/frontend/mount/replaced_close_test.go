@@ -174,3 +174,30 @@ func TestAReplacedFileThatALockHasBroughtIsNotWholeInTheTrash(t *testing.T) {
 		t.Fatalf("%q pass for whole", whole)
 	}
 }
+
+// The file counts one writer, but that has taken the place of this mount's lost mark.
+func TestAReplacedFileThatAnotherHadResumedIsNotWholeInTheTrash(t *testing.T) {
+	r := newRig(t)
+	m, rival := r.mount(Config{}), r.mount(Config{})
+	file, n := r.openMarked(m, "f", "all of it")
+	leases, err := r.other.Leases(t.Context(), &client.LeaseFilter{})
+	r.ok(err)
+	for _, lease := range leases {
+		_, err := r.other.DropLeases(t.Context(), &client.LeaseFilter{Id: lease.Id})
+		r.ok(err)
+	}
+	r.await("the mount knows that its mark is lost", n.findable.Load().Lost)
+	r.committed(r.other.DeclareWhole(t.Context(), "/f"))
+	r.ok(r.open(rival.at("f"), 0, "ALL").Sync())
+	version := r.version()
+	r.await("the mount has looked", func() bool {
+		m.fs.keepTrack(n)
+		return m.fs.nodes.stateOf(n).body.seen >= version
+	})
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	if whole := r.wholeInTrash(); !slices.Equal(whole, []string{"/f"}) { // That is what the edit overwrote.
+		t.Fatalf("%q pass for whole", whole)
+	}
+}
