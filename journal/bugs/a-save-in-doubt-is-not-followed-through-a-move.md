@@ -8,6 +8,6 @@ and left a whole `/f`, and an unfinished `/g`. No byte is lost. It was the same 
 **Fix.** That save also set the mark, which finds out in which version it was applied. Before its next save, the node comes to stand for the entry of that version, and follows it as any other.
 If that version has left the history, the file is saved under its name once more, as before.
 
-**Test.** `TestAFileThatIsMovedWhileItsFirstSaveIsInDoubtIsFinishedWhereItIs`.
+**Test.** `TestAFileThatIsMovedWhileItsFirstSaveIsInDoubtIsFinishedWhereItIs` and `TestACloseFollowsTheFileThatATimedOutMarkMade`.
 
 **Cost.** One more read after such a save. The SDK has `Mark.LastSet` and `Writer.Settle`.

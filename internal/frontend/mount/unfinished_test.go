@@ -492,22 +492,41 @@ func TestTruncatingADeadWritersEmptyFileStartsItAfresh(t *testing.T) {
 	r.holds("/f", "")
 }
 
-// The mount does not know that its first commit made the file, so it cannot follow the move, and saves under the old name.
-func TestACloseDoesNotFinishWhatATimedOutMarkLeftElsewhere(t *testing.T) {
-	r := newRig(t)
+// movedAfterMarkInDoubt opens /f, whose first commit makes it empty and is not answered. It is then moved to /moved.
+func (r *rig) movedAfterMarkInDoubt() (mounted, *os.File) {
 	var deaf atomic.Bool
 	m := r.impatientMount(&deaf)
-	r.committed(r.other.Put(t.Context(), "/other", nil, client.PutOptions{}))
-	_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
+	r.committed(r.other.Put(r.Context(), "/other", nil, client.PutOptions{}))
+	_, _, err := m.fs.Client.Mark(r.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
 	r.ok(err)
 	file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, "output")
 	deaf.Store(true)
 	m.attend()
 	deaf.Store(false)
-	if _, err := r.other.Move(t.Context(), "/f", "/moved", client.MoveOptions{}); err != nil {
-		t.Skip("the connection broke before the mark was sent:", err)
+	if _, err := r.other.Move(r.Context(), "/f", "/moved", client.MoveOptions{}); err != nil {
+		r.Skip("the connection broke before the mark was sent:", err)
 	}
-	r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(t.Context()); return err == nil })
+	r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(r.Context()); return err == nil })
+	return m, file
+}
+
+func TestACloseFollowsTheFileThatATimedOutMarkMade(t *testing.T) {
+	r := newRig(t)
+	_, file := r.movedAfterMarkInDoubt()
+	r.holdsUnfinished("/moved", "")
+	r.ok(file.Close())
+	r.holds("/moved", "output")
+	r.lacks("/f")
+}
+
+// The mount does not know that its first commit made the file, so it cannot follow the move, and saves under the old name.
+func TestACloseDoesNotFinishWhatATimedOutMarkLeftElsewhere(t *testing.T) {
+	r := newRig(t)
+	m, file := r.movedAfterMarkInDoubt()
+	n := m.fs.nodes.beingWritten()[0]
+	n.mu.Lock()
+	n.astray = false // It does not look, which is as if that commit had left the history.
+	n.mu.Unlock()
 	r.ok(file.Close())
 	r.holds("/f", "output")
 	r.holdsUnfinished("/moved", "")
