@@ -3,6 +3,8 @@
 package mount
 
 import (
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -57,5 +59,7 @@ func TestAReplacedFileIsWholeInTheTrashThoughItsLastSaveHasLeftTheHistory(t *tes
 	known.Bug(t)
 	r := newForgetfulRig(t)
 	r.closeReplacedLongAgo()
-	r.trashedBeside("/f", "all of it")
+	if !slices.ContainsFunc(r.wholeInTrash(), func(path string) bool { return strings.HasPrefix(path, "/f.~") }) {
+		t.Fatal("the trash has no whole item of it")
+	}
 }
