@@ -149,7 +149,11 @@ func (w *Writer) setDoubts(left []*doubt) {
 }
 
 // Settle finds out what became of saves with appends that ended in ErrUnknown, as the next save would.
-func (w *Writer) Settle() error { return w.resolveNewDoubts() }
+// It returns the one that was applied, if any was. Later changes lie over that.
+func (w *Writer) Settle() (Saved, error) {
+	err := w.resolveNewDoubts()
+	return w.late, err
+}
 
 // resolveDoubts finds out what became of the saves that ended in ErrUnknown. If it succeeds, those that are left are unsettled.
 func (w *Writer) resolveDoubts() error {

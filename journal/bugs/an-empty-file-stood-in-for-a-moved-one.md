@@ -4,8 +4,6 @@
 
 **Cause.** The Writer had nothing left to save, so the mount took it for an appender. It found no file to join, and made an empty one.
 
-**Fix.** The mount puts all the file's bytes there, as it does if more has been written since, or if nothing was appended.
+**Fix.** The mount [follows the move](a-save-in-doubt-is-not-followed-through-a-move.md). If the file was replaced instead, and its name is free again, the mount puts all the file's bytes there.
 
-**Test.** `TestNoEmptyFileStandsInForOneThatWasMovedWhileItsFirstSaveWasInDoubt`.
-
-**Cost.** The bytes are then under both names, because [the save is still not followed through the move](a-save-in-doubt-is-not-followed-through-a-move.md).
+**Tests.** `TestNoEmptyFileStandsInForOneThatWasMovedWhileItsFirstSaveWasInDoubt` and `TestNoEmptyFileStandsInForOneThatWasReplacedWhileItsFirstSaveWasInDoubt`.

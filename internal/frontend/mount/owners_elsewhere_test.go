@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // A job writes its log, somebody on another machine shuts others out of it, and somebody on the job's machine looks at it.
@@ -174,7 +173,6 @@ func TestAChangeOfModeIsTakenBackAfterASaveInDoubt(t *testing.T) {
 }
 
 func TestARewriteInDoubtDoesNotUndoAChangeOfModeThatWasMadeElsewhere(t *testing.T) {
-	known.Bug(t)
 	r := newQuietRig(t)
 	var deaf atomic.Bool
 	m, other := r.impatientMount(&deaf), r.mount(Config{})

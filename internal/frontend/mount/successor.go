@@ -166,7 +166,7 @@ func (f *fileSystem) joinSuccessor(n *node) error {
 		return err
 	}
 	at := f.nodes.stateOf(n)
-	if at.pending() && s.saved.mode == 0 && !n.writer.Dirty() && n.writer.Size() > 0 {
+	if n.astray && s.saved.mode == 0 && !n.writer.Dirty() && n.writer.Size() > 0 {
 		// A save in doubt has made the file, which has gone since. An empty one must not pass for it.
 		if _, err := n.writer.Sync(); err != nil { // This only takes note of that save.
 			return err
@@ -208,7 +208,6 @@ func (f *fileSystem) putEmpty(n *node) error {
 	}
 	empty := at.attrs()
 	empty.size = 0
-	n.replaces = false
 	f.standFor(n, dir.child(at.name), empty)
 	if at.unsaved != nil {
 		f.nodes.edit(n, func(e *edits) { *e = edits{size: e.size, mtime: e.mtime} }) // The rest has been saved.
@@ -222,12 +221,22 @@ func (f *fileSystem) adoptLateEntry(n *node) error {
 	if !n.astray || n.writer == nil || at.unsaved == nil || at.gone != nil && at.gone != errOverwritten {
 		return nil
 	}
-	if err := n.writer.Settle(); err != nil {
+	late, err := n.writer.Settle()
+	if err != nil {
 		return err
 	}
 	path, version, err := f.markOf(n).LastSet(f.ctx)
-	if err != nil || version <= at.seen {
+	if err != nil {
 		return err
+	}
+	if at.pending() && late.Version != 0 { // Only that entry has those bytes now, so n must not come to stand for another.
+		saved := at.attrs()
+		saved.size = uint64(late.Size)
+		f.standFor(n, place{late.Path, late.Version}, saved)
+		return nil
+	}
+	if version <= at.seen {
+		return nil
 	}
 	info, err := f.Client.At(version).Stat(f.ctx, path)
 	if api.CodeOf(err).Transient() {
@@ -243,6 +252,7 @@ func (f *fileSystem) adoptLateEntry(n *node) error {
 func (f *fileSystem) standFor(n *node, p place, saved attrs) {
 	n.dropStored()
 	n.ours = true
+	n.replaces = false
 	n.writer.Rebase(p.path, p.seen, int64(saved.size))
 	f.nodes.locked(func() {
 		at := &n.state
