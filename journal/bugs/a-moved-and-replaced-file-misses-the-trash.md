@@ -7,6 +7,8 @@ P40 says that the whole output is in the tree or the trash. It is, if the file w
 **Cause.** A node that follows a move made elsewhere loses its parent (`locate.go`, `refresh.go`). `trySave` needs one to save a replaced file under its name, and gives up with `errOverwritten`.
 `removed` does not count that as a removal, so `save` goes on to `keep`, and not to `saveToTrash`.
 
-**Fix.** None yet. The test passes if `removed` is also true for `errOverwritten` with no parent.
+**Fix.** A save that finds such a file replaced has it count as removed from then on. It first ends the mark, which the new file has if this mount put that there.
 
-**Test.** `mount.TestAFileThatIsMovedElsewhereAndThenReplacedGoesToTheTrash` is expected to fail.
+**Rejected.** To have `removed` be true for every such node also catches one that has nothing left to save. Its close would fail, and skip the check that no other writer had left a part in it.
+
+**Tests.** Those of `moved_replaced_test.go` in `internal/frontend/mount`.

@@ -103,10 +103,18 @@ func (f *fileSystem) trySave(n *node) error {
 		return f.saveUnderName(n)
 	}
 	err := f.saveOwnEntry(n)
-	if err != errOverwritten || f.nodes.stateOf(n).parent == nil {
+	if err != errOverwritten {
 		return err
 	}
-	return f.saveUnderName(n)
+	if f.nodes.stateOf(n).parent != nil {
+		return f.saveUnderName(n)
+	}
+	// It was moved elsewhere first, so it has no name to take back, and counts as removed.
+	if !n.astray {
+		f.releaseSuccessor(n)
+	}
+	f.nodes.locked(func() { n.state.gone = errRemoved })
+	return errRemoved
 }
 
 // wouldBeLost reports whether n has unsaved bytes that no program means to read back after an unlink.
