@@ -230,7 +230,7 @@ func (f *fileSystem) adoptLateEntry(n *node) error {
 		return err
 	}
 	if at.pending() && late.Version != 0 { // Only that entry has those bytes now, so n must not come to stand for another.
-		saved := at.attrs()
+		saved := at.saved
 		saved.size = uint64(late.Size)
 		f.standFor(n, place{late.Path, late.Version}, saved)
 		return nil
