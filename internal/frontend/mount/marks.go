@@ -25,7 +25,7 @@ import (
 //
 // Invariants:
 //   - Every save gets its transaction from withMark.
-//   - A mark is finished only when all that was written has been saved. Otherwise it is abandoned.
+//   - A mark is finished only when all that was written has been saved, or its file has been replaced by another's. Otherwise it is abandoned.
 //   - A new file that is closed before its first timer costs nothing more than its save.
 
 // timing is when the mount attends to a file that is open.
@@ -64,11 +64,14 @@ type announcement struct {
 	ofPart bool
 	// onPart means that a dead writer has left bytes in it. Its entry says so, but one that takes the name back, or goes to the trash, would not.
 	onPart bool
-	// stranger means that it has come to stand for a file which replaced it, and has not been saved there. Its mark may still be that of the former.
+	// stranger means that its file may not count its mark, until the next save. Either it has come to stand for
+	// a file which replaced it, or its mark was lost and another has taken the place of the dead.
 	stranger bool
-	dead     uint64       // This many other writers had died at it when it was opened, or last caught up.
-	mark     *client.Mark // Use markOf.
-	clones   []openClone
+	// astray means that a commit which would have given it a new entry has ended in doubt since its last save. Its mark may be there.
+	astray bool
+	dead   uint64       // This many other writers had died at it when it was opened, or last caught up.
+	mark   *client.Mark // Use markOf.
+	clones []openClone
 	// unclosed has the handles for writing that have had no flush, and so are certainly still open.
 	unclosed map[uint64]bool
 	older    census // It was taken at the first open.
@@ -143,6 +146,7 @@ func (f *fileSystem) noteDeaths(n *node, s sighting) {
 	noOthers := s.dead == 0 || s.dead == 1 && mark.AmongTheDead(s.seen) // In doubt, what is known of a death stands.
 	n.onPart = !noOthers && (n.onPart || others > n.dead && s.saved.size > 0)
 	n.dead = others
+	n.stranger = n.stranger || mark.Set() && !mark.Live() && s.dead == 0
 }
 
 // lockToClose is lockToSave for a close, and finds out whether that is the last.
@@ -218,6 +222,9 @@ func (f *fileSystem) attend(n *node) {
 
 // saveInBackground leaves a file alone that has been put in n's place, or two writers would take the name from each other for ever.
 func (f *fileSystem) saveInBackground(n *node) error {
+	if err := f.adoptLateEntry(n); err != nil {
+		return err
+	}
 	if f.removed(n) {
 		return errRemoved
 	}
@@ -299,10 +306,18 @@ func (f *fileSystem) finishReplaced(n *node) error {
 	if api.CodeOf(err).Transient() {
 		return err
 	}
-	// If this mount replaced it, the new file has the mark.
+	f.releaseSuccessor(n)
+	if errors.Is(err, client.ErrExpired) || client.Absent(err) { // No version has it any more, but the trash has every byte.
+		f.Logger.Warn("a file was saved and then replaced, and stays unfinished in the trash", "path", at.path, "error", err)
+		return nil
+	}
+	return err
+}
+
+// releaseSuccessor ends the mark of a file that has been replaced. If this mount replaced it, the new file has that mark.
+func (f *fileSystem) releaseSuccessor(n *node) {
 	_, _ = f.markOf(n).Finish(f.ctx, nil) // If that fails, the new file may stay unfinished.
 	f.markOf(n).Forget()
-	return err
 }
 
 // aloneUnfinished reports whether n shows saved bytes, of a version in which no other writer had left its file unfinished.
@@ -344,7 +359,11 @@ func (f *fileSystem) endAnnouncement(n *node) {
 	if n.timer == nil {
 		return
 	}
-	if f.nodes.stateOf(n).unsaved == nil {
+	at := f.nodes.stateOf(n)
+	if at.unsaved != nil && at.gone == errOverwritten && !n.astray {
+		f.releaseSuccessor(n)
+	}
+	if at.unsaved == nil {
 		err := f.finish(n)
 		if api.CodeOf(err).Transient() || errors.Is(err, client.ErrFenced) {
 			n.timer.Reset(f.timing.save)

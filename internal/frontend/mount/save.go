@@ -86,6 +86,9 @@ func (f *fileSystem) learnLastAttrs(n *node) {
 
 // trySave is save for a caller who will try again, or whose request fails with no effect.
 func (f *fileSystem) trySave(n *node) error {
+	if err := f.adoptLateEntry(n); err != nil {
+		return err
+	}
 	at := f.nodes.stateOf(n)
 	switch {
 	case at.unsaved == nil:
@@ -100,10 +103,18 @@ func (f *fileSystem) trySave(n *node) error {
 		return f.saveUnderName(n)
 	}
 	err := f.saveOwnEntry(n)
-	if err != errOverwritten || f.nodes.stateOf(n).parent == nil {
+	if err != errOverwritten {
 		return err
 	}
-	return f.saveUnderName(n)
+	if f.nodes.stateOf(n).parent != nil {
+		return f.saveUnderName(n)
+	}
+	// It was moved elsewhere first, so it has no name to take back, and counts as removed.
+	if !n.astray {
+		f.releaseSuccessor(n)
+	}
+	f.nodes.locked(func() { n.state.gone = errRemoved })
+	return errRemoved
 }
 
 // wouldBeLost reports whether n has unsaved bytes that no program means to read back after an unlink.
@@ -143,6 +154,7 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 		return saved.Version, err
 	})
 	if err != nil {
+		n.astray = n.astray || o.Replace && api.CodeOf(err).Transient()
 		return err
 	}
 	f.recordSave(n, saved, o.Replace)
@@ -154,6 +166,7 @@ func (f *fileSystem) recordSave(n *node, saved client.Saved, newEntry bool) {
 	n.dropStored()
 	n.replaces = false
 	n.stranger = false
+	n.astray = false
 	n.unkept = nil
 	n.extended.Store(false)
 	f.nodes.locked(func() {

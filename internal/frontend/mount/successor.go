@@ -151,6 +151,7 @@ func (f *fileSystem) putWhole(n *node, guard func(*client.Tx, *client.SaveOption
 		return saved.Version, err
 	})
 	if err != nil {
+		n.astray = n.astray || api.CodeOf(err).Transient()
 		return err
 	}
 	f.recordSave(n, saved, true)
@@ -165,7 +166,7 @@ func (f *fileSystem) joinSuccessor(n *node) error {
 		return err
 	}
 	at := f.nodes.stateOf(n)
-	if at.pending() && s.saved.mode == 0 && !n.writer.Dirty() && n.writer.Size() > 0 {
+	if n.astray && s.saved.mode == 0 && !n.writer.Dirty() && n.writer.Size() > 0 {
 		// A save in doubt has made the file, which has gone since. An empty one must not pass for it.
 		if _, err := n.writer.Sync(); err != nil { // This only takes note of that save.
 			return err
@@ -220,13 +221,57 @@ func (f *fileSystem) putEmpty(n *node) error {
 		tx.Put(path, nil, client.PutOptions{Metadata: at.attrs().metadata()}).Mark(f.markOf(n), path, false)
 	})
 	if err != nil {
+		n.astray = n.astray || api.CodeOf(err).Transient()
 		return err
 	}
-	p := dir.child(at.name)
+	empty := at.attrs()
+	empty.size = 0
+	f.standFor(n, dir.child(at.name), empty)
+	if at.unsaved != nil {
+		f.nodes.edit(n, func(e *edits) { *e = edits{size: e.size, mtime: e.mtime} }) // The rest has been saved.
+	}
+	return nil
+}
+
+// adoptLateEntry makes n stand for the entry that a commit in doubt has made for it, if one has. That commit set its mark too.
+func (f *fileSystem) adoptLateEntry(n *node) error {
+	at := f.nodes.stateOf(n)
+	if !n.astray || n.writer == nil || at.unsaved == nil || at.gone != nil && at.gone != errOverwritten {
+		return nil
+	}
+	late, err := n.writer.Settle()
+	if err != nil {
+		return err
+	}
+	path, version, err := f.markOf(n).LastSet(f.ctx)
+	if err != nil {
+		return err
+	}
+	if at.pending() && late.Version != 0 { // Only that entry has those bytes now, so n must not come to stand for another.
+		saved := at.saved
+		saved.size = uint64(late.Size)
+		f.standFor(n, place{late.Path, late.Version}, saved)
+		return nil
+	}
+	if version <= at.seen {
+		return nil
+	}
+	info, err := f.Client.At(version).Stat(f.ctx, path)
+	if api.CodeOf(err).Transient() {
+		return err
+	}
+	if info.GetAttached() == version { // If that version cannot tell, n is saved under its name once more.
+		f.standFor(n, place{path, version}, attrsOf(info.Entry, f.owner))
+	}
+	return nil
+}
+
+// standFor makes n stand for an entry that was made for it at p, beneath its unsaved writes and edits.
+func (f *fileSystem) standFor(n *node, p place, saved attrs) {
 	n.dropStored()
 	n.ours = true
 	n.replaces = false
-	n.writer.Rebase(p.path, p.seen, 0)
+	n.writer.Rebase(p.path, p.seen, int64(saved.size))
 	f.nodes.locked(func() {
 		at := &n.state
 		at.body = p
@@ -235,11 +280,9 @@ func (f *fileSystem) putEmpty(n *node) error {
 		}
 		at.attached = p.seen
 		at.changed = p.seen
-		at.saved = at.attrs()
-		at.saved.size = 0
-		if at.unsaved != nil {
-			at.unsaved = &edits{size: at.unsaved.size, mtime: at.unsaved.mtime} // The rest has been saved.
+		at.saved = saved
+		if at.gone == errOverwritten {
+			at.gone = nil
 		}
 	})
-	return nil
 }
