@@ -309,7 +309,7 @@ These runs looked into the three. Their changes to the harness and the system we
 | what | seed | result |
 |---|---|---|
 | `imports`, with `--settle 0` | 8202 | passed: 13,115 operations and 11 faults. Four imports exited 8 and two were killed, each part of the way. |
-| A bit is flipped in each half of each copy of the catalog's packs | 8203 | `fsck` finds it in the first half of a live pack, and never in the second, which is [a bug](bugs/fsck-does-not-read-a-catalog-packs-second-half.md). |
+| A bit is flipped in each half of each copy of the catalog's packs | 8203 | `fsck` finds it in the first half of a live pack, and never in the second, which was [a bug](bugs/fsck-does-not-read-a-catalog-packs-second-half.md). |
 | `thin-link`, counting the spares | 8211 to 8216 | **All six under 70%** of the link's rate: 58 to 66%. |
 | the same at that time, on 2814bee | 8211 to 8216 | 94 to 98% |
 | the same, tracing the link's score | 8217 | 73% |

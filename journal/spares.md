@@ -10,7 +10,7 @@
 |---|---|
 | A server | It reads the spare if the first copy fails, or goes unanswered for 3 s. If both do, the first one's error counts, since an old object has no spare. |
 | The collector | The spare sorts just after the first copy and gets the same verdict, as does an orphan's. |
-| `fsck` | It reads both, and reports a bad copy as spared. The setting `spares-from` says which objects are too old to have one. An epoch's first commit makes that, if the tree lacks it. |
+| `fsck` | It reads both, and both halves of a pack of the catalog, and reports a bad one as spared. The setting `spares-from` says which objects are too old to have one. An epoch's first commit makes that, if the tree lacks it. |
 | A backup | Spares are objects like any other. One bad copy does not make it incomplete. |
 | A repair | It tries the other copy before the backups. A commit is checked by its hash. A pack of the catalog is checked by its size, its two halves and the hashes of the blamed blocks. |
 | `recover` | A commit with one copy may have been published, so it counts. If it was not, it is like any that was stored and not published. So the rule for gaps is as it was. The newest 97 get any copy that they lack. |

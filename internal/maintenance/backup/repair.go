@@ -107,6 +107,9 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 			continue
 		}
 		stored := blockIn(twin, d.GetOffset(), ref)
+		if stored == nil && ref.Pack.Kind == block.Catalog { // The damage may be in the second half alone.
+			stored = blockIn(pack, ref.Offset, ref)
+		}
 		if stored == nil {
 			stored, err = c.findBlock(ctx, tree, ref)
 			if err != nil {

@@ -135,18 +135,31 @@ func (c *check) blockIn(ctx context.Context, key string, ref *block.Ref, at *pla
 	return data, err
 }
 
-// catalogBlock reads a block of the catalog, which never moves, from each copy of its pack. If it can return the block, it reports any damage itself.
+// catalogBlock reads a block of the catalog, which never moves, from both halves of each copy of its pack.
+// If it can return the block, it reports any damage itself.
 func (c *check) catalogBlock(ctx context.Context, ref *block.Ref, at place) (data string, err error) {
 	w := &walk{c, ctx, "the catalog", hasRow(catalog.Packs.Key(ref.Pack.String()))}
 	err = w.eachCopy(ref.Pack, func(key string) error {
 		found, err := c.blockIn(ctx, key, ref, &at)
 		if failure, failed := errors.AsType[blockError](err); failed {
 			found, err = w.secondHalf(key, failure)
+		} else if err == nil {
+			err = w.checkSecondHalf(key, ref, at)
 		}
 		data = cmp.Or(data, found)
 		return err
 	})
 	return data, unlessReleased(err)
+}
+
+// checkSecondHalf reports damage to a block in the second half of an object whose first half has it, at this place.
+func (w *walk) checkSecondHalf(key string, ref *block.Ref, at place) error {
+	at.offset += uint32((at.size - uint64(len(block.PackHeader))) / 2)
+	_, err := w.blockIn(w.ctx, key, ref, &at)
+	if _, missing := errors.AsType[missingError](err); missing || !errors.Is(err, api.Code_CORRUPT) {
+		return err // An object that has gone since has no good half.
+	}
+	return w.judge("", sparedError{err})
 }
 
 // secondHalf returns a damaged block from the second half of the same object, if it is good there. It then reports the damage itself.
@@ -175,7 +188,7 @@ func (c *check) relocate(ctx context.Context, ref *block.Ref, at *place) error {
 		return err
 	}
 	now, err := locate(b, ref)
-	if err != nil || now == *at {
+	if err != nil || now == *at || ref.Pack.Kind == block.Catalog { // That never moves, but has a place in each half.
 		return cmp.Or(err, objstore.ErrMissing)
 	}
 	*at = now
