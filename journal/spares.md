@@ -49,11 +49,12 @@ The hostile store hides a new object for up to 10 s, and the whole burst may tak
 
 So while the link is thin, a commit of 512 KiB or more gets no spare. Its first byte says so, under its hash, so `fsck` and a backup still demand every spare that was stored.
 `uplink` calls a slow store congested too, so `engine/commit/thinlink.go` asks for more. Beside a large commit that has taken 200 ms it repeats the PUT of the epoch's record three times.
-The link has held the commit up if that goes on for twice as long again, and the store has failed no PUT meanwhile. Three such commits make the link thin, unless it carries 32 MiB/s.
-One large commit that is prompt ends that, and so do 10 s without any.
+The link has held the commit up if the commit outlasts them by twice as much as their times differ, and the store has failed no PUT meanwhile. Each such commit adds one to a score, and each other large one takes one away.
+At three the link is thin, unless it carries 32 MiB/s. Ten large commits in a row that it has not held up end that. So does one that is stored at 32 MiB/s within 200 ms, and so do 10 s without any.
+The first rule was stricter, and [did not hold on a real socket](bugs/a-thin-link-is-not-always-seen-to-be-thin.md).
 
-No commit went without its spare, of about 400 large ones in each case, on a full link of 1 Gbit/s, in a brownout of 10 or 30 times, or under throttling.
-But a store that takes 2 MB/s on each connection looks like a thin link, and there most did.
+No commit goes without its spare in the tests of a full link of 1 Gbit/s, of slow PUTs and of throttling. In a brownout of 10 times none of 2,850 large ones did, and in one of 30 times 13 of 2,685.
+A store that takes 2 MB/s on each connection looks like a thin link, and there most did even under the first rule.
 
 ## Limits
 

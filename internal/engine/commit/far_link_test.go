@@ -10,11 +10,9 @@ import (
 	"github.com/coppicefs/coppice/api"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestABurstUsesAThinLinkOnWhichSmallPutsAreSlowToo(t *testing.T) {
-	known.Bug(t)
 	const files, writers, size, rate = 2000, 1000, 48 << 10, 100e6 / 8
 	onLink(t, 100, func(t *testing.T, a *Node, store *fakestore.InProcess) {
 		faults := fakestore.Hostile()

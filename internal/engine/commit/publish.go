@@ -53,7 +53,7 @@ func (seq *sequencer) store(ctx context.Context, f *flight, canonical []byte, ba
 		record.Go(func() error { return seq.storeEpochRecord(ctx) })
 	}
 	if len(canonical) >= largeCommit {
-		seq.tasks.Go(func() { seq.linkScore.add(seq.gaugeLink(ctx)) })
+		seq.tasks.Go(func() { seq.linkScore.add(seq.gaugeLink(ctx, len(canonical))) })
 	}
 	put := seq.cfg.Log.BlockStore.Put
 	if f.single {

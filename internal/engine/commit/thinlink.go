@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,14 +14,15 @@ import (
 // up protection, so it needs better evidence than uplink's, to which a slow store looks like a full link.
 //
 // A thin link delays a PUT by its size, and a slow store delays small ones too. So a large commit that is late gets
-// some tiny PUTs beside it, one after another. The link has held that commit up if it goes on for twice as long again as
-// they took. Chance can do that now and then, so each such commit adds one to a score, and each other takes one away.
+// some tiny PUTs beside it, one after another. The link has held that commit up if it outlasts them all, by twice as much as
+// their times differ. Chance can do that now and then, so each such commit adds one to a score, and each other takes one away.
+// Even on a thin link many are not such, so from thinScore on each one that is fills the score.
 const (
 	largeCommit = 512 << 10
 	lateAfter   = 200 * time.Millisecond
 	tinyPuts    = 3
-	// The link counts as thin from a score of thinScore. A large commit that is not late ends that, and so does a lack of news.
-	thinScore, maxScore = 3, 8
+	// The link counts as thin from a score of thinScore. A large commit that is stored at fastLink ends that, and so does a lack of news.
+	thinScore, maxScore = 3, 12
 	scoreLasts          = 10 * time.Second
 	// fastLink is a rate, in bytes a second, at which a link is not thin even if it is full.
 	fastLink = 32 << 20
@@ -42,6 +44,9 @@ func (s *linkScore) add(n int) int {
 	}
 	if n != 0 {
 		s.score = min(max(s.score+n, 0), maxScore)
+		if n > 0 && s.score >= thinScore {
+			s.score = maxScore
+		}
 		s.changed = time.Now()
 	}
 	return s.score
@@ -53,18 +58,23 @@ func (seq *sequencer) linkIsThin() bool {
 }
 
 // gaugeLink runs beside the PUTs of a large commit, and returns what that adds to the score. Its context must end when they do.
-func (seq *sequencer) gaugeLink(ctx context.Context) int {
+func (seq *sequencer) gaugeLink(ctx context.Context, size int) int {
 	sent := time.Now()
 	if !retry.Sleep(ctx, lateAfter) {
-		return -maxScore
+		if float64(size) >= fastLink*time.Since(sent).Seconds() {
+			return -maxScore
+		}
+		return -1
 	}
-	began := time.Now()
-	for range tinyPuts {
+	var took [tinyPuts]time.Duration
+	for i := range took {
+		began := time.Now()
 		if err := seq.storeEpochRecord(ctx); err != nil { // It has the same bytes each time.
 			return -1
 		}
+		took[i] = time.Since(began)
 	}
-	if !retry.Sleep(ctx, 2*time.Since(began)) {
+	if !retry.Sleep(ctx, 2*(slices.Max(took[:])-slices.Min(took[:]))) {
 		return -1
 	}
 	if !seq.cfg.Log.BlockStore.Link.OnlyCongested(uplink.Urgent, sent) {
