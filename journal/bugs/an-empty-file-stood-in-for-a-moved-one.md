@@ -5,5 +5,7 @@
 **Cause.** The Writer had nothing left to save, so the mount took it for an appender. It found no file to join, and made an empty one.
 
 **Fix.** The mount [follows the move](a-save-in-doubt-is-not-followed-through-a-move.md). If the file was replaced instead, and its name is free again, the mount puts all the file's bytes there.
+At first it did so only after a first save. It now does after any append in doubt that has left nothing to save.
 
 **Tests.** `TestNoEmptyFileStandsInForOneThatWasMovedWhileItsFirstSaveWasInDoubt` and `TestNoEmptyFileStandsInForOneThatWasReplacedWhileItsFirstSaveWasInDoubt`.
+`TestNoEmptyFileStandsInForOneThatWasReplacedWhileALaterSaveWasInDoubt` is for a later save.

@@ -166,9 +166,9 @@ func (f *fileSystem) joinSuccessor(n *node) error {
 		return err
 	}
 	at := f.nodes.stateOf(n)
-	if n.astray && s.saved.mode == 0 && !n.writer.Dirty() && n.writer.Size() > 0 {
-		// A save in doubt has made the file, which has gone since. An empty one must not pass for it.
-		if _, err := n.writer.Sync(); err != nil { // This only takes note of that save.
+	if s.saved.mode == 0 && !n.writer.Dirty() && n.writer.Size() > 0 {
+		// All its bytes are saved, perhaps by a save in doubt, in a file that has gone since. An empty one must not pass for it.
+		if _, err := n.writer.Sync(); err != nil { // This only takes note of such a save.
 			return err
 		}
 		return f.putWhole(n, exclusively)
