@@ -165,7 +165,7 @@ func (c *Client) pinLater(version uint64) (release func()) {
 func (c *Client) pinWhile(wanted context.Context, version uint64) *Pin {
 	for {
 		try, cancel := context.WithTimeout(c.link.ctx, leaseDuration)
-		pin, err := c.Pin(try, version)
+		pin, err := c.link.pinner.Pin(try, version)
 		cancel()
 		if !api.CodeOf(err).Transient() || c.link.ctx.Err() != nil || !retry.Sleep(wanted, time.Second) {
 			return pin

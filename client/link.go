@@ -56,6 +56,8 @@ type link struct {
 	spare     spareCalls
 	budget    *Budget
 	recent    recentUploads
+	// pinner sends the pins of reads. As a caller's own writes they would keep awaited one that it has given up, which could then follow its next.
+	pinner *Client
 
 	mu          sync.Mutex
 	servers     []string // in the order in which they are tried
@@ -73,6 +75,7 @@ func newLink(config Config) *link {
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.budget = cmp.Or(config.Budget, NewBudget(DefaultBudget))
 	l.copies.link = l
+	l.pinner = newClient(l)
 	l.transfers.http = withoutRedirects(cmp.Or(config.HTTPClient, sharedHTTP))
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {

@@ -121,3 +121,36 @@ func TestAnOpenFileIsNotReadFromAnotherWithItsVersionsNumber(t *testing.T) {
 		})
 	}
 }
+
+// The servers void a write that its client has given up only once nothing earlier of that client's is awaited.
+func TestAReadsPinDoesNotKeepAnAbandonedWriteAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		s.history = time.Second
+		answering := false
+		s.answer = func(_ *actor, r *api.Request) *api.Response {
+			if r.GetRead() != nil {
+				return half(10, r.GetRead())
+			}
+			if answering && r.GetWrite().GetOps()[0].GetMkdir() != nil {
+				return applied(11)
+			}
+			return nil
+		}
+		c := s.dial()
+		f, err := c.Open(t.Context(), "/f")
+		ok(t, err)
+		time.Sleep(300 * time.Millisecond)
+		f.Close()
+		_, err = mkdir(within(t, 10*time.Millisecond), c)
+		wantCode(t, err, client.ErrUnknown)
+
+		s.locked(func() { answering = true })
+		_, err = mkdir(t.Context(), c)
+		ok(t, err)
+		writes := s.received()
+		if next := writes[len(writes)-1]; len(writes) != 3 || next.GetAwaited() != next.GetSequence() {
+			t.Errorf("the abandoned write may yet follow the last of %v", writes)
+		}
+	})
+}
