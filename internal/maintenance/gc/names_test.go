@@ -75,12 +75,14 @@ func TestANameLetsGoOfTheLog(t *testing.T) {
 		}
 		time.Sleep(10 * time.Minute)
 		tree, kept := int64(files*300), w.fake.Usage("").Bytes
+		var spares int64
 		for o, err := range w.store.List(w.ctx, "", "") {
 			w.must(err)
 			if first, spare := strings.CutSuffix(o.Key, "-spare"); spare && w.stored(first) {
-				kept -= o.Size // What is stored twice counts once.
+				spares += o.Size
 			}
 		}
+		kept -= min(spares, 100_000) // The catalog is stored twice, and counts once. No more than its allowance is excused.
 		t.Logf("eleven names on a tree of %d bytes keep %d", tree, kept)
 		if kept > 20*tree+100_000 {
 			t.Errorf("eleven names on a tree of %d bytes keep %d", tree, kept)
