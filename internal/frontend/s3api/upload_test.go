@@ -156,3 +156,23 @@ func TestPartsWithTooManyExtentsForOneWriteAreJoined(t *testing.T) {
 	r.expect("its metadata", must(r.head(*largeKey)).Metadata["lab"], "4")
 	r.expect("the tree", r.paths()+r.trash(), "a a/large source")
 }
+
+func TestAPartWithTooManyExtentsToShareIsCopied(t *testing.T) {
+	r := newRig(t)
+	// Inline data counts against the size of a write, so no write can share all of this.
+	text := noise(api.MaxWrite + api.MaxWrite/2)
+	for half := range slices.Chunk([]byte(text), len(text)/2) {
+		source := &api.Patch{Path: "/runs/source", Create: true}
+		for data := range slices.Chunk(half, api.MaxInline) {
+			source.Edits = append(source.Edits, &api.Edit{Append: true, Content: &api.Edit_Data{Data: data}})
+		}
+		must(r.tree.Begin().Patch(source).Commit(r.ctx()))
+	}
+	id := r.begin()
+	copied := must(r.UploadPartCopy(r.ctx(), &s3.UploadPartCopyInput{
+		Bucket: bucket, Key: largeKey, UploadId: id, PartNumber: new(int32(1)), CopySource: new("runs/source"),
+	}))
+	r.expect("the ETag of bytes that passed through", *copied.CopyPartResult.ETag, fmt.Sprintf(`"%x"`, md5.Sum([]byte(text))))
+	must(r.complete(id, types.CompletedPart{PartNumber: new(int32(1)), ETag: copied.CopyPartResult.ETag}))
+	r.expect("bytes", r.get(*largeKey), text)
+}
