@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"iter"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 func watchCommand() *cobra.Command {
@@ -19,17 +21,31 @@ whichever servers fail. It runs until it is interrupted, or for --timeout.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	from := versionFlag(cmd, "from", "start with the changes made after this `VERSION`")
-	return clientCommand(cmd, func(in *invocation) error {
+	clientCommand(cmd, func(in *invocation) error {
 		after, err := in.number(*from)
 		if err != nil {
 			return err
 		}
-		started := false
-		for page, err := range in.client.WatchPages(in.ctx, in.args[0], after) {
-			if err != nil && (!started || !in.over()) {
-				return err
+		return in.watch(after, func(after uint64) iter.Seq2[*api.Events, error] {
+			return in.client.WatchPages(in.ctx, in.args[0], after)
+		})
+	}, treePath)
+	cmd.Flag("timeout").Usage = "stop after this long (default: never, unless no server answers within " + answerTimeout.String() + " of the start)"
+	return cmd
+}
+
+// watch prints the pages of a feed. Once that has begun, it is opened again after an outage of any length.
+func (in *invocation) watch(after uint64, open func(after uint64) iter.Seq2[*api.Events, error]) error {
+	started := false
+	for {
+		var failure error
+		for page, err := range open(after) {
+			if err != nil {
+				failure = err
+				break
 			}
 			started = true
+			after = max(after, page.GetThrough())
 			for _, event := range page.GetEvents() {
 				in.printEvent(event)
 			}
@@ -37,8 +53,15 @@ whichever servers fail. It runs until it is interrupted, or for --timeout.`,
 				return err
 			}
 		}
-		return nil
-	}, treePath)
+		if started && in.over() {
+			return nil
+		}
+		if !started || !api.CodeOf(failure).Transient() {
+			return failure
+		}
+		in.warn("still waiting for the changes after version %d: %v", after, failure)
+		retry.Sleep(in.ctx, statusPoll)
+	}
 }
 
 // over reports whether the command has been interrupted or is out of time.
