@@ -23,6 +23,7 @@ type entryJSON struct {
 	Mode        string            `json:"mode"`
 	ModTime     time.Time         `json:"mtime"`
 	Target      string            `json:"target,omitempty"`
+	RawTarget   []byte            `json:"target_base64,omitempty"`
 	Attrs       map[string]string `json:"attrs,omitempty"`
 	Quota       *api.Quota        `json:"quota,omitempty"`
 	Reference   *api.Reference    `json:"reference,omitempty"`
@@ -39,7 +40,7 @@ func describe(path string, info client.Info) *entryJSON {
 	}
 	e := &entryJSON{
 		Path: path, RawPath: rawIfInvalid(path), Name: info.Name, Kind: word(info.Kind), Size: info.Size,
-		Mode: fmt.Sprintf("%04o", info.Mode), ModTime: info.ModTime().UTC(), Target: info.Target,
+		Mode: fmt.Sprintf("%04o", info.Mode), ModTime: info.ModTime().UTC(), Target: info.Target, RawTarget: rawIfInvalid(info.Target),
 		Attrs: map[string]string{}, Quota: info.Quota, Reference: info.Reference,
 		Version: info.Version, Changed: info.Changed, Attached: info.Attached,
 		Unfinished: info.Unfinished, Writer: info.Writer,

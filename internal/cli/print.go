@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"strconv"
 	"strings"
@@ -48,9 +49,23 @@ func isTerminal(w io.Writer) bool {
 // object is a JSON object that is too small to deserve a type.
 type object map[string]any
 
+// withRaw returns the object with a field NAME_base64 beside each string that JSON would mangle.
+func (o object) withRaw() object {
+	out := maps.Clone(o)
+	for name, value := range o {
+		if text, ok := value.(string); ok && !utf8.ValidString(text) {
+			out[name+"_base64"] = []byte(text)
+		}
+	}
+	return out
+}
+
 // print writes one result: the value with --json, or else the line of text, if there is one.
 func (p *printer) print(value any, format string, args ...any) {
 	if p.json != nil {
+		if o, ok := value.(object); ok {
+			value = o.withRaw()
+		}
 		_ = p.json.Encode(value)
 	} else if format != "" {
 		fmt.Fprintf(p.out, format+"\n", args...)
