@@ -4,7 +4,7 @@
 
 **Cause.** An empty version is how an address says that it names none.
 
-**Fix.** As in S3, an empty `versionId` is refused, in a request's parameters and in a copy's source.
+**Fix.** As in S3, an empty `versionId` is refused, in a request's parameters, in a copy's source, and in a batch delete, which the fix missed at first.
 
 **Test.** `TestAnEmptyVersionIsNotTakenForTheNewest`.
 

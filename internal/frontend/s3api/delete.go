@@ -25,8 +25,9 @@ import (
 const maxDeletes = 1000
 
 func (c *call) deleteObject(ctx context.Context, in *s3.DeleteObjectInput) error {
+	version := protocol.GetPtrFromString(aws.ToString(in.VersionId)) // The gateway gives an empty one for none.
 	p, err := c.remove(ctx, *in.Bucket, types.ObjectIdentifier{
-		Key: in.Key, VersionId: in.VersionId, ETag: in.IfMatch, Size: in.IfMatchSize, LastModifiedTime: in.IfMatchLastModifiedTime,
+		Key: in.Key, VersionId: version, ETag: in.IfMatch, Size: in.IfMatchSize, LastModifiedTime: in.IfMatchLastModifiedTime,
 	})
 	if err == nil {
 		c.prune(ctx, p.home())
@@ -82,6 +83,9 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 	}
 	if aws.ToString(id.Key) == "" {
 		return p, invalid("A key cannot be empty.")
+	}
+	if id.VersionId != nil && *id.VersionId == "" {
+		return p, errEmptyVersion
 	}
 	when := protocol.ObjectDeletePreconditions{IfMatchSize: id.Size, IfMatchLastModTime: id.LastModifiedTime}
 	if id.ETag != nil && *id.ETag != "*" {
