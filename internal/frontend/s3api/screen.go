@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"net/http"
@@ -159,7 +160,7 @@ func (op operation) screenBody(request *fasthttp.RequestCtx) error {
 	hash, length := string(header.Peek(contentSHA256)), header.ContentLength()
 	presigned := request.QueryArgs().Has("X-Amz-Signature")
 	switch {
-	case op.payload != anObject && length == httpChunked:
+	case op.payload != anObject && length == httpChunked, op.payload == anObject && length == 0 && !statesLength(header):
 		return s3err.GetAPIError(s3err.ErrMissingContentLength)
 	case op.payload == aDocument && length > maxDocument:
 		return s3err.GetMaxMessageLengthExceeded(maxDocument)
@@ -169,4 +170,15 @@ func (op operation) screenBody(request *fasthttp.RequestCtx) error {
 		return invalid("The request announces a trailer, but " + contentSHA256 + " does not.")
 	}
 	return nil
+}
+
+// statesLength looks at the headers as they came, since the HTTP server gives a length of 0 to a request that has none.
+func statesLength(header *fasthttp.RequestHeader) bool {
+	for line := range bytes.Lines(header.RawHeaders()) {
+		name, _, _ := bytes.Cut(line, []byte(":"))
+		if bytes.EqualFold(name, []byte(fasthttp.HeaderContentLength)) {
+			return true
+		}
+	}
+	return false
 }
