@@ -70,14 +70,29 @@ func interruptible(ctx context.Context, r io.Reader) io.ReadCloser {
 func (p Putter) foresee(ctx context.Context, to string) error {
 	infos, err := p.Client.StatAll(ctx, []string{path.Dir(to), to})
 	switch {
-	case err != nil || errors.Is(infos[0].Err, client.ErrDenied):
-		return err // a token may allow the write and not the look
+	case errors.Is(err, client.ErrDenied):
+		return p.mayWrite(ctx, to) // A token may allow the write and not the look.
+	case err != nil:
+		return err
 	case infos[0].Err != nil:
 		return infos[0].Err
 	case infos[1].Err == nil && !p.Replace:
 		return api.Errorf(api.Code_EXISTS, to, "")
 	}
 	return nil
+}
+
+func (p Putter) mayWrite(ctx context.Context, to string) error {
+	token, err := p.Client.Whoami(ctx)
+	if err != nil {
+		return err
+	}
+	for _, g := range token.GetGrants() {
+		if (g.GetWrite() || g.GetAdmin()) && api.Within(to, g.GetPath()) {
+			return nil
+		}
+	}
+	return api.Errorf(api.Code_DENIED, to, "token %s has no write right there", token.GetName())
 }
 
 func (p Putter) stream(ctx context.Context, r io.Reader, to string, o client.PutOptions) error {
