@@ -5,9 +5,8 @@ A reply to a HEAD has no body, so some of a gateway's own cannot be told from th
 **A 404 for the stop marker.** That is the store hiding an object, by any test that a client can make. The promises assume nothing of how long that lasts.
 A recovery does, and [says so](../docs/guarantees.md#what-coppice-recover-assumes): the old servers must come to see the marker in the time that it waits, and only revoking their credentials is certain.
 
-**A page with an ETag and exactly the marker's 81 bytes.** A server stops until it is restarted, and loses nothing. It could ask again with a GET. But a store may show
-a new object and then hide it, so a GET that found nothing would not prove the HEAD wrong. A server that went on could acknowledge writes that the new register lacks.
-[A recovery reads the content](bugs/a-gateways-pages-misled-a-recovery.md), since there the safe answer to doubt is to store the marker.
+**A page with an ETag and exactly the marker's 81 bytes.** [A server](bugs/a-page-of-81-bytes-stopped-a-server.md) and [a recovery](bugs/a-gateways-pages-misled-a-recovery.md) read the content before they stop, or leave no marker.
+A recovery's other looks go by the size. It then skips an era, or refuses and can be run again.
 
 **A page in place of `in-use`.** `server.HoldsTree` says yes. A command that needs a place with no tree then refuses, and can be run again.
 One that needs the tree's place loses only an early check of `--store`, and only if that flag is wrong at the same moment.

@@ -8,8 +8,7 @@ A recovery that got such an answer left no marker, and the old cluster went on a
 **Fix.** `stopmarker.Exists` believes a HEAD that gives the size of a marker. Any other object must also be in a listing, for which no page can pass.
 Until then the marker counts as neither there nor absent, so nothing is published or deleted.
 
-**Not chosen.** A GET after each HEAD that finds something. On a slow store the two would not fit in a look, and a replaced server would go on answering reads.
-A page of exactly 81 bytes therefore [still stops a server](../answers-that-pass-for-the-stores.md).
+A page of exactly a marker's 81 bytes [needed more](a-page-of-81-bytes-stopped-a-server.md).
 
 **Test.** `stopmarker.TestAGatewaysPageStopsNoServer`, `stopmarker.TestAMarkerStopsAServerBeforeItIsListed` and `recovery.TestAGatewaysPageDoesNotLeaveTheOldClusterRunning`.
 

@@ -25,6 +25,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -44,7 +45,8 @@ const (
 // Content is what a marker holds. One that holds anything else counts once it is listed.
 const Content = "coppice recover has replaced a register of this tree. Do not delete this object.\n"
 
-// Exists reports whether the store shows the marker with this key. It asks until it has the store's own answer.
+// Exists reports whether the store shows the marker with this key. It asks until it has the store's own answer,
+// but takes a page of a marker's size for one. A Watcher, which cannot be asked again, does not.
 func Exists(ctx context.Context, store objstore.Store, key string) (bool, error) {
 	_, err := objstore.Retry(doubting{store}).Head(ctx, key)
 	if errors.Is(err, objstore.ErrMissing) {
@@ -70,6 +72,33 @@ func (s doubting) Head(ctx context.Context, key string) (objstore.Object, error)
 	return objstore.Object{}, fmt.Errorf("an answer shows an object of %d bytes, which is not a marker's size, and is not listed", object.Size)
 }
 
+// reading gives a marker's size only to an object that has a marker's content, since a page may happen to have that size.
+//
+// If the GET finds nothing, so does the look. A store that hides a marker from that GET could have hidden it from the HEAD before.
+type reading struct {
+	objstore.Store
+	// suspect is set while a HEAD awaits its GET. The next look then begins with that, in case the two do not fit in one.
+	suspect atomic.Bool
+}
+
+func (s *reading) Head(ctx context.Context, key string) (objstore.Object, error) {
+	if !s.suspect.Load() {
+		object, err := s.Store.Head(ctx, key)
+		if err != nil || object.Size != int64(len(Content)) {
+			return object, err
+		}
+		s.suspect.Store(true)
+	}
+	data, err := s.Get(ctx, key, objstore.Range{})
+	if ctx.Err() == nil {
+		s.suspect.Store(false)
+	}
+	if string(data) != Content {
+		return objstore.Object{}, err
+	}
+	return objstore.Object{Key: key, Size: int64(len(data))}, err
+}
+
 // ErrStopped is the answer of a server that has seen its marker.
 var ErrStopped = api.Errorf(api.Code_UNAVAILABLE, "", "this cluster has stopped for good, because 'coppice recover' was run on its bucket")
 
@@ -88,7 +117,7 @@ type Watcher struct {
 // NewWatcher returns a Watcher of the marker with this key.
 func NewWatcher(store objstore.Store, key string) *Watcher {
 	stopped := make(chan struct{})
-	return &Watcher{store: store, key: key, stopped: stopped, stop: sync.OnceFunc(func() { close(stopped) })}
+	return &Watcher{store: &reading{Store: store}, key: key, stopped: stopped, stop: sync.OnceFunc(func() { close(stopped) })}
 }
 
 // Run makes routine looks until it has found the marker, and then returns true, or until ctx ends.
