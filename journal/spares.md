@@ -59,9 +59,9 @@ A store that takes 2 MB/s on each connection looks like a thin link, and there m
 ## Limits
 
 - Both copies are in one bucket, under one prefix. They guard against the loss of an object, and not of a range of keys.
-- A server [reads past a copy that the store never answers for](bugs/an-unanswered-copy-stopped-a-start.md). `fsck`, a backup and `recover` need an answer for each key that they read.
-- While the spare of a hidden or lost first copy goes unanswered, a server keeps asking the store for the first, but does not go back to its peers.
-- Four reads of whole packs, neither copy of which is ever answered for, take all the slots for reading another copy until their callers give up.
+- A server [reads past a copy that the store never answers for](bugs/an-unanswered-copy-stopped-a-start.md). So does `recover`. `fsck` and a backup need an answer for each key, and [fail without one](bugs/one-object-that-hung-held-a-command-for-ever.md).
+- While the spare of a hidden or lost first copy goes unanswered, a server keeps asking the store for the first, and goes back to its peers only with its next attempt.
+- If [neither copy is answered for](bugs/packs-that-hung-held-up-others.md), and no peer has the object, whatever needs it waits.
 - A large commit on a thin link has one copy, for good. That is a [known issue](bugs/one-lost-object-stopped-every-start.md). A binary from before that rule refuses such a commit, as of an unknown format.
 - A bad copy that no server reads is found only by `fsck` or a backup.
 - An older binary reads a tree that has none of those, but stores no spares and deletes none. While one commits, `fsck` reports the spares as missing, and a repair finds new ones in each round.

@@ -219,7 +219,7 @@ func TestALostCopyOfACommitIsRepairedWithoutABackup(t *testing.T) {
 	c.Restart(0)
 	c.Await(0, (*api.ServerStatus).GetReady)
 	c.run(0, "later\nlost\nold\n", "ls", "/")
-	c.run(10, key+" is missing; its spare copy is good", "fsck", "--visibility-timeout", "100ms")
+	c.run(10, key+" is missing; another copy is good", "fsck", "--visibility-timeout", "100ms")
 	bucket := "s3://" + c.Store.Config.Bucket + "/"
 	c.run(0, "repaired "+key, c.withStore("fsck", "--repair-from", bucket+"empty", "--store", bucket+c.Store.Config.Prefix, "--visibility-timeout", "100ms")...)
 }

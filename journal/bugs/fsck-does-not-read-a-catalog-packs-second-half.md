@@ -7,7 +7,7 @@ The scenario `damage` did not show this: it excuses a pack if no read fails, and
 **Cause.** Such a pack has all its blocks twice. `fsck.catalogBlock` read a block from the first half of each copy, and from the second only if that failed.
 
 **Fix.** It reads each live block from both halves of each copy, and reports a bad one as spared. A backup treats that copy as any flawed pack.
-A repair takes the other copy, or else mends the block from a backup or from the first half. Its next round can then replace a lost copy.
+A repair takes the other copy, or else mends the block from a backup or from [the other half](a-good-half-of-a-catalog-pack-went-unused.md). Its next round can then replace a lost copy.
 
 **Tests.** `backup.TestACheckFindsDamageInTheSecondHalfOfACatalogPack` and `backup.TestARepairMendsTheSecondHalfOfTheOnlyCopyFromItsFirst`.
 

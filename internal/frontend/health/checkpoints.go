@@ -60,7 +60,7 @@ func examineDamage(s Server) Finding {
 		f.Problem += fmt.Sprintf(", and %d more", others)
 	}
 	if worst.GetSpared() {
-		f.Advice = "Its spare copy is good, and checkpoints will replace both. Run 'coppice fsck' to look for more, and check the store."
+		f.Advice = "Another copy is good, and checkpoints will replace both. Run 'coppice fsck' to look for more, and check the store."
 	}
 	return f
 }

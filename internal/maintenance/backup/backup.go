@@ -38,8 +38,8 @@ import (
 
 const (
 	cacheBytes = 256 << 20
-	// loadTimeout bounds the wait for the newest checkpoint and its tail.
-	loadTimeout = 10 * time.Minute
+	// maxStalls bounds the attempts to load the newest checkpoint and its tail, each of which ends only if it stalls.
+	maxStalls = int(objstore.Patience / fsck.DefaultTimeout)
 )
 
 // Take backs up the version at root's head. It tells found of any damage, and backs up the rest.
@@ -140,20 +140,22 @@ func (c *Copier) saveFlawed(ctx context.Context, list *listWriter, pack fsck.Obj
 }
 
 func openLog(ctx context.Context, store objstore.Store, tree block.Layout) commitlog.Log {
-	return commitlog.Log{BlockStore: blockstore.New(ctx, blockstore.Config{Layout: tree, Store: store, Bulk: store, CacheBytes: cacheBytes})}
+	store = patient(store)
+	cfg := blockstore.Config{Layout: tree, Store: store, Bulk: store, CacheBytes: cacheBytes, GiveUpAfter: objstore.Patience}
+	return commitlog.Log{BlockStore: blockstore.New(ctx, cfg)}
 }
 
 // load returns the state at head, as a server that starts would build it. It skips the changes that need a damaged or missing block.
 // The backup has their commits, so a restored tree is whole once it has that block.
 func load(ctx context.Context, log commitlog.Log, head commitlog.ID) (*commitlog.State, error) {
 	loader := &commitlog.Loader{Log: log, PastDamage: true}
-	for {
+	for stalls := 1; ; stalls++ {
 		// The attempt that first misses a pack waits for it. A later one goes on without.
 		attempt, cancel := retry.WhileProgressing(ctx, fsck.DefaultTimeout)
-		state, err := loader.StateAt(attempt, nil, head)
+		state, err := loader.StateAt(objstore.OnMove(attempt, func(_, _ int64) { retry.Progressed(attempt) }), nil, head)
 		stalled := errors.Is(context.Cause(attempt), retry.ErrStalled)
 		cancel()
-		if err == nil || !stalled || ctx.Err() != nil {
+		if err == nil || !stalled || stalls == maxStalls || ctx.Err() != nil {
 			return state, err
 		}
 	}
@@ -168,8 +170,6 @@ type closingCommit struct {
 
 // closedState returns the state after a backup's own commit, which follows head.
 func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (*commitlog.State, *closingCommit, error) {
-	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
-	defer cancel()
 	state, err := load(ctx, log, head)
 	if err != nil {
 		return nil, nil, err

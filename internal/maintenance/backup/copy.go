@@ -23,9 +23,7 @@ const (
 	parallelCopies = 256
 	// bytesInFlight bounds the objects that are being copied. A pack is in memory twice.
 	bytesInFlight = 128 << 20
-	// requestTimeout bounds the wait for a store that keeps failing.
-	requestTimeout = 10 * time.Minute
-	showPause      = 250 * time.Millisecond
+	showPause     = 250 * time.Millisecond
 )
 
 // DefaultSettle is how long a store may go on showing an object that has been deleted, or leave a new one out of its listings.
@@ -188,13 +186,14 @@ func treeOf(key string) block.Layout {
 	return block.Layout(tree)
 }
 
+// patient bounds the wait for a store that keeps failing, or never answers.
+func patient(store objstore.Store) objstore.Store { return objstore.Limit(store, objstore.Patience) }
+
 // read gets an object that is known to have been stored, until good accepts it.
 func read(ctx context.Context, store objstore.Store, key string, good func([]byte) bool) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	start := time.Now()
 	for reads := 0; reads < 2*retry.MaxDamaged; {
-		data, err := store.Get(ctx, key, objstore.Range{})
+		data, err := patient(store).Get(ctx, key, objstore.Range{})
 		switch {
 		case errors.Is(err, objstore.ErrMissing) && time.Since(start) > fsck.DefaultTimeout:
 			return nil, api.Errorf(api.Code_CORRUPT, "", "%s is missing", key)
@@ -214,9 +213,7 @@ func read(ctx context.Context, store objstore.Store, key string, good func([]byt
 }
 
 func head(ctx context.Context, store objstore.Store, key string) (size uint64, shown bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	object, err := store.Head(ctx, key)
+	object, err := patient(store).Head(ctx, key)
 	if errors.Is(err, objstore.ErrMissing) {
 		return 0, false, nil
 	}
@@ -224,9 +221,7 @@ func head(ctx context.Context, store objstore.Store, key string) (size uint64, s
 }
 
 func put(ctx context.Context, store objstore.Store, key string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	if err := store.Put(ctx, key, data); err != nil {
+	if err := patient(store).Put(ctx, key, data); err != nil {
 		return fmt.Errorf("writing %s: %w", key, err)
 	}
 	return nil

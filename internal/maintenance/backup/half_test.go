@@ -3,6 +3,8 @@ package backup_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,4 +65,64 @@ func TestARepairMendsTheSecondHalfOfTheOnlyCopyFromItsFirst(t *testing.T) {
 		w.repairAll(hostile())
 		w.wantSound(paths)
 	})
+}
+
+// A block of the catalog is in four places. Any one of them is enough for a backup, and for a repair that has no backup.
+func TestAnyGoodHalfMendsAPackOfTheCatalog(t *testing.T) {
+	harms := []string{"first", "second", "both", "short", "missing"}
+	for _, first := range harms {
+		for _, spare := range harms {
+			if gone := []string{"both", "missing"}; slices.Contains(gone, first) && slices.Contains(gone, spare) {
+				continue
+			}
+			t.Run(first+"/"+spare, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					w, vault := withTail(t), hostile()
+					paths := w.Paths()
+					top := w.Latest().Checkpoint.Catalog
+					keys := w.Register.Root().Tree.Copies(top.Pack)
+					w.harmHalves(keys[0], first, top)
+					w.harmHalves(keys[1], spare, top)
+					Pass(time.Minute)
+					for _, d := range w.damage() {
+						if !d.GetSpared() || strings.Contains(d.GetDetail(), "its spare") {
+							t.Errorf("a check reports {%v}", d)
+						}
+					}
+					m, _, err := w.take(vault)
+					w.must(err)
+					w.repairAll(hostile())
+					w.wantSound(paths)
+					w.Kill()
+
+					restored := w.restore(vault, m.ID)
+					Pass(2 * time.Minute)
+					restored.repairAll(hostile())
+					restored.wantSound(paths)
+				})
+			})
+		}
+	}
+}
+
+func (w *world) harmHalves(key, harm string, ref *block.Ref) {
+	pack, err := w.Store.Get(w.t.Context(), key, objstore.Range{})
+	w.must(err)
+	pack = bytes.Clone(pack)
+	half, at := (len(pack)-len(block.PackHeader))/2, int(ref.Offset+ref.Length/2)
+	switch harm {
+	case "missing":
+		w.must(w.Store.Delete(w.t.Context(), key))
+		return
+	case "short":
+		pack = pack[:half+at]
+	case "first":
+		pack[at] ^= 1
+	case "second":
+		pack[half+at] ^= 1
+	case "both":
+		pack[at] ^= 1
+		pack[half+at] ^= 1
+	}
+	w.must(w.Store.Put(w.t.Context(), key, pack))
 }

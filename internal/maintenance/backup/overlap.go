@@ -40,7 +40,7 @@ var (
 )
 
 func keysUnder(ctx context.Context, store objstore.Store, prefix string) (keys []string, err error) {
-	for object, err := range store.List(ctx, prefix, "") {
+	for object, err := range patient(store).List(ctx, prefix, "") {
 		if err != nil {
 			return nil, err
 		}
@@ -101,7 +101,7 @@ func (c *Copier) begin(ctx context.Context, m *Manifest) error {
 	if err := wantMarker(ctx, c.to, begunPrefix+m.ID, errPruned); err != nil {
 		return err
 	}
-	return c.to.Delete(ctx, prunes...)
+	return patient(c.to).Delete(ctx, prunes...)
 }
 
 // finish writes the manifest, unless a prune has removed the backup's marker.
@@ -144,7 +144,7 @@ func (p *pruner) begin(ctx context.Context, settle time.Duration) (stopped bool,
 	if len(markers) == 0 {
 		return stopped, nil
 	}
-	return stopped, p.store.Delete(ctx, markers...)
+	return stopped, patient(p.store).Delete(ctx, markers...)
 }
 
 // awaitOthers waits if there is another prune. That may just have removed the marker of a backup that yet finishes, or be giving one up.
@@ -211,7 +211,7 @@ func (p *pruner) end(ctx context.Context, settle time.Duration) error {
 	if !retry.Sleep(ctx, settle) {
 		return ctx.Err()
 	}
-	return p.store.Delete(ctx, p.marker)
+	return patient(p.store).Delete(ctx, p.marker)
 }
 
 // isUnfinished reports whether a marker is of a backup that the prune has not judged.
@@ -233,7 +233,7 @@ func (p *pruner) delete(ctx context.Context, keys []string) error {
 		err := p.lookAndDelete(limited, keys)
 		late := limited.Err() != nil && ctx.Err() == nil
 		cancel()
-		if err == nil || !late || time.Since(start) > requestTimeout {
+		if err == nil || !late || time.Since(start) > objstore.Patience {
 			return err
 		}
 	}

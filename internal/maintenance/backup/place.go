@@ -40,7 +40,7 @@ func WantNoBackups(ctx context.Context, store objstore.Store) error {
 		return refusal
 	}
 	for _, prefix := range []string{backupsMarker, listPrefix} {
-		for _, err := range store.List(ctx, prefix, "") {
+		for _, err := range patient(store).List(ctx, prefix, "") {
 			if err != nil {
 				return err
 			}
@@ -113,7 +113,7 @@ func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlo
 
 // stranger returns a key of the destination that has a prefix and is not ours, or "". One that only lingers does not count.
 func (c *Copier) stranger(ctx context.Context, prefix string, ours func(key string) bool) (string, error) {
-	for object, err := range c.to.List(ctx, prefix, "") {
+	for object, err := range patient(c.to).List(ctx, prefix, "") {
 		if err != nil {
 			return "", err
 		}

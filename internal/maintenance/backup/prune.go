@@ -94,7 +94,7 @@ func (p *pruner) keptAreAmong(ids []string) bool {
 }
 
 func (p *pruner) run(ctx context.Context, o PruneOptions) (*Pruned, error) {
-	newest, err := p.store.Head(ctx, manifestPrefix+p.all[len(p.all)-1].ID)
+	newest, err := patient(p.store).Head(ctx, manifestPrefix+p.all[len(p.all)-1].ID)
 	if err != nil {
 		return nil, err
 	}
@@ -193,7 +193,7 @@ func (p *pruner) check(ctx context.Context, pass uint64) error {
 		return err
 	}
 	for _, prefix := range p.prefixes {
-		for object, err := range p.store.List(ctx, prefix, "") {
+		for object, err := range patient(p.store).List(ctx, prefix, "") {
 			if err != nil {
 				return err
 			}
@@ -237,7 +237,7 @@ func (p *pruner) sweep(ctx context.Context, pass uint64) error {
 	}
 	var doomed []string
 	for _, prefix := range p.prefixes {
-		for object, err := range p.store.List(ctx, prefix, "") {
+		for object, err := range patient(p.store).List(ctx, prefix, "") {
 			if err != nil {
 				return err
 			}

@@ -107,8 +107,8 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 			continue
 		}
 		stored := blockIn(twin, d.GetOffset(), ref)
-		if stored == nil && ref.Pack.Kind == block.Catalog { // The damage may be in the second half alone.
-			stored = blockIn(pack, ref.Offset, ref)
+		if stored == nil && ref.Pack.Kind == block.Catalog {
+			stored = inEitherHalf(pack, d.GetObjectSize(), ref)
 		}
 		if stored == nil {
 			stored, err = c.findBlock(ctx, tree, ref)
@@ -183,11 +183,19 @@ func blockIn(pack []byte, offset uint32, ref *block.Ref) []byte {
 	return rest[:ref.Length]
 }
 
+// inEitherHalf is blockIn for a pack of the catalog, which should have this size.
+func inEitherHalf(pack []byte, size uint64, ref *block.Ref) []byte {
+	if stored := blockIn(pack, ref.Offset, ref); stored != nil {
+		return stored
+	}
+	return blockIn(pack, ref.Offset+uint32((size-uint64(len(block.PackHeader)))/2), ref)
+}
+
 // opened is a backup in which a repair looks for blocks.
 type opened struct {
 	*Manifest
-	loaded  bool
-	catalog *catalog.Catalog // This is nil if it could not be loaded.
+	catalog *catalog.Catalog
+	failure error // This is why the catalog could not be loaded.
 }
 
 // findBlock returns the stored form of a block from any backup that has it, or nil.
@@ -201,7 +209,13 @@ func (c *Copier) findBlock(ctx context.Context, tree block.Layout, ref *block.Re
 		return nil, err
 	}
 	for _, b := range c.backups {
-		pack, offset := b.locate(ctx, c.from, ref)
+		pack, offset, err := b.locate(ctx, c.from, ref)
+		if errors.Is(err, objstore.ErrUnanswered) {
+			return nil, err
+		}
+		if err != nil { // Its catalog cannot say, so the block may be where it was first written.
+			pack, offset = ref.Pack, ref.Offset
+		}
 		for _, aside := range []bool{false, true} {
 			stored, err := c.blockAt(ctx, b.keyOf(item{Key: tree.Pack(pack), Aside: aside}), offset, ref)
 			if err != nil || stored != nil {
@@ -228,33 +242,28 @@ func (c *Copier) listBackups(ctx context.Context, tree block.Layout) error {
 	return nil
 }
 
-// locate returns where a backup would have a block. If its catalog cannot say, that is where the block was first written.
-func (b *opened) locate(ctx context.Context, store objstore.Store, ref *block.Ref) (block.PackID, uint32) {
-	if !b.loaded {
-		b.catalog = b.loadCatalog(ctx, store)
-		b.loaded = true
+// locate returns where a backup would have a block.
+func (b *opened) locate(ctx context.Context, store objstore.Store, ref *block.Ref) (block.PackID, uint32, error) {
+	if b.catalog == nil && b.failure == nil {
+		b.catalog, b.failure = b.loadCatalog(ctx, store)
 	}
-	if b.catalog == nil {
-		return ref.Pack, ref.Offset
+	if b.failure != nil {
+		return block.PackID{}, 0, b.failure
 	}
-	pack, offset, err := b.catalog.Locate(ref)
-	if err != nil {
-		return ref.Pack, ref.Offset
-	}
-	return pack, offset
+	return b.catalog.Locate(ref)
 }
 
-func (b *opened) loadCatalog(ctx context.Context, store objstore.Store) *catalog.Catalog {
+func (b *opened) loadCatalog(ctx context.Context, store objstore.Store) (*catalog.Catalog, error) {
 	root, err := commitlog.DecodeRoot(b.Root)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	log := openLog(ctx, finished{store, b.Manifest}, b.Tree)
 	state, err := log.StateAt(ctx, nil, root.Head)
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	return new(log.Catalog(ctx, state))
+	return new(log.Catalog(ctx, state)), nil
 }
 
 // finished is the objects of one backup, those that were set aside too. Nobody should wait for one that is missing.
@@ -276,10 +285,8 @@ func (s finished) Get(ctx context.Context, key string, r objstore.Range) ([]byte
 
 // blockAt returns the stored form of a block from one place in the backups, or nil if no good copy is there.
 func (c *Copier) blockAt(ctx context.Context, key string, offset uint32, ref *block.Ref) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	for range retry.MaxDamaged {
-		data, err := c.from.Get(ctx, key, objstore.Range{Offset: int64(offset), Length: int64(ref.Length)})
+		data, err := patient(c.from).Get(ctx, key, objstore.Range{Offset: int64(offset), Length: int64(ref.Length)})
 		if errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRange) {
 			return nil, nil
 		}

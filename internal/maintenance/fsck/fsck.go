@@ -57,19 +57,21 @@ type Config struct {
 // check is one run.
 type check struct {
 	Config
-	data    bool
-	timeout time.Duration
-	start   time.Time        // all that is checked had been stored by then
-	state   *commitlog.State // likewise, committed; its catalog may not stay readable
-	slots   chan struct{}
-	pace    *rate.Limiter
-	pages   pages
-	missed  *otter.Cache[block.PackID, time.Time] // when each compacted pack was first missed
-	memory  *memory
-	visit   Visitor
-	unasked func(block.WriteLease) bool
-	served  func(block.PackID) // It is told where each sound block was read from.
-	backlog backlog
+	data     bool
+	timeout  time.Duration
+	start    time.Time        // all that is checked had been stored by then
+	state    *commitlog.State // likewise, committed; its catalog may not stay readable
+	slots    chan struct{}
+	pace     *rate.Limiter
+	pages    pages
+	missed   *otter.Cache[block.PackID, time.Time] // when each compacted pack was first missed
+	memory   *memory
+	visit    Visitor
+	unasked  func(block.WriteLease) bool
+	served   func(block.PackID) // It is told where each sound block was read from.
+	unserved func(key string)   // It is told of each copy of a pack of the catalog that has some block in neither half.
+	lister   objstore.Store     // This is Store with more patience, since a page of a listing can be slow.
+	backlog  backlog
 
 	nodes, bodies, chunks, commits, read, damaged, spared, references, leaked, leakedBytes atomic.Uint64
 
@@ -79,16 +81,21 @@ type check struct {
 }
 
 func newCheck(cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) *check {
+	timeout := cmp.Or(time.Duration(req.GetTimeoutMs())*time.Millisecond, DefaultTimeout)
+	lister := objstore.Limit(cfg.Store, objstore.Patience)
+	cfg.Store = objstore.Limit(cfg.Store, max(timeout, DefaultTimeout))
 	return &check{
 		Config: cfg, data: req.GetData(), report: report, slots: make(chan struct{}, parallel), memory: newMemory(req),
-		pace:    rate.NewLimiter(rate.Limit(cfg.Rate), block.PackSize),
-		pages:   pages{held: map[page]*reading{}},
-		missed:  otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
-		visit:   func(context.Context, Object) error { return nil },
-		unasked: func(block.WriteLease) bool { return false },
-		served:  func(block.PackID) {},
-		turn:    make(chan struct{}, 1),
-		timeout: cmp.Or(time.Duration(req.GetTimeoutMs())*time.Millisecond, DefaultTimeout),
+		pace:     rate.NewLimiter(rate.Limit(cfg.Rate), block.PackSize),
+		pages:    pages{held: map[page]*reading{}},
+		missed:   otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
+		visit:    func(context.Context, Object) error { return nil },
+		unasked:  func(block.WriteLease) bool { return false },
+		served:   func(block.PackID) {},
+		unserved: func(string) {},
+		turn:     make(chan struct{}, 1),
+		timeout:  timeout,
+		lister:   lister,
 	}
 }
 

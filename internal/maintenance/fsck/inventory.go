@@ -38,7 +38,7 @@ func Inventory(
 	ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State,
 	unasked func(block.WriteLease) bool, visit Visitor, found func(*api.Damage),
 ) error {
-	var blamed, needed sync.Map
+	var blamed, needed, lacking sync.Map
 	var blind atomic.Bool // A node is damaged, so the blocks beneath it have not been read. Any pack may have some.
 	c := newOfflineCheck(ctx, store, log, s, DefaultTimeout, func(d *api.Damage) {
 		if ref := BlockOf(d); ref != nil {
@@ -52,14 +52,15 @@ func Inventory(
 	c.visit = visit
 	c.unasked = unasked
 	c.served = func(pack block.PackID) { needed.LoadOrStore(pack, true) }
+	c.unserved = func(key string) { lacking.Store(key, true) }
 	for _, part := range []func(context.Context) error{c.checkCatalog, c.checkLive, c.checkCommits, c.checkHolds, c.checkTrash} {
 		if err := c.run(ctx, part); err != nil {
 			return err
 		}
 	}
 	return c.eachPack(ctx, func(w *walk, id block.PackID, size uint64) error {
-		var lost error // This is about a copy that was needed, and is missing.
-		sound := false
+		var lost error  // This is about a copy that was needed, and is missing.
+		enough := false // Some copy has every block that is needed, in one half or the other.
 		for _, key := range c.copies(id) {
 			_, flawed := blamed.Load(key)
 			found, err := c.sizeOf(ctx, key)
@@ -73,13 +74,14 @@ func Inventory(
 			}
 			// For the same reason, a pack of the wrong size has lost nothing more.
 			flawed = flawed || missing || found != size
-			sound = sound || !flawed
+			_, lacks := lacking.Load(key)
+			enough = enough || !missing && !lacks
 			object := Object{Key: key, Size: size, Flawed: flawed || blind.Load(), Missing: missing, Found: found}
 			if err := w.judge("", visit(ctx, object)); err != nil {
 				return err
 			}
 		}
-		if lost != nil && sound {
+		if lost != nil && enough {
 			lost = sparedError{lost}
 		}
 		return w.judge("", lost)

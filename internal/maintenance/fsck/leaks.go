@@ -15,7 +15,7 @@ import (
 // Listings lag, so some of them may have been deleted already.
 func (c *check) findLeaks(ctx context.Context) error {
 	for _, prefix := range []string{c.Layout.LogPrefix(), c.Layout.PackPrefix()} {
-		for object, err := range c.Store.List(ctx, prefix, "") {
+		for object, err := range c.lister.List(ctx, prefix, "") {
 			if err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -15,7 +16,8 @@ import (
 const offlineRate = 1 << 30
 
 // CheckOffline checks a state that no server is changing, and whose objects the store has had
-// time to show. It takes no longer than limit, which its parts share, and returns those that ran out of time.
+// time to show. It takes no longer than limit, which its parts share, and returns those that ran out of time,
+// or met an object that the store does not answer for.
 //
 // A bucket that was copied while in use lacks what was written or moved during the
 // copy. So besides what Check does, this looks for every pack, and it starts with the newest commits.
@@ -40,7 +42,7 @@ func CheckOffline(
 		switch {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
-		case err != nil && late:
+		case err != nil && late, errors.Is(err, objstore.ErrUnanswered):
 			unfinished = append(unfinished, part.name)
 		case err != nil:
 			found(&api.Damage{Holder: "the " + part.name, Detail: "the check cannot go on: " + err.Error()})

@@ -45,9 +45,7 @@ func (e blockError) Unwrap() error { return e.error }
 func (c *check) insist(ctx context.Context, key string, stored time.Time, read func(context.Context) error) error {
 	for damage := retry.Damage(0); ; {
 		asked := time.Now()
-		limited, cancel := context.WithTimeout(ctx, max(c.timeout, DefaultTimeout))
-		err := read(limited)
-		cancel()
+		err := read(ctx)
 		switch {
 		case errors.Is(err, objstore.ErrRange):
 			return objectError{key, damaged("%s is too short", key)}
@@ -146,6 +144,9 @@ func (c *check) catalogBlock(ctx context.Context, ref *block.Ref, at place) (dat
 		} else if err == nil {
 			err = w.checkSecondHalf(key, ref, at)
 		}
+		if found == "" {
+			c.unserved(key)
+		}
 		data = cmp.Or(data, found)
 		return err
 	})
@@ -183,7 +184,9 @@ func (w *walk) secondHalf(key string, failure blockError) (data string, err erro
 
 // relocate asks the newest catalog about a block that is not at its place. It returns nil if it has moved.
 func (c *check) relocate(ctx context.Context, ref *block.Ref, at *place) error {
-	b, err := c.latestCatalog(ctx)
+	limited, cancel := context.WithTimeout(ctx, max(c.timeout, DefaultTimeout))
+	defer cancel()
+	b, err := c.latestCatalog(limited)
 	if err != nil {
 		return err
 	}

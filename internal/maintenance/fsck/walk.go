@@ -99,7 +99,7 @@ func describe(holder, path string, err error) *api.Damage {
 	}
 	_, damage.Spared = errors.AsType[sparedError](err)
 	if damage.GetSpared() {
-		damage.Detail += "; its spare copy is good"
+		damage.Detail += "; another copy is good"
 	}
 	return damage
 }

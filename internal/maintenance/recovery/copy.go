@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // maxFindings bounds what is said of an incomplete copy.
@@ -62,6 +63,9 @@ func checkCopyOnce(ctx context.Context, cfg Config, root commitlog.Root, found f
 	state, err := loader.StateAt(ctx, nil, root.Head)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
+	}
+	if errors.Is(err, objstore.ErrUnanswered) {
+		return nil, err
 	}
 	if err != nil {
 		return nil, api.Errorf(api.Code_NOT_FOUND, "", "the new place does not have version %d of tree %s: %s", root.Head.Number, root.Tree, api.AsError(err).GetDetail())

@@ -56,13 +56,17 @@ func (l bucketLog) copies(e commitlog.Epoch, number uint64) []string {
 
 // stored reports whether the store shows a commit under either of its keys.
 func (l bucketLog) stored(ctx context.Context, e commitlog.Epoch, number uint64) (bool, error) {
+	var unanswered error
 	for _, key := range l.copies(e, number) {
 		found, err := exists(ctx, l.store, key)
-		if found || err != nil {
+		switch {
+		case errors.Is(err, objstore.ErrUnanswered):
+			unanswered = err
+		case found || err != nil:
 			return found, err
 		}
 	}
-	return false, nil
+	return false, unanswered
 }
 
 // listEpochs returns the epochs that have a commit in the listing, and the number of the highest

@@ -16,7 +16,9 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -69,6 +71,7 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.Settle = cmp.Or(c.Settle, DefaultSettle)
 	c.CheckFor = cmp.Or(c.CheckFor, DefaultCheckFor)
+	c.Store = patient(c.Store)
 	if c.Progress == nil {
 		c.Progress = func(string) {}
 	}
@@ -77,6 +80,9 @@ func (c Config) withDefaults() Config {
 	}
 	return c
 }
+
+// patient bounds the wait for a store that keeps failing, or never answers.
+func patient(store objstore.Store) objstore.Store { return objstore.Limit(store, objstore.Patience) }
 
 // Plan is where a tree would carry on from.
 type Plan struct {
@@ -255,6 +261,7 @@ func outline(ctx context.Context, log bucketLog, era uint32) ([]*epoch, []commit
 // Root stores one more commit, which turns collection off, and returns the root for
 // a new register once the store shows it. If no register takes it, it is an orphan like any other.
 func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, error) {
+	store = patient(store)
 	marked, err := exists(ctx, store, p.Tree.StopMarker(p.epoch.Era()))
 	if err != nil {
 		return commitlog.Root{}, err
@@ -277,7 +284,7 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	canonical, key := c.Seal(0), p.Tree.Pack(c.Pack())
 	err = blockstore.PutCopies(ctx, store, p.Tree, c.Pack(), commitlog.PackCommit(c.Hash, canonical))
 	if err == nil {
-		_, err = getShown(ctx, store, key)
+		_, err = getShown(ctx, store, key, math.MaxInt64)
 	}
 	return commitlog.Root{Tree: p.Tree, Epoch: p.epoch, Head: c.ID}, err
 }
@@ -301,10 +308,10 @@ func (p *Plan) completeCopies(ctx context.Context, store objstore.Store) error {
 	return g.Wait()
 }
 
-// restoreCopy stores a commit under one of its keys, unless that exists.
+// restoreCopy stores a commit under one of its keys, unless that is known to exist.
 func restoreCopy(ctx context.Context, store objstore.Store, log commitlog.Log, id commitlog.ID, key string) error {
 	found, err := exists(ctx, store, key)
-	if found || err != nil {
+	if found || err != nil && !errors.Is(err, objstore.ErrUnanswered) {
 		return err
 	}
 	var good []byte

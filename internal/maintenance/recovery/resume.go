@@ -17,6 +17,7 @@ func (p *Plan) Admits(ctx context.Context, store objstore.Store, root commitlog.
 	if root.Tree != p.Tree || root.Head.Number != p.Head.Number+1 {
 		return false, nil
 	}
+	store = patient(store)
 	voided, err := stopmarker.Exists(ctx, store, p.Tree.StopMarker(root.Epoch.Era()))
 	if voided || err != nil {
 		return false, err
@@ -38,5 +39,9 @@ func (p *Plan) Admits(ctx context.Context, store objstore.Store, root commitlog.
 	if err != nil {
 		return false, err
 	}
-	return !block.Unreadable(readRoot(ctx, log, state.Root)), ctx.Err()
+	err = readRoot(ctx, log, state.Root)
+	if errors.Is(err, objstore.ErrUnanswered) {
+		return false, err
+	}
+	return !block.Unreadable(err), ctx.Err()
 }

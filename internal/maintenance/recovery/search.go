@@ -40,7 +40,7 @@ type header struct {
 
 	// If one of these is set, nothing else is.
 	missing, damaged bool
-	hidden           error // The commit is listed, but did not come.
+	hidden           error // The commit is listed or has not been answered for, and did not come.
 }
 
 // search goes down the log from its newest commit.
@@ -83,7 +83,8 @@ func newSearch(ctx context.Context, cfg Config, log bucketLog) *search {
 // loader returns the means to load versions, which fails at once if an object is missing.
 func (l bucketLog) loader(ctx context.Context) commitlog.Log {
 	store := settledStore{l.store}
-	return commitlog.Log{BlockStore: blockstore.New(ctx, blockstore.Config{Layout: l.tree, Store: store, Bulk: store, CacheBytes: cacheBytes})}
+	cfg := blockstore.Config{Layout: l.tree, Store: store, Bulk: store, CacheBytes: cacheBytes, GiveUpAfter: objstore.Patience}
+	return commitlog.Log{BlockStore: blockstore.New(ctx, cfg)}
 }
 
 // settledStore has had its time to show every object, so nobody should wait for one that is missing.
@@ -305,20 +306,22 @@ func (s *search) read(ctx context.Context, id commitlog.ID) (*header, error) {
 
 // readCopy reads a commit from one key. A listing would have that key just after before.
 func (s *search) readCopy(ctx context.Context, id commitlog.ID, key, before string) (*header, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.timeout)
-	defer cancel()
+	store := objstore.Limit(s.log.store, s.timeout)
 	for range retry.MaxDamaged {
-		pack, err := s.log.store.Get(ctx, key, objstore.Range{})
+		pack, err := store.Get(ctx, key, objstore.Range{})
 		if errors.Is(err, objstore.ErrMissing) {
 			var listed string
 			listed, err = s.log.listedAfter(ctx, before)
 			if err != nil || listed != key {
 				return &header{missing: true}, err
 			}
-			pack, err = getShown(ctx, s.log.store, key)
+			pack, err = getShown(ctx, store, key, s.timeout)
 			if err != nil {
 				return &header{hidden: err}, nil // It may be a collected one that nobody needs.
 			}
+		}
+		if errors.Is(err, objstore.ErrUnanswered) {
+			return &header{hidden: err}, nil // The other copy may do.
 		}
 		if err != nil {
 			return nil, err
@@ -350,15 +353,15 @@ func condemns(c *commitlog.Commit) bool {
 	return slices.ContainsFunc(c.Rows, func(row catalog.Change) bool { return row.Delete && strings.HasPrefix(row.Key, catalog.Packs.Key("")) })
 }
 
-// getShown reads an object that is known to have been stored.
-func getShown(ctx context.Context, store objstore.Store, key string) ([]byte, error) {
-	for {
+// getShown reads an object that is known to have been stored. It waits this long for the store to show it.
+func getShown(ctx context.Context, store objstore.Store, key string, wait time.Duration) ([]byte, error) {
+	for start := time.Now(); ; {
 		data, err := store.Get(ctx, key, objstore.Range{})
 		if !errors.Is(err, objstore.ErrMissing) {
 			return data, err
 		}
-		if !retry.Sleep(ctx, showPause) {
-			return nil, fmt.Errorf("the store does not show %s: %w", key, ctx.Err())
+		if time.Since(start) > wait || !retry.Sleep(ctx, showPause) {
+			return nil, fmt.Errorf("the store does not show %s: %w", key, cmp.Or(ctx.Err(), context.DeadlineExceeded))
 		}
 	}
 }

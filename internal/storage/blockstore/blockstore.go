@@ -50,6 +50,8 @@ type Config struct {
 	FreshBytes  int64            // the same, if more are needed to outlast the store's delay
 	// MissingAfter is how long the store may hide a pack before an Impatient stops waiting for it. Zero means 30 s.
 	MissingAfter time.Duration
+	// GiveUpAfter is how long to wait for one block, or for a pack to show, in a command whose context has no end. Zero means no limit.
+	GiveUpAfter time.Duration
 }
 
 // Store is one server's way to the tree's objects.
@@ -59,7 +61,7 @@ type Store struct {
 	lifetime context.Context
 	cache    *otter.Cache[cacheKey, *cached]
 	reads    chan struct{} // a slot for each request to the store
-	// otherReads has the slots for reading one copy of a pack while the other goes unanswered.
+	// otherReads has the slots for reading one copy of a pack while the other goes unanswered. Such a read also takes one of reads.
 	otherReads chan struct{}
 
 	ahead chan struct{} // and for each of those that a scan makes

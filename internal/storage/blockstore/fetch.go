@@ -3,6 +3,7 @@ package blockstore
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -103,7 +104,7 @@ func (d *Store) fetch(ctx context.Context, ref *block.Ref, urgent bool) (string,
 // search takes turns between memory, here and at the peers, and the store, until one has a good copy.
 func (d *Store) search(ctx context.Context, want Want, urgent bool, accept func([]byte) bool, read func() error) error {
 	var damage retry.Damage
-	for try := 0; ; try++ {
+	for try, began := 0, time.Now(); ; try++ {
 		if offered := d.Offer(want); len(offered) > 0 && accept(offered) {
 			return nil
 		}
@@ -121,10 +122,15 @@ func (d *Store) search(ctx context.Context, want Want, urgent bool, accept func(
 		case !damage.Doubt(err):
 			return err
 		}
-		if !retry.Sleep(ctx, min(time.Duration(try)*25*time.Millisecond, maxPause)) {
+		if d.givesUp(began) || !retry.Sleep(ctx, min(time.Duration(try)*25*time.Millisecond, maxPause)) {
 			return api.Errorf(api.Code_UNAVAILABLE, "", "the store does not show %s yet", d.Layout.Pack(want.Pack))
 		}
 	}
+}
+
+// givesUp reports whether a wait has lasted for GiveUpAfter.
+func (d *Store) givesUp(began time.Time) bool {
+	return d.GiveUpAfter > 0 && time.Since(began) > d.GiveUpAfter
 }
 
 // locate asks the newest catalog each time, so a reader that met a 404 learns of a move.
@@ -210,16 +216,30 @@ func (d *Store) get(ctx context.Context, pack block.PackID, r objstore.Range, so
 	return data, err
 }
 
-// getCopy reads from one of the keys of a pack, once one of the slots is free.
-func (d *Store) getCopy(ctx context.Context, slots chan struct{}, pack block.PackID, key string, r objstore.Range) ([]byte, error) {
+// getOther is getCopy while another copy goes unanswered. A read that has stalled takes no room on the link, so it gives up its slot, and goes on.
+func (d *Store) getOther(ctx context.Context, pack block.PackID, key string, r objstore.Range) ([]byte, error) {
 	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
+	case d.otherReads <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	release := sync.OnceFunc(func() { <-d.otherReads })
+	defer release()
+	ctx, stop := objstore.OnStall(ctx, flightTime, release)
+	defer stop()
+	return d.getCopy(ctx, pack, key, r)
+}
+
+// getCopy reads from one of the keys of a pack, once a slot is free.
+func (d *Store) getCopy(ctx context.Context, pack block.PackID, key string, r objstore.Range) ([]byte, error) {
+	select {
+	case d.reads <- struct{}{}:
+		defer func() { <-d.reads }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 	data, err := d.Store.Get(ctx, key, r)
-	if err == nil || errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRange) {
+	if err == nil || errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRange) || errors.Is(err, objstore.ErrUnanswered) {
 		return data, err
 	}
 	failure := api.Errorf(api.Code_UNAVAILABLE, "", "reading %s: %v", key, err)
@@ -230,19 +250,23 @@ func (d *Store) getCopy(ctx context.Context, slots chan struct{}, pack block.Pac
 }
 
 // anyCopy hands each copy of a pack to open, until that succeeds. If it never does, the error is that
-// of the first key: an old pack has no spare, so the lack of one says nothing.
+// of the first key: an old pack has no spare, so the lack of one says nothing. But a spare that has not been answered for may be good.
 func (d *Store) anyCopy(ctx context.Context, pack block.PackID, r objstore.Range, sound func([]byte) bool, open func([]byte) error) error {
 	keys := d.Layout.Copies(pack)
 	if len(keys) == 1 {
-		data, err := d.getCopy(ctx, d.reads, pack, keys[0], r)
+		data, err := d.getCopy(ctx, pack, keys[0], r)
 		if err != nil {
 			return err
 		}
 		return open(data)
 	}
 	err := d.openEither(ctx, pack, keys[0], keys[1], r, sound, open)
-	if err == nil || d.openEither(ctx, pack, keys[1], keys[0], r, sound, open) == nil {
+	if err == nil {
 		return nil
+	}
+	spareErr := d.openEither(ctx, pack, keys[1], keys[0], r, sound, open)
+	if spareErr == nil || errors.Is(spareErr, objstore.ErrUnanswered) {
+		return spareErr
 	}
 	return err
 }
@@ -257,7 +281,7 @@ func (d *Store) openEither(ctx context.Context, pack block.PackID, key, other st
 	}
 	own, others := make(chan answer, 1), make(chan answer, 1)
 	go func() {
-		data, err := d.getCopy(ctx, d.reads, pack, key, r)
+		data, err := d.getCopy(ctx, pack, key, r)
 		own <- answer{data, err}
 	}()
 	overdue := time.NewTimer(otherCopyAfter)
@@ -271,7 +295,7 @@ func (d *Store) openEither(ctx context.Context, pack block.PackID, key, other st
 			return open(a.data)
 		case <-overdue.C:
 			go func() {
-				data, err := d.getCopy(ctx, d.otherReads, pack, other, r)
+				data, err := d.getOther(ctx, pack, other, r)
 				others <- answer{data, err}
 			}()
 		case a := <-others:

@@ -3,10 +3,11 @@ package blockstore
 import (
 	"context"
 	"errors"
+	"time"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // Resident returns a Source that never waits: it fails with block.ErrCold instead.
@@ -65,12 +66,12 @@ func (s *source) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 
 func (s *source) await(ref *block.Ref, decode block.Decoder) (*cached, error) {
 	d, key := s.blockStore, flightKey{keyOf(ref), s.urgent}
-	for {
+	for began := time.Now(); ; {
 		if c, err := d.resident(ref, decode, true); !errors.Is(err, block.ErrCold) {
 			return c, err
 		}
-		if s.ctx.Err() != nil || d.lifetime.Err() != nil {
-			return nil, api.Errorf(api.Code_UNAVAILABLE, "", "%s did not come from the store in time", ref)
+		if s.ctx.Err() != nil || d.lifetime.Err() != nil || d.givesUp(began) {
+			return nil, objstore.Unanswered("%s did not come from the store in time", ref)
 		}
 		f, mine := d.join(key)
 		if mine {
@@ -85,6 +86,7 @@ func (s *source) await(ref *block.Ref, decode block.Decoder) (*cached, error) {
 			if f.block != nil || f.err != nil && mine {
 				return f.block, f.err
 			}
+			key.urgent = true // The store may never answer, so the next search begins with a peer.
 		case <-s.ctx.Done():
 		}
 	}

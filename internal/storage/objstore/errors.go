@@ -18,9 +18,9 @@ var (
 )
 
 // isFinal reports whether err is the store's answer, rather than its failure
-// to give one. Repeating the request at once would only get the same again.
+// to give one. Repeating the request at once would only get the same again. A request that Limit has given up is not repeated either.
 func isFinal(err error) bool {
-	return err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrRange) || errors.Is(err, ErrRefused)
+	return err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrRange) || errors.Is(err, ErrRefused) || errors.Is(err, ErrUnanswered)
 }
 
 // Within returns the bounds that r selects in an object of the given size.

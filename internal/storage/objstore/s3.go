@@ -117,7 +117,7 @@ func (s *S3) Put(ctx context.Context, key string, data []byte) error {
 	defer stop()
 	key = s.prefix + key
 	body := bytes.NewReader(data)
-	input := &s3.PutObjectInput{Bucket: &s.bucket, Key: &key, Body: watchedPayload{watchedBody{body, dog}, body}}
+	input := &s3.PutObjectInput{Bucket: &s.bucket, Key: &key, Body: watchedPayload{&watchedBody{Reader: body, ctx: ctx, dog: dog}, body}}
 	input.ServerSideEncryption = types.ServerSideEncryption(s.encryption)
 	if s.encryptionKey != "" {
 		input.SSEKMSKeyId = &s.encryptionKey

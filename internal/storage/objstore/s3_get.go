@@ -51,7 +51,7 @@ func (s *S3) get(ctx context.Context, key string, r Range) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readExactly(watchedBody{reply.Body, dog}, length)
+	return readExactly(&watchedBody{Reader: reply.Body, ctx: ctx, dog: dog}, length)
 }
 
 func (e *endpoint) getRequest(ctx context.Context, key string, r Range) (*http.Request, error) {

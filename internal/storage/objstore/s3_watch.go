@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,19 +20,24 @@ func watch(ctx context.Context) (_ context.Context, dog *watchdog, stop func()) 
 	}
 }
 
-// watchedBody puts a watchdog off with each read.
+// watchedBody puts a watchdog off with each read, and says how far it has Moved.
 type watchedBody struct {
 	io.Reader
-	dog *watchdog
+	ctx  context.Context
+	dog  *watchdog
+	read atomic.Int64
 }
 
-func (b watchedBody) Read(p []byte) (int, error) {
+func (b *watchedBody) Read(p []byte) (int, error) {
 	b.dog.Reset(b.dog.timeout)
-	return b.Reader.Read(p)
+	n, err := b.Reader.Read(p)
+	to := b.read.Add(int64(n))
+	Moved(b.ctx, to-int64(n), to)
+	return n, err
 }
 
 // watchedPayload can also seek, as the SDK needs.
 type watchedPayload struct {
-	watchedBody
+	*watchedBody
 	io.Seeker
 }

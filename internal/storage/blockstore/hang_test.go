@@ -1,0 +1,93 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// hanging never answers a GET of some keys.
+type hanging struct {
+	objstore.Store
+	keys []string
+}
+
+func (s hanging) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	if slices.Contains(s.keys, key) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return s.Store.Get(ctx, key, r)
+}
+
+const layout = block.Layout("tree")
+
+func commitID(number int) block.PackID {
+	return block.PackID{Number: uint64(number), Kind: block.Commit}
+}
+
+func TestPacksThatHangDoNotKeepAnotherFromItsSpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const dead = 2 * maxOtherReads
+		keys := layout.Copies(commitID(dead))
+		store := hanging{objstore.NewMemory(), keys[:1:1]}
+		for i := range dead {
+			store.keys = append(store.keys, layout.Copies(commitID(i))...)
+		}
+		if err := store.Put(t.Context(), keys[1], []byte("good")); err != nil {
+			t.Fatal(err)
+		}
+		d := New(t.Context(), Config{Layout: layout, Store: store})
+		open := func([]byte) error { return nil }
+		for i := range dead {
+			go func() { _ = d.Pack(t.Context(), commitID(i), open) }()
+		}
+		time.Sleep(time.Hour)
+		ctx, cancel := context.WithTimeout(t.Context(), flightTime)
+		defer cancel()
+		if err := d.Pack(ctx, commitID(dead), open); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// holder is a peer that has one block.
+type holder string
+
+func (h holder) Ask(context.Context, Want, bool) []byte { return []byte(h) }
+
+func TestABlockWhosePackHangsComesFromAPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const data = "a block of the catalog"
+		ref := block.NewWriter(block.PackID{Number: 2, Kind: block.Catalog}, nil).Add([]byte(data))
+		store := hanging{objstore.NewMemory(), layout.Copies(ref.Pack)}
+		d := New(t.Context(), Config{Layout: layout, Store: store, Peers: holder(data), CacheBytes: 1 << 20})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		reads(t, d, d.Source(ctx), ref)
+	})
+}
+
+func TestAPackIsNotCalledDamagedWhileOneCopyHangs(t *testing.T) {
+	for which := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			keys := layout.Copies(commitID(2))
+			store := hanging{objstore.NewMemory(), keys[which : which+1]}
+			if err := store.Put(t.Context(), keys[1-which], []byte("damaged")); err != nil {
+				t.Fatal(err)
+			}
+			d := New(t.Context(), Config{Layout: layout, Store: objstore.Limit(store, time.Minute)})
+			err := d.Pack(t.Context(), commitID(2), func([]byte) error { return api.Code_CORRUPT })
+			if !errors.Is(err, objstore.ErrUnanswered) || errors.Is(err, api.Code_CORRUPT) {
+				t.Error(err)
+			}
+		})
+	}
+}
