@@ -9,5 +9,11 @@ By [arithmetic](../../docs/scale.md), after four to seven weeks at the lab's loa
 
 **What has been mended.** [Collection goes on](daily-backups-kept-collection-off.md) while it asks.
 
-**Weighed.** A backup could take the last one's word for what has not changed. Then a chunk that the place has lost is never copied again, and every later backup succeeds with that hole.
-A listing would answer for 1,000 chunks at once. But it comes in the order of keys and the walk in that of paths, so one of them must be sorted on a disk, which has not been built.
+**Tried.** Two ways to spare the requests were built, in a few lines each. With either, a backup succeeded that could not be restored.
+
+- It took the last backup's word for old chunks. A chunk that the place had lost was never copied again: `TestABackupCopiesAgainAnOldChunkThatItsPlaceHasLost` failed.
+- It took a listing's word, which answers for 1,000 chunks at once. That failed where the listing kept a key whose object had gone: `TestABackupCopiesAgainAnOldChunkThatItsPlaceOnlyLists`.
+  Such a listing is outside what `--settle` assumes, but a backup survives it today. A large tree would also need its keys sorted on a disk, or several passes.
+
+**Why no fix can be whole.** The place may lose any chunk between two backups, and says nothing unless it is asked. So a backup that vouches for every chunk must hear of each,
+and its work follows the size of the tree. A listing would only make that cheaper.
