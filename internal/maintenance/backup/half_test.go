@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -125,4 +127,29 @@ func (w *world) harmHalves(key, harm string, ref *block.Ref) {
 		pack[half+at] ^= 1
 	}
 	w.must(w.Store.Put(w.t.Context(), key, pack))
+}
+
+// staleSize gives the size that one object had before it was mended.
+type staleSize struct {
+	objstore.Store
+	key string
+}
+
+func (s staleSize) Head(ctx context.Context, key string) (objstore.Object, error) {
+	object, err := s.Store.Head(ctx, key)
+	if key == s.key {
+		object.Size--
+	}
+	return object, err
+}
+
+func TestARepairGoesOnWhileTheOtherCopyHasNotSettled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := start(t, hostile(), commitlog.NewRoot())
+		keys := w.spoilSecondHalf(0)
+		repaired, err := backup.NewCopier(hostile(), staleSize{w.Store, keys[1]}).Repair(t.Context(), keys[0], w.damage()...)
+		if err != nil || !repaired {
+			t.Errorf("the repair gives %v, %v", repaired, err)
+		}
+	})
 }

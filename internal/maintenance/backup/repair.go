@@ -54,6 +54,9 @@ func (c *Copier) repairFromOtherCopy(ctx context.Context, tree block.Layout, key
 			continue
 		}
 		data, err := whole(ctx, c.to, other)
+		if errors.Is(err, api.Code_CORRUPT) {
+			continue // It may just have been mended, so that the store still shows it in two ways.
+		}
 		if err != nil {
 			return false, err
 		}
