@@ -4,7 +4,7 @@
 
 **Cause.** A directory on the way to a token's paths can be looked up, with its totals left out. Both commands were such a lookup.
 
-**Fix.** When the bytes are 0, they also list one entry, which is denied there.
+**Fix.** When the bytes are 0, they also list one entry, which is denied there. `stat` and the SDK's `Usage` still show 0.
 
 **Test.** `cli.TestScripts/hidden_totals`.
 
