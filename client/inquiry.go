@@ -112,11 +112,6 @@ func (u *unsureChange) doubt() *doubt {
 	return &d
 }
 
-// needsFileAt reports whether ops are refused unless their file is at path. A finish alone follows its claim to wherever that is.
-func needsFileAt(ops []*api.Op, path string) bool {
-	return slices.ContainsFunc(ops, func(op *api.Op) bool { return op.GetMark().GetPath() == path || op.GetGuard().GetPath() == path })
-}
-
 // doubtChange notes a change that has ended with err, if it may have been applied.
 func (m *Mark) doubtChange(err error, change unsureChange) {
 	if q, ok := errors.AsType[*inquiry](err); ok {

@@ -107,6 +107,7 @@ func (t *Tx) Mark(m *Mark, path string, resume bool) *Tx {
 }
 
 // Finish is the reverse of [Tx.Mark], and works also if the mark has been lost or was never set. It can be set again.
+// A live mark is finished wherever its file is now. But if the transaction guards path, no file that has moved away from there is finished.
 func (t *Tx) Finish(m *Mark, path string, resume bool) *Tx {
 	t.mark = &markChange{Mark: m, path: path, resume: resume, finish: true}
 	return t
@@ -167,8 +168,10 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 		}
 	}
 	ops, again := m.ownPlace(ops)
-	// After an unknown outcome the claim may be on a file that has moved away, which a finish must leave unfinished.
-	if !m.finish || !m.live || m.resume {
+	// A finish alone follows its claim. But that may be on a file that has moved away, which must stay
+	// unfinished after an unknown outcome, or if the caller has said that it means the one at the path.
+	atPath := !m.finish || !m.live || m.resume || keepsGuardedFile(ops, m.path)
+	if atPath {
 		ops = withMark(ops, &api.Mark{Claim: m.number.Load(), Path: m.path, Resume: m.resume, Again: again})
 	}
 	if m.finish {
@@ -189,11 +192,25 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 		}
 	case errors.Is(err, ErrUnknown):
 		m.live = false
-		m.doubtChange(err, unsureChange{path: m.path, atPath: needsFileAt(ops, m.path), finish: m.finish, counted: counted})
+		m.doubtChange(err, unsureChange{path: m.path, atPath: atPath, finish: m.finish, counted: counted})
 	case first:
 		m.leaveLease()
 	}
 	return outcome, err
+}
+
+// keepsGuardedFile reports whether ops guard path, and do not then take away what is there.
+func keepsGuardedFile(ops []*api.Op, path string) bool {
+	for _, op := range slices.Backward(ops) {
+		move, remove := op.GetMove(), op.GetRemove()
+		switch {
+		case op.GetGuard().GetPath() == path:
+			return true
+		case move != nil && api.Within(path, move.GetFrom()), remove != nil && api.Within(path, remove.GetPath()):
+			return false
+		}
+	}
+	return false
 }
 
 func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
