@@ -65,6 +65,12 @@ func (h *headway) reach(bytes int64) bool {
 	return true
 }
 
+func (h *headway) furthest() int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.bytes
+}
+
 func (h *headway) moving() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -78,12 +84,18 @@ func (ts *transfers) hedge(ctx context.Context, t transfer) ([]byte, *Error) {
 	ctx, cancel := retry.WhileProgressing(ctx, t.stall())
 	defer cancel()
 	var made headway
+	isPut, tell := t.method == http.MethodPut, t.moved
 	t.moved = func(bytes int64) {
 		if made.reach(bytes) {
 			retry.Progressed(ctx)
 		}
+		if !isPut {
+			ts.life.answers.Add(1)
+		}
+		if tell != nil {
+			tell(bytes)
+		}
 	}
-	isPut := t.method == http.MethodPut
 	pace, link := &ts.gets, &ts.downlink
 	if isPut {
 		pace, link = &ts.puts, &ts.uplink

@@ -3,14 +3,16 @@ package client_test
 import (
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // uploadWith sends one chunk to a store, from a client with a Timeout.
@@ -26,7 +28,6 @@ func uploadWith(t *testing.T, timeout time.Duration, s store) error {
 func silent(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 
 func TestAnUploadToASilentStoreEndsAfterTheTimeout(t *testing.T) {
-	known.Bug(t)
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 4 * time.Second
 		began := time.Now()
@@ -62,5 +63,89 @@ func TestAShortTimeoutDoesNotCutAnUploadThatMovesInBuffers(t *testing.T) {
 			_, _ = io.Copy(io.Discard, r.Body)
 			retry.Sleep(r.Context(), 20*time.Second)
 		}))
+	})
+}
+
+// The sockets take all the bytes, which may then be in a queue before the probes.
+func TestASaveToAStoreThatSwallowsItsBytesEndsAndKeepsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var back atomic.Bool
+		s := newStage(t, "a")
+		s.inTurn(applied(11))
+		c := s.dial(store(func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			if !back.Load() {
+				silent(w, r)
+			}
+		}).use, func(c *client.Config) { c.Timeout = 4 * time.Second })
+		w := c.NewWriter(t.Context(), "/f", 0, 0, client.WriterOptions{})
+		defer w.Close()
+		_, err := w.Append(random(20 << 20))
+		ok(t, err)
+		for range 2 {
+			began := time.Now()
+			_, err = w.Sync()
+			wantCode(t, err, client.ErrUnavailable)
+			if took := time.Since(began); took > 40*time.Second {
+				t.Errorf("it took %v", took)
+			}
+		}
+		back.Store(true)
+		saved, err := w.Sync()
+		if err != nil || saved.Size != 20<<20 {
+			t.Errorf("%d bytes were saved: %v", saved.Size, err)
+		}
+	})
+}
+
+// The link takes longer over what a proxy holds than is allowed for, and its queue delays every probe by several timeouts.
+func TestAShortTimeoutDoesNotCutAnUploadToAStoreThatAnswersProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ok(t, uploadWith(t, 4*time.Second, func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			if r.Method == http.MethodPut {
+				retry.Sleep(r.Context(), time.Minute)
+				return
+			}
+			if r.URL.String() != "http://store/" {
+				t.Errorf("a probe asked for %s", r.URL)
+			}
+			retry.Sleep(r.Context(), 15*time.Second)
+			w.WriteHeader(http.StatusForbidden)
+		}))
+	})
+}
+
+func TestAShortTimeoutDoesNotCutASmallUploadThatWaitsBehindALargeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newStage(t, "a").dial(store(func(_ http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			retry.Sleep(r.Context(), 25*time.Second)
+		}).use, func(c *client.Config) { c.Timeout = time.Second })
+		writeLease, err := c.ResumeWriteLease("1-0000000000000001", time.Hour)
+		ok(t, err)
+		var uploads errgroup.Group
+		for _, size := range []int{1000, 8 << 20} {
+			uploads.Go(func() error {
+				_, err := writeLease.UploadChunk(t.Context(), random(size))
+				return err
+			})
+		}
+		ok(t, uploads.Wait())
+	})
+}
+
+// A stream cannot be read again, so all that it has uploaded would be lost.
+func TestAShortTimeoutDoesNotEndAStreamInABriefSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, over := newStage(t, "a"), time.Now().Add(time.Minute)
+		s.inTurn(applied(11))
+		c := s.dial(store(func(w http.ResponseWriter, r *http.Request) {
+			if time.Now().Before(over) {
+				silent(w, r)
+			}
+		}).use, func(c *client.Config) { c.Timeout = 4 * time.Second })
+		_, err := c.Put(t.Context(), "/f", random(2<<20), client.PutOptions{})
+		ok(t, err)
 	})
 }

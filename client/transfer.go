@@ -58,7 +58,9 @@ type transfer struct {
 	// moved is told how many bytes of an attempt's body have been sent or received so far.
 	moved func(bytes int64)
 
-	patience time.Duration // If it is longer than storeWait, it takes its place.
+	// timeout takes the place of storeWait, if it is longer. It also bounds the wait for a silent store, if mayGiveUp.
+	timeout   time.Duration
+	mayGiveUp bool
 
 	room *room // If it is set, it bounds the memory of a GET.
 
@@ -77,6 +79,7 @@ type transfers struct {
 	puts, gets paces
 	uplink     uplink.Link
 	downlink   uplink.Link // It tells for GETs, as the uplink does for PUTs, whether their bytes are queueing.
+	life       signsOfLife
 }
 
 // withoutRedirects returns a copy of an HTTP client that follows none. Whoever
@@ -85,6 +88,24 @@ func withoutRedirects(c *http.Client) *http.Client {
 	direct := *c
 	direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &direct
+}
+
+// put stores an object, whose request has been signed.
+func (ts *transfers) put(ctx context.Context, t transfer) error {
+	ts.life.uploading.Add(t.size)
+	defer ts.life.uploading.Add(-t.size)
+	if t.mayGiveUp && t.timeout > 0 {
+		var made headway
+		t.moved = func(bytes int64) { made.reach(bytes) }
+		var stop context.CancelFunc
+		ctx, stop = ts.whileAnswered(ctx, t, &made)
+		defer stop()
+	}
+	_, err := ts.run(ctx, t)
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		return t.failure(ErrUnavailable, "the store has answered nothing for over %v", t.timeout)
+	}
+	return err
 }
 
 // run retries a transfer until it succeeds, and returns the bytes of a GET.
@@ -113,7 +134,7 @@ func (ts *transfers) run(ctx context.Context, t transfer) ([]byte, error) {
 		if !failure.Code.Transient() {
 			strikes++
 		}
-		if strikes == maxStrikes || time.Since(firstFailed) > max(storeWait, t.patience)+t.stall() || !retry.Sleep(ctx, pause.next(maxStoreBackoff)) {
+		if strikes == maxStrikes || time.Since(firstFailed) > max(storeWait, t.timeout)+t.stall() || !retry.Sleep(ctx, pause.next(maxStoreBackoff)) {
 			if failure.Code == ErrCorrupt && strikes < maxStrikes { // it may have been damaged on the way
 				failure = api.Errorf(ErrUnavailable, "", "time ran out before a second look: %s", failure.Detail)
 			}
@@ -135,6 +156,7 @@ func (ts *transfers) attempt(ctx context.Context, t transfer) ([]byte, *Error) {
 		return nil, errMalformed()
 	}
 	response, err := ts.http.Do(request)
+	ts.life.noteEnd(ctx)
 	if err != nil {
 		if e, ok := errors.AsType[*url.Error](err); ok {
 			err = e.Err // without the URL, whose signature is a secret

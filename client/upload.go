@@ -188,38 +188,39 @@ func chunkSize(index int) int { return min(firstChunk<<min(index/chunksPerStep, 
 // UploadChunk stores data as one chunk. A sequential reader holds a whole chunk in memory.
 // Data must never be changed again: a hedged PUT may outlast the call.
 func (wl *WriteLease) UploadChunk(ctx context.Context, data []byte) (*Chunk, error) {
-	chunk := &Chunk{}
-	if err := wl.store(ctx, chunk, data); err != nil {
-		return nil, err
-	}
-	return chunk, nil
+	return wl.store(ctx, data, true)
 }
 
-// store fills in the chunk that describes data, and puts data in the store.
-func (wl *WriteLease) store(ctx context.Context, chunk *Chunk, data []byte) error {
+// store puts data in the store as a chunk. It is told whether the caller can send that again, and so loses nothing if it fails.
+func (wl *WriteLease) store(ctx context.Context, data []byte, mayGiveUp bool) (*Chunk, error) {
+	chunk := &Chunk{}
 	index := describeChunk(chunk, data)
 	signed, err := wl.sign(ctx, chunk, false)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	link := wl.lease.client.link
 	if signed.GetCopy() != nil && wl.worthCopying(len(data)) {
 		finish := link.copies.put(signed.GetCopy(), data, index)
 		defer finish(ctx)
 	}
-	_, err = link.transfers.run(ctx, transfer{
-		method:   http.MethodPut,
-		signed:   signed,
-		size:     int64(len(data) + len(index)),
-		body:     data,
-		trailer:  index,
-		patience: link.config.Timeout,
-		sign:     func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk, false) },
+	err = link.transfers.put(ctx, transfer{
+		method:    http.MethodPut,
+		signed:    signed,
+		size:      int64(len(data) + len(index)),
+		body:      data,
+		trailer:   index,
+		timeout:   link.config.Timeout,
+		mayGiveUp: mayGiveUp,
+		sign:      func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk, false) },
 	})
 	if errors.Is(err, ErrOverQuota) {
 		wl.reportFull(ctx, chunk)
 	}
-	return err
+	if err != nil {
+		return nil, err
+	}
+	return chunk, nil
 }
 
 // reportFull tells a server that the store had no room for a chunk. The servers' own objects are smaller, so they may not know.

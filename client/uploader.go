@@ -119,7 +119,7 @@ func (up *uploader) store(u *chunkUpload, data []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	u.chunk, err = u.writeLease.UploadChunk(up.ctx, data)
+	u.chunk, err = u.writeLease.store(up.ctx, data, !up.oneTry)
 	return err
 }
 

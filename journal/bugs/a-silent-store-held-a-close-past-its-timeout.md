@@ -1,19 +1,22 @@
-# A silent store holds a close past its timeout
-
-This is open for a short timeout, and mended for a long one.
+# A silent store held a close past its timeout
 
 **How it showed.** The store took connections and never answered. A `close` on a mount with `--timeout 4s` blocked for 632 s, and `kill -9` could not end the program meanwhile.
 And with a timeout of half an hour, an upload failed after some minutes of an outage.
 
 **Cause.** The upload of a chunk ignored the timeout. An attempt is given 30 s without progress, and the time of its bytes at 64 KiB/s. Attempts go on for three minutes more, and a save sends a failed chunk again.
 
-**Fix.** Attempts go on for the timeout, if that is longer than three minutes.
+**Fix.** Attempts go on for the timeout, if that is longer than three minutes. And while an upload is quiet, the client sends unsigned `HEAD` requests for `/` to the store's host.
+The upload fails once it has not moved, and no request has been answered, for the timeout and for the time of the bytes that a probe may be queueing behind. That is at most 4 MiB, at 128 KiB/s.
+
+On real sockets, with a timeout of 4 s, a chunk of 100 KiB then failed after 8 s, and one of 8 MiB after 38 s. Through a proxy that moved 256 KiB/s and queued up to 4 MiB, none was cut.
 
 **What failed.** Ending an attempt that has made no progress for the timeout. The client sees only what the socket takes, which is megabytes at once.
-So with a timeout of 4 s, that failed a chunk of 2 MiB on a real socket that moved 256 KiB/s throughout, on which it is stored in 8 s today. A thin link would never save the file.
-A fix needs another sign of life: the kernel's count of acknowledged bytes, which a proxy hides, or a small request to the store beside the upload. Neither has been tried.
+So with a timeout of 4 s, that failed a chunk of 2 MiB on a real socket that moved 256 KiB/s throughout. A thin link would never save the file.
+The kernel's count of acknowledged bytes was not tried. It could shorten the extra wait, but not behind a proxy.
 
-**Test.** In `client`, `TestAnUploadToASilentStoreEndsAfterTheTimeout` is expected to fail. `TestALongTimeoutWaitsThroughAnOutageOfTheStore` shows the fix,
-and `TestAShortTimeoutDoesNotCutAnUploadThatMovesInBuffers` is what the failed attempt broke.
+**Tests.** Those of `silent_store_test.go` in `client`.
 
-**Cost.** With a long timeout, a save to a store that stays away blocks for that long, and twice that if a chunk is sent again.
+**Cost.** With a long timeout, a save to a store that stays away blocks for that long, and twice that if a chunk is sent again. With a short one, a save now fails in a silence that it used to outlast, and its bytes are kept.
+The store gets up to one refused request a second from each client whose uploads are quiet.
+
+**What is left as it was.** A store that answers the probes or refuses connections is tried for some minutes. So is the upload of a stream, as by `coppice put` or S3, since a failure would throw away all that it has sent.
