@@ -214,7 +214,7 @@ func (m *Mark) learn(known bool) {
 			m.since = u.applied
 		}
 		if u.applied != 0 {
-			m.last = markedAt{u.path, u.applied}
+			m.noteSet(markedAt{u.path, u.applied}, false)
 			m.astray = false
 		}
 	case !u.counted || m.unclaimed:

@@ -34,7 +34,9 @@ type Mark struct {
 	vouched   bool          // Whoever made it knows that its file counts it.
 	astray    bool          // Its claim may be on another file than the writer's. See Redirect.
 	since     uint64        // If the file counts this writer, it has done so since this version.
+	first     markedAt      // The mark was set there, and at no other path since.
 	last      markedAt      // The mark was last set there.
+	resumed   markedAt      // It last took the place of dead writers there.
 	unsure    *unsureChange // The other fields say nothing of this change yet. See inquiry.go.
 }
 
@@ -131,10 +133,10 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 	mayClaim := m.mustClaim || !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
 		if m.Lost() || m.lease != nil && !mayClaim {
-			since, last, astray := m.since, m.last, m.astray
+			since, first, last, resumed, astray := m.since, m.first, m.last, m.resumed, m.astray
 			m.Abandon(ctx)
 			m.unclaimed = !astray
-			m.since, m.last = since, last
+			m.since, m.first, m.last, m.resumed = since, first, last, resumed
 		}
 		if m.lease == nil && (m.finish || !mayClaim) {
 			return m.commitUnclaimed(ctx, send, ops)
@@ -183,7 +185,7 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 		if !counted || m.astray {
 			m.since = outcome.GetVersion()
 		}
-		m.last = markedAt{m.path, outcome.GetVersion()}
+		m.noteSet(markedAt{m.path, outcome.GetVersion()}, m.resume)
 		m.astray = false
 		m.live = true
 		m.unclaimed = false
@@ -231,7 +233,7 @@ func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*ap
 		m.since = outcome.GetVersion()
 	}
 	if err == nil {
-		m.last = markedAt{m.path, outcome.GetVersion()}
+		m.noteSet(markedAt{m.path, outcome.GetVersion()}, m.resume)
 		m.unclaimed = !m.finish
 	}
 	m.doubtChange(err, unsureChange{path: m.path, atPath: true, finish: m.finish, counted: m.unclaimed})
@@ -271,6 +273,35 @@ func (m *markChange) ownPlace(ops []*api.Op) (guarded []*api.Op, counted bool) {
 		return ops, m.path != m.last.path // A caller who names another path has followed the file there.
 	}
 	return append(m.client.Begin().IfSame(path, m.last.version).ops, ops...), true
+}
+
+// noteSet is for a change of the mark that has been applied.
+func (m *Mark) noteSet(at markedAt, resumed bool) {
+	if at.version == m.since || at.path != m.last.path {
+		m.first = at
+	}
+	m.last = at
+	if resumed {
+		m.resumed = at
+	}
+}
+
+// answersFor reports whether it is certain that a Writer's base, of which info tells, counts no writer but m, or dead ones whose place m has taken since.
+// A count names nobody, so that is known only if the mark was set at the base's path, on the same file.
+func (m *Mark) answersFor(ctx context.Context, b base, info Info) (bool, error) {
+	if err := m.settle(ctx); err != nil || info.Writers == 0 || !m.Set() || m.astray {
+		return false, err
+	}
+	here := func(at markedAt) bool { return at.path == b.path && at.version >= m.since }
+	counts := func(at markedAt) bool { return here(at) && info.PathAttached <= at.version && at.version <= b.version }
+	if info.Writers == 1 && (counts(m.first) || counts(m.last)) {
+		return true, nil
+	}
+	if info.Writers != b.deadWriters || !here(m.resumed) || m.resumed.version <= b.version {
+		return false, nil
+	}
+	resumed, err := m.client.At(m.resumed.version).Stat(ctx, b.path)
+	return err == nil && resumed.PathAttached <= b.version, ifTransient(err)
 }
 
 func withMark(ops []*api.Op, mark *api.Mark) []*api.Op {
@@ -381,7 +412,8 @@ func (m *Mark) renew() {
 	m.leaveLease()
 	m.number.Store(m.client.claims.numbers.Add(1))
 	m.unclaimed, m.vouched = false, false
-	m.since, m.last, m.unsure = 0, markedAt{}, nil
+	m.since, m.unsure = 0, nil
+	m.first, m.last, m.resumed = markedAt{}, markedAt{}, markedAt{}
 }
 
 func (c *Client) dropMark(ctx context.Context, lease *claimLease, claim uint64) {

@@ -160,15 +160,13 @@ func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
 		if err != nil {
 			return err
 		}
-		if stored > w.baseEnd() {
+		if int64(stored.GetSize()) > w.baseEnd() {
 			edits = slices.Insert(edits, 0, &api.Edit{Content: &api.Edit_Size{Size: uint64(w.baseEnd())}})
 		}
 		if w.baseEnd() == 0 {
 			tx.Put(path, nil, put)
-		} else {
-			tx.Add(&api.Op{Op: &api.Op_Copy{Copy: &api.Copy{
-				From: w.base.path, At: w.client.At(w.base.version).at, To: path, Replace: !o.Exclusive, Force: o.Force, SpareDirectory: true,
-			}}})
+		} else if err := w.copyBase(tx, path, o, stored); err != nil {
+			return err
 		}
 	}
 	seen := w.seen
@@ -181,18 +179,34 @@ func (w *Writer) addChanges(tx *Tx, path string, o SaveOptions) error {
 	return nil
 }
 
-// measureBase returns the size that the base has in its version, or 0 if none of it shows. That is not the size that the Writer's
+// copyBase has tx put the base, of which stored tells, at path. A copy counts the writers of its source as dead
+// ones, so it is rid of them if the mark that tx changes there answers for them all.
+func (w *Writer) copyBase(tx *Tx, path string, o SaveOptions, stored Info) error {
+	tx.Add(&api.Op{Op: &api.Op_Copy{Copy: &api.Copy{
+		From: w.base.path, At: w.client.At(w.base.version).at, To: path, Replace: !o.Exclusive, Force: o.Force, SpareDirectory: true,
+	}}})
+	if tx.mark == nil || tx.mark.path != path || tx.mark.resume {
+		return nil
+	}
+	own, err := tx.mark.answersFor(w.ctx, w.base, stored)
+	if own {
+		tx.ops = withMark(tx.ops, &api.Mark{Path: path, Resume: true, Count: api.Mark_NOT_COUNTED})
+	}
+	return err
+}
+
+// measureBase returns the base as it is in its version, or no entry if none of it shows. Its size is not the one that the Writer's
 // last save left if another's patch followed it in the same commit. As for a read, the Writer then shows the shorter.
-func (w *Writer) measureBase() (int64, error) {
+func (w *Writer) measureBase() (Info, error) {
 	if w.baseEnd() == 0 {
-		return 0, nil
+		return Info{}, nil
 	}
 	info, err := w.client.At(w.base.version).statInFull(w.ctx, w.base.path)
 	if err != nil {
-		return 0, err
+		return Info{}, err
 	}
 	w.base.size = min(w.base.size, int64(info.Size))
-	return int64(info.Size), nil
+	return info, nil
 }
 
 // edits returns the unsaved changes, once the store has every chunk that they name.

@@ -101,8 +101,10 @@ type base struct {
 	path    string
 	version uint64 // It is 0 if there is no file yet.
 	size    int64
-	file    *File  // It is opened by the first read.
-	unpin   func() // It is nil unless PinBase has been called.
+	// deadWriters is how many of its writers are known to have been dead in that version.
+	deadWriters uint64
+	file        *File  // It is opened by the first read.
+	unpin       func() // It is nil unless PinBase has been called.
 }
 
 // place is a path, and a version at which it led to a file.
@@ -126,6 +128,7 @@ func (c *Client) OpenWriter(ctx context.Context, path string, o WriterOptions) (
 	}
 	w := c.NewWriter(ctx, path, info.Version, int64(info.Size), o)
 	w.onPart = info.DeadWriters > 0
+	w.base.deadWriters = info.DeadWriters
 	return w, nil
 }
 

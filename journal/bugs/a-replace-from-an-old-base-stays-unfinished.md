@@ -1,14 +1,21 @@
 # A save with `Replace` from an old base stays unfinished
 
-**Open.**
+**Mended where the mark was last set at the base's path. The rest is open.**
 
-**How it showed.** A Writer of the SDK has its file marked, and saves with `Replace` and `Tx.Finish`. The whole file stays unfinished if it has been moved since the Writer's base,
-or if the base is from before a `Mark` with `Resume`. By the same rule it does if the mark has been lost and set again since. `Tx.Finish` with `resume` makes it whole.
+**How it showed.** A Writer of the SDK has its file marked, and saves with `Replace` and `Tx.Finish`. The whole file stayed unfinished if it had been moved since the Writer's base,
+if the base was from before a `Mark` with `Resume`, or if the mark had been lost and set again since. `Tx.Finish` with `resume` makes it whole.
 
 **Cause.** The save copies the base, with that version's count of writers. A count names nobody, so the committer can tell that it includes the sender's mark
 only if the file has stayed at its path, under that very mark. And it cannot tell that the dead writers of the base are those whose work was resumed.
 
-**What was considered.** The client could vouch that the base counts its mark. But it cannot see whether another's part took the path in the very commit that set the mark, and a mistake makes a part whole.
+**Fix.** The client clears the copy's count if it knows who is in it. Either the base has one writer, and the mark had been set on that very file,
+or all its writers were dead when it was opened, and the mark has resumed that file since. That rests on [a mark's version being exact](a-mark-that-changed-nothing-shared-its-version.md).
+
+**What failed.** Trusting the first place at which a mark was set, wherever it was set later. The mark may have gone to another file, and a dead writer taken its place: a part then passed for the whole.
+
+**What is open.** If the base is at another path than the one where the mark was last set, the client cannot tell a move from another file. If the file has moved since the base too, the committer cannot either.
 An exact answer needs entries that name their writers, which is a change of format.
 
-**Tests.** Those of `replace_from_old_base_test.go` in `client/clustertest`, which are marked as expected to fail.
+**Tests.** Those of `replace_from_old_base_test.go` in `client/clustertest`. `TestAnEditThatReplacesItsOwnMarkedFileIsWholeAfterTwoMoves` is marked as expected to fail.
+
+**Cost.** One more operation in such a save, and one more `Stat` after a resume.
