@@ -9,9 +9,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // thinDownlink is a store of zeros behind a link that all downloads share in turn.
@@ -87,5 +90,27 @@ func TestALargeFileArrivesOverAThinLink(t *testing.T) {
 		if carried := link.carried.Load(); carried > size*5/4 {
 			t.Errorf("the link carried %d bytes for %d", carried, size)
 		}
+	})
+}
+
+// A proxy takes each chunk at once, and passes them on in turns over a link that could carry them all in about a minute.
+func TestManyChunksArriveOverAThinLinkBehindAProxy(t *testing.T) {
+	known.Bug(t)
+	synctest.Test(t, func(t *testing.T) {
+		link := &thinDownlink{bytesPerSecond: 256 << 10, turn: make(chan struct{}, 1)}
+		c := newStage(t, "a").dial(store(func(_ http.ResponseWriter, r *http.Request) {
+			taken, _ := io.Copy(io.Discard, r.Body)
+			_, _ = io.Copy(io.Discard, &thinBody{link, r, int(taken)})
+		}).use)
+		writeLease, err := c.ResumeWriteLease("1-0000000000000001", time.Hour)
+		ok(t, err)
+		var uploads errgroup.Group
+		for i := range 16 {
+			uploads.Go(func() error {
+				_, err := writeLease.UploadChunk(t.Context(), random(1<<20+i))
+				return err
+			})
+		}
+		ok(t, uploads.Wait())
 	})
 }

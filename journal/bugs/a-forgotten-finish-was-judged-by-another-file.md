@@ -12,4 +12,4 @@ The answer was lost, the outcome forgotten, and the claim ended. A second finish
 **What failed.** Demanding that the file was there before the version of the mark left every file that was made with its mark unfinished: `TestAFinishThatWasLostAndForgottenFinishesAFileThatWasMadeWithItsMark`.
 It was not needed, since the committer lets [no other file come in that version](a-mark-that-changed-nothing-shared-its-version.md).
 
-**Cost.** If such a finish is lost and forgotten, and the file was moved or rewritten under the mark, it stays unfinished until `coppice finish`. A mount's saves always name the path.
+**Cost.** If such a finish is lost and forgotten, and the file was moved or rewritten under the mark, it stays unfinished until `coppice finish`. A mount's saves always guard the path, and so [finish only there](a-guarded-finish-went-to-another-file.md).
