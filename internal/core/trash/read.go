@@ -244,3 +244,32 @@ func (r Reader) Roots(s Stored, version uint64, visit func(*namespace.Entry)) er
 	}
 	return nil
 }
+
+// OwnNodes visits the nodes of the tree of s that may hold an item from floor on, parents first, and nothing of the items.
+// It passes over a node, and all beneath that, if wanted refuses it or it cannot be read. It waits for no pack twice.
+func (r Reader) OwnNodes(s Stored, floor ID, wanted func(*block.Ref) bool, visit func(*block.Ref)) {
+	late := map[block.PackID]bool{}
+	var walk func([]span)
+	walk = func(spans []span) {
+		var trees []tree
+		spans = slices.DeleteFunc(spans, func(s span) bool { return !floor.Before(s.to) || !wanted(s.tree.Ref()) })
+		for _, next := range spans {
+			trees = append(trees, next.tree)
+		}
+		r.nodes.Prefetch(trees)
+		for _, next := range spans {
+			ref := next.tree.Ref()
+			if late[ref.Pack] {
+				continue
+			}
+			n, err := r.nodes.Root(next.tree)
+			if err != nil {
+				late[ref.Pack] = errors.Is(err, api.Code_UNAVAILABLE)
+				continue
+			}
+			visit(ref)
+			walk(next.children(n))
+		}
+	}
+	walk(s.Open().spans())
+}

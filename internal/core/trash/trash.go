@@ -12,7 +12,8 @@
 //   - No edit reads a block. So a write never waits for the trash, and neither does a replay.
 //   - Expiry only moves Floor. A checkpoint then drops whole subtrees, and reads one path to do so.
 //   - A damaged or missing block fails the reads that need it, and never a checkpoint. It stays referred to until it expires.
-//   - As with the catalog, only the newest state counts. The collector keeps the tree of the newest checkpoint alone.
+//   - As with the catalog, only the newest state counts. The collector keeps the items of the newest checkpoint alone.
+//     Of earlier ones it keeps just the nodes, from which a recovery can rebuild a later tree that is lost.
 package trash
 
 import (

@@ -96,5 +96,8 @@ func (c *collection) gatherDigests(ctx context.Context, k *kept, merges []*merge
 	if err := k.roots(c.catalog, c.trashReader(ctx), t.root); err != nil {
 		return nil, err
 	}
-	return d, t.run(ctx, func() error { return nil })
+	if err := t.run(ctx, func() error { return nil }); err != nil {
+		return nil, err
+	}
+	return d, c.markFormerTrash(ctx, k, t)
 }

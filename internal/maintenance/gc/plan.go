@@ -59,6 +59,9 @@ func (c *collection) plan(ctx context.Context, k *kept, sched *schedule) (*plan,
 	if err != nil {
 		return nil, err
 	}
+	if err := c.markFormerTrash(ctx, k, t); err != nil {
+		return nil, err
+	}
 	candidates, err := c.candidates(k, sched.from, t.live)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 )
@@ -96,6 +97,23 @@ func (c *collection) awaitTrashCheckpoint(ctx context.Context) error {
 
 func (c *collection) trashReader(ctx context.Context) trash.Reader {
 	return trash.NewReader(c.cfg.Log.BlockStore.Scan(ctx, catalogTimeout))
+}
+
+// markFormerTrash keeps the nodes of the horizon's trash that have been replaced since, though not the items that have left them.
+// They and the commits since are all that can rebuild a later trash, if its pack is lost. Nothing else needs them, so one that cannot be read is let go.
+//
+// It must follow the trace, to which a marked node means that all beneath it is marked.
+func (c *collection) markFormerTrash(ctx context.Context, k *kept, t *tracer) error {
+	var former []*block.Ref
+	unmarked := func(ref *block.Ref) bool { return ref.Pack.Number >= t.from && !t.live[ref.Pack].covers(ref.Offset) }
+	c.trashReader(ctx).OwnNodes(k.horizon.Trash, k.trash.Floor.ID, unmarked, func(ref *block.Ref) { former = append(former, ref) })
+	for _, ref := range former {
+		t.live[ref.Pack] = append(t.live[ref.Pack], spanOf(ref))
+		if t.meet != nil {
+			t.meet(ref)
+		}
+	}
+	return ctx.Err()
 }
 
 // trashAtHorizon measures the items from before the horizon that have not expired. It counts those that were restored or discarded too.

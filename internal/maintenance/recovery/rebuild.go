@@ -70,7 +70,7 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 	}
 	state.Root = replayed.Root
 	stored := newest.Trash
-	// The trash may have lost nodes with the root. But a collection keeps only the newest checkpoint's, so those of base may have gone.
+	// The trash may have lost nodes with the root. But an older binary's collections kept only the newest checkpoint's, so those of base may have gone.
 	collected := slices.ContainsFunc(slices.Concat(commits, rootless.Since(newest.Number)), condemns)
 	if !collected || keepsTrash(ctx, log, rootless, replayed.Trash) {
 		state.Trash = replayed.Trash

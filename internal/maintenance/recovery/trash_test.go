@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,13 +10,13 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -71,57 +72,70 @@ func TestALostRootDoesNotCostTheTrashAfterACollection(t *testing.T) {
 	})
 }
 
-// collectOldTrash makes a checkpoint that replaces nodes of the trash, collects the old ones, and kills the server.
-// It returns what the trash holds, the key of that checkpoint's nodes, and the key and the bytes of the collected pack.
-func collectOldTrash(t *testing.T, c *Cluster) (want []string, key, oldKey string, old []byte) {
+var inEveryLeaf = []int{140, 180, 220, 260, 299}
+
+// collectOldTrash makes a checkpoint that replaces nodes of the trash, and then a collection whose horizon is the checkpoint before.
+// The old nodes share their pack with so many files, which are gone by then. To discard the items inEveryLeaf too leaves none of those nodes in use.
+// It returns what the trash holds, the key of the new nodes, and the pack of the old ones.
+func collectOldTrash(t *testing.T, c *Cluster, n *Node, gone int, alsoDiscarded ...int) (want []string, key string, old block.PackID) {
 	const files, discarded = 300, 125
-	n := c.Lead("a", commit.Options{})
 	var puts, removes []string
 	for i := range files {
 		puts = append(puts, fmt.Sprintf("put /%03d", i))
 		removes = append(removes, fmt.Sprintf("rm /%03d -trash", i))
 	}
+	early := []string{"put /early"}
+	for range gone {
+		name := rand.Text()
+		puts = append(puts, "put /"+name)
+		early = append(early, "rm /"+name)
+	}
 	n.Do("%s", strings.Join(puts, "; "))
 	removed := n.Do("%s", strings.Join(removes, "; "))
 	Checkpoint()
-	tree := c.Register.Root().Tree
-	oldKey = tree.Pack(n.Latest().Checkpoint.Trash.Runs[0].Root.Pack)
-	old, err := c.Store.Get(t.Context(), oldKey, objstore.Range{})
-	must(t, err)
-	n.Do("put /early")
+	old = n.Latest().Checkpoint.Trash.Runs[0].Root.Pack
+	n.Do("%s", strings.Join(early, "; "))
 	Checkpoint()
 	Pass(time.Hour)
 
 	want = trashPaths(t, n) // This brings the nodes into memory, so that they can be merged.
 	ops := optest.Ops("put /late")
-	for i := 1; i < discarded; i++ {
-		ops = append(ops, &api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: catalog.ChangeKey(removed, i)}}})
+	for i := range files {
+		if i > 0 && i < discarded || slices.Contains(alsoDiscarded, i) {
+			ops = append(ops, &api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: catalog.ChangeKey(removed, i)}}})
+			want = slices.DeleteFunc(want, func(path string) bool { return path == fmt.Sprintf("/%03d", i) })
+		}
 	}
-	want = slices.Delete(want, 1, discarded)
 	n.DoOps(ops...)
 	Checkpoint()
-	collectKeepingTrash(t, n)
-	key = tree.Pack(n.Latest().Checkpoint.Root.Children.Ref().Pack)
-	n.Kill()
-	if _, err := c.Store.Head(t.Context(), oldKey); !errors.Is(err, objstore.ErrMissing) {
-		t.Fatalf("the trash's old nodes were not collected: %v", err)
-	}
-	return want, key, oldKey, old
+	cfg := collectorConfig(n, 30*time.Minute)
+	cfg.Trash = 24 * time.Hour
+	_, err := gc.New(cfg).Collect(t.Context(), gc.Request{})
+	must(t, err)
+	return want, c.Register.Root().Tree.Pack(n.Latest().Checkpoint.Root.Children.Ref().Pack), old
 }
 
-// The lost checkpoint replaced nodes of the trash, and a collection has condemned the old ones.
+// The lost checkpoint replaced nodes of the trash, and the old ones have been condemned, as an older binary's collections did.
 func TestARebuiltTrashUsesNoCondemnedNode(t *testing.T) {
 	for _, deleted := range []bool{true, false} {
 		simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
-			want, key, oldKey, old := collectOldTrash(t, c)
-			if !deleted { // The collection was killed before its deletes.
-				must(t, c.Store.Put(t.Context(), oldKey, old))
+			n := c.Lead("a", commit.Options{})
+			want, key, old := collectOldTrash(t, c, n, 0, inEveryLeaf...)
+			condemn := &commit.Amendment{Change: commit.RowsOf(catalog.Packs.Delete(old.String()))}
+			_, err := collectorConfig(n, 0).Commit(t.Context(), condemn)
+			must(t, err)
+			n.Kill()
+			oldKey := c.Register.Root().Tree.Pack(old)
+			_, err = c.Store.Head(t.Context(), oldKey)
+			must(t, err)
+			if deleted { // Otherwise the collection was killed before its deletes.
+				must(t, c.Store.Delete(t.Context(), oldKey))
 			}
 			pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
 			must(t, err)
 			must(t, c.Store.Delete(t.Context(), key))
 
-			c, n, _ := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+			c, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 			wantPaths(t, n, "/early", "/late")
 			n.Kill()
 			must(t, c.Store.Put(t.Context(), key, pack))
@@ -133,15 +147,41 @@ func TestARebuiltTrashUsesNoCondemnedNode(t *testing.T) {
 	}
 }
 
-// The items are in no object any more: a collection keeps only the newest checkpoint's trash.
+// The commits that made the items are behind the horizon, so only the replaced nodes have them. Those may have been compacted.
 func TestALostRootDoesNotCostATrashWhoseOldNodesWereCollected(t *testing.T) {
-	known.Bug(t)
-	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
-		want, key, _, _ := collectOldTrash(t, c)
-		must(t, c.Store.Delete(t.Context(), key))
-		_, n, _ := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
-		if got := trashPaths(t, n); !slices.Equal(got, want) {
-			t.Errorf("the trash holds %v, want %v", got, want)
-		}
-	})
+	for _, gone := range []int{0, 600} {
+		simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+			n := c.Lead("a", commit.Options{})
+			want, key, old := collectOldTrash(t, c, n, gone)
+			n.Kill()
+			if _, err := c.Store.Head(t.Context(), c.Register.Root().Tree.Pack(old)); gone > 0 && !errors.Is(err, objstore.ErrMissing) {
+				t.Fatalf("the pack of the trash's old nodes was not compacted: %v", err)
+			}
+			must(t, c.Store.Delete(t.Context(), key))
+			_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+			if got := trashPaths(t, n); !slices.Equal(got, want) {
+				t.Errorf("the trash holds %v, want %v", got, want)
+			}
+		})
+	}
+}
+
+func TestTheTrashsOldNodesGoWithHistoryAndTheirLossStopsNoCollection(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+			n := c.Lead("a", commit.Options{})
+			_, _, old := collectOldTrash(t, c, n, 0, inEveryLeaf...)
+			if lost {
+				n.Kill()
+				c.Lose(old)
+				n = c.Lead("b", commit.Options{})
+			} else {
+				Pass(time.Hour)
+			}
+			collectKeepingTrash(t, n)
+			if kept, err := catalog.Packs.Has(n.Log.Catalog(t.Context(), n.Latest()), old.String()); kept || err != nil {
+				t.Errorf("the pack is still kept: %v", err)
+			}
+		})
+	}
 }
