@@ -51,7 +51,7 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 	cp, head := &seq.checkpoints, seq.head.Load()
 	seq.health.setOldest(cmp.Or(cp.writing, cp.first))
 	left := seq.cfg.CheckpointEvery - time.Since(cp.first)
-	filling := seq.tailFill(head) >= checkpointAt // Commits that change nothing fill the tail too.
+	filling := seq.cfg.tailFill(head) >= checkpointAt // Commits that change nothing fill the tail too.
 	switch {
 	case cp.busy:
 	case head.NeedsReload():

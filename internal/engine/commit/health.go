@@ -44,7 +44,7 @@ func (c *Committer) checkpointFailed(err error) {
 
 // DescribeCheckpoints says whether checkpoints keep up. S is this server's newest state.
 func (c *Committer) DescribeCheckpoints(s *commitlog.State) *api.CheckpointStatus {
-	status := &api.CheckpointStatus{TailFill: c.tailFill(s)}
+	status := &api.CheckpointStatus{TailFill: c.cfg.tailFill(s)}
 	c.health.mu.Lock()
 	defer c.health.mu.Unlock()
 	if !c.health.oldest.IsZero() {

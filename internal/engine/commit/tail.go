@@ -30,13 +30,18 @@ const (
 )
 
 // tailFill returns the share of its bound that the tail of s takes.
-func (c *Committer) tailFill(s *commitlog.State) float64 {
-	return max(float64(s.Number-s.Base)/float64(c.cfg.MaxTailCommits), float64(s.TailWeight)/float64(c.cfg.MaxTailBytes))
+func (o Options) tailFill(s *commitlog.State) float64 {
+	return max(float64(s.Number-s.Base)/float64(o.MaxTailCommits), float64(s.TailWeight)/float64(o.MaxTailBytes))
+}
+
+// LeavesRoomToDiscard reports whether a committer with the default bounds could still give up what is unknown in s.
+func LeavesRoomToDiscard(s *commitlog.State) bool {
+	return Options{}.withDefaults().tailFill(s) < backupsUntil
 }
 
 // tailPause returns how much longer the next commit must wait because the tail is filling. Once it is full, nothing waits: it is refused.
 func (seq *sequencer) tailPause() time.Duration {
-	fill := seq.tailFill(seq.head.Load())
+	fill := seq.cfg.tailFill(seq.head.Load())
 	if fill <= slowAt || fill >= 1 {
 		return 0
 	}
@@ -48,7 +53,7 @@ func (seq *sequencer) admit(head *commitlog.State, requests []*pending) []*pendi
 	if seq.full.Load() {
 		requests = seq.refuseGrowth(requests)
 	}
-	fill := seq.tailFill(head)
+	fill := seq.cfg.tailFill(head)
 	if fill < slowAt || fill < 1 && head.Damage == nil {
 		return requests
 	}

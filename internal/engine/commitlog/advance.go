@@ -21,6 +21,11 @@ func (l Log) Advance(ctx context.Context, s *State, commits []*Commit) (*State, 
 	return l.advance(ctx, l.BlockStore.Urgent(ctx), s, commits, replayOptions{})
 }
 
+// AdvancePastDamage is Advance, but skips the changes that need a damaged or missing block. See Version.Damage.
+func (l Log) AdvancePastDamage(ctx context.Context, s *State, commits []*Commit) (*State, error) {
+	return l.advance(ctx, l.BlockStore.Urgent(ctx), s, commits, replayOptions{pastDamage: true})
+}
+
 // advance replays commits on s. If that meets an unreadable block it starts again, and this time takes care to need none that it can do without.
 func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []*Commit, options replayOptions) (*State, error) {
 	impatient := l.BlockStore.Impatient(ctx, src)

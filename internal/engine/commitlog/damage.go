@@ -20,7 +20,7 @@ func (l Log) Mend(ctx context.Context, now *State) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err = l.advance(ctx, l.BlockStore.Urgent(ctx), s, now.Since(s.Number), replayOptions{pastDamage: true})
+	s, err = l.AdvancePastDamage(ctx, s, now.Since(s.Number))
 	if err != nil {
 		return nil, err
 	}

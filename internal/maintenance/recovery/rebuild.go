@@ -9,6 +9,7 @@ package recovery
 // and history then finds their versions by a replay from base.
 //
 // The tail is left for the servers to replay. It may change another block that is lost, and they can go on without that, but no checkpoint can.
+// So if an earlier commit changes such a block, nothing is written. The recovery's commit names base itself, and all the commits since are the tail.
 
 import (
 	"context"
@@ -21,6 +22,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
+	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -29,9 +31,9 @@ var replyLimits = commitlog.ReplyLimits{Age: time.Hour, Bytes: 192 << 20}
 
 // rebuilt is the state of the newest checkpoint, with a tree that comes from an earlier one.
 type rebuilt struct {
-	state *commitlog.State
+	state *commitlog.State // If it is nil, no checkpoint can be made, and the servers will start from base.
 	head  *commitlog.State // This is state after its tail.
-	base  uint64
+	base  *commitlog.Checkpoint
 	trash trash.Stored // The state's trash is built on this.
 }
 
@@ -55,11 +57,15 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 	if err != nil {
 		return nil, err
 	}
-	replayed, err := log.Start(ctx, base)
+	all := slices.Concat(commits, rootless.Since(newest.Number))
+	start, err := log.Start(ctx, base)
 	if err != nil {
 		return nil, err
 	}
-	replayed, err = log.Advance(ctx, replayed, commits)
+	replayed, err := log.Advance(ctx, start, commits)
+	if block.Unreadable(err) {
+		return fromBase(ctx, log, start, all, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -70,9 +76,7 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 	}
 	state.Root = replayed.Root
 	stored := newest.Trash
-	// The trash may have lost nodes with the root. But an older binary's collections kept only the newest checkpoint's, so those of base may have gone.
-	collected := slices.ContainsFunc(slices.Concat(commits, rootless.Since(newest.Number)), condemns)
-	if !collected || keepsTrash(ctx, log, rootless, replayed.Trash) {
+	if keepsTrash(ctx, log, rootless, all, replayed.Trash) { // The newest may have lost nodes with the root.
 		state.Trash = replayed.Trash
 		stored = base.Trash
 	}
@@ -80,11 +84,30 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 	if err != nil {
 		return nil, err
 	}
-	return &rebuilt{state, head, base.Number, stored}, nil
+	return &rebuilt{state, head, base, stored}, nil
 }
 
-// keepsTrash reports whether every node of a trash can be read, from a pack that s keeps.
-func keepsTrash(ctx context.Context, log commitlog.Log, s *commitlog.State, t trash.Trash) bool {
+// fromBase replays commits on the state of a checkpoint as a server would, skipping what needs a lost block. If servers could not go on from there, it returns why.
+func fromBase(ctx context.Context, log commitlog.Log, base *commitlog.State, commits []*commitlog.Commit, why error) (*rebuilt, error) {
+	// A replay would not learn of the packs of a checkpoint that an earlier recovery rebuilt.
+	if slices.ContainsFunc(commits, madeByRecovery) {
+		return nil, why
+	}
+	head, err := log.AdvancePastDamage(ctx, base, commits)
+	if err != nil {
+		return nil, err
+	}
+	if !commit.LeavesRoomToDiscard(head) || !keepsTrash(ctx, log, head, commits, head.Trash) {
+		return nil, why
+	}
+	return &rebuilt{head: head, base: base.Checkpoint, trash: base.Checkpoint.Trash}, nil
+}
+
+// keepsTrash reports whether s keeps every node of a trash from before some commits. An older binary's collections kept only the newest checkpoint's.
+func keepsTrash(ctx context.Context, log commitlog.Log, s *commitlog.State, since []*commitlog.Commit, t trash.Trash) bool {
+	if !slices.ContainsFunc(since, condemns) {
+		return true
+	}
 	const patience = time.Hour // A node that is missing fails at once.
 	src := keptSource{log.BlockStore.Scan(ctx, patience), log.Catalog(ctx, s)}
 	for _, err := range trash.NewReader(src).Scan(t, trash.Range{To: trash.Newest}) {
@@ -145,7 +168,9 @@ func (r *rebuilt) forChecking(ctx context.Context, log commitlog.Log) (*commitlo
 	if err != nil {
 		return nil, err
 	}
-	rows = append(rows, catalog.Checkpoints.Delete(catalog.Descending(r.state.Number)))
+	if r.state != nil {
+		rows = append(rows, catalog.Checkpoints.Delete(catalog.Descending(r.state.Number)))
+	}
 	d := commitlog.NewDraft(log.BlockStore.Urgent(ctx), r.head)
 	scratch := &commitlog.Commit{ID: r.head.Head, TimeMs: r.head.TimeMs, Checkpoint: r.head.Checkpoint}
 	if err := errors.Join(d.Begin(scratch), d.Set(rows...)); err != nil {
@@ -153,7 +178,7 @@ func (r *rebuilt) forChecking(ctx context.Context, log commitlog.Log) (*commitlo
 	}
 	state := *r.head
 	state.Catalog = d.Freeze().Catalog
-	state.Base = r.base
+	state.Base = r.base.Number
 	state.Checkpoint = new(*state.Checkpoint)
 	state.Checkpoint.Trash = r.trash
 	state.Checkpoint.Trash.Floor = state.Trash.Floor
@@ -165,6 +190,9 @@ func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Chec
 	rows, err := r.forgetLater(log.Catalog(ctx, r.head))
 	if err != nil {
 		return nil, nil, err
+	}
+	if r.state == nil {
+		return r.base, rows, nil
 	}
 	replies, err := log.ReplyCache(ctx, r.state, replyLimits)
 	if err != nil {
@@ -178,16 +206,19 @@ func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Chec
 // forgetLater returns the changes that remove from the catalog all that was derived from the checkpoints after the base.
 func (r *rebuilt) forgetLater(b catalog.Catalog) ([]catalog.Change, error) {
 	rows := []catalog.Change{catalog.UnfinishedTraces.Delete("")} // Its marks may be of another trash.
-	for row, err := range catalog.Checkpoints.Scan(b, catalog.Descending(r.state.Number-1)) {
+	for row, err := range catalog.Checkpoints.Scan(b, "") {
 		if err != nil {
 			return nil, err
 		}
-		if ^catalog.Number(row.Key) <= r.base {
+		number := ^catalog.Number(row.Key)
+		if number <= r.base.Number {
 			break
 		}
-		rows = append(rows, catalog.Checkpoints.Delete(row.Key))
+		if r.state == nil || number != r.state.Number {
+			rows = append(rows, catalog.Checkpoints.Delete(row.Key))
+		}
 	}
-	for row, err := range catalog.NamedTrees.Scan(b, catalog.Ascending(r.base+1)) {
+	for row, err := range catalog.NamedTrees.Scan(b, catalog.Ascending(r.base.Number+1)) {
 		if err != nil {
 			return nil, err
 		}
@@ -197,7 +228,7 @@ func (r *rebuilt) forgetLater(b catalog.Catalog) ([]catalog.Change, error) {
 		if err != nil {
 			return nil, err
 		}
-		if version := name.Value.GetVersion(); version > r.base { // It needs a tree of its own again.
+		if version := name.Value.GetVersion(); version > r.base.Number { // It needs a tree of its own again.
 			rows = append(rows, catalog.NewNames.Set(catalog.Ascending(version), &catalog.NewName{TimeMs: r.head.TimeMs}))
 		}
 	}

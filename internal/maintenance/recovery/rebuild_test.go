@@ -12,6 +12,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
@@ -190,7 +191,6 @@ func TestALostRootDoesNotCostATailThatChangesAnotherLostBlock(t *testing.T) {
 
 // The log has every commit, but the lost checkpoint cannot be rebuilt without the directory's block.
 func TestALostRootAndALostDirectoryCostNoVersion(t *testing.T) {
-	known.Bug(t)
 	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
 		last, _ := loseRootAndDirectory(t, c, false)
 		plan, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, AcceptLoss: true})
@@ -199,6 +199,72 @@ func TestALostRootAndALostDirectoryCostNoVersion(t *testing.T) {
 			t.Errorf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
 		}
 	})
+}
+
+// wantSoundUnderCollection takes the horizon past all that has happened, and checks the tree at each step.
+func wantSoundUnderCollection(t *testing.T, c *Cluster, n *Node, check func(*Node)) *Node {
+	t.Helper()
+	must(t, gc.New(collectorConfig(n, time.Second)).Switch(t.Context(), true))
+	for _, history := range []time.Duration{2 * time.Hour, 10 * time.Minute, time.Second, time.Second} {
+		cfg := collectorConfig(n, history)
+		cfg.Trash = 24 * time.Hour
+		_, err := gc.New(cfg).Collect(t.Context(), gc.Request{})
+		must(t, err)
+		Checkpoint()
+		n.Kill()
+		n = c.Lead("again", commit.Options{})
+		check(n)
+		_, err = fsck.CheckOffline(t.Context(), c.Store, n.Log, n.Latest(), time.Hour, func(d *api.Damage) {
+			if d.GetHolder() != "the packs" { // The lost pack has a row until it is found dead.
+				t.Errorf("with %v of history: {%v}", history, d)
+			}
+		})
+		must(t, err)
+	}
+	return n
+}
+
+// The servers go on from the last checkpoint that has its root, though the commits since name later ones.
+func TestATreeWithoutItsRootAndADirectoryIsWholeOnceTheDirectoryIsBack(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		last, putBack := loseRootAndDirectory(t, c, false)
+		wantLoss(t, c.Store, "is missing")
+		var n *Node
+		for _, name := range []string{"/again", "/recovered"} { // The register is lost twice.
+			c, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+			Pass(2 * time.Minute)
+			n.Do("put %s", name)
+			n.Kill()
+		}
+		n = c.Lead("restarted", commit.Options{})
+		Pass(2 * time.Minute)
+		if _, err := n.Reader().Lookup(n.Latest().Root, "/after"); err != nil {
+			t.Error(err)
+		}
+		if _, err := n.Reader().Lookup(n.Latest().Root, "/dir/new"); !block.Unreadable(err) {
+			t.Errorf("a name in the lost directory gave %v", err)
+		}
+		n.DoOps(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: "precious", Version: last - 1}}})
+
+		putBack()
+		Pass(2 * time.Minute)
+		if s := n.Latest(); s.Checkpoint.Number < last {
+			t.Errorf("the newest checkpoint is of version %d", s.Checkpoint.Number)
+		}
+		wantSoundUnderCollection(t, c, n, func(n *Node) {
+			wantPaths(t, n, "/after", "/again", "/dir", "/dir/new", "/dir/old", "/early", "/last", "/late", "/recovered")
+			wantNamed(t, n, "precious", "/dir", "/dir/new", "/dir/old", "/early", "/last", "/late")
+		})
+	})
+}
+
+func wantNamed(t *testing.T, n *Node, name string, want ...string) {
+	t.Helper()
+	v, err := n.Replica.Resolve(t.Context(), &api.At{Which: &api.At_Name{Name: name}})
+	must(t, err)
+	if got := n.PathsOf(v); !slices.Equal(got, want) {
+		t.Errorf("the name %s holds %v, want %v", name, got, want)
+	}
 }
 
 func TestARebuildDoesNotCallLostWhatItBringsBack(t *testing.T) {

@@ -147,7 +147,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	}
 	if s.rebuilt != nil {
 		plan.rebuilds = true
-		cfg.Progress(fmt.Sprintf("the root's top block is lost: the tree will be rebuilt from version %d and the commits since", s.rebuilt.base))
+		cfg.Progress(fmt.Sprintf("the root's top block is lost: the tree will be rebuilt from version %d and the commits since", s.rebuilt.base.Number))
 	}
 	if s.unrebuilt != nil {
 		cfg.Progress("the root's top block is lost, and cannot be rebuilt: " + api.AsError(s.unrebuilt).GetDetail())
