@@ -155,6 +155,15 @@ func (t Table[M]) item(key string, row Row) (Item[M], error) {
 	return Item[M]{key, value, row.Entry}, nil
 }
 
+// SetBy returns the row that a change sets. If it sets none of this table, the Value is nil.
+func (t Table[M]) SetBy(c Change) (Item[M], error) {
+	key, ours := strings.CutPrefix(c.Key, t.prefix)
+	if !ours || c.Delete {
+		return Item[M]{}, nil
+	}
+	return t.item(key, c.Row)
+}
+
 // Get returns one row. If there is none, its Value is nil.
 func (t Table[M]) Get(b Catalog, key string) (Item[M], error) {
 	row, found, err := b.get(t.Key(key))

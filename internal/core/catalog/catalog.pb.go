@@ -299,8 +299,15 @@ func (*Hold) Descriptor() ([]byte, []int) {
 	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
+// ExternalSubtree says where the row's entry was found, so that a recovery can find it again in a tree that it has rebuilt.
 type ExternalSubtree struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // 0 if no version has just that entry
+	Path    string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
+	TrashId string                 `protobuf:"bytes,3,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"` // if it was in that version's trash, and not at a path
+	// If it is not 0, a recovery has written the row's entry again, with the checkpoint of this number.
+	// A replay then takes the change's content from the row, since the commit may name lost blocks.
+	Rebuilt       uint64 `protobuf:"varint,4,opt,name=rebuilt" json:"rebuilt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +340,34 @@ func (x *ExternalSubtree) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ExternalSubtree.ProtoReflect.Descriptor instead.
 func (*ExternalSubtree) Descriptor() ([]byte, []int) {
 	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ExternalSubtree) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ExternalSubtree) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ExternalSubtree) GetTrashId() string {
+	if x != nil {
+		return x.TrashId
+	}
+	return ""
+}
+
+func (x *ExternalSubtree) GetRebuilt() uint64 {
+	if x != nil {
+		return x.Rebuilt
+	}
+	return 0
 }
 
 type Pack struct {
@@ -1089,8 +1124,12 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\x03who\x18\x02 \x01(\tR\x03who\x12\x16\n" +
 	"\x06pinned\x18\x03 \x01(\x04R\x06pinned\x12\x18\n" +
 	"\alasting\x18\b \x01(\bR\alasting\"\x06\n" +
-	"\x04Hold\"\x11\n" +
-	"\x0fExternalSubtree\"H\n" +
+	"\x04Hold\"t\n" +
+	"\x0fExternalSubtree\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
+	"\btrash_id\x18\x03 \x01(\tR\atrashId\x12\x18\n" +
+	"\arebuilt\x18\x04 \x01(\x04R\arebuilt\"H\n" +
 	"\x04Pack\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +

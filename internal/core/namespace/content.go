@@ -26,6 +26,17 @@ func (e *Entry) Extents() extent.Tree {
 	return extent.Tree{Size: e.Size, Node: e.extents, Ref: e.Body}
 }
 
+// WithContentOf returns e with the blocks of other, which must have the same content.
+func (e *Entry) WithContentOf(other *Entry) *Entry {
+	c := *e
+	c.Children = other.Children
+	c.Data = other.Data
+	c.Body = other.Body
+	c.extents = other.extents
+	c.owner = 0
+	return &c
+}
+
 func (e *Entry) setExtents(t extent.Tree) {
 	e.Form = Large
 	e.Size = t.Size

@@ -148,7 +148,7 @@ func (tx transaction) do(index int, op *api.Op) error {
 		return tx.restoreTrash(index, op)
 	case *api.Op_Copy:
 		if o.Copy.GetAt().GetWhich() != nil {
-			return tx.linkIn(index, o.Copy)
+			return tx.linkIn(index, o.Copy, &catalog.ExternalSubtree{Path: o.Copy.GetFrom()})
 		}
 	case *api.Op_Put:
 		if upload := o.Put.GetUpload(); upload != nil {
@@ -163,7 +163,7 @@ func (tx transaction) do(index int, op *api.Op) error {
 
 // linkIn adds an external subtree, whose blocks the live tree may have let go of. It is safe if
 // the collector could not have, and a row tells the collector from now on.
-func (tx transaction) linkIn(index int, op *api.Copy) error {
+func (tx transaction) linkIn(index int, op *api.Copy, source *catalog.ExternalSubtree) error {
 	g := tx.startOf(index)
 	entry, err := g.decode()
 	if err != nil {
@@ -176,12 +176,16 @@ func (tx transaction) linkIn(index int, op *api.Copy) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(tx.adopt(g, entry), tx.draft.Record(effect, tx.GetWho()))
+	return cmp.Or(tx.adopt(g, entry, source), tx.draft.Record(effect, tx.GetWho()))
 }
 
-// adopt tells the collector of an external subtree that the next change uses, and of its packs.
-func (tx transaction) adopt(g *ExternalSubtree, entry *namespace.Entry) error {
-	rows := []catalog.Change{catalog.Externals.SetWithEntry(catalog.ChangeKey(tx.commit.Number, len(tx.commit.Changes)), &catalog.ExternalSubtree{}, entry)}
+// adopt tells the collector of an external subtree that the next change uses, and of its packs. Source says where in its version it was.
+func (tx transaction) adopt(g *ExternalSubtree, entry *namespace.Entry, source *catalog.ExternalSubtree) error {
+	source.Version = g.GetVersion()
+	if source.GetVersion() == 0 || tx.GetWho() == Discarder { // A discard leaves out what is damaged.
+		source.Reset()
+	}
+	rows := []catalog.Change{catalog.Externals.SetWithEntry(catalog.ChangeKey(tx.commit.Number, len(tx.commit.Changes)), source, entry)}
 	for _, pack := range g.GetPacks() {
 		rows = append(rows, catalog.Packs.Set(pack.GetId(), &catalog.Pack{Added: tx.commit.Number, Size: pack.GetSize()}))
 	}

@@ -80,7 +80,7 @@ func (tx transaction) takeStart(index int, op *api.Patch) (*namespace.Entry, err
 	if err := tx.secure(g, op.StartVersion()); err != nil {
 		return nil, err
 	}
-	return entry, tx.adopt(g, entry)
+	return entry, tx.adopt(g, entry, &catalog.ExternalSubtree{Path: op.GetFromFile().GetPath(), TrashId: op.GetFromDraft()})
 }
 
 // startOf returns the one source that was prepared for an operation, or nil.

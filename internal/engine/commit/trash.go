@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/access"
@@ -38,7 +39,7 @@ func (tx transaction) restoreTrash(index int, op *api.Op) error {
 	if err != nil {
 		return err
 	}
-	return tx.linkIn(index, &api.Copy{To: cmp.Or(restore.GetTo(), from)})
+	return tx.linkIn(index, &api.Copy{To: cmp.Or(restore.GetTo(), from)}, &catalog.ExternalSubtree{TrashId: restore.GetId()})
 }
 
 // expireTrash takes an encoded trash.Position, or nothing.

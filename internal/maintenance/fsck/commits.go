@@ -98,11 +98,22 @@ func (w *walk) commit(version uint64) (link, error) {
 		}
 	}
 	w.commits.Add(1)
+	rebuilt, err := c.RebuiltCopies(w.catalog())
+	if err != nil {
+		return link{}, w.judge("", err)
+	}
+	written := map[int]uint64{} // Such a copy is in the packs of a later checkpoint.
+	for _, taken := range rebuilt {
+		written[taken.Index] = taken.Value.GetRebuilt()
+	}
 	t := w.tasks()
-	for _, change := range c.Changes {
+	for i, change := range c.With(rebuilt).Changes {
 		whole := change.Type == namespace.Put || change.Type == namespace.ToTrash
+		if written[i] != 0 && !change.Entry.Checkpointed() {
+			continue // A recovery has yet to write it, and checks what it is made of.
+		}
 		if e := change.Entry; whole && (!e.Children.Empty() || e.Body != nil || e.Form == namespace.Large) {
-			t.start(func() error { return w.entry(trailOf(change.Path), e, version) })
+			t.start(func() error { return w.entry(trailOf(change.Path), e, max(version, written[i])) })
 		}
 		for _, edit := range change.Edits {
 			t.start(func() error {

@@ -29,7 +29,7 @@ import (
 // replyLimits need not be those of the servers, since it is always safe to forget an outcome.
 var replyLimits = commitlog.ReplyLimits{Age: time.Hour, Bytes: 192 << 20}
 
-// rebuilt is the state of the newest checkpoint, with a tree that comes from an earlier one.
+// rebuilt is the state of the newest checkpoint, or of the last copy in its tail, with a tree that comes from an earlier one.
 type rebuilt struct {
 	state *commitlog.State // If it is nil, no checkpoint can be made, and the servers will start from base.
 	head  *commitlog.State // This is state after its tail.
@@ -62,7 +62,11 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 	if err != nil {
 		return nil, err
 	}
-	replayed, err := log.Advance(ctx, start, commits)
+	recopier, err := newRecopier(log, base.Number, all)
+	if err != nil {
+		return nil, err
+	}
+	replayed, err := recopier.advance(ctx, start, commits)
 	if block.Unreadable(err) {
 		return fromBase(ctx, log, start, all, err)
 	}
@@ -80,11 +84,48 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 		state.Trash = replayed.Trash
 		stored = base.Trash
 	}
+	state, err = withTailsCopies(ctx, recopier, state, rootless.Since(newest.Number))
+	if err != nil {
+		return nil, err
+	}
+	state, err = withRows(ctx, log, state, recopier.rows(state.Number))
+	if err != nil {
+		return nil, err
+	}
 	head, err := log.CatchUp(ctx, state, rootless)
 	if err != nil {
 		return nil, err
 	}
 	return &rebuilt{state, head, base, stored}, nil
+}
+
+// withTailsCopies takes s on through the copies of its tail, which the servers could not make again. It stops short of one that needs another lost block.
+func withTailsCopies(ctx context.Context, r *recopier, s *commitlog.State, tail []*commitlog.Commit) (*commitlog.State, error) {
+	done := 0
+	for i, c := range tail {
+		if len(r.copies[c.Number]) == 0 {
+			continue
+		}
+		next, err := r.advance(ctx, s, tail[done:i+1])
+		if block.Unreadable(err) {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		s, done = next, i+1
+	}
+	return s, nil
+}
+
+// withRows returns s with changes to its catalog that no commit has made.
+func withRows(ctx context.Context, log commitlog.Log, s *commitlog.State, rows []catalog.Change) (*commitlog.State, error) {
+	d := commitlog.NewDraft(log.BlockStore.Urgent(ctx), s)
+	scratch := &commitlog.Commit{ID: s.Head, TimeMs: s.TimeMs, Checkpoint: s.Checkpoint}
+	if err := errors.Join(d.Begin(scratch), d.Set(rows...)); err != nil {
+		return nil, err
+	}
+	return d.Freeze(), nil
 }
 
 // fromBase replays commits on the state of a checkpoint as a server would, skipping what needs a lost block. If servers could not go on from there, it returns why.
@@ -171,18 +212,15 @@ func (r *rebuilt) forChecking(ctx context.Context, log commitlog.Log) (*commitlo
 	if r.state != nil {
 		rows = append(rows, catalog.Checkpoints.Delete(catalog.Descending(r.state.Number)))
 	}
-	d := commitlog.NewDraft(log.BlockStore.Urgent(ctx), r.head)
-	scratch := &commitlog.Commit{ID: r.head.Head, TimeMs: r.head.TimeMs, Checkpoint: r.head.Checkpoint}
-	if err := errors.Join(d.Begin(scratch), d.Set(rows...)); err != nil {
+	state, err := withRows(ctx, log, r.head, rows)
+	if err != nil {
 		return nil, err
 	}
-	state := *r.head
-	state.Catalog = d.Freeze().Catalog
 	state.Base = r.base.Number
 	state.Checkpoint = new(*state.Checkpoint)
 	state.Checkpoint.Trash = r.trash
 	state.Checkpoint.Trash.Floor = state.Trash.Floor
-	return &state, nil
+	return state, nil
 }
 
 // write stores the checkpoint. It returns that, and the rows for the commit that names it.

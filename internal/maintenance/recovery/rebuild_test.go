@@ -17,7 +17,6 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
@@ -301,9 +300,8 @@ func TestARebuildDoesNotCallLostWhatItBringsBack(t *testing.T) {
 	}
 }
 
-// Such a copy names its source's blocks, and not its path. The rebuilt source has other blocks.
+// Such a copy's change names its source's blocks. The rebuilt source has other blocks.
 func TestALostRootDoesNotCostACopyFromItsVersion(t *testing.T) {
-	known.Bug(t)
 	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
 		n := c.Lead("a", commit.Options{})
 		n.Do("put /early")

@@ -1,0 +1,65 @@
+package commitlog
+
+import (
+	"slices"
+
+	"github.com/coppicefs/coppice/internal/core/catalog"
+)
+
+// Copy is a change whose entry was taken from an earlier version, or from its trash. The commit names that entry's blocks, as the source had them.
+type Copy struct {
+	catalog.Item[*catalog.ExternalSubtree]
+	Index int // of the change in its commit
+}
+
+// Copies returns those that c makes.
+func (c *Commit) Copies() (copies []Copy, err error) {
+	rows := map[string]catalog.Item[*catalog.ExternalSubtree]{}
+	for _, change := range c.Rows {
+		row, err := catalog.Externals.SetBy(change)
+		if err != nil {
+			return nil, err
+		}
+		if row.Value.GetVersion() != 0 {
+			rows[row.Key] = row
+		}
+	}
+	for i := 0; i < len(c.Changes) && len(copies) < len(rows); i++ {
+		if row, found := rows[catalog.ChangeKey(c.Number, i)]; found {
+			copies = append(copies, Copy{row, i})
+		}
+	}
+	return copies, nil
+}
+
+// RebuiltCopies returns the copies of c that a recovery has written again, as a later catalog has them.
+func (c *Commit) RebuiltCopies(b catalog.Catalog) (rebuilt []Copy, err error) {
+	copies, err := c.Copies()
+	if err != nil {
+		return nil, err
+	}
+	for _, logged := range copies {
+		row, err := catalog.Externals.Get(b, logged.Key)
+		if err != nil {
+			return nil, err
+		}
+		if row.Value.GetRebuilt() != 0 {
+			rebuilt = append(rebuilt, Copy{row, logged.Index})
+		}
+	}
+	return rebuilt, nil
+}
+
+// With returns c for a replay in which these copies take their content from their own entries.
+func (c *Commit) With(copies []Copy) *Commit {
+	if len(copies) == 0 {
+		return c
+	}
+	mended := *c
+	mended.Changes = slices.Clone(c.Changes)
+	for _, taken := range copies {
+		change := &mended.Changes[taken.Index]
+		change.Entry = change.Entry.WithContentOf(taken.Entry)
+	}
+	return &mended
+}

@@ -1,0 +1,160 @@
+package recovery_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/extent"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+)
+
+// sendWithSource makes a write whose source a server has found in s, and returns its version.
+func sendWithSource(t *testing.T, n *Node, s *commitlog.State, source *namespace.Entry, op *api.Op) uint64 {
+	t.Helper()
+	external := &commit.ExternalSubtree{Version: s.Number, Base: s.Base, Entry: source.Append(nil)}
+	outcome := n.SendRequest(&commit.Request{Write: WriteOf(op), Externals: []*commit.ExternalSubtree{external}}).Outcome()
+	if err := outcome.GetError(); err != nil {
+		t.Fatal(err)
+	}
+	return outcome.GetVersion()
+}
+
+func copyFrom(t *testing.T, n *Node, s *commitlog.State, from, to string) uint64 {
+	t.Helper()
+	found, err := n.Reader().Lookup(s.Root, from)
+	must(t, err)
+	op := &api.Copy{From: from, To: to, At: &api.At{Which: &api.At_Number{Number: s.Number}}}
+	return sendWithSource(t, n, s, found.Entry, &api.Op{Op: &api.Op_Copy{Copy: op}})
+}
+
+func restoreFrom(t *testing.T, n *Node, s *commitlog.State, id string) uint64 {
+	t.Helper()
+	item, err := n.Log.TrashReader(t.Context()).Get(s.Trash, trash.IDOf(id))
+	must(t, err)
+	return sendWithSource(t, n, s, item.Entry, &api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: &api.RestoreTrash{Id: id}}})
+}
+
+// putScattered makes a file whose extents need a node of their own.
+func putScattered(n *Node, path string) {
+	patch := &api.Patch{Path: path}
+	for i := range uint64(4) {
+		patch.Edits = append(patch.Edits, &api.Edit{Offset: i << 20, Content: &api.Edit_Data{Data: []byte(strings.Repeat("x", 100))}})
+	}
+	n.Do("put %s", path)
+	n.DoOps(&api.Op{Op: &api.Op_Patch{Patch: patch}})
+}
+
+// Each kind of copy is whole: in the live tree, in the trash, and in the versions that replay it. It stays so when its source has gone.
+func TestCopiesFromALostCheckpointAreMadeAgain(t *testing.T) {
+	for _, inTail := range []bool{true, false} {
+		t.Run(fmt.Sprint("in the tail: ", inTail), func(t *testing.T) {
+			simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+				n := c.Lead("a", commit.Options{Memory: 24 * time.Hour})
+				n.Do("mkdir /d; mkdir /d/old; put /d/old/f")
+				Checkpoint()
+				n.Do("put /d/new; mkdir /e; put /e/f")
+				putScattered(n, "/large")
+				removed := n.Do("rm /e -r -force -trash")
+				Checkpoint()
+				s := n.Latest()
+				lost := []block.PackID{s.Checkpoint.Root.Children.Ref().Pack}
+
+				copyFrom(t, n, s, "/d", "/copy")
+				copyFrom(t, n, s, "/large", "/large2")
+				start := &api.Patch{Path: "/saved", ToTrash: true, Start: &api.Patch_FromFile{FromFile: &api.FileAt{Path: "/large", Version: s.Number}}}
+				large, err := n.Reader().Lookup(s.Root, "/large")
+				must(t, err)
+				saved := sendWithSource(t, n, s, large.Entry, &api.Op{Op: &api.Op_Patch{Patch: start}})
+				n.Do("rm /d/old/f; rm /d/old; rm /d/new; rm /large")
+				n.Do("name precious")
+				named := n.Paths()
+				copyFrom(t, n, n.Latest(), "/copy", "/copy2")
+				n.Do("put /copy/more; rm /copy/old/f")
+				restoreFrom(t, n, s, catalog.ChangeKey(removed, 0))
+				last := Write("put /e/last")
+				last.Since = n.Latest().Number
+				if code := n.Send(last).Code(); code != api.Code_OK {
+					t.Fatal(code)
+				}
+				if !inTail {
+					Checkpoint()
+					lost = append(lost, n.Latest().Checkpoint.Root.Children.Ref().Pack)
+				}
+				paths := n.Paths()
+				n.Kill()
+
+				for range 2 { // The rebuilt root is lost too.
+					for _, pack := range lost {
+						c.Lose(pack)
+					}
+					c, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true, Damage: func(d *api.Damage) {
+						if d.GetPath() != "" {
+							t.Errorf("this is lost: {%v}", d)
+						}
+					}})
+					if code := n.Send(last).Code(); code != api.Code_OK {
+						t.Errorf("a repeat of the last write got %v", code)
+					}
+					lost = []block.PackID{n.Latest().Checkpoint.Root.Children.Ref().Pack}
+					n.Kill()
+				}
+				check := func(n *Node) {
+					wantPaths(t, n, paths...)
+					wantNamed(t, n, "precious", named...)
+					file, err := n.Reader().Lookup(n.Latest().Root, "/large2")
+					must(t, err)
+					item, err := n.Log.TrashReader(t.Context()).Get(n.Latest().Trash, trash.ID{Version: saved})
+					must(t, err)
+					for _, e := range []*namespace.Entry{file.Entry, item.Entry} {
+						_, err := extent.Reader{Source: n.Reader().Source}.Root(e.Extents())
+						must(t, err)
+					}
+				}
+				n = wantSoundUnderCollection(t, c, c.Lead("b", commit.Options{}), check)
+				writeNames(t, n)
+				wantSoundUnderCollection(t, c, n, check)
+			})
+		})
+	}
+}
+
+// No checkpoint can pass the change to the lost directory, so the copy after it cannot be made again.
+func TestACopyThatCannotBeMadeAgainIsNamed(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n := c.Lead("a", commit.Options{})
+		var packs []block.PackID
+		for _, dir := range []string{"/dir", "/base", "/d"} {
+			n.Do("mkdir %s; put %s/f", dir, dir)
+			Checkpoint()
+			packs = append(packs, n.Latest().Checkpoint.Root.Children.Ref().Pack)
+		}
+		s := n.Latest()
+		copyFrom(t, n, s, "/d", "/before")
+		n.Do("put /dir/new")
+		last := copyFrom(t, n, s, "/d", "/after")
+		n.Kill()
+		c.Lose(packs[0])
+		c.Lose(packs[2])
+
+		var named []string
+		_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true, Damage: func(d *api.Damage) { named = append(named, d.GetPath()) }})
+		if plan.Head.Number < last || !slices.Contains(named, "/after") || slices.Contains(named, "/before") {
+			t.Errorf("the tree goes on from version %d of %d, and these are named: %q", plan.Head.Number, last, named)
+		}
+		Pass(2 * time.Minute)
+		_, err := n.Reader().Lookup(n.Latest().Root, "/before/f")
+		must(t, err)
+	})
+}
