@@ -208,6 +208,34 @@ func TestRecoverGoesOnFromBeforeADamagedCommit(t *testing.T) {
 	c.run(0, "damaged  0", "fsck")
 }
 
+// The lost checkpoint changed /d, which is lost too, so it cannot be rebuilt.
+func TestRecoverWithoutTheRootAndADirectoryGivesUpOnlyWhatIsDiscarded(t *testing.T) {
+	t.Parallel()
+	c := startTailCluster(t)
+	c.awaitCheckpoint(c.mkdirs("/d", "/d/old"))
+	dir := c.keyOf("*-n00000000")
+	c.awaitCheckpoint(c.mkdirs("/sound"))
+	changed := c.mkdirs("/d/new", "/sound/new")
+	c.awaitCheckpoint(changed)
+	root := c.keyOf("%016x-*-n00000000", changed)
+	c.crashAfter("/later")
+	if err := c.s3.Delete(t.Context(), dir, root); err != nil {
+		t.Fatal(err)
+	}
+	c.Wipe(0)
+	c.Restart(0)
+	rebuild := recoverArgs(c.Cluster, c.Addresses[0])
+	c.run(10, dir, rebuild...)
+	c.run(0, "collection is off", append(rebuild, "--accept-loss")...)
+	c.Await(0, (*api.ServerStatus).GetReady)
+	c.run(0, "d\nlater\nsound\n", "ls", "/")
+	version := c.mkdirs("/sound/newer")
+	c.run(0, "lost     0 files and 2 directories", "discard", "--visibility-timeout", "100ms", "/d")
+	c.run(0, "", "trash", "empty", "/d")
+	c.awaitCheckpoint(version)
+	c.run(0, "new\nnewer\n", "ls", "/sound")
+}
+
 func TestALostCopyOfACommitIsRepairedWithoutABackup(t *testing.T) {
 	t.Parallel()
 	c := startTailCluster(t)

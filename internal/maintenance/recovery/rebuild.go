@@ -131,7 +131,7 @@ func withRows(ctx context.Context, log commitlog.Log, s *commitlog.State, rows [
 // fromBase replays commits on the state of a checkpoint as a server would, skipping what needs a lost block. If servers could not go on from there, it returns why.
 func fromBase(ctx context.Context, log commitlog.Log, base *commitlog.State, commits []*commitlog.Commit, why error) (*rebuilt, error) {
 	// A replay would not learn of the packs of a checkpoint that an earlier recovery rebuilt.
-	if slices.ContainsFunc(commits, madeByRecovery) {
+	if slices.ContainsFunc(commits, replacesCheckpoint) {
 		return nil, why
 	}
 	head, err := log.AdvancePastDamage(ctx, base, commits)

@@ -16,6 +16,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
@@ -254,6 +255,41 @@ func TestATreeWithoutItsRootAndADirectoryIsWholeOnceTheDirectoryIsBack(t *testin
 			wantPaths(t, n, "/after", "/again", "/dir", "/dir/new", "/dir/old", "/early", "/last", "/late", "/recovered")
 			wantNamed(t, n, "precious", "/dir", "/dir/new", "/dir/old", "/early", "/last", "/late")
 		})
+	})
+}
+
+func TestAnEarlierRecoveryDoesNotKeepTheServersFromAnEarlierCheckpoint(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("mkdir /dir; put /dir/old")
+		Checkpoint()
+		dirPack := n.Latest().Checkpoint.Root.Children.Ref().Pack
+		n.Do("put /early")
+		Checkpoint()
+		n.Do("put /dir/new")
+		n.Kill()
+		c, n, _ = rebuild(t, recovery.Config{Store: c.Store})
+		n.Do("put /late")
+		Checkpoint()
+		last := n.Do("put /last")
+		for row, err := range catalog.Checkpoints.Scan(n.Log.Catalog(t.Context(), n.Latest()), "") {
+			must(t, err)
+			checkpoint, err := commitlog.DecodeCheckpoint(row.Value)
+			must(t, err)
+			if checkpoint.Root.Files > 2 { // Each that has /dir/new is lost.
+				c.Lose(checkpoint.Root.Children.Ref().Pack)
+			}
+		}
+		n.Kill()
+		c.Lose(dirPack)
+
+		_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		if plan.Head.Number < last {
+			t.Fatalf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
+		}
+		Pass(2 * time.Minute)
+		_, err := n.Reader().Lookup(n.Latest().Root, "/last")
+		must(t, err)
 	})
 }
 

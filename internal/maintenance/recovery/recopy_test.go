@@ -17,7 +17,9 @@ import (
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // sendWithSource makes a write whose source a server has found in s, and returns its version.
@@ -130,31 +132,54 @@ func TestCopiesFromALostCheckpointAreMadeAgain(t *testing.T) {
 	}
 }
 
-// No checkpoint can pass the change to the lost directory, so the copy after it cannot be made again.
+// recoverCopyAfterASkip loses the root and /dir, and recovers. A write to /dir lies between two copies from the lost checkpoint, and no checkpoint can pass that.
+// It returns the new committer, the paths that the recovery named, and the means to put back the block of /dir.
+func recoverCopyAfterASkip(t *testing.T, c *Cluster) (_ *Node, named []string, putBack func()) {
+	n := c.Lead("a", commit.Options{})
+	var packs []block.PackID
+	for _, dir := range []string{"/dir", "/base", "/d"} {
+		n.Do("mkdir %s; put %s/f", dir, dir)
+		Checkpoint()
+		packs = append(packs, n.Latest().Checkpoint.Root.Children.Ref().Pack)
+	}
+	s := n.Latest()
+	copyFrom(t, n, s, "/d", "/before")
+	n.Do("put /dir/new")
+	last := copyFrom(t, n, s, "/d", "/after")
+	n.Kill()
+	key := c.Register.Root().Tree.Pack(packs[0])
+	pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
+	must(t, err)
+	c.Lose(packs[0])
+	c.Lose(packs[2])
+
+	_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true, Damage: func(d *api.Damage) { named = append(named, d.GetPath()) }})
+	if plan.Head.Number < last {
+		t.Errorf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
+	}
+	Pass(2 * time.Minute)
+	return n, named, func() { must(t, c.Store.Put(t.Context(), key, pack)) }
+}
+
 func TestACopyThatCannotBeMadeAgainIsNamed(t *testing.T) {
 	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
-		n := c.Lead("a", commit.Options{})
-		var packs []block.PackID
-		for _, dir := range []string{"/dir", "/base", "/d"} {
-			n.Do("mkdir %s; put %s/f", dir, dir)
-			Checkpoint()
-			packs = append(packs, n.Latest().Checkpoint.Root.Children.Ref().Pack)
+		n, named, _ := recoverCopyAfterASkip(t, c)
+		if !slices.Contains(named, "/after") || slices.Contains(named, "/before") {
+			t.Errorf("these are named: %q", named)
 		}
-		s := n.Latest()
-		copyFrom(t, n, s, "/d", "/before")
-		n.Do("put /dir/new")
-		last := copyFrom(t, n, s, "/d", "/after")
-		n.Kill()
-		c.Lose(packs[0])
-		c.Lose(packs[2])
-
-		var named []string
-		_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true, Damage: func(d *api.Damage) { named = append(named, d.GetPath()) }})
-		if plan.Head.Number < last || !slices.Contains(named, "/after") || slices.Contains(named, "/before") {
-			t.Errorf("the tree goes on from version %d of %d, and these are named: %q", plan.Head.Number, last, named)
-		}
-		Pass(2 * time.Minute)
 		_, err := n.Reader().Lookup(n.Latest().Root, "/before/f")
+		must(t, err)
+	})
+}
+
+// Its source is whole, but the servers replay the copy as it was logged.
+func TestALostRootAndALostDirectoryDoNotCostACopy(t *testing.T) {
+	known.Bug(t)
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n, _, putBack := recoverCopyAfterASkip(t, c)
+		putBack()
+		Pass(2 * time.Minute)
+		_, err := namespace.NewReader(n.Log.BlockStore.Scan(t.Context(), time.Minute)).Lookup(n.Latest().Root, "/after/f")
 		must(t, err)
 	})
 }
