@@ -305,7 +305,7 @@ type ExternalSubtree struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // 0 if no version has just that entry
 	Path    string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
 	TrashId string                 `protobuf:"bytes,3,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"` // if it was in that version's trash, and not at a path
-	// If it is not 0, a recovery has written the row's entry again, with the checkpoint of this number.
+	// If it is not 0, a recovery has written the row's entry again, in packs of this number.
 	// A replay then takes the change's content from the row, since the commit may name lost blocks.
 	Rebuilt       uint64 `protobuf:"varint,4,opt,name=rebuilt" json:"rebuilt,omitempty"`
 	unknownFields protoimpl.UnknownFields

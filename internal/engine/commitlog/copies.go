@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"context"
 	"slices"
 
 	"github.com/coppicefs/coppice/internal/core/catalog"
@@ -62,4 +63,18 @@ func (c *Commit) With(copies []Copy) *Commit {
 		change.Entry = change.Entry.WithContentOf(taken.Entry)
 	}
 	return &mended
+}
+
+// WithRebuiltCopies returns commits of the history of s as they must be replayed.
+func (l Log) WithRebuiltCopies(ctx context.Context, s *State, commits []*Commit) ([]*Commit, error) {
+	b := l.Catalog(ctx, s)
+	mended := make([]*Commit, len(commits))
+	for i, c := range commits {
+		rebuilt, err := c.RebuiltCopies(b)
+		if err != nil {
+			return nil, err
+		}
+		mended[i] = c.With(rebuilt)
+	}
+	return mended, nil
 }

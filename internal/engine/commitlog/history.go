@@ -95,12 +95,9 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, d
 	if err != nil {
 		return nil, err
 	}
-	for i, c := range commits {
-		rebuilt, err := c.RebuiltCopies(l.Catalog(ctx, s))
-		if err != nil {
-			return nil, err
-		}
-		commits[i] = c.With(rebuilt)
+	commits, err = l.WithRebuiltCopies(ctx, s, commits)
+	if err != nil {
+		return nil, err
 	}
 	commits, partial := narrow(commits, dir)
 	opened, err := l.advance(ctx, l.BlockStore.Scan(ctx, scanTimeout), start, commits, replayOptions{pastDamage: true})

@@ -157,7 +157,12 @@ func (l *Loader) StateAt(ctx context.Context, s *State, head ID) (*State, error)
 	if afresh {
 		// A whole tail needs much of its checkpoint, so neighbours are best read together.
 		src = l.BlockStore.Scan(ctx, scanTimeout)
-		if err := l.guide(ctx, s, commits); err != nil {
+		guide, err := l.guide(ctx, s, commits)
+		if err != nil {
+			return nil, err
+		}
+		commits, err = l.WithRebuiltCopies(ctx, guide, commits)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -170,19 +175,19 @@ func (l *Loader) StateAt(ctx context.Context, s *State, head ID) (*State, error)
 	return s, nil
 }
 
-// guide replays the catalog alone: the tree's blocks may have moved, and only the newest catalog knows where.
-func (l Log) guide(ctx context.Context, s *State, commits []*Commit) error {
+// guide replays the catalog alone: the tree's blocks may have moved, and only the newest catalog knows where. It returns a state that has that.
+func (l Log) guide(ctx context.Context, s *State, commits []*Commit) (*State, error) {
 	d := NewDraft(l.BlockStore.Urgent(ctx), s)
 	l.warmCatalog(d, rowsOf(s, commits))
 	for _, c := range commits {
 		if err := errors.Join(d.Begin(c), d.apply(c.Rows...)); err != nil {
-			return err
+			return nil, err
 		}
 		retry.Progressed(ctx)
 	}
 	s = d.Freeze()
 	l.BlockStore.Guide(s.Number, s.Catalog, s.CatalogSince)
-	return nil
+	return s, nil
 }
 
 // NeedsReload reports whether s has a newer checkpoint than it was built on, or has damage that may have been mended.

@@ -102,7 +102,7 @@ func (w *walk) commit(version uint64) (link, error) {
 	if err != nil {
 		return link{}, w.judge("", err)
 	}
-	written := map[int]uint64{} // Such a copy is in the packs of a later checkpoint.
+	written := map[int]uint64{} // Such a copy is in later packs.
 	for _, taken := range rebuilt {
 		written[taken.Index] = taken.Value.GetRebuilt()
 	}

@@ -12,6 +12,7 @@ package recovery
 // So if an earlier commit changes such a block, nothing is written. The recovery's commit names base itself, and all the commits since are the tail.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -29,12 +30,13 @@ import (
 // replyLimits need not be those of the servers, since it is always safe to forget an outcome.
 var replyLimits = commitlog.ReplyLimits{Age: time.Hour, Bytes: 192 << 20}
 
-// rebuilt is the state of the newest checkpoint, or of the last copy in its tail, with a tree that comes from an earlier one.
+// rebuilt is the state of the newest checkpoint, with a tree that comes from an earlier one.
 type rebuilt struct {
-	state *commitlog.State // If it is nil, no checkpoint can be made, and the servers will start from base.
-	head  *commitlog.State // This is state after its tail.
-	base  *commitlog.Checkpoint
-	trash trash.Stored // The state's trash is built on this.
+	state  *commitlog.State // If it is nil, no checkpoint can be made, and the servers will start from base.
+	head   *commitlog.State // This is state after its tail.
+	base   *commitlog.Checkpoint
+	trash  trash.Stored     // The state's trash is built on this.
+	copies []commitlog.Copy // These have been made again.
 }
 
 // readRoot fails if a tree's top block cannot be read.
@@ -57,91 +59,50 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 	if err != nil {
 		return nil, err
 	}
-	all := slices.Concat(commits, rootless.Since(newest.Number))
-	start, err := log.Start(ctx, base)
+	commits, err = log.WithRebuiltCopies(ctx, rootless, commits)
 	if err != nil {
 		return nil, err
 	}
+	tail := rootless.Since(newest.Number)
+	all := slices.Concat(commits, tail)
 	recopier, err := newRecopier(log, base.Number, all)
 	if err != nil {
 		return nil, err
 	}
-	replayed, err := recopier.advance(ctx, start, commits)
-	if block.Unreadable(err) {
-		return fromBase(ctx, log, start, all, err)
+	replayed, err := log.Start(ctx, base)
+	if err != nil {
+		return nil, err
 	}
+	replayed, err = recopier.advance(ctx, replayed, commits)
 	if err != nil {
 		return nil, err
 	}
 
-	state, err := log.Start(ctx, newest)
-	if err != nil {
-		return nil, err
-	}
-	state.Root = replayed.Root
-	stored := newest.Trash
-	if keepsTrash(ctx, log, rootless, all, replayed.Trash) { // The newest may have lost nodes with the root.
-		state.Trash = replayed.Trash
-		stored = base.Trash
-	}
-	state, err = withTailsCopies(ctx, recopier, state, rootless.Since(newest.Number))
-	if err != nil {
-		return nil, err
-	}
-	state, err = withRows(ctx, log, state, recopier.rows(state.Number))
-	if err != nil {
-		return nil, err
-	}
-	head, err := log.CatchUp(ctx, state, rootless)
-	if err != nil {
-		return nil, err
-	}
-	return &rebuilt{state, head, base, stored}, nil
-}
-
-// withTailsCopies takes s on through the copies of its tail, which the servers could not make again. It stops short of one that needs another lost block.
-func withTailsCopies(ctx context.Context, r *recopier, s *commitlog.State, tail []*commitlog.Commit) (*commitlog.State, error) {
-	done := 0
-	for i, c := range tail {
-		if len(r.copies[c.Number]) == 0 {
-			continue
-		}
-		next, err := r.advance(ctx, s, tail[done:i+1])
-		if block.Unreadable(err) {
-			break
-		}
+	r := &rebuilt{base: base, trash: base.Trash}
+	trashKept := keepsTrash(ctx, log, rootless, all, replayed.Trash)
+	if replayed.Damage == nil {
+		r.state, err = log.Start(ctx, newest)
 		if err != nil {
 			return nil, err
 		}
-		s, done = next, i+1
+		r.state.Root = replayed.Root
+		if trashKept { // The newest may have lost nodes with the root.
+			r.state.Trash = replayed.Trash
+		} else {
+			r.trash = newest.Trash
+		}
 	}
-	return s, nil
-}
-
-// withRows returns s with changes to its catalog that no commit has made.
-func withRows(ctx context.Context, log commitlog.Log, s *commitlog.State, rows []catalog.Change) (*commitlog.State, error) {
-	d := commitlog.NewDraft(log.BlockStore.Urgent(ctx), s)
-	scratch := &commitlog.Commit{ID: s.Head, TimeMs: s.TimeMs, Checkpoint: s.Checkpoint}
-	if err := errors.Join(d.Begin(scratch), d.Set(rows...)); err != nil {
-		return nil, err
-	}
-	return d.Freeze(), nil
-}
-
-// fromBase replays commits on the state of a checkpoint as a server would, skipping what needs a lost block. If servers could not go on from there, it returns why.
-func fromBase(ctx context.Context, log commitlog.Log, base *commitlog.State, commits []*commitlog.Commit, why error) (*rebuilt, error) {
-	// A replay would not learn of the packs of a checkpoint that an earlier recovery rebuilt.
-	if slices.ContainsFunc(commits, replacesCheckpoint) {
-		return nil, why
-	}
-	head, err := log.AdvancePastDamage(ctx, base, commits)
+	r.head, err = recopier.advance(ctx, cmp.Or(r.state, replayed), tail)
 	if err != nil {
 		return nil, err
 	}
-	if !commit.LeavesRoomToDiscard(head) || !keepsTrash(ctx, log, head, commits, head.Trash) {
-		return nil, why
+	r.copies = recopier.made
+	// A replay from base would not learn of the packs of a checkpoint that an earlier recovery has rebuilt.
+	servable := trashKept && commit.LeavesRoomToDiscard(r.head) && !slices.ContainsFunc(all, replacesCheckpoint)
+	if r.state == nil && !servable {
+		return nil, replayed.Damage
 	}
-	return &rebuilt{head: head, base: base.Checkpoint, trash: base.Checkpoint.Trash}, nil
+	return r, nil
 }
 
 // keepsTrash reports whether s keeps every node of a trash from before some commits. An older binary's collections kept only the newest checkpoint's.
@@ -212,23 +173,34 @@ func (r *rebuilt) forChecking(ctx context.Context, log commitlog.Log) (*commitlo
 	if r.state != nil {
 		rows = append(rows, catalog.Checkpoints.Delete(catalog.Descending(r.state.Number)))
 	}
-	state, err := withRows(ctx, log, r.head, rows)
-	if err != nil {
+	for _, made := range r.copies {
+		rows = append(rows, rebuiltRow(made, made.Entry, r.head.Number))
+	}
+	d := commitlog.NewDraft(log.BlockStore.Urgent(ctx), r.head)
+	scratch := &commitlog.Commit{ID: r.head.Head, TimeMs: r.head.TimeMs, Checkpoint: r.head.Checkpoint}
+	if err := errors.Join(d.Begin(scratch), d.Set(rows...)); err != nil {
 		return nil, err
 	}
+	state := *r.head
+	state.Catalog = d.Freeze().Catalog
 	state.Base = r.base.Number
 	state.Checkpoint = new(*state.Checkpoint)
 	state.Checkpoint.Trash = r.trash
 	state.Checkpoint.Trash.Floor = state.Trash.Floor
-	return state, nil
+	return &state, nil
 }
 
-// write stores the checkpoint. It returns that, and the rows for the commit that names it.
+// write stores the copies and the checkpoint. It returns that, and the rows for the commit that names it.
 func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Checkpoint, []catalog.Change, error) {
 	rows, err := r.forgetLater(log.Catalog(ctx, r.head))
 	if err != nil {
 		return nil, nil, err
 	}
+	copies, err := writeCopies(ctx, log, r.head.Number, r.copies)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows = append(rows, copies...)
 	if r.state == nil {
 		return r.base, rows, nil
 	}

@@ -2,12 +2,15 @@ package recovery
 
 // A copy from an old version, or a restore from the trash, logs the blocks of its source, which may have been lost with the root.
 // But its row in the catalog says where that source was. So a rebuild takes it again, from the version that it has just replayed.
+// The recovery's commit puts the result in that row, where every later replay looks: see commitlog.Log.WithRebuiltCopies.
 
 import (
 	"context"
-	"slices"
+	"errors"
 
-	"github.com/coppicefs/coppice/api"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
@@ -43,27 +46,20 @@ func newRecopier(log commitlog.Log, base uint64, commits []*commitlog.Commit) (*
 	return r, nil
 }
 
-// advance returns s after the commits that follow it. If it fails, it has made no copy.
+// advance returns s after the commits that follow it. It skips what needs a lost block, as a server would.
 func (r *recopier) advance(ctx context.Context, s *commitlog.State, commits []*commitlog.Commit) (*commitlog.State, error) {
-	var made []commitlog.Copy
 	var run []*commitlog.Commit
 	for i, c := range commits {
-		copies := slices.Clone(r.copies[c.Number])
-		for j := range copies {
-			entry, err := r.source(ctx, copies[j])
-			if err != nil {
-				return nil, err
-			}
-			copies[j].Entry = entry
+		copies, err := r.copyAgain(ctx, c.Number)
+		if err != nil {
+			return nil, err
 		}
-		made = append(made, copies...)
 		run = append(run, c.With(copies))
 		_, isSource := r.sources[c.Number]
 		if !isSource && i < len(commits)-1 {
 			continue
 		}
-		var err error
-		s, err = r.log.Advance(ctx, s, run)
+		s, err = r.log.AdvancePastDamage(ctx, s, run)
 		if err != nil {
 			return nil, err
 		}
@@ -72,41 +68,66 @@ func (r *recopier) advance(ctx context.Context, s *commitlog.State, commits []*c
 			r.sources[c.Number] = s
 		}
 	}
-	r.made = append(r.made, made...)
 	return s, nil
 }
 
-// source returns the equal of a copy's entry in the replayed version.
-func (r *recopier) source(ctx context.Context, logged commitlog.Copy) (*namespace.Entry, error) {
-	s := r.sources[logged.Value.GetVersion()]
-	if s == nil {
-		return nil, api.Errorf(api.Code_CORRUPT, "", "change %s copies from a later version", logged.Key)
-	}
-	var entry *namespace.Entry
-	if id := logged.Value.GetTrashId(); id != "" {
-		item, err := r.log.TrashReader(ctx).Get(s.Trash, trash.IDOf(id))
-		if err != nil {
+// copyAgain returns a commit's copies with their replayed sources. One whose source is not all known stays as it was logged, and the check finds what that lacks.
+func (r *recopier) copyAgain(ctx context.Context, version uint64) (copies []commitlog.Copy, err error) {
+	for _, logged := range r.copies[version] {
+		source, err := r.source(ctx, logged.Value)
+		if err != nil && !block.Unreadable(err) && !namespace.Absent(err) {
 			return nil, err
 		}
-		entry = item.Entry
-	} else {
-		found, err := namespace.NewReader(r.log.BlockStore.Urgent(ctx)).Lookup(s.Root, logged.Value.GetPath())
-		if err != nil {
-			return nil, err
+		if source == nil || source.Form != logged.Entry.Form || source.Totals() != logged.Entry.Totals() || source.Changed != logged.Entry.Changed {
+			continue
 		}
-		entry = found.Entry
+		if _, why := source.FindUnknown("/"); why != nil {
+			continue
+		}
+		logged.Entry = source
+		copies = append(copies, logged)
 	}
-	if entry == nil || entry.Form != logged.Entry.Form || entry.Totals() != logged.Entry.Totals() || entry.Changed != logged.Entry.Changed {
-		return nil, api.Errorf(api.Code_CORRUPT, "", "version %d does not have what change %s copied from it", s.Number, logged.Key)
-	}
-	return entry, nil
+	r.made = append(r.made, copies...)
+	return copies, nil
 }
 
-// rows returns the changes that record the copies which have been made again, in the checkpoint of this number.
-func (r *recopier) rows(checkpoint uint64) (rows []catalog.Change) {
-	for _, made := range r.made {
-		made.Value.Rebuilt = checkpoint
-		rows = append(rows, catalog.Externals.SetWithEntry(made.Key, made.Value, made.Entry))
+// source returns the entry that a row names, as the replay has it, or nil.
+func (r *recopier) source(ctx context.Context, row *catalog.ExternalSubtree) (*namespace.Entry, error) {
+	s := r.sources[row.GetVersion()]
+	if s == nil {
+		return nil, nil
 	}
-	return rows
+	if id := row.GetTrashId(); id != "" {
+		item, err := r.log.TrashReader(ctx).Get(s.Trash, trash.IDOf(id))
+		return item.Entry, err
+	}
+	found, err := namespace.NewReader(r.log.BlockStore.Urgent(ctx)).Lookup(s.Root, row.GetPath())
+	if err != nil {
+		return nil, err
+	}
+	return found.Entry, nil
+}
+
+// rebuiltRow returns the change that has later replays take a copy from an entry in packs of this number.
+func rebuiltRow(made commitlog.Copy, entry *namespace.Entry, packs uint64) catalog.Change {
+	row := proto.CloneOf(made.Value)
+	row.Rebuilt = packs
+	return catalog.Externals.SetWithEntry(made.Key, row, entry)
+}
+
+// writeCopies stores copies that have been made again, and returns the rows for the commit that follows head.
+func writeCopies(ctx context.Context, log commitlog.Log, head uint64, copies []commitlog.Copy) (rows []catalog.Change, err error) {
+	packer := log.NewPacker(ctx, block.WriteLease{Number: head, Nonce: commitlog.Nonce()})
+	for _, made := range copies {
+		entry, err := packer.Checkpoint(made.Entry)
+		if err != nil {
+			return nil, errors.Join(err, packer.Wait())
+		}
+		rows = append(rows, rebuiltRow(made, &entry, head))
+	}
+	packer.Flush()
+	for _, pack := range packer.Packs {
+		rows = append(rows, catalog.Packs.Set(pack.ID.String(), &catalog.Pack{Added: head + 1, Size: pack.Size}))
+	}
+	return rows, packer.Wait()
 }

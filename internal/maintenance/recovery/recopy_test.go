@@ -97,7 +97,7 @@ func TestCopiesFromALostCheckpointAreMadeAgain(t *testing.T) {
 				paths := n.Paths()
 				n.Kill()
 
-				for range 2 { // The rebuilt root is lost too.
+				for round := range 3 { // The rebuilt root is lost too, and then the one after it.
 					for _, pack := range lost {
 						c.Lose(pack)
 					}
@@ -108,6 +108,9 @@ func TestCopiesFromALostCheckpointAreMadeAgain(t *testing.T) {
 					}})
 					if code := n.Send(last).Code(); code != api.Code_OK {
 						t.Errorf("a repeat of the last write got %v", code)
+					}
+					if round == 1 {
+						Checkpoint()
 					}
 					lost = []block.PackID{n.Latest().Checkpoint.Root.Children.Ref().Pack}
 					n.Kill()
@@ -132,20 +135,25 @@ func TestCopiesFromALostCheckpointAreMadeAgain(t *testing.T) {
 	}
 }
 
-// recoverCopyAfterASkip loses the root and /dir, and recovers. A write to /dir lies between two copies from the lost checkpoint, and no checkpoint can pass that.
+// recoverCopiesAfterASkip loses the root and /dir, and recovers. A write to /dir comes before two copies from the lost checkpoint: one of /d, and one of the whole tree.
 // It returns the new committer, the paths that the recovery named, and the means to put back the block of /dir.
-func recoverCopyAfterASkip(t *testing.T, c *Cluster) (_ *Node, named []string, putBack func()) {
+func recoverCopiesAfterASkip(t *testing.T, c *Cluster, inTail bool) (_ *Cluster, _ *Node, named []string, putBack func()) {
 	n := c.Lead("a", commit.Options{})
 	var packs []block.PackID
 	for _, dir := range []string{"/dir", "/base", "/d"} {
 		n.Do("mkdir %s; put %s/f", dir, dir)
+		if dir == "/d" && !inTail {
+			n.Do("put /dir/new")
+		}
 		Checkpoint()
 		packs = append(packs, n.Latest().Checkpoint.Root.Children.Ref().Pack)
 	}
 	s := n.Latest()
-	copyFrom(t, n, s, "/d", "/before")
-	n.Do("put /dir/new")
-	last := copyFrom(t, n, s, "/d", "/after")
+	if inTail {
+		n.Do("put /dir/new")
+	}
+	copyFrom(t, n, s, "/d", "/copy")
+	last := copyFrom(t, n, s, "/", "/whole")
 	n.Kill()
 	key := c.Register.Root().Tree.Pack(packs[0])
 	pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
@@ -153,33 +161,46 @@ func recoverCopyAfterASkip(t *testing.T, c *Cluster) (_ *Node, named []string, p
 	c.Lose(packs[0])
 	c.Lose(packs[2])
 
-	_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true, Damage: func(d *api.Damage) { named = append(named, d.GetPath()) }})
+	c, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true, Damage: func(d *api.Damage) { named = append(named, d.GetPath()) }})
 	if plan.Head.Number < last {
 		t.Errorf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
 	}
 	Pass(2 * time.Minute)
-	return n, named, func() { must(t, c.Store.Put(t.Context(), key, pack)) }
+	return c, n, named, func() {
+		must(t, c.Store.Put(t.Context(), key, pack))
+		Pass(2 * time.Minute)
+	}
 }
 
-func TestACopyThatCannotBeMadeAgainIsNamed(t *testing.T) {
-	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
-		n, named, _ := recoverCopyAfterASkip(t, c)
-		if !slices.Contains(named, "/after") || slices.Contains(named, "/before") {
-			t.Errorf("these are named: %q", named)
-		}
-		_, err := n.Reader().Lookup(n.Latest().Root, "/before/f")
-		must(t, err)
-	})
+func lookUp(t *testing.T, n *Node, path string) error {
+	t.Helper()
+	_, err := namespace.NewReader(n.Log.BlockStore.Scan(t.Context(), time.Minute)).Lookup(n.Latest().Root, path)
+	return err
 }
 
-// Its source is whole, but the servers replay the copy as it was logged.
-func TestALostRootAndALostDirectoryDoNotCostACopy(t *testing.T) {
+func TestACopyIsMadeAgainThoughAnEarlierChangeIsSkipped(t *testing.T) {
+	for _, inTail := range []bool{true, false} {
+		simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+			c, n, named, putBack := recoverCopiesAfterASkip(t, c, inTail)
+			if slices.Contains(named, "/copy") || slices.Contains(named, "/whole") == inTail {
+				t.Errorf("these are named: %q", named)
+			}
+			must(t, lookUp(t, n, "/copy/f"))
+			putBack()
+			must(t, lookUp(t, n, "/dir/new"))
+			if inTail {
+				wantSoundUnderCollection(t, c, n, func(n *Node) { must(t, lookUp(t, n, "/whole/dir/f")) })
+			}
+		})
+	}
+}
+
+// The copy's source has the skipped change, so the recovery cannot write it out.
+func TestALostRootAndALostDirectoryDoNotCostACopyOfThatDirectory(t *testing.T) {
 	known.Bug(t)
 	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
-		n, _, putBack := recoverCopyAfterASkip(t, c)
+		_, n, _, putBack := recoverCopiesAfterASkip(t, c, false)
 		putBack()
-		Pass(2 * time.Minute)
-		_, err := namespace.NewReader(n.Log.BlockStore.Scan(t.Context(), time.Minute)).Lookup(n.Latest().Root, "/after/f")
-		must(t, err)
+		must(t, lookUp(t, n, "/whole/dir/new"))
 	})
 }
