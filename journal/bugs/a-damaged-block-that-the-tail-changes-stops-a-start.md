@@ -51,6 +51,11 @@ The tests are `TestABlockThatTheTailChangesDoesNotStopABackup` in `maintenance/b
 After a good copy was put back, or a hidden pack had shown again, the acknowledged writes still read as corrupt, for good. The error named a sound pack, so no repair could find the one to blame.
 That trades a stall for a loss.
 
+Another prototype had a server replay from earlier checkpoints of history, until one did without the block, [as `recover` does for the root](recover-dropped-the-writes-made-without-a-block.md).
+The marked test passed, with nothing lost, since its block is seconds old. Six others in `engine/commit` failed, as their damage was mended before they could see it.
+But a block that is older than history would stall checkpoints as before. And the next checkpoint would use blocks that the ones in between had let go, while the collector takes each to be built on the last.
+`recover` mends that with collection off and no server running. A committer would have to do it beside a collection, and a mistake there deletes sound files.
+
 **Weighed, and not built.**
 
 | cure | why not |

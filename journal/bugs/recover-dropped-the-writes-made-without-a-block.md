@@ -31,7 +31,7 @@ The cost is that such a tree cannot be read until the block is back. The test is
 the result in the place of the newest checkpoint (`maintenance/recovery/rebuild.go`). It goes back, as above, only if that fails, and says why.
 
 - The collector takes each checkpoint to be built on the one before. So that commit removes the checkpoints in between from the catalog, and the trees of named versions that were built on them.
-- The trash is rebuilt too, unless [one of its nodes has been condemned since](a-rebuilt-root-lost-the-trash.md): only the newest checkpoint's trash is kept. Then it is that one, with whatever it has lost.
+- [The trash is rebuilt too.](a-rebuilt-root-lost-the-trash.md)
 
 The tests are `TestALostRootCostsNoVersionThatTheLogHas` and `TestARebuiltTreeOutlivesCollections`. Two of those above now demand the last write too.
 
@@ -43,9 +43,24 @@ and the servers replay the tail as after any start. The test is `TestALostRootDo
 It also ran a second time within `--timeout`, so a long one could never finish with the default. Now it runs once, and is stored before that wait begins.
 The test is `TestALongRebuildIsNotCutShortByTheWaitForTheRoot`.
 
-**Left open.** If a commit before the newest checkpoint changes another lost block, or has lost both its copies, there is nothing to rebuild from, and `recover` goes back.
-`TestALostRootAndALostDirectoryCostNoVersion` is expected to fail. Skipping that change would leave an unknown node, which no checkpoint can hold.
-Ending the rebuild before it would leave later checkpoints announced in the tail, and servers would take those up.
+**Another lost block, changed before the newest checkpoint,** still sent `recover` back, since no checkpoint can hold a skipped change. But none need be made. The recovery's commit now names the earlier checkpoint itself,
+and a replay takes that as withdrawing the later ones (`Draft.Begin` in `engine/commitlog`). The servers then start as [after any such damage](a-damaged-block-that-the-tail-changes-stops-a-start.md), and are whole once the block is back.
+The tests are `TestALostRootAndALostDirectoryCostNoVersion`, `TestATreeWithoutItsRootAndADirectoryIsWholeOnceTheDirectoryIsBack`, and `TestRecoverWithoutTheRootAndADirectoryGivesUpOnlyWhatIsDiscarded` in `cli`.
 
-A copy from an old version, or a restore from the trash, logs the blocks of its source. If those were in the lost pack, the rebuilt source is whole and the copy is not.
-`recover` names it, and collection stops until it is discarded. `TestALostRootDoesNotCostACopyFromItsVersion` is expected to fail. The commit does not say which version the source was in, so a replay cannot copy it again.
+**A copy from an old version, or a restore from the trash,** logs the blocks of its source. If those were in the lost pack, the rebuilt source was whole and the copy was not.
+Now the copy's row in the catalog says where the source was. The rebuild takes it again from the version that it has just replayed, and the recovery's commit puts the result in that row (`maintenance/recovery/recopy.go`).
+A start, an old version, `fsck` and a backup all look there. The tests are `TestALostRootDoesNotCostACopyFromItsVersion`, `TestCopiesFromALostCheckpointAreMadeAgain` and `TestACopyIsMadeAgainThoughAnEarlierChangeIsSkipped`.
+
+A first version moved the rebuilt checkpoint on to the last copy of the tail. That could not pass a skipped change, and so lost the copies after one.
+To write the lost pack again, byte for byte, was weighed. But a checkpoint's bytes depend on what was in memory, and on how many cores it took.
+
+Both [change the format](../../docs/format.md#external-subtrees). Older trees stay readable, but their copies do not say where they came from. Each such row grows by the source's path,
+and a start or an old version looks up the row of each copy that it replays.
+
+**Left open.** A copy whose source holds a skipped change cannot be written out, for the reason that no checkpoint can. It stays as it was logged, even after the directory's block is back.
+`recover` names it, and the source's version is whole again with that block, so it can be copied by hand while history lasts. `TestALostRootAndALostDirectoryDoNotCostACopyOfThatDirectory` is expected to fail.
+
+`recover` still goes back, or leaves the tree without its root, in these cases. It names what it gives up, and needs `--accept-loss`.
+
+- History does not reach back to a checkpoint with a root, or both copies of a commit since then are lost. The root's block and that commit were the only objects that had those writes, so no fix is possible without a third copy.
+- The servers would have to start from the earlier checkpoint, but its tail would be nine tenths full, so that a discard might be refused. Or an earlier recovery has rebuilt a checkpoint in that tail, or the earlier trash has lost a node and a collection has run since.

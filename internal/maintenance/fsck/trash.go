@@ -16,7 +16,7 @@ func (c *check) checkTrash(ctx context.Context) error {
 	for from := (trash.ID{}); from != trash.Newest; {
 		page := c.readTrash(ctx, from)
 		if page.err != nil {
-			// Only the newest checkpoint's tree is kept, so it is damage only if that has the same trouble.
+			// Only the newest checkpoint's tree is sure to be kept, so it is damage only if that has the same trouble.
 			w := &walk{c, ctx, "the trash", func(catalog.Catalog) (bool, error) {
 				again := c.readTrash(ctx, from).err
 				return again != nil && again.Error() == page.err.Error(), nil

@@ -18,6 +18,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -127,6 +128,7 @@ func TestCopiesFromALostCheckpointAreMadeAgain(t *testing.T) {
 						must(t, err)
 					}
 				}
+				check(restoreBackup(t, c))
 				n = wantSoundUnderCollection(t, c, c.Lead("b", commit.Options{}), check)
 				writeNames(t, n)
 				wantSoundUnderCollection(t, c, n, check)
@@ -172,6 +174,21 @@ func recoverCopiesAfterASkip(t *testing.T, c *Cluster, inTail bool) (_ *Cluster,
 	}
 }
 
+// restoreBackup returns the committer of a cluster that is started from a backup, which may be incomplete.
+func restoreBackup(t *testing.T, c *Cluster) *Node {
+	t.Helper()
+	vault, store := objstore.NewMemory(), objstore.NewMemory()
+	m, err := backup.NewCopier(c.Store, vault).Take(t.Context(), c.Register.Root(), func(*api.Damage) {})
+	if m == nil {
+		t.Fatal(err)
+	}
+	root, err := backup.NewCopier(vault, store).Restore(t.Context(), m)
+	must(t, err)
+	n := At(t, store, root).Lead("restored", commit.Options{})
+	Pass(2 * time.Minute)
+	return n
+}
+
 func lookUp(t *testing.T, n *Node, path string) error {
 	t.Helper()
 	_, err := namespace.NewReader(n.Log.BlockStore.Scan(t.Context(), time.Minute)).Lookup(n.Latest().Root, path)
@@ -186,6 +203,7 @@ func TestACopyIsMadeAgainThoughAnEarlierChangeIsSkipped(t *testing.T) {
 				t.Errorf("these are named: %q", named)
 			}
 			must(t, lookUp(t, n, "/copy/f"))
+			must(t, lookUp(t, restoreBackup(t, c), "/copy/f"))
 			putBack()
 			must(t, lookUp(t, n, "/dir/new"))
 			if inTail {
