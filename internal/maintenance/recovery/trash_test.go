@@ -185,3 +185,45 @@ func TestTheTrashsOldNodesGoWithHistoryAndTheirLossStopsNoCollection(t *testing.
 		})
 	}
 }
+
+// The rebuild starts from a trash that still lists the discarded item, whose blocks have been collected.
+func TestADiscardedItemIsFreedAtOnceAndNotSaidToBeLost(t *testing.T) {
+	for _, compacted := range []bool{false, true} {
+		simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+			n := c.Lead("a", commit.Options{})
+			n.Do("mkdir /d; put /kept")
+			for i := range 50 {
+				n.Do("put /d/%d %s", i, rand.Text()+rand.Text()+rand.Text())
+			}
+			if compacted {
+				n.Do("put /stays %s", rand.Text()+rand.Text()+rand.Text())
+			}
+			Checkpoint()
+			file, err := n.Reader().Lookup(n.Latest().Root, "/d/0")
+			must(t, err)
+			removed := n.Do("rm /d -r -force -trash; rm /kept -trash; put /early")
+			Checkpoint()
+			Pass(time.Hour)
+			n.DoOps(append(optest.Ops("put /late"), &api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: catalog.ChangeKey(removed, 0)}}})...)
+			Checkpoint()
+			collectKeepingTrash(t, n)
+			if _, err := c.Store.Head(t.Context(), c.Register.Root().Tree.Pack(file.Body.Pack)); !errors.Is(err, objstore.ErrMissing) {
+				t.Errorf("the discarded files have not been freed: %v", err)
+			}
+			lost := n.Latest().Checkpoint.Root.Children.Ref().Pack
+			n.Kill()
+			c.Lose(lost)
+
+			c, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true, Damage: func(d *api.Damage) {
+				if strings.HasPrefix(d.GetHolder(), "the trash") {
+					t.Errorf("this is said to be lost: {%v}", d)
+				}
+			}})
+			wantSoundUnderCollection(t, c, n, func(n *Node) {
+				if got := trashPaths(t, n); !slices.Equal(got, []string{"/kept"}) {
+					t.Errorf("the trash holds %v", got)
+				}
+			})
+		})
+	}
+}
