@@ -215,9 +215,16 @@ func TestRecoverWithoutTheRootAndADirectoryGivesUpOnlyWhatIsDiscarded(t *testing
 	c.awaitCheckpoint(c.mkdirs("/d", "/d/old"))
 	dir := c.keyOf("*-n00000000")
 	c.awaitCheckpoint(c.mkdirs("/sound"))
-	changed := c.mkdirs("/d/new", "/sound/new")
-	c.awaitCheckpoint(changed)
-	root := c.keyOf("%016x-*-n00000000", changed)
+	c.awaitCheckpoint(c.mkdirs("/d/new", "/sound/new"))
+	root := dir // It is in the newest pack of nodes.
+	for object, err := range c.s3.List(t.Context(), "packs/", "") {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if strings.HasSuffix(object.Key, "-n00000000") && path.Base(object.Key) > path.Base(root) {
+			root = object.Key
+		}
+	}
 	c.crashAfter("/later")
 	if err := c.s3.Delete(t.Context(), dir, root); err != nil {
 		t.Fatal(err)
