@@ -112,11 +112,6 @@ func (u *unsureChange) doubt() *doubt {
 	return &d
 }
 
-// needsFileAt reports whether ops are refused unless their file is at path. A finish alone follows its claim to wherever that is.
-func needsFileAt(ops []*api.Op, path string) bool {
-	return slices.ContainsFunc(ops, func(op *api.Op) bool { return op.GetMark().GetPath() == path || op.GetGuard().GetPath() == path })
-}
-
 // doubtChange notes a change that has ended with err, if it may have been applied.
 func (m *Mark) doubtChange(err error, change unsureChange) {
 	if q, ok := errors.AsType[*inquiry](err); ok {
@@ -219,7 +214,7 @@ func (m *Mark) learn(known bool) {
 			m.since = u.applied
 		}
 		if u.applied != 0 {
-			m.last = markedAt{u.path, u.applied}
+			m.noteSet(markedAt{u.path, u.applied}, false)
 			m.astray = false
 		}
 	case !u.counted || m.unclaimed:
