@@ -47,6 +47,9 @@ The test is `TestALongRebuildIsNotCutShortByTheWaitForTheRoot`.
 and a replay takes that as withdrawing the later ones (`Draft.Begin` in `engine/commitlog`). The servers then start as [after any such damage](a-damaged-block-that-the-tail-changes-stops-a-start.md), and are whole once the block is back.
 The tests are `TestALostRootAndALostDirectoryCostNoVersion`, `TestATreeWithoutItsRootAndADirectoryIsWholeOnceTheDirectoryIsBack`, and `TestRecoverWithoutTheRootAndADirectoryGivesUpOnlyWhatIsDiscarded` in `cli`.
 
+If that earlier checkpoint then lost its root too, a second `recover` rebuilt it, but the servers went on naming the lost one, which the first recovery's commit had named. So they started without a root.
+A replay now takes the checkpoint of every recovery's commit. The test is `TestTheCheckpointThatARecoveryWentOnFromCanBeRebuilt`.
+
 **A copy from an old version, or a restore from the trash,** logs the blocks of its source. If those were in the lost pack, the rebuilt source was whole and the copy was not.
 Now the copy's row in the catalog says where the source was. The rebuild takes it again from the version that it has just replayed, and the recovery's commit puts the result in that row (`maintenance/recovery/recopy.go`).
 A start, an old version, `fsck` and a backup all look there. The tests are `TestALostRootDoesNotCostACopyFromItsVersion`, `TestCopiesFromALostCheckpointAreMadeAgain` and `TestACopyIsMadeAgainThoughAnEarlierChangeIsSkipped`.

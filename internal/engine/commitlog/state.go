@@ -102,8 +102,8 @@ func (d *Draft) Catalog() catalog.Catalog {
 func (d *Draft) Begin(c *Commit) error {
 	d.commit, d.state.Number, d.state.TimeMs = c, c.Number, c.TimeMs
 	d.Tree.Begin(c.Number, c.TimeMs)
-	if c.Checkpoint.Number < d.state.Checkpoint.Number && c.Epoch.Number%EraEpochs == 0 {
-		d.state.Checkpoint = c.Checkpoint // A recovery has withdrawn the later ones. The catalog has had this one's rows already.
+	if c.Checkpoint.Number <= d.state.Checkpoint.Number && c.Epoch.Number%EraEpochs == 0 {
+		d.state.Checkpoint = c.Checkpoint // A recovery may have rebuilt it, or withdrawn the later ones. The catalog has had its rows already.
 	}
 	if c.Checkpoint.Number <= d.state.Checkpoint.Number {
 		return nil

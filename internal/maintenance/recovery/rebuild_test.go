@@ -293,6 +293,32 @@ func TestAnEarlierRecoveryDoesNotKeepTheServersFromAnEarlierCheckpoint(t *testin
 	})
 }
 
+// The first recovery's commit is in the tail, and names the checkpoint that the second has rebuilt, as it was before.
+func TestTheCheckpointThatARecoveryWentOnFromCanBeRebuilt(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		_, putBack := loseRootAndDirectory(t, c, false)
+		c, n, _ := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		Pass(2 * time.Minute)
+		n.Do("put /again")
+		lost := n.Latest().Checkpoint.Root.Children.Ref().Pack
+		n.Kill()
+		c.Lose(lost)
+
+		c, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		Pass(2 * time.Minute)
+		n.Do("put /recovered")
+		n.Kill()
+		n = c.Lead("restarted", commit.Options{})
+		Pass(2 * time.Minute)
+		must(t, lookUp(t, n, "/early"))
+		putBack()
+		Pass(2 * time.Minute)
+		wantSoundUnderCollection(t, c, n, func(n *Node) {
+			wantPaths(t, n, "/after", "/again", "/dir", "/dir/new", "/dir/old", "/early", "/last", "/late", "/recovered")
+		})
+	})
+}
+
 func wantNamed(t *testing.T, n *Node, name string, want ...string) {
 	t.Helper()
 	v, err := n.Replica.Resolve(t.Context(), &api.At{Which: &api.At_Name{Name: name}})
