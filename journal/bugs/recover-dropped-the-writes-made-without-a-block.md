@@ -60,7 +60,10 @@ A first version moved the rebuilt checkpoint on to the last copy of the tail. Th
 To write the lost pack again, byte for byte, was weighed. But a checkpoint's bytes depend on what was in memory, and on how many cores it took.
 
 Both [change the format](../../docs/format.md#external-subtrees). Older trees stay readable, but their copies do not say where they came from. Each such row grows by the source's path,
-and a start or an old version looks up the row of each copy that it replays.
+and a start or an old version looks up the row of each copy that it replays, if a recovery or a restore of a backup has come since.
+
+At first every tree did that, one row at a time. On a cold server a version with 50,000 such copies took 98 s of simulated time to open, and not 0.08 s, and a read has 20 s.
+Now a tree that was never recovered reads no row, and another scans them, which takes 0.9 s. The test is `TestAVersionWithManyCopiesIsOpenedWithFewReadsOfTheCatalog`.
 
 **Left open.** A copy whose source holds a skipped change cannot be written out, for the reason that no checkpoint can. It stays as it was logged, even after the directory's block is back.
 `recover` names it, and the source's version is whole again with that block, so it can be copied by hand while history lasts. `TestALostRootAndALostDirectoryDoNotCostACopyOfThatDirectory` is expected to fail.

@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -36,16 +37,19 @@ func (c *Commit) Copies() (copies []Copy, err error) {
 // RebuiltCopies returns the copies of c that a recovery has written again, as a later catalog has them.
 func (c *Commit) RebuiltCopies(b catalog.Catalog) (rebuilt []Copy, err error) {
 	copies, err := c.Copies()
-	if err != nil {
+	if err != nil || len(copies) == 0 {
 		return nil, err
 	}
-	for _, logged := range copies {
-		row, err := catalog.Externals.Get(b, logged.Key)
+	for row, err := range catalog.Externals.Scan(b, copies[0].Key) { // There may be thousands, and a scan reads ahead.
 		if err != nil {
 			return nil, err
 		}
-		if row.Value.GetRebuilt() != 0 {
-			rebuilt = append(rebuilt, Copy{row, logged.Index})
+		i, found := slices.BinarySearchFunc(copies, row.Key, func(logged Copy, key string) int { return cmp.Compare(logged.Key, key) })
+		if found && row.Value.GetRebuilt() != 0 {
+			rebuilt = append(rebuilt, Copy{row, copies[i].Index})
+		}
+		if row.Key >= copies[len(copies)-1].Key {
+			break
 		}
 	}
 	return rebuilt, nil
@@ -68,8 +72,11 @@ func (c *Commit) With(copies []Copy) *Commit {
 // WithRebuiltCopies returns commits of the history of s as they must be replayed.
 func (l Log) WithRebuiltCopies(ctx context.Context, s *State, commits []*Commit) ([]*Commit, error) {
 	b := l.Catalog(ctx, s)
-	mended := make([]*Commit, len(commits))
+	mended := slices.Clone(commits)
 	for i, c := range commits {
+		if c.Epoch.Era() == s.Head.Epoch.Era() {
+			break // No recovery has come since, so the catalog need not be read.
+		}
 		rebuilt, err := c.RebuiltCopies(b)
 		if err != nil {
 			return nil, err

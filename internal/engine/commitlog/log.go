@@ -161,6 +161,7 @@ func (l *Loader) StateAt(ctx context.Context, s *State, head ID) (*State, error)
 		if err != nil {
 			return nil, err
 		}
+		guide.Head = head
 		commits, err = l.WithRebuiltCopies(ctx, guide, commits)
 		if err != nil {
 			return nil, err

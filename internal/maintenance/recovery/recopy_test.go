@@ -1,9 +1,11 @@
 package recovery_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -221,4 +223,61 @@ func TestALostRootAndALostDirectoryDoNotCostACopyOfThatDirectory(t *testing.T) {
 		putBack()
 		must(t, lookUp(t, n, "/whole/dir/new"))
 	})
+}
+
+// countedGets counts the reads of the catalog's packs.
+type countedGets struct {
+	objstore.Store
+	count *atomic.Int64
+}
+
+func (s countedGets) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	if strings.Contains(key, "-k") {
+		s.count.Add(1)
+	}
+	return s.Store.Get(ctx, key, r)
+}
+
+// A server with nothing in memory must open such a version within a read's timeout, which a request for each few rows would not.
+func TestAVersionWithManyCopiesIsOpenedWithFewReadsOfTheCatalog(t *testing.T) {
+	for _, test := range []struct {
+		recovered bool
+		limit     int64
+	}{{false, 10}, {true, 100}} {
+		simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+			n := c.Lead("a", commit.Options{})
+			n.Do("put /f")
+			s := n.Latest()
+			found, err := n.Reader().Lookup(s.Root, "/f")
+			must(t, err)
+			var version uint64
+			for i := range 10 {
+				request := &commit.Request{Write: WriteOf()}
+				for j := range uint32(1000) {
+					op := &api.Copy{From: "/f", To: fmt.Sprintf("/%d-%d", i, j), At: &api.At{Which: &api.At_Number{Number: s.Number}}}
+					request.Write.Ops = append(request.Write.Ops, &api.Op{Op: &api.Op_Copy{Copy: op}})
+					request.Externals = append(request.Externals, &commit.ExternalSubtree{Op: j, Version: s.Number, Base: s.Base, Entry: found.Entry.Append(nil)})
+				}
+				version = n.SendRequest(request).Outcome().GetVersion()
+			}
+			n.Do("put /later")
+			Checkpoint()
+			n.Kill()
+			if test.recovered {
+				c, n, _ = rebuild(t, recovery.Config{Store: c.Store})
+				n.Kill()
+			}
+
+			reads := new(atomic.Int64)
+			c.Store = countedGets{c.Store, reads}
+			n = c.Lead("cold", commit.Options{})
+			s = n.Latest()
+			reads.Store(0)
+			v, err := n.Log.Open(t.Context(), s, version, nil, "/")
+			must(t, err)
+			if got := reads.Load(); v.Root.Files != 10_001 || got > test.limit {
+				t.Errorf("%+v: %d files were opened with %d reads of the catalog", test, v.Root.Files, got)
+			}
+		})
+	}
 }
