@@ -50,6 +50,8 @@ The tests are `TestALostRootAndALostDirectoryCostNoVersion`, `TestATreeWithoutIt
 If that earlier checkpoint then lost its root too, a second `recover` rebuilt it, but the servers went on naming the lost one, which the first recovery's commit had named. So they started without a root.
 A replay now takes the checkpoint of every recovery's commit. The test is `TestTheCheckpointThatARecoveryWentOnFromCanBeRebuilt`.
 
+`recover` also went back if an earlier recovery had rebuilt a checkpoint since, because a replay from before that does not learn of its packs. The recovery's commit now has their rows. The test is `TestARebuiltCheckpointCanBeWithdrawn`.
+
 **A copy from an old version, or a restore from the trash,** logs the blocks of its source. If those were in the lost pack, the rebuilt source was whole and the copy was not.
 Now the copy's row in the catalog says where the source was. The rebuild takes it again from the version that it has just replayed, and the recovery's commit puts the result in that row (`maintenance/recovery/recopy.go`).
 A start, an old version, `fsck` and a backup all look there. The tests are `TestALostRootDoesNotCostACopyFromItsVersion`, `TestCopiesFromALostCheckpointAreMadeAgain` and `TestACopyIsMadeAgainThoughAnEarlierChangeIsSkipped`.
@@ -71,4 +73,6 @@ Now a tree that was never recovered reads no row, and another scans them, which 
 `recover` still goes back, or leaves the tree without its root, in these cases. It names what it gives up, and needs `--accept-loss`.
 
 - History does not reach back to a checkpoint with a root, or both copies of a commit since then are lost. The root's block and that commit were the only objects that had those writes, so no fix is possible without a third copy.
-- The servers would have to start from the earlier checkpoint, but its tail would be nine tenths full, so that a discard might be refused. Or an earlier recovery has rebuilt a checkpoint in that tail, or the earlier trash has lost a node and a collection has run since.
+- The servers would have to start from the earlier checkpoint, but its tail would be nine tenths full, so that a discard might be refused. Or the earlier trash has lost a node, and a collection has run since.
+  `TestALostRootAndALostDirectoryCostNoVersionWhateverTheTail` is expected to fail. It passes if `recover` goes on all the same, but that is not safe.
+  A full tail refuses every write, even the discard that would empty it. And a collection lets go of all beneath a node that it cannot read, so that trash may name packs that are about to be deleted.

@@ -37,6 +37,7 @@ type rebuilt struct {
 	base   *commitlog.Checkpoint
 	trash  trash.Stored     // The state's trash is built on this.
 	copies []commitlog.Copy // These have been made again.
+	packs  []catalog.Change // The head's catalog may lack these rows.
 }
 
 // readRoot fails if a tree's top block cannot be read.
@@ -97,12 +98,37 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 		return nil, err
 	}
 	r.copies = recopier.made
-	// A replay from base would not learn of the packs of a checkpoint that an earlier recovery has rebuilt.
-	servable := trashKept && commit.LeavesRoomToDiscard(r.head) && !slices.ContainsFunc(all, replacesCheckpoint)
-	if r.state == nil && !servable {
+	if r.state != nil {
+		return r, nil
+	}
+	if !trashKept || !commit.LeavesRoomToDiscard(r.head) {
 		return nil, replayed.Damage
 	}
+	r.packs, err = packsOfRecoveries(log.Catalog(ctx, rootless), all)
+	if err != nil {
+		return nil, err
+	}
 	return r, nil
+}
+
+// packsOfRecoveries returns the rows that b has for the packs of each checkpoint that a recovery among commits has named.
+// If it had rebuilt that, a replay from an earlier one does not learn of them, and a copy may still use them.
+func packsOfRecoveries(b catalog.Catalog, commits []*commitlog.Commit) (rows []catalog.Change, err error) {
+	for _, c := range commits {
+		if !madeByRecovery(c) {
+			continue
+		}
+		for _, pack := range c.Checkpoint.Packs {
+			row, err := catalog.Packs.Get(b, pack.ID.String())
+			if err != nil {
+				return nil, err
+			}
+			if row.Value != nil {
+				rows = append(rows, catalog.Packs.Set(row.Key, row.Value))
+			}
+		}
+	}
+	return rows, nil
 }
 
 // keepsTrash reports whether s keeps every node of a trash from before some commits. An older binary's collections kept only the newest checkpoint's.
@@ -170,6 +196,7 @@ func (r *rebuilt) forChecking(ctx context.Context, log commitlog.Log) (*commitlo
 	if err != nil {
 		return nil, err
 	}
+	rows = append(rows, r.packs...)
 	if r.state != nil {
 		rows = append(rows, catalog.Checkpoints.Delete(catalog.Descending(r.state.Number)))
 	}
@@ -200,7 +227,7 @@ func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Chec
 	if err != nil {
 		return nil, nil, err
 	}
-	rows = append(rows, copies...)
+	rows = slices.Concat(rows, r.packs, copies)
 	if r.state == nil {
 		return r.base, rows, nil
 	}

@@ -18,6 +18,7 @@ import (
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
@@ -198,6 +199,95 @@ func TestALostRootAndALostDirectoryCostNoVersion(t *testing.T) {
 		if plan.Head.Number < last {
 			t.Errorf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
 		}
+	})
+}
+
+// The servers could not go on from the last checkpoint that has its root, and no later one can be made without the directory.
+func TestALostRootAndALostDirectoryCostNoVersionWhateverTheTail(t *testing.T) {
+	known.Bug(t)
+	for name, between := range map[string]func(*testing.T, *Node){
+		"it would be nearly full": func(_ *testing.T, n *Node) {
+			for i := range uint64(15_000) {
+				n.DoOps(&api.Op{Op: &api.Op_TakeLease{TakeLease: &api.TakeLease{Nonce: i + 1, Seconds: 60}}})
+			}
+		},
+		"it has a collection, and the trash has lost a node": collectKeepingTrash,
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+				n := c.Lead("a", commit.Options{})
+				n.Do("put /gone")
+				Checkpoint()
+				n.Do("mkdir /dir; rm /gone -trash")
+				for range 20 { // The pack must not be compacted.
+					n.Do("put /dir/%s", rand.Text())
+				}
+				Checkpoint()
+				dirPack := rootPack(n) // It has the trash's node too.
+				n.Do("put /early")
+				Checkpoint()
+				Pass(time.Hour)
+				n.Do("put /dir/new")
+				Checkpoint()
+				between(t, n)
+				last := n.Latest().Number
+				c.Lose(rootPack(n))
+				n.Kill()
+				c.Lose(dirPack)
+
+				_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+				if plan.Head.Number < last {
+					t.Fatalf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
+				}
+				Pass(2 * time.Minute)
+				must(t, lookUp(t, n, "/early"))
+			})
+		})
+	}
+}
+
+func rootPack(n *Node) block.PackID { return n.Latest().Checkpoint.Root.Children.Ref().Pack }
+
+// takeAway loses a pack, and returns the means to put it back.
+func takeAway(t *testing.T, c *Cluster, id block.PackID) (putBack func()) {
+	key := c.Register.Root().Tree.Pack(id)
+	pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
+	must(t, err)
+	c.Lose(id)
+	return func() { must(t, c.Store.Put(t.Context(), key, pack)) }
+}
+
+// A replay from before a rebuilt checkpoint does not learn of its packs, and a copy that cannot be made again still uses them.
+func TestARebuiltCheckpointCanBeWithdrawn(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n := c.Lead("a", commit.Options{})
+		var packs []block.PackID
+		for _, script := range []string{"mkdir /dir; put /dir/old", "put /early", "put /dir/new"} {
+			n.Do("%s", script)
+			Checkpoint()
+			packs = append(packs, rootPack(n))
+		}
+		n.Kill()
+		c.Lose(packs[2])
+		c, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		last := copyFrom(t, n, n.Latest(), "/", "/whole")
+		rebuilt := rootPack(n)
+		n.Kill()
+		putBackRoot := takeAway(t, c, rebuilt)
+		putBackDirectory := takeAway(t, c, packs[0])
+
+		c, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		if plan.Head.Number < last {
+			t.Fatalf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
+		}
+		Pass(2 * time.Minute)
+		must(t, lookUp(t, n, "/early"))
+		putBackRoot()
+		putBackDirectory()
+		Pass(2 * time.Minute)
+		wantSoundUnderCollection(t, c, n, func(n *Node) {
+			wantPaths(t, n, "/dir", "/dir/new", "/dir/old", "/early", "/whole", "/whole/dir", "/whole/dir/new", "/whole/dir/old", "/whole/early")
+		})
 	})
 }
 

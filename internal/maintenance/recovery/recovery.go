@@ -330,6 +330,3 @@ func restoreCopy(ctx context.Context, store objstore.Store, log commitlog.Log, i
 func madeByRecovery(c *commitlog.Commit) bool {
 	return len(c.Outcomes) == 0 && len(c.Rows) >= 2 && c.Rows[1].Key == catalog.Settings.Key(catalog.CollectionOffKey)
 }
-
-// replacesCheckpoint recognises what Root stores after a rebuild, which has rows of its own.
-func replacesCheckpoint(c *commitlog.Commit) bool { return madeByRecovery(c) && len(c.Rows) > 2 }
