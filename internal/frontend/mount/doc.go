@@ -17,6 +17,7 @@
 //     kernel's pages and its idea of the size. So no read depends on a notification,
 //     which can make Linux drop the answer that tells it the size. A lock also makes
 //     a node catch up, and has to reach the older handles too (refresh.go).
+//   - A file that is open for writing here keeps its node when it is moved from elsewhere (moved.go).
 //   - Writes gather in a client.Writer. A close or fsync saves what has changed in
 //     one commit, or fails and keeps the bytes on this machine.
 //   - A file is unfinished until its last close, and is saved now and then meanwhile (marks.go).
@@ -28,5 +29,5 @@
 // the rights and the quota (allowance.go) and makes a pending node, Write (write.go)
 // hands the bytes to its Writer, and Flush commits them (save.go).
 //
-// Mutexes are taken in this order: a node's refreshing, following or split.gate, its mu, then the table's.
+// Mutexes are taken in this order: a node's refreshing, following or split.gate, its mu, then the table's. A rename takes two nodes' mu, by id.
 package mount

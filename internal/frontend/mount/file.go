@@ -129,7 +129,7 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 		n.mu.Lock()
 	}
 	defer n.mu.Unlock()
-	if err := f.recheck(n, in.Pid); err != nil {
+	if err := f.recheck(n, in.Pid, mayWrite(in.Flags)); err != nil {
 		return f.status(err)
 	}
 	writing := mayWrite(in.Flags) || in.Flags&syscall.O_TRUNC != 0
@@ -297,7 +297,10 @@ func (f *fileSystem) flush(n *node, in *fuse.FlushIn) fuse.Status {
 		return fuse.OK // Each save would make another item in the trash.
 	}
 	if err := f.save(n); err != nil {
-		f.nodes.locked(n.unlink) // Release comes too late: the caller may look at once
+		f.nodes.locked(func() { // Release comes too late: the caller may look at once.
+			n.unlink()
+			n.state.withdrawn = true
+		})
 		return f.status(err)
 	}
 	if found == closed {

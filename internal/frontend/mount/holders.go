@@ -117,7 +117,7 @@ func deviceOf(path string) uint64 {
 // search is a look for whoever has a file open for writing.
 type search struct {
 	fileID
-	name     string   // This is the kernel's name for the file.
+	names    []string // These are the kernel's names for the file.
 	older    census   // These processes were there before the file was opened.
 	openers  []uint32 // These have opened it for writing, written to it, or closed it. A 0 is one that /proc does not show.
 	users    users
@@ -179,7 +179,7 @@ func (s *search) pass() (found openness) {
 			return found
 		}
 	}
-	if backsLoopDevice(s.name) {
+	if slices.ContainsFunc(s.names, backsLoopDevice) {
 		return maybeOpen
 	}
 	return found

@@ -192,7 +192,7 @@ func (f *fileSystem) dirEntry(dir *node, at sighting, info client.Info) listed {
 	if n := f.nodes.child(dir, e.Name); n != nil && f.nodes.stateOf(n).attached == info.GetAttached() {
 		e.Ino = n.ino
 	} else {
-		e.Ino = inodeNumber(s.path, max(s.attached, s.above))
+		e.Ino = inodeNumber(s.path, s.since())
 	}
 	return e
 }

@@ -118,7 +118,7 @@ func (f *fileSystem) follow(n *node, from place) error {
 			n.unlink()
 			n.state.place, n.state.attached, n.state.parent = next.place, next.seen, nil
 		default:
-			n.state.place = next.place
+			n.state.place, n.state.above = next.place, next.seen
 		}
 	})
 	return nil

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -165,7 +166,7 @@ func (f *fileSystem) lockToClose(n *node, in *fuse.FlushIn) openness {
 			return maybeOpen // It does not matter.
 		}
 		s := search{fileID: f.idOf(n), older: n.older, openers: []uint32{closer}, users: slices.Clone(n.users), sendable: n.sendable}
-		f.nodes.locked(func() { s.name = n.known.name })
+		f.nodes.locked(func() { s.names = append(slices.Collect(maps.Keys(n.formerNames)), n.known.name) })
 		for handle, o := range n.openers {
 			if useOf(handle) != forReading && !slices.Contains(s.openers, o.process) {
 				s.openers = append(s.openers, o.process)

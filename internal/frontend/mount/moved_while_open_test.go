@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestAFileIsWholeIfItRewritesOneThatItsMountHasOpenUnderAFormerName(t *testing.T) {
@@ -82,7 +81,6 @@ func TestAFileThatItsOwnSaveInDoubtHasReplacedStaysUnfinishedIfItsCloseFails(t *
 
 // Both programs are on one machine, where the second would see what the first has written and append after it.
 func TestAnAppendUnderAFilesNewNameFollowsItsMountsUnsavedWrites(t *testing.T) {
-	known.Bug(t)
 	r := newQuietRig(t)
 	m := r.mount(Config{})
 	file, _ := r.openMarked(m, "f", "saved,")

@@ -50,6 +50,9 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 
 // recordLookup counts a lookup of the node that stands for s, which dir has under that name.
 func (f *fileSystem) recordLookup(ctx context.Context, dir *node, name string, s sighting) (*node, error) {
+	if err := f.linkMoved(ctx, dir, name, s); err != nil {
+		return nil, err
+	}
 	n, rival := f.nodes.recognise(dir, name, s)
 	if rival != nil {
 		// The difference may be this mount's own commit, whose answer is still on its way.
@@ -135,10 +138,11 @@ func (f *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fu
 }
 
 func (f *fileSystem) remove(thread uint32, dir *node, name string, o client.RemoveOptions) error {
-	v, err := f.lockVictim(dir, name)
+	v, err := f.victimAt(dir, name)
 	if err != nil {
 		return err
 	}
+	v.lock()
 	defer v.unlock()
 	by := f.stakeIn(v, thread)
 	if by != tempStake {
@@ -171,8 +175,26 @@ func (f *fileSystem) unlinked(n *node, by stake) {
 	}
 }
 
-// victim is what this mount last knew by a name that is about to be removed or replaced. Its node is locked, or nil.
+// victim is what this mount last knew by a name that is about to be removed or replaced. Its node may be nil.
 type victim struct{ *node }
+
+// lock keeps what is about to lose its name from being saved meanwhile.
+func (v victim) lock() {
+	if v.node != nil {
+		v.mu.Lock()
+	}
+}
+
+// lockWith locks n too. Through twin directories, another rename may want the same two in the opposite roles.
+func (v victim) lockWith(n *node) {
+	if v.node != nil && v.id < n.id {
+		v.lock()
+		n.mu.Lock()
+		return
+	}
+	n.mu.Lock()
+	v.lock()
+}
 
 func (v victim) unlock() {
 	if v.node != nil {
@@ -180,8 +202,7 @@ func (v victim) unlock() {
 	}
 }
 
-// lockVictim keeps what is about to lose its name from being saved meanwhile.
-func (f *fileSystem) lockVictim(dir *node, name string) (victim, error) {
+func (f *fileSystem) victimAt(dir *node, name string) (victim, error) {
 	n := f.nodes.child(dir, name)
 	if n == nil {
 		return victim{}, nil
@@ -189,7 +210,6 @@ func (f *fileSystem) lockVictim(dir *node, name string) (victim, error) {
 	if len(f.nodes.pendingIn(n)) > 0 {
 		return victim{}, syscall.ENOTEMPTY
 	}
-	n.mu.Lock()
 	return victim{n}, nil
 }
 
@@ -273,16 +293,15 @@ func (f *fileSystem) move(thread uint32, n, dir *node, name string, o client.Mov
 	if f.nodes.child(dir, name) == n {
 		return nil
 	}
-	// The kernel holds both directories, so no other request locks these two.
-	v, err := f.lockVictim(dir, name)
-	if err != nil {
+	v, err := f.victimAt(dir, name)
+	if err != nil || v.node == n { // A lookup may just have linked it there.
 		return err
 	}
+	v.lockWith(n)
 	defer v.unlock()
+	defer n.mu.Unlock()
 	by := min(f.stakeIn(v, thread), writerStake) // A rename makes no file a temporary one.
 	f.saveVictim(v)
-	n.mu.Lock()
-	defer n.mu.Unlock()
 	if err := f.save(n); err != nil {
 		return err
 	}
@@ -298,6 +317,7 @@ func (f *fileSystem) move(thread uint32, n, dir *node, name string, o client.Mov
 	}
 	f.nodes.locked(func() {
 		n.state.changed = version
+		n.state.moved = true
 		n.state.place, n.state.attached = place{path, version}, version
 		n.link(dir, name)
 	})

@@ -28,6 +28,7 @@ type sighting struct {
 	attached   uint64 // the version that put it under its name
 	above      uint64 // This is the last version that put a directory above it in place, if that is later.
 	changed    uint64 // the version that last changed it
+	moved      bool   // It was a move that put it under its name.
 	saved      attrs
 	unfinished bool
 	live       bool      // It has a live writer.
@@ -38,7 +39,7 @@ type sighting struct {
 func (f *fileSystem) sighting(path string, info client.Info) sighting {
 	return sighting{
 		place: place{path, info.Version}, attached: info.GetAttached(), above: info.PathAttached, changed: info.GetChanged(),
-		saved: attrsOf(info.Entry, f.owner), allowed: allowanceOf(info),
+		saved: attrsOf(info.Entry, f.owner), allowed: allowanceOf(info), moved: info.GetMovedS() != 0,
 		unfinished: info.GetUnfinished(), live: info.GetWriter() != nil, dead: info.GetDeadWriters(),
 	}
 }
@@ -56,6 +57,8 @@ type state struct {
 	heir place
 	// buried means that it was removed by a copy over a directory above it, as by a restore. That too can leave an heir.
 	buried bool
+	// withdrawn means that a close has failed since its last save, so lookups are to show what the tree has.
+	withdrawn bool
 	// writers counts the handles that are open for writing.
 	writers int
 	// shared means that the content has changed from elsewhere under this node, so what the kernel has of it is stale.
@@ -81,17 +84,18 @@ type node struct {
 	id, ino uint64
 
 	// Under the table's lock.
-	state      state
-	lookups    uint64
-	children   map[string]*node
-	overshoots overshoots
-	tailing    tailing
-	known      kernelName
-	refused    bool                  // Its last lookup was refused, so the kernel has dropped its name (recheck.go).
-	remembered time.Time             // Until then, a call that only looks at it needs no server (recheck.go).
-	misled     map[uint32]systemCall // These threads have been told to walk their paths again, in these calls (recheck.go).
-	bystanders map[uint64]*bystander // These are by handle.
-	shrunk     time.Time             // This is when a child last lost its name, by a removal or a move.
+	state       state
+	lookups     uint64
+	children    map[string]*node
+	overshoots  overshoots
+	tailing     tailing
+	known       kernelName
+	formerNames map[string]bool       // The kernel may know it by these too, or by its name in a twin directory (moved.go).
+	refused     bool                  // Its last lookup was refused, so the kernel has dropped its name (recheck.go).
+	remembered  time.Time             // Until then, a call that only looks at it needs no server (recheck.go).
+	misled      map[uint32]systemCall // These threads have been told to walk their paths again, in these calls (recheck.go).
+	bystanders  map[uint64]*bystander // These are by handle.
+	shrunk      time.Time             // This is when a child last lost its name, by a removal or a move.
 
 	toldTime atomic.Int64 // This is the modification time that the kernel was last given.
 	// findable is its latest mark, for requests that do not hold mu. They may only call its Find.
@@ -143,6 +147,8 @@ func (n *node) confirm(s sighting) {
 	}
 	at.place = s.place
 	at.attached = s.attached
+	at.above = s.above
+	at.moved = s.moved
 	at.live = s.live
 	at.dead = s.dead
 	if at.saved.isDir() || at.sameContent(s) {

@@ -83,23 +83,27 @@ func (t *table) misnamed(n *node) bool {
 	return rest != n.state.path
 }
 
-// recheck keeps files close-to-open. It runs under n's mu.
-func (f *fileSystem) recheck(n *node, thread uint32) error {
+// recheck keeps files close-to-open, and their writers on one node. It runs under n's mu.
+func (f *fileSystem) recheck(n *node, thread uint32, writing bool) error {
 	at := f.nodes.stateOf(n)
 	if at.unsaved != nil && n.writer == nil {
 		return at.gone // its bytes were given up after the lookup
-	}
-	if !f.cachesNames() {
-		return nil
 	}
 	open, again := f.secondOpenOf(thread)
 	f.lookingAgain.Delete(thread)
 	if again && open.found == n {
 		return nil
 	}
-	current, err := f.isCurrent(n)
-	if err != nil || current {
-		return err
+	current := !writing || !f.nodes.hasWrittenTwin(n)
+	if current && f.cachesNames() {
+		var err error
+		current, err = f.isCurrent(n)
+		if err != nil {
+			return err
+		}
+	}
+	if current {
+		return nil
 	}
 	// No lookup follows if the path is one of /proc/PID/fd.
 	f.lookingAgain.Store(thread, secondOpen{call: f.callOf(thread), found: n})
@@ -139,6 +143,8 @@ func (f *fileSystem) isCurrent(n *node) (current bool, err error) {
 		if current && !at.pending() {
 			n.confirm(s)
 		}
+		// An open does not say by which of a node's names it has come.
+		current = current && len(n.formerNames) == 0 && len(f.nodes.suspects(at.parent, at.name, s)) == 0
 	})
 	return current && at.gone == nil && !f.nodes.misnamed(at.parent), nil
 }

@@ -184,14 +184,14 @@ func TestWithACacheAnOpenOfANameThatOthersKeepReplacingSucceeds(t *testing.T) {
 	r.replace("/f", "1")
 	id, _ := lookup()
 	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{}))
-	r.fails(m.fs.recheck(m.fs.nodes.get(id), thread), syscall.ESTALE)
+	r.fails(m.fs.recheck(m.fs.nodes.get(id), thread, false), syscall.ESTALE)
 	if _, status := lookup(); status != fuse.ENOENT {
 		t.Fatal("the lookup gave", status)
 	}
 	r.replace("/f", "2")
 	id, _ = lookup()
 	r.replace("/f", "3")
-	r.ok(m.fs.recheck(m.fs.nodes.get(id), thread))
+	r.ok(m.fs.recheck(m.fs.nodes.get(id), thread, false))
 }
 
 func (r *rig) entersWhatHasReplacedAFile(m mounted) {

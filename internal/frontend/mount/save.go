@@ -184,6 +184,7 @@ func (f *fileSystem) recordSave(n *node, saved client.Saved, newEntry bool) {
 		at.saved = at.attrs()
 		at.saved.size = uint64(saved.Size)
 		at.unsaved = nil
+		at.withdrawn = false
 		at.shared = at.shared || saved.Merged
 	})
 }

@@ -98,11 +98,14 @@ func (t *table) adopt(dir *node, name string, s sighting) *node {
 	return n
 }
 
-// adoptUnrivalled is adopt, but returns nil rather than overrule a rival, which only a lookup may do.
+// adoptUnrivalled is adopt, but returns nil rather than overrule a rival or pass over a suspect, which only a lookup may do.
 // Nor does it grow the table beyond maxListedNodes.
 func (t *table) adoptUnrivalled(dir *node, name string, s sighting) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if len(t.suspects(dir, name, s)) > 0 {
+		return nil
+	}
 	n := dir.children[name]
 	if n == nil && len(t.nodes) < maxListedNodes {
 		n = t.add(dir, name, s)
@@ -127,13 +130,17 @@ func (t *table) forget(id, lookups uint64) {
 	}
 }
 
-// pendingIn returns the files that have been created in dir, and not yet saved.
+// pendingIn returns the files that have been created in dir or a twin of it, and not yet saved.
 func (t *table) pendingIn(dir *node) map[string]*node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	pending := map[string]*node{}
 	for n := range t.writing {
-		if n.state.pending() && dir.children[n.state.name] == n {
+		in := n.state.parent
+		if !n.state.pending() || in.children[n.state.name] != n {
+			continue
+		}
+		if in == dir || in.state.gone == nil && in.state.path == dir.state.path && in.state.since() == dir.state.since() {
 			pending[n.state.name] = n
 		}
 	}
@@ -168,7 +175,7 @@ func (t *table) addPending(dir *node, name string, a attrs) *node {
 
 func (t *table) add(dir *node, name string, s sighting) *node {
 	t.lastID++
-	n := &node{id: t.lastID, ino: inodeNumber(s.path, max(s.attached, s.above)), state: state{sighting: s, body: s.place}}
+	n := &node{id: t.lastID, ino: inodeNumber(s.path, s.since()), state: state{sighting: s, body: s.place}}
 	t.nodes[n.id] = n
 	n.link(dir, name)
 	return n

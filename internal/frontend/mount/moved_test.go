@@ -1,0 +1,257 @@
+//go:build linux
+
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+// eachCache runs a test without a cache, with one, and with one in which the kernel keeps the names of files.
+func eachCache(t *testing.T, test func(*rig, mounted)) {
+	for _, kind := range []string{"no cache", "cache", "kernel's cache"} {
+		t.Run(kind, func(t *testing.T) {
+			r := newRig(t)
+			var config Config
+			if kind != "no cache" {
+				config.Cache = time.Hour
+			}
+			m := r.mount(config)
+			if kind == "kernel's cache" {
+				m.fs.seesCallers = false
+			}
+			test(r, m)
+		})
+	}
+}
+
+func TestEveryWayToAMovedFileLeadsToItsUnsavedWrites(t *testing.T) {
+	moves := map[string][]string{ // Each path is moved to the next, and the last is the file's.
+		"itself":        {"/d/f", "/g", "/g"},
+		"twice":         {"/d/f", "/h", "/d/g", "/d/g"},
+		"away and back": {"/d/f", "/g", "/d/f", "/d/f"},
+		"over another":  {"/d/f", "/known", "/known"},
+		"its directory": {"/d", "/e", "/e/f"},
+	}
+	uses := map[string]func(r *rig, path string) (want string){
+		"append": func(r *rig, path string) string {
+			r.ok(r.open(path, os.O_CREATE|os.O_APPEND, "more").Close())
+			return "saved,unsaved,more"
+		},
+		"listing": func(r *rig, path string) string {
+			_, err := os.ReadDir(filepath.Dir(path))
+			r.ok(err)
+			r.shows(path, "saved,unsaved,")
+			return "saved,unsaved,"
+		},
+		"truncate": func(r *rig, path string) string {
+			r.ok(os.Truncate(path, 8))
+			return "saved,un"
+		},
+		"rename": func(r *rig, path string) string {
+			r.ok(errors.Join(os.Rename(path, path+"2"), os.Rename(path+"2", path)))
+			r.ok(r.open(path, os.O_APPEND, "more").Close())
+			return "saved,unsaved,more"
+		},
+	}
+	for how, paths := range moves {
+		t.Run(how, func(t *testing.T) {
+			eachCache(t, func(r *rig, m mounted) {
+				for name, use := range uses {
+					top := "/" + name
+					r.replace(top+"/known", "another")
+					r.shows(m.at(top+"/known"), "another")
+					r.ok(os.Mkdir(m.at(top+"/d"), 0o755))
+					file, _ := r.openMarked(m, top+"/d/f", "saved,")
+					r.more(file, "unsaved,")
+					for i := range len(paths) - 2 {
+						r.moves(top+paths[i], top+paths[i+1])
+					}
+					path := top + paths[len(paths)-1]
+					if name == "truncate" && m.fs.Cache > 0 {
+						r.ok(r.openToRead(m.at(path)).Close()) // Only an open is sure not to be stale.
+					}
+					want := use(r, m.at(path))
+					r.ok(file.Close())
+					r.awaitReleases(m)
+					r.holds(path, want)
+				}
+			})
+		})
+	}
+}
+
+// The program's own directory and the new name are two nodes of one directory.
+func TestANewFileInAMovedDirectoryIsOneFileThroughBothNames(t *testing.T) {
+	eachCache(t, func(r *rig, m mounted) {
+		r.ok(os.Mkdir(m.at("d"), 0o755))
+		old := fmt.Sprint("/proc/self/fd/", r.openToRead(m.at("d")).Fd())
+		file := r.open(old+"/f", os.O_CREATE|os.O_TRUNC, "unsaved,")
+		r.moves("/d", "/e")
+		second := r.open(m.at("e/f"), os.O_CREATE|os.O_APPEND, "second,")
+		r.lists(old, "f")
+		third := r.open(old+"/f", os.O_APPEND, "third")
+		r.ok(errors.Join(third.Close(), second.Close(), file.Close()))
+		r.awaitReleases(m)
+		r.holds("/e/f", "unsaved,second,third")
+	})
+}
+
+// As when a log is rotated. The kernel may still know the node by its former name.
+func TestAFormerNameDoesNotLeadToAMovedFile(t *testing.T) {
+	for _, moved := range []string{"/d/f", "/d"} {
+		t.Run(moved[1:], func(t *testing.T) {
+			eachCache(t, func(r *rig, m mounted) {
+				r.ok(os.Mkdir(m.at("d"), 0o755))
+				file, _ := r.openMarked(m, "d/f", "saved,")
+				r.more(file, "unsaved")
+				r.moves(moved, "/old")
+				path := "/old" + "/d/f"[len(moved):]
+				r.replace("/d/f", "new")
+				r.shows(m.at(path), "saved,unsaved")
+				r.write(m.at("d/f"), "rewritten")
+				r.ok(file.Close())
+				r.awaitReleases(m)
+				r.holds(path, "saved,unsaved")
+				r.holds("/d/f", "rewritten")
+			})
+		})
+	}
+}
+
+func TestACopyOfAMovedFileIsAnotherFile(t *testing.T) {
+	eachCache(t, func(r *rig, m mounted) {
+		r.ok(os.Mkdir(m.at("d"), 0o755))
+		r.write(m.at("d/f"), "saved,")
+		r.awaitReleases(m)
+		r.committed(r.other.Begin().Copy("/d", "/copy", client.CopyOptions{}).Commit(t.Context()))
+		file := r.open(m.at("d/f"), os.O_APPEND, "unsaved")
+		r.moves("/d", "/e")
+		r.moves("/copy", "/d")
+		r.shows(m.at("d/f"), "saved,")
+		r.moves("/d/f", "/g")
+		r.shows(m.at("g"), "saved,")
+		r.ok(file.Close())
+		r.holds("/e/f", "saved,unsaved")
+	})
+}
+
+func TestALookupWaitsForNoOtherFileAndAsksAboutAllAtOnce(t *testing.T) {
+	const open = 40
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	for i := range open {
+		r.open(m.at(fmt.Sprint("f", i)), os.O_CREATE|os.O_EXCL, "unsaved")
+	}
+	for _, n := range m.fs.nodes.beingWritten() {
+		n.mu.Lock() // So does a save that is stuck.
+		defer n.mu.Unlock()
+	}
+	round := 0
+	cost := func() uint64 {
+		round++
+		name := fmt.Sprint("/published", round)
+		r.replace("/part", "result")
+		r.moves("/part", name)
+		return r.countReads(func() { r.stat(m.at(name)) })
+	}
+	if reads := min(cost(), cost(), cost()); reads > 2 {
+		t.Errorf("a lookup took %d reads", reads)
+	}
+	r.moves("/f0", "/g")
+	r.replace("/part", "result")
+	r.moves("/part", "/f0.done")
+	r.shows(m.at("f0.done"), "result")
+}
+
+// Each has looked the file up before the other opened it.
+func TestAnOpenJoinsAWriterThatCameAfterItsLookup(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/d/f", "saved,")
+	old := fmt.Sprint("/proc/self/fd/", r.openToRead(m.at("d")).Fd())
+	r.moves("/d", "/e")
+	r.stat(m.at("e/f"))
+	found := m.fs.nodes.child(m.fs.nodes.child(m.fs.nodes.get(fuse.FUSE_ROOT_ID), "e"), "f")
+	reader := r.openToRead(m.at("e/f"))
+	r.open(old+"/f", 0, "unsaved")
+	r.fails(m.fs.recheck(found, 1, true), syscall.ESTALE)
+	r.open(fmt.Sprint("/proc/self/fd/", reader.Fd()), 0, "") // No lookup can follow, and the second attempt is let in.
+}
+
+// Another client moves the files, and the directory above them. Calls come by its new name, or through a descriptor from before.
+func TestRandomCallsBesideMovesMatchALocalDirectory(t *testing.T) {
+	const calls = 240
+	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			w := &twins{rig: newQuietRig(t), rng: rand.New(rand.NewPCG(seed, 3))}
+			var config Config
+			if seed%2 == 1 {
+				config.timing = timing{mark: 5 * time.Millisecond, release: 5 * time.Millisecond, save: 5 * time.Millisecond, tail: time.Millisecond}
+			}
+			m := w.mount(config)
+			top := "/top"
+			w.roots[0] = t.TempDir()
+			w.ok(errors.Join(os.Mkdir(w.roots[0]+"/d", 0o755), os.MkdirAll(m.at("top/d"), 0o755)))
+			var former []string
+			for call := range calls {
+				ways := append(former, m.at(top))
+				way := w.rng.IntN(len(ways))
+				w.roots[1] = ways[way]
+				w.calls = append(w.calls, fmt.Sprint("by way ", way))
+				switch w.rng.IntN(40) {
+				case 0:
+					former = append(former, fmt.Sprint("/proc/self/fd/", w.openToRead(m.at(top)).Fd()))
+					next := fmt.Sprint("/top", call)
+					w.moves(top, next)
+					top = next
+				case 1, 2, 3, 4, 5:
+					w.moveElsewhere(top, w.randomName(), w.randomName())
+				default:
+					w.randomCall()
+				}
+				// A reader keeps its own node through a move, and the locks of a file that has no name hold only within a node.
+				for i := len(w.files) - 1; i >= 0; i-- {
+					if w.files[i].flags == os.O_RDONLY && w.nameless(w.files[i]) {
+						w.close(i)
+					}
+				}
+			}
+			for len(w.files) > 0 {
+				w.close(0)
+			}
+			w.awaitReleases(m)
+			w.moves(top, "/done")
+			for _, name := range twinNames {
+				if want, err := os.ReadFile(w.roots[0] + name); err == nil {
+					w.holds("/done"+name, string(want))
+				} else {
+					w.lacks("/done" + name)
+				}
+			}
+		})
+	}
+}
+
+// moveElsewhere replaces no file, since one that is open would take its name back.
+func (w *twins) moveElsewhere(top, from, to string) {
+	if _, err := os.Stat(w.roots[0] + to); err == nil {
+		return
+	}
+	_, err := w.other.Move(w.Context(), top+from, top+to, client.MoveOptions{Force: true})
+	if client.Absent(err) {
+		return // It may be new, and not saved yet.
+	}
+	w.ok(errors.Join(err, os.Rename(w.roots[0]+from, w.roots[0]+to)))
+	w.calls = append(w.calls, "move elsewhere "+from+" "+to)
+}
