@@ -12,8 +12,11 @@ The wait is bounded by `--timeout`, and then fails with `EHOSTDOWN`. With the lo
 **Fix.** All that comes before the grant ends with the signal. That includes the save of the file that is to be locked, as in `exec 9>lock; flock -w 5 9`.
 A save or a search that has begun cannot be called back, so it goes on with nobody waiting for it. One that has not begun is left out.
 
-**Left open.** A `flock` that changes its mode first releases the old lock, and no signal ends that. If the call returned meanwhile, nobody would hear that the lock had been lost,
-and the release could take away a lock that the program asked for afterwards. `TestASignalEndsAChangeOfAFlocksModeInAnOutage` is expected to fail.
-Nor does a signal end the look at the file that follows a grant, if an outage begins just then.
+A `flock` that changes its mode first releases the old lock, which cannot be called back either. That release now goes on by itself, and the owner keeps it.
+The owner's next request, or its last close, waits for it. So it cannot take away a lock that the program asks for afterwards, and that request hears if the save failed or the lock had been lost.
+As on Linux, the program has no lock after the `EINTR`.
 
-**Test.** `TestASignalEndsAWaitThatBeganInAnOutageBesideAnOpenFile`, `TestASignalEndsAWaitThatBeganInAnOutageBesideAnotherLock` and `TestASignalEndsAWaitForALockOnAFileThatCannotBeSavedYet`.
+A signal still does not undo a grant. If an outage begins just after one, the look at the file that follows it lasts up to `--timeout`, as a read does.
+
+**Test.** `TestASignalEndsAWaitThatBeganInAnOutageBesideAnOpenFile`, `TestASignalEndsAWaitThatBeganInAnOutageBesideAnotherLock`, `TestASignalEndsAWaitForALockOnAFileThatCannotBeSavedYet`,
+`TestASignalEndsAChangeOfAFlocksModeInAnOutage`, `TestAReleaseThatASignalLeftRunningDoesNotTakeALaterLock` and `TestTheNextRequestHearsOfAFailedReleaseThatASignalLeftRunning`.

@@ -12,7 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/client"
 )
 
 // The signal must end the call, and not the client's timeout. It does if no other file is open for writing.
@@ -126,7 +126,6 @@ func TestASignalEndsAWaitForALockThatALastCloseIsReleasing(t *testing.T) {
 }
 
 func TestASignalEndsAChangeOfAFlocksModeInAnOutage(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	var cut atomic.Bool
 	m := r.mount(Config{Client: r.impatientClient(&cut)})
@@ -142,4 +141,62 @@ func TestASignalEndsAChangeOfAFlocksModeInAnOutage(t *testing.T) {
 	if status := m.waitFor("lock", in, func(*node) {}); status != fuse.EINTR {
 		t.Errorf("the wait ended with %v", status)
 	}
+}
+
+// interruptedDowngrade has a signal end a flock's change from exclusive to shared, while the save before its release is held up.
+func (r *rig) interruptedDowngrade(m mounted) (in fuse.LkIn, file *os.File, resume func()) {
+	file = r.open(m.at("lock"), os.O_CREATE, "")
+	n := m.fs.nodes.beingWritten()[0]
+	in = fuse.LkIn{InHeader: fuse.InHeader{NodeId: n.id}, Fh: math.MaxUint64, LkFlags: fuse.LK_FLOCK, Lk: fuse.FileLock{End: math.MaxInt64, Typ: unix.F_WRLCK}}
+	if status := m.fs.SetLk(nil, &in); !status.Ok() {
+		r.Fatal(status)
+	}
+	r.more(file, "written under the lock")
+	n.mu.Lock()
+	interrupt := make(chan struct{})
+	close(interrupt)
+	in.Lk.Typ = unix.F_RDLCK
+	status := make(chan fuse.Status, 1)
+	go func() { status <- m.fs.SetLkw(interrupt, &in) }()
+	r.await("the call has ended", func() bool { return len(status) > 0 })
+	if got := <-status; got != fuse.EINTR {
+		r.Errorf("the call ended with %v", got)
+	}
+	return in, file, n.mu.Unlock
+}
+
+func TestAReleaseThatASignalLeftRunningDoesNotTakeALaterLock(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	in, _, resume := r.interruptedDowngrade(m)
+	in.Lk.Typ = unix.F_WRLCK
+	status := make(chan fuse.Status)
+	go func() { status <- m.fs.SetLk(nil, &in) }()
+	resume()
+	if got := <-status; !got.Ok() {
+		t.Fatal(got)
+	}
+	r.holdsUnfinished("/lock", "written under the lock")
+	other := r.other.NewLock(client.Flock)
+	r.fails(other.Acquire(t.Context(), "/lock", client.LockOptions{Shared: true}), client.ErrBusy)
+	m.fs.unlockHandle(m.fs.nodes.get(in.NodeId), in.Fh)
+	r.ok(other.Acquire(t.Context(), "/lock", client.LockOptions{}))
+	if len(m.fs.locks.files) > 0 {
+		t.Error("the owner is still in the table")
+	}
+}
+
+func TestTheNextRequestHearsOfAFailedReleaseThatASignalLeftRunning(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	in, file, resume := r.interruptedDowngrade(m)
+	r.committed(r.other.Begin().SetQuota("/", client.Quota{Bytes: 1}).Commit(t.Context()))
+	resume()
+	if status := m.fs.SetLk(nil, &in); status != fuse.Status(unix.EDQUOT) {
+		t.Errorf("the next request ended with %v", status)
+	}
+	if file.Close() == nil {
+		t.Error("the close succeeded")
+	}
+	r.kept(m, "written under the lock")
 }

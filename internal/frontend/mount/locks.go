@@ -28,6 +28,7 @@ import (
 //   - A lost lock is given up only after all the mount's unsaved writes have been dropped. Until
 //     then the SDK refuses every write, so nothing that was done under the lock lands after it.
 //     That holds too while it is unknown whether a lock that has been released was lost before.
+//   - A release that a signal has left running ends before its owner's next request begins, which hears of a failure.
 //   - No mutex is held while a request waits for a lock, or while the kernel is notified.
 
 // verdictPause is the time between attempts to learn whether a lock had been lost.
@@ -148,13 +149,18 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 	}
 	defer f.locks.done(o)
 	want := lockOptions(in.Lk)
+	err = f.locks.awaitRelease(ctx, o, f.locks.releaseOf(o))
 	if in.Lk.Typ == syscall.F_UNLCK {
-		return f.unlock(n, o, want)
+		return errors.Join(err, f.unlock(n, o, want))
+	}
+	if err != nil {
+		return err
 	}
 	held := o.lock.Held()
 	if o.flock && len(held) > 0 && held[0].GetExclusive() == want.Shared {
 		// As on Linux, a flock is released before it changes mode. Otherwise two that upgrade would wait for each other.
-		if err := f.unlock(n, o, want); err != nil {
+		r := f.locks.beginRelease(o, func() error { return f.unlock(n, o, client.LockOptions{}) })
+		if err := f.locks.awaitRelease(ctx, o, r); err != nil {
 			return err
 		}
 		held = nil
@@ -357,7 +363,8 @@ func (f *fileSystem) unlockAtClose(n *node, process uint64) error {
 // unlockHandle releases the locks that belong to an open file, and not to a process: those of flock(2) and F_OFD_SETLK.
 func (f *fileSystem) unlockHandle(n *node, handle uint64) {
 	for _, o := range f.locks.beginClose(handle) {
-		if err := f.unlock(n, o, client.LockOptions{}); err != nil {
+		unheard := f.locks.awaitRelease(f.ctx, o, f.locks.releaseOf(o))
+		if err := errors.Join(unheard, f.unlock(n, o, client.LockOptions{})); err != nil {
 			f.Logger.Warn("a lock ended badly at a close", "path", f.nodes.stateOf(n).path, "error", err)
 		}
 		f.locks.endClose(o)

@@ -51,6 +51,53 @@ type owner struct {
 	handle uint64 // It is the last through which a lock was taken.
 	// here is what it has locked of a file that has no name any more. Such a lock holds on this mount alone.
 	here []*client.LockRange
+	// release is the one with which a flock changes its mode, until a request has heard how that ended.
+	release *release
+}
+
+// release is one that goes on if a signal ends the request that began it.
+type release struct {
+	done chan struct{}
+	err  error
+}
+
+// beginRelease runs unlock, unless o has a release already. Call awaitRelease afterwards.
+func (t *lockTable) beginRelease(o *owner, unlock func() error) *release {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if o.release == nil {
+		r := &release{done: make(chan struct{})}
+		o.release = r
+		go func() {
+			defer close(r.done)
+			r.err = unlock()
+		}()
+	}
+	return o.release
+}
+
+func (t *lockTable) releaseOf(o *owner) *release {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return o.release
+}
+
+// awaitRelease returns how a release of o's has ended, if r is one. If ctx ends first, that is left for o's next request to hear.
+func (t *lockTable) awaitRelease(ctx context.Context, o *owner, r *release) error {
+	if r == nil {
+		return nil
+	}
+	select {
+	case <-r.done:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if o.release == r {
+		o.release = nil
+	}
+	return r.err
 }
 
 // use returns the owner that makes a request, and notes the handle if it is for a lock. Call done afterwards.
@@ -116,7 +163,7 @@ func (t *lockTable) done(o *owner) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	o.users--
-	if o.users > 0 || len(o.here) > 0 || len(o.lock.Held()) > 0 {
+	if o.users > 0 || o.release != nil || len(o.here) > 0 || len(o.lock.Held()) > 0 {
 		return
 	}
 	delete(o.file.owners, o.ownerID)
