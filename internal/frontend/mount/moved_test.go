@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // eachCache runs a test without a cache, with one, and with one in which the kernel keeps the names of files.
@@ -187,6 +189,19 @@ func TestAnOpenJoinsAWriterThatCameAfterItsLookup(t *testing.T) {
 	r.open(old+"/f", 0, "unsaved")
 	r.fails(m.fs.recheck(found, 1, true), syscall.ESTALE)
 	r.open(fmt.Sprint("/proc/self/fd/", reader.Fd()), 0, "") // No lookup can follow, and the second attempt is let in.
+}
+
+func TestTheLocksOfAMovedFileExcludeEachOtherOnceItIsRemoved(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/f", "")
+	before := r.openToRead(m.at("f"))
+	r.moves("/f", "/g")
+	after := r.openToRead(m.at("g"))
+	r.ok(os.Remove(m.at("g")))
+	r.ok(flock(before, unix.LOCK_EX|unix.LOCK_NB))
+	r.fails(flock(after, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
 }
 
 // Another client moves the files, and the directory above them. Calls come by its new name, or through a descriptor from before.
