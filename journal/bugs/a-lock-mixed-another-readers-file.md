@@ -9,11 +9,12 @@ lock.
 `copy_file_range` fail with `ESTALE` (`mount/bystanders.go`). The mount asks for `FUSE_AUTO_INVAL_DATA`, so that the kernel names the handle before it
 serves a `read` from its cache. It names none for a mapping. So if `/proc` shows that such a handle's opener has the file mapped, and is not the locker,
 the lock fails with `ESTALE` instead, and the mapping keeps its version. A descriptor that is opened afterwards has another node, and can be locked.
+The lock fails too if a thread of that opener waits in `splice` or `sendfile` from the file, as it does while it feeds a slow program. Before, such a sender passed on the old file's start and the new one's rest, with no error.
 
-**What is left.** The reader gets an error, and does not keep its version. A mapping that is made later or is not seen, `sendfile`, `splice` and a `read` that is under way when the lock is
+**What is left.** The reader gets an error, and does not keep its version. A mapping that is made later or is not seen, a `sendfile` or `splice` that is not seen waiting, and a `read` that is under way when the lock is
 granted are served from the cache with no request, and can get pages that the locker has fetched.
 
-**Test.** `mount.TestALockIsRefusedRatherThanChangeWhatAnotherProcessHasMapped`, `TestAReaderBesideALockerNeverEndsWithAMix` and `TestAReaderBesideALockerIsGivenNoNewByte`. `TestAReaderBesideALockerKeepsItsVersion` and
+**Test.** `mount.TestALockIsRefusedRatherThanChangeWhatAnotherProcessHasMapped`, `TestALockIsRefusedRatherThanChangeWhatAnotherProcessIsSending`, `TestAReaderBesideALockerNeverEndsWithAMix` and `TestAReaderBesideALockerIsGivenNoNewByte`. `TestAReaderBesideALockerKeepsItsVersion` and
 `TestAMappingBesideALockerIsGivenNoNewByte` show what is left, and are expected to fail.
 
 **Cost.** Such a lock reads the history, to tell appends from other changes. A cached read asks the mount, but no server, every 100 ms, and each time if
@@ -44,3 +45,5 @@ Nor is it complete: with `--cache` no lookup comes, a locker that may write join
 - The kernel names the handle when it asks for attributes before a read, so each could be told its own version's size and time, and the kernel would drop the other's pages.
   But nothing tells the mount when that read has ended. Two at once would mix, and the locker too could then be given old bytes.
 - Refusing the lock beside any reader would fail all jobs that have opened one lock file, as soon as one of them rewrites it.
+  Refusing it only beside those that have read would still fail correct jobs that look before they lock, and a `splice` from cached pages is not seen to read.
+- The mount could set `O_DIRECT` on the locker's descriptor, through `pidfd_getfd`. That changes a program's flags behind its back, and leaves the size and the locker's own mappings shared.

@@ -5,9 +5,14 @@ package mount
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/internal/base/retry"
 )
@@ -18,14 +23,14 @@ import (
 //
 // The kernel would serve a page that the locker has fetched to anybody. But before read(2) it asks for the file's attributes, and
 // names the handle, unless those that it has are fresh. From such a lock on, they never are. It does not ask before a splice or for a mapping.
-// So if a bystander is seen to have the file mapped, it is the lock that fails. The locker can open the file again, and gets another node.
+// So if a bystander is seen to have the file mapped, or to wait in a splice from it, it is the lock that fails. The locker can open the file again, and gets another node.
 
 // readersCache is how long the kernel may read its pages of a file that has not changed, before it asks again.
 const readersCache = 100 * time.Millisecond
 
 var errSuperseded = fmt.Errorf("it has changed since it was opened, and another's lock has brought the change in: %w", syscall.ESTALE)
 
-var errMapped = fmt.Errorf("it has changed since it was opened, and another process has the old bytes mapped: %w", syscall.ESTALE)
+var errExposed = fmt.Errorf("it has changed since it was opened, and another process has the old bytes mapped or is sending them: %w", syscall.ESTALE)
 
 // bystander is a handle that only reads, and has never been under a lock. It is under the table's lock.
 type bystander struct {
@@ -70,8 +75,9 @@ func sameProcess(thread, other uint32) bool {
 	return err == nil
 }
 
-// mappedByBystander passes over the locker's own process, whose mapping may be what it takes the lock for.
-func (f *fileSystem) mappedByBystander(n *node, locker uint32) bool {
+// exposesBystander reports whether a bystander is seen to use n's pages in a way that the mount cannot stop.
+// It passes over the locker's own process, whose mapping may be what it takes the lock for.
+func (f *fileSystem) exposesBystander(n *node, locker uint32) bool {
 	id := f.idOf(n)
 	return retry.UnlessStuck(id.timeout, true, func(step func()) bool {
 		for _, opener := range f.nodes.openersOfBystanders(n) {
@@ -80,11 +86,34 @@ func (f *fileSystem) mappedByBystander(n *node, locker uint32) bool {
 				continue
 			}
 			mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", opener)) // Only what is seen counts.
-			if strings.Contains(string(mappings), id.inMaps()) {
+			if strings.Contains(string(mappings), id.inMaps()) || f.seesCallers && id.splicedBy(opener) {
 				return true
 			}
 		}
 		return false
+	})
+}
+
+// splicedBy reports whether a thread's process waits in a splice or sendfile from the file, as it does while its output is full.
+func (id fileID) splicedBy(thread uint32) bool {
+	descriptors, err := os.Open(fmt.Sprintf("/proc/%d/fd", thread))
+	if err != nil {
+		return false
+	}
+	defer descriptors.Close()
+	calls, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", thread)) // The pattern is valid.
+	return slices.ContainsFunc(calls, func(call string) bool {
+		registers, _ := os.ReadFile(call) // Only what is seen counts.
+		var number, source, second uint64
+		_, err := fmt.Sscanf(string(registers), "%d %v %v", &number, &source, &second)
+		if err != nil || number != unix.SYS_SPLICE && number != unix.SYS_SENDFILE {
+			return false
+		}
+		if number == unix.SYS_SENDFILE {
+			source = second
+		}
+		file, _, _ := id.concerns(descriptors, strconv.FormatUint(source, 10))
+		return file
 	})
 }
 
@@ -111,8 +140,8 @@ func (f *fileSystem) supersede(n *node, s sighting, locker uint32) error {
 			return nil
 		}
 	}
-	if locker != 0 && f.mappedByBystander(n, locker) {
-		return errMapped
+	if locker != 0 && f.exposesBystander(n, locker) {
+		return errExposed
 	}
 	f.nodes.locked(func() {
 		for _, b := range n.bystanders {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -130,6 +132,64 @@ func TestALockIsRefusedRatherThanChangeWhatAnotherProcessHasMapped(t *testing.T)
 	r.ok(flock(again, unix.LOCK_EX|unix.LOCK_NB))
 	r.reads(again, after)
 	hasOld()
+}
+
+// TestHelperSendsAFile is the other process of the next test. It sends a file to its output.
+func TestHelperSendsAFile(t *testing.T) {
+	call, path, _ := strings.Cut(os.Getenv("FILE_TO_SEND"), " ")
+	if path == "" {
+		t.Skip("another test runs this")
+	}
+	runtime.LockOSThread()
+	r := &rig{TB: t}
+	file := int(r.openToRead(path).Fd())
+	for {
+		var sent int64
+		var err error
+		if call == "splice" {
+			sent, err = unix.Splice(file, nil, 1, nil, 1<<20, 0)
+		} else {
+			var count int
+			count, err = unix.Sendfile(1, file, nil, 1<<20)
+			sent = int64(count)
+		}
+		if sent == 0 || err != nil && err != syscall.EINTR {
+			return
+		}
+	}
+}
+
+// The sender's output is full, as when it feeds a slow program.
+func TestALockIsRefusedRatherThanChangeWhatAnotherProcessIsSending(t *testing.T) {
+	for call, number := range map[string]int{"splice": unix.SYS_SPLICE, "sendfile": unix.SYS_SENDFILE} {
+		t.Run(call, func(t *testing.T) {
+			r := newQuietRig(t)
+			m, before, after := r.mount(Config{}), strings.Repeat("A", 1<<20), strings.Repeat("B", 1<<20)
+			r.needsToSeeCallers(m)
+			r.replace("/reference", before)
+			locker := r.openToRead(m.at("reference"))
+			r.reads(locker, before) // With all pages there, the sender waits only for its output.
+			cmd := exec.Command("/proc/self/exe", "-test.run=^TestHelperSendsAFile$")
+			cmd.Env = append(os.Environ(), "FILE_TO_SEND="+call+" "+m.at("reference"))
+			output, err := cmd.StdoutPipe()
+			r.ok(errors.Join(err, cmd.Start()))
+			defer func() { _, _ = output.Close(), cmd.Wait() }() // It may end of a broken pipe.
+			r.await("the sender waits", func() bool {
+				threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", cmd.Process.Pid))
+				return slices.ContainsFunc(threads, func(thread string) bool {
+					registers, _ := os.ReadFile(thread)
+					return strings.HasPrefix(string(registers), fmt.Sprint(number, " "))
+				})
+			})
+
+			r.replace("/reference", after)
+			refusal := flock(locker, unix.LOCK_SH)
+			_, _ = readWhole(locker) // If the lock was granted, that fetches the new pages.
+			sent, err := io.ReadAll(io.LimitReader(output, int64(len(before))))
+			r.same("what was sent", sent, err, before)
+			r.fails(refusal, syscall.ESTALE)
+		})
+	}
 }
 
 // The reader maps the file only after the lock.
