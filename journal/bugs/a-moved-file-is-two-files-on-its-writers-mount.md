@@ -19,9 +19,11 @@ The search for a loop device goes by all the names, and a rename locks its two n
 **Test.** `mount.TestAnAppendUnderAFilesNewNameFollowsItsMountsUnsavedWrites`, and those in `moved_test.go`, among them random calls beside moves.
 
 **Cost.** A lookup compares stamps with each file that is open for writing, in memory. If it has found a file that was moved since one of those was last seen, it makes one more request, for all of them.
-Each of them that has itself been moved is followed then, and not up to 5 s later. A lookup under the new name waits for a save of that file, and for no other.
+Each of them that has itself been moved is followed then, and not up to 5 s later, and the name is then read once more. A lookup under the new name waits for a save of that file, and for no other.
 
 **Limits.** Two opens that overlap in time, by a former and a new name, can still get two nodes, which behave as two mounts do.
 With `--cache`, on a mount that may not trace its callers, the kernel can remember the former name for as long as the cache lasts. A rename from that name to the new one then succeeds and does nothing.
+
+**Tried.** At first a lookup linked the node and counted it in two steps, and trusted what it had read of the name. A second move in between still gave two nodes: `TestWritesInTurnBesideAStreamOfMovesAreAllKept` failed in 2 runs of 6.
 
 **Not chosen.** A moved directory could keep its node too. Linux allows a directory one name, and fails the lookup if it cannot move the old one at once.

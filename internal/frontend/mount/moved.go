@@ -18,28 +18,24 @@ import (
 //
 // Invariants:
 //   - A node is linked only where its own entry has been followed to. It never comes to stand for another.
+//   - It is recognised, linked and counted in one step, since another lookup or a save may take it elsewhere at any time.
 //   - The stamps rule most nodes out with no request. One request does so for all others that have not moved.
 //   - A lookup waits for no node's mu but that of the file which it has found.
 
 // since returns the version from which on s's path has led to it.
 func (s sighting) since() uint64 { return max(s.attached, s.above) }
 
-// shows reports whether an earlier sighting is of s's entry, under the same path.
-func (s sighting) shows(earlier sighting) bool {
-	return s.path == earlier.path && s.since() <= earlier.seen
+// meets reports whether s and t are known to be one entry: there is a version that has both at one path.
+func (s sighting) meets(t sighting) bool {
+	return s.path == t.path && s.since() <= t.seen && t.since() <= s.seen
 }
 
-// mayHaveBecome reports whether the stamps allow that t is s's entry, which may have been moved since.
+// mayHaveBecome reports whether the stamps allow that s's entry was moved after s, and is t.
 func (s sighting) mayHaveBecome(t sighting) bool {
-	switch {
-	case s.saved.kind() != t.saved.kind():
-		return false
-	case t.attached > s.seen:
-		return t.moved || s.path == t.path // This mount's own save may have made a new entry.
-	case t.above > s.seen:
-		return path.Base(s.path) == path.Base(t.path)
+	if t.attached > s.seen {
+		return t.moved
 	}
-	return s.path == t.path && s.since() <= t.seen
+	return t.above > s.seen && path.Base(s.path) == path.Base(t.path)
 }
 
 // suspect is a node that is being written, and may be what a lookup has found.
@@ -50,106 +46,156 @@ type suspect struct {
 	target sighting // This is what the anchor would have to be.
 }
 
-// suspects returns the nodes that may have to be linked, now that dir is seen to have s under a name. It runs under the table's lock.
-func (t *table) suspects(dir *node, name string, s sighting) (found []suspect) {
+// writerAt returns the node that is being written under a name, where dir is seen to have s.
+// If it takes a server to tell, it returns the suspects instead. It runs under the table's lock.
+func (t *table) writerAt(dir *node, name string, s sighting) (writer *node, suspects []suspect) {
 	holder := dir.children[name]
-	if s.saved.isDir() || holder != nil && holder.state.writers > 0 && holder.is(s) {
-		return nil
+	if holder != nil && holder.state.writers > 0 && (holder.is(s) || holder.state.sameEntry(s)) {
+		return holder, nil
+	}
+	if s.saved.isDir() {
+		return nil, nil
 	}
 	for n := range t.writing {
-		at := &n.state
-		if at.gone != nil || at.withdrawn || n == holder && (at.pending() || at.sameEntry(s) || !s.moved) {
-			continue
-		}
 		anchor, target := n, s
-		if at.pending() {
-			anchor, target = at.parent, dir.state.sighting
+		if n.state.pending() {
+			anchor, target = n.state.parent, dir.state.sighting
 		}
-		if (!at.pending() || at.name == name) && anchor.state.gone == nil && anchor.state.mayHaveBecome(target) {
-			found = append(found, suspect{n, anchor, anchor.state.sighting, target})
+		at := &anchor.state
+		switch {
+		case n.state.gone != nil, n.state.withdrawn, n.state.pending() && n.state.name != name:
+		case at.gone != nil, at.saved.kind() != target.saved.kind():
+		case at.meets(target):
+			return n, nil
+		case at.mayHaveBecome(target), target.mayHaveBecome(at.sighting),
+			n != holder && at.path == target.path: // Its own save may just have made a new entry.
+			suspects = append(suspects, suspect{n, anchor, at.sighting, target})
 		}
 	}
-	return found
+	return nil, suspects
 }
 
-// linkMoved links under a name the node that is being written there, if there is one. S is what dir has under that name.
-func (f *fileSystem) linkMoved(ctx context.Context, dir *node, name string, s sighting) error {
-	var suspects []suspect
-	f.nodes.locked(func() { suspects = f.nodes.suspects(dir, name, s) })
-	if len(suspects) == 0 {
-		return nil
+// lacksWriter reports whether a node that is being written may have to be linked under a name. It runs under the table's lock.
+func (t *table) lacksWriter(dir *node, name string, s sighting) bool {
+	n, suspects := t.writerAt(dir, name, s)
+	return len(suspects) > 0 || n != nil && n != dir.children[name]
+}
+
+// claimWriter is writerAt, and links the node and counts a lookup of it.
+func (t *table) claimWriter(dir *node, name string, s sighting) (*node, []suspect) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n, suspects := t.writerAt(dir, name, s)
+	if n != nil {
+		n.relink(dir, name)
+		n.lookups++
 	}
+	return n, suspects
+}
+
+// findWriter is claimWriter that follows the suspects. It may have to look at the name again, so it also returns the latest sighting.
+func (f *fileSystem) findWriter(ctx context.Context, dir *node, name string, s sighting) (*node, sighting, error) {
+	for range maxMoves {
+		n, suspects := f.nodes.claimWriter(dir, name, s)
+		if len(suspects) == 0 {
+			return n, s, nil
+		}
+		suspects, err := f.ruleOutUnmoved(ctx, suspects)
+		if len(suspects) == 0 {
+			return nil, s, err
+		}
+		for _, each := range suspects {
+			_, err := unlessInterrupted(ctx, func() (any, error) { return nil, f.followSuspect(ctx, each) })
+			if api.CodeOf(err).Transient() || err != nil && ctx.Err() != nil { // Any other failure is for the node's own requests to report.
+				return nil, s, err
+			}
+			n, _ = f.nodes.claimWriter(dir, name, s)
+			if n != nil {
+				return n, s, nil
+			}
+		}
+		// They are elsewhere now. So none is s, unless that has moved on too.
+		later, err := f.statChildWithin(ctx, dir, name)
+		if err != nil || later.meets(s) {
+			return nil, later, err
+		}
+		s = later
+	}
+	return nil, s, errLost
+}
+
+// ruleOutUnmoved returns the suspects but for those that have been at another path all along.
+func (f *fileSystem) ruleOutUnmoved(ctx context.Context, suspects []suspect) (rest []suspect, err error) {
 	paths := make([]string, len(suspects))
 	for i, each := range suspects {
 		paths[i] = each.at.path
 	}
 	infos, err := f.view.StatAll(ctx, paths)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for i, each := range suspects {
-		if each.at.holds(infos[i]) && each.at.path != each.target.path {
-			stayed := f.sighting(each.at.path, infos[i])
-			f.nodes.locked(func() {
-				if each.anchor.state.place == each.at.place {
-					each.anchor.confirm(stayed) // That spares the next lookup the request.
-				}
-			})
+		if !each.at.holds(infos[i]) || each.at.since() > each.target.seen || each.at.path == each.target.path {
+			rest = append(rest, each)
 			continue
 		}
-		linked, err := unlessInterrupted(ctx, func() (bool, error) { return f.linkIfThere(ctx, each, dir, name, s) })
-		if linked || api.CodeOf(err).Transient() || ctx.Err() != nil {
-			return err
-		}
-		// Any other failure is for the node's own requests to report.
+		stayed := f.sighting(each.at.path, infos[i])
+		f.nodes.locked(func() {
+			if each.anchor.state.place == each.at.place {
+				each.anchor.confirm(stayed) // That spares the next lookup the request.
+			}
+		})
 	}
-	return nil
+	return rest, nil
 }
 
-// linkIfThere follows a suspect to where it is now, and links it if that is the name.
-func (f *fileSystem) linkIfThere(ctx context.Context, n suspect, dir *node, name string, s sighting) (bool, error) {
+// followSuspect brings a suspect's place up to date, unless it is busy and turns out to be another file.
+func (f *fileSystem) followSuspect(ctx context.Context, n suspect) error {
 	if !n.mu.TryLock() {
-		there, err := f.seemsThere(ctx, n, dir, name, s)
-		if !there {
-			return false, err
+		// Only under mu can the node tell its own save from another's. So a copy goes ahead.
+		scout := &node{state: f.nodes.stateOf(n.anchor)}
+		scout.findable.Store(n.anchor.findable.Load())
+		now, err := f.locateWithin(ctx, scout)
+		ownSave := scout.state.gone == errOverwritten && scout.state.path == n.target.path && n.target.live
+		if !ownSave && !now.meets(n.target) {
+			return err
 		}
 		if err := n.lockWithin(ctx); err != nil {
-			return false, err
+			return err
 		}
 	}
 	defer n.mu.Unlock()
-	at := f.nodes.stateOf(n.node)
-	if n.anchor != n.node && (at.parent != n.anchor || at.name != name) {
-		return false, nil // It has been saved and moved meanwhile.
-	}
-	now, err := f.locateWithin(ctx, n.anchor)
-	if err != nil || !now.shows(n.target) {
-		return false, err
-	}
-	linked := false
-	f.nodes.locked(func() {
-		linked = n.state.writers > 0 && n.state.gone == nil && !n.state.withdrawn
-		if linked {
-			n.relink(dir, name)
-		}
-	})
-	return linked, nil
+	_, err := f.locateWithin(ctx, n.anchor)
+	return err
 }
 
-// seemsThere follows a copy of a busy suspect's anchor. The node itself could take its own save for another's.
-func (f *fileSystem) seemsThere(ctx context.Context, n suspect, dir *node, name string, s sighting) (bool, error) {
-	double := &node{state: f.nodes.stateOf(n.anchor)}
-	double.findable.Store(n.anchor.findable.Load())
-	now, err := f.locateWithin(ctx, double)
-	if err == nil {
-		return now.shows(n.target), nil
-	}
-	ownSave := false
+// keepsNode has n, which a lookup has claimed, catch up with s. It reports false if n's writers have gone, or its entry has.
+func (f *fileSystem) keepsNode(ctx context.Context, n *node, s sighting) (bool, error) {
+	current := false
 	f.nodes.locked(func() {
-		holder := dir.children[name]
-		ownSave = double.state.gone == errOverwritten && double.state.path == s.path && (holder == nil || !holder.is(s))
+		current = n.is(s)
+		if current && !n.state.pending() {
+			n.confirm(s)
+		}
 	})
-	return ownSave, err
+	if current {
+		return true, nil
+	}
+	if err := n.lockWithin(ctx); err != nil {
+		return false, err
+	}
+	defer n.mu.Unlock()
+	at := f.nodes.stateOf(n)
+	switch {
+	case at.writers == 0 || at.gone != nil:
+		return false, nil
+	case s.seen < at.attached:
+		return true, nil
+	case !at.sameEntry(s):
+		return false, nil
+	}
+	f.catchUp(n, s)
+	return true, nil
 }
 
 // relink is link for a node that the kernel may go on knowing by its former name too.

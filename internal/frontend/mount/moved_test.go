@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -269,4 +271,50 @@ func (w *twins) moveElsewhere(top, from, to string) {
 	}
 	w.ok(errors.Join(err, os.Rename(w.roots[0]+from, w.roots[0]+to)))
 	w.calls = append(w.calls, "move elsewhere "+from+" "+to)
+}
+
+// The writes come one after another, so each must see all before it, whichever moves and lookups race with it.
+func TestWritesInTurnBesideAStreamOfMovesAreAllKept(t *testing.T) {
+	for _, cache := range []time.Duration{0, time.Hour} {
+		t.Run(fmt.Sprint(cache), func(t *testing.T) {
+			r := newQuietRig(t)
+			m := r.mount(Config{Cache: cache, timing: timing{mark: time.Millisecond, release: time.Millisecond, save: time.Millisecond}})
+			r.ok(os.Mkdir(m.at("d"), 0o755))
+			old := fmt.Sprint("/proc/self/fd/", r.openToRead(m.at("d")).Fd())
+			file, _ := r.openMarked(m, "d/f", "start,")
+			ways := []string{old + "/f", old + "/g", m.at("d/f"), m.at("d/g"), m.at("e/f"), m.at("e/g")}
+			var stop atomic.Bool
+			var others sync.WaitGroup
+			finish := func() { stop.Store(true); others.Wait() }
+			defer finish()
+			others.Go(func() {
+				for !stop.Load() {
+					for _, move := range [][2]string{{"/d/f", "/d/g"}, {"/d", "/e"}, {"/e/g", "/e/f"}, {"/e", "/d"}} {
+						if _, err := r.other.Move(t.Context(), move[0], move[1], client.MoveOptions{Force: true}); err != nil {
+							t.Error(err)
+						}
+						_, _ = os.Stat(ways[rand.IntN(len(ways))]) // That paces the moves to the mount.
+						_, _ = os.Stat(ways[rand.IntN(len(ways))])
+					}
+				}
+			})
+			want := "start,"
+			for i := 0; len(want) < 1000; i++ {
+				second, err := os.OpenFile(ways[i%len(ways)], os.O_WRONLY|os.O_APPEND, 0)
+				if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
+					continue
+				}
+				r.ok(err)
+				_, err = file.WriteAt([]byte("first,"), int64(len(want)))
+				r.ok(err)
+				r.more(second, "second,")
+				r.ok(second.Close())
+				want += "first,second,"
+			}
+			finish()
+			r.ok(file.Close())
+			r.awaitReleases(m)
+			r.holds("/d/f", want)
+		})
+	}
 }

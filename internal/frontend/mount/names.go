@@ -50,8 +50,20 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 
 // recordLookup counts a lookup of the node that stands for s, which dir has under that name.
 func (f *fileSystem) recordLookup(ctx context.Context, dir *node, name string, s sighting) (*node, error) {
-	if err := f.linkMoved(ctx, dir, name, s); err != nil {
+	n, s, err := f.findWriter(ctx, dir, name, s)
+	if err != nil {
 		return nil, err
+	}
+	if n != nil {
+		kept, err := f.keepsNode(ctx, n, s)
+		if kept {
+			f.nodes.locked(func() { n.state.allowance = s.allowed })
+			return n, nil
+		}
+		f.nodes.forget(n.id, 1)
+		if err != nil {
+			return nil, err
+		}
 	}
 	n, rival := f.nodes.recognise(dir, name, s)
 	if rival != nil {

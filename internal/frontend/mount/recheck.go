@@ -144,7 +144,7 @@ func (f *fileSystem) isCurrent(n *node) (current bool, err error) {
 			n.confirm(s)
 		}
 		// An open does not say by which of a node's names it has come.
-		current = current && len(n.formerNames) == 0 && len(f.nodes.suspects(at.parent, at.name, s)) == 0
+		current = current && len(n.formerNames) == 0 && !f.nodes.lacksWriter(at.parent, at.name, s)
 	})
 	return current && at.gone == nil && !f.nodes.misnamed(at.parent), nil
 }

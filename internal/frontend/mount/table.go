@@ -98,12 +98,12 @@ func (t *table) adopt(dir *node, name string, s sighting) *node {
 	return n
 }
 
-// adoptUnrivalled is adopt, but returns nil rather than overrule a rival or pass over a suspect, which only a lookup may do.
+// adoptUnrivalled is adopt, but returns nil rather than overrule a rival or pass over a moved file that is being written, which only a lookup may do.
 // Nor does it grow the table beyond maxListedNodes.
 func (t *table) adoptUnrivalled(dir *node, name string, s sighting) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.suspects(dir, name, s)) > 0 {
+	if t.lacksWriter(dir, name, s) {
 		return nil
 	}
 	n := dir.children[name]
