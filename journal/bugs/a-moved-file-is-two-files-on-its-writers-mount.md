@@ -25,5 +25,6 @@ Each of them that has itself been moved is followed then, and not up to 5 s late
 With `--cache`, on a mount that may not trace its callers, the kernel can remember the former name for as long as the cache lasts. A rename from that name to the new one then succeeds and does nothing.
 
 **Tried.** At first a lookup linked the node and counted it in two steps, and trusted what it had read of the name. A second move in between still gave two nodes: `TestWritesInTurnBesideAStreamOfMovesAreAllKept` failed in 2 runs of 6.
+And a lookup through the other name of a directory missed a new file whose first save came just after its read, in one random story of 200.
 
 **Not chosen.** A moved directory could keep its node too. Linux allows a directory one name, and fails the lookup if it cannot move the old one at once.

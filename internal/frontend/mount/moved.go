@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"iter"
 	"path"
 
 	"github.com/coppicefs/coppice/api"
@@ -41,9 +42,22 @@ func (s sighting) mayHaveBecome(t sighting) bool {
 // suspect is a node that is being written, and may be what a lookup has found.
 type suspect struct {
 	*node
-	anchor *node    // It is the node itself, or its directory if it is pending.
+	anchor *node    // It is the node itself, or its directory.
 	at     sighting // This is where the anchor was last seen.
 	target sighting // This is what the anchor would have to be.
+}
+
+// anchors gives the ways in which n can be what dir has under a name: it is s, or it has that name in a twin of dir, and s is too early to show that.
+func (n *node) anchors(dir *node, name string, s sighting) iter.Seq2[*node, sighting] {
+	return func(yield func(*node, sighting) bool) {
+		at := &n.state
+		if !at.pending() && !yield(n, s) {
+			return
+		}
+		if (at.pending() || s.seen < at.attached) && at.parent != nil && at.parent.children[name] == n {
+			yield(at.parent, dir.state.sighting)
+		}
+	}
 }
 
 // writerAt returns the node that is being written under a name, where dir is seen to have s.
@@ -57,19 +71,19 @@ func (t *table) writerAt(dir *node, name string, s sighting) (writer *node, susp
 		return nil, nil
 	}
 	for n := range t.writing {
-		anchor, target := n, s
-		if n.state.pending() {
-			anchor, target = n.state.parent, dir.state.sighting
+		if n.state.gone != nil || n.state.withdrawn {
+			continue
 		}
-		at := &anchor.state
-		switch {
-		case n.state.gone != nil, n.state.withdrawn, n.state.pending() && n.state.name != name:
-		case at.gone != nil, at.saved.kind() != target.saved.kind():
-		case at.meets(target):
-			return n, nil
-		case at.mayHaveBecome(target), target.mayHaveBecome(at.sighting),
-			n != holder && at.path == target.path: // Its own save may just have made a new entry.
-			suspects = append(suspects, suspect{n, anchor, at.sighting, target})
+		for anchor, target := range n.anchors(dir, name, s) {
+			at := &anchor.state
+			switch {
+			case at.gone != nil, at.saved.kind() != target.saved.kind():
+			case at.meets(target):
+				return n, nil
+			case at.mayHaveBecome(target), target.mayHaveBecome(at.sighting),
+				n != holder && at.path == target.path: // Its own save may just have made a new entry.
+				suspects = append(suspects, suspect{n, anchor, at.sighting, target})
+			}
 		}
 	}
 	return nil, suspects

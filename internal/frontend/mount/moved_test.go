@@ -318,3 +318,21 @@ func TestWritesInTurnBesideAStreamOfMovesAreAllKept(t *testing.T) {
 		})
 	}
 }
+
+func TestALookupInATwinDirectoryFindsANewFileThatIsSavedMeanwhile(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("d"), 0o755))
+	file := r.open(m.at("d/f"), os.O_CREATE, "unsaved")
+	r.moves("/d", "/e")
+	r.openToRead(m.at("e"))
+	twin := m.fs.nodes.child(m.fs.nodes.get(fuse.FUSE_ROOT_ID), "e")
+	absent, err := m.fs.statChild(twin, "f")
+	r.ok(errors.Join(err, file.Sync()))
+	n, err := m.fs.recordLookup(t.Context(), twin, "f", absent)
+	r.ok(err)
+	defer m.fs.nodes.forget(n.id, 1)
+	if n != m.fs.nodes.beingWritten()[0] {
+		t.Error("it has found another node")
+	}
+}
