@@ -50,6 +50,7 @@ type Config struct {
 	// Only tests set these.
 	timing    timing
 	maxUnkept int
+	blind     bool // The mount does not look at its callers.
 }
 
 // Mount is a mounted tree.
@@ -102,7 +103,7 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
 	f.device.Store(deviceOf(f.dir))
-	f.seesCallers = maySeeCallers(f.kernel.KernelSettings().Minor)
+	f.seesCallers = !f.blind && maySeeCallers(f.kernel.KernelSettings().Minor)
 	f.walks.enabled = f.Cache == 0 && f.seesCallers
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))

@@ -26,15 +26,11 @@ func eachCache(t *testing.T, test func(*rig, mounted)) {
 	for _, kind := range []string{"no cache", "cache", "kernel's cache"} {
 		t.Run(kind, func(t *testing.T) {
 			r := newRig(t)
-			var config Config
+			config := Config{blind: kind == "kernel's cache"}
 			if kind != "no cache" {
 				config.Cache = time.Hour
 			}
-			m := r.mount(config)
-			if kind == "kernel's cache" {
-				m.fs.seesCallers = false
-			}
-			test(r, m)
+			test(r, r.mount(config))
 		})
 	}
 }
@@ -335,4 +331,21 @@ func TestALookupInATwinDirectoryFindsANewFileThatIsSavedMeanwhile(t *testing.T) 
 	if n != m.fs.nodes.beingWritten()[0] {
 		t.Error("it has found another node")
 	}
+}
+
+// No lookup comes before an open by way of /proc, so that still gives a file a second node that is written.
+func TestAFileIsWholeIfItRewritesOneThatItsMountHasOpenAsAnotherNode(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	r.replace("/f", "first")
+	former := fmt.Sprint("/proc/self/fd/", r.openToRead(m.at("f")).Fd())
+	r.moves("/f", "/g")
+	file := r.open(m.at("g"), 0, "saved")
+	r.ok(file.Sync())
+	r.more(file, "unsaved")
+	r.moves("/g", "/h")
+	r.ok(r.open(former, os.O_TRUNC, "rewritten").Close())
+	_ = file.Close() // It may fail, since its file has been replaced.
+	r.awaitReleases(m)
+	r.holds("/h", "rewritten")
 }
