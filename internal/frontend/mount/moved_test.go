@@ -281,16 +281,21 @@ func TestWritesInTurnBesideAStreamOfMovesAreAllKept(t *testing.T) {
 			ways := []string{old + "/f", old + "/g", m.at("d/f"), m.at("d/g"), m.at("e/f"), m.at("e/g")}
 			var stop atomic.Bool
 			var others sync.WaitGroup
-			finish := func() { stop.Store(true); others.Wait() }
+			allowed := make(chan struct{}, maxMoves/4) // However the threads are run, a request has fewer moves to follow than it may.
+			finish := sync.OnceFunc(func() {
+				stop.Store(true)
+				close(allowed)
+				others.Wait()
+			})
 			defer finish()
 			others.Go(func() {
 				for !stop.Load() {
 					for _, move := range [][2]string{{"/d/f", "/d/g"}, {"/d", "/e"}, {"/e/g", "/e/f"}, {"/e", "/d"}} {
+						<-allowed
 						if _, err := r.other.Move(t.Context(), move[0], move[1], client.MoveOptions{Force: true}); err != nil {
 							t.Error(err)
 						}
-						_, _ = os.Stat(ways[rand.IntN(len(ways))]) // That paces the moves to the mount.
-						_, _ = os.Stat(ways[rand.IntN(len(ways))])
+						_, _ = os.Stat(ways[rand.IntN(len(ways))]) // It only has to race.
 					}
 				}
 			})
@@ -306,6 +311,9 @@ func TestWritesInTurnBesideAStreamOfMovesAreAllKept(t *testing.T) {
 				r.more(second, "second,")
 				r.ok(second.Close())
 				want += "first,second,"
+				for range cap(allowed) - len(allowed) {
+					allowed <- struct{}{}
+				}
 			}
 			finish()
 			r.ok(file.Close())
