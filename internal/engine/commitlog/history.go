@@ -95,6 +95,10 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, d
 	if err != nil {
 		return nil, err
 	}
+	commits, err = l.WithRebuiltCopies(ctx, s, commits)
+	if err != nil {
+		return nil, err
+	}
 	commits, partial := narrow(commits, dir)
 	opened, err := l.advance(ctx, l.BlockStore.Scan(ctx, scanTimeout), start, commits, replayOptions{pastDamage: true})
 	if err != nil {
