@@ -20,20 +20,24 @@ var ErrMayBeHidden = errors.New("the backups have only part of it, which would r
 
 // Repair mends one object from the backups, and reports whether it has written anything. Calls must not overlap.
 //
-// If the tree has a good second copy of the object, that is taken, and no backup is needed.
+// If the tree has a second copy of the object, that is tried first, and may make a backup needless.
 //
-// A chunk or a commit has a hash, and is replaced whole. A pack has none, and its copy in the backups may
+// A chunk or a commit has a hash, and is replaced whole. A pack has none, and any other copy of it may
 // have rotted too. So only the blocks that the findings blame are replaced, each by bytes that match its hash.
 //
 // A pack that is missing may only be hidden. So it is written only if all its bytes are known to be right, or with AcceptLoss.
 func (c *Copier) Repair(ctx context.Context, key string, findings ...*api.Damage) (bool, error) {
 	tree := treeOf(key)
-	repaired, err := c.repairFromOtherCopy(ctx, tree, key, findings)
-	if err != nil || repaired {
-		return repaired, err
+	other, err := c.otherCopy(ctx, key)
+	if err != nil {
+		return false, err
 	}
-	if id, ok := tree.ParsePack(key); ok && id.Kind != block.Commit {
-		return c.repairPack(ctx, tree, key, findings)
+	id, isPack := tree.ParsePack(key)
+	if isPack && id.Kind != block.Commit {
+		return c.repairPack(ctx, tree, key, other, findings)
+	}
+	if other != nil && sound(tree, key, other, nil) {
+		return c.putMended(ctx, key, other)
 	}
 	size, shown, err := head(ctx, c.from, key)
 	if err != nil || !shown {
@@ -43,13 +47,9 @@ func (c *Copier) Repair(ctx context.Context, key string, findings ...*api.Damage
 	return err == nil, err
 }
 
-// repairFromOtherCopy replaces an object by the same under another of its keys, if that is sound.
-func (c *Copier) repairFromOtherCopy(ctx context.Context, tree block.Layout, key string, findings []*api.Damage) (bool, error) {
-	id, ok := tree.ParsePack(key)
-	if !ok {
-		return false, nil
-	}
-	for _, other := range tree.Copies(id) {
+// otherCopy returns what the tree has under an object's second key, unchecked, or nil.
+func (c *Copier) otherCopy(ctx context.Context, key string) ([]byte, error) {
+	for _, other := range copiesOf(key) {
 		if other == key {
 			continue
 		}
@@ -57,32 +57,24 @@ func (c *Copier) repairFromOtherCopy(ctx context.Context, tree block.Layout, key
 		if errors.Is(err, api.Code_CORRUPT) {
 			continue // It may just have been mended, so that the store still shows it in two ways.
 		}
-		if err != nil {
-			return false, err
-		}
-		if intact(id, data, findings) {
-			return c.putMended(ctx, key, data)
-		}
+		return data, err
 	}
-	return false, nil
+	return nil, nil
 }
 
-// intact checks a commit against its hash. A pack of the catalog has none, but has all its bytes twice, and the findings give its size and some of its blocks.
-func intact(id block.PackID, data []byte, findings []*api.Damage) bool {
-	if id.Kind == block.Commit {
-		_, err := commitlog.OpenCommit(commitlog.IDOf(id), data)
-		return err == nil
-	}
+// intact reports whether a pack of the catalog can stand in for its missing copy. The findings give its size, and each block that a check has sought there.
+// That its halves agree proves less, since both may be damaged alike.
+func intact(data []byte, findings []*api.Damage) bool {
 	for _, d := range findings {
 		ref := fsck.BlockOf(d)
 		if ref != nil && (d.GetObjectSize() != uint64(len(data)) || blockIn(data, d.GetOffset(), ref) == nil) {
 			return false
 		}
 	}
-	return len(findings) > 0 && block.HalvesAgree(data)
+	return block.HalvesAgree(data)
 }
 
-func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, findings []*api.Damage) (bool, error) {
+func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, other []byte, findings []*api.Damage) (bool, error) {
 	if len(findings) == 0 {
 		return false, nil
 	}
@@ -93,15 +85,23 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 	if pack == nil && !slices.ContainsFunc(findings, (*api.Damage).GetMissing) {
 		return false, api.Errorf(api.Code_UNAVAILABLE, "", "the check found %s, and the store does not show it now", key)
 	}
+	if pack == nil && intact(other, findings) {
+		return c.putMended(ctx, key, other)
+	}
 	twin, err := whole(ctx, c.from, key)
 	if err != nil {
 		return false, err
 	}
-	// Where the pack has no bytes there is nothing to spoil. It gets those of its copy, or else zeros, until a check blames them.
-	mended := make([]byte, max(findings[0].GetObjectSize(), uint64(len(pack))))
-	copy(mended, block.PackHeader)
+	var size uint64
+	for _, d := range findings {
+		size = max(size, d.GetObjectSize())
+	}
+	// Where the pack has no bytes there is nothing to spoil. It gets those of a copy, or else zeros, until a check blames them.
+	mended := make([]byte, max(size, uint64(len(pack))))
+	copy(mended, other)
 	copy(mended, twin)
 	copy(mended, pack)
+	copy(mended, block.PackHeader)
 
 	verified := map[uint32]int{} // It has the length of each block that has been put in, by its offset.
 	for _, d := range findings {
@@ -110,8 +110,13 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 			continue
 		}
 		stored := blockIn(twin, d.GetOffset(), ref)
-		if stored == nil && ref.Pack.Kind == block.Catalog {
-			stored = inEitherHalf(pack, d.GetObjectSize(), ref)
+		offsets := []uint32{d.GetOffset()}
+		if ref.Pack.Kind == block.Catalog && pack != nil {
+			mended = mended[:size] // Readers find the second half by the pack's length.
+			offsets = []uint32{ref.Offset, ref.Offset + uint32((size-uint64(len(block.PackHeader)))/2)}
+			if own := blockAtAny(offsets, ref, pack, other); own != nil {
+				stored = own
+			}
 		}
 		if stored == nil {
 			stored, err = c.findBlock(ctx, tree, ref)
@@ -119,9 +124,12 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 				return false, err
 			}
 		}
-		if stored != nil {
-			copy(mended[d.GetOffset():], stored)
-			verified[d.GetOffset()] = len(stored)
+		if stored == nil {
+			continue
+		}
+		for _, offset := range offsets {
+			copy(mended[offset:], stored)
+			verified[offset] = len(stored)
 		}
 	}
 	if len(verified) == 0 {
@@ -186,12 +194,16 @@ func blockIn(pack []byte, offset uint32, ref *block.Ref) []byte {
 	return rest[:ref.Length]
 }
 
-// inEitherHalf is blockIn for a pack of the catalog, which should have this size.
-func inEitherHalf(pack []byte, size uint64, ref *block.Ref) []byte {
-	if stored := blockIn(pack, ref.Offset, ref); stored != nil {
-		return stored
+// blockAtAny is blockIn for several offsets and several copies of a pack.
+func blockAtAny(offsets []uint32, ref *block.Ref, packs ...[]byte) []byte {
+	for _, pack := range packs {
+		for _, offset := range offsets {
+			if stored := blockIn(pack, offset, ref); stored != nil {
+				return stored
+			}
+		}
 	}
-	return blockIn(pack, ref.Offset+uint32((size-uint64(len(block.PackHeader)))/2), ref)
+	return nil
 }
 
 // opened is a backup in which a repair looks for blocks.

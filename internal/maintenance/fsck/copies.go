@@ -40,7 +40,7 @@ func (w *walk) eachCopy(id block.PackID, inspect func(key string) error) error {
 		}
 	}
 	if len(failures) == len(keys) {
-		return failures[0]
+		return w.noneGood(id, failures)
 	}
 	for _, failure := range failures {
 		if err := w.judge("", sparedError{failure}); err != nil {
@@ -48,4 +48,18 @@ func (w *walk) eachCopy(id block.PackID, inspect func(key string) error) error {
 		}
 	}
 	return nil
+}
+
+// noneGood returns the damage to the first copy. If that is of a block of the catalog, and the spare is missing, it reports the spare too.
+// A repair would otherwise not know that the first is unfit to replace the spare, which may only be hidden.
+func (w *walk) noneGood(id block.PackID, failures []error) error {
+	_, firstMissing := errors.AsType[missingError](failures[0])
+	for _, failure := range failures[1:] {
+		if _, missing := errors.AsType[missingError](failure); missing && !firstMissing && id.Kind == block.Catalog {
+			if err := w.judge("", failure); err != nil {
+				return err
+			}
+		}
+	}
+	return failures[0]
 }
