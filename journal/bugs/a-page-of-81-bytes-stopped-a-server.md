@@ -7,9 +7,9 @@
 **Fix.** Such a HEAD is followed by a GET. The marker's content stops the server, and any other content counts only if a listing has the key. Until one of them answers, the look allows nothing.
 If the two requests do not fit in one look, the next look begins with the GET. So a slow store does not keep a replaced server answering reads.
 
-**If the GET finds nothing,** the server goes on, though the HEAD may have been right. A store that hides the marker from that GET could have hidden it from the HEAD,
-so [what a recovery assumes](../../docs/guarantees.md#what-coppice-recover-assumes) is the same.
+**What failed.** At first a GET that found nothing counted as a look that found nothing, and one that failed was only repeated. A server whose HEADs showed its marker then went on with commits, or with reads.
+Now the listing decides in those cases too, and only a HEAD can say that there is no marker.
 
-**Tests.** `stopmarker.TestAPageOfAMarkersSizeNeitherStopsAServerNorHidesAMarker`. `TestAMarkerStopsAServerWhoseLooksHaveTimeForOnlyOneRequest` guards the slow case.
+**Tests.** `stopmarker.TestAPageOfAMarkersSizeNeitherStopsAServerNorHidesAMarker`. `TestAMarkerStopsAServerWhoseLooksHaveTimeForOnlyOneRequest` guards the slow case, and `TestAMarkerThatCannotBeReadStopsAServer` and `TestAMarkerThatOnlyAHeadShowsAllowsNoCommit` what failed.
 
 **Cost.** A replaced server stops one GET later. While the store shows its marker only now and then, it may stop some looks later.

@@ -2,6 +2,8 @@ package stopmarker_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,5 +58,46 @@ func TestAMarkerStopsAServerWhoseLooksHaveTimeForOnlyOneRequest(t *testing.T) {
 		if !w.Run(ctx) {
 			t.Error("the server goes on")
 		}
+	})
+}
+
+// unreadable shows an object to a HEAD, and fails each GET. With no error, that hangs.
+type unreadable struct {
+	objstore.Store
+	err error
+}
+
+func (s unreadable) Get(ctx context.Context, _ string, _ objstore.Range) ([]byte, error) {
+	if s.err != nil {
+		return nil, s.err
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAMarkerThatCannotBeReadStopsAServer(t *testing.T) {
+	for _, failure := range []error{objstore.ErrMissing, objstore.ErrRefused, errors.New("500"), nil} {
+		t.Run(fmt.Sprint(failure), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := unreadable{fakestore.NewInProcess(fakestore.Calm(), 1), failure}
+				want(t, store.Put(t.Context(), key, []byte(stopmarker.Content)), nil)
+				ctx, cancel := context.WithTimeout(t.Context(), stopmarker.Lease)
+				defer cancel()
+				w := stopmarker.NewWatcher(store, key)
+				if !w.Run(ctx) || !w.LastAnswer().IsZero() {
+					t.Error("the server goes on")
+				}
+			})
+		})
+	}
+}
+
+func TestAMarkerThatOnlyAHeadShowsAllowsNoCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := lagging{unreadable{fakestore.NewInProcess(fakestore.Calm(), 1), objstore.ErrMissing}}
+		want(t, store.Put(t.Context(), key, []byte(stopmarker.Content)), nil)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		want(t, stopmarker.NewWatcher(store, key).AllowPublish(ctx), context.DeadlineExceeded)
 	})
 }

@@ -74,29 +74,33 @@ func (s doubting) Head(ctx context.Context, key string) (objstore.Object, error)
 
 // reading gives a marker's size only to an object that has a marker's content, since a page may happen to have that size.
 //
-// If the GET finds nothing, so does the look. A store that hides a marker from that GET could have hidden it from the HEAD before.
+// What a HEAD has shown and a GET does not confirm, for whatever reason, gets no size. So doubting asks the listing, and nothing is allowed meanwhile.
 type reading struct {
 	objstore.Store
-	// suspect is set while a HEAD awaits its GET. The next look then begins with that, in case the two do not fit in one.
-	suspect atomic.Bool
+	// cutOff counts the GETs in a row that have run out of time. After one, the next look begins
+	// with the GET, in case that and a HEAD do not fit in one. After two it begins with the listing.
+	cutOff atomic.Int32
 }
 
 func (s *reading) Head(ctx context.Context, key string) (objstore.Object, error) {
-	if !s.suspect.Load() {
+	cutOff := s.cutOff.Swap(0)
+	if cutOff == 2 {
+		return objstore.Object{}, nil
+	}
+	if cutOff == 0 {
 		object, err := s.Store.Head(ctx, key)
 		if err != nil || object.Size != int64(len(Content)) {
 			return object, err
 		}
-		s.suspect.Store(true)
 	}
-	data, err := s.Get(ctx, key, objstore.Range{})
-	if ctx.Err() == nil {
-		s.suspect.Store(false)
+	data, _ := s.Get(ctx, key, objstore.Range{})
+	if string(data) == Content {
+		return objstore.Object{Key: key, Size: int64(len(data))}, nil
 	}
-	if string(data) != Content {
-		return objstore.Object{}, err
+	if ctx.Err() != nil {
+		s.cutOff.Store(cutOff + 1)
 	}
-	return objstore.Object{Key: key, Size: int64(len(data))}, err
+	return objstore.Object{}, ctx.Err()
 }
 
 // ErrStopped is the answer of a server that has seen its marker.
