@@ -8,9 +8,11 @@ A search asks the peers only after the store has answered, unless it is urgent, 
 
 **Fix.** A read that has not moved for 10 s gives up its slot, and goes on. A search that follows one which came to nothing is urgent.
 
-**Tests.** `blockstore.TestPacksThatHangDoNotKeepAnotherFromItsSpare` and `TestABlockWhosePackHangsComesFromAPeer`.
+**Tests.** `blockstore.TestPacksThatHangDoNotKeepAnotherFromItsSpare`, `TestABlockWhosePackHangsComesFromAPeer` and `TestSparesAreReadWhileFirstCopiesThatHangHaveEverySlot`.
 
-**Cost.** While the whole store hangs, four more GETs begin every 10 s, within the bound on all reads.
+**Cost.** While the whole store hangs, four more GETs begin every 10 s, at most one for each read that waits.
+
+**What failed.** To count these among all reads. First copies that hung could take every slot, and then no spare was read.
 
 **What cannot be mended.** If both copies hang and no peer has the object, its bytes are nowhere to be had. To go on without it could give up acknowledged writes that are still in the store.
 So a server that needs it waits, and [a command fails](one-object-that-hung-held-a-command-for-ever.md).

@@ -109,7 +109,7 @@ func (s *watchedStore) Get(ctx context.Context, key string, r objstore.Range) ([
 	switch {
 	case err == nil || errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRange):
 		s.unanswered.Delete(key)
-	case !errors.Is(ctx.Err(), context.Canceled):
+	case !errors.Is(ctx.Err(), context.Canceled), errors.Is(context.Cause(ctx), objstore.ErrUnanswered):
 		s.unanswered.Store(key, err)
 	}
 	return data, err

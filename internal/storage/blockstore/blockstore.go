@@ -61,7 +61,7 @@ type Store struct {
 	lifetime context.Context
 	cache    *otter.Cache[cacheKey, *cached]
 	reads    chan struct{} // a slot for each request to the store
-	// otherReads has the slots for reading one copy of a pack while the other goes unanswered. Such a read also takes one of reads.
+	// otherReads has the slots for reading one copy of a pack while the other goes unanswered.
 	otherReads chan struct{}
 
 	ahead chan struct{} // and for each of those that a scan makes

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// flightTime is how long one search for a block lasts. Whoever still waits then starts another.
+	// flightTime is how long one search for a block lasts while no bytes come. Whoever still waits then starts another.
 	flightTime = 10 * time.Second
 	maxPause   = 400 * time.Millisecond
 	// otherCopyAfter is how long one copy of a pack may go unanswered before the other is asked for.
@@ -60,8 +60,10 @@ func (d *Store) land(key flightKey, c *cached, err error) {
 }
 
 func (d *Store) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
-	ctx, cancel := context.WithTimeout(d.lifetime, flightTime)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(d.lifetime)
+	defer cancel(nil)
+	ctx, stop := objstore.OnStall(ctx, flightTime, func() { cancel(objstore.ErrUnanswered) })
+	defer stop()
 	data, err := d.fetch(ctx, ref, key.urgent)
 	switch {
 	case err == nil:
@@ -216,7 +218,8 @@ func (d *Store) get(ctx context.Context, pack block.PackID, r objstore.Range, so
 	return data, err
 }
 
-// getOther is getCopy while another copy goes unanswered. A read that has stalled takes no room on the link, so it gives up its slot, and goes on.
+// getOther is getCopy while another copy goes unanswered. It has slots of its own, since copies that hang may have all the others.
+// A read that has stalled takes no room on the link, so it gives up its slot, and goes on.
 func (d *Store) getOther(ctx context.Context, pack block.PackID, key string, r objstore.Range) ([]byte, error) {
 	select {
 	case d.otherReads <- struct{}{}:
@@ -227,7 +230,7 @@ func (d *Store) getOther(ctx context.Context, pack block.PackID, key string, r o
 	defer release()
 	ctx, stop := objstore.OnStall(ctx, flightTime, release)
 	defer stop()
-	return d.getCopy(ctx, pack, key, r)
+	return d.ask(ctx, pack, key, r)
 }
 
 // getCopy reads from one of the keys of a pack, once a slot is free.
@@ -238,6 +241,11 @@ func (d *Store) getCopy(ctx context.Context, pack block.PackID, key string, r ob
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	return d.ask(ctx, pack, key, r)
+}
+
+// ask reads from one of the keys of a pack at once.
+func (d *Store) ask(ctx context.Context, pack block.PackID, key string, r objstore.Range) ([]byte, error) {
 	data, err := d.Store.Get(ctx, key, r)
 	if err == nil || errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRange) || errors.Is(err, objstore.ErrUnanswered) {
 		return data, err

@@ -8,7 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -90,4 +93,82 @@ func TestAPackIsNotCalledDamagedWhileOneCopyHangs(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSparesAreReadWhileFirstCopiesThatHangHaveEverySlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keys := layout.Copies(commitID(2))
+		store := hanging{objstore.NewMemory(), keys[:1]}
+		if err := store.Put(t.Context(), keys[1], []byte("good")); err != nil {
+			t.Fatal(err)
+		}
+		d := New(t.Context(), Config{Layout: layout, Store: store})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var g errgroup.Group
+		for range maxReads {
+			g.Go(func() error { return d.Pack(ctx, commitID(2), func([]byte) error { return nil }) })
+		}
+		if err := g.Wait(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// trickling gives one byte a second.
+type trickling struct{ objstore.Store }
+
+func (s trickling) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	data, err := s.Store.Get(ctx, key, r)
+	for i := range int64(len(data)) {
+		if !retry.Sleep(ctx, time.Second) {
+			return nil, ctx.Err()
+		}
+		objstore.Moved(ctx, i, i+1)
+	}
+	return data, err
+}
+
+// The short block is damaged in each first half, so it takes a read of the whole pack.
+func TestASearchGoesOnWhileItsBytesMove(t *testing.T) {
+	for i, name := range []string{"short", "long"} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := trickling{objstore.NewMemory()}
+				w := block.NewWriter(block.PackID{Number: 2, Kind: block.Catalog}, func(id block.PackID, pack []byte) {
+					pack[len(block.PackHeader)+1] ^= 1
+					if err := PutCopies(t.Context(), store, layout, id, pack); err != nil {
+						t.Fatal(err)
+					}
+				})
+				refs := []*block.Ref{w.Add([]byte("a")), w.Add([]byte("a block that takes longer than a search that stands still"))}
+				w.Flush()
+				d := New(t.Context(), Config{Layout: layout, Store: store, CacheBytes: 1 << 20})
+				ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+				defer cancel()
+				reads(t, d, d.Source(ctx), refs[i])
+			})
+		})
+	}
+}
+
+// breaking gives the first bytes of each GET, again and again.
+type breaking struct{ objstore.Store }
+
+func (breaking) Get(ctx context.Context, _ string, _ objstore.Range) ([]byte, error) {
+	for retry.Sleep(ctx, time.Second) {
+		objstore.Moved(ctx, 0, 10)
+	}
+	return nil, ctx.Err()
+}
+
+func TestABlockWhosePackAlwaysBreaksOffComesFromAPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const data = "a block of the catalog"
+		ref := block.NewWriter(block.PackID{Number: 2, Kind: block.Catalog}, nil).Add([]byte(data))
+		d := New(t.Context(), Config{Layout: layout, Store: breaking{}, Peers: holder(data), CacheBytes: 1 << 20})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		reads(t, d, d.Source(ctx), ref)
+	})
 }
