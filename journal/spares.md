@@ -59,7 +59,7 @@ A store that takes 2 MB/s on each connection looks like a thin link, and there m
 ## Limits
 
 - Both copies are in one bucket, under one prefix. They guard against the loss of an object, and not of a range of keys.
-- A server [reads past a copy that the store never answers for](bugs/an-unanswered-copy-stopped-a-start.md). So does `recover`. `fsck` and a backup need an answer for each key, and [fail without one](bugs/one-object-that-hung-held-a-command-for-ever.md).
+- A server [reads past a copy that the store never answers for](bugs/an-unanswered-copy-stopped-a-start.md). So do [`recover` and a backup](bugs/one-object-that-hung-held-a-command-for-ever.md). `fsck` checks all the rest, and then fails, since it cannot vouch for that copy.
 - While the spare of a hidden or lost first copy goes unanswered, a server keeps asking the store for the first, and goes back to its peers only with its next attempt.
 - If [neither copy is answered for](bugs/packs-that-hung-held-up-others.md), and no peer has the object, whatever needs it waits.
 - A large commit on a thin link has one copy, for good. That is a [known issue](bugs/one-lost-object-stopped-every-start.md). A binary from before that rule refuses such a commit, as of an unknown format.

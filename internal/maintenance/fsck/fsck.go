@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -71,6 +72,7 @@ type check struct {
 	served   func(block.PackID) // It is told where each sound block was read from.
 	unserved func(key string)   // It is told of each copy of a pack of the catalog that has some block in neither half.
 	lister   objstore.Store     // This is Store with more patience, since a page of a listing can be slow.
+	silent   sync.Map           // It has the error for each key of a pack with two copies that the store has not answered for.
 	backlog  backlog
 
 	nodes, bodies, chunks, commits, read, damaged, spared, references, leaked, leakedBytes atomic.Uint64
@@ -125,6 +127,9 @@ func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*
 		if err := c.run(ctx, step.run); err != nil {
 			return err
 		}
+	}
+	for _, err := range c.silent.Range { // All else has been checked.
+		return err.(error)
 	}
 	c.progress("done")
 	return nil

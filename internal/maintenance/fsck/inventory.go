@@ -58,12 +58,22 @@ func Inventory(
 			return err
 		}
 	}
-	return c.eachPack(ctx, func(w *walk, id block.PackID, size uint64) error {
-		var lost error  // This is about a copy that was needed, and is missing.
+	err := c.eachPack(ctx, func(w *walk, id block.PackID, size uint64) error {
+		var lost error // This is about a copy that was needed, and is missing.
+		var unanswered error
 		enough := false // Some copy has every block that is needed, in one half or the other.
-		for _, key := range c.copies(id) {
+		keys := c.copies(id)
+		for _, key := range keys {
 			_, flawed := blamed.Load(key)
-			found, err := c.sizeOf(ctx, key)
+			var found uint64
+			err := w.unlessSilent(keys, key, func(key string) (err error) {
+				found, err = c.sizeOf(ctx, key)
+				return err
+			})
+			if errors.Is(err, objstore.ErrUnanswered) {
+				unanswered = err
+				continue
+			}
 			missing := errors.Is(err, api.Code_CORRUPT)
 			if err != nil && !missing {
 				return err
@@ -81,11 +91,18 @@ func Inventory(
 				return err
 			}
 		}
+		if unanswered != nil && (!enough || blind.Load()) {
+			return unanswered
+		}
 		if lost != nil && enough {
 			lost = sparedError{lost}
 		}
 		return w.judge("", lost)
 	})
+	if err == nil {
+		c.reportSilent()
+	}
+	return err
 }
 
 // newOfflineCheck returns a check of a state that no server is changing. The store may hide an object for as long as timeout.

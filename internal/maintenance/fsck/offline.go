@@ -16,8 +16,8 @@ import (
 const offlineRate = 1 << 30
 
 // CheckOffline checks a state that no server is changing, and whose objects the store has had
-// time to show. It takes no longer than limit, which its parts share, and returns those that ran out of time,
-// or met an object that the store does not answer for.
+// time to show. It takes no longer than limit, which its parts share, and returns those that it has not finished.
+// If one of them had the time, but met an object that the store does not answer for, the error is ErrUnanswered.
 //
 // A bucket that was copied while in use lacks what was written or moved during the
 // copy. So besides what Check does, this looks for every pack, and it starts with the newest commits.
@@ -32,6 +32,7 @@ func CheckOffline(
 		{"packs", c.checkPacks}, {"catalog", c.checkCatalog}, {"commits", c.checkCommits}, {"live tree", c.checkLive},
 		{"names and pins", c.checkHolds}, {"trash", c.checkTrash}, {"older checkpoints", c.checkCheckpoints},
 	}
+	var unanswered error
 	for i, part := range parts {
 		// A part may take two shares of what is left, since most need far less than one.
 		left := limit - time.Since(c.start)
@@ -42,13 +43,19 @@ func CheckOffline(
 		switch {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
-		case err != nil && late, errors.Is(err, objstore.ErrUnanswered):
+		case err != nil && late:
 			unfinished = append(unfinished, part.name)
+		case errors.Is(err, objstore.ErrUnanswered):
+			unfinished = append(unfinished, part.name)
+			unanswered = err
 		case err != nil:
 			found(&api.Damage{Holder: "the " + part.name, Detail: "the check cannot go on: " + err.Error()})
 		}
 	}
-	return unfinished, nil
+	if len(unfinished) == 0 {
+		c.reportSilent()
+	}
+	return unfinished, unanswered
 }
 
 // checkPacks looks for each pack that the catalog keeps, without reading it.

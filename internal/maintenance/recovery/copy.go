@@ -11,7 +11,6 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
-	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -74,7 +73,7 @@ func checkCopyOnce(ctx context.Context, cfg Config, root commitlog.Root, found f
 	if err := wantNoOtherRestore(ctx, log, loader.Catalog(ctx, state)); err != nil {
 		return nil, err
 	}
-	return fsck.CheckOffline(ctx, cfg.Store, loader, state, cfg.CheckFor, found)
+	return cfg.check(ctx, loader, state, found)
 }
 
 func errTwin(evidence string) error {

@@ -81,6 +81,15 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
+// check returns the parts that it has not covered. An object that cuts one short may hide a loss, so that takes AcceptLoss.
+func (c Config) check(ctx context.Context, log commitlog.Log, state *commitlog.State, found func(*api.Damage)) ([]string, error) {
+	unchecked, err := fsck.CheckOffline(ctx, c.Store, log, state, c.CheckFor, found)
+	if c.AcceptLoss && errors.Is(err, objstore.ErrUnanswered) {
+		return unchecked, nil
+	}
+	return unchecked, err
+}
+
 // patient bounds the wait for a store that keeps failing, or never answers.
 func patient(store objstore.Store) objstore.Store { return objstore.Limit(store, objstore.Patience) }
 
@@ -178,7 +187,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	}
 
 	cfg.Progress(fmt.Sprintf("checking version %d, for at most %v", state.Number, cfg.CheckFor))
-	plan.Unchecked, err = fsck.CheckOffline(ctx, cfg.Store, s.loader, state, cfg.CheckFor, report)
+	plan.Unchecked, err = cfg.check(ctx, s.loader, state, report)
 	if err != nil {
 		return nil, err
 	}
