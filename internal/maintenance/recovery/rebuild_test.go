@@ -286,6 +286,7 @@ func TestARebuiltCheckpointCanBeWithdrawn(t *testing.T) {
 		putBackDirectory()
 		Pass(2 * time.Minute)
 		wantSoundUnderCollection(t, c, n, func(n *Node) {
+			must(t, lookUp(t, n, "/whole/dir/new"))
 			wantPaths(t, n, "/dir", "/dir/new", "/dir/old", "/early", "/whole", "/whole/dir", "/whole/dir/new", "/whole/dir/old", "/whole/early")
 		})
 	})
