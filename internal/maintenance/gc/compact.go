@@ -93,13 +93,16 @@ func (m *merge) edit() (e edit) {
 
 // compact reports whether it has dealt with all the sparse packs. An old tree's take many traces,
 // so a routine collection that has spent its time on them, and has gained something, leaves the rest to the next.
+// In a full bucket any collection does so, after any copy: those go one at a time, and only the next collection can free what is deleted meanwhile.
 func (c *collection) compact(ctx context.Context, k *kept, sparse []*candidate) (done bool, err error) {
 	left := merges(sparse)
 	if c.DryRun {
 		return true, c.forward(ctx, left)
 	}
-	for began := c.cfg.Now(); len(left) > 0; {
-		if c.Routine && c.report.GetCompactedPacks() > 0 && c.cfg.Now().Sub(began) > c.sweepFor {
+	began := c.cfg.Now()
+	timeIsUp := func() bool { return c.report.GetCompactedPacks() > 0 && c.cfg.Now().Sub(began) > c.sweepFor }
+	for len(left) > 0 {
+		if (c.Routine || c.cfg.Full()) && timeIsUp() {
 			return false, nil
 		}
 		d, err := c.gatherDigests(ctx, k, left)
@@ -118,6 +121,9 @@ func (c *collection) compact(ctx context.Context, k *kept, sparse []*candidate) 
 				return false, err
 			}
 			ready = ready[copied:]
+			if len(ready) > 0 && c.cfg.Full() && timeIsUp() {
+				return false, nil
+			}
 		}
 	}
 	return true, nil

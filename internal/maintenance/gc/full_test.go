@@ -83,3 +83,50 @@ func TestALongCollectionInAFullBucketIsNotTakenForDead(t *testing.T) {
 		w.must(err)
 	})
 }
+
+// In a full bucket each copy waits its turn for the store to show it, so compaction may take days. No other collection runs meanwhile.
+func TestCompactionInAFullBucketDoesNotHoldUpWhatIsDeletedMeanwhile(t *testing.T) {
+	defer func(usual int) { maxMergeSources = usual }(maxMergeSources)
+	maxMergeSources = 1
+	const packs = 60
+	for name, req := range map[string]Request{"asked for": {}, "routine": {Routine: true}} {
+		t.Run(name, func(t *testing.T) {
+			bubble(t, options{1, checkpointEvery}, func(w *world) {
+				chunk, large := w.upload("/large", time.Minute)
+				w.do(large)
+				for i := range packs {
+					w.fill(10, fmt.Sprintf("/kept/%d", i), fmt.Sprintf("/dead/a%d", i), fmt.Sprintf("/dead/b%d", i))
+					time.Sleep(checkpointEvery + time.Second)
+				}
+				w.age()
+				w.collect(Request{}) // The upload's lease has ended after this.
+				w.destroy("/dead")
+				w.age()
+
+				copies := 0
+				w.gc.cfg.Full = func() bool { return true }
+				w.gc.cfg.AtPoint = func(_ context.Context, p Point) {
+					if p != BeforeCopy {
+						return
+					}
+					if copies == 0 {
+						w.destroy("/large")
+					}
+					copies++
+				}
+				for w.stored(chunk) {
+					w.collect(req)
+				}
+				if copies == 0 || copies >= packs {
+					t.Errorf("the chunk was deleted after %d copies, and there were %d packs to compact", copies, packs)
+				}
+				for range packs {
+					w.collect(Request{Routine: true})
+				}
+				if copies < packs {
+					t.Errorf("routine collections stopped after %d copies, and there were %d packs to compact", copies, packs)
+				}
+			})
+		})
+	}
+}
