@@ -51,6 +51,7 @@ So while the link is thin, a commit of 512 KiB or more gets no spare. Its first 
 `uplink` calls a slow store congested too, so `engine/commit/thinlink.go` asks for more. Beside a large commit that has taken 200 ms it repeats the PUT of the epoch's record three times.
 The link has held the commit up if the commit outlasts them by twice as much as their times differ, and the store has failed no PUT meanwhile. Each such commit adds one to a score, and each other large one takes one away.
 At three the link is thin, unless it carries 32 MiB/s. Ten large commits in a row that it has not held up end that. So does one that is stored at 32 MiB/s within 200 ms, and so do 10 s without any.
+Even so a commit keeps its spare [unless the link is busy](bugs/an-idle-link-was-taken-for-a-thin-one.md).
 The first rule was stricter, and [did not hold on a real socket](bugs/a-thin-link-is-not-always-seen-to-be-thin.md).
 
 No commit goes without its spare in the tests of a full link of 1 Gbit/s, of slow PUTs and of throttling. In a brownout of 10 times none of 2,850 large ones did, and in one of 30 times 13 of 2,685.

@@ -68,6 +68,9 @@ func (seq *sequencer) store(ctx context.Context, f *flight, canonical []byte, ba
 		seq.end(fmt.Errorf("%w: %w", errNoStore, err))
 		return
 	}
+	if len(canonical) >= largeCommit {
+		seq.linkScore.noteStored(time.Since(f.sealed))
+	}
 	close(f.stored)
 }
 

@@ -17,6 +17,9 @@ import (
 // some tiny PUTs beside it, one after another. The link has held that commit up if it outlasts them all, by twice as much as
 // their times differ. Chance can do that now and then, so each such commit adds one to a score, and each other takes one away.
 // Even on a thin link many are not such, so from thinScore on each one that is fills the score.
+//
+// A brief stall, or a store that is slow on each connection, can raise the score too. But a link with time to
+// spare can take a second copy whatever the score. So a commit goes without only while others are queueing, or right after a late one.
 const (
 	largeCommit = 512 << 10
 	lateAfter   = 200 * time.Millisecond
@@ -33,6 +36,7 @@ type linkScore struct {
 	mu      sync.Mutex
 	score   int
 	changed time.Time
+	late    time.Time // This is when a large commit that was late has last been stored.
 }
 
 // add changes the score, unless n is 0, and returns it.
@@ -52,9 +56,27 @@ func (s *linkScore) add(n int) int {
 	return s.score
 }
 
+// noteStored says that a large commit has just been stored, and how long that took.
+func (s *linkScore) noteStored(took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if took >= lateAfter {
+		s.late = time.Now()
+	}
+}
+
+func (s *linkScore) followsLateCommit() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.late) < lateAfter
+}
+
+// linkIsThin reports whether the link is thin, and has no time for a spare now.
 func (seq *sequencer) linkIsThin() bool {
-	_, rate := seq.cfg.Log.BlockStore.Link.Load()
-	return rate < fastLink && seq.linkScore.add(0) >= thinScore
+	link := seq.cfg.Log.BlockStore.Link
+	_, rate := link.Load()
+	busy := link.Congested(uplink.Urgent) || seq.linkScore.followsLateCommit()
+	return busy && rate < fastLink && seq.linkScore.add(0) >= thinScore
 }
 
 // gaugeLink runs beside the PUTs of a large commit, and returns what that adds to the score. Its context must end when they do.
