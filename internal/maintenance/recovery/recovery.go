@@ -81,6 +81,15 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
+// check returns the parts that it has not covered. An object that cuts one short may hide a loss, so that takes AcceptLoss.
+func (c Config) check(ctx context.Context, log commitlog.Log, state *commitlog.State, found func(*api.Damage)) ([]string, error) {
+	unchecked, err := fsck.CheckOffline(ctx, c.Store, log, state, c.CheckFor, found)
+	if c.AcceptLoss && errors.Is(err, objstore.ErrUnanswered) {
+		return unchecked, nil
+	}
+	return unchecked, err
+}
+
 // patient bounds the wait for a store that keeps failing, or never answers.
 func patient(store objstore.Store) objstore.Store { return objstore.Limit(store, objstore.Patience) }
 
@@ -153,7 +162,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	}
 	if s.rebuilt != nil {
 		plan.rebuilds = true
-		cfg.Progress(fmt.Sprintf("the root's top block is lost: the tree will be rebuilt from version %d and the commits since", s.rebuilt.base))
+		cfg.Progress(fmt.Sprintf("the root's top block is lost: the tree will be rebuilt from version %d and the commits since", s.rebuilt.base.Number))
 	}
 	if s.unrebuilt != nil {
 		cfg.Progress("the root's top block is lost, and cannot be rebuilt: " + api.AsError(s.unrebuilt).GetDetail())
@@ -178,7 +187,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	}
 
 	cfg.Progress(fmt.Sprintf("checking version %d, for at most %v", state.Number, cfg.CheckFor))
-	plan.Unchecked, err = fsck.CheckOffline(ctx, cfg.Store, s.loader, state, cfg.CheckFor, report)
+	plan.Unchecked, err = cfg.check(ctx, s.loader, state, report)
 	if err != nil {
 		return nil, err
 	}
@@ -330,3 +339,6 @@ func restoreCopy(ctx context.Context, store objstore.Store, log commitlog.Log, i
 func madeByRecovery(c *commitlog.Commit) bool {
 	return len(c.Outcomes) == 0 && len(c.Rows) >= 2 && c.Rows[1].Key == catalog.Settings.Key(catalog.CollectionOffKey)
 }
+
+// replacesCheckpoint recognises what Root stores after a rebuild, which has rows of its own.
+func replacesCheckpoint(c *commitlog.Commit) bool { return madeByRecovery(c) && len(c.Rows) > 2 }
