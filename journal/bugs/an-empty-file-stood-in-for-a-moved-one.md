@@ -4,8 +4,8 @@
 
 **Cause.** The Writer had nothing left to save, so the mount took it for an appender. It found no file to join, and made an empty one.
 
-**Fix.** The mount [follows the move](a-save-in-doubt-is-not-followed-through-a-move.md). If the file was replaced instead, and its name is free again, the mount puts all the file's bytes there.
-At first it did so only after a first save. It now does after any append in doubt that has left nothing to save.
+**Fix.** The mount [follows the move](a-save-in-doubt-is-not-followed-through-a-move.md). If the file was replaced instead, its close [adds it to the trash as a whole item](a-file-replaced-in-doubt-stays-unfinished.md).
+At first the mount put all its bytes under the name, if that was free again.
 
 **Tests.** `TestNoEmptyFileStandsInForOneThatWasMovedWhileItsFirstSaveWasInDoubt` and `TestNoEmptyFileStandsInForOneThatWasReplacedWhileItsFirstSaveWasInDoubt`.
 `TestNoEmptyFileStandsInForOneThatWasReplacedWhileALaterSaveWasInDoubt` is for a later save.

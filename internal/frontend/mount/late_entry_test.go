@@ -92,6 +92,7 @@ func TestNoEmptyFileStandsInForOneThatWasReplacedWhileItsFirstSaveWasInDoubt(t *
 	r.committed(r.other.Move(t.Context(), "/f", "/g", client.MoveOptions{}))
 	r.ok(file.Close())
 	r.awaitReleases(m)
-	r.holds("/f", "result")
+	r.lacks("/f")
+	r.trashed("/f", "result")
 	r.holds("/g", "another")
 }

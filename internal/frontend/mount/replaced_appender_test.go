@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // appendInDoubt leaves "one two" in /f, which is open. The save of the second word has been applied, but its mount does not know.
@@ -34,12 +33,12 @@ func TestNoEmptyFileStandsInForOneThatWasReplacedWhileALaterSaveWasInDoubt(t *te
 	r.moves("/f", "/g")
 	r.ok(file.Close())
 	r.awaitReleases(m)
-	r.holds("/f", "one two")
+	r.lacks("/f")
+	r.trashed("/f", "one two")
 	r.holds("/g", "another")
 }
 
 func TestAFileThatIsReplacedWhileItsLastAppendIsInDoubtIsWholeInTheTrash(t *testing.T) {
-	known.Bug(t)
 	r := newQuietRig(t)
 	m, file := r.appendInDoubt()
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
@@ -50,7 +49,6 @@ func TestAFileThatIsReplacedWhileItsLastAppendIsInDoubtIsWholeInTheTrash(t *test
 }
 
 func TestTheLastAppendsToAReplacedFileDoNotPassForTheWholeOnceItsNameIsFree(t *testing.T) {
-	known.Bug(t)
 	r := newQuietRig(t)
 	m := r.mount(Config{})
 	file := r.open(m.at("f"), os.O_CREATE|os.O_APPEND, "one ")
@@ -58,9 +56,48 @@ func TestTheLastAppendsToAReplacedFileDoNotPassForTheWholeOnceItsNameIsFree(t *t
 	r.more(file, "two")
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
 	r.moves("/f", "/g")
-	_ = file.Close() // It may count as removed.
+	r.fails(file.Close(), syscall.ESTALE)
 	r.awaitReleases(m)
-	if got, _, err := r.other.ReadFile(t.Context(), "/f"); err == nil && string(got) != "one two" {
-		t.Errorf("%q passes for whole", got)
+	r.lacks("/f")
+	r.holds("/g", "another")
+	r.trashed("/f", "one two")
+}
+
+// The writer does not come back to the tree with only its later lines, when a file has the name again.
+func TestALogThatIsEmptiedAndThenRotatedIsWholeInTheTrashOnlyAtItsClose(t *testing.T) {
+	r := newQuietRig(t)
+	m, other := r.mount(Config{}), r.mount(Config{})
+	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "one ")
+	r.ok(file.Sync())
+	r.write(other.at("log"), "")
+	r.ok(os.Rename(other.at("log"), other.at("log.1")))
+	r.more(file, "two ")
+	m.keepTrack()
+	m.attend()
+	r.lacks("/log")
+	r.write(other.at("log"), "new")
+	r.ok(file.Sync())
+	if whole := r.wholeInTrash(); len(whole) > 0 {
+		t.Fatalf("%q pass for whole", whole)
+	}
+	r.more(file, "three")
+	r.fails(file.Close(), syscall.ESTALE)
+	r.awaitReleases(m)
+	r.holds("/log", "new")
+	r.holds("/log.1", "")
+	r.trashedBeside("/log", "one two three")
+}
+
+func TestAFileThatIsReplacedWhileItsLastAppendIsInDoubtLeavesTheOtherAlone(t *testing.T) {
+	r := newQuietRig(t)
+	m, file := r.appendInDoubt()
+	r.ok(file.Chmod(0o666))
+	version, err := r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true})
+	r.ok(err)
+	r.ok(file.Sync())
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	if info, err := r.other.Stat(t.Context(), "/f"); err != nil || info.Changed != version {
+		t.Fatal("it has become", info, err)
 	}
 }

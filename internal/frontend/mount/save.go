@@ -106,15 +106,29 @@ func (f *fileSystem) trySave(n *node) error {
 	if err != errOverwritten {
 		return err
 	}
-	if f.nodes.stateOf(n).parent != nil {
-		return f.saveUnderName(n)
+	return f.saveReplaced(n)
+}
+
+// saveReplaced is trySave for a file in whose place another has been put.
+func (f *fileSystem) saveReplaced(n *node) error {
+	late, err := n.writer.Settle()
+	if err != nil {
+		return err
 	}
-	// It was moved elsewhere first, so it has no name to take back, and counts as removed.
-	if !n.astray {
-		f.releaseSuccessor(n)
+	if !n.writer.Dirty() && n.writer.Size() > 0 {
+		// It had all its bytes when it was replaced, perhaps by a save in doubt. So it leaves the other file alone.
+		saved, err := n.writer.Sync() // This only says where they are.
+		if err != nil {
+			return err
+		}
+		n.stranger = n.stranger && late.Version <= f.nodes.stateOf(n).body.seen
+		f.recordContent(n, saved, false)
+		return nil
 	}
-	f.nodes.locked(func() { n.state.gone = errRemoved })
-	return errRemoved
+	if f.nodes.stateOf(n).parent == nil {
+		return f.countAsRemoved(n) // It was moved elsewhere first, so it has no name to take back.
+	}
+	return f.saveUnderName(n)
 }
 
 // wouldBeLost reports whether n has unsaved bytes that no program means to read back after an unlink.
@@ -163,10 +177,15 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 
 // recordSave makes n stand for what a save has left in the tree, which may be a new entry.
 func (f *fileSystem) recordSave(n *node, saved client.Saved, newEntry bool) {
-	n.dropStored()
-	n.replaces = false
 	n.stranger = false
 	n.astray = false
+	f.recordContent(n, saved, newEntry)
+}
+
+// recordContent is recordSave for a caller who does not know that n's mark is on that entry and no other.
+func (f *fileSystem) recordContent(n *node, saved client.Saved, newEntry bool) {
+	n.dropStored()
+	n.replaces = false
 	n.unkept = nil
 	n.extended.Store(false)
 	f.nodes.locked(func() {

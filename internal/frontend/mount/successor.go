@@ -19,6 +19,7 @@ import (
 
 // A new file, or one that has been replaced, is saved under its name, which another file may have by then: its successor.
 //   - Appends go to the successor. So does all that was written to a new file, unless it was opened with O_TRUNC.
+//     If there is none any more, a replaced file that has only appends to save counts as removed.
 //   - Otherwise the last to save wins, and the successor goes to the trash.
 //   - If somebody who has the file open could not have opened the successor, that is left alone, and the file counts as removed.
 //
@@ -159,19 +160,18 @@ func (f *fileSystem) putWhole(n *node, guard func(*client.Tx, *client.SaveOption
 	return nil
 }
 
-// joinSuccessor makes n stand for the file that has its name, or else for a new one, and saves its changes there.
+// joinSuccessor makes n stand for the file that has its name, and saves its changes there.
 func (f *fileSystem) joinSuccessor(n *node) error {
 	s, err := f.successor(n)
 	if err != nil {
 		return err
 	}
 	at := f.nodes.stateOf(n)
-	if s.saved.mode == 0 && !n.writer.Dirty() && n.writer.Size() > 0 {
-		// All its bytes are saved, perhaps by a save in doubt, in a file that has gone since. An empty one must not pass for it.
-		if _, err := n.writer.Sync(); err != nil { // This only takes note of such a save.
-			return err
-		}
+	if s.saved.mode == 0 && at.pending() {
 		return f.putWhole(n, exclusively)
+	}
+	if s.saved.mode == 0 {
+		return f.countAsRemoved(n) // In a file of their own, its last appends would pass for all of it.
 	}
 	if !at.pending() {
 		f.leaveReplaced(n)
@@ -179,21 +179,23 @@ func (f *fileSystem) joinSuccessor(n *node) error {
 	if err := f.markOf(n).Redirect(f.ctx, s.attached); err != nil {
 		return err
 	}
-	if s.saved.mode == 0 {
-		err = f.putEmpty(n)
-	} else {
-		f.fitEdits(n, s)
-		f.catchUp(n, s)
-		n.ours = false
-	}
-	if err != nil {
-		return err
-	}
+	f.fitEdits(n, s)
+	f.catchUp(n, s)
+	n.ours = false
 	f.nodes.locked(func() {
 		n.state.gone = nil
 		n.link(at.parent, at.name)
 	})
 	return f.saveOwnEntry(n)
+}
+
+// countAsRemoved is for a replaced file whose changes have nowhere to go in the tree. It returns errRemoved.
+func (f *fileSystem) countAsRemoved(n *node) error {
+	if !n.astray {
+		f.releaseSuccessor(n)
+	}
+	f.nodes.locked(func() { n.state.gone = errRemoved })
+	return errRemoved
 }
 
 // fitEdits gives up the edits of n that its successor cannot take. They are no reason to leave the bytes unsaved.
