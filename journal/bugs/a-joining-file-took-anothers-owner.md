@@ -11,4 +11,7 @@ Since [a save sends what programs have set](a-writer-undoes-a-chmod-made-elsewhe
 
 **Test.** `mount.TestANewFileThatJoinsAnotherChangesItsOwnerAndModeOnlyWithTheRight`, which takes root, and `TestANewFileJoinsAnotherThatHasNoRoomForItsExtendedAttributes`.
 
-**Cost.** The program is not told of what is dropped, as it is not told that the mode of its `open` has no effect. Attributes that other clients have set can still take the room, and fail the save.
+**Cost.** The program is not told of what is dropped, as it is not told that the mode of its `open` has no effect.
+
+**Afterwards.** `fitEdits` sees only extended attributes, so those of other clients could still take the room and fail the close. A save that is refused as invalid is now made once more without the new file's own:
+`TestANewFileJoinsAnotherWhoseOtherAttributesTakeTheRoom`.

@@ -10,6 +10,9 @@ not now, not if it turns out to be lost later, and not in a resave.
 
 **Tests.** Those of `successor_part_test.go` in `internal/frontend/mount`, and `TestResaveTakesNoPlaceInAPartToWhichALiveMarkWasRedirected`.
 
-**Cost.** If such a new file is moved away and back before its close, and its mark is lost, the mount cannot tell it from another's, and it stays unfinished.
-That is a case of [a save in doubt that is not followed through a move](a-save-in-doubt-is-not-followed-through-a-move.md).
+**Cost.** If such a new file was moved away and back before its close, and its mark was lost, the mount could not tell it from another's, and it stayed unfinished.
+The mount now [follows it through the history](a-save-in-doubt-is-not-followed-through-a-move.md): `TestACloseFinishesWhatTheTimersCommitInDoubtMadeThoughThatIsMovedAwayAndBack`.
+
+**Open.** It still stays unfinished if the version of that first commit has left the history before the mount is back in touch. No claim and no event then leads to the file,
+and its entry is like that of an empty file which another writer has put there before dying. To finish that one would be the bug above.
 `TestANewFileFinishesWhatItsCommitInDoubtMadeThoughThatIsMovedAwayAndBack` shows it, and is marked as expected to fail.

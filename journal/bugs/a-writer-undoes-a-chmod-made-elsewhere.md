@@ -11,7 +11,7 @@ A change of group sent the owner too. Saves that make a new entry, and the clear
 **Fix.** A node keeps only what programs have set since the last save (`edits`), and shows that over the saved attributes. A save of an existing entry, and a kept record, have just that.
 A writer takes the mode, owner and extended attributes from every later sighting. Before it clears set-id bits that it knows of, it looks at the file.
 Before it makes a new entry for a file that another has removed or replaced, it reads the old entry's last attributes from the history, if that still has them.
-The first attempt to replace an empty file is refused if that has changed since the mount last saw it, so the next has its mode. At first that was left out once the writer had made a commit of its own.
+The first attempt to replace an empty file is refused if that has changed since the mount last saw it, so the next has its mode. At first that was left out once the writer had made a commit of its own. [More attempts are guarded now](a-rewrite-undoes-a-chmod-that-comes-just-before.md).
 
 **Cost.** A `chown` that seems to change nothing is now a commit, as such a `chmod` was, and needs the right to write. Clearing set-id bits takes one more read.
 The save of a removed or replaced file takes about four more, and in an outage can wait for `--timeout` once more before it fails.

@@ -16,6 +16,13 @@ import (
 // loseMark ends the lease of n's mark, and waits until its mount knows.
 func (r *rig) loseMark(n *node) {
 	r.Helper()
+	r.endLeases()
+	r.await("the mount knows that its mark is lost", n.findable.Load().Lost)
+}
+
+// endLeases ends every lease of locks and marks.
+func (r *rig) endLeases() {
+	r.Helper()
 	leases, err := r.other.Leases(r.Context(), &client.LeaseFilter{})
 	r.ok(err)
 	for _, lease := range leases {
@@ -23,7 +30,6 @@ func (r *rig) loseMark(n *node) {
 			r.committed(r.other.DropLeases(r.Context(), &client.LeaseFilter{Id: lease.GetId()}))
 		}
 	}
-	r.await("the mount knows that its mark is lost", n.findable.Load().Lost)
 }
 
 func TestTheTimerPutsNoEmptyFileInPlaceOfAFirstSaveThatHasLeftTheHistory(t *testing.T) {

@@ -140,13 +140,14 @@ func (f *fileSystem) noteDeaths(n *node, s sighting) {
 	}
 	others := s.dead
 	mark := f.markOf(n)
-	if others > 0 && mark.Set() && (!mark.Live() || !s.live) {
+	claimless := mark.Lost() || mark.AmongTheDead(s.seen) // A save in doubt does not end a claim.
+	if others > 0 && mark.Set() && (claimless || !s.live) {
 		others--
 	}
 	noOthers := s.dead == 0 || s.dead == 1 && mark.AmongTheDead(s.seen) // In doubt, what is known of a death stands.
 	n.onPart = !noOthers && (n.onPart || others > n.dead && s.saved.size > 0)
 	n.dead = others
-	n.stranger = n.stranger || mark.Set() && !mark.Live() && s.dead == 0
+	n.stranger = n.stranger || claimless && s.dead == 0
 }
 
 // lockToClose is lockToSave for a close, and finds out whether that is the last.
@@ -326,11 +327,15 @@ func (f *fileSystem) aloneUnfinished(n *node) (bool, error) {
 	if at.saved.size == 0 || n.ofPart || n.onPart || n.stranger {
 		return false, nil
 	}
-	counted, err := f.markOf(n).Counted(f.ctx, at.body.seen)
+	base, err := f.baseOf(n) // That is what the Writer has pinned, and would copy.
 	if err != nil {
 		return false, err
 	}
-	info, err := f.Client.At(at.body.seen).Stat(f.ctx, at.body.path)
+	counted, err := f.markOf(n).Counted(f.ctx, base.Version)
+	if err != nil {
+		return false, err
+	}
+	info, err := f.Client.At(base.Version).Stat(f.ctx, base.Path)
 	if err != nil {
 		return false, err
 	}

@@ -140,6 +140,11 @@ func (f *fileSystem) remove(thread uint32, dir *node, name string, o client.Remo
 		return err
 	}
 	defer v.unlock()
+	if v.node != nil {
+		if err := f.adoptLateEntry(v.node); err != nil {
+			return err
+		}
+	}
 	by := f.stakeIn(v, thread)
 	if by != tempStake {
 		f.saveVictim(v)

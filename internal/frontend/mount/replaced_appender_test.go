@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -100,4 +101,47 @@ func TestAFileThatIsReplacedWhileItsLastAppendIsInDoubtLeavesTheOtherAlone(t *te
 	if info, err := r.other.Stat(t.Context(), "/f"); err != nil || info.Changed != version {
 		t.Fatal("it has become", info, err)
 	}
+}
+
+func TestAFileThatIsLookedAtAndReplacedWhileItsLastAppendIsInDoubtIsWholeInTheTrash(t *testing.T) {
+	r := newQuietRig(t)
+	m, file := r.appendInDoubt()
+	r.lookAt(m)
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.trashedBeside("/f", "one two")
+}
+
+// The file counts the mount as alive, whatever has become of its save.
+func TestAMountWhoseSaveIsInDoubtDoesNotTakeADeadWriterForItself(t *testing.T) {
+	r := newQuietRig(t)
+	m, file := r.appendInDoubt()
+	r.appendAndDie("/f", " half")
+	r.lookAt(m)
+	r.more(file, " three")
+	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
+	r.fails(file.Close(), syscall.ESTALE)
+	r.awaitReleases(m)
+	if whole := r.wholeInTrash(); len(whole) > 0 {
+		t.Fatalf("%q pass for whole", whole)
+	}
+}
+
+// lookAt has a mount's one open file catch up.
+func (r *rig) lookAt(m mounted) {
+	r.Helper()
+	version, n := r.version(), m.fs.nodes.beingWritten()[0]
+	r.await("the mount has looked", func() bool {
+		m.fs.keepTrack(n)
+		return m.fs.nodes.stateOf(n).body.seen >= version
+	})
+}
+
+func (r *rig) appendAndDie(path, text string) {
+	r.Helper()
+	dead := r.other.NewMark()
+	edit := &api.Edit{Append: true, Content: &api.Edit_Data{Data: []byte(text)}}
+	r.committed(r.other.Begin().Patch(&api.Patch{Path: path, Edits: []*api.Edit{edit}}).Mark(dead, path, false).Commit(r.Context()))
+	dead.Abandon(r.Context())
 }

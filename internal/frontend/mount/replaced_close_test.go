@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // wholeInTrash returns the paths of the items that are not unfinished.
@@ -200,4 +201,27 @@ func TestAReplacedFileThatAnotherHadResumedIsNotWholeInTheTrash(t *testing.T) {
 	if whole := r.wholeInTrash(); !slices.Equal(whole, []string{"/f"}) { // That is what the edit overwrote.
 		t.Fatalf("%q pass for whole", whole)
 	}
+}
+
+// The file counts one dead writer, as it did when the mount lost its mark, but that is another.
+func TestAMountWhoseFileWasFinishedByHandDoesNotFinishForAnotherWhoHasDiedSince(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	for _, name := range []string{"replaced", "left"} {
+		m, path := r.mount(Config{}), "/"+name
+		file, n := r.openMarked(m, name, "all of it")
+		r.loseMark(n)
+		r.committed(r.other.DeclareWhole(t.Context(), path))
+		r.appendAndDie(path, " half")
+		r.lookAt(m)
+		if name == "replaced" {
+			r.committed(r.other.Put(t.Context(), path, []byte("another"), client.PutOptions{Replace: true, Force: true}))
+		}
+		r.ok(file.Close())
+		r.awaitReleases(m)
+	}
+	if whole := r.wholeInTrash(); len(whole) > 0 {
+		t.Errorf("%q pass for whole", whole)
+	}
+	r.holdsUnfinished("/left", "all of it half")
 }

@@ -9,6 +9,9 @@ import (
 
 // All in this file runs under the node's mu.
 
+// maxGuardedRewrites is how many attempts to replace a file are refused if that has changed. Without a bound, a busy writer would starve them.
+const maxGuardedRewrites = 8
+
 // save commits what has been written to n, or keeps it on this machine. It may be called at any time,
 // but only after lockToSave is it sure not to cut an append in two.
 func (f *fileSystem) save(n *node) error {
@@ -117,18 +120,26 @@ func (f *fileSystem) saveReplaced(n *node) error {
 	}
 	if !n.writer.Dirty() && n.writer.Size() > 0 {
 		// It had all its bytes when it was replaced, perhaps by a save in doubt. So it leaves the other file alone.
-		saved, err := n.writer.Sync() // This only says where they are.
+		base, err := f.baseOf(n)
 		if err != nil {
 			return err
 		}
-		n.stranger = n.stranger && late.Version <= f.nodes.stateOf(n).body.seen
-		f.recordContent(n, saved, false)
+		n.stranger = n.stranger && late.Version != base.Version
+		f.recordContent(n, base, false)
 		return nil
 	}
 	if f.nodes.stateOf(n).parent == nil {
 		return f.countAsRemoved(n) // It was moved elsewhere first, so it has no name to take back.
 	}
 	return f.saveUnderName(n)
+}
+
+// baseOf returns where a version has the bytes of n's Writer, which must have none to save. It commits nothing.
+func (f *fileSystem) baseOf(n *node) (client.Saved, error) {
+	if _, err := f.writerOf(n).Sync(); err != nil { // The first answer may be that of a save in doubt, which is older.
+		return client.Saved{}, err
+	}
+	return n.writer.Sync()
 }
 
 // wouldBeLost reports whether n has unsaved bytes that no program means to read back after an unlink.
@@ -151,22 +162,26 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 	}
 	var o client.SaveOptions
 	var saved client.Saved
-	first := true
+	attempts := 0
 	_, err := f.guarded(n, func(tx *client.Tx, path string) (version uint64, err error) {
 		o = f.saveOptions(n) // An attempt that fails may bring news of the attributes.
 		switch at := f.nodes.stateOf(n); {
-		case !o.Replace || at.saved.size > 0:
-		case at.body == at.place:
+		case !o.Replace:
+		case at.saved.size == 0 && at.body == at.place:
 			tx.IfUnchanged(at.path, at.seen)
 			o.Trash = false // The trash is spared an empty file.
 			o.SkipTrash = true
-		case first: // The new entry must not undo a chmod. Later attempts do not insist, or a busy writer would starve them.
+		case attempts < maxGuardedRewrites: // The new entry must not undo a chmod.
 			tx.IfUnchanged(at.path, at.seen)
 		}
-		first = false
+		attempts++
 		saved, err = n.writer.SaveTo(f.withMark(tx, n, path, false), path, o)
 		return saved.Version, err
 	})
+	if api.CodeOf(err) == api.Code_INVALID && len(f.nodes.stateOf(n).edits().xattrs) > 0 {
+		f.dropXattrs(n) // The attributes of other clients may take the room.
+		return f.saveOwnEntry(n)
+	}
 	if err != nil {
 		n.astray = n.astray || o.Replace && api.CodeOf(err).Transient()
 		return err

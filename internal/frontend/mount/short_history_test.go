@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/known"
@@ -59,6 +60,34 @@ func TestAReplacedFileIsWholeInTheTrashThoughItsLastSaveHasLeftTheHistory(t *tes
 	known.Bug(t)
 	r := newForgetfulRig(t)
 	r.closeReplacedLongAgo()
+	if !slices.ContainsFunc(r.wholeInTrash(), func(path string) bool { return strings.HasPrefix(path, "/f.~") }) {
+		t.Fatal("the trash has no whole item of it")
+	}
+}
+
+// A lookup moves the node on to a later version with the same bytes, but not its Writer, whose version is the one that gets pinned.
+func TestAReplacedFileIsWholeInTheTrashThoughItsLastLookupHasLeftTheHistory(t *testing.T) {
+	r := newForgetfulRig(t)
+	m := r.mount(Config{})
+	file, n := r.openMarked(m, "f", "all of it")
+	r.await("the Writer's version is pinned", func() bool { // The mount's own pin may come too late for this history.
+		m.keepTrack()
+		n.mu.Lock()
+		if r.other.PinFor(t.Context(), m.fs.nodes.stateOf(n).body.seen, time.Hour) != nil {
+			n.mu.Unlock()
+			return false
+		}
+		return true
+	})
+	r.replace("/clock", "tick")
+	r.stat(m.at("f"))
+	m.fs.nodes.locked(func() { n.end(errOverwritten) })
+	n.mu.Unlock()
+	r.unseenBy(n, func() {
+		r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	})
+	r.ok(file.Close())
+	r.awaitReleases(m)
 	if !slices.ContainsFunc(r.wholeInTrash(), func(path string) bool { return strings.HasPrefix(path, "/f.~") }) {
 		t.Fatal("the trash has no whole item of it")
 	}

@@ -205,9 +205,13 @@ func (f *fileSystem) fitEdits(n *node, s sighting) {
 		f.nodes.edit(n, func(e *edits) { e.mode, e.uid, e.gid = nil, nil, nil })
 	}
 	if e := at.edits(); len(e.xattrs) > 0 && e.over(s.saved).xattrs.storedSize() > maxXattrs {
-		f.Logger.Warn("a new file has joined another that has no room for its extended attributes", "path", s.path)
-		f.nodes.edit(n, func(e *edits) { e.xattrs = nil })
+		f.dropXattrs(n)
 	}
+}
+
+func (f *fileSystem) dropXattrs(n *node) {
+	f.Logger.Warn("a new file has joined another that has no room for its extended attributes", "path", f.nodes.stateOf(n).path)
+	f.nodes.edit(n, func(e *edits) { e.xattrs = nil })
 }
 
 // speaksFor reports whether whoever may change this file's mode and owner may also change those of a file that belongs to uid.

@@ -31,6 +31,7 @@ func (r *rig) mountTooDeep() (m mounted, dir string) {
 }
 
 // createInDoubt leaves a new file as a timer's commit does if that is applied, and its answer comes too late.
+// The mount does not look for that commit, which is as if it had left the history.
 func (r *rig) createInDoubt(m mounted, dir, name string) *os.File {
 	r.Helper()
 	file := r.open(m.at(name), os.O_CREATE|os.O_APPEND, "line")
@@ -138,5 +139,29 @@ func TestNoEmptyFileStandsInForOneThatWasMovedWhileItsFirstSaveWasInDoubt(t *tes
 		if got, _, err := r.other.WithUnfinished().ReadFile(t.Context(), "/"+name); !client.Absent(err) {
 			r.same(name, got, err, content)
 		}
+	}
+}
+
+func TestACloseFinishesWhatTheTimersCommitInDoubtMadeThoughThatIsMovedAwayAndBack(t *testing.T) {
+	for name, dir := range map[string]string{"lost": "/d", "unclaimed": strings.Repeat("/d", api.MaxClaimDepth)} {
+		t.Run(name, func(t *testing.T) {
+			r := newQuietRig(t)
+			r.committed(r.other.Mkdir(t.Context(), dir, client.MkdirOptions{Parents: true}))
+			var deaf atomic.Bool
+			m := r.leasedMount(&deaf)
+			file := r.open(m.at(dir+"/f"), os.O_CREATE|os.O_APPEND, "line")
+			deaf.Store(true)
+			m.attend()
+			deaf.Store(false)
+			r.holdsUnfinished(dir+"/f", "")
+			r.moves(dir+"/f", dir+"/g")
+			r.moves(dir+"/g", dir+"/f")
+			if name == "lost" {
+				r.loseMark(m.fs.nodes.beingWritten()[0])
+			}
+			r.ok(file.Close())
+			r.awaitReleases(m)
+			r.holds(dir+"/f", "line")
+		})
 	}
 }

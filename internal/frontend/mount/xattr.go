@@ -114,6 +114,9 @@ func (f *fileSystem) changeXattr(n *node, name string, value *string, flags uint
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if err := f.adoptLateEntry(n); err != nil {
+		return err
+	}
 	at := f.nodes.stateOf(n)
 	x := xattrs{}
 	maps.Copy(x, at.attrs().xattrs)

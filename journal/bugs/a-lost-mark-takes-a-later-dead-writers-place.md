@@ -1,0 +1,16 @@
+# A lost mark takes the place of a writer who died later
+
+**How it showed.** In review. A mount lost its lease while it had a file open. Somebody ran `coppice finish` on the file. Another writer then appended to it, and died.
+The mount came back and closed the file, which became whole, with the other's part. If it had been replaced meanwhile, the close added it to the trash as a whole item.
+
+**Cause.** An entry only counts its writers that have no claim. It had one when the mount lost its mark, and one when the mount came back, which took that for its own place.
+The SDK's marks do the same, and a `Resume` has the effect of the `finish`.
+
+**What failed.** The mount was made to give up a lost mark once it saw that another had written to the file. That passed the test. But any shared log then stayed unfinished for good
+if one of its mounts had been out of reach for 8 s, which breaks P38 far more often.
+
+**Open.** The history has the same event for a `finish` by hand, for another writer's close and for a `chmod`. Reading each such version would find the `finish` only if the file had no live writer then.
+A sure fix needs the entry to record when it was last resumed, or [who its writers are](../last-close.md#one-rule). Either is a new format.
+Until then, finish a file by hand only if its writer is known to have ended.
+
+**Test.** `TestAMountWhoseFileWasFinishedByHandDoesNotFinishForAnotherWhoHasDiedSince`, which is marked.

@@ -1,0 +1,14 @@
+# A mark in doubt was taken for a lost one
+
+**How it showed.** A file's `fsync` timed out. Another writer of the file died, the mount looked at it, and it was then removed. The close put it in the trash as whole, with the dead writer's part.
+And in a random test, a file that was looked at and replaced after such an `fsync` stayed unfinished in the trash, though it had no other writer.
+
+**Cause.** `noteDeaths` took any mark that was not known to be live for one with no claim, as a mark is from a save in doubt until the next save.
+So it counted one dead writer as the mount itself. If it found none, it concluded that somebody had taken the mount's place.
+
+**Fix.** It does so only if the lease is known to have ended, or the mark is known to have no claim. A file with no live writer at all still counts the mount among its dead.
+
+**Tests.** `TestAMountWhoseSaveIsInDoubtDoesNotTakeADeadWriterForItself` and `TestAFileThatIsLookedAtAndReplacedWhileItsLastAppendIsInDoubtIsWholeInTheTrash`.
+The random test is `TestAJobsOutputIsWholeWhateverBecomesOfItsFile`; `-first-job-story` and `-job-stories` choose its seeds.
+
+**Cost.** None is known.
