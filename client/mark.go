@@ -336,6 +336,16 @@ func (m *Mark) Counted(ctx context.Context, version uint64) (bool, error) {
 	return m.Set() && !m.astray && m.since <= version, nil
 }
 
+// MayCount reports, without waiting, whether the mark may be one of its file's Writers in a version.
+// A first setting that is in doubt does not count until it is known to have been applied.
+func (m *Mark) MayCount(version uint64) bool {
+	if u := m.unsure; u != nil && !u.counted {
+		answer := u.answer.Load()
+		return !u.finish && answer != nil && answer.Applied != 0 && answer.Applied <= version
+	}
+	return m.Set() && m.since <= version
+}
+
 // LastSet returns where and in which version the mark is last known to have been set. That is 0 if it never was.
 // It waits to learn what became of a change in doubt.
 func (m *Mark) LastSet(ctx context.Context) (path string, version uint64, err error) {

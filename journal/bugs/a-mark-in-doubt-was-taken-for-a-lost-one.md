@@ -6,9 +6,11 @@ And in a random test, a file that was looked at and replaced after such an `fsyn
 **Cause.** `noteDeaths` took any mark that was not known to be live for one with no claim, as a mark is from a save in doubt until the next save.
 So it counted one dead writer as the mount itself. If it found none, it concluded that somebody had taken the mount's place.
 
-**Fix.** It does so only if the lease is known to have ended, or the mark is known to have no claim. A file with no live writer at all still counts the mount among its dead.
+**Fix.** It does so only if the lease is known to have ended, or the mark is known to have no claim. A file with no live writer at all still counts the mount among its dead,
+unless its first mark is in doubt and not known to have been applied (`Mark.MayCount`). Such a mark had hidden a dead writer too.
 
-**Tests.** `TestAMountWhoseSaveIsInDoubtDoesNotTakeADeadWriterForItself` and `TestAFileThatIsLookedAtAndReplacedWhileItsLastAppendIsInDoubtIsWholeInTheTrash`.
+**Tests.** `TestAMountWhoseSaveIsInDoubtDoesNotTakeADeadWriterForItself`, `TestAMountWhoseFirstMarkWasNotAppliedDoesNotTakeADeadWriterForItself` and `TestAFileThatIsLookedAtAndReplacedWhileItsLastAppendIsInDoubtIsWholeInTheTrash`.
 The random test is `TestAJobsOutputIsWholeWhateverBecomesOfItsFile`; `-first-job-story` and `-job-stories` choose its seeds.
 
-**Cost.** None is known.
+**Cost.** A mount that has lost its lease, and looks at its file before it has learned that its first mark was applied, takes itself for a dead writer until a look after its next save.
+If the file is removed or replaced just then, it stays unfinished.

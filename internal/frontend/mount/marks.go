@@ -141,7 +141,7 @@ func (f *fileSystem) noteDeaths(n *node, s sighting) {
 	others := s.dead
 	mark := f.markOf(n)
 	claimless := mark.Lost() || mark.AmongTheDead(s.seen) // A save in doubt does not end a claim.
-	if others > 0 && mark.Set() && (claimless || !s.live) {
+	if others > 0 && mark.MayCount(s.seen) && (claimless || !s.live) {
 		others--
 	}
 	noOthers := s.dead == 0 || s.dead == 1 && mark.AmongTheDead(s.seen) // In doubt, what is known of a death stands.

@@ -145,3 +145,29 @@ func (r *rig) appendAndDie(path, text string) {
 	r.committed(r.other.Begin().Patch(&api.Patch{Path: path, Edits: []*api.Edit{edit}}).Mark(dead, path, false).Commit(r.Context()))
 	dead.Abandon(r.Context())
 }
+
+func TestAMountWhoseFirstMarkWasNotAppliedDoesNotTakeADeadWriterForItself(t *testing.T) {
+	r := newQuietRig(t)
+	var cut atomic.Bool
+	m := r.tappedMount(&cut, func(write *api.Write) {
+		if cut.Load() {
+			write.Ops = api.RefusedOps()
+		}
+	})
+	r.replace("/other", "")
+	_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
+	r.ok(err)
+	r.replace("/f", "")
+	file := r.open(m.at("f"), os.O_APPEND, "one")
+	cut.Store(true)
+	m.attend()
+	cut.Store(false)
+	r.appendAndDie("/f", "half ")
+	r.lookAt(m)
+	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
+	r.fails(file.Close(), syscall.ESTALE)
+	r.awaitReleases(m)
+	if whole := r.wholeInTrash(); len(whole) > 0 {
+		t.Fatalf("%q pass for whole", whole)
+	}
+}
