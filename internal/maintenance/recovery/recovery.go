@@ -153,7 +153,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	}
 	if s.rebuilt != nil {
 		plan.rebuilds = true
-		cfg.Progress(fmt.Sprintf("the root's top block is lost: the tree will be rebuilt from version %d and the commits since", s.rebuilt.base))
+		cfg.Progress(fmt.Sprintf("the root's top block is lost: the tree will be rebuilt from version %d and the commits since", s.rebuilt.base.Number))
 	}
 	if s.unrebuilt != nil {
 		cfg.Progress("the root's top block is lost, and cannot be rebuilt: " + api.AsError(s.unrebuilt).GetDetail())
@@ -330,3 +330,6 @@ func restoreCopy(ctx context.Context, store objstore.Store, log commitlog.Log, i
 func madeByRecovery(c *commitlog.Commit) bool {
 	return len(c.Outcomes) == 0 && len(c.Rows) >= 2 && c.Rows[1].Key == catalog.Settings.Key(catalog.CollectionOffKey)
 }
+
+// replacesCheckpoint recognises what Root stores after a rebuild, which has rows of its own.
+func replacesCheckpoint(c *commitlog.Commit) bool { return madeByRecovery(c) && len(c.Rows) > 2 }
