@@ -34,7 +34,6 @@ type Mark struct {
 	vouched   bool          // Whoever made it knows that its file counts it.
 	astray    bool          // Its claim may be on another file than the writer's. See Redirect.
 	since     uint64        // If the file counts this writer, it has done so since this version.
-	first     markedAt      // The mark was set there, and at no other path since.
 	last      markedAt      // The mark was last set there.
 	resumed   markedAt      // It last took the place of dead writers there.
 	unsure    *unsureChange // The other fields say nothing of this change yet. See inquiry.go.
@@ -122,6 +121,7 @@ type markChange struct {
 	resume, finish bool
 	mustClaim      bool // With no room for a claim, the transaction fails.
 	neverClaim     bool // The writer is dead.
+	ownCopy        bool // The file at path is a copy that counts this writer alone, if its claim still stands.
 }
 
 // commit sends ops and then the change, again if it finds that the lease has ended or has no room.
@@ -133,10 +133,10 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 	mayClaim := m.mustClaim || !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
 		if m.Lost() || m.lease != nil && !mayClaim {
-			since, first, last, resumed, astray := m.since, m.first, m.last, m.resumed, m.astray
+			since, last, resumed, astray := m.since, m.last, m.resumed, m.astray
 			m.Abandon(ctx)
 			m.unclaimed = !astray
-			m.since, m.first, m.last, m.resumed = since, first, last, resumed
+			m.since, m.last, m.resumed = since, last, resumed
 		}
 		if m.lease == nil && (m.finish || !mayClaim) {
 			return m.commitUnclaimed(ctx, send, ops)
@@ -168,6 +168,9 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 		if err := m.client.voidAbandoned(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if m.ownCopy && m.live { // The fence makes sure that it does.
+		ops = withoutDeadWriters(ops, m.path)
 	}
 	ops, again := m.ownPlace(ops)
 	// A finish alone follows its claim. But that may be on a file that has moved away, which must stay
@@ -277,31 +280,32 @@ func (m *markChange) ownPlace(ops []*api.Op) (guarded []*api.Op, counted bool) {
 
 // noteSet is for a change of the mark that has been applied.
 func (m *Mark) noteSet(at markedAt, resumed bool) {
-	if at.version == m.since || at.path != m.last.path {
-		m.first = at
-	}
 	m.last = at
 	if resumed {
 		m.resumed = at
 	}
 }
 
-// answersFor reports whether it is certain that a Writer's base, of which info tells, counts no writer but m, or dead ones whose place m has taken since.
-// A count names nobody, so that is known only if the mark was set at the base's path, on the same file.
-func (m *Mark) answersFor(ctx context.Context, b base, info Info) (bool, error) {
-	if err := m.settle(ctx); err != nil || info.Writers == 0 || !m.Set() || m.astray {
-		return false, err
-	}
-	here := func(at markedAt) bool { return at.path == b.path && at.version >= m.since }
-	counts := func(at markedAt) bool { return here(at) && info.PathAttached <= at.version && at.version <= b.version }
-	if info.Writers == 1 && (counts(m.first) || counts(m.last)) {
-		return true, nil
-	}
-	if info.Writers != b.deadWriters || !here(m.resumed) || m.resumed.version <= b.version {
+// aloneIn reports whether a Writer's base, of which info tells, counts m alone, provided that m's claim has stood since it was last set.
+// A count names nobody, and once a claim has ended another may take its place.
+func (m *Mark) aloneIn(b base, info Info) bool {
+	sameFile := m.last.path == b.path && info.PathAttached <= m.last.version && m.last.version <= b.version
+	return m.live && !m.astray && sameFile && info.Writers == 1
+}
+
+// hasResumed reports whether all the writers of a Writer's base, of which info tells, were dead, and m has resumed that file since.
+func (m *Mark) hasResumed(ctx context.Context, b base, info Info) (bool, error) {
+	allDead := info.Writers > 0 && info.Writers == b.deadWriters
+	since := m.resumed.path == b.path && m.resumed.version >= m.since && m.resumed.version > b.version
+	if !m.Set() || m.astray || !allDead || !since {
 		return false, nil
 	}
 	resumed, err := m.client.At(m.resumed.version).Stat(ctx, b.path)
 	return err == nil && resumed.PathAttached <= b.version, ifTransient(err)
+}
+
+func withoutDeadWriters(ops []*api.Op, path string) []*api.Op {
+	return withMark(ops, &api.Mark{Path: path, Resume: true, Count: api.Mark_NOT_COUNTED})
 }
 
 func withMark(ops []*api.Op, mark *api.Mark) []*api.Op {
@@ -413,7 +417,7 @@ func (m *Mark) renew() {
 	m.number.Store(m.client.claims.numbers.Add(1))
 	m.unclaimed, m.vouched = false, false
 	m.since, m.unsure = 0, nil
-	m.first, m.last, m.resumed = markedAt{}, markedAt{}, markedAt{}
+	m.last, m.resumed = markedAt{}, markedAt{}
 }
 
 func (c *Client) dropMark(ctx context.Context, lease *claimLease, claim uint64) {

@@ -188,9 +188,15 @@ func (w *Writer) copyBase(tx *Tx, path string, o SaveOptions, stored Info) error
 	if tx.mark == nil || tx.mark.path != path || tx.mark.resume {
 		return nil
 	}
-	own, err := tx.mark.answersFor(w.ctx, w.base, stored)
-	if own {
-		tx.ops = withMark(tx.ops, &api.Mark{Path: path, Resume: true, Count: api.Mark_NOT_COUNTED})
+	change := *tx.mark // The caller's transaction stays as it was.
+	if err := change.settle(w.ctx); err != nil {
+		return err
+	}
+	change.ownCopy = change.aloneIn(w.base, stored)
+	tx.mark = &change
+	resumed, err := change.hasResumed(w.ctx, w.base, stored)
+	if resumed {
+		tx.ops = withoutDeadWriters(tx.ops, path)
 	}
 	return err
 }

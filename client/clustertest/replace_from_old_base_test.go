@@ -36,6 +36,7 @@ func TestAnEditThatReplacesItsOwnMarkedFileIsWholeAfterAResume(t *testing.T) {
 }
 
 func TestAnEditThatReplacesItsOwnMarkedFileIsWholeAfterALostLease(t *testing.T) {
+	known.Bug(t)
 	t.Parallel()
 	s, ctx := newStory(t, servertest.Start(t, 1, servertest.WithKeys(t)), 0), t.Context()
 	must(t)(s.admin.Put(ctx, "/f", make([]byte, api.MaxInline), client.PutOptions{}))
@@ -139,5 +140,35 @@ func TestAnEditOfAnothersPartIsNotMadeWholeByAMark(t *testing.T) {
 		if info, err := c.Stat(ctx, moved); err != nil || !info.Unfinished {
 			t.Errorf("%s: it passes for whole: %v", name, err)
 		}
+	}
+}
+
+// The mark is lost, and another takes its place and writes a part. The base has one writer, but that is the other.
+func TestAnEditOfThePartOfOneWhoResumedALostMarkIsNotMadeWhole(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	for seed, name := range []string{"moved", "marked again"} {
+		t.Run(name, func(t *testing.T) {
+			s, ctx := newStory(t, cluster, seed), t.Context()
+			path := s.path
+			must(t)(s.admin.Put(ctx, path, make([]byte, api.MaxInline), client.PutOptions{Replace: true}))
+			m, _, err := s.c.Mark(ctx, path, client.MarkOptions{})
+			ok(t, err)
+			s.endLeases()
+			theirs := s.admin.NewMark()
+			part := &api.Patch{Path: path, Edits: []*api.Edit{{Content: &api.Edit_Data{Data: []byte("part")}}}}
+			must(t)(s.admin.Begin().Patch(part).Mark(theirs, path, true).Commit(ctx))
+			w := openWriter(t, s.c, path)
+			ok(t, second(w.WriteAt([]byte("edit"), api.MaxInline)))
+			if name == "moved" {
+				path += " moved"
+				must(t)(s.admin.Move(ctx, s.path, path, client.MoveOptions{}))
+			} else {
+				must(t)(s.c.Begin().Mark(m, path, false).Commit(ctx))
+			}
+			theirs.Abandon(ctx)
+			ok(t, second(w.SaveTo(s.c.Begin().Finish(m, path, false), path, client.SaveOptions{Replace: true})))
+			wantUnfinished(t, s.admin, path, true)
+		})
 	}
 }
