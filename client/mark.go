@@ -108,7 +108,8 @@ func (t *Tx) Mark(m *Mark, path string, resume bool) *Tx {
 }
 
 // Finish is the reverse of [Tx.Mark], and works also if the mark has been lost or was never set. It can be set again.
-// A live mark is finished wherever its file is now. But if the transaction guards path, no file that has moved away from there is finished.
+// A live mark is finished wherever its file is now. But if the transaction guards path, and the token
+// may write there, no file that has moved away from there is finished.
 func (t *Tx) Finish(m *Mark, path string, resume bool) *Tx {
 	t.mark = &markChange{Mark: m, path: path, resume: resume, finish: true}
 	return t
@@ -131,6 +132,7 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 	}
 	c := m.client
 	mayClaim := m.mustClaim || !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
+	guarded := keepsGuardedFile(ops, m.path)
 	for {
 		if m.Lost() || m.lease != nil && !mayClaim {
 			since, last, resumed, astray := m.since, m.last, m.resumed, m.astray
@@ -143,19 +145,27 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 		}
 		locking := false
 		c.claims.locked(func() { locking = c.claims.lease != nil && c.claims.lease.locks > 0 })
-		outcome, err := m.commitClaimed(ctx, send, ops)
+		outcome, err := m.commitClaimed(ctx, send, ops, guarded)
 		refused := api.AsError(err).GetOp()
 		full := errors.Is(err, ErrOverQuota) && (refused == "mark" || refused == "claim lease")
 		switch {
 		case full && !m.mustClaim:
 			mayClaim = false
+		case guarded && errors.Is(err, ErrDenied) && m.onlyEndsClaim(ops):
+			guarded = false // The file may have been moved to where the token cannot write, and giving up a claim needs no right.
 		case locking || !errors.Is(err, ErrFenced) || c.Fenced():
 			return outcome, err
 		}
 	}
 }
 
-func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.Op) (outcome *api.Outcome, err error) {
+// onlyEndsClaim reports whether the change finishes a live mark, and ops change nothing.
+func (m *markChange) onlyEndsClaim(ops []*api.Op) bool {
+	changes := slices.ContainsFunc(ops, func(op *api.Op) bool { return op.GetGuard() == nil })
+	return m.finish && m.live && !m.astray && !changes
+}
+
+func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.Op, guarded bool) (outcome *api.Outcome, err error) {
 	first := m.lease == nil
 	counted := !first || m.unclaimed
 	if first {
@@ -175,7 +185,7 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 	ops, again := m.ownPlace(ops)
 	// A finish alone follows its claim. But that may be on a file that has moved away, which must stay
 	// unfinished after an unknown outcome, or if the caller has said that it means the one at the path.
-	atPath := !m.finish || !m.live || m.resume || keepsGuardedFile(ops, m.path)
+	atPath := !m.finish || !m.live || m.resume || guarded
 	if atPath {
 		ops = withMark(ops, &api.Mark{Claim: m.number.Load(), Path: m.path, Resume: m.resume, Again: again})
 	}

@@ -75,3 +75,26 @@ func TestAFinishFollowsAGuardedFileThatItsTransactionTakesAway(t *testing.T) {
 		wantUnfinished(t, c, moved, false)
 	}
 }
+
+// As at a mount's close, all the bytes have been saved. Giving up a claim needs no right.
+func TestAGuardedFinishFollowsItsFileToWhereItMayOnlyRead(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	admin := cluster.Client()
+	put(t, admin, "/work/out")
+	grants := []*client.Grant{{Path: "/", Read: true}, {Path: "/work", Read: true, Write: true}}
+	worker, err := admin.CreateToken(ctx, "worker", client.TokenOptions{Grants: grants})
+	ok(t, err)
+	c := dialWith(t, cluster, func(config *client.Config) { config.Token = worker.Bearer() })
+	m, _, err := c.Mark(ctx, "/work/out", client.MarkOptions{})
+	ok(t, err)
+	seen := must(t)(admin.Move(ctx, "/work/out", "/archived", client.MoveOptions{}))
+
+	tx := c.Begin().IfSame("/archived", seen).Finish(m, "/archived", false)
+	w := openWriter(t, c, "/archived")
+	ok(t, second(w.Append([]byte("more"))))
+	wantCode(t, second(w.SaveTo(tx, "/archived", client.SaveOptions{})), client.ErrDenied)
+	wantUnfinished(t, admin, "/archived", true)
+	must(t)(tx.Commit(ctx))
+	wantUnfinished(t, admin, "/archived", false)
+}

@@ -10,6 +10,9 @@ And if the answer was lost and forgotten, the unchanged new file was taken for p
 
 **Tests.** Those of `guarded_finish_test.go` in `client/clustertest`.
 
+**What failed.** Bringing a claim needs the right to write. So a close was refused, and left its file unfinished, if all was saved and the file had been moved to where the token may only read.
+Now a finish that is denied, and changes nothing else, is sent again alone.
+
 **What lost.** Distrusting the guard would not have cured the first case, and a mount's close that is lost and forgotten would have left a moved file unfinished.
 
 **Cost.** One more operation in such a write, which includes most closes on a mount. It adds nothing to the commit.
