@@ -58,7 +58,7 @@ type Config struct {
 	// Timeout bounds the wait for each single answer of a server, retries
 	// included. It does not bound a whole transfer. Zero leaves it to the context.
 	// A chunk that the store does not take is tried for some minutes, or for Timeout if that is longer.
-	// If the store answers nothing at all, a Writer's chunk fails after Timeout, and up to about half a minute for what a link may hold.
+	// If the store answers nothing at all, or refuses connections, a Writer's chunk fails after Timeout, and up to about half a minute for what a link may hold.
 	Timeout time.Duration
 
 	// Budget bounds the memory of reads and writes. By default a client and its forks have one of DefaultBudget bytes.

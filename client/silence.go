@@ -14,7 +14,7 @@ import (
 
 // An upload that shows no progress may be moving all the same: a socket or a proxy takes megabytes at once, and
 // says nothing of their way over a thin link. So the store counts as silent only if it answers nothing else either.
-// While an upload is quiet, small probes are sent beside it, and any answer will do, such as a refusal.
+// While an upload is quiet, small probes are sent beside it, and any answer will do, such as a 403. A refused connection is none.
 //
 // On a full link a probe waits behind the uploads. So the timeout is extended by the time of the bytes that may be ahead of it.
 
@@ -32,18 +32,11 @@ var errSilent = errors.New("the store is silent")
 
 // signsOfLife is what the transfers of one connection know of the store together.
 type signsOfLife struct {
-	answers   atomic.Uint64 // It rises when a request ends by itself, in whatever way, and when bytes arrive.
+	answers   atomic.Uint64 // It rises when a request is answered, with whatever status, and when bytes arrive.
 	uploading atomic.Int64  // This is the size of all the uploads under way.
 
 	mu     sync.Mutex
 	probed time.Time
-}
-
-// noteEnd is for a request that was made under ctx.
-func (s *signsOfLife) noteEnd(ctx context.Context) {
-	if ctx.Err() == nil {
-		s.answers.Add(1)
-	}
 }
 
 // mayProbe lets all uploads share their probes.
@@ -88,7 +81,6 @@ func (ts *transfers) probe(ctx context.Context, address string) {
 	if !ts.life.mayProbe() {
 		return
 	}
-	defer ts.life.noteEnd(ctx)
 	signed, err := url.Parse(address)
 	if err != nil {
 		return
@@ -99,6 +91,7 @@ func (ts *transfers) probe(ctx context.Context, address string) {
 		return
 	}
 	if response, err := ts.http.Do(request); err == nil {
+		ts.life.answers.Add(1)
 		_ = response.Body.Close()
 	}
 }

@@ -3,7 +3,9 @@ package client_test
 import (
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // uploadWith sends one chunk to a store, from a client with a Timeout.
@@ -147,5 +150,42 @@ func TestAShortTimeoutDoesNotEndAStreamInABriefSilence(t *testing.T) {
 		}).use, func(c *client.Config) { c.Timeout = 4 * time.Second })
 		_, err := c.Put(t.Context(), "/f", random(2<<20), client.PutOptions{})
 		ok(t, err)
+	})
+}
+
+// refusing is a store that takes no connections.
+type refusing struct{}
+
+func (refusing) RoundTrip(*http.Request) (*http.Response, error) { return nil, syscall.ECONNREFUSED }
+
+func TestAnUploadToAStoreThatRefusesConnectionsEndsAfterTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 4 * time.Second
+		c := newStage(t, "a").dial(func(c *client.Config) {
+			c.HTTPClient = &http.Client{Transport: refusing{}}
+			c.Timeout = timeout
+		})
+		writeLease, err := c.ResumeWriteLease("1-0000000000000001", time.Hour)
+		ok(t, err)
+		began := time.Now()
+		_, err = writeLease.UploadChunk(t.Context(), random(2<<20))
+		wantCode(t, err, client.ErrUnavailable)
+		if took := time.Since(began); took > 3*timeout || !strings.Contains(err.Error(), "connection refused") {
+			t.Errorf("it took %v: %v", took, err)
+		}
+	})
+}
+
+func TestAnUploadToAStoreThatAnswersWithErrorsEndsAfterTheTimeout(t *testing.T) {
+	known.Bug(t)
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 4 * time.Second
+		began := time.Now()
+		wantCode(t, uploadWith(t, timeout, func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}), client.ErrUnavailable)
+		if took := time.Since(began); took > 3*timeout {
+			t.Errorf("it took %v", took)
+		}
 	})
 }

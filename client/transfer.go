@@ -34,6 +34,8 @@ const (
 	maxStrikes = retry.MaxDamaged
 
 	storeConnections = 512
+	// A handshake goes on after its request has ended, and holds one of those connections. On a full link it can be slow.
+	handshakeWait = 2 * time.Minute
 )
 
 // sharedHTTP serves every Client that brings none, as http.DefaultClient would
@@ -42,6 +44,7 @@ var sharedHTTP = &http.Client{Transport: &http.Transport{
 	Proxy:               http.ProxyFromEnvironment,
 	MaxConnsPerHost:     storeConnections,
 	MaxIdleConnsPerHost: storeConnections,
+	TLSHandshakeTimeout: handshakeWait,
 	IdleConnTimeout:     time.Minute,
 	DisableCompression:  true,
 }}
@@ -103,7 +106,7 @@ func (ts *transfers) put(ctx context.Context, t transfer) error {
 	}
 	_, err := ts.run(ctx, t)
 	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
-		return t.failure(ErrUnavailable, "the store has answered nothing for over %v", t.timeout)
+		return api.Errorf(ErrUnavailable, "", "the store has answered nothing for over %v: %s", t.timeout, api.AsError(err).GetDetail())
 	}
 	return err
 }
@@ -156,13 +159,13 @@ func (ts *transfers) attempt(ctx context.Context, t transfer) ([]byte, *Error) {
 		return nil, errMalformed()
 	}
 	response, err := ts.http.Do(request)
-	ts.life.noteEnd(ctx)
 	if err != nil {
 		if e, ok := errors.AsType[*url.Error](err); ok {
 			err = e.Err // without the URL, whose signature is a secret
 		}
 		return nil, t.failure(ErrUnavailable, "%v", err)
 	}
+	ts.life.answers.Add(1)
 	defer response.Body.Close()
 	return t.receive(response)
 }
