@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 )
@@ -77,6 +79,7 @@ func newLink(config Config) *link {
 	l.copies.link = l
 	l.pinner = newClient(l)
 	l.transfers.http = withoutRedirects(cmp.Or(config.HTTPClient, sharedHTTP))
+	l.transfers.turns.bytes = semaphore.NewWeighted(turnBytes)
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {
 			l.servers = append(l.servers, address)

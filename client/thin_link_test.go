@@ -14,7 +14,6 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // thinDownlink is a store of zeros behind a link that all downloads share in turn.
@@ -95,7 +94,6 @@ func TestALargeFileArrivesOverAThinLink(t *testing.T) {
 
 // A proxy takes each chunk at once, and passes them on in turns over a link that could carry them all in about a minute.
 func TestManyChunksArriveOverAThinLinkBehindAProxy(t *testing.T) {
-	known.Bug(t)
 	synctest.Test(t, func(t *testing.T) {
 		link := &thinDownlink{bytesPerSecond: 256 << 10, turn: make(chan struct{}, 1)}
 		c := newStage(t, "a").dial(store(func(_ http.ResponseWriter, r *http.Request) {
@@ -112,5 +110,40 @@ func TestManyChunksArriveOverAThinLinkBehindAProxy(t *testing.T) {
 			})
 		}
 		ok(t, uploads.Wait())
+	})
+}
+
+// The turns take much longer than an upload is tried for, and the file's later chunks go out beside them.
+func TestALargeFileIsStoredOverAThinLinkBehindAProxy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &thinDownlink{bytesPerSecond: 256 << 10, turn: make(chan struct{}, 1)}
+		s := newStage(t, "a")
+		s.inTurn(applied(11))
+		c := s.dial(store(func(_ http.ResponseWriter, r *http.Request) {
+			taken, _ := io.Copy(io.Discard, r.Body)
+			_, _ = io.Copy(io.Discard, &thinBody{link, r, int(taken)})
+		}).use, func(c *client.Config) { c.Budget = client.NewBudget(128 << 20) })
+		_, err := c.Put(t.Context(), "/f", random(96<<20), client.PutOptions{})
+		ok(t, err)
+	})
+}
+
+// Nothing is stored in any turn, so they do not wait for one another.
+func TestManyUploadsThatHangEndAboutAsSoonAsOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writeLease, err := newStage(t, "a").dial(store(silent).use, func(c *client.Config) { c.Timeout = 0 }).ResumeWriteLease("1-0000000000000001", time.Hour)
+		ok(t, err)
+		began := time.Now()
+		var uploads errgroup.Group
+		for i := range 32 {
+			uploads.Go(func() error {
+				_, err := writeLease.UploadChunk(t.Context(), random(1<<20+i))
+				return err
+			})
+		}
+		wantCode(t, uploads.Wait(), client.ErrUnavailable)
+		if took := time.Since(began); took > 7*time.Minute {
+			t.Errorf("it took %v", took)
+		}
 	})
 }

@@ -83,6 +83,7 @@ type transfers struct {
 	uplink     uplink.Link
 	downlink   uplink.Link // It tells for GETs, as the uplink does for PUTs, whether their bytes are queueing.
 	life       signsOfLife
+	turns      turns
 }
 
 // withoutRedirects returns a copy of an HTTP client that follows none. Whoever
@@ -116,21 +117,32 @@ func (ts *transfers) run(ctx context.Context, t transfer) ([]byte, error) {
 	pause := backoff{ceiling: minStoreBackoff}
 	signedAt, strikes := time.Now(), 0
 	var firstFailed time.Time // The wait counts from here, since on a thin link one attempt may outlast it.
+	stalled := false
 	for {
+		var inTurn turn
+		if stalled {
+			var queued time.Duration
+			inTurn, queued = ts.turns.await(ctx, t)
+			firstFailed = firstFailed.Add(queued)
+		}
 		if t.signed == nil {
 			var err error
 			if t.signed, err = t.sign(ctx); err != nil {
+				inTurn.end(false)
 				return nil, err
 			}
 			signedAt = time.Now()
 		}
 		own := t.room.forAttempt(ctx, t.size)
+		began := time.Now()
 		data, failure := ts.hedge(ctx, t)
 		own.giveBack()
+		inTurn.end(failure == nil)
 		if failure == nil {
 			return data, nil
 		}
 		t.room.giveBack()
+		stalled = t.method == http.MethodPut && time.Since(began) >= t.stall()
 		if firstFailed.IsZero() {
 			firstFailed = time.Now()
 		}

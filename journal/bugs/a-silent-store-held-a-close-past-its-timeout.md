@@ -10,7 +10,7 @@ And with a timeout of half an hour, an upload failed after some minutes of an ou
 **Fix.** Attempts go on for the timeout, if that is longer than three minutes. And while an upload is quiet, the client sends unsigned `HEAD` requests for `/` to the store's host.
 The upload fails once it has not moved, and no request has been answered, for the timeout and for the time of the bytes that a probe may be queueing behind. That is at most 4 MiB, at 128 KiB/s.
 
-On a mount with a timeout of 4 s, the close of 300 KiB then failed after 9 s, and that of 40 MiB after 38 s. Through a proxy that moved 256 KiB/s and queued up to 4 MiB, this rule cut none, though [an older one can](many-uploads-stall-behind-a-proxy.md).
+On a mount with a timeout of 4 s, the close of 300 KiB then failed after 9 s, and that of 40 MiB after 38 s. Through a proxy that moved 256 KiB/s and queued up to 4 MiB, this rule cut none, though [an older one did](many-uploads-stall-behind-a-proxy.md).
 
 **What failed.** Ending an attempt that has made no progress for the timeout. The client sees only what the socket takes, which is megabytes at once.
 So with a timeout of 4 s, that failed a chunk of 2 MiB on a real socket that moved 256 KiB/s throughout. A thin link would never save the file.

@@ -1,13 +1,15 @@
-# Many uploads at once all stall on a thin link behind a proxy
-
-**Open.**
+# Many uploads at once all stalled on a thin link behind a proxy
 
 **How it showed.** A client sent 16 chunks of 1 MiB at once, on real sockets, through a proxy whose buffers took them whole and which passed on 256 KiB/s. All failed as unavailable after 277 s,
 though the link could have carried them in 64 s. One chunk of 8 MiB, and eight of 2 MiB, were stored. A Writer keeps its bytes, and a stream fails.
 
-**Cause.** The client sees only what its sockets take. After that, an attempt is given 30 s, and the time of its own bytes at 64 KiB/s. Sixteen that share the link each get less, so all are cut and start again together.
+**Cause.** The client sees only what its sockets take. After that, an attempt is given 30 s, and the time of its own bytes at 64 KiB/s. Sixteen that share the link each get less, so all were cut and started again together.
 
-**What was considered.** Neither of these was built. Allowing for the bytes of all uploads would leave a request that hangs on a good link unreplaced for half an hour.
-Having the repeats take turns needs a bound, so that new uploads cannot starve them.
+**Fix.** Uploads that have stalled take turns, 2 MiB or one chunk at a time. One waits for its turn only while others are being stored in theirs, and that time is not held against it.
+New uploads do not wait, and take no turn, so they cannot starve the repeats.
 
-**Test.** `client.TestManyChunksArriveOverAThinLinkBehindAProxy` is expected to fail.
+**What lost.** Allowing for the bytes of all uploads would leave a request that hangs on a good link unreplaced for half an hour.
+
+**Tests.** In `client`, `TestManyChunksArriveOverAThinLinkBehindAProxy`, `TestALargeFileIsStoredOverAThinLinkBehindAProxy` and `TestManyUploadsThatHangEndAboutAsSoonAsOne`. The fix was not run on real sockets.
+
+**Cost.** The first attempts are still wasted, and behind such a proxy one chunk alone still needs about 64 KiB/s. After a silence of the store, the chunks that stalled go in turn, and one may fail an attempt's time later than it did.
