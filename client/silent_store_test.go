@@ -189,3 +189,17 @@ func TestAnUploadToAStoreThatAnswersWithErrorsEndsAfterTheTimeout(t *testing.T) 
 		}
 	})
 }
+
+func TestAReadFromASilentStoreEndsAfterTheTimeout(t *testing.T) {
+	known.Bug(t)
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 4 * time.Second
+		s, began := newStage(t, "a"), time.Now()
+		oneObject(s, &api.Entry{Size: 100_000}, nil)
+		_, _, err := s.dial(store(silent).use, func(c *client.Config) { c.Timeout = timeout }).ReadFile(t.Context(), "/f")
+		wantCode(t, err, client.ErrUnavailable)
+		if took := time.Since(began); took > 3*timeout {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

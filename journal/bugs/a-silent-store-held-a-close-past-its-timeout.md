@@ -18,7 +18,7 @@ At first a refused connection counted as an answer, so a store that was down sti
 And each probe of a silent store left a TLS handshake waiting for ever, on one of the client's 512 connections. Now a handshake ends after two minutes.
 The kernel's count of acknowledged bytes was not tried. It could shorten the extra wait, but not behind a proxy.
 
-**Tests.** Those of `silent_store_test.go` and `silence_test.go` in `client`. `TestAnUploadToAStoreThatAnswersWithErrorsEndsAfterTheTimeout` is marked as expected to fail.
+**Tests.** Those of `silent_store_test.go` and `silence_test.go` in `client`. `TestAnUploadToAStoreThatAnswersWithErrorsEndsAfterTheTimeout` and `TestAReadFromASilentStoreEndsAfterTheTimeout` are marked as expected to fail.
 
 **Cost.** With a long timeout, a save to a store that stays away blocks for that long, and twice that if a chunk is sent again. With a short one, a save now fails in an outage that it used to outlast, and its bytes are kept.
 The store gets up to one refused request a second from each client whose uploads are quiet.
