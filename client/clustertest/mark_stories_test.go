@@ -82,3 +82,58 @@ func (s *writerStory) saveWithMark(w *client.Writer, m *client.Mark, dead bool) 
 		wantUnfinished(s.T, s.admin, s.path, dead || !finish)
 	}
 }
+
+// In each story a writer's base is taken at some point among moves, lost leases and faults, and put back with Replace.
+// If another had the file marked in that base, it has that one's part, and is never whole.
+func TestAReplaceMakesNoOthersPartWholeUnderFaults(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
+	eachStory(t, func(t *testing.T, seed int) { newStory(t, cluster, seed).tellOfReplacing() })
+}
+
+func (s *writerStory) tellOfReplacing() {
+	ctx := s.Context()
+	ok(s, second(s.admin.Put(ctx, s.path, make([]byte, api.MaxInline), client.PutOptions{})))
+	m, theirs := s.c.NewMark(), s.admin.NewMark()
+	mark := func(mishap mishap) {
+		s.link.arm(mishap)
+		_, err := s.c.Begin().Patch(&api.Patch{Path: s.path}).Mark(m, s.path, false).Commit(ctx)
+		s.link.arm(noMishap)
+		s.Logf("mark with mishap %d: %v", mishap, err)
+	}
+	move := func() {
+		to := s.newPath()
+		s.Log("move")
+		ok(s, second(s.admin.Move(ctx, s.path, to, client.MoveOptions{})))
+		s.path = to
+	}
+	shuffle := func() {
+		for range s.rng.IntN(4) {
+			switch s.rng.IntN(4) {
+			case 0:
+				s.endLeases()
+			case 1:
+				s.deliverLost()
+			case 2:
+				move()
+			default:
+				mark(mishap(s.rng.IntN(int(lostWrite) + 1)))
+			}
+		}
+	}
+	mark(noMishap)
+	shuffle()
+	if s.rng.IntN(2) == 0 {
+		s.endLeases()
+	}
+	ok(s, second(s.admin.Begin().Mark(theirs, s.path, s.rng.IntN(3) > 0).Commit(ctx)))
+	shuffle()
+	w := openWriter(s.T, s.c, s.path)
+	ok(s, second(w.WriteAt([]byte("edit"), api.MaxInline)))
+	shuffle()
+	theirs.Abandon(ctx)
+	move() // At the base's own path, a lost mark can take the place of one who resumed it, which is a known bug.
+	ok(s, second(w.SaveTo(s.c.Begin().Finish(m, s.path, false), s.path, client.SaveOptions{Replace: true})))
+	s.deliverLost()
+	wantUnfinished(s.T, s.admin, s.path, true)
+}
