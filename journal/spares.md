@@ -12,7 +12,7 @@
 | The collector | The spare sorts just after the first copy and gets the same verdict, as does an orphan's. |
 | `fsck` | It reads both, and both halves of a pack of the catalog, and reports a bad one as spared. The setting `spares-from` says which objects are too old to have one. An epoch's first commit makes that, if the tree lacks it. |
 | A backup | Spares are objects like any other. One bad copy does not make it incomplete. |
-| A repair | It tries the other copy before the backups. A commit is checked by its hash. A pack of the catalog is checked by its size, its two halves and the hashes of the blamed blocks. |
+| A repair | It tries the other copy before the backups. A commit is checked by its hash. A pack of the catalog gives only the blamed blocks, by their hashes, unless it replaces one that is missing. Then its size and its two halves are checked too. |
 | `recover` | A commit with one copy may have been published, so it counts. If it was not, it is like any that was stored and not published. So the rule for gaps is as it was. The newest 97 get any copy that they lack. |
 
 ## What it costs
@@ -59,7 +59,7 @@ A store that takes 2 MB/s on each connection looks like a thin link, and there m
 ## Limits
 
 - Both copies are in one bucket, under one prefix. They guard against the loss of an object, and not of a range of keys.
-- A server [reads past a copy that the store never answers for](bugs/an-unanswered-copy-stopped-a-start.md). So does `recover`. `fsck` and a backup need an answer for each key, and [fail without one](bugs/one-object-that-hung-held-a-command-for-ever.md).
+- A server [reads past a copy that the store never answers for](bugs/an-unanswered-copy-stopped-a-start.md). So do [`recover` and a backup](bugs/one-object-that-hung-held-a-command-for-ever.md). `fsck` checks all the rest, and then fails, since it cannot vouch for that copy.
 - While the spare of a hidden or lost first copy goes unanswered, a server keeps asking the store for the first, and goes back to its peers only with its next attempt.
 - If [neither copy is answered for](bugs/packs-that-hung-held-up-others.md), and no peer has the object, whatever needs it waits.
 - A large commit on a thin link has one copy, for good. That is a [known issue](bugs/one-lost-object-stopped-every-start.md). A binary from before that rule refuses such a commit, as of an unknown format.
