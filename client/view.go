@@ -165,9 +165,13 @@ type Usage struct {
 	Version                   uint64
 }
 
-// Usage is du. It costs one lookup, since every directory carries its totals.
+// Usage is du. It costs one lookup, since every directory carries its totals, and one more request if those are 0.
+// It takes the right to read, also on the way to the token's own paths, where Stat shows totals of 0.
 func (v View) Usage(ctx context.Context, path string) (Usage, error) {
 	info, err := v.Stat(ctx, path)
+	if err == nil && info.Size == 0 && info.Files == 0 && info.Directories == 0 {
+		err = v.mayRead(ctx, path)
+	}
 	if err != nil {
 		return Usage{Version: info.Version}, err
 	}
@@ -177,4 +181,14 @@ func (v View) Usage(ctx context.Context, path string) (Usage, error) {
 		usage.Quota = Quota{Bytes: info.Quota.GetBytes(), Entries: info.Quota.GetEntries()}
 	}
 	return usage, nil
+}
+
+// mayRead asks by way of a listing, which is denied before the path is looked at.
+func (v View) mayRead(ctx context.Context, path string) error {
+	for _, err := range v.List(ctx, path, ListOptions{Limit: 1}) {
+		if err != nil && !Absent(err) {
+			return err
+		}
+	}
+	return nil
 }

@@ -66,25 +66,11 @@ func duCommand() *cobra.Command {
 		Args:    cobra.MaximumNArgs(1),
 	}, func(in *invocation) error {
 		path := in.arg(0, "/")
-		u, err := in.usage(path)
+		u, err := in.view.Usage(in.ctx, path)
 		if err == nil {
 			in.print(object{"path": path, "bytes": u.Bytes, "files": u.Files, "directories": u.Directories, "version": u.Version},
 				"%s\t%d files\t%d directories\t%s", in.size(u.Bytes), u.Files, u.Directories, in.name(path))
 		}
 		return err
 	}, treePath))
-}
-
-// usage is denied where the token may not read. A lookup on the way to its paths is allowed, and shows totals of 0.
-func (in *invocation) usage(path string) (client.Usage, error) {
-	u, err := in.view.Usage(in.ctx, path)
-	if err != nil || u.Bytes > 0 {
-		return u, err
-	}
-	for _, err := range in.view.List(in.ctx, path, client.ListOptions{Limit: 1}) {
-		if err != nil && !client.Absent(err) {
-			return u, err
-		}
-	}
-	return u, nil
 }

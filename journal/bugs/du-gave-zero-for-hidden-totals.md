@@ -4,8 +4,8 @@
 
 **Cause.** A directory on the way to a token's paths can be looked up, with its totals left out. Both commands were such a lookup.
 
-**Fix.** When the bytes are 0, they also list one entry, which is denied there. `stat` and the SDK's `Usage` still show 0.
+**Fix.** When the totals are 0, the SDK's `Usage` also lists one entry, which is denied there. Both commands use it. `stat` still shows 0.
 
-**Test.** `cli.TestScripts/hidden_totals`.
+**Test.** `cli.TestScripts/hidden_totals` and `access.TestUsageIsDeniedWhereTheTotalsAreHidden`.
 
-**Cost.** One more request for what has no bytes.
+**Cost.** One more request for an empty file or directory.

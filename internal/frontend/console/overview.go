@@ -61,11 +61,11 @@ func usage(v *visit) *client.Usage {
 	if err != nil {
 		return nil
 	}
-	u, err := c.Lagging().Usage(ctx, "/")
-	if err != nil || u.Files+u.Directories == 0 {
+	root, err := c.Lagging().Stat(ctx, "/") // Usage would count a denial against a project's token at each refresh.
+	if err != nil || root.Files+root.Directories == 0 {
 		return nil
 	}
-	return &u
+	return &client.Usage{Bytes: root.Size, Files: root.Files, Directories: root.Directories, Version: root.Version}
 }
 
 // StoreErrors is for the table of servers.
