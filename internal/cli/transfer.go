@@ -72,7 +72,7 @@ func getCommand() *cobra.Command {
 	unfinished := unfinishedFlag(cmd)
 	return withAt(clientCommand(cmd, func(in *invocation) error {
 		path, local := in.args[0], in.args[1]
-		if !*recursive && (local == "-" || redirectedTo(cmd.OutOrStdout(), local)) {
+		if local == "-" && !*recursive {
 			return cat(in, *unfinished)
 		}
 		err := in.withProgress(path, func(progress *mirror.Progress) error {
@@ -84,22 +84,6 @@ func getCommand() *cobra.Command {
 		})
 		return hint(err, client.ErrIsDirectory, "-r copies a directory")
 	}, treePath, localPath))
-}
-
-// redirectedTo reports whether out is the regular file that a name such as /dev/stdout leads to.
-// To replace that file would lose what it has, and leave its holder with one that has no name.
-func redirectedTo(out io.Writer, name string) bool {
-	f, ok := out.(*os.File)
-	if !ok {
-		return false
-	}
-	link, err := os.Lstat(name)
-	if err != nil || link.Mode().IsRegular() {
-		return false
-	}
-	held, badHeld := f.Stat()
-	named, badName := os.Stat(name)
-	return badHeld == nil && badName == nil && held.Mode().IsRegular() && os.SameFile(held, named)
 }
 
 func catCommand() *cobra.Command {

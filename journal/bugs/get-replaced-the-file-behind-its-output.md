@@ -4,7 +4,7 @@
 
 **Cause.** The name is a symlink to a regular file, so `get` made a new file and renamed it over that one.
 
-**Fix.** A link that leads to the command's own standard output counts as `-`. The name of any other descriptor, such as `/dev/fd/3`, is still a symlink like any other: the file that it leads to is replaced.
+**Fix.** A name that leads to one of the command's own descriptors, as `/dev/stderr` and `/dev/fd/3` do too, is written through that descriptor. One that leads through another process's, under `/proc`, is refused. A first fix knew only standard output.
 
 **Test.** `cli.TestScripts/get_to_stdout`.
 

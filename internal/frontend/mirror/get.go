@@ -51,8 +51,19 @@ func (g Getter) File(ctx context.Context, from, local string) error {
 	case info.IsDir():
 		local = filepath.Join(local, path.Base(from))
 	case !info.Mode().IsRegular(): // a device or a pipe is written to, never replaced
-		return g.overwrite(f, local)
+		out, err := os.OpenFile(local, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return g.writeInto(f, out)
 	default:
+		if dir, number, ok := descriptorOf(local); ok {
+			out, err := duplicate(dir, number)
+			if err != nil {
+				return fmt.Errorf("%s: %w", local, err)
+			}
+			return g.writeInto(f, out)
+		}
 		if local, err = filepath.EvalSymlinks(local); err != nil {
 			return err
 		}
@@ -65,12 +76,8 @@ func (g Getter) File(ctx context.Context, from, local string) error {
 	return g.save(f, root, filepath.Base(local))
 }
 
-// overwrite copies into what is there.
-func (g Getter) overwrite(f *client.File, local string) error {
-	out, err := os.OpenFile(local, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
+// writeInto copies into what is open already, and closes it.
+func (g Getter) writeInto(f *client.File, out *os.File) error {
 	if err := errors.Join(g.copy(f, out), out.Close()); err != nil {
 		return err
 	}
