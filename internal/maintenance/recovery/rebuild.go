@@ -9,8 +9,10 @@ package recovery
 // and history then finds their versions by a replay from base.
 //
 // The tail is left for the servers to replay. It may change another block that is lost, and they can go on without that, but no checkpoint can.
+// So if an earlier commit changes such a block, nothing is written. The recovery's commit names base itself, and all the commits since are the tail.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -21,6 +23,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
+	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -29,10 +32,11 @@ var replyLimits = commitlog.ReplyLimits{Age: time.Hour, Bytes: 192 << 20}
 
 // rebuilt is the state of the newest checkpoint, with a tree that comes from an earlier one.
 type rebuilt struct {
-	state *commitlog.State
-	head  *commitlog.State // This is state after its tail.
-	base  uint64
-	trash trash.Stored // The state's trash is built on this.
+	state  *commitlog.State // If it is nil, no checkpoint can be made, and the servers will start from base.
+	head   *commitlog.State // This is state after its tail.
+	base   *commitlog.Checkpoint
+	trash  trash.Stored     // The state's trash is built on this.
+	copies []commitlog.Copy // These have been made again.
 }
 
 // readRoot fails if a tree's top block cannot be read.
@@ -55,36 +59,57 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 	if err != nil {
 		return nil, err
 	}
+	commits, err = log.WithRebuiltCopies(ctx, rootless, commits)
+	if err != nil {
+		return nil, err
+	}
+	tail := rootless.Since(newest.Number)
+	all := slices.Concat(commits, tail)
+	recopier, err := newRecopier(log, base.Number, all)
+	if err != nil {
+		return nil, err
+	}
 	replayed, err := log.Start(ctx, base)
 	if err != nil {
 		return nil, err
 	}
-	replayed, err = log.Advance(ctx, replayed, commits)
+	replayed, err = recopier.advance(ctx, replayed, commits)
 	if err != nil {
 		return nil, err
 	}
 
-	state, err := log.Start(ctx, newest)
+	r := &rebuilt{base: base, trash: base.Trash}
+	trashKept := keepsTrash(ctx, log, rootless, all, replayed.Trash)
+	if replayed.Damage == nil {
+		r.state, err = log.Start(ctx, newest)
+		if err != nil {
+			return nil, err
+		}
+		r.state.Root = replayed.Root
+		if trashKept { // The newest may have lost nodes with the root.
+			r.state.Trash = replayed.Trash
+		} else {
+			r.trash = newest.Trash
+		}
+	}
+	r.head, err = recopier.advance(ctx, cmp.Or(r.state, replayed), tail)
 	if err != nil {
 		return nil, err
 	}
-	state.Root = replayed.Root
-	stored := newest.Trash
-	// The trash may have lost nodes with the root. But a collection keeps only the newest checkpoint's, so those of base may have gone.
-	collected := slices.ContainsFunc(slices.Concat(commits, rootless.Since(newest.Number)), condemns)
-	if !collected || keepsTrash(ctx, log, rootless, replayed.Trash) {
-		state.Trash = replayed.Trash
-		stored = base.Trash
+	r.copies = recopier.made
+	// A replay from base would not learn of the packs of a checkpoint that an earlier recovery has rebuilt.
+	servable := trashKept && commit.LeavesRoomToDiscard(r.head) && !slices.ContainsFunc(all, replacesCheckpoint)
+	if r.state == nil && !servable {
+		return nil, replayed.Damage
 	}
-	head, err := log.CatchUp(ctx, state, rootless)
-	if err != nil {
-		return nil, err
-	}
-	return &rebuilt{state, head, base.Number, stored}, nil
+	return r, nil
 }
 
-// keepsTrash reports whether every node of a trash can be read, from a pack that s keeps.
-func keepsTrash(ctx context.Context, log commitlog.Log, s *commitlog.State, t trash.Trash) bool {
+// keepsTrash reports whether s keeps every node of a trash from before some commits. An older binary's collections kept only the newest checkpoint's.
+func keepsTrash(ctx context.Context, log commitlog.Log, s *commitlog.State, since []*commitlog.Commit, t trash.Trash) bool {
+	if !slices.ContainsFunc(since, condemns) {
+		return true
+	}
 	const patience = time.Hour // A node that is missing fails at once.
 	src := keptSource{log.BlockStore.Scan(ctx, patience), log.Catalog(ctx, s)}
 	for _, err := range trash.NewReader(src).Scan(t, trash.Range{To: trash.Newest}) {
@@ -145,7 +170,12 @@ func (r *rebuilt) forChecking(ctx context.Context, log commitlog.Log) (*commitlo
 	if err != nil {
 		return nil, err
 	}
-	rows = append(rows, catalog.Checkpoints.Delete(catalog.Descending(r.state.Number)))
+	if r.state != nil {
+		rows = append(rows, catalog.Checkpoints.Delete(catalog.Descending(r.state.Number)))
+	}
+	for _, made := range r.copies {
+		rows = append(rows, rebuiltRow(made, made.Entry, r.head.Number))
+	}
 	d := commitlog.NewDraft(log.BlockStore.Urgent(ctx), r.head)
 	scratch := &commitlog.Commit{ID: r.head.Head, TimeMs: r.head.TimeMs, Checkpoint: r.head.Checkpoint}
 	if err := errors.Join(d.Begin(scratch), d.Set(rows...)); err != nil {
@@ -153,18 +183,26 @@ func (r *rebuilt) forChecking(ctx context.Context, log commitlog.Log) (*commitlo
 	}
 	state := *r.head
 	state.Catalog = d.Freeze().Catalog
-	state.Base = r.base
+	state.Base = r.base.Number
 	state.Checkpoint = new(*state.Checkpoint)
 	state.Checkpoint.Trash = r.trash
 	state.Checkpoint.Trash.Floor = state.Trash.Floor
 	return &state, nil
 }
 
-// write stores the checkpoint. It returns that, and the rows for the commit that names it.
+// write stores the copies and the checkpoint. It returns that, and the rows for the commit that names it.
 func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Checkpoint, []catalog.Change, error) {
 	rows, err := r.forgetLater(log.Catalog(ctx, r.head))
 	if err != nil {
 		return nil, nil, err
+	}
+	copies, err := writeCopies(ctx, log, r.head.Number, r.copies)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows = append(rows, copies...)
+	if r.state == nil {
+		return r.base, rows, nil
 	}
 	replies, err := log.ReplyCache(ctx, r.state, replyLimits)
 	if err != nil {
@@ -178,16 +216,19 @@ func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Chec
 // forgetLater returns the changes that remove from the catalog all that was derived from the checkpoints after the base.
 func (r *rebuilt) forgetLater(b catalog.Catalog) ([]catalog.Change, error) {
 	rows := []catalog.Change{catalog.UnfinishedTraces.Delete("")} // Its marks may be of another trash.
-	for row, err := range catalog.Checkpoints.Scan(b, catalog.Descending(r.state.Number-1)) {
+	for row, err := range catalog.Checkpoints.Scan(b, "") {
 		if err != nil {
 			return nil, err
 		}
-		if ^catalog.Number(row.Key) <= r.base {
+		number := ^catalog.Number(row.Key)
+		if number <= r.base.Number {
 			break
 		}
-		rows = append(rows, catalog.Checkpoints.Delete(row.Key))
+		if r.state == nil || number != r.state.Number {
+			rows = append(rows, catalog.Checkpoints.Delete(row.Key))
+		}
 	}
-	for row, err := range catalog.NamedTrees.Scan(b, catalog.Ascending(r.base+1)) {
+	for row, err := range catalog.NamedTrees.Scan(b, catalog.Ascending(r.base.Number+1)) {
 		if err != nil {
 			return nil, err
 		}
@@ -197,7 +238,7 @@ func (r *rebuilt) forgetLater(b catalog.Catalog) ([]catalog.Change, error) {
 		if err != nil {
 			return nil, err
 		}
-		if version := name.Value.GetVersion(); version > r.base { // It needs a tree of its own again.
+		if version := name.Value.GetVersion(); version > r.base.Number { // It needs a tree of its own again.
 			rows = append(rows, catalog.NewNames.Set(catalog.Ascending(version), &catalog.NewName{TimeMs: r.head.TimeMs}))
 		}
 	}
