@@ -32,7 +32,7 @@ type Server struct {
 	Lag    uint64      // versions behind the newest
 }
 
-// Survey waits up to twice config.Timeout for servers that do not answer.
+// Survey waits up to three times config.Timeout for servers that do not answer.
 func Survey(ctx context.Context, config client.Config) Cluster {
 	var (
 		membership *api.Membership
@@ -41,7 +41,24 @@ func Survey(ctx context.Context, config client.Config) Cluster {
 	group.Go(func() { membership = askMembers(ctx, config) })
 	reports := config.Survey(ctx)
 	group.Wait()
+	if !config.NoDiscovery {
+		config.Servers, config.NoDiscovery = unasked(membership, reports), true
+		reports = append(reports, config.Survey(ctx)...)
+	}
 	return Judge(reports, membership)
+}
+
+// unasked returns the members that no server has told of, as happens just after one is added.
+func unasked(membership *api.Membership, reports []client.Report) (addresses []string) {
+	for _, m := range membership.GetMembers() {
+		itsOwn := func(r client.Report) bool {
+			return r.Address == m.GetAddress() || r.Status.GetAddress() == m.GetAddress()
+		}
+		if !slices.ContainsFunc(reports, itsOwn) {
+			addresses = append(addresses, m.GetAddress())
+		}
+	}
+	return addresses
 }
 
 // askMembers returns nil if no server answers.

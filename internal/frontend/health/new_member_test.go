@@ -1,0 +1,28 @@
+package health_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/frontend/health"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// A member votes before it has loaded the tree, and the others take a while to tell of it.
+func TestAMemberThatWasJustAddedIsAskedHowItIs(t *testing.T) {
+	c := servertest.Start(t, 3, servertest.RealTick)
+	admin, config := c.Client(), c.Config(c.Admin)
+	config.Servers, config.Timeout = slices.Clone(config.Servers), time.Minute
+	added := c.AddServer()
+	if _, err := admin.AddMember(t.Context(), c.Addresses[added]); err != nil {
+		t.Fatal(err)
+	}
+	cluster := health.Survey(t.Context(), config)
+	for cluster.Members < 4 {
+		cluster = health.Survey(t.Context(), config)
+	}
+	if len(cluster.Servers) != 4 {
+		t.Errorf("there are %d members, and %d servers were asked", cluster.Members, len(cluster.Servers))
+	}
+}
