@@ -10,6 +10,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/frontend/health"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server"
@@ -40,7 +41,7 @@ func memberAddCommand() *cobra.Command {
 		Short:   "Make a member of a server that is running, with an empty --data",
 		Example: "  coppice serve --listen d:7300 --peers a:7300,b:7300,c:7300 ... &\n  coppice member add d:7300",
 		Args:    cobra.ExactArgs(1),
-	}, func(in *invocation) error { return in.printMembers(in.client.AddMember(in.ctx, in.args[0])) })
+	}, func(in *invocation) error { return in.printChanged(in.client.AddMember(in.ctx, in.args[0])) })
 }
 
 func memberRemoveCommand() *cobra.Command {
@@ -60,7 +61,7 @@ than three: with two, writes stop when either does; with one, a lost or old disk
 		if before, err := in.client.Members(in.ctx); err == nil && !slices.ContainsFunc(before.GetMembers(), named) {
 			in.warn("%s is not among the members", in.args[0])
 		}
-		return in.printMembers(in.client.RemoveMember(in.ctx, in.args[0], options))
+		return in.printChanged(in.client.RemoveMember(in.ctx, in.args[0], options))
 	})
 }
 
@@ -119,6 +120,24 @@ func vouch(ctx context.Context, p *printer, flags keyFlags, addresses, stopped [
 		p.print(object{"vouched": address}, "%s now trusts its disk.", address)
 	}
 	return p.flush()
+}
+
+// printChanged prints the members after a change.
+func (in *invocation) printChanged(membership *api.Membership, err error) error {
+	if err != nil {
+		return err
+	}
+	return in.printMembers(settled(in.ctx, membership, func() (*api.Membership, error) { return in.client.Members(in.ctx) }), nil)
+}
+
+// settled gives the members a moment to hear from each other after a change, until when healthy ones look troubled.
+func settled(ctx context.Context, membership *api.Membership, ask func() (*api.Membership, error)) *api.Membership {
+	for end := time.Now().Add(statusWait); membership.GetWaiting() != "" && time.Now().Before(end) && retry.Sleep(ctx, statusPoll); {
+		if later, err := ask(); err == nil {
+			membership = later
+		}
+	}
+	return membership
 }
 
 func (in *invocation) printMembers(membership *api.Membership, err error) error {
