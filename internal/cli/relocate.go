@@ -17,6 +17,9 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
+// errThereAlready is no failure, since the command is repeated when its outcome is unknown.
+var errThereAlready = errors.New("it was there already, so nothing was checked or changed")
+
 // relocateFlags are the flags of the relocate command.
 type relocateFlags struct {
 	check   recovery.Config
@@ -90,7 +93,10 @@ func (f *relocateFlags) run(ctx context.Context, p *printer) error {
 	f.check.Store = objstore.Retry(s3)
 	f.check.Damage = p.printDamage
 	unchecked, err := f.relocate(ctx, remote)
+	coverage := describeCoverage(unchecked)
 	switch {
+	case errors.Is(err, errThereAlready):
+		coverage = err.Error()
 	case errors.Is(err, recovery.ErrLoss), errors.Is(err, api.Code_NOT_FOUND):
 		return hintedError{err, "nothing was changed: stop whatever writes, run 'coppice gc --pause', wait a minute, copy what is new, and run it again; " +
 			"--accept-loss passes over damage that the old place has too"}
@@ -104,7 +110,7 @@ func (f *relocateFlags) run(ctx context.Context, p *printer) error {
 	p.print(object{"store": f.store.url, "endpoints": f.store.config.Endpoints, "unchecked": append([]string{}, unchecked...)},
 		`The tree is at %s; %s.
 If the objects moved, wait a minute and copy what is new. Then start the servers with these settings.
-The objects that imported files refer to were not checked, and are now looked for in this store.`, f.store.url, describeCoverage(unchecked))
+The objects that imported files refer to were not checked, and are now looked for in this store.`, f.store.url, coverage)
 	return nil
 }
 
@@ -116,7 +122,7 @@ func (f *relocateFlags) relocate(ctx context.Context, reg register.Register) (un
 	}
 	to := server.LocationOf(f.store.config)
 	if root.Store == to {
-		return []string{"the tree, which was there already"}, nil
+		return []string{"the tree"}, errThereAlready
 	}
 	// A store that fails is tried again for ever, so the check as a whole needs a bound.
 	checking, cancel := context.WithTimeout(ctx, f.timeout+f.check.Settle+2*f.check.CheckFor)

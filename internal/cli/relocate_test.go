@@ -78,6 +78,7 @@ func TestRelocateTakesOnlyAWholeCopy(t *testing.T) {
 	c.Configure(0, servertest.On(t, moved))
 	c.Restart(0)
 	run(0, "late", "ls", "/")
+	relocate(0, "was there already, so nothing was checked", "moved")
 	run(0, "damaged  0", "fsck", "--data")
 }
 
