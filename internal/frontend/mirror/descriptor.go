@@ -17,6 +17,9 @@ var descriptorDir = regexp.MustCompile(`^(/dev|/proc/\d+(/task/\d+)?)/fd$`)
 // descriptorOf reports whether a name, such as /dev/stderr or /dev/fd/3, stands for an open file.
 // To replace that file would lose what it has, and leave its holder with one that has no name.
 func descriptorOf(name string) (dir string, number int, ok bool) {
+	if wd, err := os.Getwd(); err == nil && !filepath.IsAbs(name) {
+		name = wd + "/" + name // To clean it would misread a ".." after a link.
+	}
 	for range maxLinks {
 		parent, base := filepath.Split(name)
 		dir, err := filepath.EvalSymlinks(parent)
