@@ -101,21 +101,25 @@ func withAt(cmd *cobra.Command) *cobra.Command {
 // script it is a mistake, which must not come to mean the newest version.
 func versionFlag(cmd *cobra.Command, name, usage string) *string {
 	value := new(string)
-	cmd.Flags().Var((*versionValue)(value), name, usage)
+	cmd.Flags().Var(filledValue{value, "a version"}, name, usage)
 	_ = cmd.RegisterFlagCompletionFunc(name, completeArguments([]argument{versionName}))
 	return value
 }
 
-type versionValue string
+// filledValue is a flag's string that cannot be given empty, as it is by a variable that was never set.
+type filledValue struct {
+	text *string
+	what string
+}
 
-func (v *versionValue) String() string { return string(*v) }
-func (v *versionValue) Type() string   { return "string" }
+func (v filledValue) String() string { return *v.text }
+func (v filledValue) Type() string   { return "string" }
 
-func (v *versionValue) Set(text string) error {
+func (v filledValue) Set(text string) error {
 	if text == "" {
-		return errors.New("a version cannot be empty")
+		return errors.New(v.what + " cannot be empty")
 	}
-	*v = versionValue(text)
+	*v.text = text
 	return nil
 }
 

@@ -224,7 +224,14 @@ func (c *Copier) Choose(ctx context.Context, id string) (*Manifest, error) {
 	if err := c.settle(ctx); err != nil {
 		return nil, err
 	}
-	return Open(ctx, c.from, id)
+	m, err := Open(ctx, c.from, id)
+	if id != "" && errors.Is(err, api.Code_CORRUPT) {
+		_, shown, failure := head(ctx, c.from, manifestPrefix+id)
+		if failure == nil && !shown {
+			return nil, api.Errorf(api.Code_NOT_FOUND, "", "no backup there has the ID %q", id)
+		}
+	}
+	return m, err
 }
 
 // Restore copies the objects of one backup, and returns the root for a new register.
