@@ -49,12 +49,19 @@ func isTerminal(w io.Writer) bool {
 // object is a JSON object that is too small to deserve a type.
 type object map[string]any
 
-// withRaw returns the object with a field NAME_base64 beside each string that JSON would mangle.
+// withRaw returns the object with a field NAME_base64 beside each string, or list of them, that JSON would mangle.
 func (o object) withRaw() object {
 	out := maps.Clone(o)
 	for name, value := range o {
 		if text, ok := value.(string); ok && !utf8.ValidString(text) {
 			out[name+"_base64"] = []byte(text)
+		}
+		if texts, ok := value.([]string); ok && !utf8.ValidString(strings.Join(texts, " ")) {
+			raw := make([][]byte, len(texts))
+			for i, text := range texts {
+				raw[i] = []byte(text)
+			}
+			out[name+"_base64"] = raw
 		}
 	}
 	return out

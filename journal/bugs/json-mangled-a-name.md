@@ -4,8 +4,8 @@
 
 **Cause.** JSON's strings cannot hold such bytes, and only an entry's path had a second field for them.
 
-**Fix.** Each such string of a result has a field `NAME_base64` beside it. The values of attributes, and the text of an error, have none.
+**Fix.** Each such string of a result, or list such as a token's grants, has a field `NAME_base64` beside it. The values of attributes, and the text of an error, have none.
 
-**Test.** `cli.TestScripts/json_names`.
+**Test.** `cli.TestScripts/json_names` and `json_grants`.
 
 **Cost.** None.
