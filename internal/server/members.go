@@ -3,13 +3,20 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/server/peer"
 )
+
+// inspectTimeout is how long a newcomer may take to look at its store.
+const inspectTimeout = 20 * time.Second
 
 // members implements api.MembersServer. The gate has checked the caller's rights.
 type members struct {
@@ -33,7 +40,38 @@ func (s members) ListMembers(ctx context.Context, _ *api.ListMembersRequest) (*a
 }
 
 func (s members) AddMember(ctx context.Context, req *api.MemberRequest) (*api.Membership, error) {
-	return s.change(ctx, "added a member", changeable.Add, req.GetAddress())
+	add := func(r changeable, ctx context.Context, address string) error {
+		if err := s.checkStore(ctx, address); err != nil {
+			return err
+		}
+		return r.Add(ctx, address)
+	}
+	return s.change(ctx, "added a member", add, req.GetAddress())
+}
+
+// checkStore refuses a newcomer that could not use the tree's store. It would exit, or never be ready, and yet count towards the quorum.
+func (s members) checkStore(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
+	defer cancel()
+	cfg := &s.server.cfg
+	if slices.ContainsFunc(cfg.Register.Status(ctx).Members, func(m register.Member) bool { return m.Address == address }) {
+		return nil // This is a repeat, which succeeds even if the member is down.
+	}
+	conn, err := cfg.Dial(address)
+	if err != nil {
+		return fmt.Errorf("%w: %s: %w", register.ErrInvalid, address, err)
+	}
+	defer conn.Close()
+	found, err := peer.NewPeerClient(conn).Inspect(ctx, new(peer.InspectRequest))
+	switch theirs := locationIn(found); {
+	case err != nil:
+		return fmt.Errorf("%w: %s does not answer, or its store does not: %v", register.ErrInvalid, address, api.AsError(err).GetDetail())
+	case theirs != cfg.Location:
+		return fmt.Errorf("%w: %s has another store than the tree: there, %s", register.ErrInvalid, address, theirs.Differences(cfg.Location))
+	case found.GetDenial() != "":
+		return fmt.Errorf("%w: %s: %s", register.ErrInvalid, address, found.GetDenial())
+	}
+	return nil
 }
 
 func (s members) RemoveMember(ctx context.Context, req *api.MemberRequest) (*api.Membership, error) {

@@ -8,4 +8,4 @@
 
 **Test.** `health.TestAMemberThatWasJustAddedIsAskedHowItIs`.
 
-**Cost.** One more round of requests in those seconds. `member add` still takes such a server, since it learns where the tree is only as a member.
+**Cost.** One more round of requests in those seconds. `member add` [now refuses such a server](a-server-with-another-store-became-a-member.md).
