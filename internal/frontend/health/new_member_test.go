@@ -1,10 +1,14 @@
 package health_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/frontend/health"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -18,6 +22,15 @@ func TestAMemberThatWasJustAddedIsAskedHowItIs(t *testing.T) {
 	if _, err := admin.AddMember(t.Context(), c.Addresses[added]); err != nil {
 		t.Fatal(err)
 	}
+	// The others may have renewed their lists already.
+	untold := func(ctx context.Context, method string, in, out any, conn *grpc.ClientConn, call grpc.UnaryInvoker, o ...grpc.CallOption) error {
+		err := call(ctx, method, in, out, conn, o...)
+		if status, ok := out.(*api.ServerStatus); ok {
+			status.Servers = slices.DeleteFunc(status.Servers, func(address string) bool { return address == c.Addresses[added] })
+		}
+		return err
+	}
+	config.DialOptions = append(slices.Clone(config.DialOptions), grpc.WithChainUnaryInterceptor(untold))
 	cluster := health.Survey(t.Context(), config)
 	for cluster.Members < 4 {
 		cluster = health.Survey(t.Context(), config)
