@@ -313,7 +313,7 @@ It refuses a place that holds a tree, backups, or part of another backup.`,
 	}
 	f.keys.add(cmd.Flags())
 	f.addSettle(cmd.Flags())
-	cmd.Flags().Var(filledValue{&f.id, "an ID"}, "id", "which backup (default: the newest that is listed)")
+	cmd.Flags().StringVar(&f.id, "id", "", "which backup (default: the newest that is listed)")
 	cmd.Flags().BoolVar(&f.acceptLoss, "accept-loss", false, "go on without the objects that are missing or damaged in the backup")
 	cmd.Flags().StringSliceVar(&f.members, "peers", nil, "the `ADDRESS`es of the new register's members, running and blank")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 2*time.Minute, "how long to wait for the members")

@@ -18,13 +18,17 @@ import (
 
 // commands lists the product's commands, under their headings in the help.
 func commands() []*cobra.Command {
-	return slices.Concat(
+	all := slices.Concat(
 		under(files, mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
 			mvCommand(), cpCommand(), lnCommand(), rmCommand(), finishCommand(), importCommand(), mountCommand(), resaveCommand()),
 		under(history, versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand()),
 		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), leaseCommand(), keysCommand(), quotaCommand(),
 			gcCommand(), fsckCommand(), discardCommand(), backupCommand(), recoverCommand(), relocateCommand()),
 	)
+	for _, cmd := range all {
+		refuseVoidFlags(cmd)
+	}
+	return all
 }
 
 const (

@@ -73,7 +73,7 @@ same command goes on from there, on any server, and reports all damage again.`,
 	cmd.Flags().BoolVar(&leaks, "leaks", false, "list the leaks, rather than only count them")
 	cmd.Flags().StringVar(&resume, "resume", "", "keep progress in this `FILE`, which is removed at the end")
 	cmd.Flags().DurationVar(&timeout, "visibility-timeout", fsck.DefaultTimeout, "how long the store may hide a fresh object")
-	cmd.Flags().Var(filledValue{&repair, "a place"}, "repair-from", "mend missing and damaged objects in --store from the backups at `s3://BUCKET/PREFIX`")
+	cmd.Flags().StringVar(&repair, "repair-from", "", "mend missing and damaged objects in --store from the backups at `s3://BUCKET/PREFIX`")
 	cmd.Flags().BoolVar(&lost, "accept-loss", false, "with --repair-from, take a missing pack for lost, and replace it even by a part")
 	places.add(cmd.Flags())
 	rivalFlags(cmd, "resume", "repair-from")

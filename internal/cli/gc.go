@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"errors"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
@@ -44,6 +46,12 @@ that, and only this command's --history and --trash can shorten it.`,
 	cmd.Flags().DurationVar(&trash, "trash", 0, "only set how long the tree keeps what is deleted in the trash")
 	rivalFlags(cmd, "dry-run", "pause", "resume", "history")
 	rivalFlags(cmd, "dry-run", "pause", "resume", "trash")
+	checkFlags(cmd, func(flags *pflag.FlagSet) error {
+		if flags.Changed("pause") && !pause || flags.Changed("resume") && !resume {
+			return errors.New("give --pause or --resume, without a value")
+		}
+		return nil
+	})
 	return cmd
 }
 

@@ -97,30 +97,11 @@ func withAt(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// versionFlag adds a flag that takes a version. An empty one is refused: in a
-// script it is a mistake, which must not come to mean the newest version.
+// versionFlag adds a flag that takes a version.
 func versionFlag(cmd *cobra.Command, name, usage string) *string {
-	value := new(string)
-	cmd.Flags().Var(filledValue{value, "a version"}, name, usage)
+	value := cmd.Flags().String(name, "", usage)
 	_ = cmd.RegisterFlagCompletionFunc(name, completeArguments([]argument{versionName}))
 	return value
-}
-
-// filledValue is a flag's string that cannot be given empty, as it is by a variable that was never set.
-type filledValue struct {
-	text *string
-	what string
-}
-
-func (v filledValue) String() string { return *v.text }
-func (v filledValue) Type() string   { return "string" }
-
-func (v filledValue) Set(text string) error {
-	if text == "" {
-		return errors.New(v.what + " cannot be empty")
-	}
-	*v.text = text
-	return nil
 }
 
 // arg returns the i-th argument, or a default if there are fewer.

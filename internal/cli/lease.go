@@ -2,11 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -89,5 +91,11 @@ write nothing more under them.`,
 		return nil
 	})
 	cmd.Flags().StringVar(&filter.Token, "token", "", "drop all those of the token with this `NAME`")
+	checkFlags(cmd, func(flags *pflag.FlagSet) error {
+		if flags.NArg() > 0 && flags.Arg(0) == "" { // With --token, that would mean all of the token's.
+			return errors.New("a lease's ID cannot be empty")
+		}
+		return nil
+	})
 	return cmd
 }

@@ -61,8 +61,8 @@ this user's mounts share. Give them the same --disk-cache, or each its own --cac
 		Example: "  coppice mount /mnt/lab &\n  coppice mount --at paper-2027 /mnt/paper &",
 		Args:    cobra.ExactArgs(1),
 	}
-	flags := mountFlags{root: "/"}
-	cmd.Flags().Var(filledValue{&flags.root, "a path"}, "root", "show only the directory at this `PATH` of the tree")
+	var flags mountFlags
+	cmd.Flags().StringVar(&flags.root, "root", "/", "show only the directory at this `PATH` of the tree")
 	cmd.Flags().BoolVar(&flags.readOnly, "read-only", false, "refuse every change")
 	cmd.Flags().StringVar(&flags.source, "source", "coppice", "the `NAME` that df and the table of mounts show")
 	cmd.Flags().DurationVar(&flags.cache, "cache", 0, "let lookups be this stale; opening a file still is not")

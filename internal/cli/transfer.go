@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/frontend/mirror"
@@ -70,9 +71,15 @@ func getCommand() *cobra.Command {
 	}
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "copy a directory, so that LOCAL holds what it holds")
 	unfinished := unfinishedFlag(cmd)
+	checkFlags(cmd, func(flags *pflag.FlagSet) error {
+		if *recursive && flags.Arg(1) == "-" {
+			return errors.New("-r needs a directory, not standard output")
+		}
+		return nil
+	})
 	return withAt(clientCommand(cmd, func(in *invocation) error {
 		path, local := in.args[0], in.args[1]
-		if local == "-" && !*recursive {
+		if local == "-" {
 			return cat(in, *unfinished)
 		}
 		err := in.withProgress(path, func(progress *mirror.Progress) error {

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -53,6 +54,30 @@ func checkFlags(cmd *cobra.Command, check func(*pflag.FlagSet) error) {
 			}
 		}
 		return check(cmd.Flags())
+	}
+}
+
+// refuseVoidFlags makes a command, and those beneath it, refuse a flag whose value would silently mean its default, or no wait.
+// An empty one is what a script gives with a variable that was never set.
+func refuseVoidFlags(cmd *cobra.Command) {
+	checkFlags(cmd, func(flags *pflag.FlagSet) (err error) {
+		flags.Visit(func(flag *pflag.Flag) {
+			values := []string{flag.Value.String()}
+			if list, ok := flag.Value.(pflag.SliceValue); ok {
+				values = list.GetSlice()
+			}
+			switch {
+			case flag.Name == "after": // The first page comes after nothing.
+			case len(values) == 0 || slices.Contains(values, ""):
+				err = fmt.Errorf("--%s cannot be empty", flag.Name)
+			case (flag.Name == "settle" || flag.Name == "wait") && strings.HasPrefix(values[0], "-"):
+				err = fmt.Errorf("--%s cannot be negative", flag.Name)
+			}
+		})
+		return err
+	})
+	for _, sub := range cmd.Commands() {
+		refuseVoidFlags(sub)
 	}
 }
 

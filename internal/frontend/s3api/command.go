@@ -90,6 +90,9 @@ func (o *options) run(cmd *cobra.Command, _ []string) error {
 	if o.TokenRequests <= 0 {
 		return errors.New("--token-requests must be positive")
 	}
+	if flags := cmd.Flags(); (flags.Changed("tls-cert") || flags.Changed("tls-key")) && (o.CertFile == "" || o.KeyFile == "") {
+		return errors.New("--tls-cert and --tls-key go together, and neither can be empty")
+	}
 	if _, _, err := net.SplitHostPort(o.Listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
