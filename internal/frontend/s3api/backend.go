@@ -134,7 +134,7 @@ func (b *backend) UploadPartCopy(ctx context.Context, in *s3.UploadPartCopyInput
 }
 
 func (b *backend) CompleteMultipartUpload(ctx context.Context, in *s3.CompleteMultipartUploadInput) (s3response.CompleteMultipartUploadResult, string, error) {
-	out, err := serve(ctx, b, in, (*call).completeUpload)
+	out, err := serve(ctx, b, in, (*call).completeListed)
 	return out, "", err
 }
 

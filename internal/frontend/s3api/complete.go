@@ -21,6 +21,14 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
+// completeListed refuses a list of which the gateway has passed over a part, since the object would lack its bytes.
+func (c *call) completeListed(ctx context.Context, in *s3.CompleteMultipartUploadInput) (out s3response.CompleteMultipartUploadResult, err error) {
+	if !wellKnown(c.http.Request.Body(), "CompleteMultipartUpload") {
+		return out, s3err.GetAPIError(s3err.ErrMalformedXML)
+	}
+	return c.completeUpload(ctx, in)
+}
+
 // completeUpload makes the file of the parts' chunks, uses the write lease up and
 // removes the upload's directory, all in one transaction. No byte moves.
 func (c *call) completeUpload(ctx context.Context, in *s3.CompleteMultipartUploadInput) (out s3response.CompleteMultipartUploadResult, err error) {

@@ -1,11 +1,9 @@
 package s3api
 
 import (
-	"bytes"
 	"context"
 	"encoding/xml"
 	"errors"
-	"io"
 	"maps"
 	"path"
 	"slices"
@@ -42,7 +40,7 @@ func (c *call) deleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) err
 	objects := in.Delete.Objects
 	var options struct{ Quiet bool } // The gateway passes it over.
 	body := c.http.Request.Body()
-	if len(objects) > maxDeletes || !onlyDeletes(body) || xml.Unmarshal(body, &options) != nil {
+	if len(objects) > maxDeletes || !wellKnown(body, "Delete") || xml.Unmarshal(body, &options) != nil {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	places, failures := make([]place, len(objects)), make([]error, len(objects))
@@ -67,43 +65,6 @@ func (c *call) deleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) err
 	}
 	c.answer = out
 	return nil
-}
-
-// deleteElements lists what each element of a batch may hold.
-var deleteElements = map[string][]string{
-	"Delete": {"Object", "Quiet"},
-	"Object": {"Key", "VersionId", "ETag", "Size", "LastModifiedTime"},
-}
-
-// onlyDeletes reports whether a batch has no element that the gateway would pass over: one that
-// is unknown, out of place or repeated. It may have been meant as a version or a condition.
-func onlyDeletes(document []byte) bool {
-	var open []string
-	given := map[string]bool{}
-	decoder := xml.NewDecoder(bytes.NewReader(document))
-	for {
-		token, err := decoder.Token()
-		if err != nil {
-			return errors.Is(err, io.EOF)
-		}
-		switch element := token.(type) {
-		case xml.EndElement:
-			open = open[:len(open)-1]
-		case xml.StartElement:
-			if len(open) == 0 { // Clients differ in what they call the outermost.
-				open = append(open, "Delete")
-				continue
-			}
-			name := element.Name.Local
-			if name == "Object" {
-				clear(given)
-			}
-			if given[name] || !slices.Contains(deleteElements[open[len(open)-1]], name) {
-				return false
-			}
-			open, given[name] = append(open, name), true
-		}
-	}
 }
 
 func together(n int, do func(i int)) {

@@ -38,6 +38,8 @@ type operation struct {
 	// parameters and headers are what else it may have. A name that ends in "-" is a prefix.
 	parameters, headers []string
 	payload             payload
+	// id is what SDKs call it in the parameter x-id. It is set if another change, without one of its marks, would be taken for this one.
+	id string
 }
 
 const (
@@ -129,9 +131,12 @@ var operations = []operation{
 		method: http.MethodPut, scope: ofObject, marks: []string{"uploadId", "partNumber", copySource},
 		headers: slices.Concat(description, copyConditions, []string{copySource + "-range"}),
 	},
-	{method: http.MethodPut, scope: ofObject, marks: []string{"uploadId", "partNumber"}, headers: slices.Concat(description, streaming), payload: anObject},
-	{method: http.MethodPut, scope: ofObject, marks: []string{copySource}, headers: slices.Concat(description, copyConditions, putConditions)},
-	{method: http.MethodPut, scope: ofObject, headers: slices.Concat(description, streaming, putConditions), payload: anObject},
+	{
+		method: http.MethodPut, scope: ofObject, marks: []string{"uploadId", "partNumber"}, id: "UploadPart",
+		headers: slices.Concat(description, streaming), payload: anObject,
+	},
+	{method: http.MethodPut, scope: ofObject, marks: []string{copySource}, id: "CopyObject", headers: slices.Concat(description, copyConditions, putConditions)},
+	{method: http.MethodPut, scope: ofObject, id: "PutObject", headers: slices.Concat(description, streaming, putConditions), payload: anObject},
 
 	{method: http.MethodPost, scope: ofObject, marks: []string{"uploadId"}, headers: slices.Concat(description, putConditions, []string{"x-amz-mp-object-size"})},
 	{method: http.MethodPost, scope: ofObject, marks: []string{"uploads"}, headers: description},
@@ -139,7 +144,7 @@ var operations = []operation{
 	{method: http.MethodDelete, scope: ofObject, marks: []string{"tagging"}, parameters: versionID},
 	{method: http.MethodDelete, scope: ofObject, marks: []string{"uploadId"}, headers: slices.Concat(description, []string{"x-amz-if-match-initiated-time"})},
 	{
-		method: http.MethodDelete, scope: ofObject, parameters: versionID,
+		method: http.MethodDelete, scope: ofObject, id: "DeleteObject", parameters: versionID,
 		headers: slices.Concat(noRetention, []string{"if-match", "x-amz-if-match-size", "x-amz-if-match-last-modified-time"}),
 	},
 
@@ -184,7 +189,7 @@ func understood(name, value string) bool {
 		return value == "2"
 	case "encoding-type":
 		return value == "" || value == string(types.EncodingTypeUrl)
-	case copySource:
+	case copySource, copySource + "-range":
 		return value != ""
 	case copySource + "-if-match", copySource + "-if-none-match", "if-match", "if-none-match":
 		tag := utils.TrimQuotes(value) // A list of tags, or a weak one, would be compared as one tag.

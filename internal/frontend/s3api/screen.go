@@ -94,6 +94,8 @@ func (op operation) screenParameters(request *fasthttp.RequestCtx) (map[string]s
 			return nil, invalid(fmt.Sprintf("The parameter %q is given twice.", name))
 		case name == "versionId" && value == "":
 			return nil, errEmptyVersion
+		case name == "x-id" && op.id != "" && value != op.id:
+			return nil, notImplemented(fmt.Sprintf("%q with the parameters and headers of %s", value, op.id))
 		case among(generalParameters, name), among(op.parameters, name), among(op.marks, name) && name != copySource:
 		case header == contentSHA256 && utils.IsUnsignedPaylod(value):
 		case repeats(request, header, value):
@@ -140,14 +142,15 @@ func (op operation) screenHeaders(request *fasthttp.RequestCtx) error {
 	changes := op.method != http.MethodGet && op.method != http.MethodHead
 	for rawName, value := range request.Request.Header.All() {
 		name := strings.ToLower(string(rawName))
-		restricts := strings.HasPrefix(name, "if-") || name == "content-range"
+		restricts := strings.HasPrefix(name, "if-") || name == "content-range" || name == "range"
+		single := strings.HasSuffix(name, "-match") || strings.HasPrefix(name, "x-amz-if-") || strings.HasPrefix(name, copySource)
 		switch {
 		case !strings.HasPrefix(name, "x-amz-") && (!changes || !restricts):
 		case !among(generalHeaders, name) && !among(op.headers, name) && (name != copySource || !among(op.marks, name)):
 			return notImplemented(fmt.Sprintf("In this request, the header %q", name))
 		case !understood(name, string(value)):
 			return notImplemented(fmt.Sprintf("%q as the header %q", value, name))
-		case strings.HasSuffix(name, "-match") && len(request.Request.Header.PeekAll(name)) > 1:
+		case single && len(request.Request.Header.PeekAll(name)) > 1:
 			return notImplemented(fmt.Sprintf("More than one of the header %q", name))
 		}
 	}

@@ -3,6 +3,8 @@ package s3api
 import (
 	"context"
 
+	"github.com/versity/versitygw/s3err"
+
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -12,6 +14,9 @@ func (c *call) getTags(ctx context.Context, a address) (map[string]string, error
 }
 
 func (c *call) setTags(ctx context.Context, a address, tags map[string]string) error {
+	if !wellKnown(c.http.Request.Body(), "Tagging") {
+		return s3err.GetAPIError(s3err.ErrMalformedXML)
+	}
 	p, err := a.live()
 	if err != nil {
 		return err
