@@ -5,9 +5,13 @@
 **Cause.** A search for a block had a fixed time.
 
 **Fix.** It ends once no new bytes have come for 10 s. An object that always breaks off still ends it, so that the next search begins with a peer.
+One that moves begins afresh after 11 s, with the peers, and then each time after twice as long. A command waits for a block for as long as it moves.
 
-**Tests.** `blockstore.TestASearchGoesOnWhileItsBytesMove` and `TestABlockWhosePackAlwaysBreaksOffComesFromAPeer`.
+**What failed.** At first a search that moved was never cut off. One slow connection then held up every reader of its block, though a peer or another request would have served it.
 
-**Cost.** One slow connection is not replaced after 10 s, unless hedging repeats its request. A search that moves goes on though nobody waits for it, and fills the cache.
+**Tests.** `blockstore.TestASearchGoesOnWhileItsBytesMove` and `TestABlockWhosePackAlwaysBreaksOffComesFromAPeer`, `TestABlockThatTricklesComesFromAPeerOrAnotherRequest` and `TestACommandsScanWaitsForABlockOnlyWhileItMoves`.
+`backup.TestARecoveryGivesUpNoVersionForABlockThatTrickles` guards a recovery.
 
-**Limits.** Whoever waits keeps its own limit. For a block of the catalog in a command's check that is 30 s.
+**Cost.** Where every connection is slow, a block that needs over 11 s takes up to three times as long. A search that moves goes on though nobody waits for it, and fills the cache.
+
+**Limits.** A request to a server keeps its own limit.

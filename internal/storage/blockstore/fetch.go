@@ -20,7 +20,9 @@ import (
 const (
 	// flightTime is how long one search for a block lasts while no bytes come. Whoever still waits then starts another.
 	flightTime = 10 * time.Second
-	maxPause   = 400 * time.Millisecond
+	// firstFetchTime is how long a search whose bytes do come goes on before it begins afresh. One that stands still has ended by then.
+	firstFetchTime = flightTime + time.Second
+	maxPause       = 400 * time.Millisecond
 	// otherCopyAfter is how long one copy of a pack may go unanswered before the other is asked for.
 	otherCopyAfter = 3 * time.Second
 )
@@ -59,21 +61,36 @@ func (d *Store) land(key flightKey, c *cached, err error) {
 	close(f.done)
 }
 
+// fly searches until it has an answer, or no bytes come. If they come slowly, one connection may be to blame.
+// So it then begins afresh, with the peers, and allows twice the time, in case all are slow.
 func (d *Store) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
-	ctx, cancel := context.WithCancelCause(d.lifetime)
-	defer cancel(nil)
-	ctx, stop := objstore.OnStall(ctx, flightTime, func() { cancel(objstore.ErrUnanswered) })
-	defer stop()
-	data, err := d.fetch(ctx, ref, key.urgent)
+	data, ended, err := d.fetchWithin(firstFetchTime, ref, key.urgent)
+	for limit := 2 * firstFetchTime; err != nil && errors.Is(ended, errSlow); limit *= 2 {
+		data, ended, err = d.fetchWithin(limit, ref, true)
+	}
 	switch {
 	case err == nil:
 		c, err := d.decodeAndCache(ref, data, decode, true)
 		d.land(key, c, err)
-	case ctx.Err() != nil:
+	case ended != nil:
 		d.land(key, nil, nil)
 	default:
 		d.land(key, nil, err)
 	}
+}
+
+var errSlow = errors.New("the block comes slowly")
+
+// fetchWithin is fetch with a limit on its time. If it is cut off, ended says why.
+func (d *Store) fetchWithin(limit time.Duration, ref *block.Ref, urgent bool) (data string, ended, err error) {
+	ctx, cancel := context.WithCancelCause(d.lifetime)
+	defer cancel(nil)
+	ctx, stop := objstore.OnStall(ctx, flightTime, func() { cancel(objstore.ErrUnanswered) })
+	defer stop()
+	ctx, release := context.WithTimeoutCause(ctx, limit, errSlow)
+	defer release()
+	data, err = d.fetch(ctx, ref, urgent)
+	return data, context.Cause(ctx), err
 }
 
 // fetch returns a block that is not in memory.

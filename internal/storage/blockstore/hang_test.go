@@ -2,8 +2,10 @@ package blockstore
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -170,5 +172,65 @@ func TestABlockWhosePackAlwaysBreaksOffComesFromAPeer(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		reads(t, d, d.Source(ctx), ref)
+	})
+}
+
+// slowAtFirst trickles for its first GET, and then is quick.
+type slowAtFirst struct {
+	objstore.Store
+	asked atomic.Bool
+}
+
+func (s *slowAtFirst) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	if s.asked.Swap(true) {
+		return s.Store.Get(ctx, key, r)
+	}
+	return trickling{s.Store}.Get(ctx, key, r)
+}
+
+// slowBlock stores a block that a trickling store takes this many seconds to give.
+func slowBlock(t *testing.T, seconds int, kind block.Kind) (store objstore.Store, ref *block.Ref, data []byte) {
+	store, data = objstore.NewMemory(), make([]byte, seconds)
+	rand.Read(data)
+	w := block.NewWriter(block.PackID{Number: 2, Kind: kind}, func(id block.PackID, pack []byte) {
+		if err := PutCopies(t.Context(), store, layout, id, pack); err != nil {
+			t.Fatal(err)
+		}
+	})
+	ref = w.Add(data)
+	w.Flush()
+	return store, ref, data
+}
+
+func TestABlockThatTricklesComesFromAPeerOrAnotherRequest(t *testing.T) {
+	for _, from := range []string{"peer", "request"} {
+		t.Run(from, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store, ref, data := slowBlock(t, 4000, block.Bodies)
+				cfg := Config{Layout: layout, Store: &slowAtFirst{Store: store}, CacheBytes: 1 << 20}
+				if from == "peer" {
+					cfg.Store, cfg.Peers = trickling{store}, holder(data)
+				}
+				d := New(t.Context(), cfg)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				reads(t, d, d.Source(ctx), ref)
+			})
+		})
+	}
+}
+
+func TestACommandsScanWaitsForABlockOnlyWhileItMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, ref, _ := slowBlock(t, 100, block.Catalog)
+		d := New(t.Context(), Config{Layout: layout, Store: trickling{store}, CacheBytes: 1 << 20, GiveUpAfter: objstore.Patience})
+		reads(t, d, d.Scan(t.Context(), 30*time.Second), ref)
+
+		d = New(t.Context(), Config{Layout: layout, Store: breaking{}, CacheBytes: 1 << 20, GiveUpAfter: objstore.Patience})
+		ctx, cancel := context.WithTimeout(t.Context(), objstore.Patience/2)
+		defer cancel()
+		if _, err := d.Scan(ctx, 30*time.Second).Load(ref, nil); !errors.Is(err, objstore.ErrUnanswered) || ctx.Err() != nil {
+			t.Errorf("a block that always breaks off gives %v, and the context %v", err, ctx.Err())
+		}
 	})
 }

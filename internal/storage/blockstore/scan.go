@@ -44,6 +44,7 @@ type scan struct {
 }
 
 // Scan returns a Source that reads ahead when asked to, until ctx ends. It waits this long for each block.
+// For a command, which has GiveUpAfter, it then waits on while the block's bytes come.
 func (d *Store) Scan(ctx context.Context, timeout time.Duration) block.Source {
 	s := &scan{blockStore: d, ctx: ctx, timeout: timeout}
 	s.ahead.bytes, s.windows.bytes = aheadBytes, aheadBytes/4
@@ -59,6 +60,9 @@ func (s *scan) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 	}
 	if c, err := s.blockStore.resident(ref, decode, true); err == nil {
 		return c.value, nil
+	}
+	if s.blockStore.GiveUpAfter > 0 {
+		return (&source{blockStore: s.blockStore, ctx: s.ctx, patience: s.timeout}).Load(ref, decode)
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, s.timeout)
 	defer cancel()

@@ -51,6 +51,7 @@ type source struct {
 	blockStore      *Store
 	ctx             context.Context
 	editing, urgent bool
+	patience        time.Duration // After this time it begins no new search for a block. Zero means no limit.
 }
 
 func (s *source) Load(ref *block.Ref, decode block.Decoder) (any, error) {
@@ -70,7 +71,7 @@ func (s *source) await(ref *block.Ref, decode block.Decoder) (*cached, error) {
 		if c, err := d.resident(ref, decode, true); !errors.Is(err, block.ErrCold) {
 			return c, err
 		}
-		if s.ctx.Err() != nil || d.lifetime.Err() != nil || d.givesUp(began) {
+		if s.ctx.Err() != nil || d.lifetime.Err() != nil || d.givesUp(began) || s.patience > 0 && time.Since(began) >= s.patience {
 			return nil, objstore.Unanswered("%s did not come from the store in time", ref)
 		}
 		f, mine := d.join(key)
