@@ -12,7 +12,7 @@
 | The collector | The spare sorts just after the first copy and gets the same verdict, as does an orphan's. |
 | `fsck` | It reads both, and both halves of a pack of the catalog, and reports a bad one as spared. The setting `spares-from` says which objects are too old to have one. An epoch's first commit makes that, if the tree lacks it. |
 | A backup | Spares are objects like any other. One bad copy does not make it incomplete. |
-| A repair | It tries the other copy before the backups. A commit is checked by its hash. A pack of the catalog gives only the blamed blocks, by their hashes, unless it replaces one that is missing. Then its size and its two halves are checked too. |
+| A repair | It tries the other copy before the backups. A commit is checked by its hash. A pack of the catalog gives only the blamed blocks, by their hashes, unless it replaces one that is missing. Then its size and its two halves are checked too, and a check must have read the whole catalog without blaming it. |
 | `recover` | A commit with one copy may have been published, so it counts. If it was not, it is like any that was stored and not published. So the rule for gaps is as it was. The newest 97 get any copy that they lack. |
 
 ## What it costs

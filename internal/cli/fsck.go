@@ -13,16 +13,11 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 )
-
-// maxRepairsPerCheck bounds the findings that one check collects. The next check finds the rest.
-const maxRepairsPerCheck = 1 << 20
 
 func fsckCommand() *cobra.Command {
 	var (
@@ -105,7 +100,7 @@ func (in *invocation) resumeFsck(checker api.FsckClient, req *api.CheckRequest, 
 	return err
 }
 
-// repair checks, and replaces the objects to blame, until that changes nothing. A mended directory may show more damage beneath it.
+// repair checks, and replaces the objects to blame, until that changes nothing.
 func (in *invocation) repair(checker api.FsckClient, req *api.CheckRequest, leaks bool, places *backupFlags, url string, acceptLoss bool) error {
 	stores, err := places.open(in.ctx, url)
 	if err != nil {
@@ -117,51 +112,27 @@ func (in *invocation) repair(checker api.FsckClient, req *api.CheckRequest, leak
 	}
 	copier := backup.NewCopier(stores.backups, stores.tree)
 	copier.AcceptLoss = acceptLoss
-	tried := map[string]bool{}
-	for {
-		blamed, count := map[string][]*api.Damage{}, 0
-		verdict := in.fsck(checker, req, leaks, io.Discard, func(d *api.Damage) {
-			what := d.GetObject() + string(d.GetBlock())
-			if tried[what] || count == maxRepairsPerCheck {
-				return
-			}
-			tried[what] = true
-			count++
-			d = proto.CloneOf(d)
-			d.Path = "" // It may be long, and a repair does not need it.
-			blamed[d.GetObject()] = append(blamed[d.GetObject()], d)
-		})
-		before := copier.Objects.Load()
-		for key, findings := range blamed {
-			repaired, err := copier.Repair(in.ctx, key, findings...)
-			switch {
-			case errors.Is(err, api.Code_CORRUPT):
-				in.warn("in the backups too, %s", api.AsError(err).GetDetail())
-			case errors.Is(err, backup.ErrMayBeHidden):
-				in.warn("%s was not written: %v; if it is lost for good, add --accept-loss", key, err)
-			case err != nil:
-				return err
-			case repaired:
-				in.print(object{"repaired": key}, "repaired %s", in.name(key))
-			default:
-				in.warn("the backups have no good copy of what is damaged in %s", key)
-			}
-		}
-		if copier.Objects.Load() == before {
-			return verdict
-		}
-		if err := in.flush(); err != nil {
+	check := func(observe func(*api.CheckReport)) error { return in.fsck(checker, req, leaks, io.Discard, observe) }
+	settle := time.Duration(req.GetTimeoutMs()) * time.Millisecond
+	return copier.RepairAll(in.ctx, settle, check, func(key string, repaired bool, err error) error {
+		switch {
+		case errors.Is(err, api.Code_CORRUPT):
+			in.warn("in the backups too, %s", api.AsError(err).GetDetail())
+		case errors.Is(err, backup.ErrMayBeHidden):
+			in.warn("%s was not written: %v; if it is lost for good, add --accept-loss", key, err)
+		case err != nil:
 			return err
+		case repaired:
+			in.print(object{"repaired": key}, "repaired %s", in.name(key))
+		default:
+			in.warn("the backups have no good copy of what is damaged in %s", key)
 		}
-		// Until then the store may go on serving the old bytes.
-		if !retry.Sleep(in.ctx, time.Duration(req.GetTimeoutMs())*time.Millisecond) {
-			return in.ctx.Err()
-		}
-	}
+		return in.flush()
+	})
 }
 
-// fsck makes one check. Unless blame is nil, it is told of each finding that blames an object.
-func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks bool, progress io.Writer, blame func(*api.Damage)) error {
+// fsck makes one check. Unless observe is nil, it is told of each report.
+func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks bool, progress io.Writer, observe func(*api.CheckReport)) error {
 	stream, err := checker.Check(in.ctx, req)
 	if err != nil {
 		return api.AsError(err)
@@ -169,8 +140,8 @@ func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks 
 	var totals *api.CheckTotals
 	err = follow(in, stream, func(r *api.CheckReport) (err error) {
 		totals = cmp.Or(r.GetTotals(), totals)
-		if r.GetDamage().GetObject() != "" && blame != nil {
-			blame(r.GetDamage())
+		if observe != nil {
+			observe(r)
 		}
 		switch {
 		case r.GetDamage() != nil || r.GetLeak() != nil && leaks:

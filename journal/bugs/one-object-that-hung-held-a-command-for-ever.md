@@ -21,4 +21,5 @@ At first `recover` and `relocate` went on when such an object cut their check sh
 
 **Cost.** `recover`, `relocate` and listings used to outlast any outage of the store. After 10 minutes they now fail, and must be run again.
 
-**Limits.** A backup fails if a copy is answered for while it is checked, and hangs only when it is copied. So do a restore and a repair on any copy that hangs. Nothing is lost.
+**Limits.** A backup fails if a copy is answered for while it is checked, and hangs only when it is copied. A restore and a repair wait 10 minutes before they take the other copy.
+They fail if a pack's hash in the backups hangs, and a repair also if it has to search the backups for a block and meets a copy that hangs. Each names the object, and nothing is lost.

@@ -268,7 +268,8 @@ func stopMarkers(root commitlog.Root) (keys []string) {
 func (c *Copier) restore(ctx context.Context, m *Manifest, it item) error {
 	own := renamed{c.from, m.keyOf(it)}
 	damage := c.copyIfAbsent(ctx, own, m.Tree, it)
-	if !errors.Is(damage, api.Code_CORRUPT) {
+	unanswered := errors.Is(damage, objstore.ErrUnanswered)
+	if !unanswered && !errors.Is(damage, api.Code_CORRUPT) {
 		return damage
 	}
 	for _, key := range copiesOf(it.Key) {
@@ -279,6 +280,9 @@ func (c *Copier) restore(ctx context.Context, m *Manifest, it item) error {
 		if err := c.copy(ctx, renamed{c.from, key}, m.Tree, item{Key: it.Key, Size: it.Size}, it.Key); !errors.Is(err, api.Code_CORRUPT) {
 			return err
 		}
+	}
+	if unanswered {
+		return damage
 	}
 	if err := c.Lost(damage); err != nil || !errors.Is(damage, errRotten) {
 		return err

@@ -49,6 +49,7 @@ type Copier struct {
 	from, to objstore.Store
 	memory   *semaphore.Weighted
 	backups  []*opened // A repair has looked into these, the newest first.
+	doubts   doubts    // They are those of the last check of RepairAll.
 	// onPack, if set, is given the hash of each pack before that is stored under its own key. An error keeps it from being stored.
 	onPack func(ctx context.Context, key string, sum block.Hash) error
 }

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
@@ -101,5 +103,88 @@ func TestAnObjectThatCutsACheckShortStopsARecoveryAndAMove(t *testing.T) {
 				t.Errorf("a recovery that accepts loss (%v) gives %v, %v", accept, plan, err)
 			}
 		}
+	})
+}
+
+// tricklingKey gives one object at a byte every 9 s.
+type tricklingKey struct {
+	objstore.Store
+	key string
+}
+
+func (s tricklingKey) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	data, err := s.Store.Get(ctx, key, r)
+	for i := int64(0); key == s.key && i < int64(len(data)); i++ {
+		if !retry.Sleep(ctx, 9*time.Second) {
+			return nil, ctx.Err()
+		}
+		objstore.Moved(ctx, i, i+1)
+	}
+	return data, err
+}
+
+func TestARecoveryGivesUpNoVersionForABlockThatTrickles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := withTail(t)
+		key, _ := w.placeOf(w.Latest().Checkpoint.Root.Children.Ref())
+		w.Kill()
+		cfg := recovery.Config{Store: tricklingKey{w.Store, key}, AcceptLoss: true, Damage: func(d *api.Damage) { t.Error(d) }}
+		plan, err := recovery.Survey(t.Context(), cfg)
+		if err == nil && plan.Head.Number != w.Register.Root().Head.Number || err != nil && api.CodeOf(err) != api.Code_UNAVAILABLE {
+			t.Errorf("a recovery of version %d gives %+v, %v", w.Register.Root().Head.Number, plan, err)
+		}
+	})
+}
+
+func TestARestoreTakesTheOtherCopyOfOneThatHangs(t *testing.T) {
+	eachHungCopy(t, func(w *world, _ objstore.Store, hung, other string) {
+		paths, vault := w.Paths(), hostile()
+		m, _, err := w.take(vault)
+		w.must(err)
+		w.Kill()
+		Pass(time.Minute)
+		restored := w.restore(hangingKey{vault, hung}, m.ID)
+		Pass(2 * time.Minute)
+		restored.wantSound(paths)
+		restored.Kill()
+
+		w.must(vault.Delete(w.t.Context(), other))
+		Pass(time.Minute)
+		copier := backup.NewCopier(hangingKey{vault, hung}, hostile())
+		copier.Lost = func(error) error { return nil }
+		if _, err := copier.Restore(w.t.Context(), m); !errors.Is(err, objstore.ErrUnanswered) {
+			w.t.Errorf("with no other copy, a restore gives %v", err)
+		}
+	})
+}
+
+func TestABackupThatLeftOutACopyServesLikeAnyOther(t *testing.T) {
+	eachHungCopy(t, func(w *world, store objstore.Store, hung, other string) {
+		ctx, paths, vault := w.t.Context(), w.Paths(), hostile()
+		_, err := backup.NewCopier(store, vault).Take(ctx, w.Register.Root(), func(*api.Damage) {})
+		w.must(err)
+		_, err = w.prune(vault, 1)
+		w.must(err)
+		restored := w.restore(vault, "")
+		Pass(2 * time.Minute)
+		for _, d := range restored.damage() {
+			if d.GetObject() != hung || !d.GetSpared() {
+				w.t.Errorf("a check of the restored tree reports {%v}", d)
+			}
+		}
+		restored.Kill()
+
+		w.must(w.Store.Delete(ctx, hung, other))
+		Pass(time.Minute)
+		w.repairAll(vault)
+		w.wantSound(paths)
+
+		_, _, err = w.take(vault)
+		w.must(err)
+		_, err = w.prune(vault, 1)
+		w.must(err)
+		restored = w.restore(vault, "")
+		Pass(2 * time.Minute)
+		restored.wantSound(paths)
 	})
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // ErrMayBeHidden is the refusal to put part of a pack in the place of one that is missing.
-var ErrMayBeHidden = errors.New("the backups have only part of it, which would replace the whole if the store is only hiding that")
+var ErrMayBeHidden = errors.New("only part of it is known to be good, and that would replace the whole if the store is only hiding that")
 
 // Repair mends one object from the backups, and reports whether it has written anything. Calls must not overlap.
 //
@@ -39,12 +39,36 @@ func (c *Copier) Repair(ctx context.Context, key string, findings ...*api.Damage
 	if other != nil && sound(tree, key, other, nil) {
 		return c.putMended(ctx, key, other)
 	}
-	size, shown, err := head(ctx, c.from, key)
-	if err != nil || !shown {
-		return false, err
+	var failure error
+	for _, from := range copiesOf(key) {
+		err := c.repairWhole(ctx, tree, key, from)
+		switch {
+		case err == nil:
+			return true, nil
+		case errors.Is(err, objstore.ErrUnanswered), errors.Is(err, api.Code_CORRUPT):
+			failure = worse(failure, err)
+		case !errors.Is(err, objstore.ErrMissing):
+			return false, err
+		}
 	}
-	err = c.copy(ctx, c.from, tree, item{Key: key, Size: size}, key)
-	return err == nil, err
+	return false, failure
+}
+
+// worse returns the one of two failures to read a copy that is to be reported. One that has not been answered for may be good.
+func worse(first, second error) error {
+	if first == nil || errors.Is(second, objstore.ErrUnanswered) {
+		return second
+	}
+	return first
+}
+
+// repairWhole replaces a chunk or a commit by what the backups have under the key from.
+func (c *Copier) repairWhole(ctx context.Context, tree block.Layout, key, from string) error {
+	object, err := patient(c.from).Head(ctx, from)
+	if err != nil {
+		return err
+	}
+	return c.copy(ctx, c.from, tree, item{Key: from, Size: uint64(object.Size)}, key)
 }
 
 // otherCopy returns what the tree has under an object's second key, unchecked, or nil.
@@ -56,6 +80,9 @@ func (c *Copier) otherCopy(ctx context.Context, key string) ([]byte, error) {
 		data, err := whole(ctx, c.to, other)
 		if errors.Is(err, api.Code_CORRUPT) {
 			continue // It may just have been mended, so that the store still shows it in two ways.
+		}
+		if errors.Is(err, objstore.ErrUnanswered) {
+			continue // It stays as it is, and the next check says so.
 		}
 		return data, err
 	}
@@ -85,10 +112,10 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 	if pack == nil && !slices.ContainsFunc(findings, (*api.Damage).GetMissing) {
 		return false, api.Errorf(api.Code_UNAVAILABLE, "", "the check found %s, and the store does not show it now", key)
 	}
-	if pack == nil && intact(other, findings) {
+	if pack == nil && intact(other, findings) && (c.AcceptLoss || c.doubts.allowStandIn(key)) {
 		return c.putMended(ctx, key, other)
 	}
-	twin, err := whole(ctx, c.from, key)
+	twin, err := c.twinOf(ctx, key)
 	if err != nil {
 		return false, err
 	}
@@ -109,17 +136,14 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 		if ref == nil || uint64(d.GetOffset())+uint64(ref.Length) > uint64(len(mended)) {
 			continue
 		}
-		stored := blockIn(twin, d.GetOffset(), ref)
 		offsets := []uint32{d.GetOffset()}
-		if ref.Pack.Kind == block.Catalog && pack != nil {
+		if ref.Pack.Kind == block.Catalog {
 			mended = mended[:size] // Readers find the second half by the pack's length.
 			offsets = []uint32{ref.Offset, ref.Offset + uint32((size-uint64(len(block.PackHeader)))/2)}
-			if own := blockAtAny(offsets, ref, pack, other); own != nil {
-				stored = own
-			}
 		}
+		stored := blockAtAny(offsets, ref, pack, other, twin)
 		if stored == nil {
-			stored, err = c.findBlock(ctx, tree, ref)
+			stored, err = c.findBlock(ctx, tree, ref, offsets)
 			if err != nil {
 				return false, err
 			}
@@ -143,6 +167,19 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 	return c.putMended(ctx, key, mended)
 }
 
+// twinOf returns what the backups have under the first of a pack's keys that they show, unchecked, or nil.
+func (c *Copier) twinOf(ctx context.Context, key string) ([]byte, error) {
+	var failure error
+	for _, from := range copiesOf(key) {
+		twin, err := whole(ctx, c.from, from)
+		if twin != nil || err != nil && !errors.Is(err, objstore.ErrUnanswered) {
+			return twin, err
+		}
+		failure = worse(failure, err)
+	}
+	return nil, failure
+}
+
 func (c *Copier) putMended(ctx context.Context, key string, mended []byte) (bool, error) {
 	if err := put(ctx, c.to, key, mended); err != nil {
 		return false, err
@@ -161,14 +198,14 @@ func (c *Copier) wantExact(ctx context.Context, key string, pack []byte, verifie
 	if known == len(pack) && bytes.HasPrefix(pack, []byte(block.PackHeader)) {
 		return nil
 	}
-	want, err := whole(ctx, c.from, sumPrefix+key)
-	if err != nil {
-		return err
+	sum := block.Sum(pack)
+	for _, copyKey := range copiesOf(key) {
+		want, err := whole(ctx, c.from, sumPrefix+copyKey)
+		if err != nil || bytes.Equal(sum[:], want) {
+			return err
+		}
 	}
-	if sum := block.Sum(pack); !bytes.Equal(sum[:], want) {
-		return ErrMayBeHidden
-	}
-	return nil
+	return ErrMayBeHidden
 }
 
 // whole returns an object as two reads agree on it, or nil if the store does not show it.
@@ -215,7 +252,11 @@ type opened struct {
 
 // findBlock returns the stored form of a block from any backup that has it, or nil.
 // Compaction may have moved it before or after each backup, so each one's own catalog says where it was then.
-func (c *Copier) findBlock(ctx context.Context, tree block.Layout, ref *block.Ref) ([]byte, error) {
+// A block of the catalog never moves, but is at each of the offsets in each copy of its pack.
+func (c *Copier) findBlock(ctx context.Context, tree block.Layout, ref *block.Ref, offsets []uint32) ([]byte, error) {
+	if ref.Pack.Kind == block.Catalog {
+		return c.findCatalogBlock(ctx, tree, ref, offsets)
+	}
 	stored, err := c.blockAt(ctx, tree.Pack(ref.Pack), ref.Offset, ref)
 	if err != nil || stored != nil {
 		return stored, err
@@ -233,6 +274,27 @@ func (c *Copier) findBlock(ctx context.Context, tree block.Layout, ref *block.Re
 		}
 		for _, aside := range []bool{false, true} {
 			stored, err := c.blockAt(ctx, b.keyOf(item{Key: tree.Pack(pack), Aside: aside}), offset, ref)
+			if err != nil || stored != nil {
+				return stored, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (c *Copier) findCatalogBlock(ctx context.Context, tree block.Layout, ref *block.Ref, offsets []uint32) ([]byte, error) {
+	if err := c.listBackups(ctx, tree); err != nil {
+		return nil, err
+	}
+	keys := tree.Copies(ref.Pack)
+	for _, b := range c.backups {
+		for _, key := range tree.Copies(ref.Pack) {
+			keys = append(keys, b.keyOf(item{Key: key, Aside: true}))
+		}
+	}
+	for _, key := range keys {
+		for _, offset := range offsets {
+			stored, err := c.blockAt(ctx, key, offset, ref)
 			if err != nil || stored != nil {
 				return stored, err
 			}

@@ -31,6 +31,8 @@ import (
 const (
 	// DefaultTimeout is how long the store may hide an object before it counts as missing.
 	DefaultTimeout = 30 * time.Second
+	// CatalogHolder is the holder in the findings of the walk that reads each block of the catalog.
+	CatalogHolder = "the catalog"
 	// parallel is how many goroutines a check adds to its own.
 	parallel      = 256
 	progressEvery = 250 * time.Millisecond

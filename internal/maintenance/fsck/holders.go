@@ -73,7 +73,7 @@ func unlessReleased(err error) error {
 // checkCatalog reads the newest catalog that is in blocks, and the reply cache beside them.
 func (c *check) checkCatalog(ctx context.Context) error {
 	checkpoint := c.state.Checkpoint
-	w := &walk{c, ctx, "the catalog", func(b catalog.Catalog) (bool, error) {
+	w := &walk{c, ctx, CatalogHolder, func(b catalog.Catalog) (bool, error) {
 		horizon, err := b.Horizon()
 		return horizon <= checkpoint.Number, err
 	}}

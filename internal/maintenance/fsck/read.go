@@ -136,7 +136,7 @@ func (c *check) blockIn(ctx context.Context, key string, ref *block.Ref, at *pla
 // catalogBlock reads a block of the catalog, which never moves, from both halves of each copy of its pack.
 // If it can return the block, it reports any damage itself.
 func (c *check) catalogBlock(ctx context.Context, ref *block.Ref, at place) (data string, err error) {
-	w := &walk{c, ctx, "the catalog", hasRow(catalog.Packs.Key(ref.Pack.String()))}
+	w := &walk{c, ctx, CatalogHolder, hasRow(catalog.Packs.Key(ref.Pack.String()))}
 	err = w.eachCopy(ref.Pack, func(key string) error {
 		found, err := c.blockIn(ctx, key, ref, &at)
 		if failure, failed := errors.AsType[blockError](err); failed {
