@@ -45,6 +45,8 @@ var further = []scenario{
 	{"habits", options{history: time.Minute, sdkOnly: true, onlyLoads: "^writers$"}, habits},
 	{"greed", options{sdkOnly: true, onlyLoads: "^(cells|writers)$", flags: []string{"--token-memory=64", "--token-watchers=500", "--token-calls=2000", "--token-leases=2000"}}, greed},
 	{"signals", options{history: time.Hour, sdkOnly: true, onlyLoads: "^writers$"}, signals},
+	{"flock-changes", options{history: time.Hour, sdkOnly: true, onlyLoads: "^writers$"}, flockChanges},
+	{"silent-store", options{history: time.Hour, sdkOnly: true, onlyLoads: "^writers$"}, silentStore},
 	{"failed-saves", options{history: time.Hour, sdkOnly: true, onlyLoads: "^writers$"}, failedSaves},
 	{"imports", options{sdkOnly: true, onlyLoads: "^writers$"}, imports},
 	{"damaged-backup", options{store: "calm", idle: true}, damagedBackup},

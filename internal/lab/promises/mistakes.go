@@ -31,6 +31,9 @@ var mistakes = []scenario{
 	{"references", options{idle: true, store: "calm", history: 2 * time.Second, trash: 2 * time.Second}, references},
 	{"mount-rights", options{idle: true, store: "calm"}, mountRights},
 	{"split-appends", options{idle: true, store: "calm"}, splitAppends},
+	{"replaced-appenders", options{idle: true, store: "calm", history: time.Hour, trash: time.Hour}, replacedAppenders},
+	{"moved-writers", options{idle: true, store: "calm", history: time.Hour, trash: time.Hour}, movedWriters},
+	{"spares", options{idle: true, store: "calm", history: time.Hour, trash: time.Hour, flags: []string{"--gc-every=-1s"}}, spares},
 	{"deep", options{idle: true}, deep},
 	{"sleeper", options{idle: true, store: "calm", history: 2 * time.Second, trash: 2 * time.Second}, sleeper},
 }
