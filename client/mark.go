@@ -34,7 +34,9 @@ type Mark struct {
 	vouched   bool          // Whoever made it knows that its file counts it.
 	astray    bool          // Its claim may be on another file than the writer's. See Redirect.
 	since     uint64        // If the file counts this writer, it has done so since this version.
+	first     markedAt      // The mark was set there, and at no other path since.
 	last      markedAt      // The mark was last set there.
+	resumed   markedAt      // It last took the place of dead writers there.
 	unsure    *unsureChange // The other fields say nothing of this change yet. See inquiry.go.
 }
 
@@ -107,6 +109,7 @@ func (t *Tx) Mark(m *Mark, path string, resume bool) *Tx {
 }
 
 // Finish is the reverse of [Tx.Mark], and works also if the mark has been lost or was never set. It can be set again.
+// A live mark is finished wherever its file is now. But if the transaction guards path, no file that has moved away from there is finished.
 func (t *Tx) Finish(m *Mark, path string, resume bool) *Tx {
 	t.mark = &markChange{Mark: m, path: path, resume: resume, finish: true}
 	return t
@@ -130,10 +133,10 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 	mayClaim := m.mustClaim || !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	for {
 		if m.Lost() || m.lease != nil && !mayClaim {
-			since, last, astray := m.since, m.last, m.astray
+			since, first, last, resumed, astray := m.since, m.first, m.last, m.resumed, m.astray
 			m.Abandon(ctx)
 			m.unclaimed = !astray
-			m.since, m.last = since, last
+			m.since, m.first, m.last, m.resumed = since, first, last, resumed
 		}
 		if m.lease == nil && (m.finish || !mayClaim) {
 			return m.commitUnclaimed(ctx, send, ops)
@@ -167,8 +170,10 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 		}
 	}
 	ops, again := m.ownPlace(ops)
-	// After an unknown outcome the claim may be on a file that has moved away, which a finish must leave unfinished.
-	if !m.finish || !m.live || m.resume {
+	// A finish alone follows its claim. But that may be on a file that has moved away, which must stay
+	// unfinished after an unknown outcome, or if the caller has said that it means the one at the path.
+	atPath := !m.finish || !m.live || m.resume || keepsGuardedFile(ops, m.path)
+	if atPath {
 		ops = withMark(ops, &api.Mark{Claim: m.number.Load(), Path: m.path, Resume: m.resume, Again: again})
 	}
 	if m.finish {
@@ -180,7 +185,7 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 		if !counted || m.astray {
 			m.since = outcome.GetVersion()
 		}
-		m.last = markedAt{m.path, outcome.GetVersion()}
+		m.noteSet(markedAt{m.path, outcome.GetVersion()}, m.resume)
 		m.astray = false
 		m.live = true
 		m.unclaimed = false
@@ -189,11 +194,25 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 		}
 	case errors.Is(err, ErrUnknown):
 		m.live = false
-		m.doubtChange(err, unsureChange{path: m.path, atPath: needsFileAt(ops, m.path), finish: m.finish, counted: counted})
+		m.doubtChange(err, unsureChange{path: m.path, atPath: atPath, finish: m.finish, counted: counted})
 	case first:
 		m.leaveLease()
 	}
 	return outcome, err
+}
+
+// keepsGuardedFile reports whether ops guard path, and do not then take away what is there.
+func keepsGuardedFile(ops []*api.Op, path string) bool {
+	for _, op := range slices.Backward(ops) {
+		move, remove := op.GetMove(), op.GetRemove()
+		switch {
+		case op.GetGuard().GetPath() == path:
+			return true
+		case move != nil && api.Within(path, move.GetFrom()), remove != nil && api.Within(path, remove.GetPath()):
+			return false
+		}
+	}
+	return false
 }
 
 func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
@@ -214,7 +233,7 @@ func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*ap
 		m.since = outcome.GetVersion()
 	}
 	if err == nil {
-		m.last = markedAt{m.path, outcome.GetVersion()}
+		m.noteSet(markedAt{m.path, outcome.GetVersion()}, m.resume)
 		m.unclaimed = !m.finish
 	}
 	m.doubtChange(err, unsureChange{path: m.path, atPath: true, finish: m.finish, counted: m.unclaimed})
@@ -254,6 +273,35 @@ func (m *markChange) ownPlace(ops []*api.Op) (guarded []*api.Op, counted bool) {
 		return ops, m.path != m.last.path // A caller who names another path has followed the file there.
 	}
 	return append(m.client.Begin().IfSame(path, m.last.version).ops, ops...), true
+}
+
+// noteSet is for a change of the mark that has been applied.
+func (m *Mark) noteSet(at markedAt, resumed bool) {
+	if at.version == m.since || at.path != m.last.path {
+		m.first = at
+	}
+	m.last = at
+	if resumed {
+		m.resumed = at
+	}
+}
+
+// answersFor reports whether it is certain that a Writer's base, of which info tells, counts no writer but m, or dead ones whose place m has taken since.
+// A count names nobody, so that is known only if the mark was set at the base's path, on the same file.
+func (m *Mark) answersFor(ctx context.Context, b base, info Info) (bool, error) {
+	if err := m.settle(ctx); err != nil || info.Writers == 0 || !m.Set() || m.astray {
+		return false, err
+	}
+	here := func(at markedAt) bool { return at.path == b.path && at.version >= m.since }
+	counts := func(at markedAt) bool { return here(at) && info.PathAttached <= at.version && at.version <= b.version }
+	if info.Writers == 1 && (counts(m.first) || counts(m.last)) {
+		return true, nil
+	}
+	if info.Writers != b.deadWriters || !here(m.resumed) || m.resumed.version <= b.version {
+		return false, nil
+	}
+	resumed, err := m.client.At(m.resumed.version).Stat(ctx, b.path)
+	return err == nil && resumed.PathAttached <= b.version, ifTransient(err)
 }
 
 func withMark(ops []*api.Op, mark *api.Mark) []*api.Op {
@@ -364,7 +412,8 @@ func (m *Mark) renew() {
 	m.leaveLease()
 	m.number.Store(m.client.claims.numbers.Add(1))
 	m.unclaimed, m.vouched = false, false
-	m.since, m.last, m.unsure = 0, markedAt{}, nil
+	m.since, m.unsure = 0, nil
+	m.first, m.last, m.resumed = markedAt{}, markedAt{}, markedAt{}
 }
 
 func (c *Client) dropMark(ctx context.Context, lease *claimLease, claim uint64) {

@@ -25,6 +25,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -44,7 +45,8 @@ const (
 // Content is what a marker holds. One that holds anything else counts once it is listed.
 const Content = "coppice recover has replaced a register of this tree. Do not delete this object.\n"
 
-// Exists reports whether the store shows the marker with this key. It asks until it has the store's own answer.
+// Exists reports whether the store shows the marker with this key. It asks until it has the store's own answer,
+// but takes a page of a marker's size for one. A Watcher, which cannot be asked again, does not.
 func Exists(ctx context.Context, store objstore.Store, key string) (bool, error) {
 	_, err := objstore.Retry(doubting{store}).Head(ctx, key)
 	if errors.Is(err, objstore.ErrMissing) {
@@ -70,6 +72,37 @@ func (s doubting) Head(ctx context.Context, key string) (objstore.Object, error)
 	return objstore.Object{}, fmt.Errorf("an answer shows an object of %d bytes, which is not a marker's size, and is not listed", object.Size)
 }
 
+// reading gives a marker's size only to an object that has a marker's content, since a page may happen to have that size.
+//
+// What a HEAD has shown and a GET does not confirm, for whatever reason, gets no size. So doubting asks the listing, and nothing is allowed meanwhile.
+type reading struct {
+	objstore.Store
+	// cutOff counts the GETs in a row that have run out of time. After one, the next look begins
+	// with the GET, in case that and a HEAD do not fit in one. After two it begins with the listing.
+	cutOff atomic.Int32
+}
+
+func (s *reading) Head(ctx context.Context, key string) (objstore.Object, error) {
+	cutOff := s.cutOff.Swap(0)
+	if cutOff == 2 {
+		return objstore.Object{}, nil
+	}
+	if cutOff == 0 {
+		object, err := s.Store.Head(ctx, key)
+		if err != nil || object.Size != int64(len(Content)) {
+			return object, err
+		}
+	}
+	data, _ := s.Get(ctx, key, objstore.Range{})
+	if string(data) == Content {
+		return objstore.Object{Key: key, Size: int64(len(data))}, nil
+	}
+	if ctx.Err() != nil {
+		s.cutOff.Store(cutOff + 1)
+	}
+	return objstore.Object{}, ctx.Err()
+}
+
 // ErrStopped is the answer of a server that has seen its marker.
 var ErrStopped = api.Errorf(api.Code_UNAVAILABLE, "", "this cluster has stopped for good, because 'coppice recover' was run on its bucket")
 
@@ -88,7 +121,7 @@ type Watcher struct {
 // NewWatcher returns a Watcher of the marker with this key.
 func NewWatcher(store objstore.Store, key string) *Watcher {
 	stopped := make(chan struct{})
-	return &Watcher{store: store, key: key, stopped: stopped, stop: sync.OnceFunc(func() { close(stopped) })}
+	return &Watcher{store: &reading{Store: store}, key: key, stopped: stopped, stop: sync.OnceFunc(func() { close(stopped) })}
 }
 
 // Run makes routine looks until it has found the marker, and then returns true, or until ctx ends.

@@ -20,20 +20,24 @@ var ErrMayBeHidden = errors.New("the backups have only part of it, which would r
 
 // Repair mends one object from the backups, and reports whether it has written anything. Calls must not overlap.
 //
-// If the tree has a good second copy of the object, that is taken, and no backup is needed.
+// If the tree has a second copy of the object, that is tried first, and may make a backup needless.
 //
-// A chunk or a commit has a hash, and is replaced whole. A pack has none, and its copy in the backups may
+// A chunk or a commit has a hash, and is replaced whole. A pack has none, and any other copy of it may
 // have rotted too. So only the blocks that the findings blame are replaced, each by bytes that match its hash.
 //
 // A pack that is missing may only be hidden. So it is written only if all its bytes are known to be right, or with AcceptLoss.
 func (c *Copier) Repair(ctx context.Context, key string, findings ...*api.Damage) (bool, error) {
 	tree := treeOf(key)
-	repaired, err := c.repairFromOtherCopy(ctx, tree, key, findings)
-	if err != nil || repaired {
-		return repaired, err
+	other, err := c.otherCopy(ctx, key)
+	if err != nil {
+		return false, err
 	}
-	if id, ok := tree.ParsePack(key); ok && id.Kind != block.Commit {
-		return c.repairPack(ctx, tree, key, findings)
+	id, isPack := tree.ParsePack(key)
+	if isPack && id.Kind != block.Commit {
+		return c.repairPack(ctx, tree, key, other, findings)
+	}
+	if other != nil && sound(tree, key, other, nil) {
+		return c.putMended(ctx, key, other)
 	}
 	size, shown, err := head(ctx, c.from, key)
 	if err != nil || !shown {
@@ -43,43 +47,34 @@ func (c *Copier) Repair(ctx context.Context, key string, findings ...*api.Damage
 	return err == nil, err
 }
 
-// repairFromOtherCopy replaces an object by the same under another of its keys, if that is sound.
-func (c *Copier) repairFromOtherCopy(ctx context.Context, tree block.Layout, key string, findings []*api.Damage) (bool, error) {
-	id, ok := tree.ParsePack(key)
-	if !ok {
-		return false, nil
-	}
-	for _, other := range tree.Copies(id) {
+// otherCopy returns what the tree has under an object's second key, unchecked, or nil.
+func (c *Copier) otherCopy(ctx context.Context, key string) ([]byte, error) {
+	for _, other := range copiesOf(key) {
 		if other == key {
 			continue
 		}
 		data, err := whole(ctx, c.to, other)
-		if err != nil {
-			return false, err
+		if errors.Is(err, api.Code_CORRUPT) {
+			continue // It may just have been mended, so that the store still shows it in two ways.
 		}
-		if intact(id, data, findings) {
-			return c.putMended(ctx, key, data)
-		}
+		return data, err
 	}
-	return false, nil
+	return nil, nil
 }
 
-// intact checks a commit against its hash. A pack of the catalog has none, but has all its bytes twice, and the findings give its size and some of its blocks.
-func intact(id block.PackID, data []byte, findings []*api.Damage) bool {
-	if id.Kind == block.Commit {
-		_, err := commitlog.OpenCommit(commitlog.IDOf(id), data)
-		return err == nil
-	}
+// intact reports whether a pack of the catalog can stand in for its missing copy. The findings give its size, and each block that a check has sought there.
+// That its halves agree proves less, since both may be damaged alike.
+func intact(data []byte, findings []*api.Damage) bool {
 	for _, d := range findings {
 		ref := fsck.BlockOf(d)
 		if ref != nil && (d.GetObjectSize() != uint64(len(data)) || blockIn(data, d.GetOffset(), ref) == nil) {
 			return false
 		}
 	}
-	return len(findings) > 0 && block.HalvesAgree(data)
+	return block.HalvesAgree(data)
 }
 
-func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, findings []*api.Damage) (bool, error) {
+func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, other []byte, findings []*api.Damage) (bool, error) {
 	if len(findings) == 0 {
 		return false, nil
 	}
@@ -90,15 +85,23 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 	if pack == nil && !slices.ContainsFunc(findings, (*api.Damage).GetMissing) {
 		return false, api.Errorf(api.Code_UNAVAILABLE, "", "the check found %s, and the store does not show it now", key)
 	}
+	if pack == nil && intact(other, findings) {
+		return c.putMended(ctx, key, other)
+	}
 	twin, err := whole(ctx, c.from, key)
 	if err != nil {
 		return false, err
 	}
-	// Where the pack has no bytes there is nothing to spoil. It gets those of its copy, or else zeros, until a check blames them.
-	mended := make([]byte, max(findings[0].GetObjectSize(), uint64(len(pack))))
-	copy(mended, block.PackHeader)
+	var size uint64
+	for _, d := range findings {
+		size = max(size, d.GetObjectSize())
+	}
+	// Where the pack has no bytes there is nothing to spoil. It gets those of a copy, or else zeros, until a check blames them.
+	mended := make([]byte, max(size, uint64(len(pack))))
+	copy(mended, other)
 	copy(mended, twin)
 	copy(mended, pack)
+	copy(mended, block.PackHeader)
 
 	verified := map[uint32]int{} // It has the length of each block that has been put in, by its offset.
 	for _, d := range findings {
@@ -107,8 +110,13 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 			continue
 		}
 		stored := blockIn(twin, d.GetOffset(), ref)
-		if stored == nil && ref.Pack.Kind == block.Catalog { // The damage may be in the second half alone.
-			stored = blockIn(pack, ref.Offset, ref)
+		offsets := []uint32{d.GetOffset()}
+		if ref.Pack.Kind == block.Catalog && pack != nil {
+			mended = mended[:size] // Readers find the second half by the pack's length.
+			offsets = []uint32{ref.Offset, ref.Offset + uint32((size-uint64(len(block.PackHeader)))/2)}
+			if own := blockAtAny(offsets, ref, pack, other); own != nil {
+				stored = own
+			}
 		}
 		if stored == nil {
 			stored, err = c.findBlock(ctx, tree, ref)
@@ -116,9 +124,12 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 				return false, err
 			}
 		}
-		if stored != nil {
-			copy(mended[d.GetOffset():], stored)
-			verified[d.GetOffset()] = len(stored)
+		if stored == nil {
+			continue
+		}
+		for _, offset := range offsets {
+			copy(mended[offset:], stored)
+			verified[offset] = len(stored)
 		}
 	}
 	if len(verified) == 0 {
@@ -183,11 +194,23 @@ func blockIn(pack []byte, offset uint32, ref *block.Ref) []byte {
 	return rest[:ref.Length]
 }
 
+// blockAtAny is blockIn for several offsets and several copies of a pack.
+func blockAtAny(offsets []uint32, ref *block.Ref, packs ...[]byte) []byte {
+	for _, pack := range packs {
+		for _, offset := range offsets {
+			if stored := blockIn(pack, offset, ref); stored != nil {
+				return stored
+			}
+		}
+	}
+	return nil
+}
+
 // opened is a backup in which a repair looks for blocks.
 type opened struct {
 	*Manifest
-	loaded  bool
-	catalog *catalog.Catalog // This is nil if it could not be loaded.
+	catalog *catalog.Catalog
+	failure error // This is why the catalog could not be loaded.
 }
 
 // findBlock returns the stored form of a block from any backup that has it, or nil.
@@ -201,7 +224,13 @@ func (c *Copier) findBlock(ctx context.Context, tree block.Layout, ref *block.Re
 		return nil, err
 	}
 	for _, b := range c.backups {
-		pack, offset := b.locate(ctx, c.from, ref)
+		pack, offset, err := b.locate(ctx, c.from, ref)
+		if errors.Is(err, objstore.ErrUnanswered) {
+			return nil, err
+		}
+		if err != nil { // Its catalog cannot say, so the block may be where it was first written.
+			pack, offset = ref.Pack, ref.Offset
+		}
 		for _, aside := range []bool{false, true} {
 			stored, err := c.blockAt(ctx, b.keyOf(item{Key: tree.Pack(pack), Aside: aside}), offset, ref)
 			if err != nil || stored != nil {
@@ -228,33 +257,28 @@ func (c *Copier) listBackups(ctx context.Context, tree block.Layout) error {
 	return nil
 }
 
-// locate returns where a backup would have a block. If its catalog cannot say, that is where the block was first written.
-func (b *opened) locate(ctx context.Context, store objstore.Store, ref *block.Ref) (block.PackID, uint32) {
-	if !b.loaded {
-		b.catalog = b.loadCatalog(ctx, store)
-		b.loaded = true
+// locate returns where a backup would have a block.
+func (b *opened) locate(ctx context.Context, store objstore.Store, ref *block.Ref) (block.PackID, uint32, error) {
+	if b.catalog == nil && b.failure == nil {
+		b.catalog, b.failure = b.loadCatalog(ctx, store)
 	}
-	if b.catalog == nil {
-		return ref.Pack, ref.Offset
+	if b.failure != nil {
+		return block.PackID{}, 0, b.failure
 	}
-	pack, offset, err := b.catalog.Locate(ref)
-	if err != nil {
-		return ref.Pack, ref.Offset
-	}
-	return pack, offset
+	return b.catalog.Locate(ref)
 }
 
-func (b *opened) loadCatalog(ctx context.Context, store objstore.Store) *catalog.Catalog {
+func (b *opened) loadCatalog(ctx context.Context, store objstore.Store) (*catalog.Catalog, error) {
 	root, err := commitlog.DecodeRoot(b.Root)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	log := openLog(ctx, finished{store, b.Manifest}, b.Tree)
 	state, err := log.StateAt(ctx, nil, root.Head)
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	return new(log.Catalog(ctx, state))
+	return new(log.Catalog(ctx, state)), nil
 }
 
 // finished is the objects of one backup, those that were set aside too. Nobody should wait for one that is missing.
@@ -276,10 +300,8 @@ func (s finished) Get(ctx context.Context, key string, r objstore.Range) ([]byte
 
 // blockAt returns the stored form of a block from one place in the backups, or nil if no good copy is there.
 func (c *Copier) blockAt(ctx context.Context, key string, offset uint32, ref *block.Ref) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	for range retry.MaxDamaged {
-		data, err := c.from.Get(ctx, key, objstore.Range{Offset: int64(offset), Length: int64(ref.Length)})
+		data, err := patient(c.from).Get(ctx, key, objstore.Range{Offset: int64(offset), Length: int64(ref.Length)})
 		if errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRange) {
 			return nil, nil
 		}

@@ -38,7 +38,7 @@ func Inventory(
 	ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State,
 	unasked func(block.WriteLease) bool, visit Visitor, found func(*api.Damage),
 ) error {
-	var blamed, needed sync.Map
+	var blamed, needed, lacking sync.Map
 	var blind atomic.Bool // A node is damaged, so the blocks beneath it have not been read. Any pack may have some.
 	c := newOfflineCheck(ctx, store, log, s, DefaultTimeout, func(d *api.Damage) {
 		if ref := BlockOf(d); ref != nil {
@@ -52,17 +52,28 @@ func Inventory(
 	c.visit = visit
 	c.unasked = unasked
 	c.served = func(pack block.PackID) { needed.LoadOrStore(pack, true) }
+	c.unserved = func(key string) { lacking.Store(key, true) }
 	for _, part := range []func(context.Context) error{c.checkCatalog, c.checkLive, c.checkCommits, c.checkHolds, c.checkTrash} {
 		if err := c.run(ctx, part); err != nil {
 			return err
 		}
 	}
-	return c.eachPack(ctx, func(w *walk, id block.PackID, size uint64) error {
+	err := c.eachPack(ctx, func(w *walk, id block.PackID, size uint64) error {
 		var lost error // This is about a copy that was needed, and is missing.
-		sound := false
-		for _, key := range c.copies(id) {
+		var unanswered error
+		enough := false // Some copy has every block that is needed, in one half or the other.
+		keys := c.copies(id)
+		for _, key := range keys {
 			_, flawed := blamed.Load(key)
-			found, err := c.sizeOf(ctx, key)
+			var found uint64
+			err := w.unlessSilent(keys, key, func(key string) (err error) {
+				found, err = c.sizeOf(ctx, key)
+				return err
+			})
+			if errors.Is(err, objstore.ErrUnanswered) {
+				unanswered = err
+				continue
+			}
 			missing := errors.Is(err, api.Code_CORRUPT)
 			if err != nil && !missing {
 				return err
@@ -73,17 +84,25 @@ func Inventory(
 			}
 			// For the same reason, a pack of the wrong size has lost nothing more.
 			flawed = flawed || missing || found != size
-			sound = sound || !flawed
+			_, lacks := lacking.Load(key)
+			enough = enough || !missing && !lacks
 			object := Object{Key: key, Size: size, Flawed: flawed || blind.Load(), Missing: missing, Found: found}
 			if err := w.judge("", visit(ctx, object)); err != nil {
 				return err
 			}
 		}
-		if lost != nil && sound {
+		if unanswered != nil && (!enough || blind.Load()) {
+			return unanswered
+		}
+		if lost != nil && enough {
 			lost = sparedError{lost}
 		}
 		return w.judge("", lost)
 	})
+	if err == nil {
+		c.reportSilent()
+	}
+	return err
 }
 
 // newOfflineCheck returns a check of a state that no server is changing. The store may hide an object for as long as timeout.

@@ -16,7 +16,9 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -69,6 +71,7 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.Settle = cmp.Or(c.Settle, DefaultSettle)
 	c.CheckFor = cmp.Or(c.CheckFor, DefaultCheckFor)
+	c.Store = patient(c.Store)
 	if c.Progress == nil {
 		c.Progress = func(string) {}
 	}
@@ -77,6 +80,18 @@ func (c Config) withDefaults() Config {
 	}
 	return c
 }
+
+// check returns the parts that it has not covered. An object that cuts one short may hide a loss, so that takes AcceptLoss.
+func (c Config) check(ctx context.Context, log commitlog.Log, state *commitlog.State, found func(*api.Damage)) ([]string, error) {
+	unchecked, err := fsck.CheckOffline(ctx, c.Store, log, state, c.CheckFor, found)
+	if c.AcceptLoss && errors.Is(err, objstore.ErrUnanswered) {
+		return unchecked, nil
+	}
+	return unchecked, err
+}
+
+// patient bounds the wait for a store that keeps failing, or never answers.
+func patient(store objstore.Store) objstore.Store { return objstore.Limit(store, objstore.Patience) }
 
 // Plan is where a tree would carry on from.
 type Plan struct {
@@ -147,7 +162,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	}
 	if s.rebuilt != nil {
 		plan.rebuilds = true
-		cfg.Progress(fmt.Sprintf("the root's top block is lost: the tree will be rebuilt from version %d and the commits since", s.rebuilt.base))
+		cfg.Progress(fmt.Sprintf("the root's top block is lost: the tree will be rebuilt from version %d and the commits since", s.rebuilt.base.Number))
 	}
 	if s.unrebuilt != nil {
 		cfg.Progress("the root's top block is lost, and cannot be rebuilt: " + api.AsError(s.unrebuilt).GetDetail())
@@ -172,7 +187,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	}
 
 	cfg.Progress(fmt.Sprintf("checking version %d, for at most %v", state.Number, cfg.CheckFor))
-	plan.Unchecked, err = fsck.CheckOffline(ctx, cfg.Store, s.loader, state, cfg.CheckFor, report)
+	plan.Unchecked, err = cfg.check(ctx, s.loader, state, report)
 	if err != nil {
 		return nil, err
 	}
@@ -255,6 +270,7 @@ func outline(ctx context.Context, log bucketLog, era uint32) ([]*epoch, []commit
 // Root stores one more commit, which turns collection off, and returns the root for
 // a new register once the store shows it. If no register takes it, it is an orphan like any other.
 func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, error) {
+	store = patient(store)
 	marked, err := exists(ctx, store, p.Tree.StopMarker(p.epoch.Era()))
 	if err != nil {
 		return commitlog.Root{}, err
@@ -277,7 +293,7 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	canonical, key := c.Seal(0), p.Tree.Pack(c.Pack())
 	err = blockstore.PutCopies(ctx, store, p.Tree, c.Pack(), commitlog.PackCommit(c.Hash, canonical))
 	if err == nil {
-		_, err = getShown(ctx, store, key)
+		_, err = getShown(ctx, store, key, math.MaxInt64)
 	}
 	return commitlog.Root{Tree: p.Tree, Epoch: p.epoch, Head: c.ID}, err
 }
@@ -301,10 +317,10 @@ func (p *Plan) completeCopies(ctx context.Context, store objstore.Store) error {
 	return g.Wait()
 }
 
-// restoreCopy stores a commit under one of its keys, unless that exists.
+// restoreCopy stores a commit under one of its keys, unless that is known to exist.
 func restoreCopy(ctx context.Context, store objstore.Store, log commitlog.Log, id commitlog.ID, key string) error {
 	found, err := exists(ctx, store, key)
-	if found || err != nil {
+	if found || err != nil && !errors.Is(err, objstore.ErrUnanswered) {
 		return err
 	}
 	var good []byte
@@ -323,3 +339,6 @@ func restoreCopy(ctx context.Context, store objstore.Store, log commitlog.Log, i
 func madeByRecovery(c *commitlog.Commit) bool {
 	return len(c.Outcomes) == 0 && len(c.Rows) >= 2 && c.Rows[1].Key == catalog.Settings.Key(catalog.CollectionOffKey)
 }
+
+// replacesCheckpoint recognises what Root stores after a rebuild, which has rows of its own.
+func replacesCheckpoint(c *commitlog.Commit) bool { return madeByRecovery(c) && len(c.Rows) > 2 }

@@ -50,6 +50,8 @@ type Config struct {
 	FreshBytes  int64            // the same, if more are needed to outlast the store's delay
 	// MissingAfter is how long the store may hide a pack before an Impatient stops waiting for it. Zero means 30 s.
 	MissingAfter time.Duration
+	// GiveUpAfter is how long to wait for one block, or for a pack to show, in a command whose context has no end. Zero means no limit.
+	GiveUpAfter time.Duration
 }
 
 // Store is one server's way to the tree's objects.

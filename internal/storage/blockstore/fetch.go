@@ -3,6 +3,7 @@ package blockstore
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// flightTime is how long one search for a block lasts. Whoever still waits then starts another.
+	// flightTime is how long one search for a block lasts while no bytes come. Whoever still waits then starts another.
 	flightTime = 10 * time.Second
 	maxPause   = 400 * time.Millisecond
 	// otherCopyAfter is how long one copy of a pack may go unanswered before the other is asked for.
@@ -59,8 +60,10 @@ func (d *Store) land(key flightKey, c *cached, err error) {
 }
 
 func (d *Store) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
-	ctx, cancel := context.WithTimeout(d.lifetime, flightTime)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(d.lifetime)
+	defer cancel(nil)
+	ctx, stop := objstore.OnStall(ctx, flightTime, func() { cancel(objstore.ErrUnanswered) })
+	defer stop()
 	data, err := d.fetch(ctx, ref, key.urgent)
 	switch {
 	case err == nil:
@@ -103,7 +106,7 @@ func (d *Store) fetch(ctx context.Context, ref *block.Ref, urgent bool) (string,
 // search takes turns between memory, here and at the peers, and the store, until one has a good copy.
 func (d *Store) search(ctx context.Context, want Want, urgent bool, accept func([]byte) bool, read func() error) error {
 	var damage retry.Damage
-	for try := 0; ; try++ {
+	for try, began := 0, time.Now(); ; try++ {
 		if offered := d.Offer(want); len(offered) > 0 && accept(offered) {
 			return nil
 		}
@@ -121,10 +124,15 @@ func (d *Store) search(ctx context.Context, want Want, urgent bool, accept func(
 		case !damage.Doubt(err):
 			return err
 		}
-		if !retry.Sleep(ctx, min(time.Duration(try)*25*time.Millisecond, maxPause)) {
+		if d.givesUp(began) || !retry.Sleep(ctx, min(time.Duration(try)*25*time.Millisecond, maxPause)) {
 			return api.Errorf(api.Code_UNAVAILABLE, "", "the store does not show %s yet", d.Layout.Pack(want.Pack))
 		}
 	}
+}
+
+// givesUp reports whether a wait has lasted for GiveUpAfter.
+func (d *Store) givesUp(began time.Time) bool {
+	return d.GiveUpAfter > 0 && time.Since(began) > d.GiveUpAfter
 }
 
 // locate asks the newest catalog each time, so a reader that met a 404 learns of a move.
@@ -210,16 +218,36 @@ func (d *Store) get(ctx context.Context, pack block.PackID, r objstore.Range, so
 	return data, err
 }
 
-// getCopy reads from one of the keys of a pack, once one of the slots is free.
-func (d *Store) getCopy(ctx context.Context, slots chan struct{}, pack block.PackID, key string, r objstore.Range) ([]byte, error) {
+// getOther is getCopy while another copy goes unanswered. It has slots of its own, since copies that hang may have all the others.
+// A read that has stalled takes no room on the link, so it gives up its slot, and goes on.
+func (d *Store) getOther(ctx context.Context, pack block.PackID, key string, r objstore.Range) ([]byte, error) {
 	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
+	case d.otherReads <- struct{}{}:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	release := sync.OnceFunc(func() { <-d.otherReads })
+	defer release()
+	ctx, stop := objstore.OnStall(ctx, flightTime, release)
+	defer stop()
+	return d.ask(ctx, pack, key, r)
+}
+
+// getCopy reads from one of the keys of a pack, once a slot is free.
+func (d *Store) getCopy(ctx context.Context, pack block.PackID, key string, r objstore.Range) ([]byte, error) {
+	select {
+	case d.reads <- struct{}{}:
+		defer func() { <-d.reads }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	return d.ask(ctx, pack, key, r)
+}
+
+// ask reads from one of the keys of a pack at once.
+func (d *Store) ask(ctx context.Context, pack block.PackID, key string, r objstore.Range) ([]byte, error) {
 	data, err := d.Store.Get(ctx, key, r)
-	if err == nil || errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRange) {
+	if err == nil || errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRange) || errors.Is(err, objstore.ErrUnanswered) {
 		return data, err
 	}
 	failure := api.Errorf(api.Code_UNAVAILABLE, "", "reading %s: %v", key, err)
@@ -230,19 +258,23 @@ func (d *Store) getCopy(ctx context.Context, slots chan struct{}, pack block.Pac
 }
 
 // anyCopy hands each copy of a pack to open, until that succeeds. If it never does, the error is that
-// of the first key: an old pack has no spare, so the lack of one says nothing.
+// of the first key: an old pack has no spare, so the lack of one says nothing. But a spare that has not been answered for may be good.
 func (d *Store) anyCopy(ctx context.Context, pack block.PackID, r objstore.Range, sound func([]byte) bool, open func([]byte) error) error {
 	keys := d.Layout.Copies(pack)
 	if len(keys) == 1 {
-		data, err := d.getCopy(ctx, d.reads, pack, keys[0], r)
+		data, err := d.getCopy(ctx, pack, keys[0], r)
 		if err != nil {
 			return err
 		}
 		return open(data)
 	}
 	err := d.openEither(ctx, pack, keys[0], keys[1], r, sound, open)
-	if err == nil || d.openEither(ctx, pack, keys[1], keys[0], r, sound, open) == nil {
+	if err == nil {
 		return nil
+	}
+	spareErr := d.openEither(ctx, pack, keys[1], keys[0], r, sound, open)
+	if spareErr == nil || errors.Is(spareErr, objstore.ErrUnanswered) {
+		return spareErr
 	}
 	return err
 }
@@ -257,7 +289,7 @@ func (d *Store) openEither(ctx context.Context, pack block.PackID, key, other st
 	}
 	own, others := make(chan answer, 1), make(chan answer, 1)
 	go func() {
-		data, err := d.getCopy(ctx, d.reads, pack, key, r)
+		data, err := d.getCopy(ctx, pack, key, r)
 		own <- answer{data, err}
 	}()
 	overdue := time.NewTimer(otherCopyAfter)
@@ -271,7 +303,7 @@ func (d *Store) openEither(ctx context.Context, pack block.PackID, key, other st
 			return open(a.data)
 		case <-overdue.C:
 			go func() {
-				data, err := d.getCopy(ctx, d.otherReads, pack, other, r)
+				data, err := d.getOther(ctx, pack, other, r)
 				others <- answer{data, err}
 			}()
 		case a := <-others:
