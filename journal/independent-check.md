@@ -317,3 +317,31 @@ These runs looked into the three. Their changes to the harness and the system we
 
 Earlier, a reviewer ran `one-link` with seed 7732, on a branch without the fix for [a replaced file that stays unfinished in the trash](bugs/a-replaced-file-stays-unfinished-in-the-trash.md).
 It broke P47 once, with that bug's message. Its evidence was not kept.
+
+### Five more scenarios
+
+Three earlier runs on 8e56e70 come first. Somebody who wrote none of the code made the others, once each and four scenarios at a time, at a load average of up to about 160,
+and added `replaced-appenders`, `moved-writers`, `spares`, `silent-store` and `flock-changes`. No existing check was changed.
+
+| commit | harness | seed | scenarios | operations | faults | result |
+|---|---|---|---|---|---|---|
+| 8e56e70 | original | 8301 | the 13 standard ones | not recorded | | passed |
+| 8e56e70 | extended | 8302 | `calm` `one-link` `collector` `sleeper` `mount-kills` `full-spool` `signals` `split-appends` `imports` `repair` | not recorded | | passed |
+| 8e56e70 | extended | 8303 | `thin-link` | not recorded | | passed |
+| 8e56e70 | original, with `RACE=1` | 10001 | the 13 standard ones | 556,136 | 91 | passed |
+| 8e56e70 | extended | 10002 | the 37 that were not standard | 1,590,682 | 188 | passed, with no hole |
+| 8e56e70, as a control | extended | 10003 | the five new ones | 37,687 | 256 | `spares` passed. The other four **failed**, as they should. |
+| 0f0f117 | extended | 10003 | the five new ones | 36,803 | 256 | Three passed. `replaced-appenders` and `silent-store` **failed**. |
+
+| scenario | at 8e56e70 | at 0f0f117 |
+|---|---|---|
+| `replaced-appenders` | P37 and P40 in 84 cases of 144, which is [a bug](bugs/a-replaced-files-last-appends-pass-for-the-whole.md). It also shows if all was saved when the file was replaced, and the program writes again. | The same. |
+| `moved-writers` | P45 in 48 cases of 96, which is [a bug](bugs/a-moved-file-is-two-files-on-its-writers-mount.md). It also shows if a directory above was moved. | passed |
+| `flock-changes` | P34 in all 24 cases, which is [a bug](bugs/a-signal-does-not-end-a-wait-begun-in-an-outage.md). | passed |
+| `silent-store` | P8 4 times, which is [a bug](bugs/a-silent-store-held-a-close-past-its-timeout.md). | P8 once: a `write` to a file of 20 MiB outlasted the scenario's bound of a minute. |
+| `spares` | passed. With both copies gone no server started, so the objects that it harms are live. | passed |
+
+That bound was chosen before the fix, whose document allows a call two waits of a little over half a minute each. One more run of `silent-store` on 0f0f117, with a bound of 150 s that was not kept, measured them.
+The `write` failed after 74 s, the `close` that followed it after 72 s, and the other slow calls after 37 s. `resave` made every file whole.
+
+Not seen to fail: `spares`, and the checks of `flock-changes` for two holders and for a lock that is left behind.
