@@ -332,6 +332,8 @@ and added `replaced-appenders`, `moved-writers`, `spares`, `silent-store` and `f
 | 8e56e70 | extended | 10002 | the 37 that were not standard | 1,590,682 | 188 | passed, with no hole |
 | 8e56e70, as a control | extended | 10003 | the five new ones | 37,687 | 256 | `spares` passed. The other four **failed**, as they should. |
 | 0f0f117 | extended | 10003 | the five new ones | 36,803 | 256 | Three passed. `replaced-appenders` and `silent-store` **failed**. |
+| b8841c5 | extended | 10003 | those but `silent-store` | | | No violation, but no verdict: a limit of 130 s from outside ended the run in the last step of `spares`. `flock-changes` had been audited. |
+| b8841c5 | extended | 10003 | `replaced-appenders` `moved-writers` | | 240 | passed, now that the first one's fix is in |
 
 | scenario | at 8e56e70 | at 0f0f117 |
 |---|---|---|
