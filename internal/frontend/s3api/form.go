@@ -33,6 +33,7 @@ var (
 type form struct {
 	boundary string
 	fields   map[string]string // The gateway has the same map.
+	nameless bool              // The file's name is given as empty. With no bytes, that is how a browser says that none was chosen.
 }
 
 // acceptForm screens the fields, and puts the file's name into them. The gateway then checks them against the form's policy.
@@ -43,7 +44,7 @@ func acceptForm(request *fasthttp.RequestCtx, start []byte) (*form, error) {
 		return nil, errBadForm
 	}
 	f := &form{boundary: strings.TrimSpace(parameters["boundary"]), fields: parsed.Fields}
-	file, err := nameOfFile(multipart.NewReader(bytes.NewReader(start), f.boundary))
+	file, err := f.nameOfFile(multipart.NewReader(bytes.NewReader(start), f.boundary))
 	if err != nil {
 		return nil, err
 	}
@@ -64,8 +65,9 @@ func acceptForm(request *fasthttp.RequestCtx, start []byte) (*form, error) {
 	return f, nil
 }
 
-// nameOfFile leaves out the directories, which some browsers send.
-func nameOfFile(parts *multipart.Reader) (string, error) {
+// nameOfFile leaves out the directories, which some browsers send. It refuses a second key, which the gateway would take for the only one.
+func (f *form) nameOfFile(parts *multipart.Reader) (string, error) {
+	keys := 0
 	for {
 		part, err := parts.NextRawPart()
 		if err != nil {
@@ -75,9 +77,15 @@ func nameOfFile(parts *multipart.Reader) (string, error) {
 		name, named := parameters["filename"]
 		switch {
 		case strings.EqualFold(part.FormName(), "file"):
+			f.nameless = named && name == ""
 			return name[strings.LastIndexAny(name, `/\`)+1:], nil
 		case named: // The gateway has taken it for the file.
 			return "", invalid(fmt.Sprintf(`The field %q is a file, but only the field "file" may be one.`, part.FormName()))
+		case strings.EqualFold(part.FormName(), "key"):
+			keys++
+		}
+		if keys > 1 {
+			return "", invalid("The form has more than one key.")
 		}
 	}
 }
@@ -112,6 +120,9 @@ func (f *formFile) Read(p []byte) (int, error) {
 
 // finish passes over fields that mean nothing to S3, such as a button, and checks the policy against the file's true size.
 func (f *formFile) finish() error {
+	if f.nameless && f.size == 0 {
+		return invalid("No file was chosen for the form.")
+	}
 	for {
 		part, err := f.parts.NextRawPart()
 		if err == io.EOF { //nolint:errorlint // A wrapped one is of a form that was cut short.
