@@ -10,6 +10,6 @@ When that one's save fails, `endAnnouncement` abandons its mark. With nothing to
 But a node also counts as replaced after [its own save in doubt](a-save-in-doubt-is-not-followed-through-a-move.md), with its mark on its own part. So after such a save, and until one succeeds, the mark is still abandoned.
 
 **Test.** `TestAFileIsWholeIfItRewritesOneThatItsMountHasOpenUnderAFormerName` and `TestAFileThatItsOwnSaveInDoubtHasReplacedStaysUnfinishedIfItsCloseFails`.
-A lookup now [finds the first node](a-moved-file-is-two-files-on-its-writers-mount.md), so `TestAFileIsWholeIfItRewritesOneThatItsMountHasOpenAsAnotherNode` gets its second in another way.
+A lookup now [finds the first node](a-moved-file-is-two-files-on-its-writers-mount.md), so `TestAFileIsWholeIfItRewritesOneThatItsMountHasOpenAsAnotherNode` gets its second as a failed close would.
 
 **Cost.** None. The new file is unfinished until the first program has closed the old one, and stays so if no server answers then.

@@ -11,20 +11,24 @@ The two then behave as two mounts do. [A rewritten file that stays unfinished](a
 
 **Fix.** A lookup first asks whether a node that is being written has come to lie at the name, and links that there (`mount/moved.go`). The node's own entry is followed, as for a save, so a name alone never counts.
 That covers a moved directory above the file, a file in it that no version has yet, and a program that is still in the directory by its former name. A listing leaves such a name to the lookup.
-An open for writing is sent back to its lookup once, if another node has been opened for writing at its path since.
+A node counts as being written from the start of an open. The open is sent back to its lookup once, if by the stamps another such node may be the same entry. So two opens that overlap, by a former and a new name, get one node.
+No lookup comes before an open by way of `/proc/PID/fd`, so that fails with `ESTALE` while another node of its entry is being written.
 
-The kernel may now know one node by two names. So with `--cache` each open of such a node walks its path again, or a rewrite of the former name would truncate the moved file.
+The kernel may now know one node by two names. So with `--cache` an open of such a node walks its path again unless its own lookup shows which it has used, or a rewrite of the former name would truncate the moved file.
+The kernel is not given a name to remember while a node is being written, or has two.
 The search for a loop device goes by all the names, and a rename locks its two nodes in a fixed order.
 
 **Test.** `mount.TestAnAppendUnderAFilesNewNameFollowsItsMountsUnsavedWrites`, and those in `moved_test.go`, among them random calls beside moves.
 
 **Cost.** A lookup compares stamps with each file that is open for writing, in memory. If it has found a file that was moved since one of those was last seen, it makes one more request, for all of them.
-Each of them that has itself been moved is followed then, and not up to 5 s later, and the name is then read once more. A lookup under the new name waits for a save of that file, and for no other.
+Those that have themselves been moved are followed then, 32 at a time, and not up to 5 s later, and the name is then read once more. A lookup under the new name waits for a save of that file, and for no other.
+With 2,000 files open on a busy machine, a write, rename and `stat` took 64 ms instead of 23. The first lookup after all had been moved took 1.2 s, and 9 s when they were followed one by one.
+With `--cache`, on a mount that may not trace its callers, a `stat` of a file that the mount is writing asks a server.
 
-**Limits.** Two opens that overlap in time, by a former and a new name, can still get two nodes, which behave as two mounts do.
-With `--cache`, on a mount that may not trace its callers, the kernel can remember the former name for as long as the cache lasts. A rename from that name to the new one then succeeds and does nothing.
+**What is left** is [the name that the kernel had before the file was opened](a-remembered-name-passes-for-a-hard-link.md).
 
 **Tried.** At first a lookup linked the node and counted it in two steps, and trusted what it had read of the name. A second move in between still gave two nodes: `TestWritesInTurnBesideAStreamOfMovesAreAllKept` failed in 2 runs of 6.
 And a lookup through the other name of a directory missed a new file whose first save came just after its read, in one random story of 200.
+With `--cache`, every open of a node that had two names was at first sent back once. That failed with `ESTALE` if a lookup had used up the kernel's one retry (`TestAMovedFileOpensInADirectoryThatHasReplacedAnother`).
 
 **Not chosen.** A moved directory could keep its node too. Linux allows a directory one name, and fails the lookup if it cannot move the old one at once.

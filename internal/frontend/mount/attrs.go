@@ -145,6 +145,7 @@ func (f *fileSystem) answerEntry(n *node, err error, out *fuse.EntryOut) fuse.St
 
 // allowCaching lets the kernel remember an entry for a while, but not the name of a symlink that can change.
 // That of a file is remembered in the kernel's place, if the mount can see who asks for it (recheck.go).
+// If not, the kernel is still not to remember the name of a node that has another, or may get one (moved.go).
 func (f *fileSystem) allowCaching(n *node, out *fuse.EntryOut, while time.Duration) {
 	out.SetAttrTimeout(while)
 	switch kind := out.Mode & syscall.S_IFMT; {
@@ -154,7 +155,12 @@ func (f *fileSystem) allowCaching(n *node, out *fuse.EntryOut, while time.Durati
 	case f.seesCallers:
 		f.nodes.locked(func() { n.remembered = time.Now().Add(while) })
 	default:
-		out.SetEntryTimeout(while)
+		f.nodes.locked(func() {
+			if !f.nodes.writing[n] && len(n.formerNames) == 0 {
+				n.remembered = time.Now().Add(while)
+				out.SetEntryTimeout(while)
+			}
+		})
 	}
 }
 

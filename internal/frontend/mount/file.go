@@ -129,10 +129,11 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 		n.mu.Lock()
 	}
 	defer n.mu.Unlock()
-	if err := f.recheck(n, in.Pid, mayWrite(in.Flags)); err != nil {
+	defer f.nodes.countWriter(n, 0) // That undoes admitWriter, if the open fails.
+	writing := mayWrite(in.Flags) || in.Flags&syscall.O_TRUNC != 0
+	if err := f.recheck(n, in.Pid, writing); err != nil {
 		return f.status(err)
 	}
-	writing := mayWrite(in.Flags) || in.Flags&syscall.O_TRUNC != 0
 	if writing {
 		if f.nodes.stateOf(n).saved.linked {
 			return fuse.EPERM

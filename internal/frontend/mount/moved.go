@@ -6,6 +6,9 @@ import (
 	"context"
 	"iter"
 	"path"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 )
@@ -118,15 +121,13 @@ func (f *fileSystem) findWriter(ctx context.Context, dir *node, name string, s s
 		if len(suspects) == 0 {
 			return nil, s, err
 		}
-		for _, each := range suspects {
-			_, err := unlessInterrupted(ctx, func() (any, error) { return nil, f.followSuspect(ctx, each) })
-			if api.CodeOf(err).Transient() || err != nil && ctx.Err() != nil { // Any other failure is for the node's own requests to report.
-				return nil, s, err
-			}
-			n, _ = f.nodes.claimWriter(dir, name, s)
-			if n != nil {
-				return n, s, nil
-			}
+		_, err = unlessInterrupted(ctx, func() (any, error) { return nil, f.followSuspects(ctx, suspects) })
+		if err != nil {
+			return nil, s, err
+		}
+		n, _ = f.nodes.claimWriter(dir, name, s)
+		if n != nil {
+			return n, s, nil
 		}
 		// They are elsewhere now. So none is s, unless that has moved on too.
 		later, err := f.statChildWithin(ctx, dir, name)
@@ -163,12 +164,27 @@ func (f *fileSystem) ruleOutUnmoved(ctx context.Context, suspects []suspect) (re
 	return rest, nil
 }
 
+// followSuspects follows many at once: one move of a directory can make thousands, and other lookups wait behind this one.
+func (f *fileSystem) followSuspects(ctx context.Context, suspects []suspect) error {
+	const atOnce = 32
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for _, each := range suspects {
+		group.Go(func() error {
+			err := f.followSuspect(ctx, each)
+			if api.CodeOf(err).Transient() || ctx.Err() != nil {
+				return err
+			}
+			return nil // Any other failure is for the node's own requests to report.
+		})
+	}
+	return group.Wait()
+}
+
 // followSuspect brings a suspect's place up to date, unless it is busy and turns out to be another file.
 func (f *fileSystem) followSuspect(ctx context.Context, n suspect) error {
 	if !n.mu.TryLock() {
-		// Only under mu can the node tell its own save from another's. So a copy goes ahead.
-		scout := &node{state: f.nodes.stateOf(n.anchor)}
-		scout.findable.Store(n.anchor.findable.Load())
+		scout := f.scoutOf(n.anchor)
 		now, err := f.locateWithin(ctx, scout)
 		ownSave := scout.state.gone == errOverwritten && scout.state.path == n.target.path && n.target.live
 		if !ownSave && !now.meets(n.target) {
@@ -223,19 +239,85 @@ func (n *node) relink(dir *node, name string) {
 	n.link(dir, name)
 }
 
-// hasWrittenTwin reports whether nobody writes n, while another node is being written at its path.
-// A lookup would have given that one, so it was opened after the lookup that gave n.
-func (t *table) hasWrittenTwin(n *node) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if n.state.writers > 0 || n.state.gone != nil {
-		return false
+// noteSeeker records by which name a thread has looked n up. It runs under the table's lock.
+func (n *node) noteSeeker(thread uint32, name kernelName) {
+	if len(n.formerNames) == 0 || n.known != name || thread == 0 { // All threads that the mount cannot name are 0.
+		delete(n.seekers, thread)
+		return
+	}
+	if n.seekers == nil || len(n.seekers) >= maxMisled {
+		n.seekers = map[uint32]bool{}
+	}
+	n.seekers[thread] = true
+}
+
+// cameBy reports whether a thread that opens n is sure to have used no other name. An open does not say, but the lookup before it does,
+// unless the kernel remembers a name of n. It runs under the table's lock.
+func (f *fileSystem) cameBy(thread uint32, n *node, name kernelName) bool {
+	if len(n.formerNames) == 0 {
+		return true
+	}
+	const slack = time.Second // The kernel counts from when it has the answer.
+	looksUp := f.seesCallers || time.Since(n.remembered) > slack
+	return looksUp && n.known == name && n.seekers[thread]
+}
+
+// writtenTwins returns the nodes being written that may, by the stamps, be the same entry as n, which nobody writes. It runs under the table's lock.
+// The lookup that gave n has ruled out those that there were then, so most often there are none.
+func (t *table) writtenTwins(n *node) (twins []*node) {
+	own := &n.state
+	if own.writers > 0 || own.gone != nil {
+		return nil
 	}
 	for other := range t.writing {
 		at := &other.state
-		if at.path == n.state.path && at.since() >= n.state.since() && at.gone == nil && !at.withdrawn {
-			return true
+		if at.gone != nil || at.withdrawn || at.pending() {
+			continue
+		}
+		if at.path == own.path || at.mayHaveBecome(own.sighting) || own.mayHaveBecome(at.sighting) {
+			twins = append(twins, other)
 		}
 	}
-	return false
+	return twins
+}
+
+// admitWriter has n count as being written from the start of an open, unless another node may be its twin. Then the open is to look its file up again.
+// Linux does that only once, and not at all for a path in /proc/PID/fd, so a last attempt is refused only if a server shows a twin.
+// It runs under n's mu. Call countWriter before that is released.
+func (f *fileSystem) admitWriter(n *node, last bool) (admitted bool, err error) {
+	var twins []*node
+	f.nodes.locked(func() {
+		twins = f.nodes.writtenTwins(n)
+		admitted = last || len(twins) == 0
+		if admitted {
+			f.nodes.writing[n] = true
+		}
+	})
+	if !admitted || len(twins) == 0 {
+		return admitted, nil
+	}
+	own, err := f.locate(n)
+	if f.nodes.stateOf(n).gone != nil {
+		return true, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	for _, twin := range twins {
+		now, err := f.locate(f.scoutOf(twin))
+		if api.CodeOf(err).Transient() {
+			return false, err
+		}
+		if now.meets(own) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// scoutOf returns a copy of n that can be located without n's mu. Only under that can n tell its own save from another's.
+func (f *fileSystem) scoutOf(n *node) *node {
+	scout := &node{state: f.nodes.stateOf(n)}
+	scout.findable.Store(n.findable.Load())
+	return scout
 }

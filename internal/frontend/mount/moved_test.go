@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/known"
@@ -186,7 +188,7 @@ func TestAnOpenJoinsAWriterThatCameAfterItsLookup(t *testing.T) {
 	reader := r.openToRead(m.at("e/f"))
 	r.open(old+"/f", 0, "unsaved")
 	r.fails(m.fs.recheck(found, 1, true), syscall.ESTALE)
-	r.open(fmt.Sprint("/proc/self/fd/", reader.Fd()), 0, "") // No lookup can follow, and the second attempt is let in.
+	r.refusesToOpen(fmt.Sprint("/proc/self/fd/", reader.Fd()), os.O_RDWR, syscall.ESTALE) // No lookup can follow.
 }
 
 func TestTheLocksOfAMovedFileExcludeEachOtherOnceItIsRemoved(t *testing.T) {
@@ -341,7 +343,7 @@ func TestALookupInATwinDirectoryFindsANewFileThatIsSavedMeanwhile(t *testing.T) 
 	}
 }
 
-// No lookup comes before an open by way of /proc, so that still gives a file a second node that is written.
+// A node is passed over between a close that has failed and its next save, so a file can still get a second node that is written.
 func TestAFileIsWholeIfItRewritesOneThatItsMountHasOpenAsAnotherNode(t *testing.T) {
 	r := newQuietRig(t)
 	m := r.mount(Config{})
@@ -352,8 +354,162 @@ func TestAFileIsWholeIfItRewritesOneThatItsMountHasOpenAsAnotherNode(t *testing.
 	r.ok(file.Sync())
 	r.more(file, "unsaved")
 	r.moves("/g", "/h")
+	n := m.fs.nodes.beingWritten()[0]
+	m.fs.nodes.locked(func() { n.state.withdrawn = true })
 	r.ok(r.open(former, os.O_TRUNC, "rewritten").Close())
 	_ = file.Close() // It may fail, since its file has been replaced.
 	r.awaitReleases(m)
 	r.holds("/h", "rewritten")
+}
+
+// The lookup in the directory that the kernel remembers uses up the open's one retry.
+func (r *rig) opensAMovedFileAtItsSecondAttempt(m mounted, displace func()) {
+	r.ok(errors.Join(os.MkdirAll(m.at("d"), 0o755), os.Mkdir(m.at("e"), 0o755)))
+	file, _ := r.openMarked(m, "d/f", "saved,")
+	r.more(file, "unsaved")
+	displace()
+	r.moves("/d", "/e")
+	r.shows(m.at("e/f"), "saved,unsaved")
+}
+
+func TestAMovedFileOpensInADirectoryThatHasReplacedAnother(t *testing.T) {
+	t.Run("removed", func(t *testing.T) {
+		eachCache(t, func(r *rig, m mounted) {
+			r.opensAMovedFileAtItsSecondAttempt(m, func() { r.committed(r.other.Remove(r.Context(), "/e", client.RemoveOptions{})) })
+		})
+	})
+	t.Run("moved aside", func(t *testing.T) {
+		eachCache(t, func(r *rig, m mounted) {
+			r.opensAMovedFileAtItsSecondAttempt(m, func() { r.moves("/e", "/aside") })
+		})
+	})
+}
+
+// Linux does nothing for a rename between two names of one inode.
+func (r *rig) rotatesALogAfterAnother(m mounted) {
+	file, _ := r.openMarked(m, "log", "first")
+	r.moves("/log", "/log.1")
+	r.replace("/log", "second")
+	r.ok(os.Rename(m.at("log"), m.at("log.1")))
+	r.ok(file.Close())
+	r.holds("/log.1", "second")
+}
+
+func TestARenameFromAFormerNameMovesWhatIsThereNow(t *testing.T) {
+	eachCache(t, (*rig).rotatesALogAfterAnother)
+}
+
+func TestWithACacheAnUnseenCallersRenameFromANameThatWasJustLookedUpMovesWhatIsThereNow(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	r.replace("/log", "")
+	r.rotatesALogAfterAnother(r.mount(Config{Cache: time.Hour, blind: true}))
+}
+
+func TestWithACacheAnUnseenCallerOpensAMovedFileThatWasJustLookedUp(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	r.replace("/d/f", "")
+	r.opensAMovedFileAtItsSecondAttempt(r.mount(Config{Cache: time.Hour, blind: true}), func() { r.moves("/e", "/aside") })
+}
+
+// The kernel remembers the directory's former name, and another thread comes by the new one between the lookup and the open.
+func TestAnOpenByAFormerNameIsCheckedThoughAnotherHasJustUsedTheNewOne(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour, blind: true})
+	r.ok(os.Mkdir(m.at("d"), 0o755))
+	_, n := r.openMarked(m, "d/f", "saved")
+	former := m.fs.nodes.stateOf(n).parent
+	r.moves("/d", "/e")
+	r.stat(m.at("e/f"))
+	if status := m.fs.Lookup(nil, &fuse.InHeader{NodeId: former.id, Caller: fuse.Caller{Pid: 1}}, "f", new(fuse.EntryOut)); !status.Ok() {
+		t.Fatal(status)
+	}
+	defer m.fs.nodes.forget(n.id, 1)
+	r.stat(m.at("e/f"))
+	r.fails(m.fs.recheck(n, 1, true), syscall.ESTALE)
+}
+
+// Both have looked the file up, one before the move and one after it, and neither open has ended.
+func TestOfTwoOverlappingOpensByAFormerAndANewNameOneLooksAgain(t *testing.T) {
+	for _, order := range [][2]string{{"f", "g"}, {"g", "f"}} {
+		t.Run(order[0]+" first", func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			root := m.fs.nodes.get(fuse.FUSE_ROOT_ID)
+			lookup := func(name string) *node {
+				n, err := m.fs.lookup(t.Context(), root, name)
+				r.ok(err)
+				return n
+			}
+			r.replace("/f", "saved")
+			found := map[string]*node{"f": lookup("f")}
+			r.moves("/f", "/g")
+			found["g"] = lookup("g")
+			r.ok(m.fs.recheck(found[order[0]], 1, true))
+			r.fails(m.fs.recheck(found[order[1]], 2, true), syscall.ESTALE)
+			m.fs.nodes.countWriter(found[order[0]], +1) // So the first open ends.
+			if lookup("g") != found[order[0]] {
+				t.Error("the second lookup has found another node")
+			}
+		})
+	}
+}
+
+// It cannot be given the writer's node, and that one's next save would overwrite its appends.
+func TestAnOpenByWayOfProcIsRefusedOnlyWhileAnotherNodeOfItsFileIsWritten(t *testing.T) {
+	eachCache(t, func(r *rig, m mounted) {
+		r.replace("/f", "")
+		former := fmt.Sprint("/proc/self/fd/", r.openToRead(m.at("f")).Fd())
+		r.moves("/f", "/g")
+		file := r.open(m.at("g"), 0, "unsaved,")
+		r.refusesToOpen(former, os.O_WRONLY|os.O_APPEND, syscall.ESTALE)
+		r.ok(file.Close())
+		r.awaitReleases(m)
+		r.replace("/part", "")
+		r.moves("/part", "/later")
+		r.open(m.at("later"), 0, "")
+		r.ok(r.open(former, os.O_APPEND, "appended").Close())
+		r.comesToHold("/g", "unsaved,appended")
+	})
+}
+
+// As after a rotation of logs. One by one, thousands would hold an unrelated lookup up for many seconds.
+func TestALookupFollowsTheFilesThatHaveMovedAtOnce(t *testing.T) {
+	const open = 8
+	r := newQuietRig(t)
+	var searches atomic.Int32
+	resume := make(chan struct{})
+	config := r.cluster.Config(r.cluster.Admin)
+	hold := func(ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, method string, next grpc.Streamer, o ...grpc.CallOption) (grpc.ClientStream, error) {
+		if d.StreamName == "Watch" {
+			searches.Add(1)
+			<-resume
+		}
+		return next(ctx, d, c, method, o...)
+	}
+	config.DialOptions = append(config.DialOptions, grpc.WithChainStreamInterceptor(hold))
+	c, err := client.Dial(t.Context(), config)
+	r.ok(err)
+	t.Cleanup(func() { c.Close() })
+	m := r.mount(Config{Client: c})
+	letGo := sync.OnceFunc(func() { close(resume) })
+	defer letGo()
+	tx := r.other.Begin()
+	for i := range open {
+		name := fmt.Sprint("/log", i)
+		r.replace(name, "")
+		r.open(m.at(name), 0, "")
+		tx.Move(name, name+".1", client.MoveOptions{Force: true})
+	}
+	r.replace("/part", "result")
+	r.committed(tx.Move("/part", "/result", client.MoveOptions{}).Commit(t.Context()))
+	done := make(chan error, 1)
+	go func() {
+		_, err := os.Stat(m.at("result"))
+		done <- err
+	}()
+	r.await("all are being followed", func() bool { return searches.Load() >= open })
+	letGo()
+	r.ok(<-done)
 }

@@ -28,7 +28,10 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		return f.status(refusal)
 	}
 	if err == nil {
-		f.nodes.locked(func() { n.refused = false })
+		f.nodes.locked(func() {
+			n.refused = false
+			n.noteSeeker(in.Pid, kernelName{dir, name})
+		})
 	}
 	f.noteLookup(in.Pid, dir, n)
 	return f.answerEntry(n, err, out)

@@ -91,6 +91,7 @@ type node struct {
 	tailing     tailing
 	known       kernelName
 	formerNames map[string]bool       // The kernel may know it by these too, or by its name in a twin directory (moved.go).
+	seekers     map[uint32]bool       // The last lookups of it by these threads were by its known name. It is kept only if it has former names.
 	refused     bool                  // Its last lookup was refused, so the kernel has dropped its name (recheck.go).
 	remembered  time.Time             // Until then, a call that only looks at it needs no server (recheck.go).
 	misled      map[uint32]systemCall // These threads have been told to walk their paths again, in these calls (recheck.go).
@@ -183,6 +184,9 @@ func (n *node) link(dir *node, name string) {
 		n.loseName()
 	}
 	n.state.parent, n.state.name = dir, name
+	if n.known != (kernelName{dir, name}) {
+		n.seekers = nil
+	}
 	n.known = kernelName{dir, name}
 	if dir.children == nil {
 		dir.children = map[string]*node{}

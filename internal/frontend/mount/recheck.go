@@ -91,22 +91,22 @@ func (f *fileSystem) recheck(n *node, thread uint32, writing bool) error {
 	}
 	open, again := f.secondOpenOf(thread)
 	f.lookingAgain.Delete(thread)
-	if again && open.found == n {
-		return nil
+	last := again && open.found == n
+	current := true
+	var err error
+	if !last && f.cachesNames() {
+		current, err = f.isCurrent(n, thread)
 	}
-	current := !writing || !f.nodes.hasWrittenTwin(n)
-	if current && f.cachesNames() {
-		var err error
-		current, err = f.isCurrent(n)
-		if err != nil {
-			return err
-		}
+	if current && writing {
+		current, err = f.admitWriter(n, last)
 	}
-	if current {
-		return nil
+	if err != nil || current {
+		return err
 	}
-	// No lookup follows if the path is one of /proc/PID/fd.
-	f.lookingAgain.Store(thread, secondOpen{call: f.callOf(thread), found: n})
+	if !last {
+		// No lookup follows if the path is one of /proc/PID/fd.
+		f.lookingAgain.Store(thread, secondOpen{call: f.callOf(thread), found: n})
+	}
 	return errOverwritten
 }
 
@@ -126,7 +126,7 @@ func (f *fileSystem) secondOpenOf(thread uint32) (open secondOpen, again bool) {
 }
 
 // isCurrent reports whether a walk by the kernel's names would find n now.
-func (f *fileSystem) isCurrent(n *node) (current bool, err error) {
+func (f *fileSystem) isCurrent(n *node, thread uint32) (current bool, err error) {
 	at := f.nodes.stateOf(n)
 	if at.parent == nil {
 		return false, nil
@@ -143,8 +143,7 @@ func (f *fileSystem) isCurrent(n *node) (current bool, err error) {
 		if current && !at.pending() {
 			n.confirm(s)
 		}
-		// An open does not say by which of a node's names it has come.
-		current = current && len(n.formerNames) == 0 && !f.nodes.lacksWriter(at.parent, at.name, s)
+		current = current && f.cameBy(thread, n, kernelName{at.parent, at.name}) && !f.nodes.lacksWriter(at.parent, at.name, s)
 	})
 	return current && at.gone == nil && !f.nodes.misnamed(at.parent), nil
 }

@@ -22,7 +22,7 @@ type table struct {
 	mu      sync.Mutex
 	nodes   map[uint64]*node
 	lastID  uint64
-	writing map[*node]bool // the nodes that are open for writing
+	writing map[*node]bool // the nodes that are open for writing, or being opened so
 }
 
 func newTable(root sighting) *table {
