@@ -5,6 +5,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -33,6 +34,11 @@ func (s state) filePlace() place {
 		return s.heir
 	}
 	return s.place
+}
+
+// mayBeNamed reports whether the node's file was in the tree when the mount last learnt of it.
+func (s state) mayBeNamed() bool {
+	return !s.pending() && s.filePlace().path != "" && (s.gone == nil || s.mayHaveHeir())
 }
 
 // locateFile is locate, but goes on to n's heir. It runs under n's mu, or it could take n's own save for another's.
@@ -71,6 +77,9 @@ func (f *fileSystem) locateHeir(n *node) (sighting, error) {
 		next := place{from.path, info.Version}
 		if !from.holds(info) {
 			next, err = f.traceFile(from, info)
+			if err == errNameless {
+				f.nodes.locked(func() { n.state.heir, n.state.grave = place{seen: next.seen}, next })
+			}
 			if err != nil {
 				return sighting{}, err
 			}
@@ -90,7 +99,7 @@ func (f *fileSystem) locateHeir(n *node) (sighting, error) {
 }
 
 // traceFile follows a file from a place, over any number of rewrites, until it is moved, loses its name,
-// has a directory above it replaced, or has become the entry that is now at that path.
+// has a directory above it replaced, or has become the entry that is now at that path. With errNameless it returns the file's grave.
 func (f *fileSystem) traceFile(from place, now client.Info) (place, error) {
 	ctx, cancel := context.WithTimeout(f.ctx, traceTimeout)
 	defer cancel()
@@ -109,7 +118,7 @@ func (f *fileSystem) traceFile(from place, now client.Info) (place, error) {
 	}
 	end := start.afterRewrites(events)
 	if end.gone != nil {
-		return place{seen: version}, nil
+		return place{end.path, version}, errNameless
 	}
 	if !end.buried {
 		return place{end.path, version}, nil
@@ -121,7 +130,7 @@ func (f *fileSystem) traceFile(from place, now client.Info) (place, error) {
 	case err != nil && !client.Absent(err):
 		return place{}, err
 	case info.GetKind() != api.Kind_FILE:
-		return place{seen: version}, nil
+		return place{end.path, version}, errNameless
 	}
 	return place{end.path, version}, nil
 }
@@ -172,6 +181,46 @@ func (f *fileSystem) sameFile(ctx context.Context, n *node, others []*node) ([]*
 	return nil, errLost
 }
 
+// sameNameless is sameFile for a file that has lost its name. If n's has not, it returns none.
+func (f *fileSystem) sameNameless(ctx context.Context, n *node, others []*node) ([]*node, error) {
+	mayLieIn := func(n *node, grave place) bool {
+		at := f.nodes.stateOf(n)
+		return at.mayBeNamed() && at.filePlace().seen < grave.seen
+	}
+	if slices.ContainsFunc(others, func(other *node) bool { return mayLieIn(n, f.nodes.stateOf(other).grave) }) {
+		if _, err := f.filePath(ctx, n); err != nil {
+			return nil, err
+		}
+	}
+	grave := f.nodes.stateOf(n).grave
+	if grave.path == "" {
+		return nil, nil
+	}
+	var unsure []*node
+	var places []place
+	var paths []string
+	for _, other := range others {
+		if p := f.nodes.stateOf(other).filePlace(); mayLieIn(other, grave) {
+			unsure = append(unsure, other)
+			places = append(places, p)
+			paths = append(paths, p.path)
+		}
+	}
+	infos, err := f.view.StatAll(ctx, paths)
+	if err != nil {
+		return nil, err
+	}
+	for i, other := range unsure {
+		if places[i].holds(infos[i]) {
+			continue
+		}
+		if _, err := f.filePath(ctx, other); err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(others), func(other *node) bool { return f.nodes.stateOf(other).grave != grave }), nil
+}
+
 // filePaths is filePath for several nodes. It takes one request, and so tells of one version, unless some of the files have to be traced.
 func (f *fileSystem) filePaths(ctx context.Context, nodes []*node) (paths []string, oneVersion bool, err error) {
 	paths = make([]string, len(nodes))
@@ -181,7 +230,7 @@ func (f *fileSystem) filePaths(ctx context.Context, nodes []*node) (paths []stri
 	for i, n := range nodes {
 		at := f.nodes.stateOf(n)
 		p := at.filePlace()
-		if !at.pending() && p.path != "" && (at.gone == nil || at.mayHaveHeir()) {
+		if at.mayBeNamed() {
 			named = append(named, i)
 			places = append(places, p)
 			asked = append(asked, p.path)

@@ -114,6 +114,9 @@ func (f *fileSystem) follow(n *node, from place) error {
 		case next.gone != nil:
 			n.end(next.gone)
 			n.state.buried = next.buried
+			if next.gone == errRemoved && !next.buried {
+				n.state.grave = place{next.path, next.goneIn}
+			}
 		case next.itself:
 			n.unlink()
 			n.state.place, n.state.attached, n.state.parent = next.place, next.seen, nil

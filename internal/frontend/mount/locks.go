@@ -96,7 +96,11 @@ func (f *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fu
 		if err == nil {
 			_, blocker, err = o.lock.Test(f.ctx, s.path, lockOptions(in.Lk))
 		}
-		if err != nil && err != errNameless {
+		if err == errNameless {
+			err = f.findKin(f.ctx, n, o)
+			blocker = f.locks.blockerHere(o, lockOptions(in.Lk).Range())
+		}
+		if err != nil {
 			return f.status(err)
 		}
 	}
@@ -123,11 +127,22 @@ func (f *fileSystem) ownerOf(ctx context.Context, n *node, in *fuse.LkIn, lockin
 
 // aliasOf returns the node through which a process has locked n's file, or else n. So the process is one owner through all its descriptors.
 func (f *fileSystem) aliasOf(ctx context.Context, n *node, process uint64) (*node, error) {
-	same, err := f.sameFile(ctx, n, f.locks.lockedBy(process, n))
+	locked := f.locks.lockedBy(process, n)
+	same, err := f.sameFile(ctx, n, locked)
+	if len(same) == 0 && err == nil {
+		same, err = f.sameNameless(ctx, n, locked)
+	}
 	if len(same) == 0 {
 		return n, err
 	}
 	return same[0], nil
+}
+
+// findKin has the locks of n's file, which has lost its name, count for o though they were taken through other nodes.
+func (f *fileSystem) findKin(ctx context.Context, n *node, o *owner) error {
+	same, err := f.sameNameless(ctx, n, f.locks.nodesBeside(o))
+	f.locks.relate(o, same)
+	return err
 }
 
 // withWriters returns the other nodes of n's file that are open for writing, and then n. If that fails, it still returns n.
@@ -194,6 +209,9 @@ func (f *fileSystem) lock(ctx context.Context, in *fuse.LkIn, o *owner, want cli
 	}
 	err = f.acquire(ctx, n, o, want)
 	if err == errNameless {
+		if err := f.findKin(ctx, n, o); err != nil {
+			return err
+		}
 		return f.locks.lockHere(ctx, o, want)
 	}
 	if err != nil {

@@ -192,7 +192,6 @@ func TestAnOpenJoinsAWriterThatCameAfterItsLookup(t *testing.T) {
 }
 
 func TestTheLocksOfAMovedFileExcludeEachOtherOnceItIsRemoved(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	m := r.mount(Config{})
 	r.replace("/f", "")
@@ -234,12 +233,6 @@ func TestRandomCallsBesideMovesMatchALocalDirectory(t *testing.T) {
 					w.moveElsewhere(top, w.randomName(), w.randomName())
 				default:
 					w.randomCall()
-				}
-				// A reader keeps its own node through a move, and the locks of a file that has no name hold only within a node.
-				for i := len(w.files) - 1; i >= 0; i-- {
-					if w.files[i].flags == os.O_RDONLY && w.nameless(w.files[i]) {
-						w.close(i)
-					}
 				}
 			}
 			for len(w.files) > 0 {
@@ -512,4 +505,74 @@ func TestALookupFollowsTheFilesThatHaveMovedAtOnce(t *testing.T) {
 	r.await("all are being followed", func() bool { return searches.Load() >= open })
 	letGo()
 	r.ok(<-done)
+}
+
+func TestAllNodesOfAFileShareItsLocksHoweverItLosesItsName(t *testing.T) {
+	splits := map[string]func(*rig){
+		"moved":           func(r *rig) { r.moves("/d/g", "/g"); r.moves("/g", "/d/g") },
+		"directory moved": func(r *rig) { r.moves("/d", "/e"); r.moves("/e", "/d") },
+		"rewritten":       func(r *rig) { r.replace("/d/g", "new") },
+	}
+	ends := map[string]func(*rig, mounted){
+		"unlinked":     func(r *rig, m mounted) { r.ok(os.Remove(m.at("d/g"))) },
+		"renamed over": func(r *rig, m mounted) { r.ok(os.Rename(m.at("other"), m.at("d/g"))) },
+		"moved over":   func(r *rig, _ mounted) { r.moves("/other", "/d/g") },
+		"removed": func(r *rig, _ mounted) {
+			r.committed(r.other.RemoveAll(r.Context(), "/d", client.Guarded{Force: true}))
+		},
+	}
+	for how, split := range splits {
+		t.Run(how, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			for name, end := range ends {
+				for _, early := range []bool{false, true} {
+					t.Log(name, early)
+					r.replace("/other", "")
+					r.replace("/d/g", "another")
+					another := r.openToRead(m.at("d/g"))
+					r.ok(os.Remove(m.at("d/g")))
+					r.ok(flock(another, unix.LOCK_EX|unix.LOCK_NB))
+					r.replace("/d/g", "")
+					before := r.openToRead(m.at("d/g"))
+					split(r)
+					after := r.openToRead(m.at("d/g"))
+					if early {
+						r.ok(flock(before, unix.LOCK_EX|unix.LOCK_NB))
+					}
+					end(r, m)
+					r.ok(flock(before, unix.LOCK_EX|unix.LOCK_NB))
+					r.fails(flock(after, unix.LOCK_SH|unix.LOCK_NB), syscall.EAGAIN)
+					granted := make(chan error)
+					go func() { granted <- flock(after, unix.LOCK_EX) }()
+					r.ok(errors.Join(flock(before, unix.LOCK_UN), <-granted))
+					r.fails(flock(before, unix.LOCK_SH|unix.LOCK_NB), syscall.EAGAIN)
+					r.ok(errors.Join(before.Close(), after.Close(), another.Close()))
+				}
+			}
+		})
+	}
+}
+
+func TestAProcessIsOneOwnerThroughAllNodesOfANamelessFile(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/f", "")
+	before := r.openToRead(m.at("f"))
+	r.moves("/f", "/g")
+	after := r.open(m.at("g"), 0, "")
+	r.ok(unix.FcntlFlock(before.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}))
+	r.ok(os.Remove(m.at("g")))
+	inTheWay := func() int16 {
+		lock := unix.Flock_t{Type: unix.F_WRLCK}
+		r.ok(unix.FcntlFlock(after.Fd(), unix.F_OFD_GETLK, &lock))
+		return lock.Type
+	}
+	if inTheWay() != unix.F_RDLCK {
+		t.Error("another owner does not see the lock")
+	}
+	r.ok(unix.FcntlFlock(after.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
+	if inTheWay() != unix.F_UNLCK {
+		t.Error("the lock has outlasted its release")
+	}
 }

@@ -164,24 +164,27 @@ func (f *fileSystem) remove(thread uint32, dir *node, name string, o client.Remo
 		f.saveVictim(v)
 	}
 	if v.node != nil && f.nodes.stateOf(v.node).pending() {
-		f.unlinked(v.node, by)
+		f.unlinked(v.node, by, place{})
 		return nil
 	}
 	var hit bool
-	_, err = f.guarded(dir, func(tx *client.Tx, path string) (version uint64, err error) {
+	p, err := f.guarded(dir, func(tx *client.Tx, path string) (version uint64, err error) {
 		path = api.Join(path, name)
 		version, hit, err = f.displace(v, tx, path, func() { tx.Remove(path, o) })
 		return version, err
 	})
 	if err == nil && hit {
-		f.unlinked(v.node, by)
+		f.unlinked(v.node, by, p.child(name))
 	}
 	return err
 }
 
 // unlinked records that n, whose mu is held, has lost its name through this mount.
-func (f *fileSystem) unlinked(n *node, by stake) {
-	f.nodes.locked(func() { n.end(errUnlinked) })
+func (f *fileSystem) unlinked(n *node, by stake, grave place) {
+	f.nodes.locked(func() {
+		n.end(errUnlinked)
+		n.state.grave = grave
+	})
 	n.temporary = by == tempStake
 	n.scratch = by == tempStake
 	n.discarded = by == writerStake
@@ -328,7 +331,7 @@ func (f *fileSystem) move(thread uint32, n, dir *node, name string, o client.Mov
 		return err
 	}
 	if hit {
-		f.unlinked(v.node, by)
+		f.unlinked(v.node, by, place{path, version})
 	}
 	f.nodes.locked(func() {
 		n.state.changed = version

@@ -55,6 +55,8 @@ type state struct {
 	body place
 	// heir is where the file has gone on, if the entry was overwritten (heirs.go).
 	heir place
+	// grave is the file's last path, and the version in which it lost its name. So it is the same for all its nodes.
+	grave place
 	// buried means that it was removed by a copy over a directory above it, as by a restore. That too can leave an heir.
 	buried bool
 	// withdrawn means that a close has failed since its last save, so lookups are to show what the tree has.

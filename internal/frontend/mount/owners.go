@@ -4,6 +4,8 @@ package mount
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -26,6 +28,8 @@ type lockedFile struct {
 	ino     uint64
 	owners  map[ownerID]*owner
 	changed chan struct{} // It is closed, and replaced, at each release.
+	// kin has the other numbers of a file that has lost its name. No server keeps their owners apart any more.
+	kin map[*lockedFile]bool
 	// These count the releases at a last close.
 	closesBegun, closesDone uint64
 }
@@ -106,7 +110,7 @@ func (t *lockTable) use(c *client.Client, n *node, in *fuse.LkIn, locking bool) 
 	defer t.mu.Unlock()
 	file := t.files[n.ino]
 	if file == nil {
-		file = &lockedFile{ino: n.ino, owners: map[ownerID]*owner{}, changed: make(chan struct{})}
+		file = &lockedFile{ino: n.ino, owners: map[ownerID]*owner{}, changed: make(chan struct{}), kin: map[*lockedFile]bool{}}
 		t.files[n.ino] = file
 	}
 	id, kind := ownerID{id: in.Owner}, client.Fcntl
@@ -169,7 +173,41 @@ func (t *lockTable) done(o *owner) {
 	delete(o.file.owners, o.ownerID)
 	if len(o.file.owners) == 0 {
 		delete(t.files, o.file.ino)
+		for other := range o.file.kin {
+			delete(other.kin, o.file)
+		}
 	}
+}
+
+// nodesBeside returns the nodes of the owners that have another inode number than o.
+func (t *lockTable) nodesBeside(o *owner) (nodes []*node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, file := range t.files {
+		for _, other := range file.owners {
+			if file != o.file {
+				nodes = append(nodes, other.node)
+			}
+		}
+	}
+	return nodes
+}
+
+// relate records that these nodes are of o's file. Of two owners that ask at once, at least one finds the other, since both are in the table by then.
+func (t *lockTable) relate(o *owner, nodes []*node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, n := range nodes {
+		if other := t.files[n.ino]; other != nil && other != o.file {
+			o.file.kin[other] = true
+			other.kin[o.file] = true
+		}
+	}
+}
+
+// withKin returns file and its kin.
+func (file *lockedFile) withKin() []*lockedFile {
+	return slices.AppendSeq([]*lockedFile{file}, maps.Keys(file.kin))
 }
 
 // owners returns how many owners o's file has on this mount.
@@ -180,8 +218,10 @@ func (t *lockTable) owners(o *owner) int {
 }
 
 func (file *lockedFile) announce() {
-	close(file.changed)
-	file.changed = make(chan struct{})
+	for _, each := range file.withKin() {
+		close(each.changed)
+		each.changed = make(chan struct{})
+	}
 }
 
 // beginClose returns the owners whose locks end with a handle. Call endClose for each.
@@ -241,18 +281,23 @@ func (t *lockTable) blockerHere(o *owner, r *client.LockRange) *client.LockRange
 }
 
 func (o *owner) blocker(r *client.LockRange) *client.LockRange {
-	for _, other := range o.file.owners {
-		if other == o || other.flock != o.flock {
-			continue
-		}
-		for _, held := range [][]*client.LockRange{other.here, other.lock.Held()} {
-			if blocker := api.Blocking(held, []*client.LockRange{r}); blocker != nil {
-				return blocker
+	for _, file := range o.file.withKin() {
+		for _, other := range file.owners {
+			if other.ownerID == o.ownerID || other.flock != o.flock {
+				continue
+			}
+			for _, held := range [][]*client.LockRange{other.here, other.lock.Held()} {
+				if blocker := api.Blocking(held, []*client.LockRange{r}); blocker != nil {
+					return blocker
+				}
 			}
 		}
 	}
 	return nil
 }
+
+// closing reports whether a release at a last close is under way.
+func (file *lockedFile) closing() bool { return file.closesDone < file.closesBegun }
 
 // lockHere locks a file that has no name any more, against the other owners on this mount.
 func (t *lockTable) lockHere(ctx context.Context, o *owner, want client.LockOptions) error {
@@ -265,8 +310,9 @@ func (t *lockTable) lockHere(ctx context.Context, o *owner, want client.LockOpti
 			t.mu.Unlock()
 			return nil
 		}
+		kinClosing := slices.ContainsFunc(o.file.withKin()[1:], (*lockedFile).closing) // This is awaitCloses for them.
 		t.mu.Unlock()
-		if !want.Wait {
+		if !want.Wait && !kinClosing {
 			return client.ErrBusy
 		}
 		select {

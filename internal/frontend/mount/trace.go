@@ -19,7 +19,8 @@ type fate struct {
 	place
 	itself bool // it was moved out of its directory, and not just with it
 	gone   error
-	buried bool // It has gone since another entry was put in place of a directory above it.
+	goneIn uint64 // This is the version.
+	buried bool   // It has gone since another entry was put in place of a directory above it.
 }
 
 func (ft fate) after(events []*client.Event) fate {
@@ -31,8 +32,10 @@ func (ft fate) after(events []*client.Event) fate {
 			ft.place = place{e.Path + ft.path[len(e.From):], e.Version}
 		case e.Path == ft.path && e.Type != api.Event_REMOVE:
 			ft.gone = errOverwritten
+			ft.goneIn = e.Version
 		case api.Within(ft.path, e.Path):
 			ft.gone = errRemoved
+			ft.goneIn = e.Version
 			ft.buried = putsEntry(e)
 		}
 	}
