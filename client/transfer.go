@@ -34,6 +34,8 @@ const (
 	maxStrikes = retry.MaxDamaged
 
 	storeConnections = 512
+	// A handshake goes on after its request has ended, and holds one of those connections. On a full link it can be slow.
+	handshakeWait = 2 * time.Minute
 )
 
 // sharedHTTP serves every Client that brings none, as http.DefaultClient would
@@ -42,6 +44,7 @@ var sharedHTTP = &http.Client{Transport: &http.Transport{
 	Proxy:               http.ProxyFromEnvironment,
 	MaxConnsPerHost:     storeConnections,
 	MaxIdleConnsPerHost: storeConnections,
+	TLSHandshakeTimeout: handshakeWait,
 	IdleConnTimeout:     time.Minute,
 	DisableCompression:  true,
 }}
@@ -80,6 +83,7 @@ type transfers struct {
 	uplink     uplink.Link
 	downlink   uplink.Link // It tells for GETs, as the uplink does for PUTs, whether their bytes are queueing.
 	life       signsOfLife
+	turns      turns
 }
 
 // withoutRedirects returns a copy of an HTTP client that follows none. Whoever
@@ -103,7 +107,7 @@ func (ts *transfers) put(ctx context.Context, t transfer) error {
 	}
 	_, err := ts.run(ctx, t)
 	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
-		return t.failure(ErrUnavailable, "the store has answered nothing for over %v", t.timeout)
+		return api.Errorf(ErrUnavailable, "", "the store has answered nothing for over %v: %s", t.timeout, api.AsError(err).GetDetail())
 	}
 	return err
 }
@@ -113,21 +117,32 @@ func (ts *transfers) run(ctx context.Context, t transfer) ([]byte, error) {
 	pause := backoff{ceiling: minStoreBackoff}
 	signedAt, strikes := time.Now(), 0
 	var firstFailed time.Time // The wait counts from here, since on a thin link one attempt may outlast it.
+	stalled := false
 	for {
+		var inTurn turn
+		if stalled {
+			var queued time.Duration
+			inTurn, queued = ts.turns.await(ctx, t)
+			firstFailed = firstFailed.Add(queued)
+		}
 		if t.signed == nil {
 			var err error
 			if t.signed, err = t.sign(ctx); err != nil {
+				inTurn.end(false)
 				return nil, err
 			}
 			signedAt = time.Now()
 		}
 		own := t.room.forAttempt(ctx, t.size)
+		began := time.Now()
 		data, failure := ts.hedge(ctx, t)
 		own.giveBack()
+		inTurn.end(failure == nil)
 		if failure == nil {
 			return data, nil
 		}
 		t.room.giveBack()
+		stalled = t.method == http.MethodPut && time.Since(began) >= t.stall()
 		if firstFailed.IsZero() {
 			firstFailed = time.Now()
 		}
@@ -156,13 +171,13 @@ func (ts *transfers) attempt(ctx context.Context, t transfer) ([]byte, *Error) {
 		return nil, errMalformed()
 	}
 	response, err := ts.http.Do(request)
-	ts.life.noteEnd(ctx)
 	if err != nil {
 		if e, ok := errors.AsType[*url.Error](err); ok {
 			err = e.Err // without the URL, whose signature is a secret
 		}
 		return nil, t.failure(ErrUnavailable, "%v", err)
 	}
+	ts.life.answers.Add(1)
 	defer response.Body.Close()
 	return t.receive(response)
 }
