@@ -2,7 +2,9 @@ package s3api
 
 import (
 	"context"
+	"crypto/md5"
 	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"maps"
 	"path"
@@ -21,9 +23,14 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-// completeListed refuses a list of which the gateway has passed over a part, since the object would lack its bytes.
+// completeListed refuses a list that is damaged, or of which the gateway has passed over a part, since the object would lack its bytes.
 func (c *call) completeListed(ctx context.Context, in *s3.CompleteMultipartUploadInput) (out s3response.CompleteMultipartUploadResult, err error) {
-	if !wellKnown(c.http.Request.Body(), "CompleteMultipartUpload") {
+	list := c.http.Request.Body()
+	sum := md5.Sum(list)
+	if claim := c.header("Content-Md5"); claim != nil && *claim != base64.StdEncoding.EncodeToString(sum[:]) {
+		return out, s3err.GetAPIError(s3err.ErrBadDigest)
+	}
+	if !wellKnown(list, "CompleteMultipartUpload") {
 		return out, s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	return c.completeUpload(ctx, in)

@@ -62,17 +62,20 @@ var (
 		"x-amz-user-agent", "x-amz-api-version", "x-amz-request-payer", "x-amz-te",
 	}
 
-	checksums      = checksumHeaders()
+	checksumKinds  = []string{"x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm", "x-amz-checksum-type"}
+	checksums      = slices.Concat(checksumKinds, sumHeaders())
 	streaming      = []string{"x-amz-decoded-content-length", "x-amz-trailer"}
 	putConditions  = []string{"if-match", "if-none-match"}
 	copyConditions = []string{
 		copySource + "-if-match", copySource + "-if-none-match", copySource + "-if-modified-since", copySource + "-if-unmodified-since",
 		sourceOwner,
 	}
-	// Some clients repeat an object's description in each step of its upload. As in S3, only the first step's counts.
-	description = slices.Concat(checksums, []string{
+	// A copy reads no bytes, so it could not check a sum.
+	copyDescription = slices.Concat(checksumKinds, []string{
 		metaHeader, "x-amz-tagging", "x-amz-acl", "x-amz-storage-class", "x-amz-metadata-directive", "x-amz-tagging-directive",
 	})
+	// Some clients repeat an object's description in each step of its upload. As in S3, only the first step's counts.
+	description = slices.Concat(copyDescription, sumHeaders())
 
 	versionID = []string{"versionId"}
 	reading   = []string{
@@ -129,13 +132,13 @@ var operations = []operation{
 	{method: http.MethodPut, scope: ofObject, marks: []string{"tagging"}, parameters: versionID, headers: checksums},
 	{
 		method: http.MethodPut, scope: ofObject, marks: []string{"uploadId", "partNumber", copySource},
-		headers: slices.Concat(description, copyConditions, []string{copySource + "-range"}),
+		headers: slices.Concat(copyDescription, copyConditions, []string{copySource + "-range"}),
 	},
 	{
 		method: http.MethodPut, scope: ofObject, marks: []string{"uploadId", "partNumber"}, id: "UploadPart",
 		headers: slices.Concat(description, streaming), payload: anObject,
 	},
-	{method: http.MethodPut, scope: ofObject, marks: []string{copySource}, id: "CopyObject", headers: slices.Concat(description, copyConditions, putConditions)},
+	{method: http.MethodPut, scope: ofObject, marks: []string{copySource}, id: "CopyObject", headers: slices.Concat(copyDescription, copyConditions, putConditions)},
 	{method: http.MethodPut, scope: ofObject, id: "PutObject", headers: slices.Concat(description, streaming, putConditions), payload: anObject},
 
 	{method: http.MethodPost, scope: ofObject, marks: []string{"uploadId"}, headers: slices.Concat(description, putConditions, []string{"x-amz-mp-object-size"})},
@@ -160,8 +163,7 @@ var formFields = slices.Concat(checksums, []string{
 	"acl", "x-amz-storage-class", "success_action_redirect", "success_action_status", "x-ignore-",
 })
 
-func checksumHeaders() []string {
-	names := []string{"x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm", "x-amz-checksum-type"}
+func sumHeaders() (names []string) {
 	for _, algorithm := range types.ChecksumAlgorithm("").Values() {
 		names = append(names, "x-amz-checksum-"+strings.ToLower(string(algorithm)))
 	}

@@ -165,6 +165,8 @@ func (op operation) screenBody(request *fasthttp.RequestCtx) error {
 	switch {
 	case op.payload != anObject && length == httpChunked, op.payload == anObject && length == 0 && !statesLength(header):
 		return s3err.GetAPIError(s3err.ErrMissingContentLength)
+	case op.method == http.MethodDelete && length > 0:
+		return notImplemented("A DELETE with a body")
 	case op.payload == aDocument && length > maxDocument:
 		return s3err.GetMaxMessageLengthExceeded(maxDocument)
 	case op.payload == anObject && presigned && hash != "" && !utils.IsUnsignedPaylod(hash):
