@@ -80,6 +80,9 @@ func newRoot(commands []*cobra.Command) *cobra.Command {
 Clients read COPPICE_SERVER (addresses, comma-separated), COPPICE_TOKEN, and
 for TLS COPPICE_CA (the path of the cluster's ca.pem).
 
+To get a flag's default, leave the flag out: an empty value is refused. With
+--json, a path or name that is not UTF-8 also comes as a field NAME_base64.
+
 Exit codes: 0 done, 1 other, 2 usage or invalid name, 3 not found, 4 exists,
 5 precondition failed, 6 cycle, 7 unavailable (it did not happen), 8 outcome
 unknown, 9 denied, 10 corrupt, 11 version expired, 12 over quota.`,
