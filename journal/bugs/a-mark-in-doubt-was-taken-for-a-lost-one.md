@@ -14,3 +14,7 @@ The random test is `TestAJobsOutputIsWholeWhateverBecomesOfItsFile`; `-first-job
 
 **Cost.** A mount that has lost its lease, and looks at its file before it has learned that its first mark was applied, takes itself for a dead writer until a look after its next save.
 If the file is removed or replaced just then, it stays unfinished.
+
+**Afterwards.** That also took a lost mark for a live one while the attempt to set it again was in doubt. If another writer had resumed the file, and it was then replaced, the close added it to the trash as whole, with the other's part.
+Such a mark now counts as lost until the attempt is known to have been applied (`Mark.MayLackClaim`): `TestAMountWhoseNewClaimIsInDoubtDoesNotTakeALiveWriterForItself`.
+If it was applied, the mount looks before it knows that, and the file is replaced before its next save, that stays unfinished in the trash.

@@ -171,3 +171,31 @@ func TestAMountWhoseFirstMarkWasNotAppliedDoesNotTakeADeadWriterForItself(t *tes
 		t.Fatalf("%q pass for whole", whole)
 	}
 }
+
+// The file's one writer is another, who has resumed it. The mount knew that it had lost its claim, and has not got that back.
+func TestAMountWhoseNewClaimIsInDoubtDoesNotTakeALiveWriterForItself(t *testing.T) {
+	r := newQuietRig(t)
+	var cut atomic.Bool
+	m := r.tappedMount(&cut, func(write *api.Write) {
+		if cut.Load() {
+			write.Ops = api.RefusedOps()
+		}
+	})
+	file, n := r.openMarked(m, "f", "all of it")
+	r.loseMark(n)
+	r.replace("/other", "")
+	_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount a new lease.
+	r.ok(err)
+	cut.Store(true)
+	m.attend()
+	cut.Store(false)
+	edit := &api.Edit{Append: true, Content: &api.Edit_Data{Data: []byte(" half")}}
+	r.committed(r.other.Begin().Patch(&api.Patch{Path: "/f", Edits: []*api.Edit{edit}}).Mark(r.other.NewMark(), "/f", true).Commit(t.Context()))
+	r.lookAt(m)
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	if whole := r.wholeInTrash(); len(whole) > 0 {
+		t.Fatalf("%q pass for whole", whole)
+	}
+}
