@@ -91,6 +91,37 @@ func TestAWriteAtAnOffsetKeepsWhatARewriteInDoubtHadAppended(t *testing.T) {
 	r.holds("/f", "Headline")
 }
 
+// The second save learns that the first was applied, and then fails.
+func TestAWriteAtAnOffsetKeepsWhatWasAppendedInDoubtToAFileThatWasFoundEmpty(t *testing.T) {
+	r := newQuietRig(t)
+	var deaf, refused atomic.Bool
+	m := r.tappedMount(&deaf, func(write *api.Write) {
+		if refused.Load() {
+			write.Ops = api.RefusedOps()
+		}
+	})
+	r.replace("/other", "")
+	_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
+	r.ok(err)
+	r.replace("/f", "")
+	file := r.open(m.at("f"), os.O_TRUNC, "")
+	appender := r.open(m.at("f"), os.O_APPEND, "line")
+	deaf.Store(true)
+	r.fails(file.Sync(), syscall.ETIMEDOUT)
+	deaf.Store(false)
+	refused.Store(true)
+	if file.Sync() == nil {
+		t.Fatal("the second save was not refused")
+	}
+	refused.Store(false)
+	_, err = file.WriteAt([]byte("L"), 0)
+	r.ok(err)
+	r.ok(appender.Close())
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holds("/f", "Line")
+}
+
 func TestNoEmptyFileStandsInForOneThatWasReplacedWhileItsFirstSaveWasInDoubt(t *testing.T) {
 	r := newQuietRig(t)
 	m, file := r.syncInDoubt(os.O_CREATE|os.O_APPEND, "result")

@@ -342,10 +342,14 @@ func (f *fileSystem) write(n *node, data []byte, offset int64, appending bool) (
 // startOver comes before a write at a fixed offset. If that is the first since O_TRUNC found the file empty or new,
 // the file will hold what this mount writes and nothing else. So will the copy that is kept if its save fails.
 func (f *fileSystem) startOver(n *node) error {
-	if w := f.writerOf(n); n.replaces && !w.Dirty() {
-		return w.Truncate(0)
+	w := f.writerOf(n)
+	if !n.replaces || w.Dirty() {
+		return nil
 	}
-	return nil
+	if late, err := w.Settle(); err != nil || late.Version != 0 {
+		return err // It is not the first if a save in doubt has taken earlier appends.
+	}
+	return w.Truncate(0)
 }
 
 // truncateAtOpen commits, unless the file is empty already. If it fails, a file that had nothing to save is as it was.
