@@ -15,3 +15,4 @@ Since [a save sends what programs have set](a-writer-undoes-a-chmod-made-elsewhe
 
 **Afterwards.** `fitEdits` sees only extended attributes, so those of other clients could still take the room and fail the close. A save that is refused as invalid is now made once more without the new file's own:
 `TestANewFileJoinsAnotherWhoseOtherAttributesTakeTheRoom`.
+At first they were dropped for good even if that save was invalid too, as for a file that has no room to grow. They are now kept then: `TestASaveThatIsInvalidForAnotherReasonKeepsTheExtendedAttributes`.

@@ -73,6 +73,21 @@ func TestANewFileJoinsAnotherWhoseOtherAttributesTakeTheRoom(t *testing.T) {
 	r.holds("/log", "onetwo")
 }
 
+func TestASaveThatIsInvalidForAnotherReasonKeepsTheExtendedAttributes(t *testing.T) {
+	r := newQuietRig(t)
+	resize := func(size uint64) {
+		edit := &api.Edit{Content: &api.Edit_Size{Size: size}}
+		r.committed(r.other.Begin().Patch(&api.Patch{Path: "/log", Create: true, Edits: []*api.Edit{edit}}).Commit(t.Context()))
+	}
+	file := r.open(r.mount(Config{}).at("log"), os.O_CREATE|os.O_APPEND, "line")
+	r.ok(unix.Fsetxattr(int(file.Fd()), "user.mine", []byte("1"), 0))
+	resize(api.MaxFile)
+	r.fails(file.Sync(), syscall.EINVAL)
+	resize(0)
+	r.ok(file.Close())
+	r.hasXattrs(r.mount(Config{}).at("log"), "user.mine", "1")
+}
+
 // tappedStream shows each write to tap, which may change it, before it is sent.
 type tappedStream struct {
 	grpc.ClientStream

@@ -179,8 +179,7 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 		return saved.Version, err
 	})
 	if api.CodeOf(err) == api.Code_INVALID && len(f.nodes.stateOf(n).edits().xattrs) > 0 {
-		f.dropXattrs(n) // The attributes of other clients may take the room.
-		return f.saveOwnEntry(n)
+		return f.saveWithoutXattrs(n)
 	}
 	if err != nil {
 		n.astray = n.astray || o.Replace && api.CodeOf(err).Transient()
@@ -188,6 +187,19 @@ func (f *fileSystem) saveOwnEntry(n *node) error {
 	}
 	f.recordSave(n, saved, o.Replace)
 	return nil
+}
+
+// saveWithoutXattrs follows a save that was refused as invalid, perhaps because the attributes of other clients take the room.
+func (f *fileSystem) saveWithoutXattrs(n *node) error {
+	own := f.nodes.stateOf(n).edits().xattrs
+	f.nodes.edit(n, func(e *edits) { e.xattrs = nil })
+	err := f.saveOwnEntry(n)
+	if api.CodeOf(err) == api.Code_INVALID { // They were not the cause.
+		f.nodes.edit(n, func(e *edits) { e.xattrs = own })
+		return err
+	}
+	f.warnOfDroppedXattrs(n)
+	return err
 }
 
 // recordSave makes n stand for what a save has left in the tree, which may be a new entry.

@@ -205,13 +205,13 @@ func (f *fileSystem) fitEdits(n *node, s sighting) {
 		f.nodes.edit(n, func(e *edits) { e.mode, e.uid, e.gid = nil, nil, nil })
 	}
 	if e := at.edits(); len(e.xattrs) > 0 && e.over(s.saved).xattrs.storedSize() > maxXattrs {
-		f.dropXattrs(n)
+		f.warnOfDroppedXattrs(n)
+		f.nodes.edit(n, func(e *edits) { e.xattrs = nil })
 	}
 }
 
-func (f *fileSystem) dropXattrs(n *node) {
+func (f *fileSystem) warnOfDroppedXattrs(n *node) {
 	f.Logger.Warn("a new file has joined another that has no room for its extended attributes", "path", f.nodes.stateOf(n).path)
-	f.nodes.edit(n, func(e *edits) { e.xattrs = nil })
 }
 
 // speaksFor reports whether whoever may change this file's mode and owner may also change those of a file that belongs to uid.
