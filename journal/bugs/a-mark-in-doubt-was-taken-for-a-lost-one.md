@@ -13,7 +13,8 @@ unless its first mark is in doubt and not known to have been applied (`Mark.MayC
 The random test is `TestAJobsOutputIsWholeWhateverBecomesOfItsFile`; `-first-job-story` and `-job-stories` choose its seeds.
 
 **Cost.** A mount that has lost its lease, and looks at its file before it has learned that its first mark was applied, takes itself for a dead writer until a look after its next save.
-If the file is removed or replaced just then, it stays unfinished.
+If the file is removed or replaced just then, it stays unfinished. That is open: `TestARemovedFileIsWholeInTheTrashThoughItsFirstMarkWasInDoubtAndLost` is marked.
+To count such a mark was tried, and hid a dead writer, as above.
 
 **Afterwards.** That also took a lost mark for a live one while the attempt to set it again was in doubt. If another writer had resumed the file, and it was then replaced, the close added it to the trash as whole, with the other's part.
 Such a mark now counts as lost until the attempt is known to have been applied (`Mark.MayLackClaim`): `TestAMountWhoseNewClaimIsInDoubtDoesNotTakeALiveWriterForItself`.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // appendInDoubt leaves "one two" in /f, which is open. The save of the second word has been applied, but its mount does not know.
@@ -198,4 +199,24 @@ func TestAMountWhoseNewClaimIsInDoubtDoesNotTakeALiveWriterForItself(t *testing.
 	if whole := r.wholeInTrash(); len(whole) > 0 {
 		t.Fatalf("%q pass for whole", whole)
 	}
+}
+
+// At its look, the mount cannot tell whether the one dead writer is itself.
+func TestARemovedFileIsWholeInTheTrashThoughItsFirstMarkWasInDoubtAndLost(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	var deaf atomic.Bool
+	m := r.leasedMount(&deaf)
+	r.replace("/f", "")
+	file := r.open(m.at("f"), os.O_APPEND, "one ")
+	deaf.Store(true)
+	r.fails(file.Sync(), syscall.ETIMEDOUT)
+	r.endLeases()
+	r.lookAt(m)
+	deaf.Store(false)
+	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
+	r.more(file, "two")
+	r.fails(file.Close(), syscall.ESTALE)
+	r.awaitReleases(m)
+	r.trashed("/f", "one two")
 }
