@@ -220,6 +220,7 @@ func (w *Writer) edits() (edits []*api.Edit, err error) {
 	if err := w.uploader.retryFailed(); err != nil {
 		return nil, err
 	}
+	began := time.Now()
 	var dirty int64
 	for _, o := range w.overlays() {
 		for _, s := range o.dirty() {
@@ -229,7 +230,7 @@ func (w *Writer) edits() (edits []*api.Edit, err error) {
 	if dirty > api.MaxInline {
 		w.uploadDirty(true)
 	}
-	if err := w.uploader.wait(); err != nil {
+	if err := w.uploader.waitToSave(began); err != nil {
 		return nil, err
 	}
 	resize := func(size int64) {

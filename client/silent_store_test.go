@@ -203,3 +203,98 @@ func TestAReadFromASilentStoreEndsAfterTheTimeout(t *testing.T) {
 		}
 	})
 }
+
+// silentUntilBack is a store that swallows all bytes, and answers no request that came before back was set.
+func silentUntilBack(back *atomic.Bool) store {
+	return func(w http.ResponseWriter, r *http.Request) {
+		answers := back.Load()
+		_, _ = io.Copy(io.Discard, r.Body)
+		if !answers {
+			silent(w, r)
+		}
+	}
+}
+
+// writeTo returns a Writer that is sending one chunk to a store.
+func writeTo(t *testing.T, timeout time.Duration, s store) *client.Writer {
+	t.Helper()
+	stage := newStage(t, "a")
+	stage.inTurn(applied(11))
+	w := stage.dial(s.use, func(c *client.Config) { c.Timeout = timeout }).NewWriter(t.Context(), "/f", 0, 0, client.WriterOptions{})
+	t.Cleanup(func() { w.Close() })
+	_, err := w.Append(random(8 << 20))
+	ok(t, err)
+	return w
+}
+
+// On a mount, a write waits for the periodic save of its file, and then sends that save's chunks again.
+func TestACallThatFollowsAFailedSaveDoesNotWaitOutTheSilenceAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 3 * time.Second
+		w := writeTo(t, timeout, silentUntilBack(new(atomic.Bool)))
+		_, err := w.Sync()
+		wantCode(t, err, client.ErrUnavailable)
+		began := time.Now()
+		_, err = w.Append([]byte("more"))
+		wantCode(t, err, client.ErrUnavailable)
+		if took := time.Since(began); took < timeout || took > 2*timeout {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+// The store comes back at any moment around that at which the chunk is given up.
+func TestASaveThatBeginsOnceTheStoreIsBackSucceeds(t *testing.T) {
+	for _, timeout := range []time.Duration{3 * time.Second, 30 * time.Second} {
+		for outage := timeout + 30*time.Second + time.Millisecond; outage < 2*timeout+40*time.Second; outage += timeout / 7 {
+			synctest.Test(t, func(t *testing.T) {
+				var back atomic.Bool
+				w := writeTo(t, timeout, silentUntilBack(&back))
+				time.Sleep(outage)
+				back.Store(true)
+				if _, err := w.Sync(); err != nil {
+					t.Errorf("with a timeout of %v, after an outage of %v: %v", timeout, outage, err)
+				}
+			})
+		}
+	}
+}
+
+// The store comes back while the second save waits, and then the chunk delays every probe by many timeouts.
+func TestAThinLinkIsNotCutAfterASilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var back atomic.Bool
+		var drained atomic.Int64
+		w := writeTo(t, 3*time.Second, func(w http.ResponseWriter, r *http.Request) {
+			silentUntilBack(&back)(w, r)
+			if r.Method == http.MethodPut && r.Context().Err() == nil {
+				drained.CompareAndSwap(0, time.Now().Add(30*time.Second).UnixNano())
+			}
+			retry.Sleep(r.Context(), time.Until(time.Unix(0, drained.Load())))
+		})
+		_, err := w.Sync()
+		wantCode(t, err, client.ErrUnavailable)
+		time.AfterFunc(2900*time.Millisecond, func() { back.Store(true) })
+		_, err = w.Sync()
+		ok(t, err)
+	})
+}
+
+func TestAStoreThatAnswersNoProbesIsTriedAgainAfterASilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var back atomic.Bool
+		w := writeTo(t, 3*time.Second, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodHead {
+				silent(w, r)
+			}
+			silentUntilBack(&back)(w, r)
+		})
+		_, err := w.Sync()
+		wantCode(t, err, client.ErrUnavailable)
+		back.Store(true)
+		for began := time.Now(); err != nil && time.Since(began) < time.Minute; {
+			_, err = w.Sync()
+		}
+		ok(t, err)
+	})
+}

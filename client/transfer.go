@@ -96,9 +96,13 @@ func withoutRedirects(c *http.Client) *http.Client {
 
 // put stores an object, whose request has been signed.
 func (ts *transfers) put(ctx context.Context, t transfer) error {
+	watched := t.mayGiveUp && t.timeout > 0
+	if watched && ts.staysSilent(ctx, t) {
+		return t.failure(ErrUnavailable, "the store has still answered nothing after another %v", t.timeout)
+	}
 	ts.life.uploading.Add(t.size)
 	defer ts.life.uploading.Add(-t.size)
-	if t.mayGiveUp && t.timeout > 0 {
+	if watched {
 		var made headway
 		t.moved = func(bytes int64) { made.reach(bytes) }
 		var stop context.CancelFunc

@@ -17,7 +17,8 @@ type chunkUpload struct {
 	// retain keeps the bytes in the spool after they are stored, until the save that is under way succeeds.
 	retain bool
 
-	done       chan struct{} // When it is closed, the next three fields may be read.
+	done       chan struct{} // When it is closed, the next four fields may be read.
+	ended      time.Time
 	err        error
 	chunk      *Chunk
 	writeLease *WriteLease
@@ -71,6 +72,7 @@ func (up *uploader) start(u *chunkUpload) {
 	weight := min(u.size, budget.half)
 	u.done = make(chan struct{})
 	finish := func(err error) {
+		u.ended = time.Now()
 		u.err = err
 		if err != nil {
 			up.failed.Store(true)
@@ -188,6 +190,19 @@ func (up *uploader) wait() (err error) {
 		if err == nil {
 			err = u.err
 		}
+	}
+	return err
+}
+
+// waitToSave is wait for a save that began at some time. A chunk that ran out of time before the save's own
+// timeout was over is sent again, since the outage may have ended before the save began.
+func (up *uploader) waitToSave(began time.Time) error {
+	err := up.wait()
+	stale := func(u *chunkUpload) bool {
+		return errors.Is(u.err, ErrUnavailable) && u.ended.Sub(began) < up.client.link.config.Timeout
+	}
+	if slices.ContainsFunc(up.uploads, stale) {
+		return up.retryFailed()
 	}
 	return err
 }
