@@ -84,7 +84,7 @@ func (ts *transfers) whileAnswered(ctx context.Context, t transfer, made *headwa
 			switch {
 			case nowAnswers != answers || nowTaken != taken:
 				answers, taken, probing = nowAnswers, nowTaken, 0
-			case probing >= t.timeout+queueTime(queued):
+			case probing > t.timeout+queueTime(queued): // The first probe and the last are a whole timeout apart.
 				ts.life.lastSilence.Store(&silence{time.Now(), answers})
 				cancel(errSilent)
 			default:

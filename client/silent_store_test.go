@@ -298,3 +298,24 @@ func TestAStoreThatAnswersNoProbesIsTriedAgainAfterASilence(t *testing.T) {
 		ok(t, err)
 	})
 }
+
+// The outage loses the requests that come during it, and begins at any moment of an upload that is quiet anyway.
+func TestAnOutageShorterThanTheTimeoutFailsNoUpload(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Second, 3 * time.Second, 30 * time.Second} {
+		for after := time.Duration(0); after < timeout; after += timeout / 9 {
+			synctest.Test(t, func(t *testing.T) {
+				var away atomic.Bool
+				time.AfterFunc(after, func() { away.Store(true) })
+				time.AfterFunc(after+timeout-time.Millisecond, func() { away.Store(false) })
+				ok(t, uploadWith(t, timeout, func(w http.ResponseWriter, r *http.Request) {
+					switch {
+					case away.Load():
+						silent(w, r)
+					case r.Method == http.MethodPut:
+						retry.Sleep(r.Context(), time.Minute)
+					}
+				}))
+			})
+		}
+	}
+}

@@ -52,7 +52,8 @@ A file that stays open for writing shows elsewhere as being written, and is save
 It is certain to be saved when its close or fsync returns. If that fails, its bytes are
 kept under the spool's directory, and a line of the log says where; see 'resave'.
 If the spool has no room for them, the command does not end until it has.
-While the store does not answer, a save waits for --timeout, but at least for some minutes.
+While the store is silent, a save waits for --timeout and about half a minute more.
+While it answers with errors, a save waits at least for some minutes.
 With --at, the version is pinned and the mount is read-only.
 What a killed mount has left on DIR is cleared away first.
 

@@ -12,6 +12,13 @@ The upload fails once it has not moved, and no request has been answered, for th
 
 On a mount with a timeout of 4 s, the close of 300 KiB then failed after 9 s, and that of 40 MiB after 38 s. Through a proxy that moved 256 KiB/s and queued up to 4 MiB, this rule cut none, though [an older one did](many-uploads-stall-behind-a-proxy.md).
 
+**The second wait.** With `--timeout 3s`, the outside scenario `silent-store` still saw a `write` take 74 s. It waited 37 s for a save of its file that was under way, and then sent that save's chunks again.
+Now an upload that begins within 32 s of such a failure holds its bytes back until the store answers something. So they cannot delay its probes, and it fails 2 s after the timeout. Other uploads under way are still allowed for, so on a busy mount a call can still wait twice.
+A rule for each call of the Writer would not do, since the first wait is for the mount's lock on the file.
+
+Two faults lay beside it. A save that began just after the store was back could fail with a chunk that was given up a moment later. Now it sends again a chunk that failed before the save's own timeout was over.
+And if the sockets had taken no bytes, the probes spanned one pause less than the timeout, so a shorter outage could fail an upload.
+
 **What failed.** Ending an attempt that has made no progress for the timeout. The client sees only what the socket takes, which is megabytes at once.
 So with a timeout of 4 s, that failed a chunk of 2 MiB on a real socket that moved 256 KiB/s throughout. A thin link would never save the file.
 At first a refused connection counted as an answer, so a store that was down still held a close for minutes.
@@ -22,6 +29,13 @@ The kernel's count of acknowledged bytes was not tried. It could shorten the ext
 
 **Cost.** With a long timeout, a save to a store that stays away blocks for that long, and twice that if a chunk is sent again. With a short one, a save now fails in an outage that it used to outlast, and its bytes are kept.
 The store gets up to one refused request a second from each client whose uploads are quiet.
+In the 32 s after a failure, a save can fail although the store is back, if that answers no probes, or if what a thin link still holds delays them for longer than the timeout. A later save succeeds.
 
 **What is open.** A store that answers with errors is tried for some minutes, since one that only throttles says the same, and to give up would fail a job that can finish. So is a read, which must outlast a fresh key that the store hides.
-No fix has been tried for these. The same wait is meant for the upload of a stream, as by `coppice put` or S3, since a failure would throw away all that it has sent.
+Two fixes were tried. With them both marked tests passed, and neither was kept:
+
+- An answer of 500 or more counted as silence. With the default timeout, a store that said 503 for 59 s then failed a save and a read after 37.5 s, and both succeed without it. If it said 403 to the probes, the fix did nothing.
+- A read was watched as an upload is. A key that was hidden for 59 s was still read. But with the default timeout a silence of 59 s failed a read that now outlasts it, and nothing is kept for a read to go on with.
+  And reads share their fetches, so with a timeout of 4 s, one that began after the store was back failed with the fetch that it had joined.
+
+The same wait is meant for the upload of a stream, as by `coppice put` or S3, since a failure would throw away all that it has sent.
