@@ -14,7 +14,7 @@ On a mount with a timeout of 4 s, the close of 300 KiB then failed after 9 s, an
 
 **The second wait.** With `--timeout 3s`, the outside scenario `silent-store` still saw a `write` take 74 s. It waited 37 s for a save of its file that was under way, and then sent that save's chunks again.
 Now an upload that begins within 32 s of such a failure holds its bytes back until the store answers something. So they cannot delay its probes, and it fails 2 s after the timeout. Other uploads under way are still allowed for, so on a busy mount a call can still wait twice.
-A rule for each call of the Writer would not do, since the first wait is for the mount's lock on the file.
+A rule for each call of the Writer would not do, since the first wait is for the mount's lock on the file. The scenario, unchanged, failed with seed 10003 before this fix and passed after it.
 
 Two faults lay beside it. A save that began just after the store was back could fail with a chunk that was given up a moment later. Now it sends again a chunk that failed before the save's own timeout was over.
 And if the sockets had taken no bytes, the probes spanned one pause less than the timeout, so a shorter outage could fail an upload.
