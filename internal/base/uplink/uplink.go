@@ -216,7 +216,8 @@ func (a Put) WorthRepeating() bool {
 	l := a.link
 	l.lock()
 	defer l.mu.Unlock()
-	if !l.congested(a.priority) {
+	// The lanes share one link, and the bulk one may have finished too little to know that it is full.
+	if !l.congested(a.priority) && !l.congested(Urgent) {
 		return true
 	}
 	n, age := &l.lanes[a.priority], time.Since(a.began)
