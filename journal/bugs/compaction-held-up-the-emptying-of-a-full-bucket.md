@@ -8,6 +8,7 @@ A collection that was asked for never left compaction early. A routine one did s
 
 **Fix.** In a full bucket any collection ends its compaction after the copy at which its time is up. That is the time between routine collections, an hour by default.
 The next one frees what has been deleted meanwhile, and then goes on compacting.
+The copies [get at least as long as their trace took](a-long-trace-starved-compaction-in-a-full-bucket.md).
 
 **Test.** `gc.TestCompactionInAFullBucketDoesNotHoldUpWhatIsDeletedMeanwhile`. The seed passed 50 times in 50.
 

@@ -94,6 +94,7 @@ func (m *merge) edit() (e edit) {
 // compact reports whether it has dealt with all the sparse packs. An old tree's take many traces,
 // so a routine collection that has spent its time on them, and has gained something, leaves the rest to the next.
 // In a full bucket any collection does so, after any copy: those go one at a time, and only the next collection can free what is deleted meanwhile.
+// But the copies get at least as long as the trace for them took, or an old tree would gain only one from each collection.
 func (c *collection) compact(ctx context.Context, k *kept, sparse []*candidate) (done bool, err error) {
 	left := merges(sparse)
 	if c.DryRun {
@@ -105,10 +106,12 @@ func (c *collection) compact(ctx context.Context, k *kept, sparse []*candidate) 
 		if (c.Routine || c.cfg.Full()) && timeIsUp() {
 			return false, nil
 		}
+		tracing := c.cfg.Now()
 		d, err := c.gatherDigests(ctx, k, left)
 		if err != nil {
 			return false, err
 		}
+		copying := c.cfg.Now()
 		left = left[len(d.merges):]
 		for ready := d.merges; len(ready) > 0; {
 			c.cfg.AtPoint(ctx, BeforeCopy)
@@ -121,7 +124,8 @@ func (c *collection) compact(ctx context.Context, k *kept, sparse []*candidate) 
 				return false, err
 			}
 			ready = ready[copied:]
-			if len(ready) > 0 && c.cfg.Full() && timeIsUp() {
+			traceHasPaid := c.cfg.Now().Sub(copying) >= copying.Sub(tracing)
+			if len(ready) > 0 && c.cfg.Full() && timeIsUp() && traceHasPaid {
 				return false, nil
 			}
 		}

@@ -3,10 +3,13 @@ package gc
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
@@ -129,4 +132,36 @@ func TestCompactionInAFullBucketDoesNotHoldUpWhatIsDeletedMeanwhile(t *testing.T
 			})
 		})
 	}
+}
+
+// An old tree's trace takes longer than the time between collections. If that counted as time spent on copies, each trace would buy one.
+func TestALongTraceDoesNotStarveCompactionInAFullBucket(t *testing.T) {
+	defer func(usual int) { maxMergeSources = usual }(maxMergeSources)
+	maxMergeSources = 1
+	const packs = 20
+	bubble(t, options{1, checkpointEvery}, func(w *world) {
+		for i := range packs {
+			w.fill(10, fmt.Sprintf("/kept/%d", i), fmt.Sprintf("/dead/a%d", i), fmt.Sprintf("/dead/b%d", i))
+			time.Sleep(checkpointEvery + time.Second)
+		}
+		w.destroy("/dead")
+		w.age()
+
+		var tracing atomic.Bool
+		latest := w.gc.cfg.Latest
+		w.gc.cfg.Latest = func(ctx context.Context) (*commitlog.State, error) {
+			if tracing.Swap(false) {
+				retry.Sleep(ctx, time.Hour) // This stands for the trace that gathers digests.
+			}
+			return latest(ctx)
+		}
+		w.gc.cfg.Full = func() bool { return true }
+		report := w.collect(Request{Progress: func(c *api.Collection) {
+			tracing.Store(c.GetStep() == "compacting" && c.GetCompactedPacks() == 0)
+		}})
+		if report.GetCompactedPacks() < packs {
+			t.Errorf("after an hour's trace it compacted %d packs of %d", report.GetCompactedPacks(), packs)
+		}
+		w.readsBack(w.snapshot())
+	})
 }
