@@ -17,5 +17,5 @@ On a busy machine the scenario `thin-link` took a median of 10.3 s, against 10.1
 
 **Still open.** The large commits that come right after such stalls have no spare: about two, in a burst of 23 MB/s. Nor have those that follow one another closely on slow connections.
 Until they are sealed, the committer has seen nothing that a thin link would not show too. Stricter evidence [made a thin link too slow](a-thin-link-is-not-always-seen-to-be-thin.md).
-Storing a spare afterwards, for a commit that turns out to be prompt, has not been tried: the commit would still say that it has none, so nothing would check it.
+Storing the spare afterwards [was tried, and gained nothing](one-lost-object-stopped-every-start.md). The commit would still say that it has none, so nothing would check it.
 The marked test is `TestBriefStallsDoNotCostTheVeryNextCommitItsSpare`.
