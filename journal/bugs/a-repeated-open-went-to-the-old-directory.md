@@ -12,6 +12,8 @@ symlink is (`mount/recheck.go`). A refused lookup leaves the node its name, so t
 **A directory in a file's place.** The kernel gave `ENOTDIR` without asking, when it remembered a file where a directory now is. It did so too when a lookup found a file in a directory that had been moved aside.
 Now the mount remembers files in the kernel's place, and answers from memory only if `/proc` shows a call such as `stat`. And a lookup that finds a file where an open needs a directory is checked as that of a symlink is.
 
+The mount has since come to [remember directories too](a-copy-went-to-the-old-directory.md), which made the checks of such lookups needless.
+
 **What is left.** A mount that may not trace its callers still lets the kernel remember files, and checks no exclusive create. Both give errors, which end when the cache's time is over.
 
 **Tried.** If such a mount does not let the kernel remember files, the first kind of `ENOTDIR` goes. But a `stat` of each of 200 listed files then takes 200 requests, which is what `--cache` is there to save.

@@ -144,11 +144,11 @@ func (f *fileSystem) answerEntry(n *node, err error, out *fuse.EntryOut) fuse.St
 }
 
 // allowCaching lets the kernel remember an entry for a while, but not the name of a symlink that can change.
-// That of a file is remembered in the kernel's place, if the mount can see who asks for it (recheck.go).
+// Any other name is remembered in the kernel's place, if the mount can see who asks for it (recheck.go).
 func (f *fileSystem) allowCaching(n *node, out *fuse.EntryOut, while time.Duration) {
 	out.SetAttrTimeout(while)
 	switch kind := out.Mode & syscall.S_IFMT; {
-	case !f.cachesNames() || kind == syscall.S_IFDIR:
+	case !f.cachesNames():
 		out.SetEntryTimeout(while)
 	case kind == syscall.S_IFLNK:
 	case f.seesCallers:

@@ -37,16 +37,7 @@ type systemCall struct {
 	registers string // These are the call's number and arguments, the stack pointer and the program counter.
 	path      string // This is the first argument that is an address, read as a string.
 	reads     bool   // It opens the path to read it.
-	exclusive bool   // It opens the path only if that creates it.
-	opens     bool   // It opens the path in any way.
-	directory bool   // It opens the path only if that is a directory.
 	looks     bool   // It only asks about the path, as stat does.
-}
-
-// mayEnter reports whether the call is an open that may need a name to be a directory's.
-func (c systemCall) mayEnter(name string) bool {
-	elements := strings.Split(c.path, "/")
-	return c.opens && (c.directory || slices.Index(elements, name) != len(elements)-1)
 }
 
 // onlyLooks reports whether a system call is one of those that tools make for each file of a listing.
@@ -106,13 +97,8 @@ func (c caller) systemCall() systemCall {
 	if !ok {
 		return systemCall{}
 	}
-	call := systemCall{registers: registers, path: path, opens: numbers[0] == unix.SYS_OPENAT, looks: onlyLooks(numbers[0])}
-	if flags := numbers[3]; call.opens {
-		call.reads = flags&(unix.O_WRONLY|unix.O_TRUNC|unix.O_PATH) == 0
-		call.exclusive = flags&unix.O_EXCL != 0
-		call.directory = flags&unix.O_DIRECTORY != 0
-	}
-	return call
+	reads := numbers[0] == unix.SYS_OPENAT && numbers[3]&(unix.O_WRONLY|unix.O_TRUNC|unix.O_PATH) == 0
+	return systemCall{registers: registers, path: path, reads: reads, looks: onlyLooks(numbers[0])}
 }
 
 // restOfWrite says whether another part follows a request. The zero value means that none does, or that the write is over maxRequest.

@@ -39,7 +39,7 @@ type Config struct {
 	Source string
 	// Pin, if set, is the version to show, read-only.
 	Pin *client.Pin
-	// Cache is how long the kernel may answer lookups by itself, and so be stale.
+	// Cache is how long the answer to a lookup may be remembered, and so be stale (recheck.go).
 	Cache time.Duration
 	// AllowOther lets all users in, and has the kernel check their permissions.
 	AllowOther bool

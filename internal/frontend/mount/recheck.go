@@ -17,8 +17,8 @@ import (
 // It does so only once, and a path may rightly start in a directory that has been moved. So the second attempt is not refused.
 // A symlink leaves no trace in the node that it leads to, so the kernel may not remember one at all.
 //
-// Nor may it remember a file, where the mount can see its callers: it would refuse a path through a directory that has
-// taken the name, and ask nothing. The mount remembers files instead, but only for calls such as stat.
+// Nor may it remember any other name, where the mount can see its callers. It asks nothing before it refuses a path through a directory that has
+// taken a file's name, or opens a directory with O_PATH, and it gives a mkdir no second attempt. The mount remembers names instead, but only for calls such as stat.
 
 // kernelName is the directory and name under which the kernel was last given a node. A move made elsewhere does not change it.
 type kernelName struct {
@@ -41,6 +41,9 @@ func (f *fileSystem) cachesNames() bool { return f.Cache > 0 && f.Pin == nil }
 // recall answers a lookup from memory, and reports whether it has.
 func (f *fileSystem) recall(thread uint32, dir *node, name string, out *fuse.EntryOut) bool {
 	if !f.cachesNames() || !f.callOf(thread).looks {
+		return false
+	}
+	if _, again := f.secondOpenOf(thread); again {
 		return false
 	}
 	var n *node
@@ -168,16 +171,18 @@ func (f *fileSystem) noteLookup(thread uint32, dir, n *node) {
 	f.lookingAgain.Store(thread, open)
 }
 
-// recheckLookup refuses a lookup in a misnamed directory, if no open will get to check that: one that has found nothing,
-// a symlink, or a file that is in the way of an exclusive create or stands where an open needs a directory.
+// recheckLookup refuses a lookup in a misnamed directory, if no open will get to check that: one that has found nothing, or a symlink.
 //
 // Known says that the kernel had the name. It then passes no error on, but drops the name and asks again.
 func (f *fileSystem) recheckLookup(thread uint32, dir *node, known bool, found *node, err error) error {
 	if !f.cachesNames() || !f.nodes.misnamed(dir) {
 		return nil
 	}
+	if f.seesCallers && !f.callOf(thread).looks {
+		return nil // It has used no remembered name.
+	}
 	missing := err == syscall.ENOENT && !known
-	unchecked := err == nil && f.escapesOpen(thread, found)
+	unchecked := err == nil && f.nodes.stateOf(found).saved.kind() == syscall.S_IFLNK
 	if !missing && !unchecked {
 		return nil
 	}
@@ -197,19 +202,6 @@ func (f *fileSystem) recheckLookup(thread uint32, dir *node, known bool, found *
 	return errOverwritten
 }
 
-// escapesOpen reports whether the kernel will act on what a thread's lookup has found, without opening it.
-func (f *fileSystem) escapesOpen(thread uint32, found *node) bool {
-	at := f.nodes.stateOf(found)
-	if at.saved.kind() == syscall.S_IFLNK {
-		return true
-	}
-	if at.saved.isDir() {
-		return false
-	}
-	call := f.callOf(thread)
-	return call.exclusive || call.mayEnter(at.name)
-}
-
 // noteMisled records that a thread is to walk its path to dir again, and reports whether that is the first time in its call.
 func (f *fileSystem) noteMisled(thread uint32, dir *node) (first bool) {
 	call := f.callOf(thread)
@@ -223,7 +215,7 @@ func (f *fileSystem) noteMisled(thread uint32, dir *node) (first bool) {
 		dir.misled[thread] = call
 	})
 	if !told && call != (systemCall{}) {
-		f.lookingAgain.Store(thread, secondOpen{call: call}) // The call may be an open, and has no third attempt.
+		f.lookingAgain.Store(thread, secondOpen{call: call}) // Nothing is recalled for the second attempt.
 	}
 	return !told
 }
