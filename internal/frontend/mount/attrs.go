@@ -154,7 +154,11 @@ func (f *fileSystem) allowCaching(n *node, out *fuse.EntryOut, while time.Durati
 	case f.seesCallers:
 		f.nodes.locked(func() { n.remembered = time.Now().Add(while) })
 	default:
-		out.SetEntryTimeout(while)
+		f.nodes.locked(func() {
+			if !n.mayBeRenumbered() {
+				out.SetEntryTimeout(while)
+			}
+		})
 	}
 }
 

@@ -49,7 +49,7 @@ func (f *fileSystem) recall(thread uint32, dir *node, name string, out *fuse.Ent
 	var n *node
 	f.nodes.locked(func() {
 		child := dir.children[name]
-		if child == nil || child.refused || child.state.shared {
+		if child == nil || child.refused || child.state.shared || child.mayBeRenumbered() {
 			return
 		}
 		if left := time.Until(child.remembered); left > 0 {
@@ -64,6 +64,12 @@ func (f *fileSystem) recall(thread uint32, dir *node, name string, out *fuse.Ent
 	out.NodeId = n.id
 	f.describe(n, &out.Attr)
 	return true
+}
+
+// mayBeRenumbered reports whether n is a file whose next node would have another inode number, as after a plain create or a move.
+// Its name is not remembered: the open after a stat would find that it has changed, if only by a chmod. It runs under the table's lock.
+func (n *node) mayBeRenumbered() bool {
+	return n.state.saved.isFile() && n.ino != inodeNumber(n.state.path, n.state.since())
 }
 
 // kernelHas reports whether the kernel may remember a name.
