@@ -145,6 +145,7 @@ func (f *fileSystem) answerEntry(n *node, err error, out *fuse.EntryOut) fuse.St
 
 // allowCaching lets the kernel remember an entry for a while, but not the name of a symlink that can change.
 // Any other name is remembered in the kernel's place, if the mount can see who asks for it (recheck.go).
+// If not, the kernel is still not to remember the name of a node that has another, or may get one (moved.go).
 func (f *fileSystem) allowCaching(n *node, out *fuse.EntryOut, while time.Duration) {
 	out.SetAttrTimeout(while)
 	switch kind := out.Mode & syscall.S_IFMT; {
@@ -155,7 +156,8 @@ func (f *fileSystem) allowCaching(n *node, out *fuse.EntryOut, while time.Durati
 		f.nodes.locked(func() { n.remembered = time.Now().Add(while) })
 	default:
 		f.nodes.locked(func() {
-			if !n.mayBeRenumbered() {
+			if !f.nodes.writing[n] && len(n.formerNames) == 0 && !n.mayBeRenumbered() {
+				n.remembered = time.Now().Add(while)
 				out.SetEntryTimeout(while)
 			}
 		})
