@@ -13,8 +13,7 @@ import (
 func TestWithACacheAStatAndAnOpenAgreeOnTheNumberOfOnesOwnFile(t *testing.T) {
 	r := newRig(t)
 	for _, sees := range []bool{true, false} {
-		m := r.mount(Config{Cache: time.Hour})
-		m.fs.seesCallers = m.fs.seesCallers && sees
+		m := r.mount(Config{Cache: time.Hour, blind: !sees})
 		path := m.at(fmt.Sprint(sees))
 		r.write(path, "bytes")
 		r.await("the file is released", func() bool { return len(m.fs.nodes.beingWritten()) == 0 })

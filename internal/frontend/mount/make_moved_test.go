@@ -78,8 +78,7 @@ func TestWithACacheALinkFindsItsSourceInTheNewestDirectory(t *testing.T) {
 func TestWithACacheAnUnseenCallerCanMakeADirectoryFromWithinAMovedOne(t *testing.T) {
 	known.Bug(t)
 	r := newRig(t)
-	m := r.mount(Config{Cache: time.Hour})
-	m.fs.seesCallers = false
+	m := r.mount(Config{Cache: time.Hour, blind: true})
 	dir := r.workDirectory(m)
 	r.moves("/project", "/renamed")
 	r.ok(unix.Mkdirat(dir, "new", 0o755))
@@ -111,8 +110,7 @@ func TestWithACacheACopyDoesNotGoToADirectoryThatWasMovedAside(t *testing.T) {
 func TestWithACacheAnUnseenCallersCopyDoesNotGoToADirectoryThatWasMovedAside(t *testing.T) {
 	known.Bug(t)
 	r := newRig(t)
-	m := r.mount(Config{Cache: time.Hour})
-	m.fs.seesCallers = false
+	m := r.mount(Config{Cache: time.Hour, blind: true})
 	r.copiesIntoTheNewestDirectory(m)
 }
 
