@@ -144,19 +144,19 @@ func (f *fileSystem) answerEntry(n *node, err error, out *fuse.EntryOut) fuse.St
 }
 
 // allowCaching lets the kernel remember an entry for a while, but not the name of a symlink that can change.
-// That of a file is remembered in the kernel's place, if the mount can see who asks for it (recheck.go).
+// Any other name is remembered in the kernel's place, if the mount can see who asks for it (recheck.go).
 // If not, the kernel is still not to remember the name of a node that has another, or may get one (moved.go).
 func (f *fileSystem) allowCaching(n *node, out *fuse.EntryOut, while time.Duration) {
 	out.SetAttrTimeout(while)
 	switch kind := out.Mode & syscall.S_IFMT; {
-	case !f.cachesNames() || kind == syscall.S_IFDIR:
+	case !f.cachesNames():
 		out.SetEntryTimeout(while)
 	case kind == syscall.S_IFLNK:
 	case f.seesCallers:
 		f.nodes.locked(func() { n.remembered = time.Now().Add(while) })
 	default:
 		f.nodes.locked(func() {
-			if !f.nodes.writing[n] && len(n.formerNames) == 0 {
+			if !f.nodes.writing[n] && len(n.formerNames) == 0 && !n.mayBeRenumbered() {
 				n.remembered = time.Now().Add(while)
 				out.SetEntryTimeout(while)
 			}
