@@ -384,8 +384,10 @@ type Mark struct {
 	Resume  bool `protobuf:"varint,4,opt,name=resume" json:"resume,omitempty"`
 	Abandon bool `protobuf:"varint,5,opt,name=abandon" json:"abandon,omitempty"` // with finish: the file stays unfinished, as if this writer had died
 	// The file may count this writer already, with no claim: its lease ended, or it was UNCLAIMED. It takes that one place.
-	Again         bool       `protobuf:"varint,6,opt,name=again" json:"again,omitempty"`
-	Count         Mark_Count `protobuf:"varint,7,opt,name=count,enum=coppice.Mark_Count" json:"count,omitempty"` // unused with finish
+	Again bool       `protobuf:"varint,6,opt,name=again" json:"again,omitempty"`
+	Count Mark_Count `protobuf:"varint,7,opt,name=count,enum=coppice.Mark_Count" json:"count,omitempty"` // unused with finish
+	// With again: the file counted this writer in this version. If it has been resumed since, no place is taken. 0 means not to check.
+	CountedIn     uint64 `protobuf:"varint,8,opt,name=counted_in,json=countedIn" json:"counted_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +469,13 @@ func (x *Mark) GetCount() Mark_Count {
 		return x.Count
 	}
 	return Mark_CLAIMED
+}
+
+func (x *Mark) GetCountedIn() uint64 {
+	if x != nil {
+		return x.CountedIn
+	}
+	return 0
 }
 
 // AwaitLock is a linearizable read that returns when an owner no longer waits, or after a few seconds.
@@ -680,7 +689,7 @@ const file_api_claims_proto_rawDesc = "" +
 	"\tLockRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1c\n" +
-	"\texclusive\x18\x03 \x01(\bR\texclusive\"\xf1\x01\n" +
+	"\texclusive\x18\x03 \x01(\bR\texclusive\"\x90\x02\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\x04R\x05claim\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
@@ -688,7 +697,9 @@ const file_api_claims_proto_rawDesc = "" +
 	"\x06resume\x18\x04 \x01(\bR\x06resume\x12\x18\n" +
 	"\aabandon\x18\x05 \x01(\bR\aabandon\x12\x14\n" +
 	"\x05again\x18\x06 \x01(\bR\x05again\x12)\n" +
-	"\x05count\x18\a \x01(\x0e2\x13.coppice.Mark.CountR\x05count\"4\n" +
+	"\x05count\x18\a \x01(\x0e2\x13.coppice.Mark.CountR\x05count\x12\x1d\n" +
+	"\n" +
+	"counted_in\x18\b \x01(\x04R\tcountedIn\"4\n" +
 	"\x05Count\x12\v\n" +
 	"\aCLAIMED\x10\x00\x12\r\n" +
 	"\tUNCLAIMED\x10\x01\x12\x0f\n" +

@@ -275,7 +275,9 @@ type Entry struct {
 	// How many of those who have not finished it have no live mark. Only a linearizable read counts them.
 	DeadWriters uint64 `protobuf:"varint,22,opt,name=dead_writers,json=deadWriters" json:"dead_writers,omitempty"`
 	// How many have marked it and not finished it, alive or dead. A read of any version counts them.
-	Writers       uint64 `protobuf:"varint,23,opt,name=writers" json:"writers,omitempty"`
+	Writers uint64 `protobuf:"varint,23,opt,name=writers" json:"writers,omitempty"`
+	// Of an unfinished file: the version in which a resume last took dead writers off that count, or 0 if none has.
+	Resumed       uint64 `protobuf:"varint,24,opt,name=resumed" json:"resumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +441,13 @@ func (x *Entry) GetDeadWriters() uint64 {
 func (x *Entry) GetWriters() uint64 {
 	if x != nil {
 		return x.Writers
+	}
+	return 0
+}
+
+func (x *Entry) GetResumed() uint64 {
+	if x != nil {
+		return x.Resumed
 	}
 	return 0
 }
@@ -857,7 +866,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\r.coppice.CodeR\x04code\x12\x0e\n" +
 	"\x02op\x18\x02 \x01(\tR\x02op\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x86\x05\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xa0\x05\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.coppice.KindR\x04kind\x12\x12\n" +
@@ -880,7 +889,8 @@ const file_api_types_proto_rawDesc = "" +
 	"unfinished\x12'\n" +
 	"\x06writer\x18\x15 \x01(\v2\x0f.coppice.HolderR\x06writer\x12!\n" +
 	"\fdead_writers\x18\x16 \x01(\x04R\vdeadWriters\x12\x18\n" +
-	"\awriters\x18\x17 \x01(\x04R\awriters\x1a8\n" +
+	"\awriters\x18\x17 \x01(\x04R\awriters\x12\x18\n" +
+	"\aresumed\x18\x18 \x01(\x04R\aresumed\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -46,8 +46,9 @@ type claimTable struct {
 type claimLease struct {
 	id         *api.Lease
 	generation uint64
-	claims     int // How many locks and marks use it, including those on their way.
-	locks      int // How many of those are locks that hold something, or Fences.
+	stood      uint64 // It is known to have lasted to the end of this version.
+	claims     int    // How many locks and marks use it, including those on their way.
+	locks      int    // How many of those are locks that hold something, or Fences.
 	ended      bool
 	repairs    map[uint64]func(context.Context) // By claim, what makes the servers agree with this client again.
 	flights    map[chan struct{}]bool           // Each is closed when a write that was sent under a lock has ended.
@@ -109,6 +110,9 @@ func (c *Client) sendUnderBy(ctx context.Context, send sender, lease *claimLease
 		outcome, err := send(ctx, fence, ops...)
 		if errors.Is(err, ErrUnknown) && len(ops) > 0 {
 			c.claims.locked(func() { lease.generation++ })
+		}
+		if err == nil && outcome.GetVersion() > 0 {
+			c.claims.locked(func() { lease.stood = max(lease.stood, outcome.GetVersion()-1) })
 		}
 		if !errors.Is(err, ErrFenced) {
 			return outcome, err

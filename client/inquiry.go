@@ -226,7 +226,7 @@ func (m *Mark) learn(known bool) {
 func (m *Mark) progress(open bool) progress {
 	u := m.unsure
 	if u == nil {
-		return progress{Open: open, Marked: m.Set() && !m.astray, Since: m.since}
+		return progress{Open: open, Marked: m.Set() && !m.astray, Since: m.since, Last: m.last.version, Held: m.heldUntil()}
 	}
 	select {
 	case <-u.done:
@@ -240,7 +240,7 @@ func (m *Mark) progress(open bool) progress {
 		}
 	default:
 	}
-	p := progress{Open: open, Marked: u.counted && !m.astray, Since: m.since}
+	p := progress{Open: open, Marked: u.counted && !m.astray, Since: m.since, Last: m.last.version, Held: m.heldUntil()}
 	if u.counted == u.finish {
 		p.Change = u.doubt()
 		p.inquiry = u.inquiry

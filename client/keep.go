@@ -60,6 +60,8 @@ type progress struct {
 	Open   bool   `json:"open,omitempty"`         // More was to be written.
 	Marked bool   `json:"marked,omitempty"`       // The file counts this writer.
 	Since  uint64 `json:"marked_since,omitempty"` // It has done so since this version.
+	Last   uint64 `json:"marked_last,omitempty"`  // The mark was last set in this one.
+	Held   uint64 `json:"marked_held,omitempty"`  // Its claim then stood at least until this one.
 	// Until, unless it is 0, is the version in which a write in doubt took the writer off the count.
 	Until uint64 `json:"marked_until,omitempty"`
 	// Claimed means that it may have a claim there, which outlives it by some seconds.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -35,6 +36,7 @@ type Mark struct {
 	astray    bool          // Its claim may be on another file than the writer's. See Redirect.
 	since     uint64        // If the file counts this writer, it has done so since this version.
 	last      markedAt      // The mark was last set there.
+	held      uint64        // Use heldUntil.
 	resumed   markedAt      // It last took the place of dead writers there.
 	unsure    *unsureChange // The other fields say nothing of this change yet. See inquiry.go.
 }
@@ -66,6 +68,7 @@ func (m *Mark) ForCopy() *Mark {
 	copied := m.client.NewMark()
 	copied.unclaimed = true
 	copied.vouched = true
+	copied.last.version = m.lastCounted(math.MaxUint64)
 	return copied
 }
 
@@ -99,6 +102,8 @@ func (c *Client) Mark(ctx context.Context, path string, o MarkOptions) (*Mark, u
 
 // Mark leaves the file at path marked by m, after all the transaction's operations, whenever those are added.
 // However many transactions do that, and whatever their outcomes, the file counts m once. Resume is as in [MarkOptions].
+//
+// If another has resumed the file since the mark was lost, it is counted anew, and takes no dead writer's place.
 //
 // A lost mark does not follow its file. If path is where m was last set, and the file there has been replaced since, the transaction
 // fails with [ErrConflict], unless it has a guard of its own on path. With such a guard, or at any other path, the caller must make sure that the file is m's.
@@ -134,11 +139,12 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 	mayClaim := m.mustClaim || !m.neverClaim && strings.Count(m.path, "/") <= api.MaxClaimDepth
 	guarded := keepsGuardedFile(ops, m.path)
 	for {
+		m.held = m.heldUntil()
 		if m.Lost() || m.lease != nil && !mayClaim {
-			since, last, resumed, astray := m.since, m.last, m.resumed, m.astray
+			since, last, held, resumed, astray := m.since, m.last, m.held, m.resumed, m.astray
 			m.Abandon(ctx)
 			m.unclaimed = !astray
-			m.since, m.last, m.resumed = since, last, resumed
+			m.since, m.last, m.held, m.resumed = since, last, held, resumed
 		}
 		if m.lease == nil && (m.finish || !mayClaim) {
 			return m.commitUnclaimed(ctx, send, ops)
@@ -187,7 +193,7 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 	// unfinished after an unknown outcome, or if the caller has said that it means the one at the path.
 	atPath := !m.finish || !m.live || m.resume || guarded
 	if atPath {
-		ops = withMark(ops, &api.Mark{Claim: m.number.Load(), Path: m.path, Resume: m.resume, Again: again})
+		ops = withMark(ops, &api.Mark{Claim: m.number.Load(), Path: m.path, Resume: m.resume, Again: again, CountedIn: m.countedBefore(ops)})
 	}
 	if m.finish {
 		ops = withMark(ops, &api.Mark{Claim: m.number.Load(), Finish: true})
@@ -237,7 +243,7 @@ func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*ap
 		return nil, err
 	}
 	ops, again := m.ownPlace(ops)
-	op := &api.Mark{Path: m.path, Resume: m.resume, Again: again, Count: api.Mark_UNCLAIMED}
+	op := &api.Mark{Path: m.path, Resume: m.resume, Again: again, CountedIn: m.countedBefore(ops), Count: api.Mark_UNCLAIMED}
 	if m.finish {
 		op.Count = api.Mark_NOT_COUNTED
 	}
@@ -287,6 +293,48 @@ func (m *markChange) ownPlace(ops []*api.Op) (guarded []*api.Op, counted bool) {
 	}
 	return append(m.client.Begin().IfSame(path, m.last.version).ops, ops...), true
 }
+
+// countedBefore returns a version in which the file that ops leave is known to have counted the writer, if it has no claim.
+// A copy has the writers of its source, and a later setting of the mark says nothing of those.
+func (m *Mark) countedBefore(ops []*api.Op) uint64 {
+	if !m.unclaimed {
+		return 0
+	}
+	version := uint64(math.MaxUint64)
+	for _, op := range ops {
+		if source := op.GetCopy().GetAt().GetNumber(); source != 0 {
+			version = min(version, source)
+		}
+	}
+	return m.lastCounted(version)
+}
+
+// lastCounted returns the latest version, up to limit, that is known to have counted the writer. If there is none, that is the tree's first.
+func (m *Mark) lastCounted(limit uint64) uint64 {
+	latest := uint64(1)
+	for _, version := range []uint64{m.since, m.resumed.version} {
+		if version <= limit {
+			latest = max(latest, version)
+		}
+	}
+	if m.last.version <= limit {
+		latest = max(latest, m.last.version, min(m.heldUntil(), limit))
+	}
+	return latest
+}
+
+// heldUntil returns a version up to which the claim is known to have stood since the mark was last set. No resume displaces one that stands.
+func (m *Mark) heldUntil() uint64 {
+	held := m.held
+	if m.live && !m.astray {
+		m.client.claims.locked(func() { held = max(held, m.lease.stood) })
+	}
+	return held
+}
+
+// Displaced reports whether another's resume may have taken the mark off its file's Writers in a version, in which that has this Resumed.
+// The other methods know nothing of that.
+func (m *Mark) Displaced(version, resumed uint64) bool { return m.lastCounted(version) < resumed }
 
 // noteSet is for a change of the mark that has been applied.
 func (m *Mark) noteSet(at markedAt, resumed bool) {
@@ -436,7 +484,7 @@ func (m *Mark) renew() {
 	m.leaveLease()
 	m.number.Store(m.client.claims.numbers.Add(1))
 	m.unclaimed, m.vouched = false, false
-	m.since, m.unsure = 0, nil
+	m.since, m.held, m.unsure = 0, 0, nil
 	m.last, m.resumed = markedAt{}, markedAt{}
 }
 

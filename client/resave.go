@@ -308,6 +308,9 @@ func (r resave) patchCounting(before *Tx, counted bool) (Saved, error) {
 	m := r.client.NewMark()
 	m.unclaimed = counted
 	m.vouched = counted
+	m.since = r.record.Since
+	m.last.version = r.record.Last
+	m.held = r.record.Held
 	before.mark = &markChange{Mark: m, path: r.path, finish: !r.record.Open, neverClaim: true}
 	return r.saveTo(before, r.path, SaveOptions{Trash: true, Metadata: r.metadata})
 }

@@ -98,6 +98,7 @@ func addWriter(src block.Source, latest *catalog.Tree, path string, file *namesp
 		return nil
 	}
 	e.Writers = file.Writers()
+	e.Resumed = file.Resumed()
 	if latest == nil {
 		return nil
 	}

@@ -1,4 +1,4 @@
-# A lost mark takes the place of a writer who died later
+# A lost mark took the place of a writer who died later
 
 **How it showed.** In review. A mount lost its lease while it had a file open. Somebody ran `coppice finish` on the file. Another writer then appended to it, and died.
 The mount came back and closed the file, which became whole, with the other's part. If it had been replaced meanwhile, the close added it to the trash as a whole item.
@@ -9,8 +9,7 @@ The SDK's marks do the same, and a `Resume` has the effect of the `finish`.
 **What failed.** The mount was made to give up a lost mark once it saw that another had written to the file. That passed the test. But any shared log then stayed unfinished for good
 if one of its mounts had been out of reach for 8 s, which breaks P38 far more often.
 
-**Open.** The history has the same event for a `finish` by hand, for another writer's close and for a `chmod`. Reading each such version would find the `finish` only if the file had no live writer then.
-A sure fix needs the entry to record when it was last resumed, or [who its writers are](../last-close.md#one-rule). Either is a new format.
-Until then, finish a file by hand only if its writer is known to have ended.
+**Fix.** An entry [records when it was last resumed](a-lost-mark-finishes-for-one-who-resumed-it.md), and the close takes no place that is older.
+The mount also reads that stamp before it takes a dead writer for itself, and before it adds a whole item to the trash.
 
-**Test.** `TestAMountWhoseFileWasFinishedByHandDoesNotFinishForAnotherWhoHasDiedSince`, which is marked.
+**Test.** `TestAMountWhoseFileWasFinishedByHandDoesNotFinishForAnotherWhoHasDiedSince`.

@@ -9,7 +9,7 @@ The first mount's close then added it to the trash as a whole item, with the unf
 The item is made only if the mount's own mark is the only one in it, so the file would have been whole had it been closed then. A writer who had finished by then is no longer in the way.
 None is made if a lock has brought the descriptor to a file that it has not saved, which does not count its mark.
 Nor is one made if the mount's mark was lost and a look then found no dead writer: somebody has resumed or finished the file, so its one writer is another.
-That is not noticed if the other has died too, or if the look comes before the mount learns of its loss. Those cases are [an open bug](a-lost-mark-takes-a-later-dead-writers-place.md).
+If the other has died too, or the look comes before the mount learns of its loss, [the entry's stamp](a-lost-mark-takes-a-later-dead-writers-place.md) tells.
 
 **Test.** `TestAReplacedFileThatAnotherChangedInPlaceIsWholeInTheTrashOnlyIfThatOneHadFinished`, `TestAReplacedFileThatALockHasBroughtIsNotWholeInTheTrash` and `TestAReplacedFileThatAnotherHadResumedIsNotWholeInTheTrash`.
 

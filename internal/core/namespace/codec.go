@@ -27,7 +27,7 @@ const (
 	hasMoves   = 1 << 4
 	hasExtra   = 1 << 5
 	hasWriters = 1 << 6 // only with hasExtra
-	flagsEnd   = 1 << 7
+	hasResumed = 1 << 7 // only with hasExtra
 )
 
 // Append encodes e, whose Children must be checkpointed.
@@ -54,6 +54,10 @@ func (e *Entry) Append(b []byte) []byte {
 		if x.Writers != 0 {
 			b[at] |= hasWriters
 			b = codec.AppendUint(b, x.Writers)
+		}
+		if x.Resumed != 0 {
+			b[at] |= hasResumed
+			b = codec.AppendUint(b, x.Resumed)
 		}
 	}
 	switch {
@@ -87,6 +91,9 @@ func (e *Entry) decode(in *codec.Reader, newRef func() *block.Ref) {
 		if head&hasWriters != 0 {
 			e.Extra.Writers = in.Uint()
 		}
+		if head&hasResumed != 0 {
+			e.Extra.Resumed = in.Uint()
+		}
 	}
 	switch {
 	case e.Form == Large:
@@ -107,7 +114,7 @@ func (e *Entry) decode(in *codec.Reader, newRef func() *block.Ref) {
 	case !e.IsDir():
 		e.Data = in.Text()
 	}
-	if head >= flagsEnd || e.Form >= forms {
+	if head&(hasResumed|hasExtra) == hasResumed || e.Form >= forms {
 		in.Fail()
 	}
 }

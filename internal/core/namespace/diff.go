@@ -175,12 +175,18 @@ func (r Reader) compareSome(dir diffStep, limit int) (steps []diffStep, compared
 	return append(steps, dir), compared
 }
 
+// visible leaves out what only tells of a file's past.
+func (x Extra) visible() Extra {
+	x.Resumed = 0
+	return x
+}
+
 // alike compares what a user can set. A directory's mtime follows its entries, so it does not count.
 func alike(a, b *Entry) bool {
 	switch {
 	case a == b:
 		return true
-	case a == nil || b == nil || a.Form != b.Form || a.Mode != b.Mode || a.extra() != b.extra():
+	case a == nil || b == nil || a.Form != b.Form || a.Mode != b.Mode || a.extra().visible() != b.extra().visible():
 		return false
 	case a.IsDir():
 		return true

@@ -67,6 +67,7 @@ type Extra struct {
 	QuotaBytes   uint64
 	QuotaEntries uint64
 	Writers      uint64 // How many writers have marked the file and not finished it, whether they are alive or dead.
+	Resumed      uint64 // This version last took all dead writers off that count, unless it is 0.
 }
 
 // NewRoot returns the empty tree, as of version 1.

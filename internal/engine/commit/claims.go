@@ -220,6 +220,7 @@ func (tx transaction) lock(op *api.Lock) error {
 }
 
 // mark sets a file's count of writers: one for each live mark, and one for each writer who has no claim.
+// A count names nobody. So a resume leaves its version on the file, and one who died before then finds no place of its own there.
 func (tx transaction) mark(op *api.Mark) error {
 	if op.GetFinish() {
 		return tx.finish(op)
@@ -233,10 +234,12 @@ func (tx transaction) mark(op *api.Mark) error {
 		return err
 	}
 	unclaimed := max(file.Writers(), live) - live
+	resumes := op.GetResume() && unclaimed > 0
+	displaced := op.GetCountedIn() != 0 && op.GetCountedIn() < file.Resumed()
 	switch {
-	case op.GetResume():
+	case resumes:
 		unclaimed = 0
-	case op.GetAgain() && unclaimed > 0:
+	case op.GetAgain() && !displaced && unclaimed > 0:
 		unclaimed--
 	}
 	wasLive := live
@@ -251,10 +254,10 @@ func (tx transaction) mark(op *api.Mark) error {
 	case api.Mark_NOT_COUNTED:
 	}
 	// A new claim stamps the file even if it takes a dead writer's place, so that its version is exact.
-	if live == wasLive && live+unclaimed == file.Writers() {
+	if live == wasLive && live+unclaimed == file.Writers() && !resumes {
 		return nil
 	}
-	return tx.setWriters(op.GetPath(), live+unclaimed)
+	return tx.setWriters(op.GetPath(), live+unclaimed, resumes)
 }
 
 // claimMark returns how many live marks the file has, with this one.
@@ -282,7 +285,7 @@ func (tx transaction) finish(op *api.Mark) error {
 	if err != nil {
 		return err
 	}
-	return tx.setWriters(path, max(file.Writers(), 1)-1)
+	return tx.setWriters(path, max(file.Writers(), 1)-1, false)
 }
 
 // marksInSource returns how many of the sender's marks on the file that op replaces are among the writers of op's source.
@@ -318,11 +321,11 @@ func (tx transaction) countLiveMarks(path string, counted uint64) error {
 	if err != nil {
 		return err
 	}
-	return tx.setWriters(path, file.Writers()+live-counted)
+	return tx.setWriters(path, file.Writers()+live-counted, false)
 }
 
-func (tx transaction) setWriters(path string, writers uint64) error {
-	effect, err := tx.draft.Tree.SetWriters(path, writers)
+func (tx transaction) setWriters(path string, writers uint64, resumed bool) error {
+	effect, err := tx.draft.Tree.SetWriters(path, writers, resumed)
 	if err != nil {
 		return err
 	}

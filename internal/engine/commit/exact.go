@@ -18,6 +18,7 @@ import (
 //
 // So before a write is applied, all its paths are looked at. It waits for the next commit if one that it changes, or a directory above
 // that, was attached or vacated in this commit, or if something that it moves, replaces or removes has changed or been marked in this commit.
+// So does a resume of a file that has been marked in this commit: the version of a mark must count its writer.
 // A transaction that names or pins its own version needs all of that version to be exact, so it closes its commit. A commit is filled thus:
 //
 //	writes that have waited, oldest first ─▶ new writes ─▶ one that closes the commit
@@ -77,6 +78,9 @@ func (b *batch) obstacle(e *namespace.Editor, p *pending) string {
 			if b.disturbs(e, t) {
 				return t.path
 			}
+		}
+		if mark := op.GetMark(); mark.GetResume() && b.mayHaveMarked(mark.GetPath()) {
+			return mark.GetPath()
 		}
 		if restore := op.GetRestoreTrash(); restore != nil && restore.GetTo() == "" {
 			if t := b.formerPlace(restore.GetId()); t.path != "" && b.disturbs(e, t) {

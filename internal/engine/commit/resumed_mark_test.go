@@ -98,3 +98,22 @@ func TestNoPlainWriteDisplacesAFileInTheVersionThatRepeatsItsMark(t *testing.T) 
 		})
 	}
 }
+
+// Otherwise the writer could not tell that resume from one which came before its mark.
+func TestNoResumeFollowsAMarkInItsVersion(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{Cadence: time.Second})
+		n.Do("put /out mine")
+		marked := n.Send(WriteOf(mark(&api.Mark{Path: "/out", Count: api.Mark_UNCLAIMED})))
+		resumed := n.Send(WriteOf(mark(&api.Mark{Path: "/out", Count: api.Mark_UNCLAIMED, Resume: true})))
+		wantCode(t, marked, api.Code_OK)
+		wantCode(t, resumed, api.Code_OK)
+		finish := func(of *Call) {
+			n.DoOps(mark(&api.Mark{Path: "/out", Count: api.Mark_NOT_COUNTED, Again: true, CountedIn: of.Outcome().GetVersion()}))
+		}
+		finish(marked)
+		wantUnfinished(t, n, "/out", true)
+		finish(resumed)
+		wantUnfinished(t, n, "/out", false)
+	})
+}

@@ -102,12 +102,17 @@ func (c *Commit) Seal(sizeHint int) []byte {
 }
 
 func (c *Commit) formatNumber() byte {
+	number := byte(format)
 	for i := range c.Changes {
-		if c.Changes[i].Extended() {
-			return extendedFormat
+		change := &c.Changes[i]
+		if change.Entry != nil && change.Entry.Resumed() != 0 {
+			return resumedFormat
+		}
+		if change.Extended() {
+			number = extendedFormat
 		}
 	}
-	return format
+	return number
 }
 
 // appendWho encodes a token's name, in one byte if it is the same as the last. It updates last.
@@ -129,7 +134,7 @@ func decodeWho(in *codec.Reader, last string) string {
 func decodeCommit(data string) (*Commit, error) {
 	in := codec.NewCopyingReader(data) // Otherwise whoever kept one name would keep the whole commit.
 	first := in.Byte()
-	if got := first &^ singleFlag; got != extendedFormat && got != format {
+	if got := first &^ singleFlag; got < format || got > resumedFormat {
 		return nil, errors.New("its format is unknown to this binary")
 	}
 	c := &Commit{

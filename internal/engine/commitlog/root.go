@@ -23,6 +23,9 @@ const format = 3
 // extendedFormat is the number of a commit with a change that format 3 could not hold.
 const extendedFormat = 4
 
+// resumedFormat is the number of a commit with a change whose entry says when it was resumed.
+const resumedFormat = 5
+
 // singleFlag is added to the format's number in a commit that has no spare.
 const singleFlag = 128
 

@@ -142,10 +142,11 @@ func (f *fileSystem) noteDeaths(n *node, s sighting) {
 	others := s.dead
 	mark := f.markOf(n)
 	claimless := mark.Lost() || mark.AmongTheDead(s.seen) // A save in doubt does not end a claim.
-	if others > 0 && mark.MayCount(s.seen) && (claimless || !s.live) {
+	displaced := mark.Displaced(s.seen, s.resumed)
+	if others > 0 && !displaced && mark.MayCount(s.seen) && (claimless || !s.live) {
 		others--
 	}
-	noOthers := s.dead == 0 || s.dead == 1 && mark.AmongTheDead(s.seen) // In doubt, what is known of a death stands.
+	noOthers := s.dead == 0 || s.dead == 1 && !displaced && mark.AmongTheDead(s.seen) // In doubt, what is known of a death stands.
 	n.onPart = !noOthers && (n.onPart || others > n.dead && s.saved.size > 0)
 	n.dead = others
 	n.stranger = n.stranger || claimless && s.dead == 0
@@ -340,6 +341,7 @@ func (f *fileSystem) aloneUnfinished(n *node) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	counted = counted && !f.markOf(n).Displaced(base.Version, info.Resumed)
 	// The size differs if another's change followed n's last save in the same version.
 	return info.Size == at.saved.size && (!info.Unfinished || counted && info.Writers == 1), nil
 }

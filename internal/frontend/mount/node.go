@@ -33,6 +33,7 @@ type sighting struct {
 	unfinished bool
 	live       bool      // It has a live writer.
 	dead       uint64    // This many writers have left it unfinished.
+	resumed    uint64    // Those who died before this version are not among them.
 	allowed    allowance // Only statChild fills this in.
 }
 
@@ -40,7 +41,7 @@ func (f *fileSystem) sighting(path string, info client.Info) sighting {
 	return sighting{
 		place: place{path, info.Version}, attached: info.GetAttached(), above: info.PathAttached, changed: info.GetChanged(),
 		saved: attrsOf(info.Entry, f.owner), allowed: allowanceOf(info), moved: info.GetMovedS() != 0,
-		unfinished: info.GetUnfinished(), live: info.GetWriter() != nil, dead: info.GetDeadWriters(),
+		unfinished: info.GetUnfinished(), live: info.GetWriter() != nil, dead: info.GetDeadWriters(), resumed: info.GetResumed(),
 	}
 }
 
@@ -151,6 +152,7 @@ func (n *node) confirm(s sighting) {
 	at.moved = s.moved
 	at.live = s.live
 	at.dead = s.dead
+	at.resumed = s.resumed
 	if at.saved.isDir() || at.sameContent(s) {
 		at.saved = s.saved
 		at.unfinished = s.unfinished

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // wholeInTrash returns the paths of the items that are not unfinished.
@@ -205,7 +204,6 @@ func TestAReplacedFileThatAnotherHadResumedIsNotWholeInTheTrash(t *testing.T) {
 
 // The file counts one dead writer, as it did when the mount lost its mark, but that is another.
 func TestAMountWhoseFileWasFinishedByHandDoesNotFinishForAnotherWhoHasDiedSince(t *testing.T) {
-	known.Bug(t)
 	r := newQuietRig(t)
 	for _, name := range []string{"replaced", "left"} {
 		m, path := r.mount(Config{}), "/"+name
@@ -224,4 +222,21 @@ func TestAMountWhoseFileWasFinishedByHandDoesNotFinishForAnotherWhoHasDiedSince(
 		t.Errorf("%q pass for whole", whole)
 	}
 	r.holdsUnfinished("/left", "all of it half")
+}
+
+// Its unsaved bytes take the name back, in a new entry that counts nobody else.
+func TestAMountWhoseFileWasFinishedByHandKnowsALaterDeadWriterFromItself(t *testing.T) {
+	r := newQuietRig(t)
+	m := r.mount(Config{})
+	file, n := r.openMarked(m, "f", "all of it")
+	r.loseMark(n)
+	r.committed(r.other.DeclareWhole(t.Context(), "/f"))
+	r.appendAndDie("/f", " half")
+	r.lookAt(m)
+	_, err := file.WriteAt([]byte("A"), 0)
+	r.ok(err)
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holdsUnfinished("/f", "All of it half")
 }
