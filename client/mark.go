@@ -35,6 +35,7 @@ type Mark struct {
 	vouched   bool          // Whoever made it knows that its file counts it.
 	astray    bool          // Its claim may be on another file than the writer's. See Redirect.
 	since     uint64        // If the file counts this writer, it has done so since this version.
+	first     markedAt      // The mark has been set at no other path since then.
 	last      markedAt      // The mark was last set there.
 	held      uint64        // Use heldUntil.
 	resumed   markedAt      // It last took the place of dead writers there.
@@ -141,10 +142,10 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 	for {
 		m.held = m.heldUntil()
 		if m.Lost() || m.lease != nil && !mayClaim {
-			since, last, held, resumed, astray := m.since, m.last, m.held, m.resumed, m.astray
+			since, first, last, held, resumed, astray := m.since, m.first, m.last, m.held, m.resumed, m.astray
 			m.Abandon(ctx)
 			m.unclaimed = !astray
-			m.since, m.last, m.held, m.resumed = since, last, held, resumed
+			m.since, m.first, m.last, m.held, m.resumed = since, first, last, held, resumed
 		}
 		if m.lease == nil && (m.finish || !mayClaim) {
 			return m.commitUnclaimed(ctx, send, ops)
@@ -338,6 +339,9 @@ func (m *Mark) Displaced(version, resumed uint64) bool { return m.lastCounted(ve
 
 // noteSet is for a change of the mark that has been applied.
 func (m *Mark) noteSet(at markedAt, resumed bool) {
+	if at.path != m.first.path || m.first.version < m.since {
+		m.first = at
+	}
 	m.last = at
 	if resumed {
 		m.resumed = at
@@ -345,10 +349,13 @@ func (m *Mark) noteSet(at markedAt, resumed bool) {
 }
 
 // aloneIn reports whether a Writer's base, of which info tells, counts m alone, provided that m's claim has stood since it was last set.
-// A count names nobody, and once a claim has ended another may take its place.
+// A count names nobody, but once a file counts m, only a resume gives that place to another.
 func (m *Mark) aloneIn(b base, info Info) bool {
-	sameFile := m.last.path == b.path && info.PathAttached <= m.last.version && m.last.version <= b.version
-	return m.live && !m.astray && sameFile && info.Writers == 1
+	isBase := func(at markedAt) bool {
+		return at.path == b.path && info.PathAttached <= at.version && at.version <= b.version
+	}
+	counted := isBase(m.last) || isBase(m.first) && !m.Displaced(b.version, info.Resumed)
+	return m.live && !m.astray && counted && info.Writers == 1
 }
 
 // hasResumed reports whether all the writers of a Writer's base, of which info tells, were dead, and m has resumed that file since.
@@ -485,7 +492,7 @@ func (m *Mark) renew() {
 	m.number.Store(m.client.claims.numbers.Add(1))
 	m.unclaimed, m.vouched = false, false
 	m.since, m.held, m.unsure = 0, 0, nil
-	m.last, m.resumed = markedAt{}, markedAt{}
+	m.first, m.last, m.resumed = markedAt{}, markedAt{}, markedAt{}
 }
 
 func (c *Client) dropMark(ctx context.Context, lease *claimLease, claim uint64) {

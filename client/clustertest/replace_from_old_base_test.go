@@ -36,7 +36,6 @@ func TestAnEditThatReplacesItsOwnMarkedFileIsWholeAfterAResume(t *testing.T) {
 }
 
 func TestAnEditThatReplacesItsOwnMarkedFileIsWholeAfterALostLease(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	s, ctx := newStory(t, servertest.Start(t, 1, servertest.WithKeys(t)), 0), t.Context()
 	must(t)(s.admin.Put(ctx, "/f", make([]byte, api.MaxInline), client.PutOptions{}))
