@@ -17,6 +17,7 @@ The owner's next request, or its last close, waits for it. So it cannot take awa
 As on Linux, the program has no lock after the `EINTR`.
 
 A signal still does not undo a grant. If an outage begins just after one, the look at the file that follows it lasts up to `--timeout`, as a read does.
+The wait for the lock is over by then. `EINTR` would be untrue of an `fcntl` lock that has been changed, and success without the look would show old bytes.
 
 **Test.** `TestASignalEndsAWaitThatBeganInAnOutageBesideAnOpenFile`, `TestASignalEndsAWaitThatBeganInAnOutageBesideAnotherLock`, `TestASignalEndsAWaitForALockOnAFileThatCannotBeSavedYet`,
 `TestASignalEndsAChangeOfAFlocksModeInAnOutage`, `TestAReleaseThatASignalLeftRunningDoesNotTakeALaterLock` and `TestTheNextRequestHearsOfAFailedReleaseThatASignalLeftRunning`.
