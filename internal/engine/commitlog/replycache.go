@@ -4,7 +4,7 @@ package commitlog
 //
 // It has to forget, and forgetting must not let a write apply twice. So every write carries Since, a version from before its first
 // attempt, and the cache keeps floors: versions up to which it may have forgotten something. A write whose Since is below its
-// floor is not applied, and its outcome is "unknown".
+// floor is not applied, and its outcome is "unknown". The next committer's floors may be lower, so a commit records that answer as a refusal.
 //
 // Invariants:
 //   - An outcome is dropped only if its client no longer waits for it, or if a floor of its token is at or above its version.
@@ -96,7 +96,7 @@ func (c *client) find(sequence uint64) (int, bool) {
 func (r *ReplyCache) Bytes() int { return r.bytes }
 
 // Recall returns the answer for a write that must not be applied now, or nil for a new one.
-// If it returns false, the answer depends on a segment that has not been loaded yet.
+// A stale answer has a version if that has recorded it. If it returns false, the answer depends on a segment that has not been loaded yet.
 func (r *ReplyCache) Recall(who string, w *api.Write) (known *api.Outcome, certain bool) {
 	floor := r.floor
 	if token := r.tokens[who]; token != nil {
@@ -119,7 +119,8 @@ func (t *tokenReplies) recall(w *api.Write) *api.Outcome {
 	}
 	i, ok := c.find(w.GetSequence())
 	if ok {
-		return &api.Outcome{Version: c.answers[i].version, Error: c.answers[i].refusal, Patched: c.answers[i].patched}
+		a := &c.answers[i]
+		return &api.Outcome{Version: a.version, Error: a.refusal, Patched: a.patched, Stale: a.refusal.GetCode() == api.Code_UNKNOWN}
 	}
 	if w.GetSequence() < c.awaited {
 		return &api.Outcome{Stale: true, Error: api.Errorf(api.Code_UNKNOWN, "", "the client said that it no longer waits for this write")}

@@ -1,0 +1,44 @@
+package commit_test
+
+import (
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+)
+
+// A client that is told "forgotten" looks at the tree, and sends its appends again if they are not there.
+// The first attempt may still be on its way, to a committer that has forgotten less.
+func TestAWriteThatWasCalledForgottenIsAppliedByNoLaterCommitter(t *testing.T) {
+	for _, checkpoint := range []bool{false, true} {
+		simulate(t, func(t *testing.T, c *Cluster) {
+			a := c.Lead("a", commit.Options{})
+			delayed := Write("put /delayed")
+			delayed.Since = a.Do("put /f")
+			for range 40 {
+				a.Do("rm /f; put /f")
+			}
+			a.Kill()
+
+			forgetful := c.Lead("forgetful", commit.Options{MaxReplyBytes: 8000})
+			question := &api.Write{Client: delayed.GetClient(), Sequence: 1, Awaited: 1, Since: delayed.GetSince(), Ops: api.RefusedOps()}
+			wantStale(t, forgetful.Send(question))
+			forgetful.Kill()
+
+			b := c.Lead("b", commit.Options{})
+			if checkpoint {
+				Checkpoint()
+				b.Kill()
+				b = c.Lead("c", commit.Options{})
+			}
+			// A version would tell the client that this refusal was the outcome of its write.
+			for _, w := range []*api.Write{delayed, question} {
+				if got := b.Send(w).Outcome(); !got.GetStale() || got.GetVersion() != 0 {
+					t.Errorf("got {%v}, want a stale outcome with no version", got)
+				}
+			}
+			wantPaths(t, b, "/f")
+		})
+	}
+}
