@@ -42,6 +42,9 @@ func (s sighting) mayHaveBecome(t sighting) bool {
 	return t.above > s.seen && path.Base(s.path) == path.Base(t.path)
 }
 
+// hasLeft reports whether the mount knows that the entry is no longer in the tree, though its node may have been too busy to be told.
+func (s *state) hasLeft() bool { return s.gone != nil || s.vacated == s.place }
+
 // suspect is a node that is being written, and may be what a lookup has found.
 type suspect struct {
 	*node
@@ -80,7 +83,7 @@ func (t *table) writerAt(dir *node, name string, s sighting) (writer *node, susp
 		for anchor, target := range n.anchors(dir, name, s) {
 			at := &anchor.state
 			switch {
-			case at.gone != nil, at.saved.kind() != target.saved.kind():
+			case at.hasLeft(), at.saved.kind() != target.saved.kind():
 			case at.meets(target):
 				return n, nil
 			case at.mayHaveBecome(target), target.mayHaveBecome(at.sighting),
@@ -185,7 +188,11 @@ func (f *fileSystem) followSuspects(ctx context.Context, suspects []suspect) err
 func (f *fileSystem) followSuspect(ctx context.Context, n suspect) error {
 	if !n.mu.TryLock() {
 		scout := f.scoutOf(n.anchor)
+		from := scout.state.place
 		now, err := f.locateWithin(ctx, scout)
+		if scout.state.gone == errRemoved {
+			f.nodes.locked(func() { n.anchor.state.vacated = from })
+		}
 		ownSave := scout.state.gone == errOverwritten && scout.state.path == n.target.path && n.target.live
 		if !ownSave && !now.meets(n.target) {
 			return err
@@ -271,7 +278,7 @@ func (t *table) writtenTwins(n *node) (twins []*node) {
 	}
 	for other := range t.writing {
 		at := &other.state
-		if at.gone != nil || at.withdrawn || at.pending() {
+		if at.hasLeft() || at.withdrawn || at.pending() {
 			continue
 		}
 		if at.path == own.path || at.mayHaveBecome(own.sighting) || own.mayHaveBecome(at.sighting) {

@@ -576,3 +576,29 @@ func TestAProcessIsOneOwnerThroughAllNodesOfANamelessFile(t *testing.T) {
 		t.Error("the lock has outlasted its release")
 	}
 }
+
+// The lookup in the directory that the kernel remembers uses up the open's one retry, and the second finds the old node busy.
+func TestWithACacheAFileOpensWhileOneThatWasRemovedFromItsPathIsBeingSaved(t *testing.T) {
+	ends := map[string]func(r *rig, good uint64){
+		"restored": func(r *rig, good uint64) { r.restore(good, "/d") },
+		"made again": func(r *rig, _ uint64) {
+			r.committed(r.other.RemoveAll(r.Context(), "/d", client.Guarded{Force: true}))
+			r.replace("/d/f", "good,")
+		},
+	}
+	for name, end := range ends {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{Cache: time.Hour})
+			r.needsToSeeCallers(m)
+			r.replace("/d/f", "good,")
+			good := r.version()
+			_, n := r.openMarked(m, "d/f", "bad")
+			n.mu.Lock() // So does a save.
+			defer n.mu.Unlock()
+			end(r, good)
+			r.ok(r.open(m.at("d/f"), os.O_APPEND, "more").Close())
+			r.comesToHold("/d/f", "good,more")
+		})
+	}
+}

@@ -57,6 +57,8 @@ type state struct {
 	heir place
 	// grave is the file's last path, and the version in which it lost its name. So it is the same for all its nodes.
 	grave place
+	// vacated is a place whose entry a lookup has found to be removed, while the node was busy (moved.go).
+	vacated place
 	// buried means that it was removed by a copy over a directory above it, as by a restore. That too can leave an heir.
 	buried bool
 	// withdrawn means that a close has failed since its last save, so lookups are to show what the tree has.
