@@ -194,6 +194,25 @@ func TestWithACacheAnOpenOfANameThatOthersKeepReplacingSucceeds(t *testing.T) {
 	r.ok(m.fs.recheck(m.fs.nodes.get(id), thread, false))
 }
 
+// All threads outside the mount's PID namespace are 0 to it.
+func TestWithACacheAnOpenFromAnotherNamespaceSucceedsBesideAnother(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{Cache: time.Hour})
+	lookup := func(name string) *node {
+		r.replace("/"+name, "1")
+		out, _ := m.lookup(0, fuse.FUSE_ROOT_ID, name)
+		return m.fs.nodes.get(out.NodeId)
+	}
+	n, other := lookup("f"), lookup("g")
+	r.replace("/f", "2")
+	r.fails(m.fs.recheck(n, 0, false), syscall.ESTALE)
+	n = lookup("f")
+	r.ok(m.fs.recheck(other, 0, false))
+	r.replace("/f", "3")
+	r.ok(m.fs.recheck(n, 0, false))
+}
+
 func (r *rig) entersWhatHasReplacedAFile(m mounted) {
 	r.replace("/out", "old")
 	r.shows(m.at("out"), "old")
