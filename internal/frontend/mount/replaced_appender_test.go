@@ -10,6 +10,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // appendInDoubt leaves "one two" in /f, which is open. The save of the second word has been applied, but its mount does not know.
@@ -170,4 +171,52 @@ func TestAMountWhoseFirstMarkWasNotAppliedDoesNotTakeADeadWriterForItself(t *tes
 	if whole := r.wholeInTrash(); len(whole) > 0 {
 		t.Fatalf("%q pass for whole", whole)
 	}
+}
+
+// The file's one writer is another, who has resumed it. The mount knew that it had lost its claim, and has not got that back.
+func TestAMountWhoseNewClaimIsInDoubtDoesNotTakeALiveWriterForItself(t *testing.T) {
+	r := newQuietRig(t)
+	var cut atomic.Bool
+	m := r.tappedMount(&cut, func(write *api.Write) {
+		if cut.Load() {
+			write.Ops = api.RefusedOps()
+		}
+	})
+	file, n := r.openMarked(m, "f", "all of it")
+	r.loseMark(n)
+	r.replace("/other", "")
+	_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount a new lease.
+	r.ok(err)
+	cut.Store(true)
+	m.attend()
+	cut.Store(false)
+	edit := &api.Edit{Append: true, Content: &api.Edit_Data{Data: []byte(" half")}}
+	r.committed(r.other.Begin().Patch(&api.Patch{Path: "/f", Edits: []*api.Edit{edit}}).Mark(r.other.NewMark(), "/f", true).Commit(t.Context()))
+	r.lookAt(m)
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	if whole := r.wholeInTrash(); len(whole) > 0 {
+		t.Fatalf("%q pass for whole", whole)
+	}
+}
+
+// At its look, the mount cannot tell whether the one dead writer is itself.
+func TestARemovedFileIsWholeInTheTrashThoughItsFirstMarkWasInDoubtAndLost(t *testing.T) {
+	known.Bug(t)
+	r := newQuietRig(t)
+	var deaf atomic.Bool
+	m := r.leasedMount(&deaf)
+	r.replace("/f", "")
+	file := r.open(m.at("f"), os.O_APPEND, "one ")
+	deaf.Store(true)
+	r.fails(file.Sync(), syscall.ETIMEDOUT)
+	r.endLeases()
+	r.lookAt(m)
+	deaf.Store(false)
+	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
+	r.more(file, "two")
+	r.fails(file.Close(), syscall.ESTALE)
+	r.awaitReleases(m)
+	r.trashed("/f", "one two")
 }
