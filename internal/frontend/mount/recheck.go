@@ -95,15 +95,16 @@ func (t *table) misnamed(n *node) bool {
 // recheck keeps files close-to-open, and their writers on one node. It runs under n's mu.
 func (f *fileSystem) recheck(n *node, thread uint32, writing bool) error {
 	at := f.nodes.stateOf(n)
-	if at.unsaved != nil && n.writer == nil {
-		return at.gone // its bytes were given up after the lookup
-	}
 	open, again := f.secondOpenOf(thread)
 	f.lookingAgain.Delete(thread)
 	last := again && open.found == n
-	current := true
+	givenUp := at.unsaved != nil && n.writer == nil // Its bytes have gone since the lookup.
+	if givenUp && last {
+		return at.gone
+	}
+	current := !givenUp
 	var err error
-	if !last && f.cachesNames() {
+	if current && !last && f.cachesNames() {
 		current, err = f.isCurrent(n, thread)
 	}
 	if current && writing {
