@@ -42,3 +42,20 @@ func TestAWriteThatWasCalledForgottenIsAppliedByNoLaterCommitter(t *testing.T) {
 		})
 	}
 }
+
+// Otherwise stale writes would raise the floor, and so make the next writes stale, without end.
+func TestStaleWritesPushOutNoOutcome(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{MaxReplyBytes: 8000})
+		for range 40 {
+			n.Do("put /f; rm /f")
+		}
+		recent := Write("put /recent")
+		recent.Since = n.Latest().Number
+		wantCode(t, n.Send(recent), api.Code_OK)
+		for range 40 {
+			wantStale(t, n.Send(Write("put /stale")))
+		}
+		wantCode(t, n.Send(recent), api.Code_OK)
+	})
+}
