@@ -9,6 +9,8 @@ and never came to [add a whole item](a-replaced-file-stays-unfinished-in-the-tra
 **Fix.** The save of a replaced file first settles the doubt. If no bytes are left, it records where they are, and the file is as any replaced one that has nothing to save.
 
 **Cost.** If the name is free by then, the file is whole in the trash, as it is with no doubt. [It used to be put back under its name](an-empty-file-stood-in-for-a-moved-one.md).
-That item has the mode and owner that the file last had in the tree, so a `chmod` or `chown` that came after the save in doubt is not in it.
 
 **Tests.** `TestAFileThatIsReplacedWhileItsLastAppendIsInDoubtIsWholeInTheTrash` and `TestAFileThatIsReplacedWhileItsLastAppendIsInDoubtLeavesTheOtherAlone`.
+
+**Afterwards.** A `chmod` or `chown` that came after the save in doubt was not in that item, since the attributes that the file last had in the tree were put over it.
+Those are now read before the unsaved edits are recorded, and taken only once: `TestAChmodAfterASaveInDoubtIsInTheTrashItemOfAReplacedFile`.

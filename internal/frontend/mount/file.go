@@ -54,6 +54,8 @@ type content struct {
 	failed             bool // The last save failed, and nothing has been written since.
 	inTrash            bool // It was removed, has been saved to the trash, and nothing has been written since.
 	partInTrash        bool // It was still open then, so the item is unfinished.
+	// lastAttrs is the version from which learnLastAttrs has taken its attributes.
+	lastAttrs uint64
 }
 
 // storedFile is one version of a file, and the reads of it that are under way.

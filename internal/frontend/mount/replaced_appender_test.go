@@ -104,6 +104,25 @@ func TestAFileThatIsReplacedWhileItsLastAppendIsInDoubtLeavesTheOtherAlone(t *te
 	}
 }
 
+// The other client's attribute shows that the file's last version is still read.
+func TestAChmodAfterASaveInDoubtIsInTheTrashItemOfAReplacedFile(t *testing.T) {
+	const note = xattrPrefix + "user.note"
+	r := newQuietRig(t)
+	m, file := r.appendInDoubt()
+	r.ok(file.Chmod(0o600))
+	r.committed(r.other.Update(t.Context(), "/f", client.Metadata{Attrs: map[string][]byte{note: []byte("=theirs")}}))
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	for item, err := range r.other.Trash(t.Context()) {
+		r.ok(err)
+		if e := item.Entry; !e.Unfinished && (e.Mode != 0o600 || string(e.Attrs[note]) != "=theirs") {
+			t.Errorf("the whole item has mode %o and the attributes %q", e.Mode, e.Attrs)
+		}
+	}
+	r.trashedBeside("/f", "one two")
+}
+
 func TestAFileThatIsLookedAtAndReplacedWhileItsLastAppendIsInDoubtIsWholeInTheTrash(t *testing.T) {
 	r := newQuietRig(t)
 	m, file := r.appendInDoubt()

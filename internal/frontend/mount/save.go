@@ -82,7 +82,8 @@ func (f *fileSystem) learnLastAttrs(n *node) {
 	if at.pending() || at.gone == errUnlinked {
 		return
 	}
-	if s, err := f.lastSighting(at.place); err == nil && at.sameEntry(s) {
+	if s, err := f.lastSighting(at.place); err == nil && at.sameEntry(s) && s.seen > n.lastAttrs {
+		n.lastAttrs = s.seen
 		f.nodes.locked(func() { n.state.takeAttrs(s.saved) })
 	}
 }
@@ -125,6 +126,7 @@ func (f *fileSystem) saveReplaced(n *node) error {
 			return err
 		}
 		n.stranger = n.stranger && late.Version != base.Version
+		f.learnLastAttrs(n) // Later, that would undo the edits which no save has taken.
 		f.recordContent(n, base, false)
 		return nil
 	}
