@@ -17,6 +17,6 @@ A search of the history finds no resume beside a live writer, and ends with the 
 
 **Tests.** Those of `resumed_lost_mark_test.go` in `client/clustertest`, of which one follows three writers against a model, and `commit.TestNoResumeFollowsAMarkInItsVersion`.
 
-**Cost.** The format has a new field, which only a file that has been resumed carries, until it is rewritten. Older binaries cannot read such an entry, so upgrade all servers before a resume or `coppice finish`. Older trees are read as before.
+**Cost.** The format has a new field, which only a file that has been resumed carries, until it is rewritten. A mount whose file takes its name back resumes it too, and so can a save with `Replace`. Older binaries cannot read such an entry, so upgrade all servers at once. Older trees are read as before.
 The protocol has two new fields. An older client names no version, and is believed as before.
 A file stays unfinished if it is resumed while a writer is alive, and that one's lease ends before another renewal is answered. One file is resumed at most once in a commit.
