@@ -415,15 +415,6 @@ func (m *Mark) MayCount(version uint64) bool {
 	return m.Set() && m.since <= version
 }
 
-// MayLackClaim reports, without waiting, whether the mark has been without a claim, and an attempt to get one is not known to have succeeded by a version.
-func (m *Mark) MayLackClaim(version uint64) bool {
-	if m.unsure == nil || !m.unclaimed {
-		return false
-	}
-	answer := m.unsure.answer.Load()
-	return answer == nil || answer.Applied == 0 || answer.Applied > version
-}
-
 // LastSet returns where and in which version the mark is last known to have been set. That is 0 if it never was.
 // It waits to learn what became of a change in doubt.
 func (m *Mark) LastSet(ctx context.Context) (path string, version uint64, err error) {

@@ -17,5 +17,5 @@ If the file is removed or replaced just then, it stays unfinished. That is open:
 To count such a mark was tried, and hid a dead writer, as above.
 
 **Afterwards.** That also took a lost mark for a live one while the attempt to set it again was in doubt. If another writer had resumed the file, and it was then replaced, the close added it to the trash as whole, with the other's part.
-Such a mark now counts as lost until the attempt is known to have been applied (`Mark.MayLackClaim`): `TestAMountWhoseNewClaimIsInDoubtDoesNotTakeALiveWriterForItself`.
-If it was applied, the mount looks before it knows that, and the file is replaced before its next save, that stays unfinished in the trash.
+[The entry's stamp](a-lost-mark-finishes-for-one-who-resumed-it.md) now tells: `TestAMountWhoseNewClaimIsInDoubtDoesNotTakeALiveWriterForItself`.
+Before there was a stamp, such a mark counted as lost until the attempt was known to have been applied. That left a whole file unfinished in the trash, and has been undone: `TestAReplacedFileIsWholeInTheTrashThoughItsNewClaimWasInDoubt`.

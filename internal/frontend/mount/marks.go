@@ -149,7 +149,7 @@ func (f *fileSystem) noteDeaths(n *node, s sighting) {
 	noOthers := s.dead == 0 || s.dead == 1 && !displaced && mark.AmongTheDead(s.seen) // In doubt, what is known of a death stands.
 	n.onPart = !noOthers && (n.onPart || others > n.dead && s.saved.size > 0)
 	n.dead = others
-	n.stranger = n.stranger || (claimless || mark.MayLackClaim(s.seen)) && s.dead == 0
+	n.stranger = n.stranger || claimless && s.dead == 0
 }
 
 // lockToClose is lockToSave for a close, and finds out whether that is the last.

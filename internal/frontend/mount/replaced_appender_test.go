@@ -192,6 +192,26 @@ func TestAMountWhoseFirstMarkWasNotAppliedDoesNotTakeADeadWriterForItself(t *tes
 	}
 }
 
+// The file's one live writer is the mount, which does not know yet that it has its claim back.
+func TestAReplacedFileIsWholeInTheTrashThoughItsNewClaimWasInDoubt(t *testing.T) {
+	r := newQuietRig(t)
+	var deaf atomic.Bool
+	m := r.garbledMount(&deaf)
+	file, n := r.openMarked(m, "f", "all of it")
+	r.loseMark(n)
+	r.replace("/other", "")
+	_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount a new lease.
+	r.ok(err)
+	deaf.Store(true)
+	m.attend()
+	r.lookAt(m)
+	deaf.Store(false)
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.trashedBeside("/f", "all of it")
+}
+
 // The file's one writer is another, who has resumed it. The mount knew that it had lost its claim, and has not got that back.
 func TestAMountWhoseNewClaimIsInDoubtDoesNotTakeALiveWriterForItself(t *testing.T) {
 	r := newQuietRig(t)
