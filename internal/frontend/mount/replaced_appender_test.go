@@ -104,6 +104,25 @@ func TestAFileThatIsReplacedWhileItsLastAppendIsInDoubtLeavesTheOtherAlone(t *te
 	}
 }
 
+// The other client's attribute shows that the file's last version is still read.
+func TestAChmodAfterASaveInDoubtIsInTheTrashItemOfAReplacedFile(t *testing.T) {
+	const note = xattrPrefix + "user.note"
+	r := newQuietRig(t)
+	m, file := r.appendInDoubt()
+	r.ok(file.Chmod(0o600))
+	r.committed(r.other.Update(t.Context(), "/f", client.Metadata{Attrs: map[string][]byte{note: []byte("=theirs")}}))
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	for item, err := range r.other.Trash(t.Context()) {
+		r.ok(err)
+		if e := item.Entry; !e.Unfinished && (e.Mode != 0o600 || string(e.Attrs[note]) != "=theirs") {
+			t.Errorf("the whole item has mode %o and the attributes %q", e.Mode, e.Attrs)
+		}
+	}
+	r.trashedBeside("/f", "one two")
+}
+
 func TestAFileThatIsLookedAtAndReplacedWhileItsLastAppendIsInDoubtIsWholeInTheTrash(t *testing.T) {
 	r := newQuietRig(t)
 	m, file := r.appendInDoubt()
@@ -171,6 +190,26 @@ func TestAMountWhoseFirstMarkWasNotAppliedDoesNotTakeADeadWriterForItself(t *tes
 	if whole := r.wholeInTrash(); len(whole) > 0 {
 		t.Fatalf("%q pass for whole", whole)
 	}
+}
+
+// The file's one live writer is the mount, which does not know yet that it has its claim back.
+func TestAReplacedFileIsWholeInTheTrashThoughItsNewClaimWasInDoubt(t *testing.T) {
+	r := newQuietRig(t)
+	var deaf atomic.Bool
+	m := r.garbledMount(&deaf)
+	file, n := r.openMarked(m, "f", "all of it")
+	r.loseMark(n)
+	r.replace("/other", "")
+	_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount a new lease.
+	r.ok(err)
+	deaf.Store(true)
+	m.attend()
+	r.lookAt(m)
+	deaf.Store(false)
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.trashedBeside("/f", "all of it")
 }
 
 // The file's one writer is another, who has resumed it. The mount knew that it had lost its claim, and has not got that back.
