@@ -6,10 +6,11 @@
 The file was untouched, so it sent the appends again, trusting that the first save could never be applied. But a floor of the reply cache is only
 in its committer's memory until a checkpoint has it, and depends on the order in which segments were loaded. The next committer had a lower floor, and applied both saves.
 
-**Fix.** The commit that a stale answer waits for anyway now records it, as a refusal with the code `UNKNOWN`. A committer that recalls such a
-record answers "stale" again, with no version. One that has forgotten the record has a floor above the write's `since`.
+**Fix.** The commit that a stale answer waits for anyway now has a floor note among its outcomes. Whoever replays it raises the token's floor above the write's `since`.
 
-**Test.** `TestAWriteThatWasCalledForgottenIsAppliedByNoLaterCommitter`, in `engine/commit`.
+**Tried first.** The answer was recorded as the write's own outcome. In a small cache those outcomes pushed others out, the floor overtook the writes in the queue,
+and all stayed stale for ever (harsh seed 21000107). A note takes no room in the cache.
 
-**Cost.** Each stale write takes an outcome in the log and in the reply cache. The encoding is unchanged, but an older server would pass the record on as a
-plain refusal, so servers are upgraded together.
+**Tests.** `TestAWriteThatWasCalledForgottenIsAppliedByNoLaterCommitter` and `TestStaleWritesPushOutNoOutcome`, in `engine/commit`.
+
+**Cost.** About 25 bytes of log for each stale write. The encoding is unchanged. An older server takes a note for an outcome of a client whose id is zeros, and so still has the bug.

@@ -258,7 +258,7 @@ func (b *batch) try(p *pending) {
 // answerKnown answers a request that the reply cache keeps from being applied.
 func (b *batch) answerKnown(p *pending, known *api.Outcome) {
 	switch {
-	case known.GetVersion() != 0 && !known.GetStale():
+	case known.GetVersion() != 0:
 		// The commit that it names may not be published yet, but it will be before this one.
 		p.outcome, p.tried = known, true
 		b.answers = append(b.answers, p)
@@ -266,11 +266,11 @@ func (b *batch) answerKnown(p *pending, known *api.Outcome) {
 		p.fail(known.GetError())
 	case known.GetStale():
 		// The outcome that was forgotten may be of a commit that is not published yet. The client will look at the tree, so it waits for that.
-		// It also counts on no attempt being applied later. Another committer may have forgotten less, so the commit records this answer.
-		if known.GetVersion() == 0 {
-			b.logOutcome(p, nil, known.GetError())
+		// It also counts on no attempt being applied later, by a committer that has forgotten less.
+		if note, needed := b.sequencer.replyCache.FloorNote(p.who, p.GetWrite()); needed {
+			b.commit.Outcomes = append(b.commit.Outcomes, note)
 		}
-		p.outcome = &api.Outcome{Stale: true, Error: known.GetError()}
+		p.outcome = known
 		b.answers = append(b.answers, p)
 	default:
 		p.answer(known)
@@ -295,17 +295,13 @@ func (b *batch) recordOutcome(p *pending, patched *api.Patched, err error) {
 		b.notePatches(p, patched)
 		b.noteMarks(p)
 	}
-	b.logOutcome(p, patched, refusal)
+	outcome := commitlog.Outcome{Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Refusal: refusal, Patched: patched, Who: p.who}
+	b.commit.Outcomes = append(b.commit.Outcomes, outcome)
 	p.outcome, p.tried, p.held = &api.Outcome{Version: b.commit.Number, Error: refusal, Patched: patched}, true, nil
 	b.answers = append(b.answers, p)
 	if refusal != nil && planted.On(planted.RefuseEarly) {
 		p.answer(p.outcome)
 	}
-}
-
-func (b *batch) logOutcome(p *pending, patched *api.Patched, refusal *api.Error) {
-	outcome := commitlog.Outcome{Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Refusal: refusal, Patched: patched, Who: p.who}
-	b.commit.Outcomes = append(b.commit.Outcomes, outcome)
 }
 
 func pathsOf(requests []*pending) []string {

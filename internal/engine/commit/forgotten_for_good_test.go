@@ -32,7 +32,6 @@ func TestAWriteThatWasCalledForgottenIsAppliedByNoLaterCommitter(t *testing.T) {
 				b.Kill()
 				b = c.Lead("c", commit.Options{})
 			}
-			// A version would tell the client that this refusal was the outcome of its write.
 			for _, w := range []*api.Write{delayed, question} {
 				if got := b.Send(w).Outcome(); !got.GetStale() || got.GetVersion() != 0 {
 					t.Errorf("got {%v}, want a stale outcome with no version", got)

@@ -4,7 +4,7 @@ package commitlog
 //
 // It has to forget, and forgetting must not let a write apply twice. So every write carries Since, a version from before its first
 // attempt, and the cache keeps floors: versions up to which it may have forgotten something. A write whose Since is below its
-// floor is not applied, and its outcome is "unknown". The next committer's floors may be lower, so a commit records that answer as a refusal.
+// floor is not applied, and its outcome is "unknown". Another committer's floors may be lower, so the commit that gives this answer has a floor note.
 //
 // Invariants:
 //   - An outcome is dropped only if its client no longer waits for it, or if a floor of its token is at or above its version.
@@ -96,20 +96,32 @@ func (c *client) find(sequence uint64) (int, bool) {
 func (r *ReplyCache) Bytes() int { return r.bytes }
 
 // Recall returns the answer for a write that must not be applied now, or nil for a new one.
-// A stale answer has a version if that has recorded it. If it returns false, the answer depends on a segment that has not been loaded yet.
+// If it returns false, the answer depends on a segment that has not been loaded yet.
 func (r *ReplyCache) Recall(who string, w *api.Write) (known *api.Outcome, certain bool) {
-	floor := r.floor
 	if token := r.tokens[who]; token != nil {
 		if outcome := token.recall(w); outcome != nil {
 			return outcome, true
 		}
-		floor = max(floor, token.floor)
 	}
 	// Any earlier attempt landed after w.Since. If nothing that new is forgotten or still to be loaded, there was none.
-	if w.GetSince() < floor {
+	if floor := r.floorOf(who); w.GetSince() < floor {
 		return &api.Outcome{Stale: true, Error: api.Errorf(api.Code_UNKNOWN, "", "outcomes from before version %d are forgotten", floor)}, true
 	}
 	return nil, w.GetSince() >= r.unloadedUpTo
+}
+
+func (r *ReplyCache) floorOf(who string) uint64 {
+	if token := r.tokens[who]; token != nil {
+		return max(r.floor, token.floor)
+	}
+	return r.floor
+}
+
+// FloorNote returns what a commit must have among its outcomes, if w is below its floor, for that to hold under every later committer.
+// The note is no write's outcome, and takes no room in the cache: its refusal is UNKNOWN, and its sequence is a floor of the token.
+func (r *ReplyCache) FloorNote(who string, w *api.Write) (note Outcome, needed bool) {
+	floor := w.GetSince() + 1
+	return Outcome{Who: who, Sequence: floor, Awaited: floor, Refusal: &api.Error{Code: api.Code_UNKNOWN}}, w.GetSince() < r.floorOf(who)
 }
 
 func (t *tokenReplies) recall(w *api.Write) *api.Outcome {
@@ -119,8 +131,7 @@ func (t *tokenReplies) recall(w *api.Write) *api.Outcome {
 	}
 	i, ok := c.find(w.GetSequence())
 	if ok {
-		a := &c.answers[i]
-		return &api.Outcome{Version: a.version, Error: a.refusal, Patched: a.patched, Stale: a.refusal.GetCode() == api.Code_UNKNOWN}
+		return &api.Outcome{Version: c.answers[i].version, Error: c.answers[i].refusal, Patched: c.answers[i].patched}
 	}
 	if w.GetSequence() < c.awaited {
 		return &api.Outcome{Stale: true, Error: api.Errorf(api.Code_UNKNOWN, "", "the client said that it no longer waits for this write")}
@@ -138,6 +149,10 @@ func (t *tokenReplies) recall(w *api.Write) *api.Outcome {
 // Record notes an outcome of a commit.
 func (r *ReplyCache) Record(commit *Commit, o Outcome) {
 	token := r.token(o.Who)
+	if o.Refusal.GetCode() == api.Code_UNKNOWN { // See FloorNote.
+		token.floor = max(token.floor, o.Sequence)
+		return
+	}
 	c := r.client(token, o.Client)
 	c.seenMs = commit.TimeMs
 	token.bySeen.MoveToBack(c.place)
