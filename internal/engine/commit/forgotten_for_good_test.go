@@ -32,7 +32,6 @@ func TestAWriteThatWasCalledForgottenIsAppliedByNoLaterCommitter(t *testing.T) {
 				b.Kill()
 				b = c.Lead("c", commit.Options{})
 			}
-			// A version would tell the client that this refusal was the outcome of its write.
 			for _, w := range []*api.Write{delayed, question} {
 				if got := b.Send(w).Outcome(); !got.GetStale() || got.GetVersion() != 0 {
 					t.Errorf("got {%v}, want a stale outcome with no version", got)
@@ -41,4 +40,21 @@ func TestAWriteThatWasCalledForgottenIsAppliedByNoLaterCommitter(t *testing.T) {
 			wantPaths(t, b, "/f")
 		})
 	}
+}
+
+// Otherwise stale writes would raise the floor, and so make the next writes stale, without end.
+func TestStaleWritesPushOutNoOutcome(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{MaxReplyBytes: 8000})
+		for range 40 {
+			n.Do("put /f; rm /f")
+		}
+		recent := Write("put /recent")
+		recent.Since = n.Latest().Number
+		wantCode(t, n.Send(recent), api.Code_OK)
+		for range 40 {
+			wantStale(t, n.Send(Write("put /stale")))
+		}
+		wantCode(t, n.Send(recent), api.Code_OK)
+	})
 }
