@@ -12,6 +12,6 @@ in its committer's memory until a checkpoint has it, and depends on the order in
 and all stayed stale for ever (harsh seed 21000107). A note takes no room in the cache.
 
 **Tests.** `TestAWriteThatWasCalledForgottenIsAppliedByNoLaterCommitter` and `TestStaleWritesPushOutNoOutcome`, in `engine/commit`.
-`TestAWriteThatWasAnsweredIsNeverNewAgain`, in `engine/commitlog`.
+`TestAWriteThatWasAnsweredIsNeverNewAgain`, in `engine/commitlog`, tries random takeovers.
 
 **Cost.** About 25 bytes of log for each stale write. The encoding is unchanged. An older server takes a note for an outcome of a client whose id is zeros, and so still has the bug.
