@@ -7,8 +7,12 @@ With 100,000 rows in the catalog and the default flags, that came to 9.6 MB an h
 [arithmetic](../../docs/scale.md#an-old-tree), a whole collection takes that long after some eight months at the lab's load, and it comes to the youngest chunks last.
 What it frees on the way adds to the room.
 
-**Fix.** In a full bucket, the time to the next renewal is half the collection's age, up to 20 minutes, and each renewal lasts that much longer.
-That is a sixtieth of the checkpoints, so by the same arithmetic the reserve lasts nine months.
+**Fix.** In a full bucket, the time to the next renewal is the collection's age, up to 20 minutes, and each renewal lasts that much longer.
+That is a sixtieth of the checkpoints, so by the same arithmetic the reserve lasts nine months, or over four since [spares](../spares.md).
+
+**Afterwards.** At first that time was half the age. Spares then doubled what each checkpoint stores of the catalog, and the test's collection came to use all but 9 KB of its 256 KiB.
+If one more checkpoint got ahead of its last commit, that never fitted: in 15 runs of 560, and in 3 of 243 at 8e56e70. Most of the room went on the early renewals.
+With the whole age there are fewer of those. At least 85 KB were left in each of 1,200 runs of the same test.
 
 **Test.** `gc.TestALongCollectionDoesNotUseUpTheReserveOfAFullBucket`, which is scaled down, and `TestALongCollectionInAFullBucketIsNotTakenForDead`.
 

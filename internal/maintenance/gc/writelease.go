@@ -177,7 +177,7 @@ func (l *writeLease) nextPause(usual time.Duration) time.Duration {
 	defer l.lock()()
 	l.extra = 0
 	if l.cfg.Full() {
-		l.extra = max(0, min(time.Since(l.taken)/2, maxRenewalPause)-usual)
+		l.extra = max(0, min(time.Since(l.taken), maxRenewalPause)-usual)
 	}
 	return usual + l.extra
 }
