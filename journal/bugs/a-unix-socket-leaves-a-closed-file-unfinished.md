@@ -3,7 +3,8 @@
 **How it shows.** A program that has a Unix socket closes its output, and the mount is killed straight after. The file has all its bytes, but stays unfinished until `coppice finish`.
 
 **Cause.** The file may have been sent through the socket. If some process cannot be looked at, as on any mount that is not root's, or a socket holds any descriptor,
-the mount cannot prove that the close is the last. An `io_uring` leaves the same doubt. It leaves the finish to the release, which `close` does not wait for.
+the mount cannot prove that the close is the last. An `io_uring` leaves the same doubt, and so does a look at some process that is stuck for a second. It leaves the finish to the release, which `close` does not wait for.
+If the file had been removed, a `trash restore` between the two brings back its bytes as unfinished, and the whole item stays in the trash.
 
 **Test.** `mount.TestTheLastCloseOfAProgramWithAUnixSocketFinishesItsFile`, which is expected to fail. It uses a descriptor in a socket, since which processes can be read depends on the machine.
 

@@ -191,7 +191,7 @@ func (s *search) inProcess(pid uint32, opener bool) openness {
 	if !alive {
 		return closed
 	}
-	held, err := p.descriptors(s.fileID)
+	held, err := p.descriptors(s.fileID, s.step)
 	if err != nil {
 		return maybeOpen
 	}
@@ -237,12 +237,12 @@ const (
 )
 
 func (id fileID) stakeOf(thread uint32) stake {
-	return retry.UnlessStuck(id.timeout, writerStake, func(func()) stake {
+	return retry.UnlessStuck(id.timeout, writerStake, func(step func()) stake {
 		p, alive := findProcess(thread)
 		if !alive {
 			return writerStake
 		}
-		held, err := p.descriptors(id)
+		held, err := p.descriptors(id, step)
 		switch {
 		case err != nil:
 			return writerStake
@@ -293,7 +293,8 @@ func (d descriptor) maySend() bool { return d.socket && d.number > lastStandardS
 // errOldKernel is for a process in exec, whose descriptors only Linux 5.14 and later can tell apart.
 var errOldKernel = errors.New("the kernel does not say what a descriptor refers to")
 
-func (p process) descriptors(id fileID) (found []descriptor, err error) {
+// descriptors calls step for each one that it looks at, since a process may have so many that it would seem stuck.
+func (p process) descriptors(id fileID, step func()) (found []descriptor, err error) {
 	dir, err := os.Open(p.dir + "/fd")
 	if err != nil {
 		return nil, p.unlessEnded(err)
@@ -304,6 +305,7 @@ func (p process) descriptors(id fileID) (found []descriptor, err error) {
 		return nil, p.unlessEnded(err)
 	}
 	for _, name := range names {
+		step()
 		var file, socket bool
 		if !p.starting {
 			file, socket, err = id.concerns(dir, name)

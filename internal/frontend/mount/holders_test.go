@@ -95,7 +95,7 @@ func TestWhatAnOlderKernelDoesNotShowIsNotTakenForTheFile(t *testing.T) {
 	r.ok(os.Symlink(fmt.Sprint("/proc/self/fd/", ends[0]), filepath.Join(dir, "fd/1")))
 	r.write(filepath.Join(dir, "fdinfo/1"), "pos:\t0\nflags:\t02\n")
 	for _, starting := range []bool{false, true} {
-		held, err := process{dir: dir, starting: starting}.descriptors(fileID{device: 1, ino: 2})
+		held, err := process{dir: dir, starting: starting}.descriptors(fileID{device: 1, ino: 2}, func() {})
 		doubt := err != nil || len(held) == 1 && held[0].inFlight
 		if !doubt {
 			t.Errorf("starting is %v: it has %+v", starting, held)
@@ -124,6 +124,24 @@ func TestASearchTakesAStepForEachProcess(t *testing.T) {
 	s.pass()
 	if steps < len(s.openers) {
 		t.Errorf("%d steps were taken in looking at %d processes", steps, len(s.openers))
+	}
+}
+
+// One process with thousands of descriptors can take a busy machine over a second to look at.
+func TestASearchTakesAStepForEachDescriptor(t *testing.T) {
+	const descriptors = 200
+	for range descriptors {
+		file, err := os.Open(os.DevNull)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+	}
+	steps := 0
+	s := search{fileID: fileID{device: 1, ino: 2}, step: func() { steps++ }, sendable: new(atomic.Bool)}
+	s.inProcess(uint32(os.Getpid()), false)
+	if steps < descriptors {
+		t.Errorf("%d steps were taken in looking at over %d descriptors", steps, descriptors)
 	}
 }
 
