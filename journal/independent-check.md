@@ -347,3 +347,28 @@ That bound was chosen before the fix, whose document allows a call two waits of 
 The `write` failed after 74 s, the `close` that followed it after 72 s, and the other slow calls after 37 s. `resave` made every file whole.
 
 Not seen to fail: `spares`, and the checks of `flock-changes` for two holders and for a lock that is left behind.
+
+### On the last code but two
+
+An author made the first run. Somebody who wrote none of the code made the others, once each and nine scenarios at a time, beside CI, torture and the simulation, at a load average of 100 to 400. No check was changed.
+
+| commit | harness | seed | scenarios | operations | faults | result |
+|---|---|---|---|---|---|---|
+| 5eb024e | extended | 10401 | all 55 | 2,673,376 | 535 | passed, `silent-store` too, with its bound unchanged |
+| 7ba0c45 | extended | 10411 | all 55 | 2,091,064 | 535 | **Failed**: P38 once, in `crowd` |
+| 7ba0c45 | original, with `RACE=1` | 10412 | the 13 standard ones | 539,049 | 91 | **Failed**: P25 5 times and P38 twice. No data race. |
+| 7ba0c45 | original | 10413 | the 13 standard ones | 661,929 | 91 | passed |
+| 7ba0c45 | original | 10414 | the 13 standard ones | 736,265 | 91 | **Failed**: P25 10 times |
+
+There was no hole, and no byte was lost. All 18 violations came within two spells of 8 s, in which [closes were in doubt on the whole machine](bugs/one-process-put-every-close-in-doubt.md).
+The second spell was caused by an attempt to repeat the first. That bug has since been mended in part. The one other later fix is to [a collection's renewals in a full bucket](bugs/a-long-collection-fills-the-reserve.md).
+
+Other runs of that time:
+
+| commit | what | result |
+|---|---|---|
+| 8e56e70 | `torture --duration 30m --seed 10301`, with no S3 endpoint | 3,237,297 operations, 815 faults, no violation |
+| 5eb024e | 10,000 harsh schedules from 10500001 | **One failed**: [an append was applied twice](bugs/forgotten-write-was-applied-by-the-next-committer.md). |
+| 3675190 | `torture --seed 10302` | Stopped after 7 minutes, with no verdict, since that commit's fix had been replaced. |
+| 7ba0c45 | `torture --duration 30m --seed 10303` | 3,148,367 operations, 821 faults, no violation |
+| 7ba0c45 | 10,000 harsh schedules from 10600001 | passed |
