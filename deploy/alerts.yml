@@ -15,7 +15,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The bucket is full, so only deletes are taken.
-          description: See "A full bucket" in docs/operations.md.
+          description: See "A full bucket" in docs/operate/troubleshooting.md.
       - alert: CoppiceStoreFailing
         expr: coppice_store_failing_seconds > 15
         for: 1m
@@ -29,7 +29,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No checkpoint has been stored for {{ $value | humanizeDuration }}. Writes will be slowed, and then refused.
-          description: Run 'coppice status' for the last failure, and see "Checkpoints fall behind" in docs/operations.md.
+          description: Run 'coppice status' for the last failure, and see "Checkpoints fall behind" in docs/operate/troubleshooting.md.
       - alert: CoppiceCheckpointsFailing
         expr: sum(increase(coppice_checkpoints_failed_total[1h])) >= 5
         labels: {severity: warn}
@@ -42,20 +42,20 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The tail of {{ $labels.instance }} is {{ $value | humanizePercentage }} full. On the committer, that slows writes.
-          description: See "Checkpoints fall behind" in docs/operations.md.
+          description: See "Checkpoints fall behind" in docs/operate/troubleshooting.md.
       - alert: CoppiceDamage
         expr: coppice_damaged_blocks > 0
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} has read damaged blocks from the store."
-          description: Run 'coppice status' and 'coppice fsck', and see "A damaged block" in docs/operations.md.
+          description: Run 'coppice status' and 'coppice fsck', and see "A damaged block" in docs/operate/troubleshooting.md.
       - alert: CoppiceServerDown
         expr: up{job="coppice"} == 0 or coppice_ready == 0
         for: 5m
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} is not serving."
-          description: Start it again, or see "Replacing a node" in docs/operations.md.
+          description: Start it again, or see "Replacing a node" in docs/operate/routine.md.
       - alert: CoppiceQuorumAtRisk
         expr: max(coppice_register_voters) < max(coppice_register_members)
         for: 5m
@@ -89,7 +89,7 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: The committer refuses writes as overloaded.
-          description: See "Sizing" in docs/operations.md.
+          description: See "Sizing" in docs/operate/setup.md.
       - alert: CoppiceStoreDenies
         expr: coppice_store_denied == 1
         for: 1m
@@ -123,7 +123,7 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: The routine task "{{ $labels.task }}" has fallen behind or is blocked, so the bucket grows.
-          description: See "Routine work" in docs/operations.md.
+          description: See "Routine work" in docs/operate/routine.md.
       - alert: CoppiceUpkeepFailing
         expr: max by (task) (coppice_upkeep_failing) == 1
         for: 5m

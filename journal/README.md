@@ -3,7 +3,7 @@
 One file for each decision: the problem, the options with their numbers and commits, and what went wrong on the way.
 A figure here is as it was measured that day, often on a busy machine. The latest ones are in [docs/performance.md](../docs/performance.md).
 
-[docs/architecture.md](../docs/architecture.md) explains the design. Older entries use words and paths that have since changed:
+[docs/design/architecture.md](../docs/design/architecture.md) explains the design. Older entries use words and paths that have since changed:
 see [Old and new names](#old-and-new-names). The entries also use these words:
 
 | word | meaning |

@@ -1,7 +1,7 @@
 # Collecting and checking a billion entries
 
 **The problem.** Neither a full collection nor `fsck` had been seen to finish on a billion entries. The figures here are from
-virtual machines of 8 cores on the `hostile` store; [docs/scale.md](../docs/scale.md) has the final runs and their commands.
+virtual machines of 8 cores on the `hostile` store; [docs/design/scale.md](../docs/design/scale.md) has the final runs and their commands.
 
 ## The trace
 

@@ -112,6 +112,6 @@ These were refused, or stayed within the limits:
 - With no token: a session, a profile, and GET, PUT and listing at `coppice-s3`.
 - With the token at `coppice-s3`: reading, listing, deleting and copying from another bucket, also through `..` and at an old version, and listing its uploads.
 
-What is left is in [the limits](../docs/access.md#what-this-does-not-protect-against). Of those, the pin of an old version was tried. The unlock with thousands of
+What is left is in [the limits](../docs/operate/access.md#what-this-does-not-protect-against). Of those, the pin of an old version was tried. The unlock with thousands of
 waiters, the number of claims, and blocking others by locks and marks follow from the code and were not run. The reply cache and the store of
 fresh copies were read, not flooded, and neither were connections without a token, nor `coppice-s3`.

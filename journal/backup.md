@@ -39,7 +39,7 @@ Most of those objects are commits: `lab` names a version each second, and a name
 
 ## The procedures, carried out from the page
 
-Someone who had not written them followed the procedures of [operations.md](../docs/operations.md), with three servers, keys and four `hostile` stores as processes on one machine.
+Someone who had not written them followed the procedures of [setup.md](../docs/operate/setup.md), with three servers, keys and four `hostile` stores as processes on one machine.
 History was 20 s and the trash 40 s, so that collection was always at work. Four writers put files of up to 470 KB, and removed a third of them.
 
 | procedure | outcome |

@@ -66,7 +66,7 @@ method, with no token and with a small one. Some 30 requests tried to leave a to
 
 1. **A token with no quota on its entries can stop everybody's writes.** It clones a directory into itself 60 times, and tops that up until `/`
    holds 2^62 entries, the bound on every total. Any other create is then "over quota". Nothing is lost. Copies now stop short of that bound (`namespace.TestCopiesLeaveRoomForOtherFiles`), so only other copies are refused.
-2. `member remove` can leave one member, and then no old or empty disk can be made good. [guarantees.md](../docs/guarantees.md) did not say so.
+2. `member remove` can leave one member, and then no old or empty disk can be made good. [guarantees.md](../docs/design/guarantees.md) did not say so.
 
 ## Tests that their own authors changed
 
@@ -105,7 +105,7 @@ is hidden for 5 to 30 s, which no promise forbids. This is from reading the code
 | a token for `/p/liver`, on 17 paths outside it (`..`, a symlink, `/p/liver2`), in old versions and the trash | No marked name or byte came back, and `diff` shows no change. |
 | secrets in answers and logs; names in `/metrics` | None. |
 
-Two limits were not written down, and now are, in [access.md](../docs/access.md). A local proxy that rewrites `Host` opens `/debug/`, whose
+Two limits were not written down, and now are, in [access.md](../docs/operate/access.md). A local proxy that rewrites `Host` opens `/debug/`, whose
 command line holds the store's secret if that was given as an argument. And the cookie, which every port of the host gets, is enough to fetch a form's proof.
 Harmless: `/static/..%2ftemplates%2fframe.html` serves a template's source, and a token with a line end in it gets 500 for 403.
 All four have since been closed ([access.md](access.md), [console.md](console.md)).
@@ -166,7 +166,7 @@ A run with `vote-from-old-disk` ran out of time with no verdict. Not tried: five
 
 ## A fourth check, which is in the repository
 
-[`internal/lab/promises`](../internal/lab/promises/README.md) holds real processes to [the list of promises](../docs/promises.md). Somebody who wrote none of the code wrote it.
+[`internal/lab/promises`](../internal/lab/promises/README.md) holds real processes to [the list of promises](../docs/design/promises.md). Somebody who wrote none of the code wrote it.
 c6eaebd is that *original*, with only what the move needed. Another *extended* it after the fixes that followed 9ef8606 (cb75db2), and a third judged the changes.
 CI does not run it.
 
@@ -207,7 +207,7 @@ Most shared their machine with other work, at a load average of up to 130.
 | 562749b | its own | 4203 | `mount-kills`, with `jobs`, `doors` and the new loads | 33,724 | 15 | passed |
 
 The fix of that bug was tried with 300 young processes, of which the last held the file, and bounds down to a microsecond. The search never took the close for the last.
-A look at one process with 19,000 Unix sockets took 0.5 s. So several times as many would still leave a close in doubt, as [open-files.md](../docs/open-files.md#which-close-is-the-last) says.
+A look at one process with 19,000 Unix sockets took 0.5 s. So several times as many would still leave a close in doubt, as [open-files.md](../docs/guide/open-files.md#which-close-is-the-last) says.
 
 ### Later runs
 

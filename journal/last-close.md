@@ -1,7 +1,7 @@
 # A file is unfinished until its last close
 
 [The first design](open-files.md) marked a file by a timer, in a commit of its own, and took a close for the last if in doubt. So a part of a file
-passed for the whole after any early sync or close, and for good if the mount died then. [docs/open-files.md](../docs/open-files.md) says what happens now.
+passed for the whole after any early sync or close, and for good if the mount died then. [docs/guide/open-files.md](../docs/guide/open-files.md) says what happens now.
 
 ## One rule
 
@@ -42,7 +42,7 @@ Only the first option above would close that window, since such a program looks 
 ## If only the release finished
 
 A mount was built that takes every close to be in doubt. A program wrote a file, closed it and killed the mount, on the `hostile` store: 9 files of 10 stayed unfinished, against none of 10 as it is now.
-A version that was named straight after a close had the file whole all 10 times. So that design would break [P38](../docs/promises.md) for every program, to keep P37 for those
+A version that was named straight after a close had the file whole all 10 times. So that design would break [P38](../docs/design/promises.md) for every program, to keep P37 for those
 that hide a descriptor from `/proc`, which the promises' eighth assumption leaves out. Instead a loop device or a ring that can be seen puts a close in doubt.
 
 ## What it costs

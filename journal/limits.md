@@ -1,7 +1,7 @@
 # Limits for each token, and changing keys
 
 An attack with a project's token showed that one token could stop the others. Forty unfinished frames held 3.8 GB, even after the token was
-revoked; 40,000 watchers slowed everybody; and pins could be neither listed nor dropped. [access.md](../docs/access.md#limits-for-each-token) has the limits.
+revoked; 40,000 watchers slowed everybody; and pins could be neither listed nor dropped. [access.md](../docs/operate/access.md#limits-for-each-token) has the limits.
 The options that lost below were only argued.
 
 ## Memory

@@ -5,7 +5,7 @@ chunks: 100 regions of 1 kb from a BAM fetched 1.3 GB. Ranged reads cut the byte
 
 All figures are from `coppice dev` on the `hostile` store, with bytes counted at the store, repeats included. Other work kept the machine overloaded, so times are rough.
 "Before" is 5d59a7f, and "after" is f8e21ee unless it says otherwise. The BAM is 331 MB: 3 million random reads of 100 bases, five deep.
-Deeper data has larger regions. [docs/reading.md](../docs/reading.md) gives the rules that were chosen.
+Deeper data has larger regions. [docs/guide/reading.md](../docs/guide/reading.md) gives the rules that were chosen.
 
 ## Regions
 

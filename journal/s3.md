@@ -46,7 +46,7 @@ One or two runs each, at a load average of 20 to 70, against 435 to 451 MiB/s st
 | at 1.25 times, with chunks of 1 MiB | 373 | 1.24 |
 
 So the goal is bought with a fifth more PUTs, which the straight transfer does not send. It is only just met:
-88, 83 and 79% at db988ce ([compatibility.md](../docs/compatibility.md)).
+88, 83 and 79% at db988ce ([mount.md](../docs/guide/mount.md)).
 
 Two ways to hide the commit were not built. If a part were recorded while its chunks are on their way, a client that
 resumes from ListParts after a crash could make a file with a chunk missing. If it were acknowledged before

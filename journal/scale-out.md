@@ -40,7 +40,7 @@ A greeting now names the servers to be *spared*: the committer from 6 servers on
 
 Runs of 30 s did not bear out the 0.5%: 600,000 had a p99 of 369 ms, and 100,000 on 3 such servers 330 ms. The bad seconds of a traced run were
 those in which Go marked a heap of 2 GB, which takes up to 1.5 s on 4 cores. On 8 cores, 3 servers gain much more than 24 do: see
-[docs/scale.md](../docs/scale.md). **Not explained:** in many runs the servers below one relay asked the leader for some 2,000 blocks, as if they had
+[docs/design/scale.md](../docs/design/scale.md). **Not explained:** in many runs the servers below one relay asked the leader for some 2,000 blocks, as if they had
 missed a fold. Waiting longer for a slow feed (b74dbd2) did not end that.
 
 ## What caps writes through one root

@@ -113,7 +113,7 @@ About 21,000 schedules showed no wrong answer and no lost data. Those that did n
 - Two rival committers with two writes to a commit. They made about two commits a second, fewer than the clients' renewals and repeats need.
 - A collection that must end, with a cache smaller than the catalog. Its commits waited for hidden packs for longer than its lease of 3 s. Or its sweep made a GET
   for each pack, while its own renewals made tiny packs three times as fast.
-- A reserve of 1 MiB in a bucket that stays full. The checkpoints of two slow collections used it up, and then [only more room helps](../docs/operations.md#a-full-bucket).
+- A reserve of 1 MiB in a bucket that stays full. The checkpoints of two slow collections used it up, and then [only more room helps](../docs/operate/troubleshooting.md#a-full-bucket).
   Once, 3 MiB were freed and writes did not resume, probably because the last collection's own garbage was as large.
 
 Seed 107,441 has since missed the time for its last collection in one run of five. With packs of 1,000 bytes and 8 rows to a commit, its collections took

@@ -2,7 +2,7 @@
 
 `recover` took three things on trust: that the old servers were gone, that a listing which stood still was complete, and that the bucket was whole.
 Each could lose data in silence, and each now has a test that fails on the code before 1095185. What is still assumed is in
-[docs/guarantees.md](../docs/guarantees.md#what-coppice-recover-assumes). The options that lost were only argued.
+[docs/design/guarantees.md](../docs/design/guarantees.md#what-coppice-recover-assumes). The options that lost were only argued.
 
 ## Stopping servers that cannot be reached
 

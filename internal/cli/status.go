@@ -65,7 +65,7 @@ func verdict(c health.Cluster, wait time.Duration) error {
 			return s.Err
 		}
 	}
-	return hintedError{api.Errorf(api.Code_UNAVAILABLE, "", "no server is ready and knows of a committer"), "docs/operations.md has the procedures"}
+	return hintedError{api.Errorf(api.Code_UNAVAILABLE, "", "no server is ready and knows of a committer"), "docs/operate/troubleshooting.md has the procedures"}
 }
 
 func (p *printer) printServers(c health.Cluster) {

@@ -11,7 +11,7 @@ import (
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// A dead member is replaced as docs/operations.md says. The operator names the new machine by its host name,
+// A dead member is replaced as docs/operate/routine.md says. The operator names the new machine by its host name,
 // and it advertises its IP address. That name is refused, and the cluster goes on serving.
 func TestAddingAMemberByAnotherNameDoesNotStopTheCluster(t *testing.T) {
 	c := servertest.Start(t, 3, servertest.RealTick)

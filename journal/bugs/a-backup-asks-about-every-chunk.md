@@ -1,7 +1,7 @@
 # A backup's work follows the size of the tree (open)
 
 **How it shows.** A backup of a tree in which little has changed takes about as many requests as the tree has chunks.
-By [arithmetic](../../docs/scale.md), after four to seven weeks at the lab's load a daily backup takes all day. A prune makes a backup that is under way fail, so one must then be left out for it.
+By [arithmetic](../../docs/design/scale.md), after four to seven weeks at the lab's load a daily backup takes all day. A prune makes a backup that is under way fail, so one must then be left out for it.
 
 **Cause.** Each backup reads all metadata, and asks the place of the backups about every chunk.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A collection renewed its lease every 20 s. Each renewal brings a checkpoint, which writes 16 leaves of the catalog again, and only a later collection frees those packs.
 With 100,000 rows in the catalog and the default flags, that came to 9.6 MB an hour, or the whole reserve in under five days. By
-[arithmetic](../../docs/scale.md#an-old-tree), a whole collection takes that long after some eight months at the lab's load, and it comes to the youngest chunks last.
+[arithmetic](../../docs/design/scale.md#an-old-tree), a whole collection takes that long after some eight months at the lab's load, and it comes to the youngest chunks last.
 What it frees on the way adds to the room.
 
 **Fix.** In a full bucket, the time to the next renewal is the collection's age, up to 20 minutes, and each renewal lasts that much longer.

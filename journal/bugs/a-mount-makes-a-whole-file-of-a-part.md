@@ -31,4 +31,4 @@ If the file was then removed or replaced, its whole output stayed unfinished: `T
 Keeping every such winner unfinished would bring back [a closed file that stays so](a-closed-file-stayed-unfinished.md).
 
 **What a mount cannot know.** A program that reads and writes, as `dd` does, names no source, and Linux sends no request for the copy of an empty file. Those copies are whole.
-Only refusing the read would stop that, and the [promises](../../docs/promises.md) let mounts read unfinished files.
+Only refusing the read would stop that, and the [promises](../../docs/design/promises.md) let mounts read unfinished files.

@@ -61,7 +61,7 @@ In 250 random histories that lost one or two roots, and about half of them an ol
 A first version moved the rebuilt checkpoint on to the last copy of the tail. That could not pass a skipped change, and so lost the copies after one.
 To write the lost pack again, byte for byte, was weighed. But a checkpoint's bytes depend on what was in memory, and on how many cores it took.
 
-Both [change the format](../../docs/format.md#external-subtrees). Older trees stay readable, but their copies do not say where they came from. Each such row grows by the source's path,
+Both [change the format](../../docs/design/format.md#external-subtrees). Older trees stay readable, but their copies do not say where they came from. Each such row grows by the source's path,
 and a start or an old version looks up the row of each copy that it replays, if a recovery or a restore of a backup has come since.
 
 At first every tree did that, one row at a time. On a cold server a version with 50,000 such copies took 98 s of simulated time to open, and not 0.08 s, and a read has 20 s.

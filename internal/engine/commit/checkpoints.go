@@ -77,7 +77,7 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 }
 
 // errDamagedTail names no path, since any token may ask for the status.
-var errDamagedTail = errors.New(`the tail changes a missing or damaged block: see the committer's log, and "A damaged block" in docs/operations.md`)
+var errDamagedTail = errors.New(`the tail changes a missing or damaged block: see the committer's log, and "A damaged block" in docs/operate/troubleshooting.md`)
 
 // reportDamage tells an operator why no checkpoint is being made.
 func (seq *sequencer) reportDamage(damage error) {

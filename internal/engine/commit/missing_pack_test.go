@@ -121,7 +121,7 @@ func TestALostCommitIsNamedAndCanBePutBack(t *testing.T) {
 				mend()
 				wantPaths(t, b, "/first", "/second")
 				b.Kill()
-				if !strings.Contains(log.String(), c.Register.Root().Tree.Pack(id)) || !strings.Contains(log.String(), "docs/operations.md") {
+				if !strings.Contains(log.String(), c.Register.Root().Tree.Pack(id)) || !strings.Contains(log.String(), "docs/operate/troubleshooting.md") {
 					t.Errorf("the log does not give the object and the way out: %.500s", log.String())
 				}
 			})

@@ -180,7 +180,7 @@ func (r *Replica) Run(ctx context.Context) {
 
 func (r *Replica) retreat(ctx context.Context, err error) {
 	if ctx.Err() == nil {
-		r.logger.Warn("cannot follow the root yet", "error", err, "advice", `if this lasts, see "No server can start" in docs/operations.md`)
+		r.logger.Warn("cannot follow the root yet", "error", err, "advice", `if this lasts, see "No server can start" in docs/operate/troubleshooting.md`)
 	}
 	retry.Sleep(ctx, retryPause)
 }

@@ -25,7 +25,7 @@ func examineCheckpoints(s Server) Finding {
 	}
 	f := Finding{
 		Problem: fmt.Sprintf("checkpoints are %v behind, and the tail is %.0f%% full", overdue.Round(time.Second), 100*fill),
-		Advice:  `Nothing is lost, and they catch up by themselves once the store takes their packs. See "Checkpoints fall behind" in docs/operations.md.`,
+		Advice:  `Nothing is lost, and they catch up by themselves once the store takes their packs. See "Checkpoints fall behind" in docs/operate/troubleshooting.md.`,
 	}
 	switch {
 	case fill >= 1:
@@ -36,7 +36,7 @@ func examineCheckpoints(s Server) Finding {
 	}
 	if failure := status.GetFailure(); failure != "" {
 		f.Problem += "; the last failure: " + failure
-		f.Advice = `Nothing is lost, but they catch up only when that failure has ended. See "Checkpoints fall behind" in docs/operations.md.`
+		f.Advice = `Nothing is lost, but they catch up only when that failure has ended. See "Checkpoints fall behind" in docs/operate/troubleshooting.md.`
 	}
 	return f
 }
@@ -54,7 +54,7 @@ func examineDamage(s Server) Finding {
 	}
 	f := Finding{
 		Problem: fmt.Sprintf("%s found %s damaged in the store", s.Address, worst.GetBlock()),
-		Advice:  `Requests that need it fail. Run 'coppice fsck', and see "A damaged block" in docs/operations.md.`,
+		Advice:  `Requests that need it fail. Run 'coppice fsck', and see "A damaged block" in docs/operate/troubleshooting.md.`,
 	}
 	if others := len(s.Status.GetDamage()) - 1; others > 0 {
 		f.Problem += fmt.Sprintf(", and %d more", others)

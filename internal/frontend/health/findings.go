@@ -36,7 +36,7 @@ func (c Cluster) examine() []Finding {
 		return []Finding{{
 			Grave: true, Problem: "this cluster has stopped for good, because 'coppice recover' was run on its bucket",
 			Advice: "Send clients to the recovered cluster, shut the stopped servers down, and revoke their credentials for the store. " +
-				`If there is no such cluster, see "A lost register" in docs/operations.md.`,
+				`If there is no such cluster, see "A lost register" in docs/operate/troubleshooting.md.`,
 		}}
 	}
 	all := []Finding{c.examineSpace(), c.examineRegister()}
@@ -77,7 +77,7 @@ func (c Cluster) examineRegister() Finding {
 		return Finding{
 			Grave: true, Problem: "no member of the register answers, so writes and linearizable reads are refused",
 			Advice: "Start the members with their disks as they are, or mend the network. Nothing is lost meanwhile. " +
-				`If they are gone for good, see "A lost quorum" in docs/operations.md, and the sections after it.`,
+				`If they are gone for good, see "A lost quorum" in docs/operate/troubleshooting.md, and the sections after it.`,
 		}
 	case c.Members == 0:
 		return Finding{
@@ -89,7 +89,7 @@ func (c Cluster) examineRegister() Finding {
 		return Finding{
 			Grave: true, Problem: "writes and linearizable reads are refused: " + c.waiting,
 			Advice: "Start the missing members with their disks as they are, and restart no other. Nothing is lost meanwhile. " +
-				`If they are gone for good, see "A lost quorum" in docs/operations.md, and the sections after it.`,
+				`If they are gone for good, see "A lost quorum" in docs/operate/troubleshooting.md, and the sections after it.`,
 		}
 	case !c.any(func(s Server) bool { return s.Status.GetCommitting() || s.Err != nil }):
 		return Finding{
@@ -112,7 +112,7 @@ func (c Cluster) examineServer(s Server) Finding {
 	case s.Err != nil:
 		return Finding{
 			Problem: s.Address + " does not answer",
-			Advice:  `Start it again. If it is gone for good, see "Replacing a node" in docs/operations.md.`,
+			Advice:  `Start it again. If it is gone for good, see "Replacing a node" in docs/operate/routine.md.`,
 		}
 	case !s.Status.GetReady() && c.Quorum:
 		return Finding{
@@ -127,7 +127,7 @@ func (c Cluster) examineServer(s Server) Finding {
 	case s.Status.GetStuck() != "":
 		return Finding{
 			Problem: s.Address + " cannot read the newest commits, so it refuses linearizable reads: " + s.Status.GetStuck(),
-			Advice:  `Check its way to the store and to the committer. If every server says so, see "No server can start" in docs/operations.md.`,
+			Advice:  `Check its way to the store and to the committer. If every server says so, see "No server can start" in docs/operate/troubleshooting.md.`,
 		}
 	case s.Lag > maxLag:
 		return Finding{

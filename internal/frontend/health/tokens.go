@@ -29,6 +29,6 @@ func (c Cluster) examineUnsignedHeaders() Finding {
 	return Finding{
 		Problem: "the store accepts headers that an upload's URL did not sign, so a worker can make its own chunks public",
 		Advice: "No other data is exposed. Upgrade the store, or forbid public ACLs on the bucket. Unless the servers' logs say " +
-			"overwrites_forbidden=true, a worker can also spoil a chunk within an hour of its upload. See docs/access.md.",
+			"overwrites_forbidden=true, a worker can also spoil a chunk within an hour of its upload. See docs/operate/access.md.",
 	}
 }

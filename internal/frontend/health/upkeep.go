@@ -34,7 +34,7 @@ func (c Cluster) examineUpkeep() []Finding {
 		if finding == fine && late > 0 {
 			finding = Finding{
 				Problem: fmt.Sprintf("%s is %v behind", task.words, late.Round(time.Second)),
-				Advice:  `It is slow, blocked, or turned off on the server whose turn it is. See "Routine work" in docs/operations.md.`,
+				Advice:  `It is slow, blocked, or turned off on the server whose turn it is. See "Routine work" in docs/operate/routine.md.`,
 			}
 		}
 		findings = append(findings, finding)

@@ -32,7 +32,7 @@ func examineWrites(s Server) Finding {
 		return Finding{
 			Problem: fmt.Sprintf("writes are slowed by the link from %s to the store: it carries about %.0f Mbit/s, and %.1f MiB are on their way",
 				s.Address, float64(store.GetBytesPerSecond())*8/1e6, float64(store.GetBytesInFlight())/(1<<20)),
-			Advice: `Nothing is lost. Write less at a time, or widen the link. See "A thin link to the store" in docs/operations.md.`,
+			Advice: `Nothing is lost. Write less at a time, or widen the link. See "A thin link to the store" in docs/operate/troubleshooting.md.`,
 		}
 	case waiting >= slowCommit:
 		return Finding{
@@ -50,7 +50,7 @@ func examineWrites(s Server) Finding {
 
 func (c Cluster) examineSpace() Finding {
 	const advice = "Raise the bucket's quota, or delete files, empty the trash and run 'coppice gc'. Writes resume by themselves. " +
-		`See "A full bucket" in docs/operations.md.`
+		`See "A full bucket" in docs/operate/troubleshooting.md.`
 	switch {
 	case c.any(func(s Server) bool { return s.Status.GetStore().GetFull() }):
 		return Finding{Grave: true, Problem: "the bucket is full, so only deletes are taken", Advice: advice}

@@ -130,7 +130,7 @@ func (r *run) add(what string, n int) {
 	r.counts[what] += n
 }
 
-// violation is a broken promise. Its label begins with the promise's number in docs/promises.md.
+// violation is a broken promise. Its label begins with the promise's number in docs/design/promises.md.
 func (r *run) violation(promise, format string, args ...any) {
 	if r.ctx.Err() != nil { // the scenario is being taken down
 		return

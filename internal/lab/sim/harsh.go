@@ -156,7 +156,7 @@ func mkdir(ctx context.Context, c *client.Client, path string) error {
 	})
 }
 
-// emptyBucket does what docs/operations.md says of a full bucket, and demands that writes resume with no more room than that made.
+// emptyBucket does what docs/operate/troubleshooting.md says of a full bucket, and demands that writes resume with no more room than that made.
 func (w *world) emptyBucket(ctx context.Context) error {
 	c, err := w.connect(ctx, w.addresses()...)
 	if err != nil {

@@ -10,7 +10,7 @@
 //
 // This is the one place where Coppice takes a missing object to be absent, which is why it waits,
 // and why the root that it returns has collection turned off: if a commit was missed,
-// nothing is deleted until someone has looked. docs/guarantees.md says what it assumes.
+// nothing is deleted until someone has looked. docs/design/guarantees.md says what it assumes.
 package recovery
 
 import (
