@@ -537,6 +537,7 @@ type TestLock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease" json:"lease,omitempty"` // unset if the client has none
 	Lock          *Lock                  `protobuf:"bytes,2,opt,name=lock" json:"lock,omitempty"`
+	Base          *Ref                   `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"` // what the lock's path starts from; unset for the root
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +582,13 @@ func (x *TestLock) GetLease() *Lease {
 func (x *TestLock) GetLock() *Lock {
 	if x != nil {
 		return x.Lock
+	}
+	return nil
+}
+
+func (x *TestLock) GetBase() *Ref {
+	if x != nil {
+		return x.Base
 	}
 	return nil
 }
@@ -706,10 +714,11 @@ const file_api_claims_proto_rawDesc = "" +
 	"\vNOT_COUNTED\x10\x02\"G\n" +
 	"\tAwaitLock\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12\x14\n" +
-	"\x05claim\x18\x02 \x01(\x04R\x05claim\"S\n" +
+	"\x05claim\x18\x02 \x01(\x04R\x05claim\"u\n" +
 	"\bTestLock\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12!\n" +
-	"\x04lock\x18\x02 \x01(\v2\r.coppice.LockR\x04lock\"\xb5\x01\n" +
+	"\x04lock\x18\x02 \x01(\v2\r.coppice.LockR\x04lock\x12 \n" +
+	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\"\xb5\x01\n" +
 	"\tLockState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12)\n" +
@@ -744,7 +753,8 @@ var file_api_claims_proto_goTypes = []any{
 	(*TestLock)(nil),       // 8: coppice.TestLock
 	(*LockState)(nil),      // 9: coppice.LockState
 	(*Lease)(nil),          // 10: coppice.Lease
-	(*Holder)(nil),         // 11: coppice.Holder
+	(*Ref)(nil),            // 11: coppice.Ref
+	(*Holder)(nil),         // 12: coppice.Holder
 }
 var file_api_claims_proto_depIdxs = []int32{
 	10, // 0: coppice.Fence.lease:type_name -> coppice.Lease
@@ -754,13 +764,14 @@ var file_api_claims_proto_depIdxs = []int32{
 	10, // 4: coppice.AwaitLock.lease:type_name -> coppice.Lease
 	10, // 5: coppice.TestLock.lease:type_name -> coppice.Lease
 	4,  // 6: coppice.TestLock.lock:type_name -> coppice.Lock
-	11, // 7: coppice.LockState.blocker:type_name -> coppice.Holder
-	5,  // 8: coppice.LockState.blocked_by:type_name -> coppice.LockRange
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 7: coppice.TestLock.base:type_name -> coppice.Ref
+	12, // 8: coppice.LockState.blocker:type_name -> coppice.Holder
+	5,  // 9: coppice.LockState.blocked_by:type_name -> coppice.LockRange
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_claims_proto_init() }

@@ -36,6 +36,9 @@ var meanings = map[Code]struct {
 	Code_BUSY:          {"in use", codes.FailedPrecondition, 5},
 	Code_FENCED:        {"a lock was lost", codes.Aborted, 11},
 	Code_UNFINISHED:    {"unfinished", codes.FailedPrecondition, 5},
+	Code_STALE:         {"no longer exists", codes.NotFound, 3},
+	Code_TOO_NEW:       {"too new", codes.FailedPrecondition, 5},
+	Code_NEEDS_UPGRADE: {"needs an upgrade", codes.FailedPrecondition, 5},
 }
 
 // Error makes a Code usable as the target of errors.Is.

@@ -556,6 +556,7 @@ type Stat struct {
 	At            *At                    `protobuf:"bytes,2,opt,name=at" json:"at,omitempty"`
 	Allowances    bool                   `protobuf:"varint,6,opt,name=allowances" json:"allowances,omitempty"`              // tell each path's Allowance too
 	LastBody      bool                   `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is a finished file that is stored inline
+	Base          *Ref                   `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`                          // what all the paths start from; unset for the root
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +617,13 @@ func (x *Stat) GetLastBody() bool {
 		return x.LastBody
 	}
 	return false
+}
+
+func (x *Stat) GetBase() *Ref {
+	if x != nil {
+		return x.Base
+	}
+	return nil
 }
 
 type Stats struct {
@@ -686,6 +694,7 @@ type Found struct {
 	PathAttached  uint64                 `protobuf:"varint,4,opt,name=path_attached,json=pathAttached" json:"path_attached,omitempty"` // the latest attached of the entry and its ancestors: what a Guard tests
 	Allowance     *Allowance             `protobuf:"bytes,10,opt,name=allowance" json:"allowance,omitempty"`                           // if it was asked for; also for a path that leads nowhere
 	Body          *Content               `protobuf:"bytes,12,opt,name=body" json:"body,omitempty"`                                     // if it was asked for, and the caller may read it; only its data is set
+	Path          string                 `protobuf:"bytes,13,opt,name=path" json:"path,omitempty"`                                     // with a base: the full path at this version, also if it leads nowhere
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +769,13 @@ func (x *Found) GetBody() *Content {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *Found) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 // Allowance is what the caller could write at a path, so that it can refuse at once what a commit would refuse later.
@@ -838,6 +854,7 @@ type Read struct {
 	At            *At                    `protobuf:"bytes,2,opt,name=at" json:"at,omitempty"`
 	Offset        uint64                 `protobuf:"varint,3,opt,name=offset" json:"offset,omitempty"`
 	Length        uint64                 `protobuf:"varint,4,opt,name=length" json:"length,omitempty"` // 0 means up to the end
+	Base          *Ref                   `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`     // what the path starts from; unset for the root
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +917,13 @@ func (x *Read) GetLength() uint64 {
 	return 0
 }
 
+func (x *Read) GetBase() *Ref {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
 // Content holds the bytes asked for, or says where in the store they are.
 type Content struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -910,6 +934,7 @@ type Content struct {
 	// For more, read on at this version.
 	Parts         []*Part `protobuf:"bytes,4,rep,name=parts" json:"parts,omitempty"`
 	Error         *Error  `protobuf:"bytes,5,opt,name=error" json:"error,omitempty"` // not found, or not a file, at this version
+	Path          string  `protobuf:"bytes,13,opt,name=path" json:"path,omitempty"`  // with a base: the full path at this version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +1002,13 @@ func (x *Content) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *Content) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 // Part is a run of a file's bytes. They are in data, or are fetched by get, or else are all zero.
@@ -1227,6 +1259,7 @@ type ListRequest struct {
 	// Resume after the entry of this name. With the first page's version in at, it is a cursor.
 	After         string `protobuf:"bytes,4,opt,name=after" json:"after,omitempty"`
 	Limit         uint64 `protobuf:"varint,5,opt,name=limit" json:"limit,omitempty"` // 0 for all
+	Base          *Ref   `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`   // what the path starts from; unset for the root
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1296,11 +1329,19 @@ func (x *ListRequest) GetLimit() uint64 {
 	return 0
 }
 
+func (x *ListRequest) GetBase() *Ref {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
 // Page is part of a listing. There is always a first one, even if it is empty.
 type Page struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
 	Entries       []*Entry               `protobuf:"bytes,2,rep,name=entries" json:"entries,omitempty"`
+	Path          string                 `protobuf:"bytes,13,opt,name=path" json:"path,omitempty"` // with a base, in the first page: the directory's full path at this version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1347,6 +1388,13 @@ func (x *Page) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Page) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 type DiffRequest struct {
@@ -1732,6 +1780,7 @@ type Event struct {
 	From          string                 `protobuf:"bytes,6,opt,name=from" json:"from,omitempty"`                    // of a move or copy
 	Kind          Kind                   `protobuf:"varint,7,opt,name=kind,enum=coppice.Kind" json:"kind,omitempty"` // of a put
 	Intact        uint64                 `protobuf:"varint,8,opt,name=intact" json:"intact,omitempty"`               // A patch changed nothing before this offset.
+	Origin        *Origin                `protobuf:"bytes,13,opt,name=origin" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1820,6 +1869,13 @@ func (x *Event) GetIntact() uint64 {
 		return x.Intact
 	}
 	return 0
+}
+
+func (x *Event) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 type ListVersionsRequest struct {
@@ -2014,7 +2070,8 @@ type TrashItem struct {
 	Replaced bool                   `protobuf:"varint,7,opt,name=replaced" json:"replaced,omitempty"` // something else took its place
 	// In place of the path, and of all else but the id: the item is a directory with files that the token
 	// may not read, but that was on the way to one of its paths.
-	HiddenPath    string `protobuf:"bytes,8,opt,name=hidden_path,json=hiddenPath" json:"hidden_path,omitempty"`
+	HiddenPath    string  `protobuf:"bytes,8,opt,name=hidden_path,json=hiddenPath" json:"hidden_path,omitempty"`
+	Origin        *Origin `protobuf:"bytes,13,opt,name=origin" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2103,6 +2160,13 @@ func (x *TrashItem) GetHiddenPath() string {
 		return x.HiddenPath
 	}
 	return ""
+}
+
+func (x *TrashItem) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 type SignUploadRequest struct {
@@ -2262,18 +2326,19 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"lock_state\x18\b \x01(\v2\x12.coppice.LockStateH\x00R\tlockStateB\n" +
 	"\n" +
-	"\bresponse\"v\n" +
+	"\bresponse\"\x98\x01\n" +
 	"\x04Stat\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1e\n" +
 	"\n" +
 	"allowances\x18\x06 \x01(\bR\n" +
 	"allowances\x12\x1b\n" +
-	"\tlast_body\x18\f \x01(\bR\blastBody\"\\\n" +
+	"\tlast_body\x18\f \x01(\bR\blastBody\x12 \n" +
+	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\"\\\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
-	"\x05now_s\x18\x03 \x01(\x03R\x04nowS\"\xf2\x01\n" +
+	"\x05now_s\x18\x03 \x01(\x03R\x04nowS\"\x86\x02\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +
@@ -2282,23 +2347,26 @@ const file_api_tree_proto_rawDesc = "" +
 	"\rpath_attached\x18\x04 \x01(\x04R\fpathAttached\x120\n" +
 	"\tallowance\x18\n" +
 	" \x01(\v2\x12.coppice.AllowanceR\tallowance\x12$\n" +
-	"\x04body\x18\f \x01(\v2\x10.coppice.ContentR\x04body\"i\n" +
+	"\x04body\x18\f \x01(\v2\x10.coppice.ContentR\x04body\x12\x12\n" +
+	"\x04path\x18\r \x01(\tR\x04path\"i\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05write\x18\x01 \x01(\bR\x05write\x12\x16\n" +
 	"\x06delete\x18\x02 \x01(\bR\x06delete\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x18\n" +
-	"\aentries\x18\x04 \x01(\x04R\aentries\"g\n" +
+	"\aentries\x18\x04 \x01(\x04R\aentries\"\x89\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x04R\x06length\"\xa8\x01\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\x12 \n" +
+	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\"\xbc\x01\n" +
 	"\aContent\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12#\n" +
 	"\x05parts\x18\x04 \x03(\v2\r.coppice.PartR\x05parts\x12$\n" +
-	"\x05error\x18\x05 \x01(\v2\x0e.coppice.ErrorR\x05error\"\x95\x02\n" +
+	"\x05error\x18\x05 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x12\n" +
+	"\x04path\x18\r \x01(\tR\x04path\"\x95\x02\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -2321,16 +2389,18 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04copy\x18\x03 \x01(\v2\x12.coppice.CopyGrantR\x04copy\x1a9\n" +
 	"\vHeaderEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaa\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1c\n" +
 	"\trecursive\x18\x03 \x01(\bR\trecursive\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\x04R\x05limit\"J\n" +
+	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12 \n" +
+	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\"^\n" +
 	"\x04Page\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
-	"\aentries\x18\x02 \x03(\v2\x0e.coppice.EntryR\aentries\"_\n" +
+	"\aentries\x18\x02 \x03(\v2\x0e.coppice.EntryR\aentries\x12\x12\n" +
+	"\x04path\x18\r \x01(\tR\x04path\"_\n" +
 	"\vDiffRequest\x12\x1f\n" +
 	"\x04from\x18\x01 \x01(\v2\v.coppice.AtR\x04from\x12\x1b\n" +
 	"\x02to\x18\x02 \x01(\v2\v.coppice.AtR\x02to\x12\x12\n" +
@@ -2356,7 +2426,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x0e.coppice.EventR\x06events\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1a\n" +
 	"\bsearched\x18\x03 \x01(\bR\bsearched\x12\x18\n" +
-	"\aapplied\x18\x04 \x01(\bR\aapplied\"\xb6\x02\n" +
+	"\aapplied\x18\x04 \x01(\bR\aapplied\"\xdf\x02\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x10\n" +
@@ -2365,7 +2435,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04path\x18\x05 \x01(\tR\x04path\x12\x12\n" +
 	"\x04from\x18\x06 \x01(\tR\x04from\x12!\n" +
 	"\x04kind\x18\a \x01(\x0e2\r.coppice.KindR\x04kind\x12\x16\n" +
-	"\x06intact\x18\b \x01(\x04R\x06intact\"\\\n" +
+	"\x06intact\x18\b \x01(\x04R\x06intact\x12'\n" +
+	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\"\\\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -2387,7 +2458,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12!\n" +
 	"\fnewest_first\x18\x03 \x01(\bR\vnewestFirst\x12\x19\n" +
 	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\tR\x02id\"\xd7\x01\n" +
+	"\x02id\x18\x05 \x01(\tR\x02id\"\x80\x02\n" +
 	"\tTrashItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
@@ -2397,7 +2468,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05entry\x18\x06 \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x1a\n" +
 	"\breplaced\x18\a \x01(\bR\breplaced\x12\x1f\n" +
 	"\vhidden_path\x18\b \x01(\tR\n" +
-	"hiddenPath\"\xa8\x01\n" +
+	"hiddenPath\x12'\n" +
+	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\"\xa8\x01\n" +
 	"\x11SignUploadRequest\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
@@ -2471,11 +2543,13 @@ var file_api_tree_proto_goTypes = []any{
 	(*Outcome)(nil),             // 35: coppice.Outcome
 	(*LockState)(nil),           // 36: coppice.LockState
 	(*At)(nil),                  // 37: coppice.At
-	(*Entry)(nil),               // 38: coppice.Entry
-	(*CopyGrant)(nil),           // 39: coppice.CopyGrant
-	(Kind)(0),                   // 40: coppice.Kind
-	(*Lease)(nil),               // 41: coppice.Lease
-	(*Chunk)(nil),               // 42: coppice.Chunk
+	(*Ref)(nil),                 // 38: coppice.Ref
+	(*Entry)(nil),               // 39: coppice.Entry
+	(*CopyGrant)(nil),           // 40: coppice.CopyGrant
+	(Kind)(0),                   // 41: coppice.Kind
+	(*Origin)(nil),              // 42: coppice.Origin
+	(*Lease)(nil),               // 43: coppice.Lease
+	(*Chunk)(nil),               // 44: coppice.Chunk
 }
 var file_api_tree_proto_depIdxs = []int32{
 	2,  // 0: coppice.Requests.requests:type_name -> coppice.Request
@@ -2492,55 +2566,60 @@ var file_api_tree_proto_depIdxs = []int32{
 	11, // 11: coppice.Response.content:type_name -> coppice.Content
 	36, // 12: coppice.Response.lock_state:type_name -> coppice.LockState
 	37, // 13: coppice.Stat.at:type_name -> coppice.At
-	8,  // 14: coppice.Stats.found:type_name -> coppice.Found
-	38, // 15: coppice.Found.entry:type_name -> coppice.Entry
-	34, // 16: coppice.Found.error:type_name -> coppice.Error
-	9,  // 17: coppice.Found.allowance:type_name -> coppice.Allowance
-	11, // 18: coppice.Found.body:type_name -> coppice.Content
-	37, // 19: coppice.Read.at:type_name -> coppice.At
-	38, // 20: coppice.Content.entry:type_name -> coppice.Entry
-	12, // 21: coppice.Content.parts:type_name -> coppice.Part
-	34, // 22: coppice.Content.error:type_name -> coppice.Error
-	14, // 23: coppice.Part.get:type_name -> coppice.SignedRequest
-	13, // 24: coppice.Part.index:type_name -> coppice.Index
-	14, // 25: coppice.Index.get:type_name -> coppice.SignedRequest
-	30, // 26: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
-	39, // 27: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
-	37, // 28: coppice.ListRequest.at:type_name -> coppice.At
-	38, // 29: coppice.Page.entries:type_name -> coppice.Entry
-	37, // 30: coppice.DiffRequest.from:type_name -> coppice.At
-	37, // 31: coppice.DiffRequest.to:type_name -> coppice.At
-	19, // 32: coppice.Differences.differences:type_name -> coppice.Difference
-	38, // 33: coppice.Difference.before:type_name -> coppice.Entry
-	38, // 34: coppice.Difference.after:type_name -> coppice.Entry
-	21, // 35: coppice.WatchRequest.sought:type_name -> coppice.WriteID
-	23, // 36: coppice.Events.events:type_name -> coppice.Event
-	0,  // 37: coppice.Event.type:type_name -> coppice.Event.Type
-	40, // 38: coppice.Event.kind:type_name -> coppice.Kind
-	38, // 39: coppice.TrashItem.entry:type_name -> coppice.Entry
-	41, // 40: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	42, // 41: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	14, // 42: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	14, // 43: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
-	1,  // 44: coppice.Tree.Session:input_type -> coppice.Requests
-	15, // 45: coppice.Tree.List:input_type -> coppice.ListRequest
-	17, // 46: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	20, // 47: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	24, // 48: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	26, // 49: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	28, // 50: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	3,  // 51: coppice.Tree.Session:output_type -> coppice.Responses
-	16, // 52: coppice.Tree.List:output_type -> coppice.Page
-	18, // 53: coppice.Tree.Diff:output_type -> coppice.Differences
-	22, // 54: coppice.Tree.Watch:output_type -> coppice.Events
-	25, // 55: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	27, // 56: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	29, // 57: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	51, // [51:58] is the sub-list for method output_type
-	44, // [44:51] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	38, // 14: coppice.Stat.base:type_name -> coppice.Ref
+	8,  // 15: coppice.Stats.found:type_name -> coppice.Found
+	39, // 16: coppice.Found.entry:type_name -> coppice.Entry
+	34, // 17: coppice.Found.error:type_name -> coppice.Error
+	9,  // 18: coppice.Found.allowance:type_name -> coppice.Allowance
+	11, // 19: coppice.Found.body:type_name -> coppice.Content
+	37, // 20: coppice.Read.at:type_name -> coppice.At
+	38, // 21: coppice.Read.base:type_name -> coppice.Ref
+	39, // 22: coppice.Content.entry:type_name -> coppice.Entry
+	12, // 23: coppice.Content.parts:type_name -> coppice.Part
+	34, // 24: coppice.Content.error:type_name -> coppice.Error
+	14, // 25: coppice.Part.get:type_name -> coppice.SignedRequest
+	13, // 26: coppice.Part.index:type_name -> coppice.Index
+	14, // 27: coppice.Index.get:type_name -> coppice.SignedRequest
+	30, // 28: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
+	40, // 29: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
+	37, // 30: coppice.ListRequest.at:type_name -> coppice.At
+	38, // 31: coppice.ListRequest.base:type_name -> coppice.Ref
+	39, // 32: coppice.Page.entries:type_name -> coppice.Entry
+	37, // 33: coppice.DiffRequest.from:type_name -> coppice.At
+	37, // 34: coppice.DiffRequest.to:type_name -> coppice.At
+	19, // 35: coppice.Differences.differences:type_name -> coppice.Difference
+	39, // 36: coppice.Difference.before:type_name -> coppice.Entry
+	39, // 37: coppice.Difference.after:type_name -> coppice.Entry
+	21, // 38: coppice.WatchRequest.sought:type_name -> coppice.WriteID
+	23, // 39: coppice.Events.events:type_name -> coppice.Event
+	0,  // 40: coppice.Event.type:type_name -> coppice.Event.Type
+	41, // 41: coppice.Event.kind:type_name -> coppice.Kind
+	42, // 42: coppice.Event.origin:type_name -> coppice.Origin
+	39, // 43: coppice.TrashItem.entry:type_name -> coppice.Entry
+	42, // 44: coppice.TrashItem.origin:type_name -> coppice.Origin
+	43, // 45: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	44, // 46: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	14, // 47: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	14, // 48: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
+	1,  // 49: coppice.Tree.Session:input_type -> coppice.Requests
+	15, // 50: coppice.Tree.List:input_type -> coppice.ListRequest
+	17, // 51: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	20, // 52: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	24, // 53: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	26, // 54: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	28, // 55: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	3,  // 56: coppice.Tree.Session:output_type -> coppice.Responses
+	16, // 57: coppice.Tree.List:output_type -> coppice.Page
+	18, // 58: coppice.Tree.Diff:output_type -> coppice.Differences
+	22, // 59: coppice.Tree.Watch:output_type -> coppice.Events
+	25, // 60: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	27, // 61: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	29, // 62: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	56, // [56:63] is the sub-list for method output_type
+	49, // [49:56] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }

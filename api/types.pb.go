@@ -45,6 +45,9 @@ const (
 	Code_BUSY          Code = 17 // another owner has a lock on the file, or another client is writing it
 	Code_FENCED        Code = 18 // the claim lease that the write depends on has ended
 	Code_UNFINISHED    Code = 19 // the file is still being written, or its writer died
+	Code_STALE         Code = 20 // the entry that a Ref names has been removed, or moved longer ago than the history goes back
+	Code_TOO_NEW       Code = 21 // it was stored in a format that this binary does not know
+	Code_NEEDS_UPGRADE Code = 22 // the tree is in an older format, and can only be read until "coppice upgrade"
 )
 
 // Enum value maps for Code.
@@ -70,6 +73,9 @@ var (
 		17: "BUSY",
 		18: "FENCED",
 		19: "UNFINISHED",
+		20: "STALE",
+		21: "TOO_NEW",
+		22: "NEEDS_UPGRADE",
 	}
 	Code_value = map[string]int32{
 		"OK":            0,
@@ -92,6 +98,9 @@ var (
 		"BUSY":          17,
 		"FENCED":        18,
 		"UNFINISHED":    19,
+		"STALE":         20,
+		"TOO_NEW":       21,
+		"NEEDS_UPGRADE": 22,
 	}
 )
 
@@ -277,7 +286,13 @@ type Entry struct {
 	// How many have marked it and not finished it, alive or dead. A read of any version counts them.
 	Writers uint64 `protobuf:"varint,23,opt,name=writers" json:"writers,omitempty"`
 	// Of an unfinished file: the version in which a resume last took dead writers off that count, or 0 if none has.
-	Resumed       uint64 `protobuf:"varint,24,opt,name=resumed" json:"resumed,omitempty"`
+	Resumed uint64 `protobuf:"varint,24,opt,name=resumed" json:"resumed,omitempty"`
+	// IDSize bytes that no other entry of this version has. They stay with the entry when it, or a directory above it,
+	// is moved. What is copied or restored gets new ids, but a regular file that is put or copied over one takes its id.
+	Id            []byte `protobuf:"bytes,30,opt,name=id" json:"id,omitempty"`
+	Born          uint64 `protobuf:"varint,31,opt,name=born" json:"born,omitempty"`                       // the version that made the entry, or last replaced the file as a whole
+	CtimeNs       int64  `protobuf:"fixed64,32,opt,name=ctime_ns,json=ctimeNs" json:"ctime_ns,omitempty"` // when its content, metadata or name last changed, by the committer's clock
+	Open          uint64 `protobuf:"varint,33,opt,name=open" json:"open,omitempty"`                       // how many entries beneath a directory, at any depth, have named writers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +467,34 @@ func (x *Entry) GetResumed() uint64 {
 	return 0
 }
 
+func (x *Entry) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Entry) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
+}
+
+func (x *Entry) GetCtimeNs() int64 {
+	if x != nil {
+		return x.CtimeNs
+	}
+	return 0
+}
+
+func (x *Entry) GetOpen() uint64 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
 // Holder is the client that has a lock or a mark.
 type Holder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -505,6 +548,123 @@ func (x *Holder) GetMachine() string {
 	return ""
 }
 
+// Ref names an entry wherever it is now, by its id and a place where it once was. A server follows it through the moves
+// since then, and checks the caller's rights where it finds it. The request fails as STALE if the entry is gone.
+//
+// A path that has a Ref as its base starts from that entry: "/" is the entry itself, and "/a" is in it.
+type Ref struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id" json:"id,omitempty"`
+	Path          string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version" json:"version,omitempty"` // one in which the path led to the entry; the newer it is, the less there is to follow
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ref) Reset() {
+	*x = Ref{}
+	mi := &file_api_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ref) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ref) ProtoMessage() {}
+
+func (x *Ref) ProtoReflect() protoreflect.Message {
+	mi := &file_api_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ref.ProtoReflect.Descriptor instead.
+func (*Ref) Descriptor() ([]byte, []int) {
+	return file_api_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Ref) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Ref) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Ref) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// Origin is who made a write and where, in the client's own words. Only the token's name is proven.
+type Origin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user" json:"user,omitempty"`       // up to MaxName bytes
+	Machine       string                 `protobuf:"bytes,2,opt,name=machine" json:"machine,omitempty"` // up to MaxName bytes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_api_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_api_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_api_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Origin) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Origin) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
 // Quota bounds a directory's totals. Zero means no bound.
 type Quota struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -516,7 +676,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_api_types_proto_msgTypes[3]
+	mi := &file_api_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +688,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_api_types_proto_msgTypes[3]
+	mi := &file_api_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +701,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_api_types_proto_rawDescGZIP(), []int{3}
+	return file_api_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Quota) GetBytes() uint64 {
@@ -571,7 +731,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_api_types_proto_msgTypes[4]
+	mi := &file_api_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +743,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_types_proto_msgTypes[4]
+	mi := &file_api_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +756,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_api_types_proto_rawDescGZIP(), []int{4}
+	return file_api_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reference) GetBucket() string {
@@ -638,7 +798,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_types_proto_msgTypes[5]
+	mi := &file_api_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +810,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_types_proto_msgTypes[5]
+	mi := &file_api_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +823,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_types_proto_rawDescGZIP(), []int{5}
+	return file_api_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lease) GetVersion() uint64 {
@@ -693,7 +853,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_api_types_proto_msgTypes[6]
+	mi := &file_api_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +865,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_types_proto_msgTypes[6]
+	mi := &file_api_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +878,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_api_types_proto_rawDescGZIP(), []int{6}
+	return file_api_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chunk) GetSha256() []byte {
@@ -758,7 +918,7 @@ type At struct {
 
 func (x *At) Reset() {
 	*x = At{}
-	mi := &file_api_types_proto_msgTypes[7]
+	mi := &file_api_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +930,7 @@ func (x *At) String() string {
 func (*At) ProtoMessage() {}
 
 func (x *At) ProtoReflect() protoreflect.Message {
-	mi := &file_api_types_proto_msgTypes[7]
+	mi := &file_api_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +943,7 @@ func (x *At) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use At.ProtoReflect.Descriptor instead.
 func (*At) Descriptor() ([]byte, []int) {
-	return file_api_types_proto_rawDescGZIP(), []int{7}
+	return file_api_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *At) GetWhich() isAt_Which {
@@ -866,7 +1026,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\r.coppice.CodeR\x04code\x12\x0e\n" +
 	"\x02op\x18\x02 \x01(\tR\x02op\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xa0\x05\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xf3\x05\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.coppice.KindR\x04kind\x12\x12\n" +
@@ -890,13 +1050,24 @@ const file_api_types_proto_rawDesc = "" +
 	"\x06writer\x18\x15 \x01(\v2\x0f.coppice.HolderR\x06writer\x12!\n" +
 	"\fdead_writers\x18\x16 \x01(\x04R\vdeadWriters\x12\x18\n" +
 	"\awriters\x18\x17 \x01(\x04R\awriters\x12\x18\n" +
-	"\aresumed\x18\x18 \x01(\x04R\aresumed\x1a8\n" +
+	"\aresumed\x18\x18 \x01(\x04R\aresumed\x12\x0e\n" +
+	"\x02id\x18\x1e \x01(\fR\x02id\x12\x12\n" +
+	"\x04born\x18\x1f \x01(\x04R\x04born\x12\x19\n" +
+	"\bctime_ns\x18  \x01(\x10R\actimeNs\x12\x12\n" +
+	"\x04open\x18! \x01(\x04R\x04open\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"4\n" +
 	"\x06Holder\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x18\n" +
+	"\amachine\x18\x02 \x01(\tR\amachine\"C\n" +
+	"\x03Ref\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"6\n" +
+	"\x06Origin\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\"7\n" +
 	"\x05Quota\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x18\n" +
@@ -918,7 +1089,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tH\x00R\x04name\x12\x19\n" +
 	"\atime_ms\x18\x03 \x01(\x03H\x00R\x06timeMs\x12\x1b\n" +
 	"\bat_least\x18\x04 \x01(\x04H\x00R\aatLeastB\a\n" +
-	"\x05which*\x9b\x02\n" +
+	"\x05which*\xc6\x02\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\v\n" +
@@ -946,7 +1117,10 @@ const file_api_types_proto_rawDesc = "" +
 	"\n" +
 	"\x06FENCED\x10\x12\x12\x0e\n" +
 	"\n" +
-	"UNFINISHED\x10\x13*B\n" +
+	"UNFINISHED\x10\x13\x12\t\n" +
+	"\x05STALE\x10\x14\x12\v\n" +
+	"\aTOO_NEW\x10\x15\x12\x11\n" +
+	"\rNEEDS_UPGRADE\x10\x16*B\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\r\n" +
@@ -966,26 +1140,28 @@ func file_api_types_proto_rawDescGZIP() []byte {
 }
 
 var file_api_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_types_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_types_proto_goTypes = []any{
 	(Code)(0),         // 0: coppice.Code
 	(Kind)(0),         // 1: coppice.Kind
 	(*Error)(nil),     // 2: coppice.Error
 	(*Entry)(nil),     // 3: coppice.Entry
 	(*Holder)(nil),    // 4: coppice.Holder
-	(*Quota)(nil),     // 5: coppice.Quota
-	(*Reference)(nil), // 6: coppice.Reference
-	(*Lease)(nil),     // 7: coppice.Lease
-	(*Chunk)(nil),     // 8: coppice.Chunk
-	(*At)(nil),        // 9: coppice.At
-	nil,               // 10: coppice.Entry.AttrsEntry
+	(*Ref)(nil),       // 5: coppice.Ref
+	(*Origin)(nil),    // 6: coppice.Origin
+	(*Quota)(nil),     // 7: coppice.Quota
+	(*Reference)(nil), // 8: coppice.Reference
+	(*Lease)(nil),     // 9: coppice.Lease
+	(*Chunk)(nil),     // 10: coppice.Chunk
+	(*At)(nil),        // 11: coppice.At
+	nil,               // 12: coppice.Entry.AttrsEntry
 }
 var file_api_types_proto_depIdxs = []int32{
 	0,  // 0: coppice.Error.code:type_name -> coppice.Code
 	1,  // 1: coppice.Entry.kind:type_name -> coppice.Kind
-	10, // 2: coppice.Entry.attrs:type_name -> coppice.Entry.AttrsEntry
-	5,  // 3: coppice.Entry.quota:type_name -> coppice.Quota
-	6,  // 4: coppice.Entry.reference:type_name -> coppice.Reference
+	12, // 2: coppice.Entry.attrs:type_name -> coppice.Entry.AttrsEntry
+	7,  // 3: coppice.Entry.quota:type_name -> coppice.Quota
+	8,  // 4: coppice.Entry.reference:type_name -> coppice.Reference
 	4,  // 5: coppice.Entry.writer:type_name -> coppice.Holder
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
@@ -999,7 +1175,7 @@ func file_api_types_proto_init() {
 	if File_api_types_proto != nil {
 		return
 	}
-	file_api_types_proto_msgTypes[7].OneofWrappers = []any{
+	file_api_types_proto_msgTypes[9].OneofWrappers = []any{
 		(*At_Number)(nil),
 		(*At_Name)(nil),
 		(*At_TimeMs)(nil),
@@ -1011,7 +1187,7 @@ func file_api_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_types_proto_rawDesc), len(file_api_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

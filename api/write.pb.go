@@ -42,7 +42,9 @@ type Write struct {
 	Fence *Fence `protobuf:"bytes,6,opt,name=fence" json:"fence,omitempty"`
 	// The public id of another token, whose write with this client and sequence is meant. It needs an admin of "/".
 	// The answer is that write's outcome. If it has none it is refused, and so can never be applied. Ops and fence are ignored.
-	OfToken       string `protobuf:"bytes,7,opt,name=of_token,json=ofToken" json:"of_token,omitempty"`
+	OfToken       string  `protobuf:"bytes,7,opt,name=of_token,json=ofToken" json:"of_token,omitempty"`
+	Origin        *Origin `protobuf:"bytes,10,opt,name=origin" json:"origin,omitempty"`      // kept with each change that the write makes
+	Describe      bool    `protobuf:"varint,11,opt,name=describe" json:"describe,omitempty"` // fill in Outcome.entry and Outcome.path
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,14 +128,32 @@ func (x *Write) GetOfToken() string {
 	return ""
 }
 
+func (x *Write) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Write) GetDescribe() bool {
+	if x != nil {
+		return x.Describe
+	}
+	return false
+}
+
 type Outcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // the version that applied or refused the write; 0 if none did
 	Error   *Error                 `protobuf:"bytes,2,opt,name=error" json:"error,omitempty"`
 	// This attempt was not applied, as Write.since is too old or the write is no longer awaited.
 	// If it was the only attempt, the client may send the operations again as a new write.
-	Stale         bool     `protobuf:"varint,3,opt,name=stale" json:"stale,omitempty"`
-	Patched       *Patched `protobuf:"bytes,8,opt,name=patched" json:"patched,omitempty"` // if the write succeeded and held a Patch: what the last one did
+	Stale   bool     `protobuf:"varint,3,opt,name=stale" json:"stale,omitempty"`
+	Patched *Patched `protobuf:"bytes,8,opt,name=patched" json:"patched,omitempty"` // if the write succeeded and held a Patch: what the last one did
+	// If the write succeeded and asked for them: the full path of its last operation that has one (the destination,
+	// if it has two), and what was there just after the write, if anything. Later writes of that version are not in it.
+	Entry         *Entry `protobuf:"bytes,10,opt,name=entry" json:"entry,omitempty"`
+	Path          string `protobuf:"bytes,11,opt,name=path" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +216,20 @@ func (x *Outcome) GetPatched() *Patched {
 	return nil
 }
 
+func (x *Outcome) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *Outcome) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
 type Op struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Op:
@@ -220,6 +254,8 @@ type Op struct {
 	//	*Op_Mark
 	//	*Op_Patch
 	Op            isOp_Op `protobuf_oneof:"op"`
+	Base          *Ref    `protobuf:"bytes,40,opt,name=base" json:"base,omitempty"`                   // what the operation's "path" or "from" starts from; unset for the root
+	ToBase        *Ref    `protobuf:"bytes,41,opt,name=to_base,json=toBase" json:"to_base,omitempty"` // what its "to" starts from
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +464,20 @@ func (x *Op) GetPatch() *Patch {
 		if x, ok := x.Op.(*Op_Patch); ok {
 			return x.Patch
 		}
+	}
+	return nil
+}
+
+func (x *Op) GetBase() *Ref {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *Op) GetToBase() *Ref {
+	if x != nil {
+		return x.ToBase
 	}
 	return nil
 }
@@ -2248,7 +2298,7 @@ var File_api_write_proto protoreflect.FileDescriptor
 
 const file_api_write_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x0fapi/types.proto\"\xcb\x01\n" +
+	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x0fapi/types.proto\"\x90\x02\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -2256,12 +2306,18 @@ const file_api_write_proto_rawDesc = "" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x1d\n" +
 	"\x03ops\x18\x05 \x03(\v2\v.coppice.OpR\x03ops\x12$\n" +
 	"\x05fence\x18\x06 \x01(\v2\x0e.coppice.FenceR\x05fence\x12\x19\n" +
-	"\bof_token\x18\a \x01(\tR\aofToken\"\x8b\x01\n" +
+	"\bof_token\x18\a \x01(\tR\aofToken\x12'\n" +
+	"\x06origin\x18\n" +
+	" \x01(\v2\x0f.coppice.OriginR\x06origin\x12\x1a\n" +
+	"\bdescribe\x18\v \x01(\bR\bdescribe\"\xc5\x01\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x12*\n" +
-	"\apatched\x18\b \x01(\v2\x10.coppice.PatchedR\apatched\"\xac\a\n" +
+	"\apatched\x18\b \x01(\v2\x10.coppice.PatchedR\apatched\x12$\n" +
+	"\x05entry\x18\n" +
+	" \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
+	"\x04path\x18\v \x01(\tR\x04path\"\xf5\a\n" +
 	"\x02Op\x12&\n" +
 	"\x05mkdir\x18\x01 \x01(\v2\x0e.coppice.MkdirH\x00R\x05mkdir\x12 \n" +
 	"\x03put\x18\x02 \x01(\v2\f.coppice.PutH\x00R\x03put\x12#\n" +
@@ -2286,7 +2342,9 @@ const file_api_write_proto_rawDesc = "" +
 	"\x0fend_claim_lease\x18\x1f \x01(\v2\x16.coppice.EndClaimLeaseH\x00R\rendClaimLease\x12#\n" +
 	"\x04lock\x18  \x01(\v2\r.coppice.LockH\x00R\x04lock\x12#\n" +
 	"\x04mark\x18! \x01(\v2\r.coppice.MarkH\x00R\x04mark\x12&\n" +
-	"\x05patch\x18\x18 \x01(\v2\x0e.coppice.PatchH\x00R\x05patchB\x04\n" +
+	"\x05patch\x18\x18 \x01(\v2\x0e.coppice.PatchH\x00R\x05patch\x12 \n" +
+	"\x04base\x18( \x01(\v2\f.coppice.RefR\x04base\x12%\n" +
+	"\ato_base\x18) \x01(\v2\f.coppice.RefR\x06toBaseB\x04\n" +
 	"\x02op\"\xb5\x01\n" +
 	"\bMetadata\x12\x19\n" +
 	"\x04mode\x18\x01 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04mode\x12 \n" +
@@ -2460,68 +2518,75 @@ var file_api_write_proto_goTypes = []any{
 	(*EmptyTrash)(nil),     // 24: coppice.EmptyTrash
 	nil,                    // 25: coppice.Metadata.AttrsEntry
 	(*Fence)(nil),          // 26: coppice.Fence
-	(*Error)(nil),          // 27: coppice.Error
-	(*TakeClaimLease)(nil), // 28: coppice.TakeClaimLease
-	(*EndClaimLease)(nil),  // 29: coppice.EndClaimLease
-	(*Lock)(nil),           // 30: coppice.Lock
-	(*Mark)(nil),           // 31: coppice.Mark
-	(*Reference)(nil),      // 32: coppice.Reference
-	(*Lease)(nil),          // 33: coppice.Lease
-	(*Chunk)(nil),          // 34: coppice.Chunk
-	(*At)(nil),             // 35: coppice.At
-	(Kind)(0),              // 36: coppice.Kind
-	(*Quota)(nil),          // 37: coppice.Quota
+	(*Origin)(nil),         // 27: coppice.Origin
+	(*Error)(nil),          // 28: coppice.Error
+	(*Entry)(nil),          // 29: coppice.Entry
+	(*TakeClaimLease)(nil), // 30: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 31: coppice.EndClaimLease
+	(*Lock)(nil),           // 32: coppice.Lock
+	(*Mark)(nil),           // 33: coppice.Mark
+	(*Ref)(nil),            // 34: coppice.Ref
+	(*Reference)(nil),      // 35: coppice.Reference
+	(*Lease)(nil),          // 36: coppice.Lease
+	(*Chunk)(nil),          // 37: coppice.Chunk
+	(*At)(nil),             // 38: coppice.At
+	(Kind)(0),              // 39: coppice.Kind
+	(*Quota)(nil),          // 40: coppice.Quota
 }
 var file_api_write_proto_depIdxs = []int32{
 	2,  // 0: coppice.Write.ops:type_name -> coppice.Op
 	26, // 1: coppice.Write.fence:type_name -> coppice.Fence
-	27, // 2: coppice.Outcome.error:type_name -> coppice.Error
-	12, // 3: coppice.Outcome.patched:type_name -> coppice.Patched
-	4,  // 4: coppice.Op.mkdir:type_name -> coppice.Mkdir
-	5,  // 5: coppice.Op.put:type_name -> coppice.Put
-	13, // 6: coppice.Op.move:type_name -> coppice.Move
-	14, // 7: coppice.Op.copy:type_name -> coppice.Copy
-	15, // 8: coppice.Op.remove:type_name -> coppice.Remove
-	16, // 9: coppice.Op.update:type_name -> coppice.Update
-	17, // 10: coppice.Op.guard:type_name -> coppice.Guard
-	18, // 11: coppice.Op.name_version:type_name -> coppice.NameVersion
-	19, // 12: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
-	20, // 13: coppice.Op.take_lease:type_name -> coppice.TakeLease
-	21, // 14: coppice.Op.renew_lease:type_name -> coppice.RenewLease
-	22, // 15: coppice.Op.drop_lease:type_name -> coppice.DropLease
-	23, // 16: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
-	24, // 17: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
-	28, // 18: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
-	29, // 19: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
-	30, // 20: coppice.Op.lock:type_name -> coppice.Lock
-	31, // 21: coppice.Op.mark:type_name -> coppice.Mark
-	7,  // 22: coppice.Op.patch:type_name -> coppice.Patch
-	25, // 23: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	3,  // 24: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	3,  // 25: coppice.Put.metadata:type_name -> coppice.Metadata
-	6,  // 26: coppice.Put.upload:type_name -> coppice.Upload
-	32, // 27: coppice.Put.reference:type_name -> coppice.Reference
-	33, // 28: coppice.Upload.write_lease:type_name -> coppice.Lease
-	34, // 29: coppice.Upload.chunks:type_name -> coppice.Chunk
-	9,  // 30: coppice.Patch.edits:type_name -> coppice.Edit
-	3,  // 31: coppice.Patch.metadata:type_name -> coppice.Metadata
-	8,  // 32: coppice.Patch.from_file:type_name -> coppice.FileAt
-	10, // 33: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	11, // 34: coppice.Edit.file:type_name -> coppice.FileRange
-	33, // 35: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	34, // 36: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	35, // 37: coppice.FileRange.at:type_name -> coppice.At
-	35, // 38: coppice.Copy.at:type_name -> coppice.At
-	36, // 39: coppice.Remove.only:type_name -> coppice.Kind
-	3,  // 40: coppice.Update.metadata:type_name -> coppice.Metadata
-	37, // 41: coppice.Update.quota:type_name -> coppice.Quota
-	33, // 42: coppice.RenewLease.lease:type_name -> coppice.Lease
-	33, // 43: coppice.DropLease.lease:type_name -> coppice.Lease
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	27, // 2: coppice.Write.origin:type_name -> coppice.Origin
+	28, // 3: coppice.Outcome.error:type_name -> coppice.Error
+	12, // 4: coppice.Outcome.patched:type_name -> coppice.Patched
+	29, // 5: coppice.Outcome.entry:type_name -> coppice.Entry
+	4,  // 6: coppice.Op.mkdir:type_name -> coppice.Mkdir
+	5,  // 7: coppice.Op.put:type_name -> coppice.Put
+	13, // 8: coppice.Op.move:type_name -> coppice.Move
+	14, // 9: coppice.Op.copy:type_name -> coppice.Copy
+	15, // 10: coppice.Op.remove:type_name -> coppice.Remove
+	16, // 11: coppice.Op.update:type_name -> coppice.Update
+	17, // 12: coppice.Op.guard:type_name -> coppice.Guard
+	18, // 13: coppice.Op.name_version:type_name -> coppice.NameVersion
+	19, // 14: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
+	20, // 15: coppice.Op.take_lease:type_name -> coppice.TakeLease
+	21, // 16: coppice.Op.renew_lease:type_name -> coppice.RenewLease
+	22, // 17: coppice.Op.drop_lease:type_name -> coppice.DropLease
+	23, // 18: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
+	24, // 19: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
+	30, // 20: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
+	31, // 21: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
+	32, // 22: coppice.Op.lock:type_name -> coppice.Lock
+	33, // 23: coppice.Op.mark:type_name -> coppice.Mark
+	7,  // 24: coppice.Op.patch:type_name -> coppice.Patch
+	34, // 25: coppice.Op.base:type_name -> coppice.Ref
+	34, // 26: coppice.Op.to_base:type_name -> coppice.Ref
+	25, // 27: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	3,  // 28: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	3,  // 29: coppice.Put.metadata:type_name -> coppice.Metadata
+	6,  // 30: coppice.Put.upload:type_name -> coppice.Upload
+	35, // 31: coppice.Put.reference:type_name -> coppice.Reference
+	36, // 32: coppice.Upload.write_lease:type_name -> coppice.Lease
+	37, // 33: coppice.Upload.chunks:type_name -> coppice.Chunk
+	9,  // 34: coppice.Patch.edits:type_name -> coppice.Edit
+	3,  // 35: coppice.Patch.metadata:type_name -> coppice.Metadata
+	8,  // 36: coppice.Patch.from_file:type_name -> coppice.FileAt
+	10, // 37: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	11, // 38: coppice.Edit.file:type_name -> coppice.FileRange
+	36, // 39: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	37, // 40: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	38, // 41: coppice.FileRange.at:type_name -> coppice.At
+	38, // 42: coppice.Copy.at:type_name -> coppice.At
+	39, // 43: coppice.Remove.only:type_name -> coppice.Kind
+	3,  // 44: coppice.Update.metadata:type_name -> coppice.Metadata
+	40, // 45: coppice.Update.quota:type_name -> coppice.Quota
+	36, // 46: coppice.RenewLease.lease:type_name -> coppice.Lease
+	36, // 47: coppice.DropLease.lease:type_name -> coppice.Lease
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
