@@ -1,0 +1,509 @@
+# Bugs, by area and severity
+
+Each file tells how a bug showed, its cause, the fix and the test, as they were then: much of that code has been replaced since.
+The areas and severities are model-labelled. [docs/known-issues.md](../../docs/known-issues.md) lists the bugs that are open.
+
+## The mount
+
+**Lost data**
+
+- [A full spool lost the bytes of a failed save](a-full-spool-lost-a-failed-save.md)
+- [Taking a lock reverted the last byte of a changed mapping](a-lock-reverted-a-mapped-byte.md)
+- [A token that might not discard trash destroyed an item by restoring it](a-restore-could-discard-an-item.md)
+- [A rewrite whose save was in doubt changed its successor](a-rewrite-in-doubt-changed-its-successor.md)
+- [A file that was gone came back, over the one that had its name](a-scratch-file-overwrote-a-real-one.md)
+- [A write with `O_SYNC` returned with nothing saved](a-synchronous-write-was-not-saved.md)
+- [A truncation cut off what another mount appended after it](a-truncation-cut-off-later-appends.md)
+- [A write at an offset cut off appends that had been saved in doubt](a-write-at-an-offset-cut-appends-in-doubt.md)
+- [An open file was patched into the one that a restore of `/` had put there](an-open-file-patched-a-restored-one.md)
+- [A replacing save took the place of a directory](save-replaced-a-directory.md)
+- [The timer emptied a file whose first save was in doubt](the-timer-emptied-a-file-whose-save-was-in-doubt.md)
+
+**Wrong answers**
+
+- [On a busy machine, a last close left its file unfinished](a-busy-machine-left-a-closed-file-unfinished.md)
+- [With --cache, an open followed a directory that had been moved aside](a-cached-path-opened-the-wrong-file.md)
+- [A file stayed unfinished after its last close](a-closed-file-stayed-unfinished.md)
+- [With --cache, cp wrote into a directory that had been moved aside, and mkdir failed in it](a-copy-went-to-the-old-directory.md)
+- [A decimal comma made a quota ten times too large](a-decimal-comma-made-a-quota-ten-times-too-large.md)
+- [A lock on a local file outlasted its close](a-file-lock-outlasted-its-close.md)
+- [A file that is replaced while its last append is in doubt stayed unfinished](a-file-replaced-in-doubt-stays-unfinished.md)
+- [A guarded finish went to another file than the one that it guarded](a-guarded-finish-went-to-another-file.md)
+- [A file that joined another took its owner and mode](a-joining-file-took-anothers-owner.md)
+- [A lagging read is older than an item of the trash, or a name, that was just listed](a-lagging-read-is-older-than-a-listing.md)
+- [A later close forgot that the file had been sent to another process](a-later-close-forgot-a-sent-descriptor.md)
+- [One reader's lock gave another reader a mix of two files](a-lock-mixed-another-readers-file.md)
+- [A lock took up whatever had its file's old path](a-lock-took-up-another-file.md)
+- [A lookup left a replaced file unfinished](a-lookup-left-a-replaced-file-unfinished.md)
+- [A lost mark took the place of a writer who died later](a-lost-mark-takes-a-later-dead-writers-place.md)
+- [A mark in doubt was taken for a lost one](a-mark-in-doubt-was-taken-for-a-lost-one.md)
+- [A mount finished the part that it joined](a-mount-finished-the-part-that-it-joined.md)
+- [A mount leaves an old mark on a file that it has rewritten](a-mount-leaves-its-mark-on-a-rewritten-file.md)
+- [A mount made a whole file of a dead writer's part](a-mount-makes-a-whole-file-of-a-part.md)
+- [An open file that is moved elsewhere, and then replaced, is not saved to the trash](a-moved-and-replaced-file-misses-the-trash.md)
+- [A file that was moved elsewhere is two files on its writer's mount](a-moved-file-is-two-files-on-its-writers-mount.md)
+- [A file that had been moved away was taken for the one that a rename replaced](a-moved-file-was-taken-for-the-victim.md)
+- [A file that has lost its name could have two sets of locks on one mount](a-nameless-file-has-two-sets-of-locks.md)
+- [A part of an open file passed for the whole](a-part-passed-for-the-whole.md)
+- [A project's token restored an old file in place of one that went with a directory above](a-projects-token-restored-a-stale-file.md)
+- [The reader of an unfinished file followed changes in place](a-reader-followed-changes-in-place.md)
+- [Files of a refused `put -r` appeared after it had exited](a-refused-put-went-on-writing.md)
+- [With --cache, the former name of a moved file can pass for a hard link](a-remembered-name-passes-for-a-hard-link.md)
+- [A removal missed a first save in doubt](a-removal-missed-a-first-save-in-doubt.md)
+- [With --cache, a repeated or exclusive open still went to a directory that had been moved aside](a-repeated-open-went-to-the-old-directory.md)
+- [A file that is replaced just before its close stays unfinished in the trash](a-replaced-file-stays-unfinished-in-the-trash.md)
+- [A replaced file was whole in the trash, with half of another's edit](a-replaced-file-was-whole-with-anothers-edit.md)
+- [The last appends to a replaced file passed for the whole](a-replaced-files-last-appends-pass-for-the-whole.md)
+- [After a directory was restored, a lock in it had two holders](a-restored-directory-gave-a-lock-two-holders.md)
+- [A restored tree had the inode numbers of the tree that was moved aside](a-restored-tree-shared-inode-numbers.md)
+- [A rewrite in doubt undoes a `chmod` that was made elsewhere](a-rewrite-in-doubt-undoes-a-chmod.md)
+- [A rewrite undoes a `chmod` that comes just before it](a-rewrite-undoes-a-chmod-that-comes-just-before.md)
+- [A save came between the two parts of an append](a-save-came-between-the-parts-of-an-append.md)
+- [A first save in doubt is not followed through a move](a-save-in-doubt-is-not-followed-through-a-move.md)
+- [After a lock, a file that had shrunk ended in zeros](a-shrunken-file-ended-in-zeros.md)
+- [Part of a large synchronous append was made twice, with no error](a-synchronous-append-was-made-twice.md)
+- [A synchronous append of 1 MiB was torn](a-synchronous-append-was-torn.md)
+- [A program with a Unix socket can leave a closed file unfinished](a-unix-socket-leaves-a-closed-file-unfinished.md)
+- [A version could have a name that `--at` reads as a time](a-version-could-be-named-as-a-time.md)
+- [A walk recorded an old directory's child under a newer directory](a-walk-went-on-in-another-directory.md)
+- [A write after a long append missed its offset](a-write-after-a-long-append-missed-its-offset.md)
+- [A write that was on its way committed after its lock was released](a-write-outlived-its-lock.md)
+- [A write that asked not to append did](a-write-that-asked-not-to-append-did.md)
+- [A writer undid a `chmod` or `chown` that was made elsewhere](a-writer-undoes-a-chmod-made-elsewhere.md)
+- [A wrong guess at a path answered the next system call](a-wrong-guess-answered-the-next-call.md)
+- [An append through the kernel's cache was torn](an-append-through-the-cache-was-torn.md)
+- [An empty file stood in for a moved one](an-empty-file-stood-in-for-a-moved-one.md)
+- [On an older kernel, any Unix socket passed for the open file](an-older-kernels-socket-passed-for-the-file.md)
+- [The unanswered release of a lost lock dropped the fence](an-unanswered-release-dropped-the-fence.md)
+- [An unlock saved only what was written through the locked descriptor](an-unlock-saved-one-descriptor.md)
+- [A copied range mixed versions, or was refused after it had overwritten](copied-range-mixed-versions.md)
+- [With --cache, cp skipped a file that nobody had replaced](cp-skipped-a-file-that-nobody-had-replaced.md)
+- [Times far from now wrapped around](far-times-wrapped-around.md)
+- [`View.FS` reads the wrong file through `..` after a symlink](fs-reads-the-wrong-file-through-dots.md)
+- [The version that a transaction named lacked what it had just published](named-version-lacked-its-own-write.md)
+- [A save that was tried again with the same transaction appended twice](repeated-save-appended-twice.md)
+- [Files made by the user who mounted stored no owner](the-mounters-files-had-no-owner.md)
+- [Two jobs that published one name got a mix of both files](two-publishers-mixed-their-files.md)
+
+**Access**
+
+- [A descriptor came to read and write another user's private file](a-descriptor-reached-a-private-successor.md)
+- [`token revoke` returns before it has dropped the token's locks](a-revocation-leaves-locks.md)
+- [An allowance tells a token the totals of the whole tree](an-allowance-tells-the-totals-of-the-tree.md)
+- [Failed saves went to another user's directory in a shared spool](failed-saves-went-to-another-users-directory.md)
+- [Refused clones tell a token the totals of the tree](refused-clones-tell-the-totals-of-the-tree.md)
+- [The disk cache used a file that another user had planted](the-disk-cache-used-a-planted-file.md)
+
+**Waits, refusals and cost**
+
+- [With --cache, a removed file that was being saved failed an open at its path](a-busy-removed-file-failed-an-open-at-its-path.md)
+- [A busy thread held up the saves of a file](a-busy-thread-held-up-saves.md)
+- [With --cache, an open by path gave ESTALE](a-cached-open-gave-estale.md)
+- [A close failed after the program's own unlink or rename](a-close-failed-after-its-own-unlink.md)
+- [A damaged spare displaced a slow, good copy](a-damaged-spare-displaced-a-slow-good-copy.md)
+- [A diff was refused for what it had read ahead](a-diff-was-refused-for-its-own-read-ahead.md)
+- [A fast timer kept a program from a lock that was free](a-fast-timer-kept-a-program-from-a-free-lock.md)
+- [A hangup killed the mount](a-hangup-killed-the-mount.md)
+- [Acquire panicked on a grant under a lease that had been given up](a-late-grant-panicked.md)
+- [A lookup that waited for a save could not be killed](a-lookup-behind-a-save-could-not-be-killed.md)
+- [A new token's first call is reset if it is large](a-new-tokens-large-first-call-is-reset.md)
+- [A gateway's page of 81 bytes stopped a server](a-page-of-81-bytes-stopped-a-server.md)
+- [A process conflicted with its own fcntl lock](a-process-waited-for-its-own-lock.md)
+- [The watch of a quiet tree expires](a-quiet-watch-expires.md)
+- [A rename panicked when its source's close had just failed](a-rename-panicked-after-a-failed-close.md)
+- [A save to the trash is built in the live tree](a-save-to-the-trash-is-built-in-the-live-tree.md)
+- [Two tokens, or one move, passed the share of totals](a-share-was-passed-in-one-batch.md)
+- [A signal does not end a wait for a lock that began in an outage](a-signal-does-not-end-a-wait-begun-in-an-outage.md)
+- [A silent store held a close past its timeout](a-silent-store-held-a-close-past-its-timeout.md)
+- [A small request closed the connection of a token at its limit](a-small-request-closed-a-full-tokens-connection.md)
+- [A small write makes a commit that no watcher can get past](a-small-write-makes-a-huge-commit.md)
+- [A mount that stopped unmounted its successor](a-stopping-mount-unmounted-another.md)
+- [A stream that broke after each first message went on for ever](a-stream-that-broke-after-its-first-message-went-on-for-ever.md)
+- [A thin link is not always seen to be thin](a-thin-link-is-not-always-seen-to-be-thin.md)
+- [A PUT is sent again while the store asks for less](a-throttled-put-is-sent-again.md)
+- [With a history of seconds, the close of a moved or removed file fails](a-very-short-history-fails-a-close.md)
+- [A wait for a lock stood behind a close, deaf to signals](a-wait-for-a-lock-stood-behind-a-close.md)
+- [A watch goes silent](a-watch-goes-silent.md)
+- [An idle link was taken for a thin one](an-idle-link-was-taken-for-a-thin-one.md)
+- [A client with short deadlines never leaves a server that is cut off](an-impatient-client-stays-with-a-cut-off-server.md)
+- [An older binary called new commits malformed](an-older-binary-called-new-commits-malformed.md)
+- [An open file could not be read once the history had passed](an-open-file-expired-with-the-history.md)
+- [A file that was being written was lost from sight when its move left the history](an-open-file-was-lost-when-its-move-left-the-history.md)
+- [An open by path gave ESTALE for a file that had just been removed and closed](an-open-met-a-file-that-had-just-been-closed.md)
+- [A client's later writes kept out the one that it waited for](later-writes-kept-an-inquiry-out.md)
+- [No alert said that the bucket was full](no-alert-for-a-full-bucket.md)
+- [One endpoint's wrong clock spoiled signatures for the others](one-endpoints-clock-spoils-the-others.md)
+- [One process with very many descriptors put every close on its machine in doubt](one-process-put-every-close-in-doubt.md)
+- [One token took all the room for writes that wait](one-token-took-the-room-of-waiting-writes.md)
+- [One token's waiting writes held up every other token's](one-tokens-waiting-writes-held-up-others.md)
+- [A token's open listings kept its next one out](open-listings-kept-the-next-one-out.md)
+- [Packs that hung held up others](packs-that-hung-held-up-others.md)
+- [ReadFile of a huge sparse file killed the program](readfile-of-a-sparse-file-panics.md)
+- [Messages that the server had refused closed their connection in the end](refused-messages-close-a-connection.md)
+- [A removed file refused its 16,001st scattered write](removed-file-refused-writes.md)
+- [A removed log of some megabytes could not be saved to the trash](removed-log-could-not-be-saved.md)
+- [systemd does not restart a server that panics](systemd-does-not-restart-a-server-that-panics.md)
+- [Threads outside the mount's PID namespace share one retry of an open](threads-of-another-namespace-share-one-retry.md)
+- [A file of tiny extents took its reader's memory](tiny-extents-took-a-readers-memory.md)
+- [Work on locks and marks is not counted](work-on-claims-is-not-counted.md)
+
+**Faults of tests**
+
+- [A test of the benchmark's checker failed when its lie was never told](a-lie-that-was-never-told.md)
+- [A test of pins failed now and then, because its server dropped the connection](a-scripted-server-drops-a-client-that-pings.md)
+- [A test that maps a file of its own mount hung for good](a-test-that-maps-its-own-mount-hung.md)
+- [The test of unfinished messages raced itself](the-test-of-unfinished-messages-raced-itself.md)
+- [Torture deadlocked itself, and reported a broken promise](torture-deadlocks-itself.md)
+- [Torture passed a mount on which every read failed](torture-passes-a-mount-that-cannot-read.md)
+
+## The S3 endpoint
+
+**Lost data**
+
+- [A gateway's page acknowledged a server's PUT](a-gateways-page-acknowledged-a-commit.md)
+- [A batch delete took an empty ETag for no condition](s3-batch-delete-passed-over-an-empty-etag.md)
+- [A completion that raced with an abort made an object of emptied parts](s3-complete-after-an-abort-makes-an-object-of-emptied-parts.md)
+- [An empty folder that was deleted through S3 skipped the trash](s3-folder-skipped-the-trash.md)
+- [Uploads through one form replaced each other](s3-form-uploads-replace-each-other.md)
+- [A form with no file chosen emptied the object](s3-form-with-no-file-emptied-the-object.md)
+- [S3 took a put that stated no length for an empty one](s3-put-of-no-length-emptied-the-object.md)
+- [An S3 request that was not understood replaced or deleted the object](s3-request-not-understood-replaces-the-object.md)
+- [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
+
+**Wrong answers**
+
+- [A batch delete passed over the elements that it did not know](s3-batch-delete-passed-over-an-element.md)
+- [S3 compared a list of ETags as one tag](s3-compared-a-list-of-tags-as-one.md)
+- [A completion passed over a part, and a change of tags over a tag](s3-complete-passed-over-a-part.md)
+- [A copy took part of its source's key for a version](s3-copy-takes-part-of-a-key-for-a-version.md)
+- [A quota vanished with its directory's last key](s3-delete-takes-a-quota-away.md)
+- [An empty part comes with the checksum of its whole object](s3-empty-part-had-the-objects-checksum.md)
+- [A form's later fields were stored as part of its file](s3-form-stores-later-fields-in-the-file.md)
+- [An ETag and metadata outlasted the bytes that they described](s3-label-outlasts-the-bytes.md)
+- [A listing looped, or skipped keys, at a name that XML cannot hold](s3-listing-loops-at-a-name-that-xml-cannot-hold.md)
+- [A directory that cannot be a key was listed as empty](s3-odd-prefix-lists-as-empty.md)
+- [A delete's body, and two checksums, were passed over](s3-passed-over-a-body-or-a-checksum.md)
+- [S3 takes an empty version for the newest](s3-took-an-empty-version-for-the-newest.md)
+
+**Access**
+
+- [Another token replaces a part of an upload](s3-another-token-replaced-a-part.md)
+- [An encoded slash got round the bound on XML](s3-encoded-slash-lifts-the-bound-on-xml.md)
+- [A streamed chunk with a false signature was saved](s3-streamed-chunk-with-a-false-signature.md)
+
+**Waits, refusals and cost**
+
+- [A write without the right ended as unknown if it had been sent twice](a-repeated-write-was-unknown-and-not-denied.md)
+- [Reads of missing objects held up all other reads](missing-objects-held-up-reads.md)
+- [Current S3 clients failed at random over HTTPS](s3-connection-out-of-step-after-a-chunked-put.md)
+- [A token that may not delete could not end a copy of over 1,000 parts](s3-copy-of-many-parts-cannot-be-ended.md)
+- [S3 could not delete a `dir/` key while the store was full](s3-folder-cannot-be-deleted-from-a-full-store.md)
+- [Whoever had a presigned link could exhaust the S3 endpoint's memory](s3-form-fields-held-without-bound.md)
+- [A large upload was accepted part by part, and could not be completed](s3-large-upload-cannot-be-completed.md)
+- [An S3 listing of long keys fails, and a long page is not counted](s3-listing-of-long-keys-fails.md)
+- [The S3 endpoint refuses a link that repeats its headers](s3-refuses-a-link-that-repeats-its-headers.md)
+- [The S3 endpoint refused the parts of MinIO's client for Go](s3-refuses-minio-trailing-checksums.md)
+- [A repeated completion answers `NoSuchUpload` though the object was made](s3-repeated-completion-denied-the-upload.md)
+- [The second page of a listing of uploads always failed](s3-second-page-of-uploads-fails.md)
+- [One token's stalled XML took all of the S3 endpoint's requests](s3-stalled-documents-take-every-request.md)
+- [The refusal of a wrong `x-amz-mp-object-size` swapped its numbers](s3-swapped-the-sizes-in-a-refusal.md)
+- [An upload is kept where its token cannot read it](s3-upload-kept-where-it-cannot-be-read.md)
+
+## Backups
+
+**Lost data**
+
+- [A backup of a damaged tree left out a fresh pack](a-backup-of-a-damaged-tree-left-out-a-fresh-pack.md)
+- [A backup or a restore succeeded with holes](a-backup-skips-deleted-objects.md)
+- [A backup that began during a prune succeeded with a hole](a-backup-that-begins-during-a-prune-has-holes.md)
+- [A cluster could start in the place of the backups, and collect them](a-cluster-starts-among-the-backups.md)
+- [A backup that a prune overlapped succeeded with holes](a-prune-makes-holes-in-a-backup-under-way.md)
+- [A restore copied a rotten pack in silence](a-restore-copied-a-rotten-pack-in-silence.md)
+- [The backups of a trial restore pushed out those of the real tree](a-trial-restore-pushed-out-the-real-backups.md)
+- [A backup of a damaged tree spoiled the later backups of the mended one](damage-beneath-damage-spoils-later-backups.md)
+- [A prune deleted another tree's only backup](prune-deletes-another-trees-backup.md)
+- [A prune that failed had deleted the only good backup](prune-deletes-before-it-looks.md)
+
+**Wrong answers**
+
+- [A gateway's page acknowledged a delete](a-gateways-page-acknowledged-a-delete.md)
+- [A restore passed over the backup that had just finished](a-restore-passed-over-the-newest-backup.md)
+- [`relocate` moved a tree in with its restored backup](a-tree-moves-in-with-its-restored-backup.md)
+- [An empty flag meant the whole tree, or the newest backup](an-empty-flag-meant-the-default.md)
+- [An open file was read on in a tree that had gone back](an-open-file-was-read-on-in-a-tree-that-had-gone-back.md)
+
+**Waits, refusals and cost**
+
+- [A backup's work follows the size of the tree](a-backup-asks-about-every-chunk.md)
+- [A deep tree counted as damaged, and was not backed up](a-deep-tree-counts-as-damaged.md)
+- [A chunk of over 1 GiB failed every backup](a-huge-chunk-fails-every-backup.md)
+- [A lost pack that nothing needed made every backup incomplete](a-lost-dead-pack-made-every-backup-incomplete.md)
+- [A prune took another's work for damage](a-prune-took-anothers-work-for-damage.md)
+- [A restore took one bad copy for a loss](a-restore-took-one-bad-copy-for-a-loss.md)
+- [One rotten manifest hid every backup](a-rotten-manifest-hides-every-backup.md)
+- [A backup ended other people's pauses, and never ended its own if it died](backups-share-the-operators-switch.md)
+- [Daily backups came to keep collection off for good](daily-backups-kept-collection-off.md)
+- [Any damage stopped every backup, and any writer could cause some](damage-stops-every-backup.md)
+
+## Collection
+
+**Lost data**
+
+- [`gc --dry-run --history` really shortened the history](a-dry-run-shortened-history.md)
+- [A listing that started too early cost live chunks](a-listing-that-started-too-early-cost-live-chunks.md)
+- [A rebuilt root lost the trash](a-rebuilt-root-lost-the-trash.md)
+- [A sweep that was under way took commits that a backup needed](a-sweep-took-commits-from-a-backup.md)
+- [An append in the commit of a rewrite was overwritten without a trace](append-behind-a-rewrite-was-overwritten.md)
+- [Compaction copied damage that repeated, and deleted the sound pack](compaction-copied-damage-that-repeated.md)
+
+**Wrong answers**
+
+- [`gc --pause` and `gc --resume` said that they had not happened, and then did](a-switch-that-timed-out-happened.md)
+
+**Waits, refusals and cost**
+
+- [A collection took a sound pack for corrupt](a-collection-took-a-sound-pack-for-corrupt.md)
+- [A damaged pack in memory failed every trace](a-damaged-pack-in-memory-failed-every-trace.md)
+- [A killed collection forgot the uploads that it had spared](a-killed-collection-forgets-the-uploads-that-it-spared.md)
+- [A large removal was not collected if a sweep had just passed it](a-large-removal-behind-a-sweep-is-not-collected.md)
+- [A collection of many days used up the reserve of a full bucket](a-long-collection-fills-the-reserve.md)
+- [A long compaction held up young garbage, and the expiry of leases](a-long-compaction-held-up-young-garbage.md)
+- [A long trace starved compaction in a full bucket](a-long-trace-starved-compaction-in-a-full-bucket.md)
+- [A saved trace kept a damaged directory, and collection never resumed](a-saved-trace-kept-a-damaged-directory.md)
+- [A truncated pack stopped collections and backups, while `fsck` found nothing](a-short-pack-stops-collection.md)
+- [An old miss of a pack counted for ever](an-old-miss-of-a-pack-counted-for-ever.md)
+- [A collection waited two minutes for a commit that was rightly deleted](an-overtaken-collector-still-sweeps.md)
+- [Compaction took the reserve of a full bucket, and the collection hung](compaction-fills-the-reserve.md)
+- [Compaction held up the emptying of a full bucket](compaction-held-up-the-emptying-of-a-full-bucket.md)
+- [The manual did not say that a damaged list of extents stops collection](damaged-extents-stop-collection.md)
+- [Traces that failed at a damaged block filled the bucket](failing-traces-filled-the-bucket.md)
+- [A long trace took the reserve of a full bucket, and the collection hung](progress-records-fill-the-reserve.md)
+- [The meter of HTTP/2 could sweep its table for each frame](the-meter-swept-for-each-frame.md)
+- [Young garbage, and overdue leases, waited for a collection of the oldest data](young-garbage-waits-for-the-oldest.md)
+
+## Repair and recovery
+
+**Lost data**
+
+- [A repair could spoil a pack, and could not find a block that compaction had moved](a-repair-goes-by-object.md)
+- [A repair overwrote a pack that the store was only hiding](a-repair-overwrites-a-hidden-pack.md)
+- [A repair overwrote the last good copy of a block](a-repair-overwrote-the-last-good-copy-of-a-block.md)
+- [A repair trusted a copy that no check had read](a-repair-trusted-a-copy-that-no-check-had-read.md)
+- [`discard` gave up writes to a block that had come back](discard-gave-up-writes-to-a-block-that-was-back.md)
+- [Recover took a failing store for a loss](recover-took-a-failing-store-for-a-loss.md)
+
+**Wrong answers**
+
+- [A gateway's page was taken for a stop marker](a-gateways-page-was-taken-for-a-stop-marker.md)
+- [A gateway's pages misled a recovery](a-gateways-pages-misled-a-recovery.md)
+- [A recovery returned an abandoned restore](an-abandoned-restore-misleads-a-recovery.md)
+- [An interrupted prune, recovery or repair said "it did not happen"](an-interrupted-prune-said-that-nothing-happened.md)
+- [A request for another range released one ahead of its write](another-range-released-one-ahead-of-its-write.md)
+- [`relocate` could say "it did not happen" with a swap on its way](relocate-forgot-a-swap-in-doubt.md)
+- [The restore of a directory let a second client take a lock in it](restore-of-a-directory-dropped-its-locks.md)
+
+**Waits, refusals and cost**
+
+- [A failed release was not made good during a wait](a-failed-release-was-not-made-good-during-a-wait.md)
+- [A good half of a pack of the catalog went unused](a-good-half-of-a-catalog-pack-went-unused.md)
+- [A recovery that was refused had stopped a healthy cluster](a-refused-recovery-stops-a-cluster.md)
+- [A repair overlooked good copies](a-repair-overlooked-good-copies.md)
+- [A block that took over 10 s never came](a-slow-block-never-came.md)
+- [`discard` did not see the damage that `fsck` had named](discard-does-not-see-what-fsck-sees.md)
+- [`fsck` did not read the second half of a pack of the catalog](fsck-does-not-read-a-catalog-packs-second-half.md)
+- [After a move to another endpoint no imported file could be read, and `fsck` was silent](imported-files-are-left-behind.md)
+- [One object that hung held a command for ever](one-object-that-hung-held-a-command-for-ever.md)
+- [Recover called lost what it rebuilt](recover-called-lost-what-it-rebuilt.md)
+- [`recover` crashed on an empty tree](recover-crashed-on-an-empty-tree.md)
+- [`relocate` said that a check ran out of time, when it had made none](relocate-said-that-a-check-ran-out-of-time.md)
+- [Moving the store left a cluster that could not start](relocate-takes-an-incomplete-copy.md)
+
+**Faults of tests**
+
+- [Four tests failed in a shell that was set up for TLS](tests-take-settings-from-the-shell.md)
+
+## The SDK
+
+**Lost data**
+
+- [A save that was held up landed on top of a resave](a-held-up-save-landed-on-a-resave.md)
+- [On Ceph, an upload's URL can spoil a committed chunk](an-upload-url-spoils-a-committed-chunk.md)
+- [A redirected upload was acknowledged with nothing stored](redirected-upload-acknowledged.md)
+- [resave blended two files](resave-blended-two-files.md)
+- [A save to another file overwrote it without the trash](save-elsewhere-skipped-the-trash.md)
+
+**Wrong answers**
+
+- [A copy over the sender's own mark made a part whole](a-copy-over-ones-own-mark-made-a-part-whole.md)
+- [A forgotten finish was judged by another file of its name](a-forgotten-finish-was-judged-by-another-file.md)
+- [A lost mark finished another's part](a-lost-mark-finished-anothers-part.md)
+- [A lost mark finished for one who resumed it and died](a-lost-mark-finishes-for-one-who-resumed-it.md)
+- [The version of a mark that changed nothing could show another file](a-mark-that-changed-nothing-shared-its-version.md)
+- [A read's pin let a write that had been given up land after the next](a-reads-pin-let-an-abandoned-write-land-late.md)
+- [A repeated finish could finish for a dead writer too](a-repeated-finish-counts-twice.md)
+- [A save with `Replace` from an old base stays unfinished](a-replace-from-an-old-base-stays-unfinished.md)
+- [A resave that came before its writer's claim had ended left the file unfinished](a-resave-came-before-its-writers-claim-ended.md)
+- [A resave finished another's empty file](a-resave-finished-anothers-empty-file.md)
+- [A resave left a whole file unfinished if its mark had been in doubt](a-resave-left-a-whole-file-unfinished.md)
+- [A closed file that was resaved to a new path stayed unfinished](a-resave-to-a-new-path-stayed-unfinished.md)
+- [The version of a resumed mark could show another file](a-resumed-mark-shared-its-version.md)
+- [A token that may not read a file appended to it twice](a-token-that-may-not-read-appended-twice.md)
+- [An edit of a dead writer's file was saved elsewhere as whole](an-edit-of-a-part-was-saved-as-whole.md)
+- [A downgrade whose answer was lost stayed exclusive for its owner](an-unanswered-downgrade-stayed-exclusive.md)
+- [Appends that were kept twice could be made twice](appends-kept-twice.md)
+- [A source that failed made a file](failing-source-made-a-file.md)
+- [A pin that may exist was reported as not taken](pin-in-doubt-reported-as-refused.md)
+- [resave saved to another name if the right one was not UTF-8](resave-changed-a-name.md)
+- [A resave misjudged whether a file was whole](resave-misjudged-whether-a-file-was-whole.md)
+- [A Writer decided what to do before it knew what its last save had done](writer-decided-before-its-doubt.md)
+- [A Writer read zeros where another had cut its file](writer-read-zeros-after-a-cut.md)
+
+**Access**
+
+- [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
+
+**Waits, refusals and cost**
+
+- [A forced put lost its sender's own mark](a-forced-put-lost-its-own-mark.md)
+- [A pin or write lease stopped being renewed after one refusal](a-pin-stopped-being-renewed.md)
+- [A read failed as expired before it had pinned its version](a-read-expired-before-its-pin.md)
+- [A transfer to or from the store was cut off after 2 minutes, however it progressed](a-slow-transfer-was-cut-off.md)
+- [A kept file could not be saved after its token had expired](kept-file-outlived-its-token.md)
+- [A kept file could not be saved once outcomes were forgotten](kept-file-stuck-after-an-outage.md)
+- [Many uploads at once all stalled on a thin link behind a proxy](many-uploads-stall-behind-a-proxy.md)
+- [No large file could be read over a thin link](no-large-read-on-a-thin-link.md)
+- [A refused resave made the bytes unsavable](refused-resave-left-a-doubt.md)
+- [`resave` takes the mount's own empty file for another's](resave-takes-the-mounts-empty-file-for-anothers.md)
+- [A Writer kept a write lease that had ended](writer-kept-a-dead-lease.md)
+
+**Faults of tests**
+
+- [Two tests shared one wrapper among a client's streams](two-tests-shared-one-stream.md)
+
+## The command line and the console
+
+**Lost data**
+
+- [A follower's flags still emptied the trash of a tree from an older binary](a-servers-flags-empty-an-upgraded-trees-trash.md)
+- [One server's flags emptied the trash](a-servers-flags-empty-the-trash.md)
+- [A power cut after `get` could leave an empty file in place of a whole one](get-did-not-sync.md)
+- [`get` to `/dev/stdout` replaced the file that its output was sent to](get-replaced-the-file-behind-its-output.md)
+- [`rm FILE`, `put --replace` and `mv --replace` skipped the trash](removed-files-skipped-the-trash.md)
+- [`rm FILE` took a file that was being written](rm-took-a-file-being-written.md)
+- [Synced output vanished after `rm -rf` on the job's own machine](synced-output-of-an-unlinked-file-vanished.md)
+- [`trash empty` discarded what others removed while it ran](trash-empty-took-what-came-later.md)
+
+**Wrong answers**
+
+- [`mv FILE /archive/` made a file named `/archive`](a-file-took-the-name-of-a-directory.md)
+- [`trash restore --since -2h` ran as if it had no `--since`](a-negative-since-was-passed-over.md)
+- [`quota set --bytes 0` took the limit away](a-quota-of-zero-lifted-the-limit.md)
+- [A resumed import said "skipped 0 keys", though the directory lacked objects](a-resumed-import-was-silent-about-what-it-left-out.md)
+- [With several endpoints, an import took half of the objects and succeeded](an-import-passes-over-objects-at-another-endpoint.md)
+- [An import exited with 0, though objects were left out](an-import-succeeded-without-some-objects.md)
+- [An import exited 0 and had imported nothing](an-import-succeeds-with-nothing.md)
+- [An import trusted the order of a listing](an-import-trusted-the-order-of-a-listing.md)
+- [The console released a version that it had not shown](console-releases-a-version-that-it-did-not-show.md)
+- [The console showed a part as if it were the whole](console-shows-a-part-as-the-whole.md)
+- [A damaged imported object was returned, and cached](damaged-import-was-returned-and-cached.md)
+- [`du` gave 0 for a directory that the token may not read](du-gave-zero-for-hidden-totals.md)
+- [`get -r` could leave a mix of two versions](get-mixed-two-versions.md)
+- [An interrupted `get -r` said "it did not happen"](get-said-that-nothing-happened.md)
+- [Ctrl-C on `producer | coppice put - PATH` sometimes saved half a file](interrupted-pipeline-saved-half-a-file.md)
+- [`--json` gave the wrong name for a path that is not UTF-8](json-mangled-a-name.md)
+- [`put` of a local file that was cut while it was read made a whole file of the part](put-took-a-file-that-changed-as-it-was-read.md)
+- [`status` says that all is well of a server that cannot read the newest commit](status-missed-a-stuck-replica.md)
+- [`status` says that all is well while the store hangs](status-misses-a-store-that-hangs.md)
+- [`status` says that all is well while servers are cut off or do not vote](status-said-all-is-well-of-a-split-cluster.md)
+- [`trash restore` brought back an old file in place of the one that was lost](trash-restore-brought-back-a-stale-file.md)
+- [`trash restore` brought back a draft, where another token had removed the result](trash-restore-brought-back-what-another-token-had-overtaken.md)
+- [`trash restore` exited with 0, and left files in the trash without a word](trash-restore-left-items-in-silence.md)
+- [`trash restore` brought back an older directory in place of the files that had followed it](trash-restore-preferred-an-older-directory.md)
+- [`trash restore` still brought back an old file in place of one that went with a directory](trash-restore-still-brought-back-a-stale-file.md)
+
+**Access**
+
+- [`get -r` wrote through a local symlink](get-wrote-through-a-local-symlink.md)
+
+**Waits, refusals and cost**
+
+- [A cancelled import could begin one more commit](a-cancelled-import-begins-a-commit.md)
+- [`watch` ended in an outage of over 30 s](a-watch-ended-in-an-outage.md)
+- [An import went on in a full bucket, and used up its reserve](an-import-fills-the-reserve.md)
+- [Busy appenders starved the replacement of their file](appenders-starved-a-replacement.md)
+- [The console denied a project's token its first click](console-denies-a-projects-first-click.md)
+- [Stalled downloads from the console took a server's memory](console-downloads-take-a-servers-memory.md)
+- [The console offered a restore that could not work](console-offers-a-restore-that-fails.md)
+- [`put` denied a token that may only write](put-needed-the-right-to-read.md)
+- [`status` took a stall of its own machine for an outage](status-took-its-own-stall-for-an-outage.md)
+- [`status` was silent while the bucket had no room for a chunk](status-was-silent-while-no-chunk-fitted.md)
+- [`trash empty` ended in a refusal, without a word of what it had discarded](trash-empty-was-refused-half-done.md)
+
+## Servers
+
+**Lost data**
+
+- [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)
+
+**Wrong answers**
+
+- [A final record outlives an operator's word, and forks the root](a-final-record-outlives-a-vouch.md)
+- [An interrupted `init` said "it did not happen"](an-interrupted-init-said-that-nothing-happened.md)
+- [An append whose outcome was forgotten before its swing landed twice](forgotten-append-landed-twice.md)
+- [A write that was answered as forgotten was applied by the next committer](forgotten-write-was-applied-by-the-next-committer.md)
+- [`status` says that all is well when only a follower answers](status-misses-that-no-member-answers.md)
+
+**Access**
+
+- [A denied restore takes write leases, and stores packs](a-denied-restore-takes-leases.md)
+
+**Waits, refusals and cost**
+
+- [A chain of moves keeps every server from starting](a-chain-of-moves-keeps-servers-from-starting.md)
+- [A change of members blamed healthy disks](a-change-of-members-blamed-healthy-disks.md)
+- [A checkpoint compacts every clone of a large directory](a-checkpoint-compacts-every-clone.md)
+- [A clean stop counts as a crash if the other survivor is slow](a-clean-stop-counts-as-a-crash.md)
+- [A damaged block that the tail changes stops a start](a-damaged-block-that-the-tail-changes-stops-a-start.md)
+- [A server whose peers are slow believes the store's clock](a-first-vote-believes-the-store.md)
+- [A follower takes minutes over a patch at a deep path](a-follower-takes-minutes-over-a-deep-patch.md)
+- [`recover` and `backup restore` could not finish the register that they had begun](a-half-founded-register-could-not-be-finished.md)
+- [A large answer is charged for a larger one before it](a-large-answer-is-charged-for-a-larger-one.md)
+- [A lock stores whatever unknown fields its ranges carry](a-lock-stores-unknown-fields.md)
+- [A lost node of the trash stops every checkpoint](a-lost-node-of-the-trash-stops-checkpoints.md)
+- [A member that is added under another name stops the cluster](a-member-is-added-under-another-name.md)
+- [A message holds more memory than its token is charged for](a-message-holds-more-than-its-bytes.md)
+- [A replay on a checkpoint of another shape meets a damaged node](a-replay-on-another-shape-meets-a-damaged-node.md)
+- [The restore of a directory with many locks in it times out](a-restore-over-many-locks-times-out.md)
+- [A server with another store became a member](a-server-with-another-store-became-a-member.md)
+- [A listing that is not read keeps its tail alive](a-stalled-listing-keeps-its-tail.md)
+- [A write beside a damaged leaf cannot be replayed](a-write-beside-a-damaged-leaf-cannot-be-replayed.md)
+- [One member's wrong clock fails large reads and writes](a-wrong-clock-signs-useless-urls.md)
+- [`member add` blames another register for a newcomer's full disk](add-blamed-another-register-for-a-full-disk.md)
+- [A waiter with short deadlines never leaves a server that is behind](an-impatient-waiter-stays-with-a-server-that-is-behind.md)
+- [A copy that the store never answered for stopped a start](an-unanswered-copy-stopped-a-start.md)
+- [An unlock costs the square of its waiters](an-unlock-costs-the-square-of-its-waiters.md)
+- [Calls that are given up keep their charge](calls-that-are-given-up-keep-their-charge.md)
+- [`init` said that its own new register was somebody else's](init-took-its-own-register-for-another.md)
+- [One lost object stopped every start](one-lost-object-stopped-every-start.md)
+- [Packs were repeated on a link full of commits](packs-were-repeated-on-a-link-full-of-commits.md)
+- [A change of members counts on a disk that hangs](removal-counted-a-hung-disk.md)
+- [Repeats of one write fill the tail for good](repeats-of-one-write-fill-the-tail.md)
+- [Requests that wait hold seven times their charge](requests-that-wait-outgrow-their-token.md)
+- [Small writes beneath clones exhaust every server's memory](small-writes-beneath-clones-exhaust-memory.md)
+- [Stats, diffs and listings hold more than their token is charged for](stats-diffs-and-listings-outgrow-their-token.md)
+- [`status` counts a member that is of no help to the leader](status-counted-a-member-that-was-of-no-help.md)
+- [`status` passed over a member that had just been added](status-passed-over-a-new-member.md)
+- [`status` said that failing checkpoints catch up by themselves](status-said-failing-checkpoints-catch-up.md)
+- [The end of many leases holds the committer](the-end-of-many-leases-holds-the-committer.md)
+- [The path of a finishing mark kills or holds the committer](the-path-of-a-finishing-mark-kills-the-committer.md)
+- [The tail keeps what a refused write had made](the-tail-keeps-what-a-refused-write-made.md)
+- [Three cut-off servers keep a client from a spared one](three-cut-off-servers-keep-a-client-from-a-spared-one.md)
+- [Two servers that are cut off pass a client back and forth](two-cut-off-servers-pass-a-client-back-and-forth.md)
+- [The unread answers of calls that have ended are charged to nobody](unread-answers-outlast-their-calls.md)
+- [Watchers exhaust a server's memory](watchers-exhaust-a-servers-memory.md)
+- [Writes that wait for the store exhaust the committer's memory](writes-that-wait-for-the-store-exhaust-memory.md)
+
+**Faults of tests**
+
+- [The test of a flood of new clients failed when the replica lagged](a-flood-dated-by-a-lagging-replica.md)
+- [A test waited for a checkpoint that never comes](a-test-waited-for-a-checkpoint-that-never-comes.md)
