@@ -93,6 +93,8 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what mending the known bugs cost in speed and formats
 - [marked-tests.md](marked-tests.md): how a test is marked as expected to fail
 - [three-stalls.md](three-stalls.md): stalls that were seen once, and what is known of them
+- [earlier-figures.md](earlier-figures.md), [earlier-scale.md](earlier-scale.md): rates, failovers, a billion files and 24 servers, as measured before format 6
+- [bugs/](bugs/README.md): a file for each later bug, by area and severity
 - [bugs.md](bugs.md): every bug that these found, with its test
 
 ## Old and new names

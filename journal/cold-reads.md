@@ -35,7 +35,7 @@ blocks, so nothing in a kit is trusted, and the rebase finds them too. The reque
 We did not build the other design, in which the server that takes a write warms its path. That would spread the store reads, of
 which the committer makes 6,400 a second and a follower 2,200. But the blocks would still have to reach every other server.
 
-All on one shared machine of 32 cores, with the commands of [docs/design/scale.md](../docs/design/scale.md#cold); write and read p99, in ms:
+All on one shared machine of 32 cores, with the commands of [docs/design/scale.md](earlier-scale.md#cold); write and read p99, in ms:
 
 | | seconds | `cold` | `lab` |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-The fixes after 9ef8606 were kept whatever they cost, and nothing was tuned or profiled. [docs/performance.md](../docs/performance.md#what-the-fixes-cost) has the runs.
+The fixes after 9ef8606 were kept whatever they cost, and nothing was tuned or profiled. [docs/performance.md](earlier-figures.md#what-the-fixes-cost) has the runs.
 
 - **The servers.** Up to 150,000 operations a second, each takes 3 to 9% more CPU, by the medians. The p99 of reads is half as long again at 120,000, and nearly three times as long at 150,000. At 200,000 all three runs fell behind, where 9ef8606 did not.
   By reading, the new work for each write is the search for unknown fields, the counting of its cost, the look for earlier writes that it would disturb, and a trash item for what it removes.
