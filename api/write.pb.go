@@ -42,9 +42,12 @@ type Write struct {
 	Fence *Fence `protobuf:"bytes,6,opt,name=fence" json:"fence,omitempty"`
 	// The public id of another token, whose write with this client and sequence is meant. It needs an admin of "/".
 	// The answer is that write's outcome. If it has none it is refused, and so can never be applied. Ops and fence are ignored.
-	OfToken       string  `protobuf:"bytes,7,opt,name=of_token,json=ofToken" json:"of_token,omitempty"`
-	Origin        *Origin `protobuf:"bytes,10,opt,name=origin" json:"origin,omitempty"`      // kept with each change that the write makes
-	Describe      bool    `protobuf:"varint,11,opt,name=describe" json:"describe,omitempty"` // fill in Outcome.entry and Outcome.path
+	OfToken  string  `protobuf:"bytes,7,opt,name=of_token,json=ofToken" json:"of_token,omitempty"`
+	Origin   *Origin `protobuf:"bytes,10,opt,name=origin" json:"origin,omitempty"`      // kept with each change that the write makes
+	Describe bool    `protobuf:"varint,11,opt,name=describe" json:"describe,omitempty"` // fill in Outcome.entry and Outcome.path
+	// Lower sequences of this client, up to MaxAfter. The write is applied only once each has been applied or refused,
+	// or is no longer awaited. If one of them does not arrive within a second, the answer is UNAVAILABLE.
+	After         []uint64 `protobuf:"varint,8,rep,packed,name=after" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +143,13 @@ func (x *Write) GetDescribe() bool {
 		return x.Describe
 	}
 	return false
+}
+
+func (x *Write) GetAfter() []uint64 {
+	if x != nil {
+		return x.After
+	}
+	return nil
 }
 
 type Outcome struct {
@@ -253,6 +263,7 @@ type Op struct {
 	//	*Op_Lock
 	//	*Op_Mark
 	//	*Op_Patch
+	//	*Op_Finish
 	Op            isOp_Op `protobuf_oneof:"op"`
 	Base          *Ref    `protobuf:"bytes,40,opt,name=base" json:"base,omitempty"`                   // what the operation's "path" or "from" starts from; unset for the root
 	ToBase        *Ref    `protobuf:"bytes,41,opt,name=to_base,json=toBase" json:"to_base,omitempty"` // what its "to" starts from
@@ -468,6 +479,15 @@ func (x *Op) GetPatch() *Patch {
 	return nil
 }
 
+func (x *Op) GetFinish() *Finish {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Finish); ok {
+			return x.Finish
+		}
+	}
+	return nil
+}
+
 func (x *Op) GetBase() *Ref {
 	if x != nil {
 		return x.Base
@@ -562,6 +582,10 @@ type Op_Patch struct {
 	Patch *Patch `protobuf:"bytes,24,opt,name=patch,oneof"`
 }
 
+type Op_Finish struct {
+	Finish *Finish `protobuf:"bytes,25,opt,name=finish,oneof"`
+}
+
 func (*Op_Mkdir) isOp_Op() {}
 
 func (*Op_Put) isOp_Op() {}
@@ -599,6 +623,8 @@ func (*Op_Lock) isOp_Op() {}
 func (*Op_Mark) isOp_Op() {}
 
 func (*Op_Patch) isOp_Op() {}
+
+func (*Op_Finish) isOp_Op() {}
 
 // Metadata is what a caller may say about a new or existing entry. Unset fields
 // take defaults on a new entry (0644 or 0755, the commit's time) and stay as
@@ -971,7 +997,8 @@ type Patch struct {
 	Start isPatch_Start `protobuf_oneof:"start"`
 	// With to_trash: the item is a draft, since more edits follow than fit in one write. A draft is
 	// unfinished, and its entry has 0 for changed.
-	Draft         bool `protobuf:"varint,22,opt,name=draft" json:"draft,omitempty"`
+	Draft         bool  `protobuf:"varint,22,opt,name=draft" json:"draft,omitempty"`
+	Save          *Save `protobuf:"bytes,25,opt,name=save" json:"save,omitempty"` // not with to_trash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1108,6 +1135,13 @@ func (x *Patch) GetDraft() bool {
 	return false
 }
 
+func (x *Patch) GetSave() *Save {
+	if x != nil {
+		return x.Save
+	}
+	return nil
+}
+
 type isPatch_Start interface {
 	isPatch_Start()
 }
@@ -1123,59 +1157,6 @@ type Patch_FromDraft struct {
 func (*Patch_FromFile) isPatch_Start() {}
 
 func (*Patch_FromDraft) isPatch_Start() {}
-
-// FileAt is a file as it was at a version.
-type FileAt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FileAt) Reset() {
-	*x = FileAt{}
-	mi := &file_api_write_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FileAt) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FileAt) ProtoMessage() {}
-
-func (x *FileAt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FileAt.ProtoReflect.Descriptor instead.
-func (*FileAt) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *FileAt) GetPath() string {
-	if x != nil {
-		return x.Path
-	}
-	return ""
-}
-
-func (x *FileAt) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
 
 // Edit is one step of a Patch. It either writes content, or sets the size.
 type Edit struct {
@@ -1196,7 +1177,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_api_write_proto_msgTypes[9]
+	mi := &file_api_write_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1189,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[9]
+	mi := &file_api_write_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1202,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{9}
+	return file_api_write_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Edit) GetOffset() uint64 {
@@ -1339,7 +1320,7 @@ type ChunkRange struct {
 
 func (x *ChunkRange) Reset() {
 	*x = ChunkRange{}
-	mi := &file_api_write_proto_msgTypes[10]
+	mi := &file_api_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1332,7 @@ func (x *ChunkRange) String() string {
 func (*ChunkRange) ProtoMessage() {}
 
 func (x *ChunkRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[10]
+	mi := &file_api_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1345,7 @@ func (x *ChunkRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRange.ProtoReflect.Descriptor instead.
 func (*ChunkRange) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{10}
+	return file_api_write_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChunkRange) GetWriteLease() *Lease {
@@ -1410,7 +1391,7 @@ type FileRange struct {
 
 func (x *FileRange) Reset() {
 	*x = FileRange{}
-	mi := &file_api_write_proto_msgTypes[11]
+	mi := &file_api_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1403,7 @@ func (x *FileRange) String() string {
 func (*FileRange) ProtoMessage() {}
 
 func (x *FileRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[11]
+	mi := &file_api_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1416,7 @@ func (x *FileRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRange.ProtoReflect.Descriptor instead.
 func (*FileRange) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{11}
+	return file_api_write_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileRange) GetPath() string {
@@ -1472,17 +1453,19 @@ type Patched struct {
 	Size  uint64                 `protobuf:"varint,1,opt,name=size" json:"size,omitempty"` // of the file just after the patch; so appends of n bytes in all landed at size - n
 	// The base for this writer's next patch. It is the outcome's version, unless the file
 	// still holds changes that the writer has not seen and that are not in the trash.
-	Base          uint64 `protobuf:"varint,2,opt,name=base" json:"base,omitempty"`
-	Trashed       bool   `protobuf:"varint,3,opt,name=trashed" json:"trashed,omitempty"`                             // the former file went to the trash
-	Unseen        bool   `protobuf:"varint,4,opt,name=unseen" json:"unseen,omitempty"`                               // the file had changed since Patch.base, so what the writer has cached of it is stale
-	BaseContent   uint64 `protobuf:"fixed64,5,opt,name=base_content,json=baseContent" json:"base_content,omitempty"` // goes with base into the next patch: a fingerprint of the content that base stands for, or 0
+	Base          uint64      `protobuf:"varint,2,opt,name=base" json:"base,omitempty"`
+	Trashed       bool        `protobuf:"varint,3,opt,name=trashed" json:"trashed,omitempty"`                             // the former file went to the trash
+	Unseen        bool        `protobuf:"varint,4,opt,name=unseen" json:"unseen,omitempty"`                               // the file had changed since Patch.base, so what the writer has cached of it is stale
+	BaseContent   uint64      `protobuf:"fixed64,5,opt,name=base_content,json=baseContent" json:"base_content,omitempty"` // goes with base into the next patch: a fingerprint of the content that base stands for, or 0
+	Result        Save_Result `protobuf:"varint,6,opt,name=result,enum=coppice.Save_Result" json:"result,omitempty"`      // of a save
+	TrashId       string      `protobuf:"bytes,7,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`               // of the item that the edits made, if they went straight to the trash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Patched) Reset() {
 	*x = Patched{}
-	mi := &file_api_write_proto_msgTypes[12]
+	mi := &file_api_write_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1477,7 @@ func (x *Patched) String() string {
 func (*Patched) ProtoMessage() {}
 
 func (x *Patched) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[12]
+	mi := &file_api_write_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1490,7 @@ func (x *Patched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patched.ProtoReflect.Descriptor instead.
 func (*Patched) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{12}
+	return file_api_write_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Patched) GetSize() uint64 {
@@ -1545,6 +1528,20 @@ func (x *Patched) GetBaseContent() uint64 {
 	return 0
 }
 
+func (x *Patched) GetResult() Save_Result {
+	if x != nil {
+		return x.Result
+	}
+	return Save_APPLIED
+}
+
+func (x *Patched) GetTrashId() string {
+	if x != nil {
+		return x.TrashId
+	}
+	return ""
+}
+
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from" json:"from,omitempty"`
@@ -1558,7 +1555,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_write_proto_msgTypes[13]
+	mi := &file_api_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1567,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[13]
+	mi := &file_api_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1580,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{13}
+	return file_api_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Move) GetFrom() string {
@@ -1640,7 +1637,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_api_write_proto_msgTypes[14]
+	mi := &file_api_write_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1649,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[14]
+	mi := &file_api_write_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1662,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{14}
+	return file_api_write_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Copy) GetFrom() string {
@@ -1733,7 +1730,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_api_write_proto_msgTypes[15]
+	mi := &file_api_write_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1742,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[15]
+	mi := &file_api_write_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1755,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{15}
+	return file_api_write_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Remove) GetPath() string {
@@ -1814,7 +1811,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_api_write_proto_msgTypes[16]
+	mi := &file_api_write_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1823,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[16]
+	mi := &file_api_write_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1836,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{16}
+	return file_api_write_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Update) GetPath() string {
@@ -1876,7 +1873,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_api_write_proto_msgTypes[17]
+	mi := &file_api_write_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1885,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[17]
+	mi := &file_api_write_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1898,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{17}
+	return file_api_write_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Guard) GetPath() string {
@@ -1936,7 +1933,7 @@ type NameVersion struct {
 
 func (x *NameVersion) Reset() {
 	*x = NameVersion{}
-	mi := &file_api_write_proto_msgTypes[18]
+	mi := &file_api_write_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +1945,7 @@ func (x *NameVersion) String() string {
 func (*NameVersion) ProtoMessage() {}
 
 func (x *NameVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[18]
+	mi := &file_api_write_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +1958,7 @@ func (x *NameVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameVersion.ProtoReflect.Descriptor instead.
 func (*NameVersion) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{18}
+	return file_api_write_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NameVersion) GetName() string {
@@ -1988,7 +1985,7 @@ type ReleaseVersion struct {
 
 func (x *ReleaseVersion) Reset() {
 	*x = ReleaseVersion{}
-	mi := &file_api_write_proto_msgTypes[19]
+	mi := &file_api_write_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +1997,7 @@ func (x *ReleaseVersion) String() string {
 func (*ReleaseVersion) ProtoMessage() {}
 
 func (x *ReleaseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[19]
+	mi := &file_api_write_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2010,7 @@ func (x *ReleaseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseVersion.ProtoReflect.Descriptor instead.
 func (*ReleaseVersion) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{19}
+	return file_api_write_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseVersion) GetName() string {
@@ -2045,7 +2042,7 @@ type TakeLease struct {
 
 func (x *TakeLease) Reset() {
 	*x = TakeLease{}
-	mi := &file_api_write_proto_msgTypes[20]
+	mi := &file_api_write_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2054,7 @@ func (x *TakeLease) String() string {
 func (*TakeLease) ProtoMessage() {}
 
 func (x *TakeLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[20]
+	mi := &file_api_write_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2067,7 @@ func (x *TakeLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeLease.ProtoReflect.Descriptor instead.
 func (*TakeLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{20}
+	return file_api_write_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TakeLease) GetNonce() uint64 {
@@ -2111,7 +2108,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_api_write_proto_msgTypes[21]
+	mi := &file_api_write_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2120,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[21]
+	mi := &file_api_write_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2133,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{21}
+	return file_api_write_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RenewLease) GetLease() *Lease {
@@ -2162,7 +2159,7 @@ type DropLease struct {
 
 func (x *DropLease) Reset() {
 	*x = DropLease{}
-	mi := &file_api_write_proto_msgTypes[22]
+	mi := &file_api_write_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2171,7 @@ func (x *DropLease) String() string {
 func (*DropLease) ProtoMessage() {}
 
 func (x *DropLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[22]
+	mi := &file_api_write_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2184,7 @@ func (x *DropLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLease.ProtoReflect.Descriptor instead.
 func (*DropLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{22}
+	return file_api_write_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DropLease) GetLease() *Lease {
@@ -2207,7 +2204,7 @@ type RestoreTrash struct {
 
 func (x *RestoreTrash) Reset() {
 	*x = RestoreTrash{}
-	mi := &file_api_write_proto_msgTypes[23]
+	mi := &file_api_write_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2216,7 @@ func (x *RestoreTrash) String() string {
 func (*RestoreTrash) ProtoMessage() {}
 
 func (x *RestoreTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[23]
+	mi := &file_api_write_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2229,7 @@ func (x *RestoreTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrash.ProtoReflect.Descriptor instead.
 func (*RestoreTrash) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{23}
+	return file_api_write_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RestoreTrash) GetId() string {
@@ -2259,7 +2256,7 @@ type EmptyTrash struct {
 
 func (x *EmptyTrash) Reset() {
 	*x = EmptyTrash{}
-	mi := &file_api_write_proto_msgTypes[24]
+	mi := &file_api_write_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2268,7 @@ func (x *EmptyTrash) String() string {
 func (*EmptyTrash) ProtoMessage() {}
 
 func (x *EmptyTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[24]
+	mi := &file_api_write_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2281,7 @@ func (x *EmptyTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrash.ProtoReflect.Descriptor instead.
 func (*EmptyTrash) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{24}
+	return file_api_write_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EmptyTrash) GetId() string {
@@ -2298,7 +2295,7 @@ var File_api_write_proto protoreflect.FileDescriptor
 
 const file_api_write_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x0fapi/types.proto\"\x90\x02\n" +
+	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xa6\x02\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -2309,7 +2306,8 @@ const file_api_write_proto_rawDesc = "" +
 	"\bof_token\x18\a \x01(\tR\aofToken\x12'\n" +
 	"\x06origin\x18\n" +
 	" \x01(\v2\x0f.coppice.OriginR\x06origin\x12\x1a\n" +
-	"\bdescribe\x18\v \x01(\bR\bdescribe\"\xc5\x01\n" +
+	"\bdescribe\x18\v \x01(\bR\bdescribe\x12\x14\n" +
+	"\x05after\x18\b \x03(\x04R\x05after\"\xc5\x01\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x14\n" +
@@ -2317,7 +2315,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\apatched\x18\b \x01(\v2\x10.coppice.PatchedR\apatched\x12$\n" +
 	"\x05entry\x18\n" +
 	" \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
-	"\x04path\x18\v \x01(\tR\x04path\"\xf5\a\n" +
+	"\x04path\x18\v \x01(\tR\x04path\"\xa0\b\n" +
 	"\x02Op\x12&\n" +
 	"\x05mkdir\x18\x01 \x01(\v2\x0e.coppice.MkdirH\x00R\x05mkdir\x12 \n" +
 	"\x03put\x18\x02 \x01(\v2\f.coppice.PutH\x00R\x03put\x12#\n" +
@@ -2342,7 +2340,8 @@ const file_api_write_proto_rawDesc = "" +
 	"\x0fend_claim_lease\x18\x1f \x01(\v2\x16.coppice.EndClaimLeaseH\x00R\rendClaimLease\x12#\n" +
 	"\x04lock\x18  \x01(\v2\r.coppice.LockH\x00R\x04lock\x12#\n" +
 	"\x04mark\x18! \x01(\v2\r.coppice.MarkH\x00R\x04mark\x12&\n" +
-	"\x05patch\x18\x18 \x01(\v2\x0e.coppice.PatchH\x00R\x05patch\x12 \n" +
+	"\x05patch\x18\x18 \x01(\v2\x0e.coppice.PatchH\x00R\x05patch\x12)\n" +
+	"\x06finish\x18\x19 \x01(\v2\x0f.coppice.FinishH\x00R\x06finish\x12 \n" +
 	"\x04base\x18( \x01(\v2\f.coppice.RefR\x04base\x12%\n" +
 	"\ato_base\x18) \x01(\v2\f.coppice.RefR\x06toBaseB\x04\n" +
 	"\x02op\"\xb5\x01\n" +
@@ -2373,7 +2372,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06Upload\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xa6\x03\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xc9\x03\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\x05edits\x18\x02 \x03(\v2\r.coppice.EditR\x05edits\x12-\n" +
@@ -2390,11 +2389,9 @@ const file_api_write_proto_rawDesc = "" +
 	"\tfrom_file\x18\x17 \x01(\v2\x0f.coppice.FileAtH\x00R\bfromFile\x12\x1f\n" +
 	"\n" +
 	"from_draft\x18\x18 \x01(\tH\x00R\tfromDraft\x12\x14\n" +
-	"\x05draft\x18\x16 \x01(\bR\x05draftB\a\n" +
-	"\x05start\"6\n" +
-	"\x06FileAt\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xda\x01\n" +
+	"\x05draft\x18\x16 \x01(\bR\x05draft\x12!\n" +
+	"\x04save\x18\x19 \x01(\v2\r.coppice.SaveR\x04saveB\a\n" +
+	"\x05start\"\xda\x01\n" +
 	"\x04Edit\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06append\x18\x02 \x01(\bR\x06append\x12\x14\n" +
@@ -2415,13 +2412,15 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x04R\x06length\"\x86\x01\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\"\xcf\x01\n" +
 	"\aPatched\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x18\n" +
 	"\atrashed\x18\x03 \x01(\bR\atrashed\x12\x16\n" +
 	"\x06unseen\x18\x04 \x01(\bR\x06unseen\x12!\n" +
-	"\fbase_content\x18\x05 \x01(\x06R\vbaseContent\"\x7f\n" +
+	"\fbase_content\x18\x05 \x01(\x06R\vbaseContent\x12,\n" +
+	"\x06result\x18\x06 \x01(\x0e2\x14.coppice.Save.ResultR\x06result\x12\x19\n" +
+	"\btrash_id\x18\a \x01(\tR\atrashId\"\x7f\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
@@ -2489,7 +2488,7 @@ func file_api_write_proto_rawDescGZIP() []byte {
 	return file_api_write_proto_rawDescData
 }
 
-var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_write_proto_goTypes = []any{
 	(*Write)(nil),          // 0: coppice.Write
 	(*Outcome)(nil),        // 1: coppice.Outcome
@@ -2499,94 +2498,100 @@ var file_api_write_proto_goTypes = []any{
 	(*Put)(nil),            // 5: coppice.Put
 	(*Upload)(nil),         // 6: coppice.Upload
 	(*Patch)(nil),          // 7: coppice.Patch
-	(*FileAt)(nil),         // 8: coppice.FileAt
-	(*Edit)(nil),           // 9: coppice.Edit
-	(*ChunkRange)(nil),     // 10: coppice.ChunkRange
-	(*FileRange)(nil),      // 11: coppice.FileRange
-	(*Patched)(nil),        // 12: coppice.Patched
-	(*Move)(nil),           // 13: coppice.Move
-	(*Copy)(nil),           // 14: coppice.Copy
-	(*Remove)(nil),         // 15: coppice.Remove
-	(*Update)(nil),         // 16: coppice.Update
-	(*Guard)(nil),          // 17: coppice.Guard
-	(*NameVersion)(nil),    // 18: coppice.NameVersion
-	(*ReleaseVersion)(nil), // 19: coppice.ReleaseVersion
-	(*TakeLease)(nil),      // 20: coppice.TakeLease
-	(*RenewLease)(nil),     // 21: coppice.RenewLease
-	(*DropLease)(nil),      // 22: coppice.DropLease
-	(*RestoreTrash)(nil),   // 23: coppice.RestoreTrash
-	(*EmptyTrash)(nil),     // 24: coppice.EmptyTrash
-	nil,                    // 25: coppice.Metadata.AttrsEntry
-	(*Fence)(nil),          // 26: coppice.Fence
-	(*Origin)(nil),         // 27: coppice.Origin
-	(*Error)(nil),          // 28: coppice.Error
-	(*Entry)(nil),          // 29: coppice.Entry
-	(*TakeClaimLease)(nil), // 30: coppice.TakeClaimLease
-	(*EndClaimLease)(nil),  // 31: coppice.EndClaimLease
-	(*Lock)(nil),           // 32: coppice.Lock
-	(*Mark)(nil),           // 33: coppice.Mark
+	(*Edit)(nil),           // 8: coppice.Edit
+	(*ChunkRange)(nil),     // 9: coppice.ChunkRange
+	(*FileRange)(nil),      // 10: coppice.FileRange
+	(*Patched)(nil),        // 11: coppice.Patched
+	(*Move)(nil),           // 12: coppice.Move
+	(*Copy)(nil),           // 13: coppice.Copy
+	(*Remove)(nil),         // 14: coppice.Remove
+	(*Update)(nil),         // 15: coppice.Update
+	(*Guard)(nil),          // 16: coppice.Guard
+	(*NameVersion)(nil),    // 17: coppice.NameVersion
+	(*ReleaseVersion)(nil), // 18: coppice.ReleaseVersion
+	(*TakeLease)(nil),      // 19: coppice.TakeLease
+	(*RenewLease)(nil),     // 20: coppice.RenewLease
+	(*DropLease)(nil),      // 21: coppice.DropLease
+	(*RestoreTrash)(nil),   // 22: coppice.RestoreTrash
+	(*EmptyTrash)(nil),     // 23: coppice.EmptyTrash
+	nil,                    // 24: coppice.Metadata.AttrsEntry
+	(*Fence)(nil),          // 25: coppice.Fence
+	(*Origin)(nil),         // 26: coppice.Origin
+	(*Error)(nil),          // 27: coppice.Error
+	(*Entry)(nil),          // 28: coppice.Entry
+	(*TakeClaimLease)(nil), // 29: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 30: coppice.EndClaimLease
+	(*Lock)(nil),           // 31: coppice.Lock
+	(*Mark)(nil),           // 32: coppice.Mark
+	(*Finish)(nil),         // 33: coppice.Finish
 	(*Ref)(nil),            // 34: coppice.Ref
 	(*Reference)(nil),      // 35: coppice.Reference
 	(*Lease)(nil),          // 36: coppice.Lease
 	(*Chunk)(nil),          // 37: coppice.Chunk
-	(*At)(nil),             // 38: coppice.At
-	(Kind)(0),              // 39: coppice.Kind
-	(*Quota)(nil),          // 40: coppice.Quota
+	(*FileAt)(nil),         // 38: coppice.FileAt
+	(*Save)(nil),           // 39: coppice.Save
+	(*At)(nil),             // 40: coppice.At
+	(Save_Result)(0),       // 41: coppice.Save.Result
+	(Kind)(0),              // 42: coppice.Kind
+	(*Quota)(nil),          // 43: coppice.Quota
 }
 var file_api_write_proto_depIdxs = []int32{
 	2,  // 0: coppice.Write.ops:type_name -> coppice.Op
-	26, // 1: coppice.Write.fence:type_name -> coppice.Fence
-	27, // 2: coppice.Write.origin:type_name -> coppice.Origin
-	28, // 3: coppice.Outcome.error:type_name -> coppice.Error
-	12, // 4: coppice.Outcome.patched:type_name -> coppice.Patched
-	29, // 5: coppice.Outcome.entry:type_name -> coppice.Entry
+	25, // 1: coppice.Write.fence:type_name -> coppice.Fence
+	26, // 2: coppice.Write.origin:type_name -> coppice.Origin
+	27, // 3: coppice.Outcome.error:type_name -> coppice.Error
+	11, // 4: coppice.Outcome.patched:type_name -> coppice.Patched
+	28, // 5: coppice.Outcome.entry:type_name -> coppice.Entry
 	4,  // 6: coppice.Op.mkdir:type_name -> coppice.Mkdir
 	5,  // 7: coppice.Op.put:type_name -> coppice.Put
-	13, // 8: coppice.Op.move:type_name -> coppice.Move
-	14, // 9: coppice.Op.copy:type_name -> coppice.Copy
-	15, // 10: coppice.Op.remove:type_name -> coppice.Remove
-	16, // 11: coppice.Op.update:type_name -> coppice.Update
-	17, // 12: coppice.Op.guard:type_name -> coppice.Guard
-	18, // 13: coppice.Op.name_version:type_name -> coppice.NameVersion
-	19, // 14: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
-	20, // 15: coppice.Op.take_lease:type_name -> coppice.TakeLease
-	21, // 16: coppice.Op.renew_lease:type_name -> coppice.RenewLease
-	22, // 17: coppice.Op.drop_lease:type_name -> coppice.DropLease
-	23, // 18: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
-	24, // 19: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
-	30, // 20: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
-	31, // 21: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
-	32, // 22: coppice.Op.lock:type_name -> coppice.Lock
-	33, // 23: coppice.Op.mark:type_name -> coppice.Mark
+	12, // 8: coppice.Op.move:type_name -> coppice.Move
+	13, // 9: coppice.Op.copy:type_name -> coppice.Copy
+	14, // 10: coppice.Op.remove:type_name -> coppice.Remove
+	15, // 11: coppice.Op.update:type_name -> coppice.Update
+	16, // 12: coppice.Op.guard:type_name -> coppice.Guard
+	17, // 13: coppice.Op.name_version:type_name -> coppice.NameVersion
+	18, // 14: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
+	19, // 15: coppice.Op.take_lease:type_name -> coppice.TakeLease
+	20, // 16: coppice.Op.renew_lease:type_name -> coppice.RenewLease
+	21, // 17: coppice.Op.drop_lease:type_name -> coppice.DropLease
+	22, // 18: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
+	23, // 19: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
+	29, // 20: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
+	30, // 21: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
+	31, // 22: coppice.Op.lock:type_name -> coppice.Lock
+	32, // 23: coppice.Op.mark:type_name -> coppice.Mark
 	7,  // 24: coppice.Op.patch:type_name -> coppice.Patch
-	34, // 25: coppice.Op.base:type_name -> coppice.Ref
-	34, // 26: coppice.Op.to_base:type_name -> coppice.Ref
-	25, // 27: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	3,  // 28: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	3,  // 29: coppice.Put.metadata:type_name -> coppice.Metadata
-	6,  // 30: coppice.Put.upload:type_name -> coppice.Upload
-	35, // 31: coppice.Put.reference:type_name -> coppice.Reference
-	36, // 32: coppice.Upload.write_lease:type_name -> coppice.Lease
-	37, // 33: coppice.Upload.chunks:type_name -> coppice.Chunk
-	9,  // 34: coppice.Patch.edits:type_name -> coppice.Edit
-	3,  // 35: coppice.Patch.metadata:type_name -> coppice.Metadata
-	8,  // 36: coppice.Patch.from_file:type_name -> coppice.FileAt
-	10, // 37: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	11, // 38: coppice.Edit.file:type_name -> coppice.FileRange
-	36, // 39: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	37, // 40: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	38, // 41: coppice.FileRange.at:type_name -> coppice.At
-	38, // 42: coppice.Copy.at:type_name -> coppice.At
-	39, // 43: coppice.Remove.only:type_name -> coppice.Kind
-	3,  // 44: coppice.Update.metadata:type_name -> coppice.Metadata
-	40, // 45: coppice.Update.quota:type_name -> coppice.Quota
-	36, // 46: coppice.RenewLease.lease:type_name -> coppice.Lease
-	36, // 47: coppice.DropLease.lease:type_name -> coppice.Lease
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	33, // 25: coppice.Op.finish:type_name -> coppice.Finish
+	34, // 26: coppice.Op.base:type_name -> coppice.Ref
+	34, // 27: coppice.Op.to_base:type_name -> coppice.Ref
+	24, // 28: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	3,  // 29: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	3,  // 30: coppice.Put.metadata:type_name -> coppice.Metadata
+	6,  // 31: coppice.Put.upload:type_name -> coppice.Upload
+	35, // 32: coppice.Put.reference:type_name -> coppice.Reference
+	36, // 33: coppice.Upload.write_lease:type_name -> coppice.Lease
+	37, // 34: coppice.Upload.chunks:type_name -> coppice.Chunk
+	8,  // 35: coppice.Patch.edits:type_name -> coppice.Edit
+	3,  // 36: coppice.Patch.metadata:type_name -> coppice.Metadata
+	38, // 37: coppice.Patch.from_file:type_name -> coppice.FileAt
+	39, // 38: coppice.Patch.save:type_name -> coppice.Save
+	9,  // 39: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	10, // 40: coppice.Edit.file:type_name -> coppice.FileRange
+	36, // 41: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	37, // 42: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	40, // 43: coppice.FileRange.at:type_name -> coppice.At
+	41, // 44: coppice.Patched.result:type_name -> coppice.Save.Result
+	40, // 45: coppice.Copy.at:type_name -> coppice.At
+	42, // 46: coppice.Remove.only:type_name -> coppice.Kind
+	3,  // 47: coppice.Update.metadata:type_name -> coppice.Metadata
+	43, // 48: coppice.Update.quota:type_name -> coppice.Quota
+	36, // 49: coppice.RenewLease.lease:type_name -> coppice.Lease
+	36, // 50: coppice.DropLease.lease:type_name -> coppice.Lease
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -2596,6 +2601,7 @@ func file_api_write_proto_init() {
 	}
 	file_api_claims_proto_init()
 	file_api_types_proto_init()
+	file_api_writers_proto_init()
 	file_api_write_proto_msgTypes[2].OneofWrappers = []any{
 		(*Op_Mkdir)(nil),
 		(*Op_Put)(nil),
@@ -2616,6 +2622,7 @@ func file_api_write_proto_init() {
 		(*Op_Lock)(nil),
 		(*Op_Mark)(nil),
 		(*Op_Patch)(nil),
+		(*Op_Finish)(nil),
 	}
 	file_api_write_proto_msgTypes[5].OneofWrappers = []any{
 		(*Put_Data)(nil),
@@ -2627,7 +2634,7 @@ func file_api_write_proto_init() {
 		(*Patch_FromFile)(nil),
 		(*Patch_FromDraft)(nil),
 	}
-	file_api_write_proto_msgTypes[9].OneofWrappers = []any{
+	file_api_write_proto_msgTypes[8].OneofWrappers = []any{
 		(*Edit_Data)(nil),
 		(*Edit_Chunk)(nil),
 		(*Edit_Hole)(nil),
@@ -2640,7 +2647,7 @@ func file_api_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_write_proto_rawDesc), len(file_api_write_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

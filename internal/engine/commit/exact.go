@@ -53,6 +53,8 @@ func targetsOf(op *api.Op) iter.Seq[target] {
 			t = target{o.Remove.GetPath(), true}
 		case *api.Op_Patch:
 			t.path = o.Patch.GetPath()
+		case *api.Op_Finish:
+			t.path = o.Finish.GetPath()
 		case *api.Op_Mkdir:
 			t.path = o.Mkdir.GetPath()
 		case *api.Op_Update:

@@ -23,7 +23,8 @@ func TestWritesThatUseTheTrashCanBeAppliedSideBySide(t *testing.T) {
 func TestEveryKindOfOperationSaysWhichPathsItChanges(t *testing.T) {
 	want := map[protoreflect.Name][]string{
 		"put": {"path"}, "patch": {"path"}, "mkdir": {"path"}, "update": {"path"}, "remove": {"path"}, "mark": {"path"},
-		"move": {"from", "to"}, "copy": {"to"}, "restore_trash": {"to"},
+		"finish": {"path"},
+		"move":   {"from", "to"}, "copy": {"to"}, "restore_trash": {"to"},
 		"guard": nil, "lock": nil, "name_version": nil, "release_version": nil, "empty_trash": nil,
 		"take_lease": nil, "renew_lease": nil, "drop_lease": nil, "take_claim_lease": nil, "end_claim_lease": nil,
 	}
