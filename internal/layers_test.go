@@ -27,10 +27,10 @@ var ordered = map[string][][]string{
 	"core":        {{"codec"}, {"block"}, {"btree", "extent"}, {"namespace"}, {"catalog", "trash"}, {"claims"}},
 	"register":    {{"registerpb"}, {""}},
 	"storage":     {{"objstore"}, {"diskcache"}, {"blockstore"}},
-	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker"}, {"commit"}},
+	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker", "leases"}, {"commit"}},
 	"maintenance": {{"fsck"}, {"backup"}, {"recovery"}},
 	"server":      {{"handover", "metrics", "peer"}, {""}},
-	"frontend":    {{"health"}, {"mount", "s3api", "console", "mirror"}},
+	"frontend":    {{"health", "fusedev"}, {"mount", "s3api", "console", "mirror"}},
 }
 
 // scaffolding may import anything, and only scaffolding may import it.

@@ -28,3 +28,8 @@ const (
 	StoreNothing    Bug = "store-nothing"
 	SkipExistsCheck Bug = "skip-exists-check"
 )
+
+// The bugs in read leases, and in asking a holder, that the tests of mounts must catch.
+const (
+	DrainOnce Bug = "drain-once"
+)

@@ -1,0 +1,173 @@
+//go:build linux
+
+package fusedev
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// These are the kernel's numbers for requests, from <linux/fuse.h>.
+const (
+	opReadlink    = 5
+	opRead        = 15
+	opRelease     = 18
+	opGetxattr    = 22
+	opListxattr   = 23
+	opInit        = 26
+	opReaddir     = 28
+	opIoctl       = 39
+	opNotifyReply = 41
+	opReaddirPlus = 44
+)
+
+const (
+	// maxData is the most data that a request or an answer carries.
+	maxData = 1 << 20
+	// headroom is enough for the headers of a request, and for any answer but one with data.
+	headroom = 4096
+	// idleWorkers bounds the goroutines that wait for a request. They are kept because their stacks have grown.
+	idleWorkers = 16
+)
+
+type buffer [maxData + headroom]byte
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+// Device is the kernel's end of one mount.
+type Device struct {
+	dir      string
+	file     *os.File
+	protocol *fuse.ProtocolServer
+	released func(node, handle uint64)
+
+	requests chan request
+	idle     chan struct{} // It has a slot for each worker that waits.
+	workers  sync.WaitGroup
+	gone     chan struct{}
+	done     chan struct{}
+
+	mu      sync.Mutex
+	serial  uint64
+	markers map[uint64]chan struct{} // Each is closed when the marker with this serial has been read.
+	reads   map[chan struct{}]uint64 // Each is closed when a READ of this node has been answered.
+}
+
+// request is one message from the kernel.
+type request struct {
+	bytes    []byte
+	borrowed *buffer       // If it is set, it holds the bytes and goes back to the pool.
+	answered chan struct{} // It is set for a READ.
+}
+
+// as returns the fixed part of a message.
+func as[T any](message []byte) *T { return (*T)(unsafe.Pointer(&message[0])) }
+
+// Gone is closed once the kernel's connection has ended. Handlers that still wait should then give up.
+func (d *Device) Gone() <-chan struct{} { return d.gone }
+
+// Wait returns once the connection has ended and every handler has returned.
+func (d *Device) Wait() { <-d.done }
+
+// serve is the only reader of the device.
+func (d *Device) serve() {
+	defer close(d.done)
+	defer d.file.Close()
+	defer d.workers.Wait()
+	defer close(d.requests)
+	defer close(d.gone)
+	in := buffers.Get().(*buffer)
+	for {
+		n, err := d.file.Read(in[:])
+		if errors.Is(err, syscall.ENOENT) {
+			continue // The request was interrupted while it was being read.
+		}
+		if err != nil {
+			return
+		}
+		r := request{bytes: in[:n]}
+		if n > headroom {
+			r.borrowed = in
+			in = buffers.Get().(*buffer)
+		} else {
+			r.bytes = slices.Clone(r.bytes)
+		}
+		d.dispatch(r)
+	}
+}
+
+// dispatch does what must be done in order, and leaves the rest to a worker.
+func (d *Device) dispatch(r request) {
+	switch header := as[fuse.InHeader](r.bytes); header.Opcode {
+	case opInit:
+		d.answer(r, make([]byte, headroom)) // Every later handler reads the settings that this one writes.
+		return
+	case opNotifyReply:
+		d.sawMarker(header.Unique)
+		return
+	case opRead:
+		r.answered = d.beginRead(header.NodeId)
+	case opRelease:
+		if d.released != nil && header.NodeId != probeNode {
+			d.released(header.NodeId, as[fuse.ReleaseIn](r.bytes).Fh)
+		}
+	}
+	select {
+	case d.requests <- r:
+	default:
+		d.workers.Go(func() { d.work(r) })
+	}
+}
+
+// work answers r, and then further requests unless enough other workers are idle.
+func (d *Device) work(r request) {
+	out := make([]byte, headroom)
+	for more := true; more; {
+		d.answer(r, out)
+		select {
+		case d.idle <- struct{}{}:
+		default:
+			return
+		}
+		r, more = <-d.requests
+		<-d.idle
+	}
+}
+
+// answer builds its answer in out, unless that may hold data.
+func (d *Device) answer(r request, out []byte) {
+	switch as[fuse.InHeader](r.bytes).Opcode {
+	case opRead, opReaddir, opReaddirPlus, opReadlink, opGetxattr, opListxattr, opIoctl:
+		large := buffers.Get().(*buffer)
+		defer buffers.Put(large)
+		out = large[:]
+	}
+	if n, _ := d.protocol.HandleRequest([][]byte{r.bytes}, [][]byte{out}); n > 0 {
+		_ = d.write(out[:n]) // This fails only if nobody waits for the answer any more.
+	}
+	if r.answered != nil {
+		d.endRead(r.answered)
+	}
+	if r.borrowed != nil {
+		buffers.Put(r.borrowed)
+	}
+}
+
+// write sends one message. It avoids os.File's Write, which takes a lock: a notification can wait
+// in the kernel for a page, which only the answer to a READ unlocks.
+func (d *Device) write(message []byte) error {
+	raw, err := d.file.SyscallConn()
+	if err != nil {
+		return syscall.ENODEV
+	}
+	if raw.Control(func(fd uintptr) { _, err = syscall.Write(int(fd), message) }) != nil {
+		return syscall.ENODEV
+	}
+	return err
+}

@@ -1,0 +1,150 @@
+//go:build linux
+
+package fusedev
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// The library answers for a file of this name and node by itself.
+const (
+	probeName = ".go-fuse-epoll-hack"
+	probeNode = math.MaxUint64
+)
+
+// Mount serves fs at dir in the background, and returns once the mount answers. It does not call fs.Init.
+//
+// Released, unless it is nil, is called for each RELEASE before fs gets that or any later request. It must not wait.
+func Mount(dir string, fs fuse.RawFileSystem, opts *fuse.MountOptions, released func(node, handle uint64)) (*Device, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	o := *opts
+	o.MaxBackground = math.MaxUint16 // Beyond this many, a RELEASE waits in a queue that no marker passes through.
+	if o.MaxWrite <= 0 || o.MaxWrite > maxData {
+		o.MaxWrite = maxData
+	}
+	options := append(slices.Clone(o.Options), fmt.Sprintf("max_read=%d", o.MaxWrite))
+	if o.AllowOther {
+		options = append(options, "allow_other")
+	}
+	fd, err := mountDirectly(dir, &o, options)
+	if err != nil && os.Geteuid() != 0 {
+		fd, err = mountByHelper(dir, &o, options)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_ = unix.SetNonblock(fd, true) // If this fails, the reader keeps a thread to itself.
+	d := &Device{
+		dir: dir, file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, &o), released: released,
+		requests: make(chan request), idle: make(chan struct{}, idleWorkers),
+		gone: make(chan struct{}), done: make(chan struct{}),
+		markers: map[uint64]chan struct{}{}, reads: map[chan struct{}]uint64{},
+	}
+	go d.serve()
+	refusePolls(dir)
+	return d, nil
+}
+
+// refusePolls has the kernel learn that files cannot be polled. Go's runtime polls each file that it opens, without
+// giving up its processor. So a program that used its own mount could be left with none on which to answer.
+func refusePolls(dir string) {
+	fd, err := unix.Open(filepath.Join(dir, probeName), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return // This process may not enter the mount, so it will poll nothing there.
+	}
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	_ = unix.Close(fd)
+}
+
+func mountDirectly(dir string, o *fuse.MountOptions, options []string) (int, error) {
+	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, &os.PathError{Op: "open", Path: "/dev/fuse", Err: err}
+	}
+	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV)
+	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d", fd, unix.S_IFDIR, os.Geteuid(), os.Getegid())
+	for _, option := range options {
+		if option == "ro" {
+			flags |= unix.MS_RDONLY
+		} else {
+			data += "," + option
+		}
+	}
+	if err := unix.Mount(o.FsName, dir, "fuse."+o.Name, flags, data); err != nil {
+		_ = unix.Close(fd)
+		return 0, &os.PathError{Op: "mount", Path: dir, Err: err}
+	}
+	return fd, nil
+}
+
+// mountByHelper has the setuid program of libfuse mount, and send the device back through a socket.
+func mountByHelper(dir string, o *fuse.MountOptions, options []string) (int, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	ours, theirs := os.NewFile(uintptr(pair[0]), "socket"), os.NewFile(uintptr(pair[1]), "socket")
+	defer ours.Close()
+	defer theirs.Close()
+
+	source := strings.NewReplacer(`\`, `\\`, `,`, `\,`).Replace(o.FsName)
+	options = append(options, "fsname="+source, "subtype="+o.Name)
+	if err := runHelper(theirs, "-o", strings.Join(options, ","), dir); err != nil {
+		return 0, err
+	}
+	control := make([]byte, unix.CmsgSpace(4))
+	_, n, _, _, err := unix.Recvmsg(pair[0], make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC|unix.MSG_DONTWAIT)
+	if err != nil || n < unix.CmsgLen(4) {
+		return 0, errors.Join(errors.New("fusermount sent no device"), err)
+	}
+	return int(*as[int32](control[unix.CmsgLen(0):])), nil
+}
+
+func runHelper(socket *os.File, args ...string) error {
+	name := "fusermount3"
+	if _, err := exec.LookPath(name); err != nil {
+		name = "fusermount"
+	}
+	helper := exec.Command(name, args...)
+	helper.Env = []string{"_FUSE_COMMFD=3"}
+	helper.ExtraFiles = []*os.File{socket}
+	if output, err := helper.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", name, err, bytes.TrimSpace(output))
+	}
+	return nil
+}
+
+// Unmount fails while the mount is in use. It tries for a moment, since the kernel lets go of a closed file late.
+func (d *Device) Unmount() (err error) {
+	for pause := 5 * time.Millisecond; pause < 200*time.Millisecond; pause *= 2 {
+		select {
+		case <-d.gone:
+			return nil // Whatever is mounted there now is another's.
+		default:
+		}
+		err = unix.Unmount(d.dir, 0)
+		if errors.Is(err, unix.EPERM) {
+			err = runHelper(nil, "-u", d.dir)
+		}
+		if err == nil {
+			return nil
+		}
+		time.Sleep(pause)
+	}
+	return err
+}

@@ -1,0 +1,130 @@
+//go:build linux
+
+package fusedev
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/internal/base/planted"
+)
+
+// These are the kernel's numbers for notifications.
+const (
+	notifyInvalidate = 2
+	notifyStore      = 4
+	notifyRetrieve   = 5
+)
+
+// Drain returns once Mount's released has been called for each handle of these regular files whose last close had
+// returned before. The exception is a file that the kernel itself still holds, as it briefly does for io_uring.
+//
+// A read-ahead keeps its handle, and the RELEASE is queued only when the READ has been answered. Hence two drains.
+func (d *Device) Drain(ctx context.Context, nodes ...uint64) error {
+	if err := d.drainOnce(ctx, nodes); err != nil || planted.On(planted.DrainOnce) {
+		return err
+	}
+	for _, answered := range d.readsOf(nodes) {
+		if err := d.await(ctx, answered); err != nil {
+			return err
+		}
+	}
+	return d.drainOnce(ctx, nodes)
+}
+
+// drainOnce puts a marker at the end of the kernel's queue, and waits until that has been read. The marker is the reply
+// to a request for no bytes of a file's cache. A node that the kernel has forgotten cannot serve, but has no handles.
+func (d *Device) drainOnce(ctx context.Context, nodes []uint64) error {
+	seen := make(chan struct{})
+	d.mu.Lock()
+	d.serial++
+	serial := d.serial
+	d.markers[serial] = seen
+	d.mu.Unlock()
+	defer d.sawMarker(serial)
+
+	for _, node := range nodes {
+		err := notify(d, notifyRetrieve, fuse.NotifyRetrieveOut{NotifyUnique: serial, Nodeid: node}, nil)
+		if errors.Is(err, syscall.ENOENT) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		return d.await(ctx, seen)
+	}
+	return nil
+}
+
+func (d *Device) await(ctx context.Context, event <-chan struct{}) error {
+	select {
+	case <-event:
+		return nil
+	case <-d.gone:
+		return syscall.ENODEV
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (d *Device) sawMarker(serial uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if seen := d.markers[serial]; seen != nil {
+		close(seen)
+		delete(d.markers, serial)
+	}
+}
+
+func (d *Device) beginRead(node uint64) (answered chan struct{}) {
+	answered = make(chan struct{})
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.reads[answered] = node
+	return answered
+}
+
+func (d *Device) endRead(answered chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	close(answered)
+	delete(d.reads, answered)
+}
+
+func (d *Device) readsOf(nodes []uint64) (reads []chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for answered, node := range d.reads {
+		if slices.Contains(nodes, node) {
+			reads = append(reads, answered)
+		}
+	}
+	return reads
+}
+
+// InodeNotify drops a node's attributes from the kernel's cache, and a range of its pages unless offset is negative.
+// A length of 0 means up to the end.
+func (d *Device) InodeNotify(node uint64, offset, length int64) fuse.Status {
+	return fuse.ToStatus(notify(d, notifyInvalidate, fuse.NotifyInvalInodeOut{Ino: node, Off: offset, Length: length}, nil))
+}
+
+// InodeNotifyStoreCache puts data in the kernel's cache of a file, and extends the file's size to cover it.
+func (d *Device) InodeNotifyStoreCache(node uint64, offset int64, data []byte) fuse.Status {
+	store := fuse.NotifyStoreOut{Nodeid: node, Offset: uint64(offset), Size: uint32(len(data))}
+	return fuse.ToStatus(notify(d, notifyStore, store, data))
+}
+
+func notify[T any](d *Device, code int32, body T, data []byte) error {
+	header := fuse.OutHeader{Status: code}
+	header.Length = uint32(unsafe.Sizeof(header)+unsafe.Sizeof(body)) + uint32(len(data))
+	return d.write(slices.Concat(bytesOf(&header), bytesOf(&body), data))
+}
+
+func bytesOf[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}
