@@ -30,12 +30,15 @@ type Token struct {
 	Name   string   `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
 	Grants []*Grant `protobuf:"bytes,3,rep,name=grants" json:"grants,omitempty"`
 	// The objects that its files may refer to: "s3://BUCKET/PREFIX", "s3://BUCKET", or "s3://" for any.
-	References    []string `protobuf:"bytes,4,rep,name=references" json:"references,omitempty"`
-	Creator       string   `protobuf:"bytes,5,opt,name=creator" json:"creator,omitempty"`
-	CreatedMs     int64    `protobuf:"varint,6,opt,name=created_ms,json=createdMs" json:"created_ms,omitempty"`
-	ExpiresMs     int64    `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs" json:"expires_ms,omitempty"`             // 0 for never
-	RevokedMs     int64    `protobuf:"varint,8,opt,name=revoked_ms,json=revokedMs" json:"revoked_ms,omitempty"`             // 0 unless it is revoked
-	KeyGeneration uint32   `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration" json:"key_generation,omitempty"` // which of the servers' token keys its secret follows from
+	References    []string    `protobuf:"bytes,4,rep,name=references" json:"references,omitempty"`
+	Creator       string      `protobuf:"bytes,5,opt,name=creator" json:"creator,omitempty"`
+	CreatedMs     int64       `protobuf:"varint,6,opt,name=created_ms,json=createdMs" json:"created_ms,omitempty"`
+	ExpiresMs     int64       `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs" json:"expires_ms,omitempty"`             // 0 for never
+	RevokedMs     int64       `protobuf:"varint,8,opt,name=revoked_ms,json=revokedMs" json:"revoked_ms,omitempty"`             // 0 unless it is revoked
+	KeyGeneration uint32      `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration" json:"key_generation,omitempty"` // which of the servers' token keys its secret follows from
+	Owner         *TokenOwner `protobuf:"bytes,10,opt,name=owner" json:"owner,omitempty"`
+	// It came back with a backup, and is refused until it is confirmed. Only a listing sets this, and it is not stored.
+	Suspended     bool `protobuf:"varint,11,opt,name=suspended" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +136,73 @@ func (x *Token) GetKeyGeneration() uint32 {
 	return 0
 }
 
+func (x *Token) GetOwner() *TokenOwner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *Token) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+// TokenOwner is the user and group of the entries that a token makes. They take the place of those in Metadata.defaults.
+type TokenOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,2,opt,name=gid" json:"gid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenOwner) Reset() {
+	*x = TokenOwner{}
+	mi := &file_api_access_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenOwner) ProtoMessage() {}
+
+func (x *TokenOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_api_access_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenOwner.ProtoReflect.Descriptor instead.
+func (*TokenOwner) Descriptor() ([]byte, []int) {
+	return file_api_access_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TokenOwner) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *TokenOwner) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
 // Grant gives rights on a path and on all that is beneath it.
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -147,7 +217,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_api_access_proto_msgTypes[1]
+	mi := &file_api_access_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +229,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_access_proto_msgTypes[1]
+	mi := &file_api_access_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +242,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_api_access_proto_rawDescGZIP(), []int{1}
+	return file_api_access_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Grant) GetPath() string {
@@ -221,7 +291,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_api_access_proto_msgTypes[2]
+	mi := &file_api_access_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +303,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_api_access_proto_msgTypes[2]
+	mi := &file_api_access_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +316,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_api_access_proto_rawDescGZIP(), []int{2}
+	return file_api_access_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Credential) GetToken() *Token {
@@ -269,13 +339,14 @@ type CreateTokenRequest struct {
 	Grants        []*Grant               `protobuf:"bytes,2,rep,name=grants" json:"grants,omitempty"`
 	References    []string               `protobuf:"bytes,3,rep,name=references" json:"references,omitempty"`
 	LifetimeMs    int64                  `protobuf:"varint,4,opt,name=lifetime_ms,json=lifetimeMs" json:"lifetime_ms,omitempty"` // 0 for no end
+	Owner         *TokenOwner            `protobuf:"bytes,5,opt,name=owner" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_access_proto_msgTypes[3]
+	mi := &file_api_access_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +358,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_access_proto_msgTypes[3]
+	mi := &file_api_access_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +371,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_access_proto_rawDescGZIP(), []int{3}
+	return file_api_access_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateTokenRequest) GetId() string {
@@ -331,6 +402,13 @@ func (x *CreateTokenRequest) GetLifetimeMs() int64 {
 	return 0
 }
 
+func (x *CreateTokenRequest) GetOwner() *TokenOwner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
 type ListTokensRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         string                 `protobuf:"bytes,1,opt,name=after" json:"after,omitempty"` // resume after this name
@@ -340,7 +418,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_access_proto_msgTypes[4]
+	mi := &file_api_access_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +430,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_access_proto_msgTypes[4]
+	mi := &file_api_access_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +443,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_access_proto_rawDescGZIP(), []int{4}
+	return file_api_access_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListTokensRequest) GetAfter() string {
@@ -384,7 +462,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_access_proto_msgTypes[5]
+	mi := &file_api_access_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +474,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_access_proto_msgTypes[5]
+	mi := &file_api_access_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,10 +487,54 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_access_proto_rawDescGZIP(), []int{5}
+	return file_api_access_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ConfirmTokenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmTokenRequest) Reset() {
+	*x = ConfirmTokenRequest{}
+	mi := &file_api_access_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmTokenRequest) ProtoMessage() {}
+
+func (x *ConfirmTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_access_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmTokenRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmTokenRequest) Descriptor() ([]byte, []int) {
+	return file_api_access_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ConfirmTokenRequest) GetName() string {
 	if x != nil {
 		return x.Name
 	}
@@ -428,7 +550,7 @@ type RevealTokenRequest struct {
 
 func (x *RevealTokenRequest) Reset() {
 	*x = RevealTokenRequest{}
-	mi := &file_api_access_proto_msgTypes[6]
+	mi := &file_api_access_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +562,7 @@ func (x *RevealTokenRequest) String() string {
 func (*RevealTokenRequest) ProtoMessage() {}
 
 func (x *RevealTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_access_proto_msgTypes[6]
+	mi := &file_api_access_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +575,7 @@ func (x *RevealTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevealTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_access_proto_rawDescGZIP(), []int{6}
+	return file_api_access_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevealTokenRequest) GetId() string {
@@ -471,7 +593,7 @@ type WhoamiRequest struct {
 
 func (x *WhoamiRequest) Reset() {
 	*x = WhoamiRequest{}
-	mi := &file_api_access_proto_msgTypes[7]
+	mi := &file_api_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +605,7 @@ func (x *WhoamiRequest) String() string {
 func (*WhoamiRequest) ProtoMessage() {}
 
 func (x *WhoamiRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_access_proto_msgTypes[7]
+	mi := &file_api_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,14 +618,14 @@ func (x *WhoamiRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoamiRequest.ProtoReflect.Descriptor instead.
 func (*WhoamiRequest) Descriptor() ([]byte, []int) {
-	return file_api_access_proto_rawDescGZIP(), []int{7}
+	return file_api_access_proto_rawDescGZIP(), []int{9}
 }
 
 var File_api_access_proto protoreflect.FileDescriptor
 
 const file_api_access_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/access.proto\x12\acoppice\"\x91\x02\n" +
+	"\x10api/access.proto\x12\acoppice\"\xda\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
@@ -518,7 +640,14 @@ const file_api_access_proto_rawDesc = "" +
 	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12\x1d\n" +
 	"\n" +
 	"revoked_ms\x18\b \x01(\x03R\trevokedMs\x12%\n" +
-	"\x0ekey_generation\x18\t \x01(\rR\rkeyGeneration\"s\n" +
+	"\x0ekey_generation\x18\t \x01(\rR\rkeyGeneration\x12)\n" +
+	"\x05owner\x18\n" +
+	" \x01(\v2\x13.coppice.TokenOwnerR\x05owner\x12\x1c\n" +
+	"\tsuspended\x18\v \x01(\bR\tsuspended\"0\n" +
+	"\n" +
+	"TokenOwner\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"s\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12\x14\n" +
@@ -528,7 +657,7 @@ const file_api_access_proto_rawDesc = "" +
 	"\n" +
 	"Credential\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.coppice.TokenR\x05token\x12\x1b\n" +
-	"\x06secret\x18\x02 \x01(\tB\x03\x80\x01\x01R\x06secret\"\x8d\x01\n" +
+	"\x06secret\x18\x02 \x01(\tB\x03\x80\x01\x01R\x06secret\"\xb8\x01\n" +
 	"\x12CreateTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12&\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0e.coppice.GrantR\x06grants\x12\x1e\n" +
@@ -536,19 +665,23 @@ const file_api_access_proto_rawDesc = "" +
 	"references\x18\x03 \x03(\tR\n" +
 	"references\x12\x1f\n" +
 	"\vlifetime_ms\x18\x04 \x01(\x03R\n" +
-	"lifetimeMs\")\n" +
+	"lifetimeMs\x12)\n" +
+	"\x05owner\x18\x05 \x01(\v2\x13.coppice.TokenOwnerR\x05owner\")\n" +
 	"\x11ListTokensRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"(\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\")\n" +
+	"\x13ConfirmTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"$\n" +
 	"\x12RevealTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x0f\n" +
-	"\rWhoamiRequest2\xb4\x02\n" +
+	"\rWhoamiRequest2\xf2\x02\n" +
 	"\x06Access\x12?\n" +
 	"\vCreateToken\x12\x1b.coppice.CreateTokenRequest\x1a\x13.coppice.Credential\x12:\n" +
 	"\n" +
 	"ListTokens\x12\x1a.coppice.ListTokensRequest\x1a\x0e.coppice.Token0\x01\x12:\n" +
-	"\vRevokeToken\x12\x1b.coppice.RevokeTokenRequest\x1a\x0e.coppice.Token\x12?\n" +
+	"\vRevokeToken\x12\x1b.coppice.RevokeTokenRequest\x1a\x0e.coppice.Token\x12<\n" +
+	"\fConfirmToken\x12\x1c.coppice.ConfirmTokenRequest\x1a\x0e.coppice.Token\x12?\n" +
 	"\vRevealToken\x12\x1b.coppice.RevealTokenRequest\x1a\x13.coppice.Credential\x120\n" +
 	"\x06Whoami\x12\x16.coppice.WhoamiRequest\x1a\x0e.coppice.TokenB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
@@ -564,36 +697,42 @@ func file_api_access_proto_rawDescGZIP() []byte {
 	return file_api_access_proto_rawDescData
 }
 
-var file_api_access_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_access_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_access_proto_goTypes = []any{
-	(*Token)(nil),              // 0: coppice.Token
-	(*Grant)(nil),              // 1: coppice.Grant
-	(*Credential)(nil),         // 2: coppice.Credential
-	(*CreateTokenRequest)(nil), // 3: coppice.CreateTokenRequest
-	(*ListTokensRequest)(nil),  // 4: coppice.ListTokensRequest
-	(*RevokeTokenRequest)(nil), // 5: coppice.RevokeTokenRequest
-	(*RevealTokenRequest)(nil), // 6: coppice.RevealTokenRequest
-	(*WhoamiRequest)(nil),      // 7: coppice.WhoamiRequest
+	(*Token)(nil),               // 0: coppice.Token
+	(*TokenOwner)(nil),          // 1: coppice.TokenOwner
+	(*Grant)(nil),               // 2: coppice.Grant
+	(*Credential)(nil),          // 3: coppice.Credential
+	(*CreateTokenRequest)(nil),  // 4: coppice.CreateTokenRequest
+	(*ListTokensRequest)(nil),   // 5: coppice.ListTokensRequest
+	(*RevokeTokenRequest)(nil),  // 6: coppice.RevokeTokenRequest
+	(*ConfirmTokenRequest)(nil), // 7: coppice.ConfirmTokenRequest
+	(*RevealTokenRequest)(nil),  // 8: coppice.RevealTokenRequest
+	(*WhoamiRequest)(nil),       // 9: coppice.WhoamiRequest
 }
 var file_api_access_proto_depIdxs = []int32{
-	1, // 0: coppice.Token.grants:type_name -> coppice.Grant
-	0, // 1: coppice.Credential.token:type_name -> coppice.Token
-	1, // 2: coppice.CreateTokenRequest.grants:type_name -> coppice.Grant
-	3, // 3: coppice.Access.CreateToken:input_type -> coppice.CreateTokenRequest
-	4, // 4: coppice.Access.ListTokens:input_type -> coppice.ListTokensRequest
-	5, // 5: coppice.Access.RevokeToken:input_type -> coppice.RevokeTokenRequest
-	6, // 6: coppice.Access.RevealToken:input_type -> coppice.RevealTokenRequest
-	7, // 7: coppice.Access.Whoami:input_type -> coppice.WhoamiRequest
-	2, // 8: coppice.Access.CreateToken:output_type -> coppice.Credential
-	0, // 9: coppice.Access.ListTokens:output_type -> coppice.Token
-	0, // 10: coppice.Access.RevokeToken:output_type -> coppice.Token
-	2, // 11: coppice.Access.RevealToken:output_type -> coppice.Credential
-	0, // 12: coppice.Access.Whoami:output_type -> coppice.Token
-	8, // [8:13] is the sub-list for method output_type
-	3, // [3:8] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2,  // 0: coppice.Token.grants:type_name -> coppice.Grant
+	1,  // 1: coppice.Token.owner:type_name -> coppice.TokenOwner
+	0,  // 2: coppice.Credential.token:type_name -> coppice.Token
+	2,  // 3: coppice.CreateTokenRequest.grants:type_name -> coppice.Grant
+	1,  // 4: coppice.CreateTokenRequest.owner:type_name -> coppice.TokenOwner
+	4,  // 5: coppice.Access.CreateToken:input_type -> coppice.CreateTokenRequest
+	5,  // 6: coppice.Access.ListTokens:input_type -> coppice.ListTokensRequest
+	6,  // 7: coppice.Access.RevokeToken:input_type -> coppice.RevokeTokenRequest
+	7,  // 8: coppice.Access.ConfirmToken:input_type -> coppice.ConfirmTokenRequest
+	8,  // 9: coppice.Access.RevealToken:input_type -> coppice.RevealTokenRequest
+	9,  // 10: coppice.Access.Whoami:input_type -> coppice.WhoamiRequest
+	3,  // 11: coppice.Access.CreateToken:output_type -> coppice.Credential
+	0,  // 12: coppice.Access.ListTokens:output_type -> coppice.Token
+	0,  // 13: coppice.Access.RevokeToken:output_type -> coppice.Token
+	0,  // 14: coppice.Access.ConfirmToken:output_type -> coppice.Token
+	3,  // 15: coppice.Access.RevealToken:output_type -> coppice.Credential
+	0,  // 16: coppice.Access.Whoami:output_type -> coppice.Token
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_access_proto_init() }
@@ -607,7 +746,7 @@ func file_api_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_access_proto_rawDesc), len(file_api_access_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

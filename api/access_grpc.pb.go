@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Access_CreateToken_FullMethodName = "/coppice.Access/CreateToken"
-	Access_ListTokens_FullMethodName  = "/coppice.Access/ListTokens"
-	Access_RevokeToken_FullMethodName = "/coppice.Access/RevokeToken"
-	Access_RevealToken_FullMethodName = "/coppice.Access/RevealToken"
-	Access_Whoami_FullMethodName      = "/coppice.Access/Whoami"
+	Access_CreateToken_FullMethodName  = "/coppice.Access/CreateToken"
+	Access_ListTokens_FullMethodName   = "/coppice.Access/ListTokens"
+	Access_RevokeToken_FullMethodName  = "/coppice.Access/RevokeToken"
+	Access_ConfirmToken_FullMethodName = "/coppice.Access/ConfirmToken"
+	Access_RevealToken_FullMethodName  = "/coppice.Access/RevealToken"
+	Access_Whoami_FullMethodName       = "/coppice.Access/Whoami"
 )
 
 // AccessClient is the client API for Access service.
@@ -37,6 +38,8 @@ type AccessClient interface {
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Token], error)
 	// RevokeToken returns once no later version can be read or written with the token, and its leases are dropped.
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*Token, error)
+	// ConfirmToken ends the suspension of a token that came back with a backup. It may be repeated.
+	ConfirmToken(ctx context.Context, in *ConfirmTokenRequest, opts ...grpc.CallOption) (*Token, error)
 	// RevealToken gives the secret of a live token, to a gateway that has to verify signatures made with it.
 	RevealToken(ctx context.Context, in *RevealTokenRequest, opts ...grpc.CallOption) (*Credential, error)
 	// Whoami describes the caller's own token.
@@ -90,6 +93,16 @@ func (c *accessClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest, 
 	return out, nil
 }
 
+func (c *accessClient) ConfirmToken(ctx context.Context, in *ConfirmTokenRequest, opts ...grpc.CallOption) (*Token, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Token)
+	err := c.cc.Invoke(ctx, Access_ConfirmToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *accessClient) RevealToken(ctx context.Context, in *RevealTokenRequest, opts ...grpc.CallOption) (*Credential, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Credential)
@@ -121,6 +134,8 @@ type AccessServer interface {
 	ListTokens(*ListTokensRequest, grpc.ServerStreamingServer[Token]) error
 	// RevokeToken returns once no later version can be read or written with the token, and its leases are dropped.
 	RevokeToken(context.Context, *RevokeTokenRequest) (*Token, error)
+	// ConfirmToken ends the suspension of a token that came back with a backup. It may be repeated.
+	ConfirmToken(context.Context, *ConfirmTokenRequest) (*Token, error)
 	// RevealToken gives the secret of a live token, to a gateway that has to verify signatures made with it.
 	RevealToken(context.Context, *RevealTokenRequest) (*Credential, error)
 	// Whoami describes the caller's own token.
@@ -143,6 +158,9 @@ func (UnimplementedAccessServer) ListTokens(*ListTokensRequest, grpc.ServerStrea
 }
 func (UnimplementedAccessServer) RevokeToken(context.Context, *RevokeTokenRequest) (*Token, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeToken not implemented")
+}
+func (UnimplementedAccessServer) ConfirmToken(context.Context, *ConfirmTokenRequest) (*Token, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmToken not implemented")
 }
 func (UnimplementedAccessServer) RevealToken(context.Context, *RevealTokenRequest) (*Credential, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevealToken not implemented")
@@ -218,6 +236,24 @@ func _Access_RevokeToken_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Access_ConfirmToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AccessServer).ConfirmToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Access_ConfirmToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AccessServer).ConfirmToken(ctx, req.(*ConfirmTokenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Access_RevealToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevealTokenRequest)
 	if err := dec(in); err != nil {
@@ -268,6 +304,10 @@ var Access_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeToken",
 			Handler:    _Access_RevokeToken_Handler,
+		},
+		{
+			MethodName: "ConfirmToken",
+			Handler:    _Access_ConfirmToken_Handler,
 		},
 		{
 			MethodName: "RevealToken",

@@ -374,6 +374,8 @@ type TokenUsage struct {
 	Connections   int64 `protobuf:"varint,7,opt,name=connections" json:"connections,omitempty"`
 	Watchers      int64 `protobuf:"varint,8,opt,name=watchers" json:"watchers,omitempty"`
 	Calls         int64 `protobuf:"varint,9,opt,name=calls" json:"calls,omitempty"`
+	ExpiresInMs   int64 `protobuf:"varint,10,opt,name=expires_in_ms,json=expiresInMs" json:"expires_in_ms,omitempty"` // It is 0 if the token never expires, or has ended.
+	Expiring      bool  `protobuf:"varint,11,opt,name=expiring" json:"expiring,omitempty"`                            // It is in use, and near its end.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,20 @@ func (x *TokenUsage) GetCalls() int64 {
 		return x.Calls
 	}
 	return 0
+}
+
+func (x *TokenUsage) GetExpiresInMs() int64 {
+	if x != nil {
+		return x.ExpiresInMs
+	}
+	return 0
+}
+
+func (x *TokenUsage) GetExpiring() bool {
+	if x != nil {
+		return x.Expiring
+	}
+	return false
 }
 
 // WriteStatus says whether this server's commits get through.
@@ -1846,7 +1862,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05stuck\x18? \x01(\tR\x05stuck\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x80\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc0\x02\n" +
 	"\n" +
 	"TokenUsage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -1857,7 +1873,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x06 \x01(\x03R\vmemoryBytes\x12 \n" +
 	"\vconnections\x18\a \x01(\x03R\vconnections\x12\x1a\n" +
 	"\bwatchers\x18\b \x01(\x03R\bwatchers\x12\x14\n" +
-	"\x05calls\x18\t \x01(\x03R\x05calls\"F\n" +
+	"\x05calls\x18\t \x01(\x03R\x05calls\x12\"\n" +
+	"\rexpires_in_ms\x18\n" +
+	" \x01(\x03R\vexpiresInMs\x12\x1a\n" +
+	"\bexpiring\x18\v \x01(\bR\bexpiring\"F\n" +
 	"\vWriteStatus\x12\x1d\n" +
 	"\n" +
 	"waiting_ms\x18\x01 \x01(\x04R\twaitingMs\x12\x18\n" +

@@ -1989,6 +1989,7 @@ type ListTrashRequest struct {
 	NewestFirst   bool                   `protobuf:"varint,3,opt,name=newest_first,json=newestFirst" json:"newest_first,omitempty"`
 	SinceMs       int64                  `protobuf:"varint,4,opt,name=since_ms,json=sinceMs" json:"since_ms,omitempty"` // only what was removed at or after this time
 	Id            string                 `protobuf:"bytes,5,opt,name=id" json:"id,omitempty"`                           // only this item, if set
+	Holders       bool                   `protobuf:"varint,6,opt,name=holders" json:"holders,omitempty"`                // also each directory above the path that took it to the trash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2058,6 +2059,13 @@ func (x *ListTrashRequest) GetId() string {
 	return ""
 }
 
+func (x *ListTrashRequest) GetHolders() bool {
+	if x != nil {
+		return x.Holders
+	}
+	return false
+}
+
 // TrashItem is one item or, if it has no path, only a sign of how far a listing has looked: it can resume after that id.
 type TrashItem struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2071,6 +2079,7 @@ type TrashItem struct {
 	// In place of the path, and of all else but the id: the item is a directory with files that the token
 	// may not read, but that was on the way to one of its paths.
 	HiddenPath    string  `protobuf:"bytes,8,opt,name=hidden_path,json=hiddenPath" json:"hidden_path,omitempty"`
+	Held          *Entry  `protobuf:"bytes,20,opt,name=held" json:"held,omitempty"` // Of a holder: the entry in it that was at the listing's path.
 	Origin        *Origin `protobuf:"bytes,13,opt,name=origin" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2160,6 +2169,13 @@ func (x *TrashItem) GetHiddenPath() string {
 		return x.HiddenPath
 	}
 	return ""
+}
+
+func (x *TrashItem) GetHeld() *Entry {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 func (x *TrashItem) GetOrigin() *Origin {
@@ -2452,13 +2468,14 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x10\n" +
-	"\x03who\x18\x04 \x01(\tR\x03who\"\x8a\x01\n" +
+	"\x03who\x18\x04 \x01(\tR\x03who\"\xa4\x01\n" +
 	"\x10ListTrashRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12!\n" +
 	"\fnewest_first\x18\x03 \x01(\bR\vnewestFirst\x12\x19\n" +
 	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\tR\x02id\"\x80\x02\n" +
+	"\x02id\x18\x05 \x01(\tR\x02id\x12\x18\n" +
+	"\aholders\x18\x06 \x01(\bR\aholders\"\xa4\x02\n" +
 	"\tTrashItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
@@ -2468,7 +2485,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05entry\x18\x06 \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x1a\n" +
 	"\breplaced\x18\a \x01(\bR\breplaced\x12\x1f\n" +
 	"\vhidden_path\x18\b \x01(\tR\n" +
-	"hiddenPath\x12'\n" +
+	"hiddenPath\x12\"\n" +
+	"\x04held\x18\x14 \x01(\v2\x0e.coppice.EntryR\x04held\x12'\n" +
 	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\"\xa8\x01\n" +
 	"\x11SignUploadRequest\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
@@ -2596,30 +2614,31 @@ var file_api_tree_proto_depIdxs = []int32{
 	41, // 41: coppice.Event.kind:type_name -> coppice.Kind
 	42, // 42: coppice.Event.origin:type_name -> coppice.Origin
 	39, // 43: coppice.TrashItem.entry:type_name -> coppice.Entry
-	42, // 44: coppice.TrashItem.origin:type_name -> coppice.Origin
-	43, // 45: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	44, // 46: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	14, // 47: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	14, // 48: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
-	1,  // 49: coppice.Tree.Session:input_type -> coppice.Requests
-	15, // 50: coppice.Tree.List:input_type -> coppice.ListRequest
-	17, // 51: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	20, // 52: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	24, // 53: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	26, // 54: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	28, // 55: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	3,  // 56: coppice.Tree.Session:output_type -> coppice.Responses
-	16, // 57: coppice.Tree.List:output_type -> coppice.Page
-	18, // 58: coppice.Tree.Diff:output_type -> coppice.Differences
-	22, // 59: coppice.Tree.Watch:output_type -> coppice.Events
-	25, // 60: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	27, // 61: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	29, // 62: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	56, // [56:63] is the sub-list for method output_type
-	49, // [49:56] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	39, // 44: coppice.TrashItem.held:type_name -> coppice.Entry
+	42, // 45: coppice.TrashItem.origin:type_name -> coppice.Origin
+	43, // 46: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	44, // 47: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	14, // 48: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	14, // 49: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
+	1,  // 50: coppice.Tree.Session:input_type -> coppice.Requests
+	15, // 51: coppice.Tree.List:input_type -> coppice.ListRequest
+	17, // 52: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	20, // 53: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	24, // 54: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	26, // 55: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	28, // 56: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	3,  // 57: coppice.Tree.Session:output_type -> coppice.Responses
+	16, // 58: coppice.Tree.List:output_type -> coppice.Page
+	18, // 59: coppice.Tree.Diff:output_type -> coppice.Differences
+	22, // 60: coppice.Tree.Watch:output_type -> coppice.Events
+	25, // 61: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	27, // 62: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	29, // 63: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	57, // [57:64] is the sub-list for method output_type
+	50, // [50:57] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }

@@ -634,6 +634,7 @@ type Metadata struct {
 	Mode          *uint32                `protobuf:"varint,1,opt,name=mode" json:"mode,omitempty"`
 	MtimeNs       *int64                 `protobuf:"fixed64,2,opt,name=mtime_ns,json=mtimeNs" json:"mtime_ns,omitempty"`
 	Attrs         map[string][]byte      `protobuf:"bytes,3,rep,name=attrs" json:"attrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // merged into the entry's; an empty value removes one
+	Defaults      *Defaults              `protobuf:"bytes,4,opt,name=defaults" json:"defaults,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +690,75 @@ func (x *Metadata) GetAttrs() map[string][]byte {
 	return nil
 }
 
+func (x *Metadata) GetDefaults() *Defaults {
+	if x != nil {
+		return x.Defaults
+	}
+	return nil
+}
+
+// Defaults are what a new entry gets if the rest of its Metadata does not say, and it inherits nothing else:
+// a file keeps the owner, group and mode of one that it replaces, and a setgid directory passes its group on.
+type Defaults struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mode          *uint32                `protobuf:"varint,1,opt,name=mode" json:"mode,omitempty"`
+	Uid           *uint32                `protobuf:"varint,2,opt,name=uid" json:"uid,omitempty"`
+	Gid           *uint32                `protobuf:"varint,3,opt,name=gid" json:"gid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Defaults) Reset() {
+	*x = Defaults{}
+	mi := &file_api_write_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Defaults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Defaults) ProtoMessage() {}
+
+func (x *Defaults) ProtoReflect() protoreflect.Message {
+	mi := &file_api_write_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Defaults.ProtoReflect.Descriptor instead.
+func (*Defaults) Descriptor() ([]byte, []int) {
+	return file_api_write_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Defaults) GetMode() uint32 {
+	if x != nil && x.Mode != nil {
+		return *x.Mode
+	}
+	return 0
+}
+
+func (x *Defaults) GetUid() uint32 {
+	if x != nil && x.Uid != nil {
+		return *x.Uid
+	}
+	return 0
+}
+
+func (x *Defaults) GetGid() uint32 {
+	if x != nil && x.Gid != nil {
+		return *x.Gid
+	}
+	return 0
+}
+
 type Mkdir struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
@@ -700,7 +770,7 @@ type Mkdir struct {
 
 func (x *Mkdir) Reset() {
 	*x = Mkdir{}
-	mi := &file_api_write_proto_msgTypes[4]
+	mi := &file_api_write_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +782,7 @@ func (x *Mkdir) String() string {
 func (*Mkdir) ProtoMessage() {}
 
 func (x *Mkdir) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[4]
+	mi := &file_api_write_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +795,7 @@ func (x *Mkdir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mkdir.ProtoReflect.Descriptor instead.
 func (*Mkdir) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{4}
+	return file_api_write_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Mkdir) GetPath() string {
@@ -773,7 +843,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_api_write_proto_msgTypes[5]
+	mi := &file_api_write_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +855,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[5]
+	mi := &file_api_write_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +868,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{5}
+	return file_api_write_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Put) GetPath() string {
@@ -918,7 +988,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_api_write_proto_msgTypes[6]
+	mi := &file_api_write_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1000,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[6]
+	mi := &file_api_write_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1013,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{6}
+	return file_api_write_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Upload) GetWriteLease() *Lease {
@@ -1005,7 +1075,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_api_write_proto_msgTypes[7]
+	mi := &file_api_write_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1087,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[7]
+	mi := &file_api_write_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1100,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{7}
+	return file_api_write_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Patch) GetPath() string {
@@ -1177,7 +1247,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_api_write_proto_msgTypes[8]
+	mi := &file_api_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1259,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[8]
+	mi := &file_api_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1272,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{8}
+	return file_api_write_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Edit) GetOffset() uint64 {
@@ -1320,7 +1390,7 @@ type ChunkRange struct {
 
 func (x *ChunkRange) Reset() {
 	*x = ChunkRange{}
-	mi := &file_api_write_proto_msgTypes[9]
+	mi := &file_api_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1402,7 @@ func (x *ChunkRange) String() string {
 func (*ChunkRange) ProtoMessage() {}
 
 func (x *ChunkRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[9]
+	mi := &file_api_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1415,7 @@ func (x *ChunkRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRange.ProtoReflect.Descriptor instead.
 func (*ChunkRange) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{9}
+	return file_api_write_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChunkRange) GetWriteLease() *Lease {
@@ -1391,7 +1461,7 @@ type FileRange struct {
 
 func (x *FileRange) Reset() {
 	*x = FileRange{}
-	mi := &file_api_write_proto_msgTypes[10]
+	mi := &file_api_write_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1473,7 @@ func (x *FileRange) String() string {
 func (*FileRange) ProtoMessage() {}
 
 func (x *FileRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[10]
+	mi := &file_api_write_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1486,7 @@ func (x *FileRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRange.ProtoReflect.Descriptor instead.
 func (*FileRange) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{10}
+	return file_api_write_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FileRange) GetPath() string {
@@ -1465,7 +1535,7 @@ type Patched struct {
 
 func (x *Patched) Reset() {
 	*x = Patched{}
-	mi := &file_api_write_proto_msgTypes[11]
+	mi := &file_api_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1547,7 @@ func (x *Patched) String() string {
 func (*Patched) ProtoMessage() {}
 
 func (x *Patched) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[11]
+	mi := &file_api_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1560,7 @@ func (x *Patched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patched.ProtoReflect.Descriptor instead.
 func (*Patched) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{11}
+	return file_api_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Patched) GetSize() uint64 {
@@ -1555,7 +1625,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_write_proto_msgTypes[12]
+	mi := &file_api_write_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1637,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[12]
+	mi := &file_api_write_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1650,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{12}
+	return file_api_write_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Move) GetFrom() string {
@@ -1637,7 +1707,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_api_write_proto_msgTypes[13]
+	mi := &file_api_write_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1719,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[13]
+	mi := &file_api_write_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1732,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{13}
+	return file_api_write_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Copy) GetFrom() string {
@@ -1730,7 +1800,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_api_write_proto_msgTypes[14]
+	mi := &file_api_write_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1812,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[14]
+	mi := &file_api_write_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1825,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{14}
+	return file_api_write_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Remove) GetPath() string {
@@ -1811,7 +1881,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_api_write_proto_msgTypes[15]
+	mi := &file_api_write_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1893,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[15]
+	mi := &file_api_write_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1906,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{15}
+	return file_api_write_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Update) GetPath() string {
@@ -1873,7 +1943,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_api_write_proto_msgTypes[16]
+	mi := &file_api_write_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1955,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[16]
+	mi := &file_api_write_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1968,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{16}
+	return file_api_write_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Guard) GetPath() string {
@@ -1933,7 +2003,7 @@ type NameVersion struct {
 
 func (x *NameVersion) Reset() {
 	*x = NameVersion{}
-	mi := &file_api_write_proto_msgTypes[17]
+	mi := &file_api_write_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2015,7 @@ func (x *NameVersion) String() string {
 func (*NameVersion) ProtoMessage() {}
 
 func (x *NameVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[17]
+	mi := &file_api_write_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2028,7 @@ func (x *NameVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameVersion.ProtoReflect.Descriptor instead.
 func (*NameVersion) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{17}
+	return file_api_write_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NameVersion) GetName() string {
@@ -1985,7 +2055,7 @@ type ReleaseVersion struct {
 
 func (x *ReleaseVersion) Reset() {
 	*x = ReleaseVersion{}
-	mi := &file_api_write_proto_msgTypes[18]
+	mi := &file_api_write_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2067,7 @@ func (x *ReleaseVersion) String() string {
 func (*ReleaseVersion) ProtoMessage() {}
 
 func (x *ReleaseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[18]
+	mi := &file_api_write_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2080,7 @@ func (x *ReleaseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseVersion.ProtoReflect.Descriptor instead.
 func (*ReleaseVersion) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{18}
+	return file_api_write_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseVersion) GetName() string {
@@ -2042,7 +2112,7 @@ type TakeLease struct {
 
 func (x *TakeLease) Reset() {
 	*x = TakeLease{}
-	mi := &file_api_write_proto_msgTypes[19]
+	mi := &file_api_write_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2124,7 @@ func (x *TakeLease) String() string {
 func (*TakeLease) ProtoMessage() {}
 
 func (x *TakeLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[19]
+	mi := &file_api_write_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2137,7 @@ func (x *TakeLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeLease.ProtoReflect.Descriptor instead.
 func (*TakeLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{19}
+	return file_api_write_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TakeLease) GetNonce() uint64 {
@@ -2108,7 +2178,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_api_write_proto_msgTypes[20]
+	mi := &file_api_write_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2190,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[20]
+	mi := &file_api_write_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2203,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{20}
+	return file_api_write_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RenewLease) GetLease() *Lease {
@@ -2159,7 +2229,7 @@ type DropLease struct {
 
 func (x *DropLease) Reset() {
 	*x = DropLease{}
-	mi := &file_api_write_proto_msgTypes[21]
+	mi := &file_api_write_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2241,7 @@ func (x *DropLease) String() string {
 func (*DropLease) ProtoMessage() {}
 
 func (x *DropLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[21]
+	mi := &file_api_write_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2254,7 @@ func (x *DropLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLease.ProtoReflect.Descriptor instead.
 func (*DropLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{21}
+	return file_api_write_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DropLease) GetLease() *Lease {
@@ -2204,7 +2274,7 @@ type RestoreTrash struct {
 
 func (x *RestoreTrash) Reset() {
 	*x = RestoreTrash{}
-	mi := &file_api_write_proto_msgTypes[22]
+	mi := &file_api_write_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2286,7 @@ func (x *RestoreTrash) String() string {
 func (*RestoreTrash) ProtoMessage() {}
 
 func (x *RestoreTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[22]
+	mi := &file_api_write_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2299,7 @@ func (x *RestoreTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrash.ProtoReflect.Descriptor instead.
 func (*RestoreTrash) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{22}
+	return file_api_write_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RestoreTrash) GetId() string {
@@ -2256,7 +2326,7 @@ type EmptyTrash struct {
 
 func (x *EmptyTrash) Reset() {
 	*x = EmptyTrash{}
-	mi := &file_api_write_proto_msgTypes[23]
+	mi := &file_api_write_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2338,7 @@ func (x *EmptyTrash) String() string {
 func (*EmptyTrash) ProtoMessage() {}
 
 func (x *EmptyTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[23]
+	mi := &file_api_write_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2351,7 @@ func (x *EmptyTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrash.ProtoReflect.Descriptor instead.
 func (*EmptyTrash) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{23}
+	return file_api_write_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EmptyTrash) GetId() string {
@@ -2344,15 +2414,20 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06finish\x18\x19 \x01(\v2\x0f.coppice.FinishH\x00R\x06finish\x12 \n" +
 	"\x04base\x18( \x01(\v2\f.coppice.RefR\x04base\x12%\n" +
 	"\ato_base\x18) \x01(\v2\f.coppice.RefR\x06toBaseB\x04\n" +
-	"\x02op\"\xb5\x01\n" +
+	"\x02op\"\xe4\x01\n" +
 	"\bMetadata\x12\x19\n" +
 	"\x04mode\x18\x01 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04mode\x12 \n" +
 	"\bmtime_ns\x18\x02 \x01(\x10B\x05\xaa\x01\x02\b\x01R\amtimeNs\x122\n" +
-	"\x05attrs\x18\x03 \x03(\v2\x1c.coppice.Metadata.AttrsEntryR\x05attrs\x1a8\n" +
+	"\x05attrs\x18\x03 \x03(\v2\x1c.coppice.Metadata.AttrsEntryR\x05attrs\x12-\n" +
+	"\bdefaults\x18\x04 \x01(\v2\x11.coppice.DefaultsR\bdefaults\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"d\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"W\n" +
+	"\bDefaults\x12\x19\n" +
+	"\x04mode\x18\x01 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04mode\x12\x17\n" +
+	"\x03uid\x18\x02 \x01(\rB\x05\xaa\x01\x02\b\x01R\x03uid\x12\x17\n" +
+	"\x03gid\x18\x03 \x01(\rB\x05\xaa\x01\x02\b\x01R\x03gid\"d\n" +
 	"\x05Mkdir\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aparents\x18\x02 \x01(\bR\aparents\x12-\n" +
@@ -2488,110 +2563,112 @@ func file_api_write_proto_rawDescGZIP() []byte {
 	return file_api_write_proto_rawDescData
 }
 
-var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_write_proto_goTypes = []any{
 	(*Write)(nil),          // 0: coppice.Write
 	(*Outcome)(nil),        // 1: coppice.Outcome
 	(*Op)(nil),             // 2: coppice.Op
 	(*Metadata)(nil),       // 3: coppice.Metadata
-	(*Mkdir)(nil),          // 4: coppice.Mkdir
-	(*Put)(nil),            // 5: coppice.Put
-	(*Upload)(nil),         // 6: coppice.Upload
-	(*Patch)(nil),          // 7: coppice.Patch
-	(*Edit)(nil),           // 8: coppice.Edit
-	(*ChunkRange)(nil),     // 9: coppice.ChunkRange
-	(*FileRange)(nil),      // 10: coppice.FileRange
-	(*Patched)(nil),        // 11: coppice.Patched
-	(*Move)(nil),           // 12: coppice.Move
-	(*Copy)(nil),           // 13: coppice.Copy
-	(*Remove)(nil),         // 14: coppice.Remove
-	(*Update)(nil),         // 15: coppice.Update
-	(*Guard)(nil),          // 16: coppice.Guard
-	(*NameVersion)(nil),    // 17: coppice.NameVersion
-	(*ReleaseVersion)(nil), // 18: coppice.ReleaseVersion
-	(*TakeLease)(nil),      // 19: coppice.TakeLease
-	(*RenewLease)(nil),     // 20: coppice.RenewLease
-	(*DropLease)(nil),      // 21: coppice.DropLease
-	(*RestoreTrash)(nil),   // 22: coppice.RestoreTrash
-	(*EmptyTrash)(nil),     // 23: coppice.EmptyTrash
-	nil,                    // 24: coppice.Metadata.AttrsEntry
-	(*Fence)(nil),          // 25: coppice.Fence
-	(*Origin)(nil),         // 26: coppice.Origin
-	(*Error)(nil),          // 27: coppice.Error
-	(*Entry)(nil),          // 28: coppice.Entry
-	(*TakeClaimLease)(nil), // 29: coppice.TakeClaimLease
-	(*EndClaimLease)(nil),  // 30: coppice.EndClaimLease
-	(*Lock)(nil),           // 31: coppice.Lock
-	(*Mark)(nil),           // 32: coppice.Mark
-	(*Finish)(nil),         // 33: coppice.Finish
-	(*Ref)(nil),            // 34: coppice.Ref
-	(*Reference)(nil),      // 35: coppice.Reference
-	(*Lease)(nil),          // 36: coppice.Lease
-	(*Chunk)(nil),          // 37: coppice.Chunk
-	(*FileAt)(nil),         // 38: coppice.FileAt
-	(*Save)(nil),           // 39: coppice.Save
-	(*At)(nil),             // 40: coppice.At
-	(Save_Result)(0),       // 41: coppice.Save.Result
-	(Kind)(0),              // 42: coppice.Kind
-	(*Quota)(nil),          // 43: coppice.Quota
+	(*Defaults)(nil),       // 4: coppice.Defaults
+	(*Mkdir)(nil),          // 5: coppice.Mkdir
+	(*Put)(nil),            // 6: coppice.Put
+	(*Upload)(nil),         // 7: coppice.Upload
+	(*Patch)(nil),          // 8: coppice.Patch
+	(*Edit)(nil),           // 9: coppice.Edit
+	(*ChunkRange)(nil),     // 10: coppice.ChunkRange
+	(*FileRange)(nil),      // 11: coppice.FileRange
+	(*Patched)(nil),        // 12: coppice.Patched
+	(*Move)(nil),           // 13: coppice.Move
+	(*Copy)(nil),           // 14: coppice.Copy
+	(*Remove)(nil),         // 15: coppice.Remove
+	(*Update)(nil),         // 16: coppice.Update
+	(*Guard)(nil),          // 17: coppice.Guard
+	(*NameVersion)(nil),    // 18: coppice.NameVersion
+	(*ReleaseVersion)(nil), // 19: coppice.ReleaseVersion
+	(*TakeLease)(nil),      // 20: coppice.TakeLease
+	(*RenewLease)(nil),     // 21: coppice.RenewLease
+	(*DropLease)(nil),      // 22: coppice.DropLease
+	(*RestoreTrash)(nil),   // 23: coppice.RestoreTrash
+	(*EmptyTrash)(nil),     // 24: coppice.EmptyTrash
+	nil,                    // 25: coppice.Metadata.AttrsEntry
+	(*Fence)(nil),          // 26: coppice.Fence
+	(*Origin)(nil),         // 27: coppice.Origin
+	(*Error)(nil),          // 28: coppice.Error
+	(*Entry)(nil),          // 29: coppice.Entry
+	(*TakeClaimLease)(nil), // 30: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 31: coppice.EndClaimLease
+	(*Lock)(nil),           // 32: coppice.Lock
+	(*Mark)(nil),           // 33: coppice.Mark
+	(*Finish)(nil),         // 34: coppice.Finish
+	(*Ref)(nil),            // 35: coppice.Ref
+	(*Reference)(nil),      // 36: coppice.Reference
+	(*Lease)(nil),          // 37: coppice.Lease
+	(*Chunk)(nil),          // 38: coppice.Chunk
+	(*FileAt)(nil),         // 39: coppice.FileAt
+	(*Save)(nil),           // 40: coppice.Save
+	(*At)(nil),             // 41: coppice.At
+	(Save_Result)(0),       // 42: coppice.Save.Result
+	(Kind)(0),              // 43: coppice.Kind
+	(*Quota)(nil),          // 44: coppice.Quota
 }
 var file_api_write_proto_depIdxs = []int32{
 	2,  // 0: coppice.Write.ops:type_name -> coppice.Op
-	25, // 1: coppice.Write.fence:type_name -> coppice.Fence
-	26, // 2: coppice.Write.origin:type_name -> coppice.Origin
-	27, // 3: coppice.Outcome.error:type_name -> coppice.Error
-	11, // 4: coppice.Outcome.patched:type_name -> coppice.Patched
-	28, // 5: coppice.Outcome.entry:type_name -> coppice.Entry
-	4,  // 6: coppice.Op.mkdir:type_name -> coppice.Mkdir
-	5,  // 7: coppice.Op.put:type_name -> coppice.Put
-	12, // 8: coppice.Op.move:type_name -> coppice.Move
-	13, // 9: coppice.Op.copy:type_name -> coppice.Copy
-	14, // 10: coppice.Op.remove:type_name -> coppice.Remove
-	15, // 11: coppice.Op.update:type_name -> coppice.Update
-	16, // 12: coppice.Op.guard:type_name -> coppice.Guard
-	17, // 13: coppice.Op.name_version:type_name -> coppice.NameVersion
-	18, // 14: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
-	19, // 15: coppice.Op.take_lease:type_name -> coppice.TakeLease
-	20, // 16: coppice.Op.renew_lease:type_name -> coppice.RenewLease
-	21, // 17: coppice.Op.drop_lease:type_name -> coppice.DropLease
-	22, // 18: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
-	23, // 19: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
-	29, // 20: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
-	30, // 21: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
-	31, // 22: coppice.Op.lock:type_name -> coppice.Lock
-	32, // 23: coppice.Op.mark:type_name -> coppice.Mark
-	7,  // 24: coppice.Op.patch:type_name -> coppice.Patch
-	33, // 25: coppice.Op.finish:type_name -> coppice.Finish
-	34, // 26: coppice.Op.base:type_name -> coppice.Ref
-	34, // 27: coppice.Op.to_base:type_name -> coppice.Ref
-	24, // 28: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	3,  // 29: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	3,  // 30: coppice.Put.metadata:type_name -> coppice.Metadata
-	6,  // 31: coppice.Put.upload:type_name -> coppice.Upload
-	35, // 32: coppice.Put.reference:type_name -> coppice.Reference
-	36, // 33: coppice.Upload.write_lease:type_name -> coppice.Lease
-	37, // 34: coppice.Upload.chunks:type_name -> coppice.Chunk
-	8,  // 35: coppice.Patch.edits:type_name -> coppice.Edit
-	3,  // 36: coppice.Patch.metadata:type_name -> coppice.Metadata
-	38, // 37: coppice.Patch.from_file:type_name -> coppice.FileAt
-	39, // 38: coppice.Patch.save:type_name -> coppice.Save
-	9,  // 39: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	10, // 40: coppice.Edit.file:type_name -> coppice.FileRange
-	36, // 41: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	37, // 42: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	40, // 43: coppice.FileRange.at:type_name -> coppice.At
-	41, // 44: coppice.Patched.result:type_name -> coppice.Save.Result
-	40, // 45: coppice.Copy.at:type_name -> coppice.At
-	42, // 46: coppice.Remove.only:type_name -> coppice.Kind
-	3,  // 47: coppice.Update.metadata:type_name -> coppice.Metadata
-	43, // 48: coppice.Update.quota:type_name -> coppice.Quota
-	36, // 49: coppice.RenewLease.lease:type_name -> coppice.Lease
-	36, // 50: coppice.DropLease.lease:type_name -> coppice.Lease
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	26, // 1: coppice.Write.fence:type_name -> coppice.Fence
+	27, // 2: coppice.Write.origin:type_name -> coppice.Origin
+	28, // 3: coppice.Outcome.error:type_name -> coppice.Error
+	12, // 4: coppice.Outcome.patched:type_name -> coppice.Patched
+	29, // 5: coppice.Outcome.entry:type_name -> coppice.Entry
+	5,  // 6: coppice.Op.mkdir:type_name -> coppice.Mkdir
+	6,  // 7: coppice.Op.put:type_name -> coppice.Put
+	13, // 8: coppice.Op.move:type_name -> coppice.Move
+	14, // 9: coppice.Op.copy:type_name -> coppice.Copy
+	15, // 10: coppice.Op.remove:type_name -> coppice.Remove
+	16, // 11: coppice.Op.update:type_name -> coppice.Update
+	17, // 12: coppice.Op.guard:type_name -> coppice.Guard
+	18, // 13: coppice.Op.name_version:type_name -> coppice.NameVersion
+	19, // 14: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
+	20, // 15: coppice.Op.take_lease:type_name -> coppice.TakeLease
+	21, // 16: coppice.Op.renew_lease:type_name -> coppice.RenewLease
+	22, // 17: coppice.Op.drop_lease:type_name -> coppice.DropLease
+	23, // 18: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
+	24, // 19: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
+	30, // 20: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
+	31, // 21: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
+	32, // 22: coppice.Op.lock:type_name -> coppice.Lock
+	33, // 23: coppice.Op.mark:type_name -> coppice.Mark
+	8,  // 24: coppice.Op.patch:type_name -> coppice.Patch
+	34, // 25: coppice.Op.finish:type_name -> coppice.Finish
+	35, // 26: coppice.Op.base:type_name -> coppice.Ref
+	35, // 27: coppice.Op.to_base:type_name -> coppice.Ref
+	25, // 28: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	4,  // 29: coppice.Metadata.defaults:type_name -> coppice.Defaults
+	3,  // 30: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	3,  // 31: coppice.Put.metadata:type_name -> coppice.Metadata
+	7,  // 32: coppice.Put.upload:type_name -> coppice.Upload
+	36, // 33: coppice.Put.reference:type_name -> coppice.Reference
+	37, // 34: coppice.Upload.write_lease:type_name -> coppice.Lease
+	38, // 35: coppice.Upload.chunks:type_name -> coppice.Chunk
+	9,  // 36: coppice.Patch.edits:type_name -> coppice.Edit
+	3,  // 37: coppice.Patch.metadata:type_name -> coppice.Metadata
+	39, // 38: coppice.Patch.from_file:type_name -> coppice.FileAt
+	40, // 39: coppice.Patch.save:type_name -> coppice.Save
+	10, // 40: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	11, // 41: coppice.Edit.file:type_name -> coppice.FileRange
+	37, // 42: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	38, // 43: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	41, // 44: coppice.FileRange.at:type_name -> coppice.At
+	42, // 45: coppice.Patched.result:type_name -> coppice.Save.Result
+	41, // 46: coppice.Copy.at:type_name -> coppice.At
+	43, // 47: coppice.Remove.only:type_name -> coppice.Kind
+	3,  // 48: coppice.Update.metadata:type_name -> coppice.Metadata
+	44, // 49: coppice.Update.quota:type_name -> coppice.Quota
+	37, // 50: coppice.RenewLease.lease:type_name -> coppice.Lease
+	37, // 51: coppice.DropLease.lease:type_name -> coppice.Lease
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -2624,17 +2701,17 @@ func file_api_write_proto_init() {
 		(*Op_Patch)(nil),
 		(*Op_Finish)(nil),
 	}
-	file_api_write_proto_msgTypes[5].OneofWrappers = []any{
+	file_api_write_proto_msgTypes[6].OneofWrappers = []any{
 		(*Put_Data)(nil),
 		(*Put_Upload)(nil),
 		(*Put_Reference)(nil),
 		(*Put_Target)(nil),
 	}
-	file_api_write_proto_msgTypes[7].OneofWrappers = []any{
+	file_api_write_proto_msgTypes[8].OneofWrappers = []any{
 		(*Patch_FromFile)(nil),
 		(*Patch_FromDraft)(nil),
 	}
-	file_api_write_proto_msgTypes[8].OneofWrappers = []any{
+	file_api_write_proto_msgTypes[9].OneofWrappers = []any{
 		(*Edit_Data)(nil),
 		(*Edit_Chunk)(nil),
 		(*Edit_Hole)(nil),
@@ -2647,7 +2724,7 @@ func file_api_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_write_proto_rawDesc), len(file_api_write_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,13 +12,15 @@ type Metadata struct {
 	Mode    *uint32           // permission bits, such as new(uint32(0o600))
 	ModTime time.Time         // by default, that of the commit
 	Attrs   map[string][]byte // merged into the entry's; an empty value removes one
+	// Defaults count only for a new entry. They give way to what it inherits from a replaced file or a setgid directory.
+	Defaults *api.Defaults
 }
 
 func (m Metadata) message() *api.Metadata {
-	if m.Mode == nil && m.ModTime.IsZero() && len(m.Attrs) == 0 {
+	if m.Mode == nil && m.ModTime.IsZero() && len(m.Attrs) == 0 && m.Defaults == nil {
 		return nil
 	}
-	message := &api.Metadata{Mode: m.Mode, Attrs: m.Attrs}
+	message := &api.Metadata{Mode: m.Mode, Attrs: m.Attrs, Defaults: m.Defaults}
 	if !m.ModTime.IsZero() {
 		message.MtimeNs = new(api.Nanoseconds(m.ModTime))
 	}
