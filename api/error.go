@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -47,6 +48,21 @@ func (c Code) Error() string {
 		return m.text
 	}
 	return c.String()
+}
+
+// Is makes a code match the error of package io/fs that means the same, as an errno does.
+func (c Code) Is(target error) bool {
+	switch target {
+	case fs.ErrNotExist:
+		return c == Code_NOT_FOUND
+	case fs.ErrExist:
+		return c == Code_EXISTS || c == Code_NOT_EMPTY
+	case fs.ErrPermission:
+		return c == Code_DENIED
+	case fs.ErrInvalid:
+		return c == Code_INVALID
+	}
+	return false
 }
 
 // ExitCode returns what a command exits with when it ends with err.

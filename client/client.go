@@ -16,10 +16,13 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
-	"sync/atomic"
+
+	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+	"github.com/coppicefs/coppice/internal/sdk/read"
+	"github.com/coppicefs/coppice/internal/sdk/transfer"
 )
 
 // The messages of the wire contract that callers meet.
@@ -50,12 +53,13 @@ type (
 type Client struct {
 	View // of the newest version: linearizable
 
-	link       *link
-	id         [api.ClientSize]byte
-	sequences  sequences
-	seen       watermark
+	config     Config
+	conn       *conn.Conn
+	store      *transfer.Store
+	reader     *read.Reader
+	budget     *Budget
+	recent     *recentUploads
 	identities spareIdentities
-	claims     claimTable
 }
 
 // Dial connects to one of the servers, and keeps trying until the context
@@ -64,42 +68,52 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Servers) == 0 {
 		return nil, api.Errorf(ErrInvalid, "", "no server is given: set %s", EnvServer)
 	}
-	l := newLink(config)
-	ctx, cancel := config.bound(ctx)
-	defer cancel()
-	if _, err := l.session(ctx); err != nil {
-		l.close()
+	session, err := conn.Dial(ctx, config.options())
+	if err != nil {
 		return nil, err
 	}
-	return newClient(l), nil
+	if config.Budget == nil {
+		config.Budget = NewBudget(DefaultBudget)
+	}
+	return newClient(config, session, transfer.New(session, config.HTTPClient), new(recentUploads)), nil
 }
 
-func newClient(l *link) *Client {
-	c := &Client{link: l}
+func newClient(config Config, session *conn.Conn, store *transfer.Store, recent *recentUploads) *Client {
+	c := &Client{config: config, conn: session, store: store, budget: config.Budget, recent: recent}
 	c.View = View{client: c}
-	_, _ = rand.Read(c.id[:]) // never fails
+	c.reader = &read.Reader{
+		Conn: session, Store: store, Pool: config.Budget.reading, Cache: config.DiskCache, Recent: recent.readPart,
+	}
 	return c
 }
 
 // Fork returns a new client that shares the connection, but has its own id,
 // sequences and read-your-writes version. It costs no request.
-func (c *Client) Fork() *Client { return newClient(c.link) }
+func (c *Client) Fork() *Client { return newClient(c.config, c.conn.Fork(), c.store, c.recent) }
 
 // Close ends the connection, for this client and all that share it.
 func (c *Client) Close() error {
-	c.link.close()
+	c.conn.Close()
+	c.recent.clear()
+	c.store.Close()
 	return nil
 }
 
 // Seen returns the newest version that this client has been answered at.
 // Its lagging reads never see an older one.
-func (c *Client) Seen() uint64 { return c.seen.Load() }
+func (c *Client) Seen() uint64 { return c.conn.Seen() }
 
-// watermark is a version that only rises.
-type watermark struct{ atomic.Uint64 }
-
-func (w *watermark) raise(version uint64) {
-	for old := w.Load(); old < version && !w.CompareAndSwap(old, version); {
-		old = w.Load()
-	}
+// Call runs any gRPC call on the client's connection, again and again while it
+// fails as unavailable, overloaded or unknown. It must be safe to repeat.
+func (c *Client) Call(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
+	return c.conn.Call(ctx, call)
 }
+
+// Parts are what a Client is made of. They are for the packages of this module, and may change in any release.
+type Parts struct {
+	Conn   *conn.Conn
+	Reader *read.Reader
+}
+
+// Internal returns the client's Parts.
+func (c *Client) Internal() Parts { return Parts{Conn: c.conn, Reader: c.reader} }

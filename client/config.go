@@ -20,6 +20,8 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/framing"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+	"github.com/coppicefs/coppice/internal/sdk/read"
 )
 
 // The environment variables that FromEnv reads.
@@ -55,10 +57,10 @@ type Config struct {
 	NoDiscovery bool
 	// NoRetryOverloaded returns ErrOverloaded at once, for callers that shed load themselves.
 	NoRetryOverloaded bool
-	// Timeout bounds the wait for each single answer of a server, retries
-	// included. It does not bound a whole transfer. Zero leaves it to the context.
-	// A chunk that the store does not take is tried for some minutes, or for Timeout if that is longer.
-	// If the store answers nothing at all, or refuses connections, a Writer's chunk fails after Timeout, and up to about half a minute for what a link may hold.
+	// Timeout bounds each wait for a server's answer, retries included, and each wait for a store that is silent or
+	// keeps failing. It does not bound a transfer that is moving. With zero, calls wait through any outage, for as
+	// long as their context lasts. Three things may take longer than a short Timeout: bytes that a link still holds
+	// get half a minute, and an object that the store does not show yet, or a whole stream, gets three minutes.
 	Timeout time.Duration
 
 	// Budget bounds the memory of reads and writes. By default a client and its forks have one of DefaultBudget bytes.
@@ -137,12 +139,22 @@ func (c Config) transport() (credentials.TransportCredentials, error) {
 	return credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: api.ServerName}), nil
 }
 
-// bound applies Timeout.
-func (c Config) bound(ctx context.Context) (context.Context, context.CancelFunc) {
-	if c.Timeout <= 0 {
-		return ctx, func() {}
+func (c Config) options() conn.Options {
+	return conn.Options{
+		Servers: c.Servers, InOrder: c.InOrder, NoDiscovery: c.NoDiscovery, NoRetryOverloaded: c.NoRetryOverloaded,
+		Timeout: c.Timeout, Connect: c.connect, OpenSession: c.openSession,
 	}
-	return context.WithTimeout(ctx, c.Timeout)
+}
+
+// DiskCache keeps the pieces of large files that have been read, in one local file of fixed size. Any number of
+// clients and processes may share that file. What is found there is checked as the store's answer would be,
+// and a token gets nothing from it that it could not get from the store. Call its Close method when done.
+type DiskCache = read.DiskCache
+
+// OpenDiskCache returns the cache in a file, which only this user can read. It
+// makes the file if need be, or anew if its size differs. The size is at least 1 MiB.
+func OpenDiskCache(path string, size int64) (*DiskCache, error) {
+	return read.OpenDiskCache(path, size)
 }
 
 type bearer string

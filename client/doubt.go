@@ -8,10 +8,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // Writing a range twice does no harm, but appending twice does. So a save with
@@ -87,25 +86,26 @@ func (c Config) tokenID() string {
 }
 
 // identify returns d with the identity of a write that has got its sequence.
-func (d doubt) identify(w *write) *doubt {
-	d.Token = w.client.link.config.tokenID()
-	d.Client = w.message.Client
-	d.Sequence = w.message.Sequence
-	d.Awaited = w.message.Awaited
-	d.Since = w.message.Since
+func (d doubt) identify(c *Client, w *conn.Write) *doubt {
+	d.Token = c.config.tokenID()
+	d.Client = w.Message.Client
+	d.Sequence = w.Message.Sequence
+	d.Awaited = w.Message.Awaited
+	d.Since = w.Message.Since
 	return &d
 }
 
 // sendOverwrites is the sender of a save with no appends. If that ends in ErrUnknown, it leaves a stray.
 func (w *Writer) sendOverwrites(ctx context.Context, d doubt, fence *api.Fence, ops []*api.Op) (*api.Outcome, error) {
 	earlier := w.stray
-	save := w.client.newWrite(fence, ops)
-	save.numbered = func() error {
-		w.setStray(d.identify(&save))
+	save := w.client.conn.NewWrite(fence, ops)
+	save.Inquire = w.client.inquire
+	save.Numbered = func() error {
+		w.setStray(d.identify(w.client, &save))
 		return nil
 	}
-	outcome, err := save.run(ctx)
-	if err != nil && (outcome != nil || !save.inDoubt) {
+	outcome, err := save.Run(ctx)
+	if err != nil && (outcome != nil || !save.InDoubt) {
 		w.setStray(earlier)
 	}
 	return outcome, err
@@ -123,16 +123,16 @@ func (w *Writer) setStray(d *doubt) {
 func (w *Writer) sendAppends(ctx context.Context, d doubt, fence *api.Fence, ops []*api.Op) (*api.Outcome, error) {
 	c := w.client
 	fork := c.identities.get(c)
-	save := c.newWrite(fence, ops)
-	save.message.Client = fork.id[:]
-	save.sequences = &fork.sequences
+	save := c.conn.NewWrite(fence, ops)
+	save.Borrow(fork.conn)
 	earlier := slices.Clip(w.doubts)
-	save.numbered = func() error {
-		w.doubts = append(earlier, d.identify(&save))
+	save.Inquire = w.client.inquire
+	save.Numbered = func() error {
+		w.doubts = append(earlier, d.identify(w.client, &save))
 		return w.kept.noteDoubts(w.doubts)
 	}
-	outcome, err := save.run(ctx)
-	if outcome == nil && save.inDoubt {
+	outcome, err := save.Run(ctx)
+	if outcome == nil && save.InDoubt {
 		return nil, err
 	}
 	c.identities.put(fork)
@@ -192,40 +192,18 @@ func (w *Writer) resolveNewDoubts() error {
 	return nil
 }
 
-// voidAbandoned returns once no write of c's own identity that has ended in ErrUnknown can be applied any more.
-func (c *Client) voidAbandoned(ctx context.Context) error {
-	const pause = 10 * time.Millisecond
-	abandoned := c.sequences.abandoned.Load()
-	if abandoned == 0 || abandoned < c.sequences.voidBelow.Load() {
-		return nil
-	}
-	// Older writes are about to reach their own time limits, or are being inquired into.
-	ctx, cancel := c.link.config.bound(ctx)
-	defer cancel()
-	for c.sequences.awaitsBefore(abandoned + 1) {
-		if !retry.Sleep(ctx, pause) {
-			return gaveUp(ctx, api.Errorf(ErrUnavailable, "", "an earlier write is still under way"))
-		}
-	}
-	outcome, err := c.send(ctx, nil, api.RefusedOps()...)
-	if outcome != nil {
-		return nil
-	}
-	return err
-}
-
 // resolve returns the outcome of a save that was applied. Otherwise it was not and never will be, unless d is now unsettled.
 func (c *Client) resolve(ctx context.Context, d *doubt) (*api.Outcome, error) {
 	path := string(d.Path)
 	if !d.forgotten {
 		outcome, err := c.ask(ctx, d)
 		switch {
-		case errors.Is(err, ErrDenied) && d.Token != c.link.config.tokenID():
+		case errors.Is(err, ErrDenied) && d.Token != c.config.tokenID():
 			// Even if the file has not changed, the save may be on its way.
 			d.unsettled = api.Errorf(ErrUnknown, path, "an earlier save may have been applied, or may yet be: only its token, %q, or an admin of / can tell", d.Token)
 			return nil, nil
 		case err != nil:
-			return nil, gaveUp(ctx, api.Errorf(ErrUnknown, path, "an earlier save may have been applied: %v", err))
+			return nil, conn.GaveUp(ctx, api.Errorf(ErrUnknown, path, "an earlier save may have been applied: %v", err))
 		case !d.forgotten:
 			d.unsettled = nil
 			return outcome, nil
@@ -244,29 +222,29 @@ func (c *Client) resolve(ctx context.Context, d *doubt) (*api.Outcome, error) {
 
 // ask is resolve as far as the reply cache can tell: if it cannot, d is now forgotten. An error says why it could not be asked.
 func (c *Client) ask(ctx context.Context, d *doubt) (*api.Outcome, error) {
-	w := c.newWrite(nil, api.RefusedOps())
-	w.message.Client = d.Client
-	w.message.Sequence = d.Sequence
-	w.message.Awaited = d.Awaited
-	w.message.Since = d.Since
-	w.message.OfToken = c.otherToken(d)
-	w.sequences = new(sequences)
-	w.question = true
-	w.inDoubt = true
-	outcome, err := w.run(ctx)
-	d.forgotten = w.forgotten
+	w := c.conn.NewWrite(nil, api.RefusedOps())
+	w.Message.Client = d.Client
+	w.Message.Sequence = d.Sequence
+	w.Message.Awaited = d.Awaited
+	w.Message.Since = d.Since
+	w.Message.OfToken = c.otherToken(d)
+	w.Sequences = new(conn.Sequences)
+	w.Question = true
+	w.InDoubt = true
+	outcome, err := w.Run(ctx)
+	d.forgotten = w.Forgotten
 	switch {
 	case err == nil:
 		return outcome, nil
-	case outcome != nil || w.forgotten:
+	case outcome != nil || w.Forgotten:
 		return nil, nil
 	}
-	return nil, w.ended
+	return nil, w.Ended
 }
 
 // otherToken returns the id of the token that sent d, unless that is c's own.
 func (c *Client) otherToken(d *doubt) string {
-	if d.Token == c.link.config.tokenID() {
+	if d.Token == c.config.tokenID() {
 		return ""
 	}
 	return cmp.Or(d.Token, "none")
@@ -295,4 +273,10 @@ func (c *Client) untouchedSince(ctx context.Context, path string, since uint64) 
 		}
 	}
 	return true, nil
+}
+
+func (c *Client) legacySend(ctx context.Context, fence *api.Fence, ops ...*api.Op) (*api.Outcome, error) {
+	w := c.conn.NewWrite(fence, ops)
+	w.Inquire = c.inquire
+	return w.Run(ctx)
 }

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"context"
 	"errors"
-	"fmt"
 
 	"github.com/coppicefs/coppice/api"
 )
@@ -36,23 +34,3 @@ const (
 
 // Absent reports whether err says that a path leads nowhere: to no entry, or through a file.
 func Absent(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrNotDirectory) }
-
-// asError keeps a nil *Error from becoming an error that is not nil.
-func asError(e *Error) error {
-	if e == nil {
-		return nil
-	}
-	return e
-}
-
-// gaveUp makes the last failure match the context's error too, if that has ended.
-func gaveUp(ctx context.Context, last *Error) error {
-	if ctx.Err() == nil {
-		return last
-	}
-	return fmt.Errorf("%w (%w)", last, ctx.Err())
-}
-
-func errClosed() *Error { return api.Errorf(ErrUnavailable, "", "the client is closed") }
-
-func errMalformed() *Error { return api.Errorf(ErrInternal, "", "the server's answer is malformed") }

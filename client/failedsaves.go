@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 const (
@@ -58,7 +59,7 @@ func reported(name string) string {
 func (c *Client) ReportFailedSaves(ctx context.Context, report *api.FailedSaves) error {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	config := c.link.config
+	config := c.config
 	errs := make([]error, len(config.Servers)+1)
 	var group sync.WaitGroup
 	for i, address := range config.Servers {
@@ -67,7 +68,7 @@ func (c *Client) ReportFailedSaves(ctx context.Context, report *api.FailedSaves)
 		})
 	}
 	// The client may have moved on to a server that it discovered.
-	_, errs[len(config.Servers)] = unary(ctx, c, api.NewAdminClient, api.AdminClient.ReportFailedSaves, report)
+	_, errs[len(config.Servers)] = conn.Unary(ctx, c.conn, api.NewAdminClient, api.AdminClient.ReportFailedSaves, report)
 	group.Wait()
 	if slices.Contains(errs, nil) {
 		return nil

@@ -7,17 +7,17 @@ import (
 	"io/fs"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/read"
 )
 
 // File reads one file as it was at one version, whatever happens to its path
 // later. ReadAt is safe for concurrent use; Read, Seek and WriteTo share an offset.
 type File struct {
-	info    Info
-	inline  []byte
-	body    *body // nil if the body is inline
-	release func()
-	offset  int64
-	end     int64 // where Read and WriteTo stop
+	ctx    context.Context
+	file   *read.File
+	stop   func() bool // It keeps the end of the context from closing the file.
+	offset int64
+	end    int64 // where Read and WriteTo stop
 }
 
 // Open opens a file for reading. The context bounds all its reads too. A large
@@ -39,7 +39,7 @@ func (v View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
 	for tries := 1; ; tries++ {
 		data, info, err := v.readFile(ctx, path)
 		// The caller has asked for no version in particular, and has been given nothing of the one that has gone.
-		if v.at != nil || !errors.Is(err, ErrExpired) || tries == maxExpiries {
+		if v.at != nil || !errors.Is(err, ErrExpired) || tries == read.MaxExpiries {
 			return data, info, err
 		}
 	}
@@ -65,9 +65,9 @@ func (v View) readFile(ctx context.Context, path string) ([]byte, Info, error) {
 
 // readStart is the first read of a file, which refuses one that is unfinished unless the view allows that.
 func (v View) readStart(ctx context.Context, path string) (*api.Content, error) {
-	content, err := v.read(ctx, path, 0, jumpBytes)
+	content, err := v.client.reader.Start(ctx, &api.Read{Path: path, At: v.selector()})
 	if err == nil && content.Entry.Unfinished && !v.unfinished && v.AwaitFinish(ctx, path) {
-		content, err = v.read(ctx, path, 0, jumpBytes)
+		content, err = v.client.reader.Start(ctx, &api.Read{Path: path, At: v.selector()})
 	}
 	if err == nil && content.Entry.Unfinished && !v.unfinished {
 		return &api.Content{Version: content.Version, Entry: content.Entry}, UnfinishedError(path)
@@ -80,46 +80,22 @@ func UnfinishedError(path string) error {
 	return api.Errorf(ErrUnfinished, path, "it was still being written, or its writer had died")
 }
 
-// read asks for a range of a file. A length of 0 means up to the end. A refusal comes with its Content.
-func (v View) read(ctx context.Context, path string, offset, length int64) (*api.Content, error) {
-	c := v.client.link.spare.get()
-	defer v.client.link.spare.put(c)
-	c.request.Request = &api.Request_Read{Read: &api.Read{Path: path, At: v.selector(), Offset: uint64(offset), Length: uint64(length)}}
-	response, err := v.client.link.ask(ctx, c)
-	if err != nil {
-		return nil, err
-	}
-	content := response.GetContent()
-	if content.GetEntry() == nil && content.GetError() == nil {
-		return nil, errMalformed()
-	}
-	v.client.seen.raise(content.Version)
-	return content, asError(content.Error)
-}
-
 func isInline(content *api.Content) bool { return uint64(len(content.Data)) == content.Entry.Size }
 
 func (c *Client) newFile(ctx context.Context, path string, content *api.Content) *File {
-	f := &File{info: Info{Entry: content.Entry, Version: content.Version}, inline: content.Data, release: func() {}}
-	f.end = f.Size()
+	file := c.reader.FileOf(&api.Read{Path: path}, content)
+	f := &File{ctx: ctx, file: file, end: file.Size(), stop: func() bool { return false }}
 	if !isInline(content) {
-		ctx, cancel := context.WithCancel(ctx)
-		source := &source{client: c, path: path, opened: content.Entry, version: content.Version, unpin: c.pinLater(content.Version)}
-		f.body = &body{ctx: ctx, link: c.link, source: source, size: f.Size(), pool: c.link.budget.reading, head: content.Parts}
-		f.release = func() {
-			cancel()
-			f.body.close()
-			source.close()
-		}
+		f.stop = context.AfterFunc(ctx, file.Close)
 	}
 	return f
 }
 
 // Info describes the file, and tells the version that is read.
-func (f *File) Info() Info { return f.info }
+func (f *File) Info() Info { return Info{Entry: f.file.Entry(), Version: f.file.Version()} }
 
 // Size returns the file's length.
-func (f *File) Size() int64 { return int64(f.info.Size) }
+func (f *File) Size() int64 { return f.file.Size() }
 
 // Narrow makes Read and WriteTo give just a range of the file. As they know
 // that all of it is wanted, it is fetched side by side, and nothing beyond it.
@@ -127,44 +103,18 @@ func (f *File) Size() int64 { return int64(f.info.Size) }
 func (f *File) Narrow(offset, length int64) {
 	f.offset = min(max(offset, 0), f.Size())
 	f.end = f.offset + min(max(length, 0), f.Size()-f.offset)
-	if f.body != nil {
-		f.body.narrowed = f.end
-	}
+	f.file.Narrow(f.end)
 }
 
 // Close stops reading ahead, and lets the version go.
 func (f *File) Close() error {
-	f.release()
+	f.stop()
+	f.file.Close()
 	return nil
 }
 
-// from returns some of the bytes from offset on, which must be inside the file, and none from until on.
-func (f *File) from(offset, until int64) ([]byte, error) {
-	until = min(until, f.Size())
-	if f.body == nil {
-		return f.inline[offset:until], nil
-	}
-	return f.body.from(offset, until)
-}
-
 // ReadAt implements io.ReaderAt.
-func (f *File) ReadAt(p []byte, offset int64) (int, error) {
-	if offset < 0 {
-		return 0, fs.ErrInvalid
-	}
-	n := 0
-	for n < len(p) {
-		if offset+int64(n) >= f.Size() {
-			return n, io.EOF
-		}
-		data, err := f.from(offset+int64(n), offset+int64(len(p)))
-		if err != nil {
-			return n, err
-		}
-		n += copy(p[n:], data)
-	}
-	return n, nil
-}
+func (f *File) ReadAt(p []byte, offset int64) (int, error) { return f.file.ReadAt(f.ctx, p, offset) }
 
 // Read implements io.Reader.
 func (f *File) Read(p []byte) (int, error) {
@@ -181,19 +131,9 @@ func (f *File) Read(p []byte) (int, error) {
 
 // WriteTo implements io.WriterTo. It writes nothing that has not been checked.
 func (f *File) WriteTo(w io.Writer) (int64, error) {
-	start := f.offset
-	for f.offset < f.end {
-		data, err := f.from(f.offset, f.end)
-		if err == nil {
-			var n int
-			n, err = w.Write(data)
-			f.offset += int64(n)
-		}
-		if err != nil {
-			return f.offset - start, err
-		}
-	}
-	return f.offset - start, nil
+	n, err := f.file.CopyTo(f.ctx, w, f.offset, f.end)
+	f.offset += n
+	return n, err
 }
 
 // Seek implements io.Seeker.

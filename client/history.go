@@ -9,6 +9,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // Diff yields what differs at or beneath a path between two versions.
@@ -37,19 +38,19 @@ func (c *Client) DiffPages(ctx context.Context, from, to View, path string) iter
 				stuckSince = time.Now()
 			}
 			breaks++
-			timeout := c.link.config.Timeout
+			timeout := c.config.Timeout
 			return breaks > fewBreaks && timeout > 0 && time.Since(stuckSince) > timeout
 		}
-		for page, err := range resumeUnless(ctx, c.link, open, stuck) {
+		for page, err := range conn.ResumeUnless(ctx, c.conn, open, stuck) {
 			if err != nil {
 				yield(nil, err)
 				return
 			}
 			if first {
 				first, request.From, request.To = false, c.At(page.From).at, c.At(page.To).at
-				c.seen.raise(max(page.From, page.To))
-				defer c.pinLater(page.From)()
-				defer c.pinLater(page.To)()
+				c.conn.Saw(max(page.From, page.To))
+				defer c.conn.PinLater(page.From)()
+				defer c.conn.PinLater(page.To)()
 			}
 			n := min(skip, len(page.Differences))
 			page.Differences, skip = page.Differences[n:], skip-n
@@ -84,14 +85,14 @@ func (c *Client) watchPages(ctx context.Context, path string, after uint64, soug
 			return tree.Watch(ctx, request)
 		}
 		for { // a server that stops may end its feeds without an error
-			for page, err := range resume(ctx, c.link, open) {
+			for page, err := range conn.Resume(ctx, c.conn, open) {
 				request.After = max(request.After, page.GetThrough())
-				c.seen.raise(page.GetThrough())
+				c.conn.Saw(page.GetThrough())
 				if !yield(page, err) || err != nil {
 					return
 				}
 			}
-			retry.Sleep(ctx, maxFailoverBackoff)
+			retry.Sleep(ctx, conn.MaxFailoverBackoff)
 		}
 	}
 }
@@ -102,8 +103,8 @@ func (c *Client) Versions(ctx context.Context) iter.Seq2[*NamedVersion, error] {
 		return tree.ListVersions(ctx, &api.ListVersionsRequest{})
 	}
 	return func(yield func(*NamedVersion, error) bool) {
-		for named, err := range once(ctx, c.link, open) {
-			c.seen.raise(named.GetVersion())
+		for named, err := range once(ctx, c.conn, open) {
+			c.conn.Saw(named.GetVersion())
 			if !yield(named, err) {
 				return
 			}
@@ -113,7 +114,7 @@ func (c *Client) Versions(ctx context.Context) iter.Seq2[*NamedVersion, error] {
 
 // once is resume for the catalog, which has no versions to resume at: a stream
 // that breaks after its first message is an error.
-func once[T any](ctx context.Context, l *link, open opener[T]) iter.Seq2[*T, error] {
+func once[T any](ctx context.Context, c *conn.Conn, open conn.Opener[T]) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -125,7 +126,7 @@ func once[T any](ctx context.Context, l *link, open opener[T]) iter.Seq2[*T, err
 			}
 			return open(ctx, tree)
 		}
-		for item, err := range resume(ctx, l, reopen) {
+		for item, err := range conn.Resume(ctx, c, reopen) {
 			if begun = true; broke {
 				err = api.Errorf(ErrUnavailable, "", "the listing broke off")
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // A file only counts its writers. One that has no claim gives up its place by taking one off that count, so it
@@ -75,21 +76,21 @@ func (q *inquiry) Unwrap() error { return q.error }
 func changesMark(op *api.Op) bool { return op.GetMark() != nil && !op.GetMark().GetAbandon() }
 
 // inquire takes over the sequence of a write that has ended in doubt with err, if it changes a mark.
-func (w *write) inquire(err error) error {
+func (c *Client) inquire(w *conn.Write, err error) error {
 	const pause = time.Second
-	if !slices.ContainsFunc(w.message.Ops, changesMark) {
+	if !slices.ContainsFunc(w.Message.Ops, changesMark) {
 		return err
 	}
-	c, sequences := w.client, w.sequences
-	sent := *doubt{}.identify(w)
+	sequences := w.Sequences
+	sent := *doubt{}.identify(c, w)
 	q := &inquiry{error: err, done: make(chan struct{}), sent: sent}
-	w.message.Sequence = 0
+	w.Message.Sequence = 0
 	go func() {
-		defer sequences.close(sent.Sequence)
+		defer sequences.Close(sent.Sequence)
 		defer close(q.done)
-		q.ask(c.link.ctx, c)
-		for api.CodeOf(q.failure).Transient() && retry.Sleep(c.link.ctx, pause) {
-			q.ask(c.link.ctx, c)
+		q.ask(c.conn.Context(), c)
+		for api.CodeOf(q.failure).Transient() && retry.Sleep(c.conn.Context(), pause) {
+			q.ask(c.conn.Context(), c)
 		}
 	}()
 	return q
@@ -127,13 +128,13 @@ func (m *Mark) settle(ctx context.Context) error {
 		return nil
 	}
 	c := m.client
-	ctx, cancel := c.link.config.bound(ctx)
+	ctx, cancel := conn.Bound(ctx, c.config.Timeout)
 	defer cancel()
 	unanswered := api.Errorf(ErrUnavailable, u.path, "an earlier change of its mark is still unanswered")
 	select {
 	case <-u.done:
 	case <-ctx.Done():
-		return gaveUp(ctx, unanswered)
+		return conn.GaveUp(ctx, unanswered)
 	}
 	if u.failure != nil {
 		u.ask(ctx, c)

@@ -4,10 +4,7 @@ import (
 	"context"
 	"iter"
 
-	"google.golang.org/grpc"
-
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/readahead"
 )
 
 // List yields the entries of a directory in name order, all from one version.
@@ -35,51 +32,25 @@ func (v View) Walk(ctx context.Context, path string) iter.Seq2[Info, error] {
 // fails with ErrExpired: it never mixes two.
 func (v View) Pages(ctx context.Context, path string, o ListOptions) iter.Seq2[*Page, error] {
 	return func(yield func(*Page, error) bool) {
-		first := true
-		for page, err := range readahead.By(ctx, pagesAhead, func(ctx context.Context) iter.Seq2[*Page, error] { return v.pages(ctx, path, o) }) {
-			if first && err == nil {
-				first = false
-				v.client.seen.raise(page.Version)
-				defer v.client.pinLater(page.Version)()
-			}
-			if !yield(page, err) {
-				return
-			}
-		}
+		request := &api.ListRequest{Path: path, At: v.selector(), Recursive: o.Recursive, After: o.After, Limit: o.Limit}
+		v.client.conn.Pages(ctx, request)(yield)
 	}
 }
 
-// pagesAhead is how many pages are decoded while the caller works on one.
-const pagesAhead = 2
-
-func (v View) pages(ctx context.Context, path string, o ListOptions) iter.Seq2[*Page, error] {
-	return func(yield func(*Page, error) bool) {
-		next := &api.ListRequest{Path: path, At: v.selector(), Recursive: o.Recursive, After: o.After, Limit: o.Limit}
-		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[Page], error) {
-			return tree.List(ctx, next, grpc.ForceCodec(pageCodec{}))
-		}
-		for page, err := range resume(ctx, v.client.link, open) {
+// flatten yields the items of each message in turn.
+func flatten[M, T any](messages iter.Seq2[M, error], items func(M) []T) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for message, err := range messages {
 			if err != nil {
-				yield(nil, err)
+				var none T
+				yield(none, err)
 				return
 			}
-			next.At = v.client.At(page.Version).at
-			if more := advance(next, page); !yield(page, nil) || !more {
-				return
+			for _, item := range items(message) {
+				if !yield(item, nil) {
+					return
+				}
 			}
 		}
 	}
-}
-
-// advance moves a request past a page, and reports whether its limit allows more.
-func advance(request *api.ListRequest, page *Page) bool {
-	n := uint64(len(page.Entries))
-	if n > 0 {
-		request.After = page.Entries[n-1].Name
-	}
-	if request.Limit == 0 {
-		return true
-	}
-	request.Limit -= min(n, request.Limit)
-	return request.Limit > 0
 }

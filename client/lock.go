@@ -2,10 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/lockranges"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 type (
@@ -24,17 +23,7 @@ type (
 //
 // A Lock is safe for concurrent use.
 type Lock struct {
-	client *Client
-	flock  bool
-	number uint64
-	waiter chan struct{} // It holds a token while a call waits. The servers keep one wait for each owner.
-
-	mu      longMutex    // It is held during a write, but not during a wait.
-	lease   *claimLease  // It is nil unless the servers may know of the lock.
-	held    []*LockRange // Changing it takes the mutex of the client's claims as well.
-	changes uint64       // How many changes have been sent. Each ends the wait that the one before began.
-	awaited uint64       // A call is waiting for this change to be granted, unless it is 0.
-	unsure  bool         // The servers may have something other than held, or a wait.
+	owner *conn.Lock
 }
 
 // LockKind says which locks a lock excludes. Those of different kinds ignore each other, as on Linux.
@@ -48,7 +37,7 @@ const (
 
 // NewLock returns an owner that holds nothing. It costs no request.
 func (c *Client) NewLock(kind LockKind) *Lock {
-	return &Lock{client: c, flock: kind == Flock, number: c.claims.numbers.Add(1), waiter: make(chan struct{}, 1)}
+	return &Lock{c.conn.NewLock(kind == Flock)}
 }
 
 // LockOptions adjusts Acquire. By default it takes an exclusive lock on the whole file, or fails at once.
@@ -71,12 +60,14 @@ func (o LockOptions) Range() *LockRange {
 	return r
 }
 
+func (o LockOptions) request(path string) conn.LockRequest {
+	return conn.LockRequest{Path: path, Seen: o.Seen, Range: o.Range(), Wait: o.Wait}
+}
+
 // Held returns the ranges that the owner has been granted and has not given up. They must not be changed.
 // It never waits for a server.
 func (l *Lock) Held() []*LockRange {
-	l.client.claims.mu.Lock()
-	defer l.client.claims.mu.Unlock()
-	return l.held
+	return l.owner.Held()
 }
 
 // Acquire adds a range to what is held, or changes its mode, as fcntl(2) does. It fails with [ErrBusy] if
@@ -84,257 +75,35 @@ func (l *Lock) Held() []*LockRange {
 // from exclusive to shared that ends in [ErrUnknown] counts as made.
 // Path and o.Seen matter only if it holds nothing yet.
 func (l *Lock) Acquire(ctx context.Context, path string, o LockOptions) error {
-	if !o.Wait {
-		return l.acquire(ctx, path, o)
-	}
-	select {
-	case l.waiter <- struct{}{}:
-	case <-ctx.Done():
-		return gaveUp(ctx, api.Errorf(ErrUnavailable, path, "nothing was sent"))
-	}
-	err := l.acquire(ctx, path, o)
-	<-l.waiter
-	if err != nil {
-		l.client.briefly(l.repair) // Leave the queue at once.
-	}
-	return err
-}
-
-func (l *Lock) acquire(ctx context.Context, path string, o LockOptions) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	defer l.afterCall()
-	for {
-		granted, err := l.request(ctx, path, o)
-		if errors.Is(err, ErrFenced) && len(l.held) == 0 && !l.client.Fenced() {
-			l.unsure = false
-			l.afterCall()
-			continue // The lease ended while nothing depended on it.
-		}
-		if granted || err != nil {
-			return err
-		}
-	}
-}
-
-// request asks for a range once. It is neither granted nor refused if another call has ended its wait.
-func (l *Lock) request(ctx context.Context, path string, o LockOptions) (granted bool, err error) {
-	if l.lease == nil {
-		l.lease, err = l.client.joinLease(ctx)
-		if err != nil {
-			return false, err
-		}
-	}
-	if len(l.held) > 0 {
-		path = ""
-		o.Seen = nil
-	}
-	// The servers must never have less than the owner believes. So it first gets all that it lacks, which may fail or wait, and only then gives anything up.
-	wanted := lockranges.With(l.held, o.Range())
-	both := lockranges.Strongest(l.held, o.Range())
-	weakens := !lockranges.Equal(both, wanted)
-	if !weakens || !lockranges.Equal(both, l.held) {
-		granted, err := l.obtain(ctx, &api.Lock{Path: path, Ranges: both, Wait: o.Wait}, o.Seen)
-		if !granted {
-			return false, err
-		}
-	}
-	if !weakens {
-		return true, l.hold(wanted)
-	}
-	err = l.set(ctx, wanted)
-	if err != nil && !errors.Is(err, ErrUnknown) {
-		l.unsure = true
-		return false, err
-	}
-	return true, errors.Join(err, l.hold(wanted))
-}
-
-// obtain asks for at least all that is held, and waits if op says so.
-func (l *Lock) obtain(ctx context.Context, op *api.Lock, seen *uint64) (granted bool, err error) {
-	if l.needsRepair() || l.unsure && len(l.held) == 0 {
-		// The servers may still have the owner on another file, or with more than it holds. It would
-		// keep that while it waits, or give it up ahead of the writes that are on their way.
-		if err := l.set(ctx, l.held); err != nil {
-			return false, err
-		}
-	}
-	if err := l.send(ctx, op, seen); err != nil {
-		return false, err
-	}
-	if !op.GetWait() {
-		return true, nil
-	}
-	lease, changes := l.lease, l.changes
-	l.awaited = changes
-	l.mu.Unlock()
-	err = l.await(ctx, lease)
-	l.mu.Lock()
-	l.awaited = 0
-	if l.changes != changes {
-		return false, nil
-	}
-	if err != nil {
-		return false, err
-	}
-	l.unsure = false
-	return true, nil
-}
-
-// send sends a change of the lock, and notes whether the servers are now known to agree with this client.
-func (l *Lock) send(ctx context.Context, op *api.Lock, seen *uint64) error {
-	op.Claim = l.number
-	op.Flock = l.flock
-	_, err := l.client.sendUnder(ctx, l.lease, withGuard(op.GetPath(), seen, &api.Op{Op: &api.Op_Lock{Lock: op}})...)
-	if err == nil || errors.Is(err, ErrUnknown) {
-		l.changes++
-		l.unsure = err != nil || op.GetWait()
-	}
-	return err
-}
-
-// await returns once the owner no longer waits, because it has been granted the lock or has changed it.
-func (l *Lock) await(ctx context.Context, lease *claimLease) error {
-	for {
-		state, err := l.client.askLock(ctx, &api.Request{Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number}}})
-		if errors.Is(err, ErrFenced) {
-			l.client.claims.locked(func() { l.client.claims.end(lease) })
-			return ErrLockLost
-		}
-		// A wait outlasts an outage: Config.Timeout bounds only one answer.
-		outage := api.CodeOf(err).Transient() && ctx.Err() == nil && l.client.link.ctx.Err() == nil
-		if !outage && !state.GetWaiting() {
-			return err
-		}
-		if outage {
-			// A short Timeout ends a wait on a good server too. This is answered at once by one that is not behind, and counts against any other.
-			_, _ = l.client.askLock(ctx, &api.Request{Request: &api.Request_Stat{Stat: new(api.Stat)}})
-		}
-	}
-}
-
-func (c *Client) askLock(ctx context.Context, request *api.Request) (*api.LockState, error) {
-	call := c.link.spare.get()
-	defer c.link.spare.put(call)
-	call.request.Request = request.GetRequest()
-	response, err := c.link.ask(ctx, call)
-	if err != nil {
-		return nil, err
-	}
-	state := response.GetLockState()
-	if state == nil {
-		return nil, errMalformed()
-	}
-	c.seen.raise(state.GetVersion())
-	return state, nil
-}
-
-// hold records what the owner holds. It cannot come to hold a lock under a lease that is known to have ended.
-func (l *Lock) hold(ranges []*LockRange) error {
-	t := &l.client.claims
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	switch {
-	case len(ranges) > 0 && l.lease.ended:
-		return ErrLockLost
-	case len(ranges) > 0 && len(l.held) == 0:
-		t.countLock(l.lease, +1)
-	case len(ranges) == 0 && len(l.held) > 0:
-		t.countLock(l.lease, -1)
-	}
-	l.held = ranges
-	return nil
-}
-
-// set has the servers replace what the owner holds with ranges, which are all held already.
-func (l *Lock) set(ctx context.Context, ranges []*LockRange) error {
-	if err := l.client.claims.awaitFlights(ctx, l.lease); err != nil {
-		return err
-	}
-	return l.send(ctx, &api.Lock{Ranges: ranges}, nil)
-}
-
-// afterCall runs after each call. It leaves the lease if the lock no longer needs one, or arranges a repair if it needs that.
-func (l *Lock) afterCall() {
-	switch {
-	case l.lease == nil:
-	case l.unsure:
-		l.client.claims.repairLater(l.lease, l.number, l.repair)
-	case len(l.held) == 0:
-		l.client.claims.leave(l.lease)
-		l.lease = nil
-		l.changes++ // A wait under that lease has ended too.
-	}
-}
-
-// needsRepair reports whether the servers may have anything but what is held, and the wait of a call that is still waiting.
-func (l *Lock) needsRepair() bool { return l.unsure && l.awaited != l.changes }
-
-// repair ends a wait that nobody is interested in, and takes back a change whose outcome is unknown.
-// A call that has been waiting since before such a change then asks again.
-func (l *Lock) repair(ctx context.Context) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	defer l.afterCall()
-	if !l.needsRepair() {
-		return
-	}
-	if err := l.set(ctx, l.held); errors.Is(err, ErrBusy) {
-		// The servers have less than was held, and another owner has the rest. Let the lease lapse, and so be fenced.
-		l.client.claims.locked(func() { l.client.claims.end(l.lease) })
-	}
+	return l.owner.Acquire(ctx, o.request(path))
 }
 
 // Release gives up a range, where a length of 0 means up to the end. It first waits for the client's writes that are on their way. If the lock was lost, it
 // fails with [ErrFenced] and gives up nothing. After any other failure, the range is released in the background.
 func (l *Lock) Release(ctx context.Context, offset, length uint64) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.held) == 0 {
-		return nil
-	}
-	defer l.afterCall()
-	return l.release(ctx, lockranges.Without(l.held, LockOptions{Offset: offset, Length: length}.Range()))
-}
-
-func (l *Lock) release(ctx context.Context, rest []*LockRange) error {
-	err := l.set(ctx, rest)
-	if errors.Is(err, ErrFenced) || errors.Is(err, ErrOverQuota) {
-		return err
-	}
-	if err != nil {
-		l.unsure = true
-		l.changes++ // A wait that is granted now would bring the range back.
-	}
-	return errors.Join(err, l.hold(rest))
+	return l.owner.Release(ctx, LockOptions{Offset: offset, Length: length}.Range())
 }
 
 // Close gives up all that is held, whatever it returns. It fails with [ErrFenced] if the lock had been
 // lost: then drop all that was done under the lock and is not saved yet, before calling Close.
 // [Lock.Release] finds that out without giving up. The Lock may be used again.
 func (l *Lock) Close(ctx context.Context) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.held) == 0 {
-		return nil
-	}
-	defer l.afterCall()
-	err := l.release(ctx, nil)
-	if errors.Is(err, ErrFenced) {
-		l.unsure = false
-		_ = l.hold(nil) // Holding nothing cannot fail.
-	}
-	return err
+	return l.owner.Close(ctx)
 }
 
 // Test returns another owner that is in the way of a range of the file at path, and what it holds there. Both are nil if there is none.
 func (l *Lock) Test(ctx context.Context, path string, o LockOptions) (*Holder, *LockRange, error) {
-	test := &api.TestLock{Lock: &api.Lock{Claim: l.number, Path: path, Flock: l.flock, Ranges: []*LockRange{o.Range()}}}
-	l.mu.Lock()
-	if l.lease != nil {
-		test.Lease = l.lease.id
-	}
-	l.mu.Unlock()
-	state, err := l.client.askLock(ctx, &api.Request{Request: &api.Request_TestLock{TestLock: test}})
-	return state.GetBlocker(), state.GetBlockedBy(), err
+	return l.owner.Test(ctx, o.request(path))
 }
+
+// ErrLockLost is why the writes of a client that has lost a lock fail. It matches ErrFenced.
+var ErrLockLost = conn.ErrLockLost
+
+// Fenced reports whether the client knows that it has lost a lock which it has not given up yet.
+func (c *Client) Fenced() bool { return c.conn.Fenced() }
+
+// Fence keeps a client's writes under the lease of a lock that it no longer holds.
+type Fence = conn.Fence
+
+// Fence returns a Fence for what the owner holds now. Close it.
+func (l *Lock) Fence() *Fence { return l.owner.Fence() }

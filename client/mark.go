@@ -11,6 +11,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // finishWait is how long a reader waits for a file to be finished. It covers a commit on a slow store.
@@ -28,8 +29,8 @@ const finishWait = 2 * time.Second
 type Mark struct {
 	client *Client
 	number atomic.Uint64
-	lease  *claimLease // It is nil unless the servers may have the claim.
-	live   bool        // The servers have the claim, unless the lease has ended.
+	lease  *conn.ClaimLease // It is nil unless the servers may have the claim.
+	live   bool             // The servers have the claim, unless the lease has ended.
 	// unclaimed means that the file counts this writer with no claim, as it does a dead one.
 	unclaimed bool
 	vouched   bool          // Whoever made it knows that its file counts it.
@@ -93,7 +94,7 @@ func (m *Mark) Redirect(ctx context.Context, attached uint64) error {
 func (c *Client) Mark(ctx context.Context, path string, o MarkOptions) (*Mark, uint64, error) {
 	m := c.NewMark()
 	change := &markChange{Mark: m, path: path, resume: o.Resume, mustClaim: true}
-	outcome, err := change.commit(ctx, c.send, o.Before.operations())
+	outcome, err := change.commit(ctx, c.legacySend, o.Before.operations())
 	if err != nil {
 		m.Forget()
 		return nil, outcome.GetVersion(), err
@@ -132,7 +133,7 @@ type markChange struct {
 }
 
 // commit sends ops and then the change, again if it finds that the lease has ended or has no room.
-func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
+func (m *markChange) commit(ctx context.Context, send conn.Sender, ops []*api.Op) (*api.Outcome, error) {
 	if err := m.settle(ctx); err != nil {
 		return nil, err
 	}
@@ -151,7 +152,7 @@ func (m *markChange) commit(ctx context.Context, send sender, ops []*api.Op) (*a
 			return m.commitUnclaimed(ctx, send, ops)
 		}
 		locking := false
-		c.claims.locked(func() { locking = c.claims.lease != nil && c.claims.lease.locks > 0 })
+		_, locking = c.conn.CurrentLease()
 		outcome, err := m.commitClaimed(ctx, send, ops, guarded)
 		refused := api.AsError(err).GetOp()
 		full := errors.Is(err, ErrOverQuota) && (refused == "mark" || refused == "claim lease")
@@ -172,17 +173,17 @@ func (m *markChange) onlyEndsClaim(ops []*api.Op) bool {
 	return m.finish && m.live && !m.astray && !changes
 }
 
-func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.Op, guarded bool) (outcome *api.Outcome, err error) {
+func (m *markChange) commitClaimed(ctx context.Context, send conn.Sender, ops []*api.Op, guarded bool) (outcome *api.Outcome, err error) {
 	first := m.lease == nil
 	counted := !first || m.unclaimed
 	if first {
-		m.lease, err = m.client.joinLease(ctx)
+		m.lease, err = m.client.conn.JoinLease(ctx)
 		if err != nil {
 			return nil, err
 		}
 	}
 	if m.unclaimed {
-		if err := m.client.voidAbandoned(ctx); err != nil {
+		if err := m.client.conn.VoidAbandoned(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -199,7 +200,7 @@ func (m *markChange) commitClaimed(ctx context.Context, send sender, ops []*api.
 	if m.finish {
 		ops = withMark(ops, &api.Mark{Claim: m.number.Load(), Finish: true})
 	}
-	outcome, err = m.client.sendUnderBy(ctx, send, m.lease, ops)
+	outcome, err = m.client.conn.SendUnderBy(ctx, send, m.lease, ops)
 	switch {
 	case err == nil:
 		if !counted || m.astray {
@@ -235,12 +236,12 @@ func keepsGuardedFile(ops []*api.Op, path string) bool {
 	return false
 }
 
-func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
+func (m *markChange) commitUnclaimed(ctx context.Context, send conn.Sender, ops []*api.Op) (*api.Outcome, error) {
 	if m.finish && !m.resume && !m.unclaimed {
-		return m.client.applyBy(ctx, send, ops) // The file has never counted it.
+		return m.client.conn.ApplyBy(ctx, send, ops) // The file has never counted it.
 	}
 	// No fence keeps an earlier change of the count from landing after this one.
-	if err := m.client.voidAbandoned(ctx); err != nil {
+	if err := m.client.conn.VoidAbandoned(ctx); err != nil {
 		return nil, err
 	}
 	ops, again := m.ownPlace(ops)
@@ -248,7 +249,7 @@ func (m *markChange) commitUnclaimed(ctx context.Context, send sender, ops []*ap
 	if m.finish {
 		op.Count = api.Mark_NOT_COUNTED
 	}
-	outcome, err := m.client.applyBy(ctx, send, withMark(ops, op))
+	outcome, err := m.client.conn.ApplyBy(ctx, send, withMark(ops, op))
 	if err == nil && !m.unclaimed {
 		m.since = outcome.GetVersion()
 	}
@@ -328,7 +329,7 @@ func (m *Mark) lastCounted(limit uint64) uint64 {
 func (m *Mark) heldUntil() uint64 {
 	held := m.held
 	if m.live && !m.astray {
-		m.client.claims.locked(func() { held = max(held, m.lease.stood) })
+		held = max(held, m.client.conn.Stood(m.lease))
 	}
 	return held
 }
@@ -379,7 +380,7 @@ func withMark(ops []*api.Op, mark *api.Mark) []*api.Op {
 
 func (m *Mark) leaveLease() {
 	if m.lease != nil {
-		m.client.claims.leave(m.lease)
+		m.client.conn.LeaveLease(m.lease)
 	}
 	m.lease = nil
 	m.live = false
@@ -424,7 +425,7 @@ func (m *Mark) LastSet(ctx context.Context) (path string, version uint64, err er
 
 // Lost reports whether the client knows that the mark has ended with its lease.
 func (m *Mark) Lost() (lost bool) {
-	m.client.claims.locked(func() { lost = m.lease != nil && m.lease.ended })
+	lost = m.lease != nil && m.client.conn.Ended(m.lease)
 	return lost
 }
 
@@ -432,12 +433,12 @@ func (m *Mark) Lost() (lost bool) {
 // empty if the mark is not live, the file has been removed or replaced, or the token may not write where it is.
 func (m *Mark) Find(ctx context.Context) (path string, version uint64, err error) {
 	c := m.client
-	var lease *claimLease
-	c.claims.locked(func() { lease = c.claims.lease })
+	var lease *conn.ClaimLease
+	lease, _ = c.conn.CurrentLease()
 	if lease == nil {
 		return "", 0, nil
 	}
-	state, err := c.askLock(ctx, &api.Request{Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: m.number.Load()}}})
+	state, err := c.conn.AskLock(ctx, &api.Request{Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.ID(), Claim: m.number.Load()}}})
 	if errors.Is(err, ErrFenced) {
 		return "", 0, nil
 	}
@@ -460,7 +461,7 @@ func (m *Mark) Finish(ctx context.Context, before *Tx) (uint64, error) {
 	case m.lease == nil:
 		return 0, nil
 	}
-	outcome, err := m.client.sendUnder(ctx, m.lease, withMark(before.operations(), &api.Mark{Claim: m.number.Load(), Finish: true})...)
+	outcome, err := m.client.conn.SendUnderBy(ctx, m.client.legacySend, m.lease, withMark(before.operations(), &api.Mark{Claim: m.number.Load(), Finish: true}))
 	if err == nil {
 		m.leaveLease()
 	}
@@ -481,7 +482,7 @@ func (m *Mark) Abandon(ctx context.Context) {
 func (m *Mark) Forget() {
 	c, lease, number := m.client, m.lease, m.number.Load()
 	if lease != nil {
-		c.claims.repairLater(lease, number, func(ctx context.Context) { c.dropMark(ctx, lease, number) })
+		c.conn.RepairLater(lease, number, func(ctx context.Context) { c.dropMark(ctx, lease, number) })
 	}
 	m.renew()
 }
@@ -489,16 +490,16 @@ func (m *Mark) Forget() {
 // renew gives m another number, since the end of its claim may still be on its way.
 func (m *Mark) renew() {
 	m.leaveLease()
-	m.number.Store(m.client.claims.numbers.Add(1))
+	m.number.Store(m.client.conn.NewClaim())
 	m.unclaimed, m.vouched = false, false
 	m.since, m.held, m.unsure = 0, 0, nil
 	m.first, m.last, m.resumed = markedAt{}, markedAt{}, markedAt{}
 }
 
-func (c *Client) dropMark(ctx context.Context, lease *claimLease, claim uint64) {
-	_, err := c.sendUnder(ctx, lease, withMark(nil, &api.Mark{Claim: claim, Finish: true, Abandon: true})...)
+func (c *Client) dropMark(ctx context.Context, lease *conn.ClaimLease, claim uint64) {
+	_, err := c.conn.SendUnder(ctx, lease, withMark(nil, &api.Mark{Claim: claim, Finish: true, Abandon: true})...)
 	if api.CodeOf(err).Transient() {
-		c.claims.repairLater(lease, claim, func(ctx context.Context) { c.dropMark(ctx, lease, claim) })
+		c.conn.RepairLater(lease, claim, func(ctx context.Context) { c.dropMark(ctx, lease, claim) })
 	}
 }
 

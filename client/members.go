@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // Membership is who holds the register, and how each of them is.
@@ -23,12 +24,12 @@ func (c Config) Members(ctx context.Context) (membership *Membership, err error)
 
 // Members asks the server that the client is connected to.
 func (c *Client) Members(ctx context.Context) (*Membership, error) {
-	return unary(ctx, c, api.NewMembersClient, api.MembersClient.ListMembers, &api.ListMembersRequest{})
+	return conn.Unary(ctx, c.conn, api.NewMembersClient, api.MembersClient.ListMembers, &api.ListMembersRequest{})
 }
 
 // AddMember makes a running server with an empty disk a member of the register. It needs the admin right on "/".
 func (c *Client) AddMember(ctx context.Context, address string) (*Membership, error) {
-	return doubtful(unary(ctx, c, api.NewMembersClient, api.MembersClient.AddMember, &api.MemberRequest{Address: address}))
+	return doubtful(conn.Unary(ctx, c.conn, api.NewMembersClient, api.MembersClient.AddMember, &api.MemberRequest{Address: address}))
 }
 
 // RemoveMemberOptions are the options of RemoveMember.
@@ -38,5 +39,5 @@ type RemoveMemberOptions struct {
 
 // RemoveMember ends the membership of a server, which need not be running. It needs the admin right on "/".
 func (c *Client) RemoveMember(ctx context.Context, address string, o RemoveMemberOptions) (*Membership, error) {
-	return doubtful(unary(ctx, c, api.NewMembersClient, api.MembersClient.RemoveMember, &api.MemberRequest{Address: address, Force: o.Force}))
+	return doubtful(conn.Unary(ctx, c.conn, api.NewMembersClient, api.MembersClient.RemoveMember, &api.MemberRequest{Address: address, Force: o.Force}))
 }

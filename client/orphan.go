@@ -57,7 +57,7 @@ func (w *Writer) saveToTrash(path string, m Metadata, unfinished bool) (uint64, 
 // buildItem commits a patch to the trash, with the Writer's changes after its own edits. If those are
 // too many for one write, each write but the last makes a draft, which the next one goes on with.
 func (w *Writer) buildItem(patch *api.Patch) (*api.Outcome, error) {
-	if err := w.client.voidAbandoned(w.ctx); err != nil {
+	if err := w.client.conn.VoidAbandoned(w.ctx); err != nil {
 		return nil, err
 	}
 	edits, err := w.edits()
@@ -72,7 +72,7 @@ func (w *Writer) buildItem(patch *api.Patch) (*api.Outcome, error) {
 			Path: patch.Path, Metadata: patch.Metadata, ToTrash: true, Unfinished: patch.Unfinished,
 			Start: start, Edits: edits[:n], Draft: n < len(edits),
 		}
-		outcome, err := w.client.apply(w.ctx, w.client.Begin().Patch(step).ops)
+		outcome, err := w.client.conn.Apply(w.ctx, w.client.Begin().Patch(step).ops...)
 		if err != nil || !step.Draft {
 			return outcome, err
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // Resave saves what [Writer.Keep] left in a local file, and then removes that.
@@ -292,7 +293,7 @@ func (r resave) patchOwn(seen uint64) (Saved, error) {
 // outwaitClaim waits for the end of the writer's claim, since only a dead writer's place can be taken. One that lasts is another's.
 func (r resave) outwaitClaim() {
 	const pause = 100 * time.Millisecond
-	for end := time.Now().Add(2 * claimLeaseDuration); time.Now().Before(end); {
+	for end := time.Now().Add(2 * conn.ClaimLeaseDuration); time.Now().Before(end); {
 		info, err := r.client.Stat(r.ctx, r.path)
 		if err != nil || info.Writer == nil || !retry.Sleep(r.ctx, pause) {
 			return // A failure will show in the save.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 const (
@@ -90,7 +91,7 @@ func (c *Client) Review(ctx context.Context, path string) (Info, error) {
 	found := stats.Found[0]
 	info := Info{Entry: found.Entry, Version: stats.Version}
 	if !info.IsDir() {
-		return info, asError(found.Error)
+		return info, conn.Err(found.Error)
 	}
 	when := max(info.ArrivedS, found.PathMovedS)
 	if when == 0 || stats.NowS-when > recentSeconds {

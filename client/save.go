@@ -104,7 +104,7 @@ func (t *Tx) guards(path string) bool {
 
 // saveTo is SaveTo for a caller who has made sure that no doubt stands in the way.
 func (w *Writer) saveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
-	if err := w.client.voidAbandoned(w.ctx); err != nil {
+	if err := w.client.conn.VoidAbandoned(w.ctx); err != nil {
 		return Saved{}, err
 	}
 	outcome, err := w.commit(tx, path, o)
@@ -265,7 +265,7 @@ func (w *Writer) edits() (edits []*api.Edit, err error) {
 // fillIn gives an edit the content of a span.
 func (o *overlay) fillIn(edit *api.Edit, s span) error {
 	if u := s.upload; u != nil {
-		stored := &api.ChunkRange{WriteLease: u.writeLease.lease.id, Chunk: u.chunk, Offset: uint64(s.at), Length: uint64(s.length())}
+		stored := &api.ChunkRange{WriteLease: u.writeLease.lease.ID, Chunk: u.chunk, Offset: uint64(s.at), Length: uint64(s.length())}
 		edit.Content = &api.Edit_Chunk{Chunk: stored}
 		return nil
 	}
@@ -297,7 +297,7 @@ func (w *Writer) saved(path string, outcome *api.Outcome) Saved {
 	}
 	if time.Since(w.uploader.leaseTaken) > maxLeaseAge {
 		if writeLease := w.uploader.endLease(); writeLease != nil {
-			go writeLease.lease.abandon(w.ctx)
+			go writeLease.lease.Abandon()
 		}
 	}
 	return s

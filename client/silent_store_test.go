@@ -15,7 +15,6 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // uploadWith sends one chunk to a store, from a client with a Timeout.
@@ -177,7 +176,6 @@ func TestAnUploadToAStoreThatRefusesConnectionsEndsAfterTheTimeout(t *testing.T)
 }
 
 func TestAnUploadToAStoreThatAnswersWithErrorsEndsAfterTheTimeout(t *testing.T) {
-	known.Bug(t)
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 4 * time.Second
 		began := time.Now()
@@ -191,7 +189,6 @@ func TestAnUploadToAStoreThatAnswersWithErrorsEndsAfterTheTimeout(t *testing.T) 
 }
 
 func TestAReadFromASilentStoreEndsAfterTheTimeout(t *testing.T) {
-	known.Bug(t)
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 4 * time.Second
 		s, began := newStage(t, "a"), time.Now()

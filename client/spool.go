@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/coppicefs/coppice/internal/sdk/read"
 )
 
 const (
@@ -28,13 +30,13 @@ type Budget struct {
 	waiting *semaphore.Weighted
 	sending *semaphore.Weighted
 	half    int64
-	reading *readPool
+	reading *read.Pool
 }
 
 // NewBudget returns a budget that any number of clients may share through their Config.
 func NewBudget(bytes int64) *Budget {
 	half := max(bytes/2, 1)
-	return &Budget{waiting: semaphore.NewWeighted(half), sending: semaphore.NewWeighted(half), half: half, reading: newReadPool(bytes)}
+	return &Budget{waiting: semaphore.NewWeighted(half), sending: semaphore.NewWeighted(half), half: half, reading: read.NewPool(bytes)}
 }
 
 var spareSpoolPages = sync.Pool{New: func() any { return new([spoolPageSize]byte) }}

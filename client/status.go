@@ -6,11 +6,12 @@ import (
 	"sync"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // Status asks the server that the client is connected to. It needs no quorum.
 func (c *Client) Status(ctx context.Context) (*ServerStatus, error) {
-	return unary(ctx, c, api.NewAdminClient, api.AdminClient.Status, &api.StatusRequest{})
+	return conn.Unary(ctx, c.conn, api.NewAdminClient, api.AdminClient.Status, &api.StatusRequest{})
 }
 
 // Status asks one given server, once, and waits at most Timeout.
@@ -37,7 +38,7 @@ func (c Config) Survey(ctx context.Context) []Report {
 	var others []string
 	for _, report := range reports {
 		for _, address := range report.Status.GetServers() {
-			if !c.NoDiscovery && len(known) < maxServers && !slices.Contains(known, address) {
+			if !c.NoDiscovery && len(known) < conn.MaxServers && !slices.Contains(known, address) {
 				known, others = append(known, address), append(others, address)
 			}
 		}

@@ -131,7 +131,7 @@ func TestALargeFileIsStoredOverAThinLinkBehindAProxy(t *testing.T) {
 // Nothing is stored in any turn, so they do not wait for one another.
 func TestManyUploadsThatHangEndAboutAsSoonAsOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		writeLease, err := newStage(t, "a").dial(store(silent).use, func(c *client.Config) { c.Timeout = 0 }).ResumeWriteLease("1-0000000000000001", time.Hour)
+		writeLease, err := newStage(t, "a").dial(store(silent).use, func(c *client.Config) { c.Timeout = 3 * time.Minute }).ResumeWriteLease("1-0000000000000001", time.Hour)
 		ok(t, err)
 		began := time.Now()
 		var uploads errgroup.Group

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // The messages about tokens that callers meet.
@@ -36,23 +37,23 @@ func (c *Client) CreateToken(ctx context.Context, name string, o TokenOptions) (
 	if o.Lifetime != 0 && req.LifetimeMs == 0 {
 		return nil, api.Errorf(ErrInvalid, "", "a token lasts a millisecond at least")
 	}
-	return doubtful(unary(ctx, c, api.NewAccessClient, api.AccessClient.CreateToken, req))
+	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.CreateToken, req))
 }
 
 // RevokeToken ends a token for good, on connections that are open too.
 func (c *Client) RevokeToken(ctx context.Context, name string) (*Token, error) {
-	return doubtful(unary(ctx, c, api.NewAccessClient, api.AccessClient.RevokeToken, &api.RevokeTokenRequest{Name: name}))
+	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.RevokeToken, &api.RevokeTokenRequest{Name: name}))
 }
 
 // RevealToken returns the credential with a public id, for a gateway that verifies
 // signatures. It fails with ErrDenied if the token has expired or is revoked.
 func (c *Client) RevealToken(ctx context.Context, id string) (*Credential, error) {
-	return unary(ctx, c, api.NewAccessClient, api.AccessClient.RevealToken, &api.RevealTokenRequest{Id: id})
+	return conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.RevealToken, &api.RevealTokenRequest{Id: id})
 }
 
 // Whoami describes the client's own token. It fails with ErrInvalid if the servers ask for none.
 func (c *Client) Whoami(ctx context.Context) (*Token, error) {
-	return unary(ctx, c, api.NewAccessClient, api.AccessClient.Whoami, &api.WhoamiRequest{})
+	return conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.Whoami, &api.WhoamiRequest{})
 }
 
 // Tokens returns every token that there has been: the first, and then the others by name.

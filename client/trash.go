@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 const parallelDiscards = 1024
@@ -62,13 +63,13 @@ func (c *Client) scanTrash(ctx context.Context, start *api.ListTrashRequest) ite
 		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[TrashItem], error) {
 			return tree.ListTrash(ctx, request)
 		}
-		for item, err := range resume(ctx, c.link, open) {
+		for item, err := range conn.Resume(ctx, c.conn, open) {
 			if err != nil {
 				yield(nil, err)
 				return
 			}
 			request.After = item.Id
-			c.seen.raise(item.Version)
+			c.conn.Saw(item.Version)
 			if !yield(item, nil) {
 				return
 			}

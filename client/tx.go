@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // Tx builds a transaction: its operations take effect in order and in one
@@ -15,21 +16,28 @@ type Tx struct {
 	mark   *markChange // It follows all the operations.
 }
 
+// Apply commits operations of the wire contract as one transaction, and
+// returns the version that applied or refused it. [Tx] builds them more easily.
+func (c *Client) Apply(ctx context.Context, ops ...*api.Op) (uint64, error) {
+	outcome, err := c.conn.Apply(ctx, ops...)
+	return outcome.GetVersion(), err
+}
+
 // Begin starts an empty transaction.
 func (c *Client) Begin() *Tx { return &Tx{client: c} }
 
 // Commit returns the version that applied or refused the transaction, or 0 if none is known to have.
 func (t *Tx) Commit(ctx context.Context) (uint64, error) {
-	outcome, err := t.apply(ctx, t.client.send, t.ops)
+	outcome, err := t.apply(ctx, t.client.legacySend, t.ops)
 	return outcome.GetVersion(), err
 }
 
 // apply commits ops, which start with the transaction's own, and its change of a mark.
-func (t *Tx) apply(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
+func (t *Tx) apply(ctx context.Context, send conn.Sender, ops []*api.Op) (*api.Outcome, error) {
 	if t.mark != nil {
 		return t.mark.commit(ctx, send, ops)
 	}
-	return t.client.applyBy(ctx, send, ops)
+	return t.client.conn.ApplyBy(ctx, send, ops)
 }
 
 // Len returns the number of operations so far. The limit is api.MaxOps.
@@ -53,12 +61,12 @@ func (t *Tx) Put(path string, data []byte, o PutOptions) *Tx {
 
 // PutChunks makes a file of chunks that were uploaded under the write lease, and uses the lease up.
 func (t *Tx) PutChunks(path string, writeLease *WriteLease, chunks []*Chunk, o PutOptions) *Tx {
-	return t.put(&api.Put{Path: path, Content: &api.Put_Upload{Upload: &api.Upload{WriteLease: writeLease.lease.id, Chunks: chunks}}}, o)
+	return t.put(&api.Put{Path: path, Content: &api.Put_Upload{Upload: &api.Upload{WriteLease: writeLease.lease.ID, Chunks: chunks}}}, o)
 }
 
 // DropWriteLease gives a write lease up, after the operations before it have used its chunks.
 func (t *Tx) DropWriteLease(writeLease *WriteLease) *Tx {
-	return t.Add(&api.Op{Op: &api.Op_DropLease{DropLease: &api.DropLease{Lease: writeLease.lease.id}}})
+	return t.Add(&api.Op{Op: &api.Op_DropLease{DropLease: &api.DropLease{Lease: writeLease.lease.ID}}})
 }
 
 // PutReference makes a file that refers to an existing object.
@@ -172,11 +180,11 @@ func (t *Tx) Patch(patch *api.Patch) *Tx {
 
 // Range returns the edit content that names all of a chunk which was uploaded under the write lease.
 func (wl *WriteLease) Range(chunk *Chunk) *api.ChunkRange {
-	return &api.ChunkRange{WriteLease: wl.lease.id, Chunk: chunk}
+	return &api.ChunkRange{WriteLease: wl.lease.ID, Chunk: chunk}
 }
 
 // CommitPatch is Commit, and also tells what the transaction's last Patch did.
 func (t *Tx) CommitPatch(ctx context.Context) (uint64, *api.Patched, error) {
-	outcome, err := t.apply(ctx, t.client.send, t.ops)
+	outcome, err := t.apply(ctx, t.client.legacySend, t.ops)
 	return outcome.GetVersion(), outcome.GetPatched(), err
 }

@@ -3,18 +3,16 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"hash"
 	"io"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+	"github.com/coppicefs/coppice/internal/sdk/transfer"
 )
 
 var (
@@ -64,7 +62,7 @@ func (c *Client) upload(ctx context.Context, path string, r io.Reader, o PutOpti
 // Stage uploads all that r holds, and then calls commit, which should make a file of
 // it with [Tx.PutChunks]. If that fails, the chunks are collected. A hash, if there is one, is given all the bytes.
 func (c *Client) Stage(ctx context.Context, r io.Reader, h hash.Hash, commit func(*WriteLease, []*Chunk) error) error {
-	writeLease, err := c.NewWriteLease(ctx, leaseDuration)
+	writeLease, err := c.NewWriteLease(ctx, conn.LeaseDuration)
 	if err != nil {
 		return err
 	}
@@ -77,7 +75,7 @@ func (c *Client) Stage(ctx context.Context, r io.Reader, h hash.Hash, commit fun
 	stop()
 	if err != nil {
 		// Safe after ErrUnknown too: the Put either used the write lease up, or now cannot.
-		writeLease.lease.abandon(ctx)
+		writeLease.lease.Abandon()
 	}
 	return err
 }
@@ -88,26 +86,27 @@ type WriteLease struct {
 	// ChunkSize, if set, is the size that Upload gives to all but the last chunk.
 	ChunkSize int
 	// Hash, if set, is given all that Upload reads, while that is on its way to the store.
-	Hash  hash.Hash
-	lease lease
+	Hash   hash.Hash
+	client *Client
+	lease  conn.Lease
 	// copied counts the bytes of large chunks that were offered to servers since the last save.
 	copied atomic.Int64
 }
 
 // NewWriteLease takes a write lease that lasts for duration, up to api.MaxLease, unless it is renewed.
 func (c *Client) NewWriteLease(ctx context.Context, duration time.Duration) (*WriteLease, error) {
-	l, err := c.takeLease(ctx, &api.TakeLease{}, duration)
+	l, err := c.conn.TakeLease(ctx, &api.TakeLease{}, duration)
 	if err != nil {
 		return nil, err
 	}
-	return &WriteLease{lease: l}, nil
+	return &WriteLease{client: c, lease: l}, nil
 }
 
 // ResumeWriteLease takes up a write lease by its ID, in any process. Renewals will be
 // for duration. It costs no request, so the write lease may have expired.
 func (c *Client) ResumeWriteLease(id string, duration time.Duration) (*WriteLease, error) {
-	wl := &WriteLease{lease: lease{client: c, id: &api.Lease{}, duration: duration}}
-	if _, err := fmt.Sscanf(id, "%d-%x", &wl.lease.id.Version, &wl.lease.id.Nonce); err != nil || wl.ID() != id {
+	wl := &WriteLease{client: c, lease: conn.Lease{Conn: c.conn, ID: &api.Lease{}, Duration: duration}}
+	if _, err := fmt.Sscanf(id, "%d-%x", &wl.lease.ID.Version, &wl.lease.ID.Nonce); err != nil || wl.ID() != id {
 		return nil, api.Errorf(ErrInvalid, "", "%q is not a write lease", id)
 	}
 	return wl, nil
@@ -115,21 +114,21 @@ func (c *Client) ResumeWriteLease(id string, duration time.Duration) (*WriteLeas
 
 // ID names the write lease, for ResumeWriteLease.
 func (wl *WriteLease) ID() string {
-	return fmt.Sprintf("%d-%016x", wl.lease.id.Version, wl.lease.id.Nonce)
+	return fmt.Sprintf("%d-%016x", wl.lease.ID.Version, wl.lease.ID.Nonce)
 }
 
 // Renew makes the write lease last for its duration from now.
-func (wl *WriteLease) Renew(ctx context.Context) error { return wl.lease.renew(ctx) }
+func (wl *WriteLease) Renew(ctx context.Context) error { return wl.lease.Renew(ctx) }
 
 // Keep renews the write lease in the background until stop is called.
-func (wl *WriteLease) Keep() (stop func()) { return wl.lease.keep() }
+func (wl *WriteLease) Keep() (stop func()) { return wl.lease.Keep() }
 
 // Drop gives the write lease up.
-func (wl *WriteLease) Drop(ctx context.Context) error { return wl.lease.drop(ctx) }
+func (wl *WriteLease) Drop(ctx context.Context) error { return wl.lease.Drop(ctx) }
 
 // Upload stores all that r holds, several chunks at a time, and returns them in order.
 func (wl *WriteLease) Upload(ctx context.Context, r io.Reader) ([]*Chunk, error) {
-	w := wl.lease.client.NewWriter(ctx, "", 0, 0, WriterOptions{})
+	w := wl.client.NewWriter(ctx, "", 0, 0, WriterOptions{})
 	defer w.Close()
 	w.chunkSize = int64(wl.ChunkSize)
 	w.uploader.writeLease = wl
@@ -188,81 +187,29 @@ func chunkSize(index int) int { return min(firstChunk<<min(index/chunksPerStep, 
 // UploadChunk stores data as one chunk. A sequential reader holds a whole chunk in memory.
 // Data must never be changed again: a hedged PUT may outlast the call.
 func (wl *WriteLease) UploadChunk(ctx context.Context, data []byte) (*Chunk, error) {
-	return wl.store(ctx, data, true)
+	return wl.store(ctx, data, 0)
 }
 
-// store puts data in the store as a chunk. It is told whether the caller can send that again, and so loses nothing if it fails.
-func (wl *WriteLease) store(ctx context.Context, data []byte, mayGiveUp bool) (*Chunk, error) {
-	chunk := &Chunk{}
-	index := describeChunk(chunk, data)
-	signed, err := wl.sign(ctx, chunk, false)
-	if err != nil {
-		return nil, err
+func (wl *WriteLease) store(ctx context.Context, data []byte, least time.Duration) (chunk *Chunk, err error) {
+	const copiedPerSave = 256 << 20
+	flow := wl.client.store.NewFlow()
+	upload := transfer.Upload{
+		Data: data, Copy: len(data) < firstChunk || wl.copied.Add(int64(len(data))) <= copiedPerSave,
+		Lease: func(context.Context) (*api.Lease, error) { return wl.lease.ID, nil },
 	}
-	link := wl.lease.client.link
-	if signed.GetCopy() != nil && wl.worthCopying(len(data)) {
-		finish := link.copies.put(signed.GetCopy(), data, index)
-		defer finish(ctx)
-	}
-	err = link.transfers.put(ctx, transfer{
-		method:    http.MethodPut,
-		signed:    signed,
-		size:      int64(len(data) + len(index)),
-		body:      data,
-		trailer:   index,
-		timeout:   link.config.Timeout,
-		mayGiveUp: mayGiveUp,
-		sign:      func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk, false) },
+	err = flow.Wait(ctx, least, func(ctx context.Context) (err error) {
+		chunk, err = flow.Put(ctx, upload)
+		return err
 	})
-	if errors.Is(err, ErrOverQuota) {
-		wl.reportFull(ctx, chunk)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return chunk, nil
-}
-
-// reportFull tells a server that the store had no room for a chunk. The servers' own objects are smaller, so they may not know.
-func (wl *WriteLease) reportFull(ctx context.Context, chunk *Chunk) {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	request := &api.SignUploadRequest{WriteLease: wl.lease.id, Chunks: []*Chunk{chunk}, FoundFull: true}
-	_, _ = unary(ctx, wl.lease.client, api.NewTreeClient, api.TreeClient.SignUpload, request) // The writer is told either way.
+	return chunk, err
 }
 
 // fetch reads back a chunk that no file has yet.
-func (wl *WriteLease) fetch(ctx context.Context, chunk *Chunk) ([]byte, error) {
-	signed, err := wl.sign(ctx, chunk, true)
-	if err != nil {
-		return nil, err
-	}
-	return wl.lease.client.link.get(ctx, transfer{
-		method: http.MethodGet,
-		signed: signed,
-		size:   int64(chunk.Size + api.IndexSize(chunk.Size)),
-		sha256: chunk.Sha256,
-		sign:   func(ctx context.Context) (*api.SignedRequest, error) { return wl.sign(ctx, chunk, true) },
+func (wl *WriteLease) fetch(ctx context.Context, chunk *Chunk) (data []byte, err error) {
+	flow := wl.client.store.NewFlow()
+	err = flow.Wait(ctx, 0, func(ctx context.Context) (err error) {
+		data, err = flow.ReadBack(ctx, wl.lease.ID, chunk)
+		return err
 	})
-}
-
-// sign returns the request that stores a chunk, or that reads it back.
-func (wl *WriteLease) sign(ctx context.Context, chunk *Chunk, readBack bool) (signed *api.SignedRequest, err error) {
-	request := &api.SignUploadRequest{WriteLease: wl.lease.id, Chunks: []*Chunk{chunk}, ReadBack: readBack}
-	err = wl.lease.client.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		response, err := api.NewTreeClient(conn).SignUpload(ctx, request)
-		if err != nil {
-			return err
-		}
-		all := response.Puts
-		if readBack {
-			all = response.Gets
-		}
-		if len(all) != 1 {
-			return errMalformed()
-		}
-		signed = all[0]
-		return nil
-	})
-	return signed, err
+	return data, err
 }

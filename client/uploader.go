@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+	"github.com/coppicefs/coppice/internal/sdk/transfer"
 )
 
 // chunkUpload is one chunk of a Writer, from the moment that its bytes are fixed until they are saved.
@@ -55,8 +57,8 @@ type uploader struct {
 	fetched     *chunkUpload // The last one that was read back from the store.
 	fetchedData []byte
 
-	mu           longMutex   // It is held while the lease is being taken.
-	writeLease   *WriteLease // It is taken when the first chunk needs it.
+	mu           conn.LongMutex // It is held while the lease is being taken.
+	writeLease   *WriteLease    // It is taken when the first chunk needs it.
 	leaseTaken   time.Time
 	stopRenewing func()
 }
@@ -68,7 +70,7 @@ func (up *uploader) add(u *chunkUpload) {
 }
 
 func (up *uploader) start(u *chunkUpload) {
-	budget := up.client.link.budget
+	budget := up.client.budget
 	weight := min(u.size, budget.half)
 	u.done = make(chan struct{})
 	finish := func(err error) {
@@ -80,7 +82,7 @@ func (up *uploader) start(u *chunkUpload) {
 		close(u.done)
 	}
 	if budget.sending.Acquire(up.ctx, weight) != nil {
-		finish(gaveUp(up.ctx, api.Errorf(ErrUnavailable, "", "the upload was cut short")))
+		finish(conn.GaveUp(up.ctx, api.Errorf(ErrUnavailable, "", "the upload was cut short")))
 		return
 	}
 	go func() {
@@ -108,7 +110,7 @@ func (up *uploader) send(u *chunkUpload) error {
 		return err
 	}
 	if up.keepRecent {
-		up.client.link.recent.add(u.chunk, u.bytes)
+		up.client.recent.add(u.chunk, u.bytes)
 	}
 	if !u.retain {
 		u.freeSpool()
@@ -121,7 +123,11 @@ func (up *uploader) store(u *chunkUpload, data []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	u.chunk, err = u.writeLease.store(up.ctx, data, !up.oneTry)
+	var least time.Duration
+	if up.oneTry {
+		least = transfer.StreamWait
+	}
+	u.chunk, err = u.writeLease.store(up.ctx, data, least)
 	return err
 }
 
@@ -199,7 +205,7 @@ func (up *uploader) wait() (err error) {
 func (up *uploader) waitToSave(began time.Time) error {
 	err := up.wait()
 	stale := func(u *chunkUpload) bool {
-		return errors.Is(u.err, ErrUnavailable) && u.ended.Sub(began) < up.client.link.config.Timeout
+		return errors.Is(u.err, ErrUnavailable) && u.ended.Sub(began) < up.client.config.Timeout
 	}
 	if slices.ContainsFunc(up.uploads, stale) {
 		return up.retryFailed()
@@ -240,7 +246,7 @@ func (up *uploader) read(u *chunkUpload, data []byte, offset int64) error {
 		return err
 	}
 	<-u.done
-	if up.client.link.recent.read(u.chunk.GetSha256(), data, offset) {
+	if up.client.recent.read(u.chunk.GetSha256(), data, offset) {
 		return nil
 	}
 	if up.fetched != u {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // View reads the tree at a chosen version. It is a small value, and costs no request to make.
@@ -94,7 +95,7 @@ func (v View) Stat(ctx context.Context, path string) (Info, error) {
 		return Info{}, err
 	}
 	found := stats.Found[0]
-	return Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached, Allowance: found.Allowance}, asError(found.Error)
+	return Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached, Allowance: found.Allowance}, conn.Err(found.Error)
 }
 
 // statInFull is Stat for a caller who relies on a file's size or stamps. A token that has been granted
@@ -104,7 +105,7 @@ func (v View) statInFull(ctx context.Context, path string) (Info, error) {
 	if err != nil || info.Kind != api.Kind_FILE || info.Size > 0 {
 		return info, err
 	}
-	_, err = v.numbered(info.Version).read(ctx, path, 0, 1)
+	_, err = v.client.conn.Read(ctx, &api.Read{Path: path, At: conn.At(info.Version), Length: 1})
 	return info, err
 }
 
@@ -118,7 +119,7 @@ func (v View) StatAll(ctx context.Context, paths []string) ([]Info, error) {
 			return nil, err
 		}
 		for _, found := range stats.Found {
-			infos = append(infos, Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached, Allowance: found.Allowance, Err: asError(found.Error)})
+			infos = append(infos, Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached, Allowance: found.Allowance, Err: conn.Err(found.Error)})
 		}
 		if last := stats.Found[n-1]; last.Body != nil && n == len(paths) {
 			content := &api.Content{Version: stats.Version, Entry: last.Entry, Data: last.Body.Data}
@@ -127,7 +128,7 @@ func (v View) StatAll(ctx context.Context, paths []string) ([]Info, error) {
 		if paths = paths[n:]; len(paths) > 0 && len(infos) == n {
 			v.at = v.client.At(stats.Version).at
 			v.lagging = false
-			defer v.client.pinLater(stats.Version)()
+			defer v.client.conn.PinLater(stats.Version)()
 		}
 	}
 	return infos, nil
@@ -143,19 +144,8 @@ func statBatch(paths []string) int {
 }
 
 func (v View) stat(ctx context.Context, paths []string) (*api.Stats, error) {
-	c := v.client.link.spare.get()
-	defer v.client.link.spare.put(c)
-	c.request.Request = &api.Request_Stat{Stat: &api.Stat{Paths: paths, At: v.selector(), Allowances: v.allowances, LastBody: v.lastBody}}
-	response, err := v.client.link.ask(ctx, c)
-	if err != nil {
-		return nil, err
-	}
-	stats := response.GetStats()
-	if len(stats.GetFound()) != len(paths) {
-		return nil, errMalformed()
-	}
-	v.client.seen.raise(stats.Version)
-	return stats, nil
+	stat := &api.Stat{Paths: paths, At: v.selector(), Allowances: v.allowances, LastBody: v.lastBody}
+	return v.client.conn.Stat(ctx, stat)
 }
 
 // Usage is the totals at and beneath a path.

@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // A Writer shows the file as it would be if it were saved now, and nobody else had changed it:
@@ -137,7 +138,7 @@ func (c *Client) OpenWriter(ctx context.Context, path string, o WriterOptions) (
 func (c *Client) NewWriter(ctx context.Context, path string, version uint64, size int64, o WriterOptions) *Writer {
 	w := &Writer{client: c, options: o, base: base{path: path, version: version, size: size}, seen: version, cut: uncut}
 	w.ctx, w.cancel = context.WithCancel(ctx)
-	w.written.spool = &spool{dir: o.Spool, budget: c.link.budget}
+	w.written.spool = &spool{dir: o.Spool, budget: c.budget}
 	w.appended.spool = w.written.spool
 	w.uploader = uploader{client: c, ctx: w.ctx, leaseDuration: api.MaxLease, keepRecent: o.KeepRecent}
 	return w
@@ -224,7 +225,7 @@ func (w *Writer) prepare(offset, length int64, reachesAppends bool) error {
 		return api.Errorf(ErrInvalid, w.base.path, "a file cannot reach from %d for %d bytes", offset, length)
 	}
 	if w.ctx.Err() != nil {
-		return gaveUp(w.ctx, api.Errorf(ErrUnavailable, w.base.path, "the writer has ended"))
+		return conn.GaveUp(w.ctx, api.Errorf(ErrUnavailable, w.base.path, "the writer has ended"))
 	}
 	if w.detached || w.orphaned {
 		if err := w.resolveNewDoubts(); err != nil {
@@ -346,7 +347,7 @@ func (w *Writer) CopyRange(offset int64, from View, path string, fromOffset, len
 	case !source.IsDir() && (fromOffset < 0 || fromOffset > int64(source.Size)-length):
 		return api.Errorf(ErrInvalid, path, "it has %d bytes, and the range is from %d for %d", source.Size, fromOffset, length)
 	}
-	unpin := w.client.pinLater(source.Version)
+	unpin := w.client.conn.PinLater(source.Version)
 	defer unpin()
 	at := w.client.At(source.Version).at
 	for done, step := int64(0), length; done < length; {
@@ -469,7 +470,7 @@ func (w *Writer) setBase(b base) {
 // It is for a file that has been replaced, and so has no later version to rebase on.
 func (w *Writer) PinBase() {
 	if w.base.unpin == nil && w.baseEnd() > 0 {
-		w.base.unpin = w.client.pinLater(w.base.version)
+		w.base.unpin = w.client.conn.PinLater(w.base.version)
 	}
 }
 
@@ -496,7 +497,7 @@ func (w *Writer) Close() error {
 	w.setBase(base{})
 	writeLease := w.uploader.endLease()
 	if writeLease != nil && !w.kept.needsLease() {
-		writeLease.lease.abandon(w.ctx)
+		writeLease.lease.Abandon()
 	}
 	if w.kept == nil {
 		return nil

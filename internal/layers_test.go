@@ -12,10 +12,10 @@ const module = "github.com/coppicefs/coppice/"
 
 // layers lists the product's folders from the bottom up. A package may import
 // from its own folder and from earlier ones.
-var layers = []string{"api", "base", "client", "core", "register", "storage", "engine", "maintenance", "server", "frontend", "cli"}
+var layers = []string{"api", "base", "sdk", "client", "core", "register", "storage", "engine", "maintenance", "server", "frontend", "cli"}
 
 // belowSDK are the only other folders that the front ends may use, so that they can do no more than any client can.
-var belowSDK = []string{"api", "base", "client"}
+var belowSDK = []string{"api", "base", "sdk", "client"}
 
 // effects are the standard packages that reach the network, the disk or the clock.
 var effects = []string{"net", "os", "time"}
@@ -24,6 +24,8 @@ var effects = []string{"net", "os", "time"}
 // Each may import only those before it, and a package that is not listed imports none of its neighbours.
 var ordered = map[string][][]string{
 	"base":        {{"retry"}, {"uplink"}},
+	"sdk":         {{"conn"}, {"transfer", "lease"}, {"read"}, {"write"}},
+	"client":      {{""}, {"admin"}},
 	"core":        {{"codec"}, {"block"}, {"btree", "extent"}, {"namespace"}, {"catalog", "trash"}, {"claims"}},
 	"register":    {{"registerpb"}, {""}},
 	"storage":     {{"objstore"}, {"diskcache"}, {"blockstore"}},
@@ -60,7 +62,7 @@ func objection(pkg, used string) string {
 		return "is in a higher layer"
 	case folder == "frontend" && !slices.Contains(belowSDK, usedFolder):
 		return "goes round the SDK"
-	case folder == "core" && usedFolder == "client":
+	case folder == "core" && (usedFolder == "client" || usedFolder == "sdk"):
 		return "does I/O"
 	}
 	return ""

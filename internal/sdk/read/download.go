@@ -1,17 +1,16 @@
-package client
+package read
 
 import (
 	"bytes"
 	"cmp"
 	"context"
-	"net/http"
-	"strings"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+	"github.com/coppicefs/coppice/internal/sdk/transfer"
 )
 
 const (
@@ -68,7 +67,7 @@ func (b *body) locate(ctx context.Context, offset, length int64) ([]*api.Part, e
 		return nil, err
 	}
 	if partAt(content.Parts, offset) == nil {
-		return nil, errMalformed()
+		return nil, conn.Malformed()
 	}
 	return content.Parts, nil
 }
@@ -169,22 +168,16 @@ func keyOf(part *api.Part) fetchKey {
 		return fetchKey{}
 	}
 	return fetchKey{
-		object: objectOf(part.Get), sha256: string(part.Sha256), index: string(part.Index.GetSha256()), etag: part.Etag,
+		object: transfer.ObjectOf(part.Get), sha256: string(part.Sha256), index: string(part.Index.GetSha256()), etag: part.Etag,
 		offset: part.ObjectOffset, size: part.Before + part.Size + part.After,
 	}
-}
-
-// objectOf returns the URL of a request without its signature, which is a secret.
-func objectOf(signed *api.SignedRequest) string {
-	object, _, _ := strings.Cut(signed.GetUrl(), "?")
-	return object
 }
 
 // bytesOf returns the bytes of a segment, from the nearest place that has them. Download returns the range that its part names.
 func (b *body) bytesOf(g *segment, download func() ([]byte, error)) ([]byte, error) {
 	part := g.part
 	data := part.Data
-	if recent, ok := b.link.recent.readPart(part); ok {
+	if recent, ok := b.reader.Recent(part); ok {
 		data = recent
 	} else if part.Get != nil {
 		fetched, err := download()
@@ -205,7 +198,7 @@ func (b *body) bytesOf(g *segment, download func() ([]byte, error)) ([]byte, err
 
 // download returns the checked range that a part names, from the disk cache or the store.
 func (b *body) download(part *api.Part, r *room) ([]byte, error) {
-	cache := b.link.config.DiskCache
+	cache := b.reader.Cache
 	if data, ok := cache.get(part); ok {
 		return data, nil
 	}
@@ -219,37 +212,44 @@ func (b *body) download(part *api.Part, r *room) ([]byte, error) {
 
 // fromStore fetches and checks the range that a part names. If that takes an index, the two are fetched side by side.
 func (b *body) fromStore(part *api.Part, r *room) (data, index []byte, err error) {
-	t := transfer{
-		method: http.MethodGet, signed: part.Get, sign: b.signer(part, (*api.Part).GetGet), room: r,
-		offset: int64(part.ObjectOffset), size: int64(part.Before + part.Size + part.After), sha256: part.Sha256, etag: part.Etag,
+	size := int64(part.Before + part.Size + part.After)
+	t := transfer.Request{
+		Signed: part.Get, Sign: b.signer(part, (*api.Part).GetGet), Admit: r.admit(size),
+		Offset: int64(part.ObjectOffset), Size: size, SHA256: part.Sha256, ETag: part.Etag,
 	}
 	if len(part.Sha256) == 0 && part.Index == nil && part.Etag == "" {
-		t.firstETag = func(etag string) string {
-			first, _ := b.etags.LoadOrStore(objectOf(part.Get), etag)
+		t.FirstETag = func(etag string) string {
+			first, _ := b.etags.LoadOrStore(transfer.ObjectOf(part.Get), etag)
 			return first.(string)
 		}
 	}
 	if part.Index == nil {
-		data, err = b.link.get(b.ctx, t)
+		data, err = b.flow.Get(b.ctx, t)
 		return data, nil, err
 	}
 
 	ctx, cancel := context.WithCancel(b.ctx)
 	defer cancel()
-	t.index = longOnce(func() ([]byte, error) { return b.indexOf(ctx, part) })
-	var indexFailed atomic.Bool
+	var fetched []byte
+	var indexErr error
+	indexed := make(chan struct{})
 	go func() {
-		if _, err := t.index(); err != nil && ctx.Err() == nil {
-			indexFailed.Store(true)
+		defer close(indexed)
+		fetched, indexErr = b.indexOf(ctx, part)
+		if indexErr != nil {
 			cancel()
 		}
 	}()
-	data, err = b.link.get(ctx, t)
-	if err != nil && !indexFailed.Load() {
+	t.Index = func() ([]byte, error) {
+		<-indexed
+		return fetched, indexErr
+	}
+	data, err = b.flow.Get(ctx, t)
+	if err != nil && ctx.Err() == nil {
 		return nil, nil, err
 	}
-	index, err = t.index()
-	return data, index, err
+	<-indexed
+	return data, fetched, cmp.Or(indexErr, err)
 }
 
 // indexOf returns the checked index of a part's chunk.
@@ -257,9 +257,9 @@ func (b *body) indexOf(ctx context.Context, part *api.Part) ([]byte, error) {
 	if index := b.pool.indexes.get(part.Index.Sha256); index != nil {
 		return index, nil
 	}
-	index, err := b.link.get(ctx, transfer{
-		method: http.MethodGet, signed: part.Index.Get, size: int64(part.Index.Size), sha256: part.Index.Sha256,
-		sign: b.signer(part, func(again *api.Part) *api.SignedRequest { return again.GetIndex().GetGet() }),
+	index, err := b.flow.Get(ctx, transfer.Request{
+		Signed: part.Index.Get, Size: int64(part.Index.Size), SHA256: part.Index.Sha256,
+		Sign: b.signer(part, func(again *api.Part) *api.SignedRequest { return again.GetIndex().GetGet() }),
 	})
 	if err != nil {
 		return nil, err
@@ -277,7 +277,7 @@ func (b *body) signer(part *api.Part, pick func(*api.Part) *api.SignedRequest) f
 		}
 		again := partAt(parts, int64(part.Offset))
 		if again.Offset != part.Offset || again.Size != part.Size || pick(again) == nil {
-			return nil, errMalformed()
+			return nil, conn.Malformed()
 		}
 		return pick(again), nil
 	}

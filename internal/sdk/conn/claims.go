@@ -1,4 +1,4 @@
-package client
+package conn
 
 import (
 	"context"
@@ -15,7 +15,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
-// All the locks and marks of one Client are under one claim lease, which it takes when it first needs one.
+// All the locks and marks of one Conn are under one claim lease, which it takes when it first needs one.
 //
 // Invariants:
 //   - Every write that can change the tree carries the lease's fence, from before a lock is granted
@@ -24,26 +24,26 @@ import (
 //   - A lock is released or weakened only once the writes that were on their way have ended, in one way or the other.
 //   - A claim that the servers may hold and its owner does not is released in the background.
 const (
-	// claimLeaseDuration is how long locks and marks outlive a holder that dies or is cut off.
-	claimLeaseDuration = 8 * time.Second
-	renewEvery         = claimLeaseDuration / 5
+	// ClaimLeaseDuration is how long locks and marks outlive a holder that dies or is cut off.
+	ClaimLeaseDuration = 8 * time.Second
+	renewEvery         = ClaimLeaseDuration / 5
 	// idleRenewals is how many times in a row a lease with no claims is renewed before it is ended.
 	idleRenewals = 5
 )
 
-// claimTable is what a Client knows of its claims.
+// claimTable is what a Conn knows of its claims.
 type claimTable struct {
 	used    atomic.Bool // It spares the writes of most clients the mutex.
 	numbers atomic.Uint64
 
 	mu     sync.Mutex
-	lease  *claimLease   // It is nil if there is none, or the last has ended.
+	lease  *ClaimLease   // It is nil if there is none, or the last has ended.
 	taking chan struct{} // It is closed when the lease that is being taken has been, or has not.
 	lost   int           // How many locks have been lost and not given up.
 }
 
-// claimLease is under the table's mutex.
-type claimLease struct {
+// ClaimLease is under the table's mutex.
+type ClaimLease struct {
 	id         *api.Lease
 	generation uint64
 	stood      uint64 // It is known to have lasted to the end of this version.
@@ -54,11 +54,11 @@ type claimLease struct {
 	flights    map[chan struct{}]bool           // Each is closed when a write that was sent under a lock has ended.
 }
 
-// ErrLockLost is why the writes of a client that has lost a lock fail. It matches ErrFenced.
-var ErrLockLost = api.Errorf(ErrFenced, "", "this client was out of reach for too long, and can change nothing until it has given its locks up")
+// ErrLockLost is why the writes of a client that has lost a lock fail. It matches FENCED.
+var ErrLockLost = api.Errorf(api.Code_FENCED, "", "this client was out of reach for too long, and can change nothing until it has given its locks up")
 
 // Fenced reports whether the client knows that it has lost a lock which it has not given up yet.
-func (c *Client) Fenced() bool {
+func (c *Conn) Fenced() bool {
 	if !c.claims.used.Load() {
 		return false
 	}
@@ -73,7 +73,7 @@ func needsFence(op *api.Op) bool {
 }
 
 // applyFenced is Apply, for a client that may have a claim lease.
-func (c *Client) applyFenced(ctx context.Context, send sender, ops []*api.Op) (*api.Outcome, error) {
+func (c *Conn) applyFenced(ctx context.Context, send Sender, ops []*api.Op) (*api.Outcome, error) {
 	for {
 		c.claims.mu.Lock()
 		lease, lost := c.claims.lease, c.claims.lost > 0
@@ -85,19 +85,19 @@ func (c *Client) applyFenced(ctx context.Context, send sender, ops []*api.Op) (*
 		case lease == nil:
 			return send(ctx, nil, ops...)
 		}
-		outcome, err := c.sendUnderBy(ctx, send, lease, ops)
-		if locking || !errors.Is(err, ErrFenced) {
+		outcome, err := c.SendUnderBy(ctx, send, lease, ops)
+		if locking || !errors.Is(err, api.Code_FENCED) {
 			return outcome, err
 		}
 	}
 }
 
-// sendUnder makes a write under a lease. It fails with ErrFenced only if the lease has ended.
-func (c *Client) sendUnder(ctx context.Context, lease *claimLease, ops ...*api.Op) (*api.Outcome, error) {
-	return c.sendUnderBy(ctx, c.send, lease, ops)
+// SendUnder makes a write under a lease. It fails with FENCED only if the lease has ended.
+func (c *Conn) SendUnder(ctx context.Context, lease *ClaimLease, ops ...*api.Op) (*api.Outcome, error) {
+	return c.SendUnderBy(ctx, c.Send, lease, ops)
 }
 
-func (c *Client) sendUnderBy(ctx context.Context, send sender, lease *claimLease, ops []*api.Op) (*api.Outcome, error) {
+func (c *Conn) SendUnderBy(ctx context.Context, send Sender, lease *ClaimLease, ops []*api.Op) (*api.Outcome, error) {
 	if slices.ContainsFunc(ops, changesData) {
 		landed := c.claims.takeOff(lease)
 		defer landed()
@@ -108,13 +108,13 @@ func (c *Client) sendUnderBy(ctx context.Context, send sender, lease *claimLease
 			return nil, ErrLockLost
 		}
 		outcome, err := send(ctx, fence, ops...)
-		if errors.Is(err, ErrUnknown) && len(ops) > 0 {
+		if errors.Is(err, api.Code_UNKNOWN) && len(ops) > 0 {
 			c.claims.locked(func() { lease.generation++ })
 		}
 		if err == nil && outcome.GetVersion() > 0 {
 			c.claims.locked(func() { lease.stood = max(lease.stood, outcome.GetVersion()-1) })
 		}
-		if !errors.Is(err, ErrFenced) {
+		if !errors.Is(err, api.Code_FENCED) {
 			return outcome, err
 		}
 		if c.claims.fence(lease).GetGeneration() <= fence.GetGeneration() {
@@ -128,7 +128,7 @@ func (c *Client) sendUnderBy(ctx context.Context, send sender, lease *claimLease
 func changesData(op *api.Op) bool { return op.GetLock() == nil && op.GetGuard() == nil }
 
 // takeOff notes a write that is about to be sent, if a lock is held. Call landed when it has ended.
-func (t *claimTable) takeOff(lease *claimLease) (landed func()) {
+func (t *claimTable) takeOff(lease *ClaimLease) (landed func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if lease.locks == 0 {
@@ -144,25 +144,25 @@ func (t *claimTable) takeOff(lease *claimLease) (landed func()) {
 
 // awaitFlights waits for the writes that are on their way now. Each then has an outcome, or has raised the generation.
 // Raising it at once would be quicker, but would fail the writes of all who share the client.
-func (t *claimTable) awaitFlights(ctx context.Context, lease *claimLease) error {
+func (t *claimTable) awaitFlights(ctx context.Context, lease *ClaimLease) error {
 	var flights []chan struct{}
 	t.locked(func() { flights = slices.Collect(maps.Keys(lease.flights)) })
 	for _, flight := range flights {
 		select {
 		case <-flight:
 		case <-ctx.Done():
-			return gaveUp(ctx, api.Errorf(ErrUnavailable, "", "a write that was sent under the lock is still on its way"))
+			return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "", "a write that was sent under the lock is still on its way"))
 		}
 	}
 	return nil
 }
 
 // Fence keeps a client's writes under the lease of a lock that it no longer holds. If the lease ends, they
-// fail with [ErrFenced] until the Fence is closed. It is for a caller who has work left that was done under
+// fail with FENCED until the Fence is closed. It is for a caller who has work left that was done under
 // the lock, and whose Release may go unanswered. It is not safe for concurrent use.
 type Fence struct {
-	client *Client
-	lease  *claimLease // It is nil if there is nothing to keep.
+	conn  *Conn
+	lease *ClaimLease // It is nil if there is nothing to keep.
 }
 
 // Fence returns a Fence for what the owner holds now. Close it.
@@ -172,20 +172,20 @@ func (l *Lock) Fence() *Fence {
 	if len(l.held) == 0 {
 		return &Fence{}
 	}
-	t := &l.client.claims
+	t := &l.conn.claims
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l.lease.claims++
 	t.countLock(l.lease, +1)
-	return &Fence{client: l.client, lease: l.lease}
+	return &Fence{conn: l.conn, lease: l.lease}
 }
 
-// Check asks a server. It returns nil if the lease has lasted until now, and [ErrFenced] if it has not.
+// Check asks a server. It returns nil if the lease has lasted until now, and FENCED if it has not.
 func (f *Fence) Check(ctx context.Context) error {
 	if f.lease == nil {
 		return nil
 	}
-	_, err := f.client.sendUnder(ctx, f.lease)
+	_, err := f.conn.SendUnder(ctx, f.lease)
 	return err
 }
 
@@ -194,7 +194,7 @@ func (f *Fence) Close() {
 	if f.lease == nil {
 		return
 	}
-	t := &f.client.claims
+	t := &f.conn.claims
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f.lease.claims--
@@ -203,7 +203,7 @@ func (f *Fence) Close() {
 }
 
 // countLock changes the number of locks under a lease. The mutex must be held.
-func (t *claimTable) countLock(lease *claimLease, delta int) {
+func (t *claimTable) countLock(lease *ClaimLease, delta int) {
 	lease.locks += delta
 	if lease.ended {
 		t.lost += delta
@@ -217,7 +217,7 @@ func (t *claimTable) locked(change func()) {
 }
 
 // fence returns nil if the lease is known to have ended.
-func (t *claimTable) fence(lease *claimLease) *api.Fence {
+func (t *claimTable) fence(lease *ClaimLease) *api.Fence {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if lease.ended {
@@ -227,7 +227,7 @@ func (t *claimTable) fence(lease *claimLease) *api.Fence {
 }
 
 // end notes that a lease has ended, and with it its locks. The mutex must be held.
-func (t *claimTable) end(lease *claimLease) {
+func (t *claimTable) end(lease *ClaimLease) {
 	if lease.ended {
 		return
 	}
@@ -236,8 +236,8 @@ func (t *claimTable) end(lease *claimLease) {
 	t.lease = nil
 }
 
-// joinLease returns the lease for a new claim, which it counts. The claim must leave it again.
-func (c *Client) joinLease(ctx context.Context) (*claimLease, error) {
+// JoinLease returns the lease for a new claim, which it counts. The claim must leave it again.
+func (c *Conn) JoinLease(ctx context.Context) (*ClaimLease, error) {
 	t := &c.claims
 	t.used.Store(true)
 	for {
@@ -260,30 +260,40 @@ func (c *Client) joinLease(ctx context.Context) (*claimLease, error) {
 		select {
 		case <-taking:
 		case <-ctx.Done():
-			return nil, gaveUp(ctx, api.Errorf(ErrUnavailable, "", "nothing was sent"))
+			return nil, GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "", "nothing was sent"))
 		}
 	}
 }
 
-func (t *claimTable) leave(lease *claimLease) { t.locked(func() { lease.claims-- }) }
+// LeaveLease undoes a JoinLease.
+func (c *Conn) LeaveLease(lease *ClaimLease) { c.claims.locked(func() { lease.claims-- }) }
 
-func (c *Client) takeClaimLease(ctx context.Context) (*claimLease, error) {
+// Ended reports whether a lease is known to have ended.
+func (c *Conn) Ended(lease *ClaimLease) bool { return c.claims.fence(lease) == nil }
+
+// NewClaim returns a number that no other claim of this identity has had.
+func (c *Conn) NewClaim() uint64 { return c.claims.numbers.Add(1) }
+
+// ID returns the name of the lease on the wire.
+func (l *ClaimLease) ID() *api.Lease { return l.id }
+
+func (c *Conn) takeClaimLease(ctx context.Context) (*ClaimLease, error) {
 	machine, _ := os.Hostname() // It is only for people.
-	take := &api.TakeClaimLease{Nonce: rand.Uint64(), Seconds: seconds(claimLeaseDuration), Machine: machine}
-	outcome, err := c.send(ctx, nil, &api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: take}})
+	take := &api.TakeClaimLease{Nonce: rand.Uint64(), Seconds: Seconds(ClaimLeaseDuration), Machine: machine}
+	outcome, err := c.Send(ctx, nil, &api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: take}})
 
 	t := &c.claims
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	close(t.taking)
 	t.taking = nil
-	if errors.Is(err, ErrUnknown) {
-		return nil, gaveUp(ctx, api.Errorf(ErrUnavailable, "", "a request for a lease went unanswered"))
+	if errors.Is(err, api.Code_UNKNOWN) {
+		return nil, GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "", "a request for a lease went unanswered"))
 	}
 	if err != nil {
 		return nil, err
 	}
-	t.lease = &claimLease{
+	t.lease = &ClaimLease{
 		id: &api.Lease{Version: outcome.GetVersion(), Nonce: take.GetNonce()}, claims: 1,
 		repairs: map[uint64]func(context.Context){}, flights: map[chan struct{}]bool{},
 	}
@@ -292,7 +302,7 @@ func (c *Client) takeClaimLease(ctx context.Context) (*claimLease, error) {
 }
 
 // keepClaimLease renews a lease until it has ended or been idle for a while, or the client closes.
-func (c *Client) keepClaimLease(lease *claimLease) {
+func (c *Conn) keepClaimLease(lease *ClaimLease) {
 	t := &c.claims
 	for idle := 0; retry.Sleep(c.link.ctx, renewEvery); {
 		t.mu.Lock()
@@ -312,11 +322,11 @@ func (c *Client) keepClaimLease(lease *claimLease) {
 			return
 		case idle > idleRenewals:
 			// If this fails, the lease expires.
-			_, _ = c.send(c.link.ctx, nil, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: lease.id}}})
+			_, _ = c.Send(c.link.ctx, nil, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: lease.id}}})
 			return
 		}
 		// A renewal counts when it arrives, so the next must not wait for the answer to this one.
-		c.briefly(func(ctx context.Context) { _, _ = c.sendUnder(ctx, lease) })
+		c.briefly(func(ctx context.Context) { _, _ = c.SendUnder(ctx, lease) })
 		for _, repair := range repairs {
 			c.briefly(repair)
 		}
@@ -324,16 +334,16 @@ func (c *Client) keepClaimLease(lease *claimLease) {
 }
 
 // briefly runs a task in the background, for no longer than a claim lease lasts.
-func (c *Client) briefly(task func(context.Context)) {
+func (c *Conn) briefly(task func(context.Context)) {
 	go func() {
-		ctx, cancel := context.WithTimeout(c.link.ctx, claimLeaseDuration)
+		ctx, cancel := context.WithTimeout(c.link.ctx, ClaimLeaseDuration)
 		defer cancel()
 		task(ctx)
 	}()
 }
 
 // repairLater has repair called once, at the next renewal.
-func (t *claimTable) repairLater(lease *claimLease, claim uint64, repair func(context.Context)) {
+func (t *claimTable) repairLater(lease *ClaimLease, claim uint64, repair func(context.Context)) {
 	t.locked(func() { lease.repairs[claim] = repair })
 }
 

@@ -1,4 +1,4 @@
-package client
+package conn
 
 import (
 	"context"
@@ -37,12 +37,12 @@ func (s *session) streakOf(request *api.Request) *streak {
 }
 
 // judge takes in how an attempt ended, and shuns the server if it has failed all of that kind for too long.
-func (s *session) judge(ctx context.Context, run *streak, failure *Error) {
+func (s *session) judge(ctx context.Context, run *streak, failure *api.Error) {
 	if run == nil || errors.Is(ctx.Err(), context.Canceled) {
 		return
 	}
 	since := run.since.Load()
-	switch failed := failure != nil && failure.Code.Transient() && failure.Code != ErrOverloaded; {
+	switch failed := failure != nil && failure.Code.Transient() && failure.Code != api.Code_OVERLOADED; {
 	case !failed && since != nil:
 		run.since.Store(nil)
 	case !failed:

@@ -1,9 +1,5 @@
-package client
+package read
 
-// This file and readpool.go are the one way in which the bytes of a large file are read.
-//
-//	File ─▶ body ─▶ buffer ─▶ segment ─▶ the disk cache, or a ranged GET (download.go)
-//
 // A buffer is a range of the file that was asked of a server in one go, and a segment is one part of the answer.
 // If a buffer has very many parts, its last segment stands for all but the first few.
 // A stream is a series of reads that each begin about where the last ended. A read that belongs to no stream gets
@@ -26,6 +22,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/transfer"
 )
 
 const (
@@ -51,10 +48,12 @@ const (
 // body fetches the bytes of one large file.
 type body struct {
 	ctx    context.Context
-	link   *link
+	cancel context.CancelFunc
+	reader *Reader
+	flow   *transfer.Flow
 	source *source
 	size   int64
-	pool   *readPool
+	pool   *Pool
 	head   []*api.Part // These came with the open, and hold the first jumpBytes.
 	// narrowed, unless 0, is the end of a range that is wanted whole.
 	narrowed int64
@@ -105,9 +104,9 @@ func (st *stream) advance(offset, end int64) {
 }
 
 // from returns some of the bytes from offset on, and none from until on. The caller is going to need all between.
-func (b *body) from(offset, until int64) ([]byte, error) {
+func (b *body) from(ctx context.Context, least time.Duration, offset, until int64) ([]byte, error) {
 	buf, st := b.want(offset, max(until, b.narrowed))
-	data, waited, err := buf.wait(offset)
+	data, waited, err := buf.wait(ctx, least, offset)
 	if err != nil {
 		return nil, err
 	}
@@ -265,14 +264,20 @@ func (b *body) fetch(buf *buffer) {
 }
 
 // wait returns the bytes from offset to the end of a segment, and whether they had yet to come.
-func (buf *buffer) wait(offset int64) (data []byte, waited bool, err error) {
-	waited = await(buf.located)
+func (buf *buffer) wait(ctx context.Context, least time.Duration, offset int64) (data []byte, waited bool, err error) {
+	waited = pending(buf.located)
+	if err := buf.body.flow.Await(ctx, least, buf.located); err != nil {
+		return nil, waited, err
+	}
 	if buf.err != nil {
 		buf.abandon()
 		return nil, waited, buf.err
 	}
 	g := buf.segments[sort.Search(len(buf.segments), func(i int) bool { return buf.segments[i].end > offset })]
-	waited = await(g.done) || waited
+	waited = waited || pending(g.done)
+	if err := buf.body.flow.Await(ctx, least, g.done); err != nil {
+		return nil, waited, err
+	}
 	switch {
 	case g.err != nil:
 		buf.abandon()
@@ -292,6 +297,7 @@ func (buf *buffer) abandon() {
 
 // close gives the body's memory back to the pool.
 func (b *body) close() {
+	b.cancel()
 	b.pool.mu.Lock()
 	defer b.pool.mu.Unlock()
 	b.closed = true
@@ -304,13 +310,12 @@ func (b *body) close() {
 	}
 }
 
-// await waits for a channel to be closed, and reports whether it was still open.
-func await(done <-chan struct{}) bool {
+// pending reports whether a channel has yet to be closed.
+func pending(done <-chan struct{}) bool {
 	select {
 	case <-done:
 		return false
 	default:
-		<-done
 		return true
 	}
 }

@@ -1,15 +1,12 @@
-package client
+package conn
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
@@ -20,7 +17,7 @@ const (
 	// doubles with each round of all servers, in case they are only slow.
 	firstHelloWait = time.Second
 	lastHelloWait  = 16 * time.Second
-	maxServers     = 1024
+	MaxServers     = 1024
 	// The pause after all servers have denied the token grows to this, or the workers of a revoked one would flood them with handshakes.
 	maxDeniedBackoff = time.Minute
 	// moveDelay delays a move to a new server: a short-lived client need not make it, and the others not all at once.
@@ -33,7 +30,7 @@ const (
 	maxUnlikely = 2
 )
 
-// link keeps one session with one server, for a Client and its forks.
+// link keeps one session with one server, for a Conn and its forks.
 //
 // It makes before it breaks: a doubted session is left only once another
 // server has said hello. When a whole machine is busy no other is faster, so the
@@ -42,7 +39,7 @@ const (
 // A server that it has left is tried again only after the other running ones, and after a few that a hello
 // does not name as running: the server that says so may be cut off. Those take turns, so each gets one.
 type link struct {
-	config Config
+	config Options
 	ctx    context.Context // ends on close
 	stop   context.CancelFunc
 	done   chan struct{} // closed when run returns
@@ -53,13 +50,9 @@ type link struct {
 	historyMs atomic.Uint64 // by the last hello
 	timeout   timeout
 	prober    prober
-	transfers transfers
-	copies    copies
 	spare     spareCalls
-	budget    *Budget
-	recent    recentUploads
 	// pinner sends the pins of reads. As a caller's own writes they would keep awaited one that it has given up, which could then follow its next.
-	pinner *Client
+	pinner *Conn
 
 	mu          sync.Mutex
 	servers     []string // in the order in which they are tried
@@ -67,19 +60,15 @@ type link struct {
 	destination string   // the last newcomer chosen
 	left        []string // These servers have been left lately, the last of them at leftAt.
 	leftAt      time.Time
-	failure     *Error        // of the last dial, if it failed
+	failure     *api.Error    // of the last dial, if it failed
 	denied      bool          // Every server has denied the token, so requests fail without waiting for the next dial.
 	changed     chan struct{} // closed and replaced after each dial
 }
 
-func newLink(config Config) *link {
+func newLink(config Options) *link {
 	l := &link{config: config, done: make(chan struct{}), changed: make(chan struct{})}
 	l.ctx, l.stop = context.WithCancel(context.Background())
-	l.budget = cmp.Or(config.Budget, NewBudget(DefaultBudget))
-	l.copies.link = l
-	l.pinner = newClient(l)
-	l.transfers.http = withoutRedirects(cmp.Or(config.HTTPClient, sharedHTTP))
-	l.transfers.turns.bytes = semaphore.NewWeighted(turnBytes)
+	l.pinner = newConn(l)
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {
 			l.servers = append(l.servers, address)
@@ -96,12 +85,10 @@ func newLink(config Config) *link {
 func (l *link) close() {
 	l.stop()
 	<-l.done
-	l.recent.clear()
-	l.copies.close()
 }
 
 // session returns a session that has had its hello, and waits if there is none.
-func (l *link) session(ctx context.Context) (*session, *Error) {
+func (l *link) session(ctx context.Context) (*session, *api.Error) {
 	if s := l.current.Load(); s.usable() {
 		return s, nil
 	}
@@ -129,11 +116,11 @@ func (l *link) session(ctx context.Context) (*session, *Error) {
 	}
 }
 
-func (l *link) lastFailure() *Error {
+func (l *link) lastFailure() *api.Error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.failure == nil {
-		return api.Errorf(ErrUnavailable, "", "no server has answered")
+		return api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered")
 	}
 	return l.failure
 }
@@ -149,7 +136,7 @@ func (l *link) run() {
 			old = s
 		}
 		// A server that says hello and then hangs up must not make us spin.
-		retry.Sleep(l.ctx, firstBackoff-time.Since(started))
+		retry.Sleep(l.ctx, retry.FirstBackoff-time.Since(started))
 		if old != nil {
 			old.awaitDoubt()
 			l.tryLast(old.address)
@@ -199,7 +186,7 @@ func (l *link) connect(old *session) *session {
 	if old != nil {
 		address = old.address
 	}
-	var pause backoff
+	var pause retry.Backoff
 	for {
 		denied := true
 		for range l.known() {
@@ -213,7 +200,7 @@ func (l *link) connect(old *session) *session {
 			if s != nil {
 				return s
 			}
-			denied = denied && failure.Code == ErrDenied
+			denied = denied && failure.Code == api.Code_DENIED
 			l.passOver(address)
 		}
 		wait = min(2*wait, lastHelloWait)
@@ -222,7 +209,7 @@ func (l *link) connect(old *session) *session {
 			most = maxDeniedBackoff
 			l.publishDenial()
 		}
-		retry.Sleep(l.ctx, pause.next(most))
+		retry.Sleep(l.ctx, pause.Next(most))
 	}
 }
 
@@ -234,7 +221,7 @@ func (l *link) publishDenial() {
 	l.changed = make(chan struct{})
 }
 
-func (l *link) publish(s *session, failure *Error) {
+func (l *link) publish(s *session, failure *api.Error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if s != nil {
@@ -304,7 +291,7 @@ func (l *link) learn(s *session, hello *api.Hello) {
 		}
 		l.sortServers(s.address)
 	}
-	l.servers = l.servers[:min(len(l.servers), maxServers)]
+	l.servers = l.servers[:min(len(l.servers), MaxServers)]
 }
 
 // sortServers starts the order at the server in use. One that is no longer named is not

@@ -1,4 +1,4 @@
-package client
+package read
 
 import (
 	"container/list"
@@ -15,11 +15,11 @@ import (
 // idleAfter is how long a stream may go unread before others can have its memory.
 const idleAfter = 10 * time.Second
 
-// readPool is the memory for reads of large files. It has three shares, so that none can starve another:
+// Pool is the memory for reads of large files. It has three shares, so that none can starve another:
 //   - 3/4 is for the windows of streams, which get equal parts of it. A stream that finds no room goes without.
 //   - 1/8 is for other fetches under way. A read that finds no room waits, but not for one whose object is missing: see room.
 //   - 1/8 keeps what was read last, and the indexes of chunks.
-type readPool struct {
+type Pool struct {
 	maxAhead, maxDemanded, maxKept int64
 	demanded                       *semaphore.Weighted
 	indexes                        indexCache
@@ -32,8 +32,9 @@ type readPool struct {
 	keptBytes  int64
 }
 
-func newReadPool(bytes int64) *readPool {
-	p := &readPool{maxAhead: bytes / 4 * 3, maxDemanded: max(bytes/8, 1), maxKept: bytes / 32 * 3, streams: map[*stream]struct{}{}}
+// NewPool returns a pool of so many bytes.
+func NewPool(bytes int64) *Pool {
+	p := &Pool{maxAhead: bytes / 4 * 3, maxDemanded: max(bytes/8, 1), maxKept: bytes / 32 * 3, streams: map[*stream]struct{}{}}
 	p.demanded = semaphore.NewWeighted(p.maxDemanded)
 	p.indexes.limit = bytes / 32
 	return p
@@ -43,12 +44,12 @@ func newReadPool(bytes int64) *readPool {
 // any of its GETs fails, since the retries may go on for minutes. Each attempt then takes its own.
 // A nil room needs none.
 type room struct {
-	pool *readPool
+	pool *Pool
 	held atomic.Int64
 }
 
 // takeRoom waits for room. If the context ends first, the fetch goes on to report that.
-func (p *readPool) takeRoom(ctx context.Context, bytes int64) *room {
+func (p *Pool) takeRoom(ctx context.Context, bytes int64) *room {
 	r := &room{pool: p}
 	weight := min(bytes, p.maxDemanded)
 	if p.demanded.Acquire(ctx, weight) == nil {
@@ -63,17 +64,28 @@ func (r *room) giveBack() {
 	}
 }
 
-// forAttempt returns the room of one attempt at a GET, which needs none while its buffer has some.
-func (r *room) forAttempt(ctx context.Context, bytes int64) *room {
-	if r == nil || r.held.Load() > 0 {
+// admit returns the Admit of a GET of so many bytes. An attempt needs no room of its own while its buffer has some.
+func (r *room) admit(bytes int64) func(context.Context) func(ok bool) {
+	if r == nil {
 		return nil
 	}
-	return r.pool.takeRoom(ctx, bytes)
+	return func(ctx context.Context) func(bool) {
+		var own *room
+		if r.held.Load() == 0 {
+			own = r.pool.takeRoom(ctx, bytes)
+		}
+		return func(ok bool) {
+			own.giveBack()
+			if !ok {
+				r.giveBack()
+			}
+		}
+	}
 }
 
 // shareFor counts a stream among those that read ahead, and returns how much each may hold.
 // Even a lone stream leaves some room, so that the next need not wait for it.
-func (p *readPool) shareFor(st *stream) int64 {
+func (p *Pool) shareFor(st *stream) int64 {
 	if st.lastRead.Sub(p.swept) > time.Second {
 		p.swept = st.lastRead
 		for other := range p.streams {
@@ -86,12 +98,12 @@ func (p *readPool) shareFor(st *stream) int64 {
 	return min(p.maxAhead/int64(len(p.streams)), p.maxAhead/10*9)
 }
 
-func (p *readPool) hasRoom(st *stream, size, share int64) bool {
+func (p *Pool) hasRoom(st *stream, size, share int64) bool {
 	return st.heldBytes+size <= share && p.aheadBytes+size <= p.maxAhead
 }
 
 // hold keeps a buffer in memory until the stream has passed it.
-func (p *readPool) hold(st *stream, buf *buffer) {
+func (p *Pool) hold(st *stream, buf *buffer) {
 	p.unkeep(buf)
 	buf.holder = st
 	st.held = append(st.held, buf)
@@ -103,7 +115,7 @@ func (p *readPool) hold(st *stream, buf *buffer) {
 }
 
 // releaseBefore lets go of the stream's buffers that end by an offset.
-func (p *readPool) releaseBefore(st *stream, offset int64) {
+func (p *Pool) releaseBefore(st *stream, offset int64) {
 	for len(st.held) > 0 && st.held[0].end <= offset {
 		buf := st.held[0]
 		st.held = slices.Delete(st.held, 0, 1)
@@ -114,7 +126,7 @@ func (p *readPool) releaseBefore(st *stream, offset int64) {
 }
 
 // retire takes a stream's window away. It can earn another.
-func (p *readPool) retire(st *stream) {
+func (p *Pool) retire(st *stream) {
 	p.releaseBefore(st, math.MaxInt64)
 	st.window = 0
 	st.frontier = 0
@@ -122,7 +134,7 @@ func (p *readPool) retire(st *stream) {
 }
 
 // keep moves a buffer to the share of those that were read last, once it is fetched and no stream holds it.
-func (p *readPool) keep(buf *buffer) {
+func (p *Pool) keep(buf *buffer) {
 	if !buf.fetched || buf.holder != nil {
 		return
 	}
@@ -145,7 +157,7 @@ func (p *readPool) keep(buf *buffer) {
 	}
 }
 
-func (p *readPool) unkeep(buf *buffer) {
+func (p *Pool) unkeep(buf *buffer) {
 	if buf.kept != nil {
 		p.kept.Remove(buf.kept)
 		p.keptBytes -= buf.size()
@@ -153,7 +165,7 @@ func (p *readPool) unkeep(buf *buffer) {
 	}
 }
 
-func (p *readPool) touch(buf *buffer) {
+func (p *Pool) touch(buf *buffer) {
 	if buf.kept != nil {
 		p.kept.MoveToBack(buf.kept)
 	}

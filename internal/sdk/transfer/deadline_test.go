@@ -1,4 +1,4 @@
-package client
+package transfer
 
 import (
 	"context"
@@ -29,9 +29,12 @@ func TestNoHandshakeWithASilentStoreIsLeftWaitingForEver(t *testing.T) {
 			}()
 			return near, nil
 		}
-		ts := transfers{http: &http.Client{Transport: transport}}
-		signed := &api.SignedRequest{Url: "https://store/chunk"}
-		if ts.put(t.Context(), transfer{method: http.MethodPut, signed: signed, timeout: 4 * time.Second, mayGiveUp: true}) == nil {
+		s := &Store{http: &http.Client{Transport: transport}}
+		put := Request{Signed: &api.SignedRequest{Url: "https://store/chunk"}, body: [][]byte{nil}}
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		go s.probe(ctx, put.Signed.Url)
+		if _, failure := s.hedge(ctx, put, new(job)); failure == nil {
 			t.Fatal("it was stored")
 		}
 		time.Sleep(10 * time.Minute)

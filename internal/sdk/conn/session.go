@@ -1,4 +1,4 @@
-package client
+package conn
 
 import (
 	"context"
@@ -41,7 +41,7 @@ type session struct {
 	sent    map[uint64]flight // by id
 	slots   int               // that sent takes of api.MaxInFlight
 	streams int               // other calls under way on conn
-	failure *Error            // why the session ended
+	failure *api.Error        // why the session ended
 	pace    time.Duration     // between frames, as the server asks
 	retired bool              // another has taken over
 	health
@@ -54,10 +54,10 @@ type flight struct {
 }
 
 // dial opens a session, and waits for its hello.
-func (l *link) dial(address string, wait time.Duration) (*session, *Error) {
+func (l *link) dial(address string, wait time.Duration) (*session, *api.Error) {
 	conn, err := l.config.Connect(address)
 	if err != nil {
-		return nil, api.Errorf(ErrInvalid, "", "server %s: %v", address, err)
+		return nil, api.Errorf(api.Code_INVALID, "", "server %s: %v", address, err)
 	}
 	s := &session{
 		link: l, address: address, conn: conn, sent: map[uint64]flight{},
@@ -67,7 +67,7 @@ func (l *link) dial(address string, wait time.Duration) (*session, *Error) {
 	timer := time.AfterFunc(wait, s.cancel)
 	err = s.sayHello()
 	if !timer.Stop() {
-		err = api.Errorf(ErrUnavailable, "", "no hello within %v", wait)
+		err = api.Errorf(api.Code_UNAVAILABLE, "", "no hello within %v", wait)
 	}
 	if err != nil {
 		failure := api.AsError(err)
@@ -80,7 +80,7 @@ func (l *link) dial(address string, wait time.Duration) (*session, *Error) {
 }
 
 func (s *session) sayHello() (err error) {
-	if s.stream, err = s.link.config.openSession(s.ctx, s.address, s.conn); err != nil {
+	if s.stream, err = s.link.config.OpenSession(s.ctx, s.address, s.conn); err != nil {
 		return broken(err)
 	}
 	frame, err := s.stream.Recv()
@@ -88,19 +88,19 @@ func (s *session) sayHello() (err error) {
 	case err != nil:
 		return broken(err)
 	case frame.GetHello().GetDraining():
-		return api.Errorf(ErrUnavailable, "", "it is about to stop")
+		return api.Errorf(api.Code_UNAVAILABLE, "", "it is about to stop")
 	}
 	s.deliver(frame)
 	return nil
 }
 
 // broken says why a stream ended. Unless the server turned us away, another may do.
-func broken(err error) *Error {
+func broken(err error) *api.Error {
 	e := api.AsError(err)
-	if e.Code == ErrDenied {
+	if e.Code == api.Code_DENIED {
 		return e
 	}
-	return api.Errorf(ErrUnavailable, "", "%s", e.Detail)
+	return api.Errorf(api.Code_UNAVAILABLE, "", "%s", e.Detail)
 }
 
 func (s *session) usable() bool { return s != nil && !s.over.Load() }
@@ -235,12 +235,12 @@ func (s *session) endIfSpent() {
 	}
 }
 
-func (s *session) left() *Error {
-	return api.Errorf(ErrUnavailable, "", "server %s did not answer", s.address)
+func (s *session) left() *api.Error {
+	return api.Errorf(api.Code_UNAVAILABLE, "", "server %s did not answer", s.address)
 }
 
 // end fails every call of the session and closes its connection.
-func (s *session) end(failure *Error) {
+func (s *session) end(failure *api.Error) {
 	if s == nil || s.over.Swap(true) {
 		return
 	}

@@ -1,4 +1,4 @@
-package client
+package transfer
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // Where the store hides fresh objects, a signed request comes with a grant that names a server.
@@ -26,44 +27,33 @@ const (
 	// After that, up to maxLateCopies go on in the background, for at most copyTimeout in all.
 	maxLateCopies = 4
 	copyTimeout   = 30 * time.Second
-	// copiedPerSave bounds the large chunks of one save that are copied. More would slow a long stream, and push other copies out.
-	copiedPerSave = 256 << 20
 	// copyHeadStart is how long a reader waits for a copy before it asks the store too.
 	copyHeadStart = 100 * time.Millisecond
 )
 
-// worthCopying reports whether a chunk should get a copy. A short one always does:
-// it is usually the end of its file, which many readers look at first.
-func (wl *WriteLease) worthCopying(size int) bool {
-	if size < firstChunk {
-		return true
-	}
-	return wl.copied.Add(int64(size)) <= copiedPerSave
-}
-
 // copies moves copies of fresh chunks, on connections of its own so that no small call queues behind one.
 type copies struct {
-	link *link
+	conn *conn.Conn
 	late atomic.Int32
 
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn // by address
 }
 
-// holder returns a client for a server that a grant names, or nil if this link does not use that server.
+// holder returns a client for a server that a grant names, or nil if this client does not use that server.
 func (c *copies) holder(address string) api.CopiesClient {
-	if !slices.Contains(c.link.known(), address) {
+	if !slices.Contains(c.conn.Servers(), address) {
 		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.link.ctx.Err() != nil {
+	if c.conn.Context().Err() != nil {
 		return nil
 	}
 	conn := c.conns[address]
 	if conn == nil {
 		var err error
-		conn, err = c.link.config.connect(address, bulkOptions...)
+		conn, err = c.conn.Options().Connect(address, bulkOptions...)
 		if err != nil {
 			return nil
 		}
@@ -98,7 +88,7 @@ func (c *copies) put(grant *api.CopyGrant, data, index []byte) (finish func(cont
 	if holder == nil {
 		return func(context.Context) {}
 	}
-	sending, stop := context.WithTimeout(c.link.ctx, copyTimeout)
+	sending, stop := context.WithTimeout(c.conn.Context(), copyTimeout)
 	go func() {
 		defer stop()
 		_ = sendCopy(sending, holder, grant, data, index)
@@ -136,10 +126,10 @@ func sendCopy(ctx context.Context, holder api.CopiesClient, grant *api.CopyGrant
 	return err
 }
 
-// get returns the checked bytes of a GET, from a server's copy or from the store, whichever has them first.
-func (l *link) get(ctx context.Context, t transfer) ([]byte, error) {
-	if t.signed.GetCopy() == nil {
-		return l.transfers.run(ctx, t)
+// Get returns the checked bytes of a GET, from a server's copy or from the store, whichever has them first.
+func (f *Flow) Get(ctx context.Context, t Request) ([]byte, error) {
+	if t.Signed.GetCopy() == nil {
+		return f.run(ctx, t)
 	}
 	race, stop := context.WithCancel(ctx)
 	defer stop()
@@ -148,7 +138,7 @@ func (l *link) get(ctx context.Context, t transfer) ([]byte, error) {
 	copied := make(chan []byte, 1)
 	go func() {
 		defer endHeadStart()
-		data, err := l.copies.await(race, t, endHeadStart)
+		data, err := f.store.copies.await(race, t, endHeadStart)
 		if err == nil {
 			copied <- data
 			stop()
@@ -158,7 +148,7 @@ func (l *link) get(ctx context.Context, t transfer) ([]byte, error) {
 	if len(copied) > 0 {
 		return <-copied, nil
 	}
-	data, err := l.transfers.run(race, t)
+	data, err := f.run(race, t)
 	if len(copied) > 0 {
 		return <-copied, nil
 	}
@@ -167,10 +157,10 @@ func (l *link) get(ctx context.Context, t transfer) ([]byte, error) {
 
 // await asks the servers of a grant in turn, and calls missed after each round that finds no copy.
 // It goes on because the copy may still be on its way.
-func (c *copies) await(ctx context.Context, t transfer, missed func()) ([]byte, error) {
-	grant := t.signed.GetCopy()
+func (c *copies) await(ctx context.Context, t Request, missed func()) ([]byte, error) {
+	grant := t.Signed.GetCopy()
 	addresses := append([]string{grant.GetServer()}, grant.GetAlternates()...)
-	pause := backoff{ceiling: minStoreBackoff}
+	pause := retry.Backoff{Ceiling: minBackoff}
 	for {
 		for _, address := range addresses {
 			holder := c.holder(address)
@@ -178,21 +168,21 @@ func (c *copies) await(ctx context.Context, t transfer, missed func()) ([]byte, 
 				continue
 			}
 			data, err := receiveCopy(ctx, holder, t)
-			if !errors.Is(err, ErrNotFound) && !api.CodeOf(err).Transient() {
+			if !errors.Is(err, api.Code_NOT_FOUND) && !api.CodeOf(err).Transient() {
 				return data, err
 			}
 		}
 		missed()
-		if !retry.Sleep(ctx, pause.next(maxStoreBackoff)) {
+		if !retry.Sleep(ctx, pause.Next(maxBackoff)) {
 			return nil, ctx.Err()
 		}
 	}
 }
 
-func receiveCopy(ctx context.Context, holder api.CopiesClient, t transfer) ([]byte, error) {
+func receiveCopy(ctx context.Context, holder api.CopiesClient, t Request) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := holder.GetCopy(ctx, t.signed.GetCopy())
+	stream, err := holder.GetCopy(ctx, t.Signed.GetCopy())
 	if err != nil {
 		return nil, api.AsError(err)
 	}
@@ -205,16 +195,16 @@ func receiveCopy(ctx context.Context, holder api.CopiesClient, t transfer) ([]by
 		if err != nil {
 			return nil, api.AsError(err)
 		}
-		if int64(len(data)+len(frame.GetData())) > t.size {
-			return nil, errMalformed()
+		if int64(len(data)+len(frame.GetData())) > t.Size {
+			return nil, conn.Malformed()
 		}
 		if data == nil {
-			data = make([]byte, 0, t.size)
+			data = make([]byte, 0, t.Size)
 		}
 		data = append(data, frame.GetData()...)
 	}
-	if int64(len(data)) != t.size {
-		return nil, errMalformed()
+	if int64(len(data)) != t.Size {
+		return nil, conn.Malformed()
 	}
 	if failure := t.check(data); failure != nil {
 		return nil, failure

@@ -1,4 +1,4 @@
-package client
+package read
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/diskring"
+	"github.com/coppicefs/coppice/internal/sdk/transfer"
 )
 
 const (
@@ -48,7 +49,7 @@ type DiskCache struct {
 // makes the file if need be, or anew if its size differs. The size is at least 1 MiB.
 func OpenDiskCache(path string, size int64) (*DiskCache, error) {
 	if size < diskring.MinSize {
-		return nil, api.Errorf(ErrInvalid, "", "a disk cache needs at least 1 MiB")
+		return nil, api.Errorf(api.Code_INVALID, "", "a disk cache needs at least 1 MiB")
 	}
 	file, err := diskring.OpenFile(path, size)
 	if err != nil {
@@ -89,7 +90,7 @@ func recordsOf(part *api.Part, data, index []byte) []record {
 		index = data[end:]
 		data = data[:end]
 	}
-	name := []byte(objectOf(part.Get) + "?" + part.Etag)
+	name := []byte(transfer.ObjectOf(part.Get) + "?" + part.Etag)
 	key := func(number int64) diskring.Key {
 		return sha256.Sum256(binary.LittleEndian.AppendUint64(name, uint64(number)))
 	}
@@ -129,7 +130,7 @@ func (c *DiskCache) get(part *api.Part) ([]byte, bool) {
 	if !hashesTo(data, part.Sha256) || !hashesTo(index, part.Index.GetSha256()) {
 		return nil, false
 	}
-	if part.Index != nil && !matchesIndex(index, int64(part.ObjectOffset), data) {
+	if part.Index != nil && !transfer.MatchesIndex(index, int64(part.ObjectOffset), data) {
 		return nil, false
 	}
 	if anyOld {
@@ -154,7 +155,7 @@ func (c *DiskCache) put(part *api.Part, data, index []byte) {
 		return
 	}
 	hashed := len(part.Sha256) > 0 || part.Index != nil
-	if !hashed && (part.ObjectOffset > 0 || !hasMD5(data, part.Etag)) {
+	if !hashed && (part.ObjectOffset > 0 || !transfer.HasMD5(data, part.Etag)) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), backlogTimeout)

@@ -1,4 +1,4 @@
-package client
+package transfer
 
 import (
 	"bytes"
@@ -10,7 +10,7 @@ import (
 )
 
 // describeChunk fills in the chunk for some data, and returns the index that is stored after the data.
-func describeChunk(chunk *Chunk, data []byte) (index []byte) {
+func describeChunk(chunk *api.Chunk, data []byte) (index []byte) {
 	chunk.Size = uint64(len(data))
 	var indexing sync.WaitGroup
 	if api.IndexSize(chunk.Size) > 0 {
@@ -38,8 +38,8 @@ func hashPieces(data []byte) []byte {
 	return hashes
 }
 
-// matchesIndex reports whether data is the pieces of a chunk from an offset on.
-func matchesIndex(index []byte, offset int64, data []byte) bool {
+// MatchesIndex reports whether data is the pieces of a chunk from an offset on.
+func MatchesIndex(index []byte, offset int64, data []byte) bool {
 	first := offset / api.PieceSize * sha256.Size
 	return 0 <= first && first <= int64(len(index)) && bytes.HasPrefix(index[first:], hashPieces(data))
 }

@@ -1,21 +1,20 @@
-package client
+package conn
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 const (
-	firstBackoff = 5 * time.Millisecond
 	// During a failover, retries come often enough to notice its end at once.
 	// After failoverSpan it is an outage, and they thin out.
-	maxFailoverBackoff = 50 * time.Millisecond
+	MaxFailoverBackoff = 50 * time.Millisecond
 	failoverSpan       = 3 * time.Second
 	maxOutageBackoff   = 250 * time.Millisecond
 	maxDialBackoff     = 500 * time.Millisecond
@@ -30,45 +29,35 @@ const (
 	deadlineMargin = 20 * time.Millisecond
 )
 
-// backoff yields pauses that double, each drawn from the upper half of its range.
-type backoff struct{ ceiling time.Duration }
-
-func (b *backoff) next(most time.Duration) time.Duration {
-	b.ceiling = min(max(2*b.ceiling, firstBackoff), most)
-	return jitter(b.ceiling)
-}
-
-func jitter(most time.Duration) time.Duration { return most/2 + rand.N(most/2) }
-
 // retry repeats an attempt until it succeeds, fails for good, or runs out of time.
-func (l *link) retry(ctx context.Context, attempt func(context.Context, *session) *Error) error {
-	ctx, cancel := l.config.bound(ctx)
+func (l *link) retry(ctx context.Context, attempt func(context.Context, *session) *api.Error) error {
+	ctx, cancel := Bound(ctx, l.config.Timeout)
 	defer cancel()
 	if ctx.Err() != nil {
-		return gaveUp(ctx, api.Errorf(ErrUnavailable, "", "nothing was sent"))
+		return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "", "nothing was sent"))
 	}
 	var failures failures
 	defer failures.end()
 	for {
 		s, failure := l.session(ctx)
 		if failure != nil {
-			return gaveUp(ctx, failure)
+			return GaveUp(ctx, failure)
 		}
 		if failure = attempt(ctx, s); failure == nil {
 			return nil
 		}
-		if !failure.Code.Transient() || failure.Code == ErrOverloaded && l.config.NoRetryOverloaded {
+		if !failure.Code.Transient() || failure.Code == api.Code_OVERLOADED && l.config.NoRetryOverloaded {
 			return failure
 		}
 		if !failures.wait(ctx, s, failure.Code) {
-			return gaveUp(ctx, failure)
+			return GaveUp(ctx, failure)
 		}
 	}
 }
 
 // failures is the history of one request's attempts.
 type failures struct {
-	backoff
+	retry.Backoff
 	first   time.Time
 	session *session  // of the latest
 	since   time.Time // when that session first failed
@@ -81,19 +70,19 @@ func (f *failures) wait(ctx context.Context, s *session, code api.Code) bool {
 	f.count(s, code)
 	var pause time.Duration
 	var proberDone <-chan struct{}
-	if again && code != ErrOverloaded && f.prober == nil {
+	if again && code != api.Code_OVERLOADED && f.prober == nil {
 		if proberDone = s.link.prober.volunteer(); proberDone == nil {
 			f.prober = &s.link.prober
 		}
 	}
 	switch {
-	case code == ErrOverloaded:
-		f.ceiling = max(f.ceiling, minOverloadBackoff)
-		pause = f.next(maxOverloadBackoff)
+	case code == api.Code_OVERLOADED:
+		f.Ceiling = max(f.Ceiling, minOverloadBackoff)
+		pause = f.Next(maxOverloadBackoff)
 	case proberDone == nil && time.Since(f.first) < failoverSpan:
-		pause = f.next(maxFailoverBackoff)
+		pause = f.Next(MaxFailoverBackoff)
 	default:
-		pause = jitter(maxOutageBackoff)
+		pause = retry.Jitter(maxOutageBackoff)
 	}
 	select {
 	case <-time.After(pause):
@@ -112,7 +101,7 @@ func (f *failures) count(s *session, code api.Code) {
 	if f.first.IsZero() {
 		f.first = now
 	}
-	if f.session != s || code == ErrOverloaded {
+	if f.session != s || code == api.Code_OVERLOADED {
 		f.session, f.since = s, now
 	}
 	if now.Sub(f.since) > shunAfter && len(s.link.known()) > 1 {
@@ -155,8 +144,8 @@ func (p *prober) back() {
 
 // Call runs any gRPC call on the client's connection, again and again while it
 // fails as unavailable, overloaded or unknown. It must be safe to repeat.
-func (c *Client) Call(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
-	return c.link.retry(ctx, func(ctx context.Context, s *session) *Error {
+func (c *Conn) Call(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
+	return c.link.retry(ctx, func(ctx context.Context, s *session) *api.Error {
 		defer s.attend()()
 		failure := api.AsError(call(ctx, s.conn))
 		s.judge(ctx, &s.streaks.calls, failure)

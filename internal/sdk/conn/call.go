@@ -1,4 +1,4 @@
-package client
+package conn
 
 import (
 	"cmp"
@@ -30,7 +30,7 @@ type call struct {
 
 	sent     bool // the latest attempt was handed to a stream
 	response *api.Response
-	failure  *Error
+	failure  *api.Error
 }
 
 // spareCalls recycles the calls of one link, with their channels and buffers.
@@ -63,20 +63,20 @@ func (s *spareCalls) put(c *call) {
 	}
 }
 
-func (c *call) finish(response *api.Response, failure *Error) {
+func (c *call) finish(response *api.Response, failure *api.Error) {
 	c.response, c.failure = response, failure
 	c.done <- struct{}{}
 }
 
 // exchange makes one attempt. If it fails, c.sent tells whether the server may have it.
-func (s *session) exchange(ctx context.Context, c *call) (*api.Response, *Error) {
+func (s *session) exchange(ctx context.Context, c *call) (*api.Response, *api.Error) {
 	c.request.Id, c.sent = s.link.ids.Add(1), false
 	var err error
 	if c.encoded, err = (proto.MarshalOptions{}).MarshalAppend(c.encoded[:0], &c.request); err != nil {
-		return nil, api.Errorf(ErrInvalid, "", "%v", err)
+		return nil, api.Errorf(api.Code_INVALID, "", "%v", err)
 	}
 	if len(c.encoded) > api.MaxWrite {
-		return nil, api.Errorf(ErrInvalid, "", "the request is over %d bytes", api.MaxWrite)
+		return nil, api.Errorf(api.Code_INVALID, "", "the request is over %d bytes", api.MaxWrite)
 	}
 	s.enqueue(c)
 	select {
@@ -113,13 +113,14 @@ func (s *session) withdraw(ctx context.Context, c *call) {
 	<-c.done
 }
 
-// ask sends a Stat or a Read until it is answered.
-func (l *link) ask(ctx context.Context, c *call) (response *api.Response, err error) {
-	err = l.retry(ctx, func(ctx context.Context, s *session) (failure *Error) {
-		if response, failure = s.exchange(ctx, c); failure != nil {
-			return failure
-		}
-		return response.GetError()
+// Ask sends a request that changes nothing until it is answered.
+func (c *Conn) Ask(ctx context.Context, request *api.Request) (response *api.Response, err error) {
+	call := c.link.spare.get()
+	defer c.link.spare.put(call)
+	call.request.Request = request.GetRequest()
+	err = c.link.retry(ctx, func(ctx context.Context, s *session) (failure *api.Error) {
+		response, failure = s.exchange(ctx, call)
+		return cmp.Or(failure, response.GetError())
 	})
 	return response, err
 }

@@ -1,14 +1,14 @@
-package client
+package transfer
 
 import (
 	"cmp"
 	"context"
 	"math/bits"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/base/uplink"
 )
@@ -65,12 +65,6 @@ func (h *headway) reach(bytes int64) bool {
 	return true
 }
 
-func (h *headway) furthest() int64 {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.bytes
-}
-
 func (h *headway) moving() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -80,35 +74,29 @@ func (h *headway) moving() bool {
 // hedge makes one attempt, and a second beside it if the first is slow. A second
 // that fails is replaced, or it would be the slow one that has the last word.
 // It gives up when neither has made headway for too long, so a thin link only slows it.
-func (ts *transfers) hedge(ctx context.Context, t transfer) ([]byte, *Error) {
+func (s *Store) hedge(ctx context.Context, t Request, job *job) ([]byte, *api.Error) {
 	ctx, cancel := retry.WhileProgressing(ctx, t.stall())
 	defer cancel()
 	var made headway
-	isPut, tell := t.method == http.MethodPut, t.moved
-	t.moved = func(bytes int64) {
-		if made.reach(bytes) {
-			retry.Progressed(ctx)
-		}
-		if !isPut {
-			ts.life.answers.Add(1)
-		}
-		if tell != nil {
-			tell(bytes)
-		}
-	}
-	pace, link := &ts.gets, &ts.downlink
+	isPut := t.isPut()
+	pace, link := &s.gets, &s.downlink
 	if isPut {
-		pace, link = &ts.puts, &ts.uplink
+		pace, link = &s.puts, &s.uplink
 	}
 	type result struct {
 		data    []byte
-		failure *Error
+		failure *api.Error
 	}
 	results := make(chan result, 2)
 	start := func() uplink.Put {
-		inFlight := link.Begin(uplink.Bulk, t.size)
+		inFlight := link.Begin(uplink.Bulk, t.Size)
 		go func() {
-			data, failure := ts.attempt(ctx, t)
+			data, failure := s.counted(ctx, t, func(bytes int64) {
+				if made.reach(bytes) {
+					retry.Progressed(ctx)
+					job.reach(bytes)
+				}
+			})
 			inFlight.End(failure == nil)
 			results <- result{data, failure}
 		}()
@@ -116,7 +104,7 @@ func (ts *transfers) hedge(ctx context.Context, t transfer) ([]byte, *Error) {
 	}
 	started := time.Now()
 	latest := start()
-	twin, pause := time.NewTimer(pace.delay(t.size)), backoff{ceiling: minStoreBackoff}
+	twin, pause := time.NewTimer(pace.delay(t.Size)), retry.Backoff{Ceiling: minBackoff}
 	defer twin.Stop()
 	for running := 1; ; {
 		select {
@@ -130,15 +118,33 @@ func (ts *transfers) hedge(ctx context.Context, t transfer) ([]byte, *Error) {
 			latest = start()
 		case r := <-results:
 			if r.failure == nil {
-				pace.observe(t.size, time.Since(started))
+				pace.observe(t.Size, time.Since(started))
 				return r.data, nil
 			}
 			if running--; running == 0 {
 				return nil, r.failure
 			}
 			if r.failure.Code.Transient() {
-				twin.Reset(pause.next(maxStoreBackoff))
+				twin.Reset(pause.Next(maxBackoff))
 			}
 		}
 	}
+}
+
+// counted makes an attempt, and counts its bytes as queued or as answers while it lasts.
+func (s *Store) counted(ctx context.Context, t Request, moved func(bytes int64)) ([]byte, *api.Error) {
+	const over = -1 // The transport may still read the body after the attempt has ended.
+	var sent atomic.Int64
+	defer func() { s.queued.Add(-sent.Swap(over)) }()
+	t.moved = func(bytes int64) {
+		moved(bytes)
+		if !t.isPut() {
+			s.answers.Add(1)
+			return
+		}
+		if before := sent.Load(); before != over && sent.CompareAndSwap(before, bytes) {
+			s.queued.Add(bytes - before)
+		}
+	}
+	return s.attempt(ctx, t)
 }

@@ -1,4 +1,4 @@
-package client
+package transfer
 
 import (
 	"context"
@@ -28,8 +28,8 @@ type turn struct {
 }
 
 // await also returns how much of the wait was spent while others were being stored.
-func (q *turns) await(ctx context.Context, t transfer) (_ turn, queued time.Duration) {
-	weight := min(t.size, turnBytes)
+func (q *turns) await(ctx context.Context, t Request) (_ turn, queued time.Duration) {
+	weight := min(t.Size, turnBytes)
 	for {
 		began, stored := time.Now(), q.stored.Load()
 		wait, cancel := context.WithTimeout(ctx, t.stall())

@@ -1,4 +1,4 @@
-package client
+package conn
 
 import (
 	"context"
@@ -12,22 +12,22 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
-// opener starts a streaming call. It is called again after each break, and
+// Opener starts a streaming call. It is called again after each break, and
 // must then ask for what comes after the last message yielded.
-type opener[T any] func(context.Context, api.TreeClient) (grpc.ServerStreamingClient[T], error)
+type Opener[T any] func(context.Context, api.TreeClient) (grpc.ServerStreamingClient[T], error)
 
-// resume yields the messages of a stream, over as many servers as it takes.
-func resume[T any](ctx context.Context, l *link, open opener[T]) iter.Seq2[*T, error] {
-	return resumeUnless(ctx, l, open, func() bool { return false })
+// Resume yields the messages of a stream, over as many servers as it takes.
+func Resume[T any](ctx context.Context, c *Conn, open Opener[T]) iter.Seq2[*T, error] {
+	return ResumeUnless(ctx, c, open, func() bool { return false })
 }
 
-// resumeUnless is resume, but asks at each break whether to give up.
-func resumeUnless[T any](ctx context.Context, l *link, open opener[T], stuck func() bool) iter.Seq2[*T, error] {
+// ResumeUnless is Resume, but asks at each break whether to give up.
+func ResumeUnless[T any](ctx context.Context, c *Conn, open Opener[T], stuck func() bool) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {
 		var breaks failures
 		for {
 			var r reception[T]
-			err := l.retry(ctx, func(attempt context.Context, s *session) *Error {
+			err := c.link.retry(ctx, func(attempt context.Context, s *session) *api.Error {
 				return r.start(ctx, attempt, s, open)
 			})
 			if err != nil {
@@ -38,8 +38,8 @@ func resumeUnless[T any](ctx context.Context, l *link, open opener[T], stuck fun
 			if failure == nil {
 				return
 			}
-			if !failure.Code.Transient() || stuck() || !retry.Sleep(ctx, maxFailoverBackoff) {
-				yield(nil, gaveUp(ctx, failure))
+			if !failure.Code.Transient() || stuck() || !retry.Sleep(ctx, MaxFailoverBackoff) {
+				yield(nil, GaveUp(ctx, failure))
 				return
 			}
 			breaks.count(r.session, failure.Code) // A server may manage each first message, and nothing more.
@@ -57,7 +57,7 @@ type reception[T any] struct {
 }
 
 // start waits for the first message. The attempt's context bounds only that wait.
-func (r *reception[T]) start(ctx, attempt context.Context, s *session, open opener[T]) *Error {
+func (r *reception[T]) start(ctx, attempt context.Context, s *session, open Opener[T]) *api.Error {
 	ctx, cancel := context.WithCancel(ctx)
 	r.session = s
 	done := s.attend()
@@ -74,7 +74,7 @@ func (r *reception[T]) start(ctx, attempt context.Context, s *session, open open
 	return failure
 }
 
-func (r *reception[T]) drain(yield func(*T, error) bool) *Error {
+func (r *reception[T]) drain(yield func(*T, error) bool) *api.Error {
 	defer r.stop()
 	for r.err == nil && yield(r.message, nil) {
 		r.message, r.err = r.stream.Recv()
@@ -82,27 +82,9 @@ func (r *reception[T]) drain(yield func(*T, error) bool) *Error {
 	return r.failure()
 }
 
-func (r *reception[T]) failure() *Error {
+func (r *reception[T]) failure() *api.Error {
 	if errors.Is(r.err, io.EOF) {
 		return nil
 	}
 	return api.AsError(r.err)
-}
-
-// flatten yields the items of each message in turn.
-func flatten[M, T any](messages iter.Seq2[M, error], items func(M) []T) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		for message, err := range messages {
-			if err != nil {
-				var none T
-				yield(none, err)
-				return
-			}
-			for _, item := range items(message) {
-				if !yield(item, nil) {
-					return
-				}
-			}
-		}
-	}
 }

@@ -1,0 +1,139 @@
+package conn
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+)
+
+const (
+	// LeaseDuration is how long a pin or write lease outlives a holder that dies or is cut off.
+	LeaseDuration = 2 * time.Minute
+	// pinAfter is how long a read may last before it pins its version, unless the history is very short.
+	pinAfter = 3 * time.Second
+	// dropWait bounds the wait for a drop that only saves the lease from expiring.
+	dropWait = time.Second
+)
+
+// Lease is a pin or a write lease.
+type Lease struct {
+	Conn     *Conn
+	ID       *api.Lease
+	Duration time.Duration // It lasts this long from each renewal.
+}
+
+// TakeLease completes a request for a lease, and makes it.
+func (c *Conn) TakeLease(ctx context.Context, take *api.TakeLease, duration time.Duration) (Lease, error) {
+	take.Nonce = rand.Uint64()
+	take.Seconds = Seconds(duration)
+	outcome, err := c.Apply(ctx, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})
+	if api.CodeOf(err) == api.Code_UNKNOWN {
+		// A lease that nobody knows of just expires: to the caller, nothing happened.
+		err = GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "", "a request for a lease went unanswered"))
+	}
+	return Lease{Conn: c, ID: &api.Lease{Version: outcome.GetVersion(), Nonce: take.Nonce}, Duration: duration}, err
+}
+
+// Seconds returns the duration of a lease as the wire has it.
+func Seconds(d time.Duration) uint32 {
+	return uint32((min(max(d, time.Second), api.MaxLease) + time.Second - 1) / time.Second)
+}
+
+// Renew makes the lease last for its duration from now.
+func (l Lease) Renew(ctx context.Context) error {
+	renew := &api.RenewLease{Lease: l.ID, Seconds: Seconds(l.Duration)}
+	_, err := l.Conn.Apply(ctx, &api.Op{Op: &api.Op_RenewLease{RenewLease: renew}})
+	return err
+}
+
+// Drop gives the lease up.
+func (l Lease) Drop(ctx context.Context) error {
+	_, err := l.Conn.Apply(ctx, &api.Op{Op: &api.Op_DropLease{DropLease: &api.DropLease{Lease: l.ID}}})
+	return err
+}
+
+// Abandon drops the lease if that can be done soon. Otherwise it expires.
+func (l Lease) Abandon() {
+	ctx, cancel := context.WithTimeout(l.Conn.Context(), dropWait)
+	defer cancel()
+	_ = l.Drop(ctx)
+}
+
+// Keep renews the lease until it is stopped, lost, or the link closes.
+// Whoever uses a lost lease learns of it from EXPIRED.
+func (l Lease) Keep() (stop func()) {
+	ctx, cancel := context.WithCancel(l.Conn.Context())
+	go func() {
+		for retry.Sleep(ctx, max(l.Duration, time.Second)/4) {
+			// Any other failure may pass, such as that of a file of certificates which is being replaced.
+			if err := l.Renew(ctx); errors.Is(err, api.Code_EXPIRED) {
+				return
+			}
+		}
+	}()
+	return cancel
+}
+
+// pinDelay leaves a pin most of the history in which to be committed.
+func (l *link) pinDelay() time.Duration {
+	const share = 4
+	ms := l.historyMs.Load()
+	if ms == 0 || ms/share >= uint64(pinAfter.Milliseconds()) {
+		return pinAfter
+	}
+	return time.Duration(ms) * time.Millisecond / share
+}
+
+// PinLater pins a version, unless release is called within a few seconds. Should that fail, the version may expire.
+func (c *Conn) PinLater(version uint64) (release func()) {
+	wanted, cancel := context.WithCancel(context.Background())
+	pinned, done := make(chan struct{}), make(chan struct{})
+	timer := time.AfterFunc(c.link.pinDelay(), func() {
+		defer close(done)
+		pin, err := c.pinWhile(wanted, version)
+		if err != nil {
+			return
+		}
+		close(pinned)
+		stop := pin.Keep()
+		select {
+		case <-wanted.Done():
+		case <-c.link.ctx.Done():
+		}
+		stop()
+		ctx, cancel := context.WithTimeout(c.link.ctx, LeaseDuration)
+		defer cancel()
+		_ = pin.Drop(ctx) // Otherwise it expires.
+	})
+	return sync.OnceFunc(func() {
+		cancel()
+		timer.Stop()
+		select {
+		case <-pinned:
+		default:
+			return
+		}
+		select {
+		case <-done:
+		case <-time.After(dropWait): // The drop goes on by itself.
+		}
+	})
+}
+
+// pinWhile tries for as long as a pin is wanted and might be had.
+// A try that is under way goes on, since a pin that nobody knows of cannot be dropped.
+func (c *Conn) pinWhile(wanted context.Context, version uint64) (Lease, error) {
+	for {
+		try, cancel := context.WithTimeout(c.link.ctx, LeaseDuration)
+		pin, err := c.link.pinner.TakeLease(try, &api.TakeLease{Pin: true, Version: version}, LeaseDuration)
+		cancel()
+		if !api.CodeOf(err).Transient() || c.link.ctx.Err() != nil || !retry.Sleep(wanted, time.Second) {
+			return pin, err
+		}
+	}
+}

@@ -1,0 +1,296 @@
+package conn
+
+import (
+	"context"
+	"errors"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/lockranges"
+)
+
+// Lock is what one owner has locked of one file, as client.Lock describes. It is safe for concurrent use.
+type Lock struct {
+	conn   *Conn
+	flock  bool
+	number uint64
+	waiter chan struct{} // It holds a token while a call waits. The servers keep one wait for each owner.
+
+	mu      LongMutex        // It is held during a write, but not during a wait.
+	lease   *ClaimLease      // It is nil unless the servers may know of the lock.
+	held    []*api.LockRange // Changing it takes the mutex of the client's claims as well.
+	changes uint64           // How many changes have been sent. Each ends the wait that the one before began.
+	awaited uint64           // A call is waiting for this change to be granted, unless it is 0.
+	unsure  bool             // The servers may have something other than held, or a wait.
+}
+
+// NewLock returns an owner that holds nothing. It costs no request.
+func (c *Conn) NewLock(flock bool) *Lock {
+	return &Lock{conn: c, flock: flock, number: c.NewClaim(), waiter: make(chan struct{}, 1)}
+}
+
+// LockRequest names a range of a file, and says how to lock it.
+type LockRequest struct {
+	Path  string
+	Seen  *uint64 // If it is set, the path must have led to the file since this version.
+	Range *api.LockRange
+	Wait  bool
+}
+
+// Held returns the ranges that the owner has been granted and has not given up. They must not be changed.
+// It never waits for a server.
+func (l *Lock) Held() []*api.LockRange {
+	l.conn.claims.mu.Lock()
+	defer l.conn.claims.mu.Unlock()
+	return l.held
+}
+
+// Acquire adds a range to what is held, or changes its mode. The file matters only if nothing is held yet.
+func (l *Lock) Acquire(ctx context.Context, o LockRequest) error {
+	if !o.Wait {
+		return l.acquire(ctx, o)
+	}
+	select {
+	case l.waiter <- struct{}{}:
+	case <-ctx.Done():
+		return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, o.Path, "nothing was sent"))
+	}
+	err := l.acquire(ctx, o)
+	<-l.waiter
+	if err != nil {
+		l.conn.briefly(l.repair) // Leave the queue at once.
+	}
+	return err
+}
+
+func (l *Lock) acquire(ctx context.Context, o LockRequest) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer l.afterCall()
+	for {
+		granted, err := l.request(ctx, o)
+		if errors.Is(err, api.Code_FENCED) && len(l.held) == 0 && !l.conn.Fenced() {
+			l.unsure = false
+			l.afterCall()
+			continue // The lease ended while nothing depended on it.
+		}
+		if granted || err != nil {
+			return err
+		}
+	}
+}
+
+// request asks for a range once. It is neither granted nor refused if another call has ended its wait.
+func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err error) {
+	if l.lease == nil {
+		l.lease, err = l.conn.JoinLease(ctx)
+		if err != nil {
+			return false, err
+		}
+	}
+	if len(l.held) > 0 {
+		o.Path = ""
+		o.Seen = nil
+	}
+	// The servers must never have less than the owner believes. So it first gets all that it lacks, which may fail or wait, and only then gives anything up.
+	wanted := lockranges.With(l.held, o.Range)
+	both := lockranges.Strongest(l.held, o.Range)
+	weakens := !lockranges.Equal(both, wanted)
+	if !weakens || !lockranges.Equal(both, l.held) {
+		granted, err := l.obtain(ctx, &api.Lock{Path: o.Path, Ranges: both, Wait: o.Wait}, o.Seen)
+		if !granted {
+			return false, err
+		}
+	}
+	if !weakens {
+		return true, l.hold(wanted)
+	}
+	err = l.set(ctx, wanted)
+	if err != nil && !errors.Is(err, api.Code_UNKNOWN) {
+		l.unsure = true
+		return false, err
+	}
+	return true, errors.Join(err, l.hold(wanted))
+}
+
+// obtain asks for at least all that is held, and waits if op says so.
+func (l *Lock) obtain(ctx context.Context, op *api.Lock, seen *uint64) (granted bool, err error) {
+	if l.needsRepair() || l.unsure && len(l.held) == 0 {
+		// The servers may still have the owner on another file, or with more than it holds. It would
+		// keep that while it waits, or give it up ahead of the writes that are on their way.
+		if err := l.set(ctx, l.held); err != nil {
+			return false, err
+		}
+	}
+	if err := l.send(ctx, op, seen); err != nil {
+		return false, err
+	}
+	if !op.GetWait() {
+		return true, nil
+	}
+	lease, changes := l.lease, l.changes
+	l.awaited = changes
+	l.mu.Unlock()
+	err = l.await(ctx, lease)
+	l.mu.Lock()
+	l.awaited = 0
+	if l.changes != changes {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	l.unsure = false
+	return true, nil
+}
+
+// send sends a change of the lock, and notes whether the servers are now known to agree with this client.
+func (l *Lock) send(ctx context.Context, op *api.Lock, seen *uint64) error {
+	op.Claim = l.number
+	op.Flock = l.flock
+	_, err := l.conn.SendUnder(ctx, l.lease, withGuard(op.GetPath(), seen, &api.Op{Op: &api.Op_Lock{Lock: op}})...)
+	if err == nil || errors.Is(err, api.Code_UNKNOWN) {
+		l.changes++
+		l.unsure = err != nil || op.GetWait()
+	}
+	return err
+}
+
+// await returns once the owner no longer waits, because it has been granted the lock or has changed it.
+func (l *Lock) await(ctx context.Context, lease *ClaimLease) error {
+	for {
+		state, err := l.conn.AskLock(ctx, &api.Request{Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number}}})
+		if errors.Is(err, api.Code_FENCED) {
+			l.conn.claims.locked(func() { l.conn.claims.end(lease) })
+			return ErrLockLost
+		}
+		// A wait outlasts an outage: Config.Timeout bounds only one answer.
+		outage := api.CodeOf(err).Transient() && ctx.Err() == nil && l.conn.link.ctx.Err() == nil
+		if !outage && !state.GetWaiting() {
+			return err
+		}
+		if outage {
+			// A short Timeout ends a wait on a good server too. This is answered at once by one that is not behind, and counts against any other.
+			_, _ = l.conn.AskLock(ctx, &api.Request{Request: &api.Request_Stat{Stat: new(api.Stat)}})
+		}
+	}
+}
+
+func (c *Conn) AskLock(ctx context.Context, request *api.Request) (*api.LockState, error) {
+	response, err := c.Ask(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	state := response.GetLockState()
+	if state == nil {
+		return nil, Malformed()
+	}
+	c.seen.raise(state.GetVersion())
+	return state, nil
+}
+
+// hold records what the owner holds. It cannot come to hold a lock under a lease that is known to have ended.
+func (l *Lock) hold(ranges []*api.LockRange) error {
+	t := &l.conn.claims
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case len(ranges) > 0 && l.lease.ended:
+		return ErrLockLost
+	case len(ranges) > 0 && len(l.held) == 0:
+		t.countLock(l.lease, +1)
+	case len(ranges) == 0 && len(l.held) > 0:
+		t.countLock(l.lease, -1)
+	}
+	l.held = ranges
+	return nil
+}
+
+// set has the servers replace what the owner holds with ranges, which are all held already.
+func (l *Lock) set(ctx context.Context, ranges []*api.LockRange) error {
+	if err := l.conn.claims.awaitFlights(ctx, l.lease); err != nil {
+		return err
+	}
+	return l.send(ctx, &api.Lock{Ranges: ranges}, nil)
+}
+
+// afterCall runs after each call. It leaves the lease if the lock no longer needs one, or arranges a repair if it needs that.
+func (l *Lock) afterCall() {
+	switch {
+	case l.lease == nil:
+	case l.unsure:
+		l.conn.claims.repairLater(l.lease, l.number, l.repair)
+	case len(l.held) == 0:
+		l.conn.LeaveLease(l.lease)
+		l.lease = nil
+		l.changes++ // A wait under that lease has ended too.
+	}
+}
+
+// needsRepair reports whether the servers may have anything but what is held, and the wait of a call that is still waiting.
+func (l *Lock) needsRepair() bool { return l.unsure && l.awaited != l.changes }
+
+// repair ends a wait that nobody is interested in, and takes back a change whose outcome is unknown.
+// A call that has been waiting since before such a change then asks again.
+func (l *Lock) repair(ctx context.Context) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer l.afterCall()
+	if !l.needsRepair() {
+		return
+	}
+	if err := l.set(ctx, l.held); errors.Is(err, api.Code_BUSY) {
+		// The servers have less than was held, and another owner has the rest. Let the lease lapse, and so be fenced.
+		l.conn.claims.locked(func() { l.conn.claims.end(l.lease) })
+	}
+}
+
+// Release gives up a range, once the writes that are on their way have ended.
+func (l *Lock) Release(ctx context.Context, r *api.LockRange) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.held) == 0 {
+		return nil
+	}
+	defer l.afterCall()
+	return l.release(ctx, lockranges.Without(l.held, r))
+}
+
+func (l *Lock) release(ctx context.Context, rest []*api.LockRange) error {
+	err := l.set(ctx, rest)
+	if errors.Is(err, api.Code_FENCED) || errors.Is(err, api.Code_OVER_QUOTA) {
+		return err
+	}
+	if err != nil {
+		l.unsure = true
+		l.changes++ // A wait that is granted now would bring the range back.
+	}
+	return errors.Join(err, l.hold(rest))
+}
+
+// Close gives up all that is held, whatever it returns.
+func (l *Lock) Close(ctx context.Context) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.held) == 0 {
+		return nil
+	}
+	defer l.afterCall()
+	err := l.release(ctx, nil)
+	if errors.Is(err, api.Code_FENCED) {
+		l.unsure = false
+		_ = l.hold(nil) // Holding nothing cannot fail.
+	}
+	return err
+}
+
+// Test returns another owner that is in the way of a range of the file at path, and what it holds there. Both are nil if there is none.
+func (l *Lock) Test(ctx context.Context, o LockRequest) (*api.Holder, *api.LockRange, error) {
+	test := &api.TestLock{Lock: &api.Lock{Claim: l.number, Path: o.Path, Flock: l.flock, Ranges: []*api.LockRange{o.Range}}}
+	l.mu.Lock()
+	if l.lease != nil {
+		test.Lease = l.lease.id
+	}
+	l.mu.Unlock()
+	state, err := l.conn.AskLock(ctx, &api.Request{Request: &api.Request_TestLock{TestLock: test}})
+	return state.GetBlocker(), state.GetBlockedBy(), err
+}

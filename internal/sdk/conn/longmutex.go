@@ -1,0 +1,17 @@
+package conn
+
+import "sync"
+
+// LongMutex is a mutex that may be held while a request is answered. Simulated time
+// (testing/synctest) goes on while a goroutine waits for it. With a sync.Mutex it would stand still.
+type LongMutex struct {
+	once sync.Once
+	held chan struct{}
+}
+
+func (m *LongMutex) Lock() {
+	m.once.Do(func() { m.held = make(chan struct{}, 1) })
+	m.held <- struct{}{}
+}
+
+func (m *LongMutex) Unlock() { <-m.held }

@@ -1,0 +1,87 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+)
+
+// reportTimeout bounds the wait for a server to hear that the bucket is full.
+const reportTimeout = 5 * time.Second
+
+// Upload is a chunk to store.
+type Upload struct {
+	// Data must never be changed again: a hedged PUT may outlast the call.
+	Data []byte
+	// Lease returns the write lease to store it under. It is called again after a failure that may pass.
+	Lease func(context.Context) (*api.Lease, error)
+	// Copy offers a server a copy, if the store hides fresh objects.
+	Copy bool
+}
+
+// Put stores a chunk.
+func (f *Flow) Put(ctx context.Context, u Upload) (*api.Chunk, error) {
+	s := f.store
+	chunk := &api.Chunk{}
+	index := describeChunk(chunk, u.Data)
+	request := &api.SignUploadRequest{Chunks: []*api.Chunk{chunk}}
+	finishCopy := func(context.Context) {}
+	defer func() { finishCopy(ctx) }()
+	sign := func(ctx context.Context) (signed *api.SignedRequest, err error) {
+		if request.WriteLease == nil {
+			request.WriteLease, err = u.Lease(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		signed, err = s.sign(ctx, request)
+		if u.Copy && signed.GetCopy() != nil {
+			u.Copy = false
+			finishCopy = s.copies.put(signed.GetCopy(), u.Data, index)
+		}
+		return signed, err
+	}
+	_, err := f.run(ctx, Request{Sign: sign, Size: int64(len(u.Data) + len(index)), body: [][]byte{u.Data, index}})
+	if errors.Is(err, api.Code_OVER_QUOTA) && request.WriteLease != nil {
+		// The servers' own objects are smaller, so they may not know.
+		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+		defer cancel()
+		request.FoundFull = true
+		_, _ = s.sign(ctx, request) // The writer is told either way.
+	}
+	if err != nil {
+		return nil, err
+	}
+	return chunk, nil
+}
+
+// ReadBack fetches a chunk that no file has yet, followed by its index.
+func (f *Flow) ReadBack(ctx context.Context, lease *api.Lease, chunk *api.Chunk) ([]byte, error) {
+	request := &api.SignUploadRequest{WriteLease: lease, Chunks: []*api.Chunk{chunk}, ReadBack: true}
+	sign := func(ctx context.Context) (*api.SignedRequest, error) { return f.store.sign(ctx, request) }
+	signed, err := sign(ctx)
+	if err != nil {
+		return nil, err
+	}
+	size := int64(chunk.Size + api.IndexSize(chunk.Size))
+	return f.Get(ctx, Request{Signed: signed, Sign: sign, Size: size, SHA256: chunk.Sha256})
+}
+
+// sign returns the request that stores one chunk, or that reads it back.
+func (s *Store) sign(ctx context.Context, request *api.SignUploadRequest) (*api.SignedRequest, error) {
+	response, err := conn.Unary(ctx, s.conn, api.NewTreeClient, api.TreeClient.SignUpload, request)
+	if err != nil {
+		return nil, err
+	}
+	all := response.Puts
+	if request.ReadBack {
+		all = response.Gets
+	}
+	if len(all) != 1 {
+		return nil, conn.Malformed()
+	}
+	return all[0], nil
+}

@@ -1,0 +1,244 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+)
+
+// Request is one GET of a range of an object or, within this package, one PUT.
+type Request struct {
+	Offset, Size int64
+	Signed       *api.SignedRequest // If it is nil, Sign is called first.
+	// Sign asks a server afresh, and so finds out if the version or write lease has expired.
+	Sign func(context.Context) (*api.SignedRequest, error)
+	// Admit, if it is set, waits for memory before each attempt. Done is told whether the attempt succeeded.
+	Admit func(context.Context) (done func(ok bool))
+
+	// At most one of these says how to check a GET.
+	SHA256 []byte
+	ETag   string
+	Index  func() ([]byte, error) // This waits for the index of the chunk.
+	// FirstETag is told the ETag of an object that was referred to without one, and returns the first that it was told.
+	FirstETag func(string) string
+
+	body [][]byte // A PUT sends these one after the other.
+	// moved is told how many bytes of an attempt's body have been sent or received so far.
+	moved func(bytes int64)
+}
+
+func (t Request) isPut() bool { return t.body != nil }
+
+// ObjectOf returns the URL of a request without its signature, which is a secret.
+func ObjectOf(signed *api.SignedRequest) string {
+	object, _, _ := strings.Cut(signed.GetUrl(), "?")
+	return object
+}
+
+func (s *Store) attempt(ctx context.Context, t Request) ([]byte, *api.Error) {
+	request, err := t.request(ctx)
+	if err != nil {
+		return nil, conn.Malformed()
+	}
+	response, err := s.http.Do(request)
+	if err != nil {
+		if e, ok := errors.AsType[*url.Error](err); ok {
+			err = e.Err // without the URL, whose signature is a secret
+		}
+		if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+			return nil, t.failure(api.Code_DENIED, "%v", err) // No outage explains that.
+		}
+		return nil, t.failure(api.Code_UNAVAILABLE, "%v", err)
+	}
+	s.answers.Add(1)
+	defer response.Body.Close()
+	return t.receive(response)
+}
+
+func (t Request) request(ctx context.Context) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.Signed.GetUrl(), nil)
+	if err != nil {
+		return nil, err
+	}
+	if t.isPut() {
+		open := func() io.ReadCloser {
+			body := net.Buffers(slices.Clone(t.body))
+			return io.NopCloser(&watchedReader{from: &body, moved: t.moved})
+		}
+		request.Method = http.MethodPut
+		request.ContentLength = t.Size
+		request.Body = open()
+		request.GetBody = func() (io.ReadCloser, error) { return open(), nil }
+	}
+	for name, value := range t.Signed.GetHeader() {
+		request.Header.Set(name, value)
+	}
+	request.Host = cmp.Or(request.Header.Get("Host"), request.Host)
+	return request, nil
+}
+
+// watchedReader reports, after each Read, how many bytes it has given in all.
+type watchedReader struct {
+	from  io.Reader
+	moved func(bytes int64)
+	total int64
+}
+
+func (r *watchedReader) Read(p []byte) (int, error) {
+	n, err := r.from.Read(p)
+	r.total += int64(n)
+	r.moved(r.total)
+	return n, err
+}
+
+// receive judges the store's answer, and reads and checks the body of a GET.
+func (t Request) receive(response *http.Response) ([]byte, *api.Error) {
+	if failure := t.judge(response); failure != nil || t.isPut() {
+		_, _ = io.CopyN(io.Discard, response.Body, 4<<10) // so that the connection is kept
+		return nil, failure
+	}
+	t.moved(0)
+	data := make([]byte, t.Size)
+	if _, err := io.ReadFull(&watchedReader{from: response.Body, moved: t.moved}, data); err != nil {
+		if response.ContentLength < 0 && errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil, t.failure(api.Code_CORRUPT, "it is shorter than %d bytes", t.Size)
+		}
+		return nil, t.failure(api.Code_UNAVAILABLE, "%v", err)
+	}
+	if failure := t.check(data); failure != nil {
+		return nil, failure
+	}
+	if t.etagIsMD5(response) && !HasMD5(data, t.ETag) {
+		return nil, t.failure(api.Code_CORRUPT, "its MD5 is not its ETag, %s", t.ETag)
+	}
+	return data, nil
+}
+
+// etagIsMD5 reports whether the answer holds all of a referenced object, whose ETag S3 defines to be its MD5.
+// It does not if the object was uploaded in parts, is encrypted with a key other than S3's own, or is in a directory bucket.
+func (t Request) etagIsMD5(response *http.Response) bool {
+	header := response.Header
+	whole := response.StatusCode == http.StatusOK || header.Get("Content-Range") == fmt.Sprintf("bytes 0-%d/%d", t.Size-1, t.Size)
+	plain := cmp.Or(header.Get("X-Amz-Server-Side-Encryption"), "AES256") == "AES256" &&
+		header.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm") == "" &&
+		!strings.HasPrefix(header.Get("X-Amz-Storage-Class"), "EXPRESS")
+	return whole && plain && md5In(t.ETag) != nil
+}
+
+// md5In returns what an ETag spells, if it has the form of an MD5.
+func md5In(etag string) []byte {
+	sum, err := hex.DecodeString(strings.Trim(etag, `"`))
+	if err != nil || len(sum) != md5.Size {
+		return nil
+	}
+	return sum
+}
+
+// HasMD5 reports whether an ETag is the MD5 of data.
+func HasMD5(data []byte, etag string) bool {
+	want := md5In(etag)
+	if want == nil {
+		return false
+	}
+	sum := md5.Sum(data)
+	return bytes.Equal(sum[:], want)
+}
+
+func (t Request) check(data []byte) *api.Error {
+	if len(t.SHA256) > 0 {
+		if sum := sha256.Sum256(data); !bytes.Equal(sum[:], t.SHA256) {
+			return t.failure(api.Code_CORRUPT, "its SHA-256 is %x, not %x", sum, t.SHA256)
+		}
+	}
+	if t.Index == nil {
+		return nil
+	}
+	index, err := t.Index()
+	if err != nil {
+		return api.AsError(err)
+	}
+	if !MatchesIndex(index, t.Offset, data) {
+		return t.failure(api.Code_CORRUPT, "its bytes from %d on do not match its index", t.Offset)
+	}
+	return nil
+}
+
+func (t Request) judge(response *http.Response) *api.Error {
+	etag := response.Header.Get("ETag")
+	switch status := response.StatusCode; {
+	case status == http.StatusNotFound:
+		return t.failure(api.Code_NOT_FOUND, "the store does not show it yet")
+	case t.isPut() && saysFull(response):
+		return t.failure(api.Code_OVER_QUOTA, "the bucket is full")
+	case status >= 500, status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:
+		return t.failure(api.Code_UNAVAILABLE, "the store says %s", response.Status)
+	case status == http.StatusForbidden, status == http.StatusUnauthorized:
+		return t.failure(api.Code_DENIED, "the store says %s", response.Status)
+	case status == http.StatusPreconditionFailed && t.onlyIfAbsent():
+		return nil // An earlier attempt has stored it. Only this content can be under the key, and the write lease keeps it there.
+	case status == http.StatusConflict && t.onlyIfAbsent():
+		return t.failure(api.Code_UNAVAILABLE, "another attempt is storing it")
+	case status == http.StatusPreconditionFailed, status == http.StatusRequestedRangeNotSatisfiable:
+		return t.failure(api.Code_CORRUPT, "it has changed since it was referred to")
+	case status >= 300:
+		return t.failure(api.Code_INTERNAL, "the store says %s", response.Status)
+	case t.isPut():
+		return t.judgeStored(response)
+	case t.ETag != "" && strings.Trim(etag, `"`) != strings.Trim(t.ETag, `"`):
+		return t.failure(api.Code_CORRUPT, "it has changed since it was referred to: its ETag is %s, not %s", etag, t.ETag)
+	case t.FirstETag != nil && t.FirstETag(etag) != etag:
+		return t.failure(api.Code_CORRUPT, "it has changed while it was being read")
+	case t.Offset > 0 && status != http.StatusPartialContent:
+		return t.failure(api.Code_INTERNAL, "the store ignored the range")
+	case response.ContentLength >= 0 && response.ContentLength != t.Size:
+		return t.failure(api.Code_CORRUPT, "the store gave %d bytes, not %d", response.ContentLength, t.Size)
+	}
+	return nil
+}
+
+// onlyIfAbsent reports whether the server has signed a PUT that cannot replace its object.
+func (t Request) onlyIfAbsent() bool {
+	return t.isPut() && t.Signed.GetHeader()["If-None-Match"] == "*"
+}
+
+// judgeStored tells the store's acknowledgement of a PUT, which has no body, from a gateway's page or its promise to pass the PUT on.
+func (t Request) judgeStored(response *http.Response) *api.Error {
+	page, err := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+	switch status := response.StatusCode; {
+	case err != nil:
+		return t.failure(api.Code_UNAVAILABLE, "%v", err)
+	case status != http.StatusOK && status != http.StatusCreated && status != http.StatusNoContent:
+		return t.failure(api.Code_INTERNAL, "the answer %s does not say that it is stored", response.Status)
+	case len(bytes.TrimSpace(page)) > 0:
+		return t.failure(api.Code_INTERNAL, "the answer is a page, which the store would not send: %.60q", page)
+	}
+	return nil
+}
+
+// saysFull reports whether the store has refused a PUT for lack of room. It may read the start of the body.
+func saysFull(response *http.Response) bool {
+	if response.StatusCode < 400 {
+		return false
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // What did arrive is enough to go by.
+	return response.StatusCode == http.StatusInsufficientStorage || bytes.Contains(body, []byte("QuotaExceeded</Code>"))
+}
+
+func (t Request) failure(code api.Code, format string, args ...any) *api.Error {
+	return api.Errorf(code, "", "object %s: %s", ObjectOf(t.Signed), fmt.Sprintf(format, args...))
+}
