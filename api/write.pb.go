@@ -628,7 +628,7 @@ func (*Op_Finish) isOp_Op() {}
 
 // Metadata is what a caller may say about a new or existing entry. Unset fields
 // take defaults on a new entry (0644 or 0755, the commit's time) and stay as
-// they are on an existing one.
+// they are on an existing one. A file that is put over a file keeps its owner, group and mode, unless they are set here.
 type Metadata struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mode          *uint32                `protobuf:"varint,1,opt,name=mode" json:"mode,omitempty"`

@@ -160,6 +160,7 @@ type Save struct {
 	// Empty the file before the edits, as O_TRUNC does. It keeps its id, mode and attributes, and loses its dead writers.
 	// Unless it was empty it gets a new born, its other writers come to rest, and the former file goes to the trash.
 	Rewrite       bool `protobuf:"varint,9,opt,name=rewrite" json:"rewrite,omitempty"`
+	Partial       bool `protobuf:"varint,10,opt,name=partial" json:"partial,omitempty"` // The edits come from an unfinished file, so this one gets a dead writer that has no name.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +254,13 @@ func (x *Save) GetExclusive() bool {
 func (x *Save) GetRewrite() bool {
 	if x != nil {
 		return x.Rewrite
+	}
+	return false
+}
+
+func (x *Save) GetPartial() bool {
+	if x != nil {
+		return x.Partial
 	}
 	return false
 }
@@ -377,7 +385,7 @@ var File_api_writers_proto protoreflect.FileDescriptor
 
 const file_api_writers_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/writers.proto\x12\acoppice\x1a\x0fapi/types.proto\"\x8f\x03\n" +
+	"\x11api/writers.proto\x12\acoppice\x1a\x0fapi/types.proto\"\xa9\x03\n" +
 	"\x04Save\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12)\n" +
@@ -387,7 +395,9 @@ const file_api_writers_proto_rawDesc = "" +
 	"\x06settle\x18\x06 \x01(\bR\x06settle\x12%\n" +
 	"\x05start\x18\a \x01(\v2\x0f.coppice.FileAtR\x05start\x12\x1c\n" +
 	"\texclusive\x18\b \x01(\bR\texclusive\x12\x18\n" +
-	"\arewrite\x18\t \x01(\bR\arewrite\"/\n" +
+	"\arewrite\x18\t \x01(\bR\arewrite\x12\x18\n" +
+	"\apartial\x18\n" +
+	" \x01(\bR\apartial\"/\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\v\n" +
 	"\aRESTING\x10\x01\x12\f\n" +
