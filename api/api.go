@@ -166,3 +166,6 @@ const ContentAttr = "content."
 func RefusedOps() []*Op {
 	return []*Op{{Op: &Op_Guard{Guard: &Guard{Path: "/", Seen: math.MaxInt64}}}}
 }
+
+// MaxPlaces bounds each list in a Poll or a ReadLease.
+const MaxPlaces = 256

@@ -133,6 +133,7 @@ type TakeClaimLease struct {
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce" json:"nonce,omitempty"`
 	Seconds       uint32                 `protobuf:"varint,2,opt,name=seconds" json:"seconds,omitempty"` // of silence, after which the committer ends it; up to MaxClaimLease
 	Machine       string                 `protobuf:"bytes,3,opt,name=machine" json:"machine,omitempty"`  // shown to others; up to MaxName bytes
+	Polls         bool                   `protobuf:"varint,10,opt,name=polls" json:"polls,omitempty"`    // The client is a mount, and can be asked whether it still has a file open or locked: see Poll.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +187,13 @@ func (x *TakeClaimLease) GetMachine() string {
 		return x.Machine
 	}
 	return ""
+}
+
+func (x *TakeClaimLease) GetPolls() bool {
+	if x != nil {
+		return x.Polls
+	}
+	return false
 }
 
 // EndClaimLease releases a lease's locks, and leaves the files that it has marked unfinished.
@@ -681,11 +689,13 @@ const file_api_claims_proto_rawDesc = "" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"Z\n" +
+	"generation\"p\n" +
 	"\x0eTakeClaimLease\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\x12\x18\n" +
-	"\amachine\x18\x03 \x01(\tR\amachine\"5\n" +
+	"\amachine\x18\x03 \x01(\tR\amachine\x12\x14\n" +
+	"\x05polls\x18\n" +
+	" \x01(\bR\x05polls\"5\n" +
 	"\rEndClaimLease\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\"\x86\x01\n" +
 	"\x04Lock\x12\x14\n" +

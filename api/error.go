@@ -36,6 +36,7 @@ var meanings = map[Code]struct {
 	Code_NOT_EMPTY:     {"directory not empty", codes.FailedPrecondition, 5},
 	Code_BUSY:          {"in use", codes.FailedPrecondition, 5},
 	Code_FENCED:        {"a lock was lost", codes.Aborted, 11},
+	Code_LAPSED:        {"the read lease has ended", codes.Aborted, 11},
 	Code_UNFINISHED:    {"unfinished", codes.FailedPrecondition, 5},
 	Code_STALE:         {"no longer exists", codes.NotFound, 3},
 	Code_TOO_NEW:       {"too new", codes.FailedPrecondition, 5},

@@ -137,6 +137,7 @@ type Request struct {
 	//	*Request_Read
 	//	*Request_AwaitLock
 	//	*Request_TestLock
+	//	*Request_Poll
 	Request       isRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -231,6 +232,15 @@ func (x *Request) GetTestLock() *TestLock {
 	return nil
 }
 
+func (x *Request) GetPoll() *Poll {
+	if x != nil {
+		if x, ok := x.Request.(*Request_Poll); ok {
+			return x.Poll
+		}
+	}
+	return nil
+}
+
 type isRequest_Request interface {
 	isRequest_Request()
 }
@@ -255,6 +265,10 @@ type Request_TestLock struct {
 	TestLock *TestLock `protobuf:"bytes,9,opt,name=test_lock,json=testLock,oneof"`
 }
 
+type Request_Poll struct {
+	Poll *Poll `protobuf:"bytes,10,opt,name=poll,oneof"` // It is answered with an Outcome, since it goes to the committer as a write does.
+}
+
 func (*Request_Write) isRequest_Request() {}
 
 func (*Request_Stat) isRequest_Request() {}
@@ -264,6 +278,8 @@ func (*Request_Read) isRequest_Request() {}
 func (*Request_AwaitLock) isRequest_Request() {}
 
 func (*Request_TestLock) isRequest_Request() {}
+
+func (*Request_Poll) isRequest_Request() {}
 
 type Responses struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -557,6 +573,8 @@ type Stat struct {
 	Allowances    bool                   `protobuf:"varint,6,opt,name=allowances" json:"allowances,omitempty"`              // tell each path's Allowance too
 	LastBody      bool                   `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is a finished file that is stored inline
 	Base          *Ref                   `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`                          // what all the paths start from; unset for the root
+	ReadLease     *ReadLease             `protobuf:"bytes,14,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
+	AsIs          bool                   `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"` // Do not first ask the mounts that are writing a file whether they have closed it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +642,20 @@ func (x *Stat) GetBase() *Ref {
 		return x.Base
 	}
 	return nil
+}
+
+func (x *Stat) GetReadLease() *ReadLease {
+	if x != nil {
+		return x.ReadLease
+	}
+	return nil
+}
+
+func (x *Stat) GetAsIs() bool {
+	if x != nil {
+		return x.AsIs
+	}
+	return false
 }
 
 type Stats struct {
@@ -853,8 +885,9 @@ type Read struct {
 	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	At            *At                    `protobuf:"bytes,2,opt,name=at" json:"at,omitempty"`
 	Offset        uint64                 `protobuf:"varint,3,opt,name=offset" json:"offset,omitempty"`
-	Length        uint64                 `protobuf:"varint,4,opt,name=length" json:"length,omitempty"` // 0 means up to the end
-	Base          *Ref                   `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`     // what the path starts from; unset for the root
+	Length        uint64                 `protobuf:"varint,4,opt,name=length" json:"length,omitempty"`          // 0 means up to the end
+	Base          *Ref                   `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`              // what the path starts from; unset for the root
+	AsIs          bool                   `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"` // as in Stat
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +955,13 @@ func (x *Read) GetBase() *Ref {
 		return x.Base
 	}
 	return nil
+}
+
+func (x *Read) GetAsIs() bool {
+	if x != nil {
+		return x.AsIs
+	}
+	return false
 }
 
 // Content holds the bytes asked for, or says where in the store they are.
@@ -1258,8 +1298,9 @@ type ListRequest struct {
 	Recursive bool                   `protobuf:"varint,3,opt,name=recursive" json:"recursive,omitempty"` // depth first: each directory, then what is in it
 	// Resume after the entry of this name. With the first page's version in at, it is a cursor.
 	After         string `protobuf:"bytes,4,opt,name=after" json:"after,omitempty"`
-	Limit         uint64 `protobuf:"varint,5,opt,name=limit" json:"limit,omitempty"` // 0 for all
-	Base          *Ref   `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`   // what the path starts from; unset for the root
+	Limit         uint64 `protobuf:"varint,5,opt,name=limit" json:"limit,omitempty"`            // 0 for all
+	Base          *Ref   `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`              // what the path starts from; unset for the root
+	AsIs          bool   `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"` // as in Stat
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,6 +1375,13 @@ func (x *ListRequest) GetBase() *Ref {
 		return x.Base
 	}
 	return nil
+}
+
+func (x *ListRequest) GetAsIs() bool {
+	if x != nil {
+		return x.AsIs
+	}
+	return false
 }
 
 // Page is part of a listing. There is always a first one, even if it is empty.
@@ -2309,9 +2357,9 @@ var File_api_tree_proto protoreflect.FileDescriptor
 
 const file_api_tree_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/tree.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/copies.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"8\n" +
+	"\x0eapi/tree.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/copies.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"8\n" +
 	"\bRequests\x12,\n" +
-	"\brequests\x18\x01 \x03(\v2\x10.coppice.RequestR\brequests\"\xfd\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x10.coppice.RequestR\brequests\"\xa2\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.coppice.WriteH\x00R\x05write\x12#\n" +
@@ -2319,7 +2367,9 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04read\x18\x04 \x01(\v2\r.coppice.ReadH\x00R\x04read\x123\n" +
 	"\n" +
 	"await_lock\x18\b \x01(\v2\x12.coppice.AwaitLockH\x00R\tawaitLock\x120\n" +
-	"\ttest_lock\x18\t \x01(\v2\x11.coppice.TestLockH\x00R\btestLockB\t\n" +
+	"\ttest_lock\x18\t \x01(\v2\x11.coppice.TestLockH\x00R\btestLock\x12#\n" +
+	"\x04poll\x18\n" +
+	" \x01(\v2\r.coppice.PollH\x00R\x04pollB\t\n" +
 	"\arequest\"\x95\x01\n" +
 	"\tResponses\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.coppice.ResponseR\tresponses\x12\x18\n" +
@@ -2342,7 +2392,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"lock_state\x18\b \x01(\v2\x12.coppice.LockStateH\x00R\tlockStateB\n" +
 	"\n" +
-	"\bresponse\"\x98\x01\n" +
+	"\bresponse\"\xe0\x01\n" +
 	"\x04Stat\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1e\n" +
@@ -2350,7 +2400,10 @@ const file_api_tree_proto_rawDesc = "" +
 	"allowances\x18\x06 \x01(\bR\n" +
 	"allowances\x12\x1b\n" +
 	"\tlast_body\x18\f \x01(\bR\blastBody\x12 \n" +
-	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\"\\\n" +
+	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\x121\n" +
+	"\n" +
+	"read_lease\x18\x0e \x01(\v2\x12.coppice.ReadLeaseR\treadLease\x12\x13\n" +
+	"\x05as_is\x18\x0f \x01(\bR\x04asIs\"\\\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
@@ -2369,13 +2422,14 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05write\x18\x01 \x01(\bR\x05write\x12\x16\n" +
 	"\x06delete\x18\x02 \x01(\bR\x06delete\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x18\n" +
-	"\aentries\x18\x04 \x01(\x04R\aentries\"\x89\x01\n" +
+	"\aentries\x18\x04 \x01(\x04R\aentries\"\x9e\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12 \n" +
-	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\"\xbc\x01\n" +
+	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\x12\x13\n" +
+	"\x05as_is\x18\x0f \x01(\bR\x04asIs\"\xbc\x01\n" +
 	"\aContent\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
@@ -2405,14 +2459,15 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04copy\x18\x03 \x01(\v2\x12.coppice.CopyGrantR\x04copy\x1a9\n" +
 	"\vHeaderEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaa\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbf\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1c\n" +
 	"\trecursive\x18\x03 \x01(\bR\trecursive\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12 \n" +
-	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\"^\n" +
+	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\x12\x13\n" +
+	"\x05as_is\x18\x0f \x01(\bR\x04asIs\"^\n" +
 	"\x04Page\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.coppice.EntryR\aentries\x12\x12\n" +
@@ -2557,17 +2612,19 @@ var file_api_tree_proto_goTypes = []any{
 	(*Write)(nil),               // 31: coppice.Write
 	(*AwaitLock)(nil),           // 32: coppice.AwaitLock
 	(*TestLock)(nil),            // 33: coppice.TestLock
-	(*Error)(nil),               // 34: coppice.Error
-	(*Outcome)(nil),             // 35: coppice.Outcome
-	(*LockState)(nil),           // 36: coppice.LockState
-	(*At)(nil),                  // 37: coppice.At
-	(*Ref)(nil),                 // 38: coppice.Ref
-	(*Entry)(nil),               // 39: coppice.Entry
-	(*CopyGrant)(nil),           // 40: coppice.CopyGrant
-	(Kind)(0),                   // 41: coppice.Kind
-	(*Origin)(nil),              // 42: coppice.Origin
-	(*Lease)(nil),               // 43: coppice.Lease
-	(*Chunk)(nil),               // 44: coppice.Chunk
+	(*Poll)(nil),                // 34: coppice.Poll
+	(*Error)(nil),               // 35: coppice.Error
+	(*Outcome)(nil),             // 36: coppice.Outcome
+	(*LockState)(nil),           // 37: coppice.LockState
+	(*At)(nil),                  // 38: coppice.At
+	(*Ref)(nil),                 // 39: coppice.Ref
+	(*ReadLease)(nil),           // 40: coppice.ReadLease
+	(*Entry)(nil),               // 41: coppice.Entry
+	(*CopyGrant)(nil),           // 42: coppice.CopyGrant
+	(Kind)(0),                   // 43: coppice.Kind
+	(*Origin)(nil),              // 44: coppice.Origin
+	(*Lease)(nil),               // 45: coppice.Lease
+	(*Chunk)(nil),               // 46: coppice.Chunk
 }
 var file_api_tree_proto_depIdxs = []int32{
 	2,  // 0: coppice.Requests.requests:type_name -> coppice.Request
@@ -2576,69 +2633,71 @@ var file_api_tree_proto_depIdxs = []int32{
 	10, // 3: coppice.Request.read:type_name -> coppice.Read
 	32, // 4: coppice.Request.await_lock:type_name -> coppice.AwaitLock
 	33, // 5: coppice.Request.test_lock:type_name -> coppice.TestLock
-	5,  // 6: coppice.Responses.responses:type_name -> coppice.Response
-	4,  // 7: coppice.Responses.hello:type_name -> coppice.Hello
-	34, // 8: coppice.Response.error:type_name -> coppice.Error
-	35, // 9: coppice.Response.outcome:type_name -> coppice.Outcome
-	7,  // 10: coppice.Response.stats:type_name -> coppice.Stats
-	11, // 11: coppice.Response.content:type_name -> coppice.Content
-	36, // 12: coppice.Response.lock_state:type_name -> coppice.LockState
-	37, // 13: coppice.Stat.at:type_name -> coppice.At
-	38, // 14: coppice.Stat.base:type_name -> coppice.Ref
-	8,  // 15: coppice.Stats.found:type_name -> coppice.Found
-	39, // 16: coppice.Found.entry:type_name -> coppice.Entry
-	34, // 17: coppice.Found.error:type_name -> coppice.Error
-	9,  // 18: coppice.Found.allowance:type_name -> coppice.Allowance
-	11, // 19: coppice.Found.body:type_name -> coppice.Content
-	37, // 20: coppice.Read.at:type_name -> coppice.At
-	38, // 21: coppice.Read.base:type_name -> coppice.Ref
-	39, // 22: coppice.Content.entry:type_name -> coppice.Entry
-	12, // 23: coppice.Content.parts:type_name -> coppice.Part
-	34, // 24: coppice.Content.error:type_name -> coppice.Error
-	14, // 25: coppice.Part.get:type_name -> coppice.SignedRequest
-	13, // 26: coppice.Part.index:type_name -> coppice.Index
-	14, // 27: coppice.Index.get:type_name -> coppice.SignedRequest
-	30, // 28: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
-	40, // 29: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
-	37, // 30: coppice.ListRequest.at:type_name -> coppice.At
-	38, // 31: coppice.ListRequest.base:type_name -> coppice.Ref
-	39, // 32: coppice.Page.entries:type_name -> coppice.Entry
-	37, // 33: coppice.DiffRequest.from:type_name -> coppice.At
-	37, // 34: coppice.DiffRequest.to:type_name -> coppice.At
-	19, // 35: coppice.Differences.differences:type_name -> coppice.Difference
-	39, // 36: coppice.Difference.before:type_name -> coppice.Entry
-	39, // 37: coppice.Difference.after:type_name -> coppice.Entry
-	21, // 38: coppice.WatchRequest.sought:type_name -> coppice.WriteID
-	23, // 39: coppice.Events.events:type_name -> coppice.Event
-	0,  // 40: coppice.Event.type:type_name -> coppice.Event.Type
-	41, // 41: coppice.Event.kind:type_name -> coppice.Kind
-	42, // 42: coppice.Event.origin:type_name -> coppice.Origin
-	39, // 43: coppice.TrashItem.entry:type_name -> coppice.Entry
-	39, // 44: coppice.TrashItem.held:type_name -> coppice.Entry
-	42, // 45: coppice.TrashItem.origin:type_name -> coppice.Origin
-	43, // 46: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	44, // 47: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	14, // 48: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	14, // 49: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
-	1,  // 50: coppice.Tree.Session:input_type -> coppice.Requests
-	15, // 51: coppice.Tree.List:input_type -> coppice.ListRequest
-	17, // 52: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	20, // 53: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	24, // 54: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	26, // 55: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	28, // 56: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	3,  // 57: coppice.Tree.Session:output_type -> coppice.Responses
-	16, // 58: coppice.Tree.List:output_type -> coppice.Page
-	18, // 59: coppice.Tree.Diff:output_type -> coppice.Differences
-	22, // 60: coppice.Tree.Watch:output_type -> coppice.Events
-	25, // 61: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	27, // 62: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	29, // 63: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	57, // [57:64] is the sub-list for method output_type
-	50, // [50:57] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	34, // 6: coppice.Request.poll:type_name -> coppice.Poll
+	5,  // 7: coppice.Responses.responses:type_name -> coppice.Response
+	4,  // 8: coppice.Responses.hello:type_name -> coppice.Hello
+	35, // 9: coppice.Response.error:type_name -> coppice.Error
+	36, // 10: coppice.Response.outcome:type_name -> coppice.Outcome
+	7,  // 11: coppice.Response.stats:type_name -> coppice.Stats
+	11, // 12: coppice.Response.content:type_name -> coppice.Content
+	37, // 13: coppice.Response.lock_state:type_name -> coppice.LockState
+	38, // 14: coppice.Stat.at:type_name -> coppice.At
+	39, // 15: coppice.Stat.base:type_name -> coppice.Ref
+	40, // 16: coppice.Stat.read_lease:type_name -> coppice.ReadLease
+	8,  // 17: coppice.Stats.found:type_name -> coppice.Found
+	41, // 18: coppice.Found.entry:type_name -> coppice.Entry
+	35, // 19: coppice.Found.error:type_name -> coppice.Error
+	9,  // 20: coppice.Found.allowance:type_name -> coppice.Allowance
+	11, // 21: coppice.Found.body:type_name -> coppice.Content
+	38, // 22: coppice.Read.at:type_name -> coppice.At
+	39, // 23: coppice.Read.base:type_name -> coppice.Ref
+	41, // 24: coppice.Content.entry:type_name -> coppice.Entry
+	12, // 25: coppice.Content.parts:type_name -> coppice.Part
+	35, // 26: coppice.Content.error:type_name -> coppice.Error
+	14, // 27: coppice.Part.get:type_name -> coppice.SignedRequest
+	13, // 28: coppice.Part.index:type_name -> coppice.Index
+	14, // 29: coppice.Index.get:type_name -> coppice.SignedRequest
+	30, // 30: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
+	42, // 31: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
+	38, // 32: coppice.ListRequest.at:type_name -> coppice.At
+	39, // 33: coppice.ListRequest.base:type_name -> coppice.Ref
+	41, // 34: coppice.Page.entries:type_name -> coppice.Entry
+	38, // 35: coppice.DiffRequest.from:type_name -> coppice.At
+	38, // 36: coppice.DiffRequest.to:type_name -> coppice.At
+	19, // 37: coppice.Differences.differences:type_name -> coppice.Difference
+	41, // 38: coppice.Difference.before:type_name -> coppice.Entry
+	41, // 39: coppice.Difference.after:type_name -> coppice.Entry
+	21, // 40: coppice.WatchRequest.sought:type_name -> coppice.WriteID
+	23, // 41: coppice.Events.events:type_name -> coppice.Event
+	0,  // 42: coppice.Event.type:type_name -> coppice.Event.Type
+	43, // 43: coppice.Event.kind:type_name -> coppice.Kind
+	44, // 44: coppice.Event.origin:type_name -> coppice.Origin
+	41, // 45: coppice.TrashItem.entry:type_name -> coppice.Entry
+	41, // 46: coppice.TrashItem.held:type_name -> coppice.Entry
+	44, // 47: coppice.TrashItem.origin:type_name -> coppice.Origin
+	45, // 48: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	46, // 49: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	14, // 50: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	14, // 51: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
+	1,  // 52: coppice.Tree.Session:input_type -> coppice.Requests
+	15, // 53: coppice.Tree.List:input_type -> coppice.ListRequest
+	17, // 54: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	20, // 55: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	24, // 56: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	26, // 57: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	28, // 58: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	3,  // 59: coppice.Tree.Session:output_type -> coppice.Responses
+	16, // 60: coppice.Tree.List:output_type -> coppice.Page
+	18, // 61: coppice.Tree.Diff:output_type -> coppice.Differences
+	22, // 62: coppice.Tree.Watch:output_type -> coppice.Events
+	25, // 63: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	27, // 64: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	29, // 65: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	59, // [59:66] is the sub-list for method output_type
+	52, // [52:59] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }
@@ -2648,6 +2707,7 @@ func file_api_tree_proto_init() {
 	}
 	file_api_claims_proto_init()
 	file_api_copies_proto_init()
+	file_api_readleases_proto_init()
 	file_api_types_proto_init()
 	file_api_write_proto_init()
 	file_api_tree_proto_msgTypes[1].OneofWrappers = []any{
@@ -2656,6 +2716,7 @@ func file_api_tree_proto_init() {
 		(*Request_Read)(nil),
 		(*Request_AwaitLock)(nil),
 		(*Request_TestLock)(nil),
+		(*Request_Poll)(nil),
 	}
 	file_api_tree_proto_msgTypes[4].OneofWrappers = []any{
 		(*Response_Error)(nil),

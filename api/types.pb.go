@@ -48,6 +48,7 @@ const (
 	Code_STALE         Code = 20 // the entry that a Ref names has been removed, or moved longer ago than the history goes back
 	Code_TOO_NEW       Code = 21 // it was stored in a format that this binary does not know
 	Code_NEEDS_UPGRADE Code = 22 // the tree is in an older format, and can only be read until "coppice upgrade"
+	Code_LAPSED        Code = 25 // the read lease that the request carries has ended
 )
 
 // Enum value maps for Code.
@@ -76,6 +77,7 @@ var (
 		20: "STALE",
 		21: "TOO_NEW",
 		22: "NEEDS_UPGRADE",
+		25: "LAPSED",
 	}
 	Code_value = map[string]int32{
 		"OK":            0,
@@ -101,6 +103,7 @@ var (
 		"STALE":         20,
 		"TOO_NEW":       21,
 		"NEEDS_UPGRADE": 22,
+		"LAPSED":        25,
 	}
 )
 
@@ -1089,7 +1092,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tH\x00R\x04name\x12\x19\n" +
 	"\atime_ms\x18\x03 \x01(\x03H\x00R\x06timeMs\x12\x1b\n" +
 	"\bat_least\x18\x04 \x01(\x04H\x00R\aatLeastB\a\n" +
-	"\x05which*\xc6\x02\n" +
+	"\x05which*\xd2\x02\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\v\n" +
@@ -1120,7 +1123,9 @@ const file_api_types_proto_rawDesc = "" +
 	"UNFINISHED\x10\x13\x12\t\n" +
 	"\x05STALE\x10\x14\x12\v\n" +
 	"\aTOO_NEW\x10\x15\x12\x11\n" +
-	"\rNEEDS_UPGRADE\x10\x16*B\n" +
+	"\rNEEDS_UPGRADE\x10\x16\x12\n" +
+	"\n" +
+	"\x06LAPSED\x10\x19*B\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\r\n" +

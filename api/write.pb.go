@@ -47,7 +47,8 @@ type Write struct {
 	Describe bool    `protobuf:"varint,11,opt,name=describe" json:"describe,omitempty"` // fill in Outcome.entry and Outcome.path
 	// Lower sequences of this client, up to MaxAfter. The write is applied only once each has been applied or refused,
 	// or is no longer awaited. If one of them does not arrive within a second, the answer is UNAVAILABLE.
-	After         []uint64 `protobuf:"varint,8,rep,packed,name=after" json:"after,omitempty"`
+	After         []uint64   `protobuf:"varint,8,rep,packed,name=after" json:"after,omitempty"`
+	ReadLease     *ReadLease `protobuf:"bytes,9,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +153,13 @@ func (x *Write) GetAfter() []uint64 {
 	return nil
 }
 
+func (x *Write) GetReadLease() *ReadLease {
+	if x != nil {
+		return x.ReadLease
+	}
+	return nil
+}
+
 type Outcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // the version that applied or refused the write; 0 if none did
@@ -162,8 +170,9 @@ type Outcome struct {
 	Patched *Patched `protobuf:"bytes,8,opt,name=patched" json:"patched,omitempty"` // if the write succeeded and held a Patch: what the last one did
 	// If the write succeeded and asked for them: the full path of its last operation that has one (the destination,
 	// if it has two), and what was there just after the write, if anything. Later writes of that version are not in it.
-	Entry         *Entry `protobuf:"bytes,10,opt,name=entry" json:"entry,omitempty"`
-	Path          string `protobuf:"bytes,11,opt,name=path" json:"path,omitempty"`
+	Entry         *Entry  `protobuf:"bytes,10,opt,name=entry" json:"entry,omitempty"`
+	Path          string  `protobuf:"bytes,11,opt,name=path" json:"path,omitempty"`
+	Notice        *Notice `protobuf:"bytes,9,opt,name=notice" json:"notice,omitempty"` // the answer to a Poll
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +247,13 @@ func (x *Outcome) GetPath() string {
 		return x.Path
 	}
 	return ""
+}
+
+func (x *Outcome) GetNotice() *Notice {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
 }
 
 type Op struct {
@@ -2365,7 +2381,7 @@ var File_api_write_proto protoreflect.FileDescriptor
 
 const file_api_write_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xa6\x02\n" +
+	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xd9\x02\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -2377,7 +2393,9 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06origin\x18\n" +
 	" \x01(\v2\x0f.coppice.OriginR\x06origin\x12\x1a\n" +
 	"\bdescribe\x18\v \x01(\bR\bdescribe\x12\x14\n" +
-	"\x05after\x18\b \x03(\x04R\x05after\"\xc5\x01\n" +
+	"\x05after\x18\b \x03(\x04R\x05after\x121\n" +
+	"\n" +
+	"read_lease\x18\t \x01(\v2\x12.coppice.ReadLeaseR\treadLease\"\xee\x01\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x14\n" +
@@ -2385,7 +2403,8 @@ const file_api_write_proto_rawDesc = "" +
 	"\apatched\x18\b \x01(\v2\x10.coppice.PatchedR\apatched\x12$\n" +
 	"\x05entry\x18\n" +
 	" \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
-	"\x04path\x18\v \x01(\tR\x04path\"\xa0\b\n" +
+	"\x04path\x18\v \x01(\tR\x04path\x12'\n" +
+	"\x06notice\x18\t \x01(\v2\x0f.coppice.NoticeR\x06notice\"\xa0\b\n" +
 	"\x02Op\x12&\n" +
 	"\x05mkdir\x18\x01 \x01(\v2\x0e.coppice.MkdirH\x00R\x05mkdir\x12 \n" +
 	"\x03put\x18\x02 \x01(\v2\f.coppice.PutH\x00R\x03put\x12#\n" +
@@ -2593,82 +2612,86 @@ var file_api_write_proto_goTypes = []any{
 	nil,                    // 25: coppice.Metadata.AttrsEntry
 	(*Fence)(nil),          // 26: coppice.Fence
 	(*Origin)(nil),         // 27: coppice.Origin
-	(*Error)(nil),          // 28: coppice.Error
-	(*Entry)(nil),          // 29: coppice.Entry
-	(*TakeClaimLease)(nil), // 30: coppice.TakeClaimLease
-	(*EndClaimLease)(nil),  // 31: coppice.EndClaimLease
-	(*Lock)(nil),           // 32: coppice.Lock
-	(*Mark)(nil),           // 33: coppice.Mark
-	(*Finish)(nil),         // 34: coppice.Finish
-	(*Ref)(nil),            // 35: coppice.Ref
-	(*Reference)(nil),      // 36: coppice.Reference
-	(*Lease)(nil),          // 37: coppice.Lease
-	(*Chunk)(nil),          // 38: coppice.Chunk
-	(*FileAt)(nil),         // 39: coppice.FileAt
-	(*Save)(nil),           // 40: coppice.Save
-	(*At)(nil),             // 41: coppice.At
-	(Save_Result)(0),       // 42: coppice.Save.Result
-	(Kind)(0),              // 43: coppice.Kind
-	(*Quota)(nil),          // 44: coppice.Quota
+	(*ReadLease)(nil),      // 28: coppice.ReadLease
+	(*Error)(nil),          // 29: coppice.Error
+	(*Entry)(nil),          // 30: coppice.Entry
+	(*Notice)(nil),         // 31: coppice.Notice
+	(*TakeClaimLease)(nil), // 32: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 33: coppice.EndClaimLease
+	(*Lock)(nil),           // 34: coppice.Lock
+	(*Mark)(nil),           // 35: coppice.Mark
+	(*Finish)(nil),         // 36: coppice.Finish
+	(*Ref)(nil),            // 37: coppice.Ref
+	(*Reference)(nil),      // 38: coppice.Reference
+	(*Lease)(nil),          // 39: coppice.Lease
+	(*Chunk)(nil),          // 40: coppice.Chunk
+	(*FileAt)(nil),         // 41: coppice.FileAt
+	(*Save)(nil),           // 42: coppice.Save
+	(*At)(nil),             // 43: coppice.At
+	(Save_Result)(0),       // 44: coppice.Save.Result
+	(Kind)(0),              // 45: coppice.Kind
+	(*Quota)(nil),          // 46: coppice.Quota
 }
 var file_api_write_proto_depIdxs = []int32{
 	2,  // 0: coppice.Write.ops:type_name -> coppice.Op
 	26, // 1: coppice.Write.fence:type_name -> coppice.Fence
 	27, // 2: coppice.Write.origin:type_name -> coppice.Origin
-	28, // 3: coppice.Outcome.error:type_name -> coppice.Error
-	12, // 4: coppice.Outcome.patched:type_name -> coppice.Patched
-	29, // 5: coppice.Outcome.entry:type_name -> coppice.Entry
-	5,  // 6: coppice.Op.mkdir:type_name -> coppice.Mkdir
-	6,  // 7: coppice.Op.put:type_name -> coppice.Put
-	13, // 8: coppice.Op.move:type_name -> coppice.Move
-	14, // 9: coppice.Op.copy:type_name -> coppice.Copy
-	15, // 10: coppice.Op.remove:type_name -> coppice.Remove
-	16, // 11: coppice.Op.update:type_name -> coppice.Update
-	17, // 12: coppice.Op.guard:type_name -> coppice.Guard
-	18, // 13: coppice.Op.name_version:type_name -> coppice.NameVersion
-	19, // 14: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
-	20, // 15: coppice.Op.take_lease:type_name -> coppice.TakeLease
-	21, // 16: coppice.Op.renew_lease:type_name -> coppice.RenewLease
-	22, // 17: coppice.Op.drop_lease:type_name -> coppice.DropLease
-	23, // 18: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
-	24, // 19: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
-	30, // 20: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
-	31, // 21: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
-	32, // 22: coppice.Op.lock:type_name -> coppice.Lock
-	33, // 23: coppice.Op.mark:type_name -> coppice.Mark
-	8,  // 24: coppice.Op.patch:type_name -> coppice.Patch
-	34, // 25: coppice.Op.finish:type_name -> coppice.Finish
-	35, // 26: coppice.Op.base:type_name -> coppice.Ref
-	35, // 27: coppice.Op.to_base:type_name -> coppice.Ref
-	25, // 28: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	4,  // 29: coppice.Metadata.defaults:type_name -> coppice.Defaults
-	3,  // 30: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	3,  // 31: coppice.Put.metadata:type_name -> coppice.Metadata
-	7,  // 32: coppice.Put.upload:type_name -> coppice.Upload
-	36, // 33: coppice.Put.reference:type_name -> coppice.Reference
-	37, // 34: coppice.Upload.write_lease:type_name -> coppice.Lease
-	38, // 35: coppice.Upload.chunks:type_name -> coppice.Chunk
-	9,  // 36: coppice.Patch.edits:type_name -> coppice.Edit
-	3,  // 37: coppice.Patch.metadata:type_name -> coppice.Metadata
-	39, // 38: coppice.Patch.from_file:type_name -> coppice.FileAt
-	40, // 39: coppice.Patch.save:type_name -> coppice.Save
-	10, // 40: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	11, // 41: coppice.Edit.file:type_name -> coppice.FileRange
-	37, // 42: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	38, // 43: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	41, // 44: coppice.FileRange.at:type_name -> coppice.At
-	42, // 45: coppice.Patched.result:type_name -> coppice.Save.Result
-	41, // 46: coppice.Copy.at:type_name -> coppice.At
-	43, // 47: coppice.Remove.only:type_name -> coppice.Kind
-	3,  // 48: coppice.Update.metadata:type_name -> coppice.Metadata
-	44, // 49: coppice.Update.quota:type_name -> coppice.Quota
-	37, // 50: coppice.RenewLease.lease:type_name -> coppice.Lease
-	37, // 51: coppice.DropLease.lease:type_name -> coppice.Lease
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	28, // 3: coppice.Write.read_lease:type_name -> coppice.ReadLease
+	29, // 4: coppice.Outcome.error:type_name -> coppice.Error
+	12, // 5: coppice.Outcome.patched:type_name -> coppice.Patched
+	30, // 6: coppice.Outcome.entry:type_name -> coppice.Entry
+	31, // 7: coppice.Outcome.notice:type_name -> coppice.Notice
+	5,  // 8: coppice.Op.mkdir:type_name -> coppice.Mkdir
+	6,  // 9: coppice.Op.put:type_name -> coppice.Put
+	13, // 10: coppice.Op.move:type_name -> coppice.Move
+	14, // 11: coppice.Op.copy:type_name -> coppice.Copy
+	15, // 12: coppice.Op.remove:type_name -> coppice.Remove
+	16, // 13: coppice.Op.update:type_name -> coppice.Update
+	17, // 14: coppice.Op.guard:type_name -> coppice.Guard
+	18, // 15: coppice.Op.name_version:type_name -> coppice.NameVersion
+	19, // 16: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
+	20, // 17: coppice.Op.take_lease:type_name -> coppice.TakeLease
+	21, // 18: coppice.Op.renew_lease:type_name -> coppice.RenewLease
+	22, // 19: coppice.Op.drop_lease:type_name -> coppice.DropLease
+	23, // 20: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
+	24, // 21: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
+	32, // 22: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
+	33, // 23: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
+	34, // 24: coppice.Op.lock:type_name -> coppice.Lock
+	35, // 25: coppice.Op.mark:type_name -> coppice.Mark
+	8,  // 26: coppice.Op.patch:type_name -> coppice.Patch
+	36, // 27: coppice.Op.finish:type_name -> coppice.Finish
+	37, // 28: coppice.Op.base:type_name -> coppice.Ref
+	37, // 29: coppice.Op.to_base:type_name -> coppice.Ref
+	25, // 30: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	4,  // 31: coppice.Metadata.defaults:type_name -> coppice.Defaults
+	3,  // 32: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	3,  // 33: coppice.Put.metadata:type_name -> coppice.Metadata
+	7,  // 34: coppice.Put.upload:type_name -> coppice.Upload
+	38, // 35: coppice.Put.reference:type_name -> coppice.Reference
+	39, // 36: coppice.Upload.write_lease:type_name -> coppice.Lease
+	40, // 37: coppice.Upload.chunks:type_name -> coppice.Chunk
+	9,  // 38: coppice.Patch.edits:type_name -> coppice.Edit
+	3,  // 39: coppice.Patch.metadata:type_name -> coppice.Metadata
+	41, // 40: coppice.Patch.from_file:type_name -> coppice.FileAt
+	42, // 41: coppice.Patch.save:type_name -> coppice.Save
+	10, // 42: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	11, // 43: coppice.Edit.file:type_name -> coppice.FileRange
+	39, // 44: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	40, // 45: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	43, // 46: coppice.FileRange.at:type_name -> coppice.At
+	44, // 47: coppice.Patched.result:type_name -> coppice.Save.Result
+	43, // 48: coppice.Copy.at:type_name -> coppice.At
+	45, // 49: coppice.Remove.only:type_name -> coppice.Kind
+	3,  // 50: coppice.Update.metadata:type_name -> coppice.Metadata
+	46, // 51: coppice.Update.quota:type_name -> coppice.Quota
+	39, // 52: coppice.RenewLease.lease:type_name -> coppice.Lease
+	39, // 53: coppice.DropLease.lease:type_name -> coppice.Lease
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -2677,6 +2700,7 @@ func file_api_write_proto_init() {
 		return
 	}
 	file_api_claims_proto_init()
+	file_api_readleases_proto_init()
 	file_api_types_proto_init()
 	file_api_writers_proto_init()
 	file_api_write_proto_msgTypes[2].OneofWrappers = []any{

@@ -31,5 +31,10 @@ const (
 
 // The bugs in read leases, and in asking a holder, that the tests of mounts must catch.
 const (
-	DrainOnce Bug = "drain-once"
+	DrainOnce       Bug = "drain-once"
+	ForgetLeases    Bug = "forget-leases"
+	SkipRecall      Bug = "skip-recall"
+	SkipAsking      Bug = "skip-asking"
+	LeaseForEver    Bug = "lease-for-ever"
+	CoverOldAnswers Bug = "cover-old-answers"
 )

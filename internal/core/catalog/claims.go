@@ -8,3 +8,6 @@ var (
 	ClaimEdges  = Table[*ClaimEdge]{"E"}  // the parent's key, a slash, and the name
 	ClaimIndex  = Table[*Hold]{"I"}       // the node's key, a letter for the kind, a letter for the role, any ticket, a space, and the claim's key
 )
+
+// ReadLeases is keyed by Ascending of the lease's id. Package leases explains it.
+var ReadLeases = Table[*ReadLease]{"M"}

@@ -79,7 +79,8 @@ type ClaimLease struct {
 	Seconds       uint32                 `protobuf:"varint,3,opt,name=seconds" json:"seconds,omitempty"`
 	Generation    uint64                 `protobuf:"varint,4,opt,name=generation" json:"generation,omitempty"` // the lowest that a fence may have
 	Claims        uint32                 `protobuf:"varint,5,opt,name=claims" json:"claims,omitempty"`
-	Ended         bool                   `protobuf:"varint,6,opt,name=ended" json:"ended,omitempty"` // the row stays until its claims have been removed
+	Ended         bool                   `protobuf:"varint,6,opt,name=ended" json:"ended,omitempty"`   // the row stays until its claims have been removed
+	Client        []byte                 `protobuf:"bytes,10,opt,name=client" json:"client,omitempty"` // that took it, if it polls
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +155,13 @@ func (x *ClaimLease) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *ClaimLease) GetClient() []byte {
+	if x != nil {
+		return x.Client
+	}
+	return nil
 }
 
 type Claim struct {
@@ -337,11 +345,56 @@ func (x *ClaimEdge) GetNode() string {
 	return ""
 }
 
+// ReadLease lists a mount that may be answering lookups by itself, so that a new committer knows whom to wait for.
+type ReadLease struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        []byte                 `protobuf:"bytes,1,opt,name=client" json:"client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLease) Reset() {
+	*x = ReadLease{}
+	mi := &file_internal_core_catalog_claims_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLease) ProtoMessage() {}
+
+func (x *ReadLease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_claims_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLease.ProtoReflect.Descriptor instead.
+func (*ReadLease) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_claims_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadLease) GetClient() []byte {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
 var File_internal_core_catalog_claims_proto protoreflect.FileDescriptor
 
 const file_internal_core_catalog_claims_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/core/catalog/claims.proto\x12\x0fcoppice.catalog\x1a\x10api/claims.proto\"\xa0\x01\n" +
+	"\"internal/core/catalog/claims.proto\x12\x0fcoppice.catalog\x1a\x10api/claims.proto\"\xb8\x01\n" +
 	"\n" +
 	"ClaimLease\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x18\n" +
@@ -351,7 +404,9 @@ const file_internal_core_catalog_claims_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
 	"\x06claims\x18\x05 \x01(\rR\x06claims\x12\x14\n" +
-	"\x05ended\x18\x06 \x01(\bR\x05ended\"\xe1\x01\n" +
+	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x16\n" +
+	"\x06client\x18\n" +
+	" \x01(\fR\x06client\"\xe1\x01\n" +
 	"\x05Claim\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.coppice.catalog.Claim.KindR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12&\n" +
@@ -368,7 +423,9 @@ const file_internal_core_catalog_claims_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06claims\x18\x03 \x01(\rR\x06claims\"\x1f\n" +
 	"\tClaimEdge\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04nodeB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x04node\x18\x01 \x01(\tR\x04node\"#\n" +
+	"\tReadLease\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\fR\x06clientB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_core_catalog_claims_proto_rawDescOnce sync.Once
@@ -383,19 +440,20 @@ func file_internal_core_catalog_claims_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_catalog_claims_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_catalog_claims_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_core_catalog_claims_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_core_catalog_claims_proto_goTypes = []any{
 	(Claim_Kind)(0),       // 0: coppice.catalog.Claim.Kind
 	(*ClaimLease)(nil),    // 1: coppice.catalog.ClaimLease
 	(*Claim)(nil),         // 2: coppice.catalog.Claim
 	(*ClaimNode)(nil),     // 3: coppice.catalog.ClaimNode
 	(*ClaimEdge)(nil),     // 4: coppice.catalog.ClaimEdge
-	(*api.LockRange)(nil), // 5: coppice.LockRange
+	(*ReadLease)(nil),     // 5: coppice.catalog.ReadLease
+	(*api.LockRange)(nil), // 6: coppice.LockRange
 }
 var file_internal_core_catalog_claims_proto_depIdxs = []int32{
 	0, // 0: coppice.catalog.Claim.kind:type_name -> coppice.catalog.Claim.Kind
-	5, // 1: coppice.catalog.Claim.held:type_name -> coppice.LockRange
-	5, // 2: coppice.catalog.Claim.wanted:type_name -> coppice.LockRange
+	6, // 1: coppice.catalog.Claim.held:type_name -> coppice.LockRange
+	6, // 2: coppice.catalog.Claim.wanted:type_name -> coppice.LockRange
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -414,7 +472,7 @@ func file_internal_core_catalog_claims_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_claims_proto_rawDesc), len(file_internal_core_catalog_claims_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,8 +31,11 @@ type Request struct {
 	Amendment *Amendment             `protobuf:"bytes,4,opt,name=amendment" json:"amendment,omitempty"` // applied before the write's operations, in the same transaction
 	Id        uint64                 `protobuf:"varint,5,opt,name=id" json:"id,omitempty"`              // echoed to the server that forwarded it
 	// The rights of who, if the write names an item of the trash or a lock: only the committer can know its path.
-	Rights        *api.Token `protobuf:"bytes,6,opt,name=rights" json:"rights,omitempty"`
-	LeaseRefusal  *api.Error `protobuf:"bytes,20,opt,name=lease_refusal,json=leaseRefusal" json:"lease_refusal,omitempty"` // If who has too many leases, this is the answer to taking another.
+	Rights       *api.Token `protobuf:"bytes,6,opt,name=rights" json:"rights,omitempty"`
+	LeaseRefusal *api.Error `protobuf:"bytes,20,opt,name=lease_refusal,json=leaseRefusal" json:"lease_refusal,omitempty"` // If who has too many leases, this is the answer to taking another.
+	// A request with one of these has no write, and is for the table of read leases.
+	Poll          *api.Poll         `protobuf:"bytes,30,opt,name=poll" json:"poll,omitempty"`
+	Questions     []*ClientQuestion `protobuf:"bytes,31,rep,name=questions" json:"questions,omitempty"` // The outcome comes when all these have been answered, or have timed out.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +115,20 @@ func (x *Request) GetRights() *api.Token {
 func (x *Request) GetLeaseRefusal() *api.Error {
 	if x != nil {
 		return x.LeaseRefusal
+	}
+	return nil
+}
+
+func (x *Request) GetPoll() *api.Poll {
+	if x != nil {
+		return x.Poll
+	}
+	return nil
+}
+
+func (x *Request) GetQuestions() []*ClientQuestion {
+	if x != nil {
+		return x.Questions
 	}
 	return nil
 }
@@ -398,11 +415,64 @@ func (x *Row) GetAbsent() bool {
 	return false
 }
 
+// ClientQuestion is a question, and the client that it is for.
+type ClientQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        []byte                 `protobuf:"bytes,1,opt,name=client" json:"client,omitempty"`
+	Question      *api.Question          `protobuf:"bytes,2,opt,name=question" json:"question,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientQuestion) Reset() {
+	*x = ClientQuestion{}
+	mi := &file_internal_engine_commit_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientQuestion) ProtoMessage() {}
+
+func (x *ClientQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_commit_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientQuestion.ProtoReflect.Descriptor instead.
+func (*ClientQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_engine_commit_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ClientQuestion) GetClient() []byte {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
+func (x *ClientQuestion) GetQuestion() *api.Question {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
 var File_internal_engine_commit_request_proto protoreflect.FileDescriptor
 
 const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\n" +
-	"$internal/engine/commit/request.proto\x12\x0ecoppice.commit\x1a\x10api/access.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"\xa6\x02\n" +
+	"$internal/engine/commit/request.proto\x12\x0ecoppice.commit\x1a\x10api/access.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"\x87\x03\n" +
 	"\aRequest\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.coppice.WriteR\x05write\x12\x10\n" +
 	"\x03who\x18\x02 \x01(\tR\x03who\x12=\n" +
@@ -410,7 +480,9 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\tamendment\x18\x04 \x01(\v2\x19.coppice.commit.AmendmentR\tamendment\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12&\n" +
 	"\x06rights\x18\x06 \x01(\v2\x0e.coppice.TokenR\x06rights\x123\n" +
-	"\rlease_refusal\x18\x14 \x01(\v2\x0e.coppice.ErrorR\fleaseRefusal\"\x88\x02\n" +
+	"\rlease_refusal\x18\x14 \x01(\v2\x0e.coppice.ErrorR\fleaseRefusal\x12!\n" +
+	"\x04poll\x18\x1e \x01(\v2\r.coppice.PollR\x04poll\x12<\n" +
+	"\tquestions\x18\x1f \x03(\v2\x1e.coppice.commit.ClientQuestionR\tquestions\"\x88\x02\n" +
 	"\x0fExternalSubtree\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x18\n" +
@@ -433,7 +505,10 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06absent\x18\x03 \x01(\bR\x06absentB<Z3github.com/coppicefs/coppice/internal/engine/commit\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x06absent\x18\x03 \x01(\bR\x06absent\"W\n" +
+	"\x0eClientQuestion\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\fR\x06client\x12-\n" +
+	"\bquestion\x18\x02 \x01(\v2\x11.coppice.QuestionR\bquestionB<Z3github.com/coppicefs/coppice/internal/engine/commit\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_engine_commit_request_proto_rawDescOnce sync.Once
@@ -447,34 +522,40 @@ func file_internal_engine_commit_request_proto_rawDescGZIP() []byte {
 	return file_internal_engine_commit_request_proto_rawDescData
 }
 
-var file_internal_engine_commit_request_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_engine_commit_request_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_engine_commit_request_proto_goTypes = []any{
 	(*Request)(nil),         // 0: coppice.commit.Request
 	(*ExternalSubtree)(nil), // 1: coppice.commit.ExternalSubtree
 	(*ExternalPack)(nil),    // 2: coppice.commit.ExternalPack
 	(*Amendment)(nil),       // 3: coppice.commit.Amendment
 	(*Row)(nil),             // 4: coppice.commit.Row
-	(*api.Write)(nil),       // 5: coppice.Write
-	(*api.Token)(nil),       // 6: coppice.Token
-	(*api.Error)(nil),       // 7: coppice.Error
-	(*api.Lease)(nil),       // 8: coppice.Lease
+	(*ClientQuestion)(nil),  // 5: coppice.commit.ClientQuestion
+	(*api.Write)(nil),       // 6: coppice.Write
+	(*api.Token)(nil),       // 7: coppice.Token
+	(*api.Error)(nil),       // 8: coppice.Error
+	(*api.Poll)(nil),        // 9: coppice.Poll
+	(*api.Lease)(nil),       // 10: coppice.Lease
+	(*api.Question)(nil),    // 11: coppice.Question
 }
 var file_internal_engine_commit_request_proto_depIdxs = []int32{
-	5,  // 0: coppice.commit.Request.write:type_name -> coppice.Write
+	6,  // 0: coppice.commit.Request.write:type_name -> coppice.Write
 	1,  // 1: coppice.commit.Request.externals:type_name -> coppice.commit.ExternalSubtree
 	3,  // 2: coppice.commit.Request.amendment:type_name -> coppice.commit.Amendment
-	6,  // 3: coppice.commit.Request.rights:type_name -> coppice.Token
-	7,  // 4: coppice.commit.Request.lease_refusal:type_name -> coppice.Error
-	8,  // 5: coppice.commit.ExternalSubtree.write_lease:type_name -> coppice.Lease
-	2,  // 6: coppice.commit.ExternalSubtree.packs:type_name -> coppice.commit.ExternalPack
-	7,  // 7: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
-	4,  // 8: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
-	4,  // 9: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 3: coppice.commit.Request.rights:type_name -> coppice.Token
+	8,  // 4: coppice.commit.Request.lease_refusal:type_name -> coppice.Error
+	9,  // 5: coppice.commit.Request.poll:type_name -> coppice.Poll
+	5,  // 6: coppice.commit.Request.questions:type_name -> coppice.commit.ClientQuestion
+	10, // 7: coppice.commit.ExternalSubtree.write_lease:type_name -> coppice.Lease
+	2,  // 8: coppice.commit.ExternalSubtree.packs:type_name -> coppice.commit.ExternalPack
+	8,  // 9: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
+	4,  // 10: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
+	4,  // 11: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
+	11, // 12: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_commit_request_proto_init() }
@@ -488,7 +569,7 @@ func file_internal_engine_commit_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_commit_request_proto_rawDesc), len(file_internal_engine_commit_request_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,218 @@
+package leases
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+)
+
+const (
+	// pollEvery is the longest time between two notices to one holder.
+	pollEvery = time.Second
+	// pollGrid makes idle polls fall due together, so that one read of the register serves many.
+	pollGrid = 100 * time.Millisecond
+	// roundGap is the least time between two such reads.
+	roundGap       = time.Millisecond
+	confirmTimeout = 2 * time.Second
+)
+
+// poll is a Poll that has not been answered.
+type poll struct {
+	holder  *holder
+	places  []string
+	arrived time.Time
+	term    time.Duration // The lease lasts so long from the arrival.
+	timer   *time.Timer
+	done    func(*api.Notice, *api.Error)
+}
+
+// CheckPoll refuses a poll that is malformed.
+func CheckPoll(req *api.Poll) *api.Error {
+	if len(req.GetClient()) != api.ClientSize || max(len(req.GetPlaces()), len(req.GetAnswered())) > api.MaxPlaces {
+		return api.Errorf(api.Code_INVALID, "", "a poll needs a client of 16 bytes, and lists of up to %d", api.MaxPlaces)
+	}
+	for _, path := range req.GetPlaces() {
+		if err := api.CheckPath(path); err != nil {
+			return api.AsError(err)
+		}
+	}
+	return nil
+}
+
+// Poll takes a poll that has passed CheckPoll, from a token that may look its places up.
+// Done is called exactly once, and must neither wait nor use the table.
+func (t *Table) Poll(who string, req *api.Poll, done func(*api.Notice, *api.Error)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closed {
+		done(nil, errClosed())
+		return
+	}
+	h := t.byClient[string(req.GetClient())]
+	if h == nil && !req.GetEnd() {
+		h = t.open(who, string(req.GetClient()))
+	}
+	if h != nil && req.GetEnd() {
+		t.lapse(h)
+	}
+	if h == nil || h.state == lapsed {
+		done(&api.Notice{}, nil)
+		return
+	}
+
+	for len(h.orders) > 0 && h.sent(req.GetSeen()) && h.orders[0].seenBy(req.GetSeen()) {
+		t.acknowledge(h, h.orders[0])
+		h.orders = h.orders[1:]
+	}
+	for _, id := range req.GetAnswered() {
+		if o := h.questions[id]; o != nil {
+			o.answered = true
+			h.dropQuestion(id)
+		}
+	}
+	now := time.Now()
+	h.renew(now)
+	t.hold(&poll{holder: h, places: req.GetPlaces(), arrived: now, term: max(0, h.until.Sub(now)), done: done})
+}
+
+// open returns a new holder, or nil if there are too many.
+func (t *Table) open(who, client string) *holder {
+	if len(t.holders) >= maxHolders || t.byToken[who] >= maxHolders/4 {
+		return nil
+	}
+	h := t.add(1+rand.Uint64N(math.MaxUint64), client)
+	h.who = &who
+	t.byToken[who]++
+	t.unlisted.add(h)
+	return h
+}
+
+// sent reports whether a notice to this holder had that serial.
+func (h *holder) sent(serial uint64) bool { return h.first < serial && serial <= h.serial }
+
+func (o *order) seenBy(serial uint64) bool { return o.serial != 0 && o.serial <= serial }
+
+// hold keeps a poll until there is news for it, or it is due.
+func (t *Table) hold(p *poll) {
+	h := p.holder
+	t.release(h) // One of the two has been given up, but they may have overtaken each other.
+	h.held = p
+	due := t.start.Add(h.lastNotice.Add(pollEvery).Sub(t.start).Truncate(pollGrid))
+	switch {
+	case h.state == listing:
+	case len(h.orders) > 0 || len(p.places) > 0:
+		t.release(h)
+	default:
+		p.timer = time.AfterFunc(due.Sub(p.arrived), func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			if h.held == p {
+				t.release(h)
+			}
+		})
+	}
+}
+
+// release has a holder's poll answered, if one is held.
+func (t *Table) release(h *holder) {
+	if h.held == nil {
+		return
+	}
+	if h.held.timer != nil {
+		h.held.timer.Stop()
+	}
+	t.due.add(h.held)
+	h.held = nil
+}
+
+// give sends an order with a holder's next notice.
+func (t *Table) give(h *holder, o *order) *order {
+	o.made = time.Now()
+	o.done = make(chan struct{})
+	h.orders = append(h.orders, o)
+	if h.state == live {
+		t.release(h)
+	}
+	return o
+}
+
+func (t *Table) answerPolls(ctx context.Context) {
+	for {
+		select {
+		case <-t.due.ready:
+		case <-ctx.Done():
+			return
+		}
+		t.mu.Lock()
+		polls := t.due.take()
+		t.mu.Unlock()
+		t.answer(ctx, polls)
+		retry.Sleep(ctx, roundGap)
+	}
+}
+
+func (t *Table) confirm(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	return t.cfg.Confirm(ctx)
+}
+
+func (t *Table) answer(ctx context.Context, polls []*poll) {
+	if err := t.confirm(ctx); err != nil {
+		for _, p := range polls {
+			p.done(nil, api.Errorf(api.Code_UNAVAILABLE, "", "this server may no longer be the committer: %v", err))
+		}
+		return
+	}
+	var wanting []*poll
+	for _, p := range polls {
+		if len(p.places) > 0 {
+			wanting = append(wanting, p)
+		} else {
+			p.done(t.notice(p), nil)
+		}
+	}
+	const perTurn = 64 // The batch loop waits for no more than so many.
+	for turn := range slices.Chunk(wanting, perTurn) {
+		t.applying.Lock()
+		for _, p := range turn {
+			p.done(t.notice(p), nil)
+		}
+		t.applying.Unlock()
+	}
+}
+
+// notice makes the answer to a poll. If that asks for places, no batch may be being filled.
+func (t *Table) notice(p *poll) *api.Notice {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h := p.holder
+	if h.state != live {
+		return &api.Notice{}
+	}
+	h.serial++
+	h.lastNotice = time.Now()
+	n := &api.Notice{Lease: h.lease, Serial: h.serial, TermMs: uint32(p.term.Milliseconds())}
+	for _, path := range p.places {
+		if t.grant(h, path) {
+			n.Places = append(n.Places, path)
+			n.Version = t.applied
+		}
+	}
+	for _, o := range h.orders {
+		if o.serial == 0 {
+			o.serial = h.serial
+		}
+		if o.question != nil {
+			n.Questions = append(n.Questions, o.question)
+		} else {
+			n.Recalls = append(n.Recalls, o.recall)
+		}
+	}
+	return n
+}

@@ -1,0 +1,253 @@
+// Package leases is the committer's table of read leases, under which mounts look directories up without a server.
+//
+// A mount has one lease, which its polls renew. Under it the mount is granted places, which are paths. A write that
+// would change what a lookup finds at a place waits until the place has been recalled. The same polls carry questions
+// to a mount, such as whether a file is still open. The messages are in api/readleases.proto, and model/leases.pml
+// is a model of these rules.
+//
+// Invariants:
+//   - A place is granted between two batches, and covers only reads that hold every write applied before then.
+//   - No place is granted where a write is waiting, so no write starves.
+//   - A lease has a row in the catalog before its holder hears of it. Places are only in this table, which lasts one
+//     epoch. So the next epoch takes each listed mount to hold every directory, and recalls "/" from it.
+//   - A poll is answered only after the register has shown, since the poll arrived, that this epoch is the newest.
+//     So no lease outlasts the epoch by more than a Term.
+//   - A lease does not outlast, by more than a Term, an order that its holder has not acknowledged.
+//   - A lease that lapses counts until the removal of its row has committed. Requests that carry it are refused from
+//     then on, so a holder whose clock has stood still can change nothing by a stale lookup.
+//
+// A place says nothing of what is at its path. To lease absent names or listings, give the grant a kind, and
+// have the committer ask about the paths that a write creates too.
+package leases
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/planted"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+)
+
+const (
+	// Term is how long a poll renews a lease for.
+	Term = 4 * time.Second
+	// margin is how much longer the table waits than the holder counts, since their clocks may differ in rate.
+	margin = Term / 40
+	// maxHolders bounds the leases. One token may have a quarter of them.
+	maxHolders = 1 << 16
+)
+
+// Config connects a Table to its committer.
+type Config struct {
+	// Confirm fails unless a read of the register that begins now shows this epoch.
+	Confirm func(context.Context) error
+	// Commit changes rows in this epoch or never, and returns nil once that has been published.
+	Commit func(context.Context, []catalog.Change) error
+}
+
+// Table holds the read leases of one epoch.
+type Table struct {
+	cfg   Config
+	start time.Time
+	count atomic.Int64 // This is the number of holders, so that a write takes no lock while there are none.
+
+	applying sync.Mutex // It is held while a batch is filled, and is taken before mu.
+	applied  uint64     // This is the newest version, published or not.
+
+	mu       sync.RWMutex
+	closed   bool
+	holders  map[*holder]bool
+	byClient map[string]*holder // It lacks those that have lapsed.
+	byToken  map[string]int     // It counts the leases that were taken in this epoch.
+	grants   *btree.BTreeG[grant]
+	unknown  map[*order]bool // These recall "/" from the holders of earlier epochs.
+	recalls  map[string]*Recall
+	due      worklist[*poll]
+	unlisted worklist[*holder] // Their rows are to be added or removed.
+}
+
+// state is where a lease is in its life. It only moves forward.
+type state int
+
+const (
+	listing state = iota // Its row is on its way, and its polls wait for that.
+	live
+	lapsed // It is not renewed, but its places count until its row has been removed.
+)
+
+// holder is a mount with a lease.
+type holder struct {
+	lease  uint64
+	client string
+	who    *string // This is the name of its token, unless the lease is of an earlier epoch.
+	state  state
+	until  time.Time // By its own clock, the mount uses the lease no longer than this.
+	expiry *time.Timer
+
+	// Notices are numbered from a random start, so that the serials of another epoch or lease acknowledge nothing.
+	first, serial uint64
+	orders        []*order          // These are unacknowledged, oldest first.
+	questions     map[uint64]*order // These are unanswered.
+	places        map[string]uint64 // By key, this is the serial of the last notice that granted each.
+	weight        int               // This is about the memory that the places take.
+	held          *poll
+	lastNotice    time.Time
+}
+
+// order is a recall or a question.
+type order struct {
+	recall   string
+	question *api.Question
+	answered bool
+	made     time.Time
+	serial   uint64        // It is that of the first notice that carried it, or 0.
+	done     chan struct{} // It is closed when the order has been obeyed, or no longer matters.
+}
+
+// New returns the table of an epoch that has just taken over at a version. Call Inherit next, and then Run.
+func New(cfg Config, version uint64) *Table {
+	return &Table{
+		cfg: cfg, start: time.Now(), applied: version,
+		holders: map[*holder]bool{}, byClient: map[string]*holder{}, byToken: map[string]int{},
+		grants: btree.NewG(32, grant.less), unknown: map[*order]bool{}, recalls: map[string]*Recall{},
+		due: newWorklist[*poll](), unlisted: newWorklist[*holder](),
+	}
+}
+
+// Inherit takes over the leases that a catalog lists. If it cannot be read, the table waits as for a silent holder.
+func (t *Table) Inherit(rows catalog.Catalog) {
+	if planted.On(planted.ForgetLeases) {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for row := range catalog.ReadLeases.Scan(rows, "") { // An error comes with an empty row, whose client never polls.
+		h := t.add(catalog.Number(row.Key), string(row.Value.GetClient()))
+		h.state = live
+		t.unknown[h.orders[0]] = true
+	}
+}
+
+// Run answers polls until ctx ends, and then fails those that it holds.
+func (t *Table) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { t.keepRows(ctx) })
+	tasks.Go(func() { t.answerPolls(ctx) })
+	tasks.Wait()
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.closed = true
+	for h := range t.holders {
+		h.expiry.Stop()
+		t.release(h)
+		h.dropQuestions()
+	}
+	for _, p := range t.due.take() {
+		p.done(nil, errClosed())
+	}
+}
+
+func errClosed() *api.Error { return api.Errorf(api.Code_UNAVAILABLE, "", "the committer has changed") }
+
+// Holders returns the number of leases.
+func (t *Table) Holders() int { return int(t.count.Load()) }
+
+// add makes a holder. Its first order is to give up all that it has from before.
+func (t *Table) add(lease uint64, client string) *holder {
+	h := &holder{
+		lease: lease, client: client, until: time.Now().Add(Term), first: rand.Uint64N(1 << 62),
+		questions: map[uint64]*order{}, places: map[string]uint64{},
+	}
+	h.serial = h.first
+	h.expiry = time.AfterFunc(Term+margin, func() { t.expire(h) })
+	t.holders[h] = true
+	t.byClient[client] = h
+	t.count.Add(1)
+	t.give(h, &order{recall: "/"})
+	return h
+}
+
+// renew extends a lease for a poll that has just arrived.
+func (h *holder) renew(now time.Time) {
+	from := now
+	if len(h.orders) > 0 {
+		from = h.orders[0].made
+	}
+	if until := from.Add(Term); until.After(h.until) {
+		h.until = until
+		h.expiry.Reset(until.Sub(now) + margin)
+	}
+}
+
+func (t *Table) expire(h *holder) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.closed && time.Since(h.until) >= margin {
+		t.lapse(h)
+	}
+}
+
+// lapse begins to end a lease that its holder no longer uses.
+func (t *Table) lapse(h *holder) {
+	if h.state == lapsed {
+		return
+	}
+	h.state = lapsed
+	h.expiry.Stop()
+	h.dropQuestions()
+	if t.byClient[h.client] == h {
+		delete(t.byClient, h.client)
+	}
+	t.release(h)
+	t.unlisted.add(h)
+}
+
+// remove forgets a lapsed holder that has no row, and so frees all who wait for it.
+func (t *Table) remove(h *holder) {
+	if !t.holders[h] {
+		return
+	}
+	t.revoke(h, "/", h.serial)
+	for _, o := range h.orders {
+		t.acknowledge(h, o)
+	}
+	h.orders = nil
+	delete(t.holders, h)
+	t.count.Add(-1)
+	if h.who == nil {
+		return
+	}
+	t.byToken[*h.who]--
+	if t.byToken[*h.who] == 0 {
+		delete(t.byToken, *h.who)
+	}
+}
+
+// worklist is the work for one goroutine. Its items are under the table's mutex.
+type worklist[T any] struct {
+	items []T
+	ready chan struct{}
+}
+
+func newWorklist[T any]() worklist[T] { return worklist[T]{ready: make(chan struct{}, 1)} }
+
+func (w *worklist[T]) add(item T) {
+	w.items = append(w.items, item)
+	select {
+	case w.ready <- struct{}{}:
+	default:
+	}
+}
+
+func (w *worklist[T]) take() []T {
+	items := w.items
+	w.items = nil
+	return items
+}
