@@ -34,6 +34,10 @@ func (s leases) ListLeases(f *api.LeaseFilter, stream api.Leases_ListLeasesServe
 	if err != nil {
 		return err
 	}
+	downtime, err := b.Downtime()
+	if err != nil {
+		return err
+	}
 	for row, err := range catalog.Leases.Scan(b, "") {
 		if err != nil {
 			return err
@@ -42,7 +46,8 @@ func (s leases) ListLeases(f *api.LeaseFilter, stream api.Leases_ListLeasesServe
 			continue
 		}
 		lease := &api.HeldLease{
-			Id: row.Key, Kind: api.HeldLease_UPLOAD, Token: row.Value.GetWho(), ExpiresMs: row.Value.GetExpiresMs(), Pinned: row.Value.GetPinned(),
+			Id: row.Key, Kind: api.HeldLease_UPLOAD, Token: row.Value.GetWho(),
+			ExpiresMs: downtime.EndMs(row.Value), Pinned: row.Value.GetPinned(),
 		}
 		if lease.GetPinned() != 0 {
 			lease.Kind = api.HeldLease_PIN

@@ -199,8 +199,9 @@ type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ExpiresMs     int64                  `protobuf:"varint,1,opt,name=expires_ms,json=expiresMs" json:"expires_ms,omitempty"`
 	Who           string                 `protobuf:"bytes,2,opt,name=who" json:"who,omitempty"`
-	Pinned        uint64                 `protobuf:"varint,3,opt,name=pinned" json:"pinned,omitempty"`   // 0 for a write lease
-	Lasting       bool                   `protobuf:"varint,8,opt,name=lasting" json:"lasting,omitempty"` // a write lease that is kept as long as trash is, if that is longer
+	Pinned        uint64                 `protobuf:"varint,3,opt,name=pinned" json:"pinned,omitempty"`                           // 0 for a write lease
+	Lasting       bool                   `protobuf:"varint,8,opt,name=lasting" json:"lasting,omitempty"`                         // a write lease that is kept as long as trash is, if that is longer
+	DowntimeMs    uint64                 `protobuf:"varint,9,opt,name=downtime_ms,json=downtimeMs" json:"downtime_ms,omitempty"` // the tree's Downtime when expires_ms was set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +262,13 @@ func (x *Lease) GetLasting() bool {
 		return x.Lasting
 	}
 	return false
+}
+
+func (x *Lease) GetDowntimeMs() uint64 {
+	if x != nil {
+		return x.DowntimeMs
+	}
+	return 0
 }
 
 type Hold struct {
@@ -690,6 +698,7 @@ type BackupLease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce" json:"nonce,omitempty"`
 	ExpiresMs     int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs" json:"expires_ms,omitempty"`
+	DowntimeMs    uint64                 `protobuf:"varint,9,opt,name=downtime_ms,json=downtimeMs" json:"downtime_ms,omitempty"` // as in a Lease
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +743,13 @@ func (x *BackupLease) GetNonce() uint64 {
 func (x *BackupLease) GetExpiresMs() int64 {
 	if x != nil {
 		return x.ExpiresMs
+	}
+	return 0
+}
+
+func (x *BackupLease) GetDowntimeMs() uint64 {
+	if x != nil {
+		return x.DowntimeMs
 	}
 	return 0
 }
@@ -1117,13 +1133,15 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\awritten\x18\x03 \x01(\x04R\awritten\"8\n" +
 	"\aNewName\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05named\x18\x02 \x01(\x04R\x05named\"j\n" +
+	"\x05named\x18\x02 \x01(\x04R\x05named\"\x8b\x01\n" +
 	"\x05Lease\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x01 \x01(\x03R\texpiresMs\x12\x10\n" +
 	"\x03who\x18\x02 \x01(\tR\x03who\x12\x16\n" +
 	"\x06pinned\x18\x03 \x01(\x04R\x06pinned\x12\x18\n" +
-	"\alasting\x18\b \x01(\bR\alasting\"\x06\n" +
+	"\alasting\x18\b \x01(\bR\alasting\x12\x1f\n" +
+	"\vdowntime_ms\x18\t \x01(\x04R\n" +
+	"downtimeMs\"\x06\n" +
 	"\x04Hold\"t\n" +
 	"\x0fExternalSubtree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -1148,11 +1166,13 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\aSetting\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"D\n" +
 	"\fBackupLeases\x124\n" +
-	"\x06leases\x18\x01 \x03(\v2\x1c.coppice.catalog.BackupLeaseR\x06leases\"B\n" +
+	"\x06leases\x18\x01 \x03(\v2\x1c.coppice.catalog.BackupLeaseR\x06leases\"c\n" +
 	"\vBackupLease\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\"\xc5\x03\n" +
+	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x1f\n" +
+	"\vdowntime_ms\x18\t \x01(\x04R\n" +
+	"downtimeMs\"\xc5\x03\n" +
 	"\bSchedule\x12=\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x1b.coppice.catalog.GenerationR\vgenerations\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12#\n" +

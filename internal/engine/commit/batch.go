@@ -27,8 +27,10 @@ type batch struct {
 	answers    []*pending
 	// remembered is how many of the commit's outcomes are in the reply cache.
 	remembered int
-	spending   spending
-	postponed  []*pending // These are left for the next batch, because of that spending or since they must wait.
+	// housekeeping says that the commit is worth making even if it answers nobody.
+	housekeeping bool
+	spending     spending
+	postponed    []*pending // These are left for the next batch, because of that spending or since they must wait.
 
 	// See exact.go.
 	obstacles map[string]bool // Some write is waiting for each of these paths.
@@ -53,6 +55,9 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 	}
 	if err == nil && head.Number == 1 {
 		err = b.found()
+	}
+	if err == nil {
+		err = b.recordDowntime()
 	}
 	if c.Checkpoint != head.Checkpoint {
 		for _, id := range c.Checkpoint.Unremoved {

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -20,6 +21,8 @@ func Check(w *api.Write) *api.Error {
 		return api.Errorf(api.Code_INVALID, "", "a write needs a client of 16 bytes, and a sequence from 1 that is still awaited")
 	case len(w.GetOps()) > api.MaxOps:
 		return api.Errorf(api.Code_INVALID, "", "a write cannot have over %d operations", api.MaxOps)
+	case len(w.GetAfter()) > api.MaxAfter || len(w.GetAfter()) > 0 && slices.Max(w.GetAfter()) >= w.GetSequence():
+		return api.Errorf(api.Code_INVALID, "", "a write can follow up to %d others, of lower sequences", api.MaxAfter)
 	}
 	dropUnknown(w.ProtoReflect())
 	var patches, edits int

@@ -56,7 +56,13 @@ func (tx transaction) release(op *api.ReleaseVersion) error {
 	return tx.draft.Set(catalog.Names.Delete(name), catalog.Holds.Delete(catalog.HoldKey(old.Value.GetVersion(), catalog.Names.Key(name))))
 }
 
-func (tx transaction) expiry(seconds uint32) int64 { return tx.commit.TimeMs + 1000*int64(seconds) }
+// startTerm has a lease last for so long from now on.
+func (tx transaction) startTerm(lease *catalog.Lease, seconds uint32) error {
+	downtime, err := tx.draft.Catalog().Downtime()
+	lease.ExpiresMs = tx.commit.TimeMs + 1000*int64(seconds)
+	lease.DowntimeMs = uint64(downtime)
+	return err
+}
 
 func (tx transaction) takeLease(op *api.TakeLease) error {
 	if refusal := tx.GetLeaseRefusal(); refusal != nil {
@@ -70,7 +76,10 @@ func (tx transaction) takeLease(op *api.TakeLease) error {
 	if old.Value != nil {
 		return api.Errorf(api.Code_EXISTS, "", "the nonce is taken")
 	}
-	lease := &catalog.Lease{ExpiresMs: tx.expiry(op.GetSeconds()), Who: tx.GetWho()}
+	lease := &catalog.Lease{Who: tx.GetWho()}
+	if err := tx.startTerm(lease, op.GetSeconds()); err != nil {
+		return err
+	}
 	lease.Lasting = !op.GetPin() && float64(op.GetSeconds()) == api.MaxLease.Seconds()
 	if op.GetPin() {
 		if lease.Pinned, err = tx.hold(op.GetVersion(), catalog.Leases.Key(key)); err != nil {
@@ -98,7 +107,9 @@ func (tx transaction) renewLease(op *api.RenewLease) error {
 	if err != nil {
 		return err
 	}
-	lease.Value.ExpiresMs = tx.expiry(op.GetSeconds())
+	if err := tx.startTerm(lease.Value, op.GetSeconds()); err != nil {
+		return err
+	}
 	return tx.draft.Set(catalog.Leases.Set(lease.Key, lease.Value))
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,19 +36,21 @@ type pending struct {
 	who     string
 	count   int // of operations, and at least 1
 
-	size     int
-	arrival  int64  // It orders the requests of a lane.
-	ticket   int64  // It orders the requests that have had to wait for a later commit, and is 0 for the others.
-	turn     int64  // It is the ticket, or a later number if its token has since gone first in a commit.
-	obstacle string // This is the path that it last had to wait for.
-	passed   int    // So many batches have had no room left for its token.
-	closes   bool   // Nothing may follow it in its commit.
-	oneStep  bool
-	scope    namespace.Scope // if oneStep
-	growth   namespace.Totals
-	outcome  *api.Outcome       // to be given once its commit is published
-	tried    bool               // some draft has had it
-	held     map[block.Hash]any // blocks fetched for it, which the cache might not keep
+	size       int
+	arrival    int64     // It orders the requests of a lane.
+	ticket     int64     // It orders the requests that have had to wait for a later commit, and is 0 for the others.
+	turn       int64     // It is the ticket, or a later number if its token has since gone first in a commit.
+	obstacle   string    // This is the path that it last had to wait for.
+	passed     int       // So many batches have had no room left for its token.
+	closes     bool      // Nothing may follow it in its commit.
+	follows    bool      // It names writes that it must follow.
+	earlySince time.Time // It has waited for them since then.
+	oneStep    bool
+	scope      namespace.Scope // if oneStep
+	growth     namespace.Totals
+	outcome    *api.Outcome       // to be given once its commit is published
+	tried      bool               // some draft has had it
+	held       map[block.Hash]any // blocks fetched for it, which the cache might not keep
 }
 
 // writeID is the same in every attempt at one write.
@@ -64,6 +67,7 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 		Request: req, done: done, size: perOp, oneStep: oneStep(req), closes: closesCommit(w), count: max(1, len(w.GetOps())),
 		id: writeID{commitlog.ClientID(w.GetClient()), w.GetSequence()}, awaited: w.GetAwaited(), who: req.GetWho(),
 	}
+	p.follows = len(w.GetAfter()) > 0
 	for _, op := range w.GetOps() {
 		if put := op.GetPut(); put != nil && put.GetMetadata() == nil && put.GetData() != nil {
 			p.size += perOp + len(put.GetPath()) + len(put.GetData()) // the usual case, and cheaper
@@ -112,6 +116,13 @@ type queue struct {
 }
 
 func (q *queue) empty() bool { return q.small.empty() && q.bulk.empty() && q.waiting.empty() }
+
+// idle is empty, for a caller that does not hold the lock.
+func (q *queue) idle() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.empty()
+}
 
 func (q *queue) laneOf(p *pending) *lane {
 	if p.ticket != 0 {

@@ -20,6 +20,7 @@ type sequencer struct {
 	replyCache  *commitlog.ReplyCache
 	checkpoints checkpoints
 	lastCommit  time.Time
+	downtime    downtime
 	loneWriter  commitlog.ClientID // It sent the only write of the last commit; zero if that had none or several.
 	closedEarly bool               // The last commit was given to one write that closed it.
 
@@ -45,6 +46,9 @@ func newSequencer(c *Committer, root commitlog.Root, head *commitlog.State, repl
 	seq.head.Store(head)
 	seq.clock.See(head.TimeMs)
 	seq.inheritTail(head)
+	if gap := c.cfg.Now().Sub(time.UnixMilli(head.TimeMs)); gap >= minDowntime && head.Number > 1 {
+		seq.downtime.add(gap)
+	}
 	return seq
 }
 
@@ -57,6 +61,7 @@ func (seq *sequencer) run(ctx context.Context, end context.CancelCauseFunc) {
 	var unpublished []*pending
 	seq.tasks.Go(func() { unpublished = seq.publish(ctx) })
 	seq.tasks.Go(func() { seq.expireClaimLeases(ctx) })
+	seq.tasks.Go(func() { seq.measureDowntime(ctx) })
 	seq.startLoadingReplies(ctx)
 	end(seq.loop(ctx))
 	close(seq.flights)
@@ -135,10 +140,10 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 		return err
 	}
 	if b.fillWithWaiting(seq.admit(head, seq.queue.takeWaiting())) {
-		b.fill(seq.admit(head, seq.queue.take(seq.cfg.MaxBatch)))
+		b.fillInOrder(seq.admit(head, seq.queue.take(seq.cfg.MaxBatch)))
 	}
 	b.close()
-	if len(b.answers) == 0 && checkpoint == nil {
+	if len(b.answers) == 0 && checkpoint == nil && !b.housekeeping {
 		return nil
 	}
 	canonical := b.seal(seq.lastSize + seq.lastSize/4)

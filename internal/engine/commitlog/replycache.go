@@ -110,6 +110,17 @@ func (r *ReplyCache) Recall(who string, w *api.Write) (known *api.Outcome, certa
 	return nil, w.GetSince() >= r.unloadedUpTo
 }
 
+// Settled reports whether a write is known to have an outcome, or to be no longer awaited.
+func (r *ReplyCache) Settled(who string, client ClientID, sequence uint64) bool {
+	token := r.tokens[who]
+	if token == nil || token.clients[client] == nil {
+		return false
+	}
+	c := token.clients[client]
+	_, found := c.find(sequence)
+	return found || sequence < c.awaited
+}
+
 func (r *ReplyCache) floorOf(who string) uint64 {
 	if token := r.tokens[who]; token != nil {
 		return max(r.floor, token.floor)

@@ -38,7 +38,12 @@ func (g *Collector) HoldForBackup(ctx context.Context, nonce uint64, step api.Ho
 			return errBackupLapsed
 		}
 		if step != api.HoldCollectionRequest_DROP {
-			next = append(next, &catalog.BackupLease{Nonce: nonce, ExpiresMs: c.nowMs() + g.BackupLifetime().Milliseconds()})
+			downtime, err := c.catalog.Downtime()
+			if err != nil {
+				return err
+			}
+			expires := c.nowMs() + g.BackupLifetime().Milliseconds()
+			next = append(next, &catalog.BackupLease{Nonce: nonce, ExpiresMs: expires, DowntimeMs: uint64(downtime)})
 		}
 		if err := c.replaceBackups(ctx, old, next); !errors.Is(err, api.Code_CONFLICT) {
 			return err
@@ -52,12 +57,16 @@ func (c *collection) endSilentBackups(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	downtime, err := c.catalog.Downtime()
+	if err != nil {
+		return err
+	}
 	now := c.nowMs()
-	live := slices.DeleteFunc(slices.Clone(old), func(l *catalog.BackupLease) bool { return l.GetExpiresMs() <= now })
+	live := slices.DeleteFunc(slices.Clone(old), func(l *catalog.BackupLease) bool { return downtime.EndMs(l) <= now })
 	if len(live) == len(old) || c.DryRun {
 		return nil
 	}
-	if err := c.replaceBackups(ctx, old, live); err != nil && !errors.Is(err, api.Code_CONFLICT) {
+	if err := c.replaceBackups(ctx, old, live, downtime.Row()); err != nil && !errors.Is(err, api.Code_CONFLICT) {
 		return err
 	}
 	return c.look(ctx)
@@ -68,8 +77,9 @@ func (c *collection) backups() ([]*catalog.BackupLease, error) {
 	return row.Value.GetLeases(), err
 }
 
-func (c *collection) replaceBackups(ctx context.Context, old, next []*catalog.BackupLease) error {
-	_, err := c.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(backupsRow(old)), Change: commit.RowsOf(backupsRow(next))})
+func (c *collection) replaceBackups(ctx context.Context, old, next []*catalog.BackupLease, expect ...catalog.Change) error {
+	expect = append(expect, backupsRow(old))
+	_, err := c.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(expect...), Change: commit.RowsOf(backupsRow(next))})
 	return err
 }
 

@@ -17,6 +17,10 @@ var maxExpiries = 1 << 16
 // overdue returns the edits that end some leases whose time is up, from this key on. If there may be more, it says where.
 func (c *collection) overdue(from string) (leases []edit, rest string, err error) {
 	now := c.nowMs()
+	downtime, err := c.catalog.Downtime()
+	if err != nil {
+		return nil, "", err
+	}
 	for lease, err := range catalog.Leases.Scan(c.catalog, from) {
 		if err != nil {
 			return nil, "", err
@@ -24,8 +28,8 @@ func (c *collection) overdue(from string) (leases []edit, rest string, err error
 		if len(leases) == maxExpiries {
 			return leases, lease.Key, nil
 		}
-		if c.leaseEndMs(lease.Value) <= now {
-			unrenewed := []catalog.Change{catalog.Leases.Set(lease.Key, lease.Value)}
+		if c.leaseEndMs(lease.Value, downtime) <= now {
+			unrenewed := []catalog.Change{catalog.Leases.Set(lease.Key, lease.Value), downtime.Row()}
 			if lease.Value.GetLasting() {
 				unrenewed = append(unrenewed, c.stated.Rows()...)
 			}
@@ -36,11 +40,11 @@ func (c *collection) overdue(from string) (leases []edit, rest string, err error
 }
 
 // leaseEndMs returns the time from which a lease may be ended.
-func (c *collection) leaseEndMs(lease *catalog.Lease) int64 {
+func (c *collection) leaseEndMs(lease *catalog.Lease, downtime catalog.Downtime) int64 {
 	if lease.GetLasting() {
-		return lease.GetExpiresMs() + max(0, c.trashLifetime()-api.MaxLease).Milliseconds()
+		return downtime.EndMs(lease) + max(0, c.trashLifetime()-api.MaxLease).Milliseconds()
 	}
-	return lease.GetExpiresMs()
+	return downtime.EndMs(lease)
 }
 
 // expire ends all the leases, and all the trash, whose time is up.

@@ -122,6 +122,7 @@ func (l *writeLease) commit(ctx context.Context, e edit) error {
 		return errRevoked
 	}
 	renewed := &catalog.Lease{Who: l.lease.GetWho(), ExpiresMs: l.firstMs + (time.Since(l.taken) + l.extra).Milliseconds()}
+	renewed.DowntimeMs = l.lease.GetDowntimeMs()
 	e.change = append(e.change, catalog.Leases.Set(l.String(), renewed))
 	err := l.send(ctx, e)
 	if err == nil {
