@@ -644,7 +644,7 @@ func (*Op_Finish) isOp_Op() {}
 
 // Metadata is what a caller may say about a new or existing entry. Unset fields
 // take defaults on a new entry (0644 or 0755, the commit's time) and stay as
-// they are on an existing one. A file that is put over a file keeps its owner, group and mode, unless they are set here.
+// they are on an existing one.
 type Metadata struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mode          *uint32                `protobuf:"varint,1,opt,name=mode" json:"mode,omitempty"`
@@ -1717,8 +1717,11 @@ type Copy struct {
 	Seen           uint64 `protobuf:"varint,5,opt,name=seen" json:"seen,omitempty"`
 	Force          bool   `protobuf:"varint,6,opt,name=force" json:"force,omitempty"`
 	SpareDirectory bool   `protobuf:"varint,20,opt,name=spare_directory,json=spareDirectory" json:"spare_directory,omitempty"` // replace only a file or symlink, as a Put does
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The top of a copy to another path has its source's owner, group and mode. But it takes the group of a setgid
+	// directory, and a file that is copied over a file keeps the old one's. With this it has the source's in any case.
+	SameOwner     bool `protobuf:"varint,22,opt,name=same_owner,json=sameOwner" json:"same_owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Copy) Reset() {
@@ -1796,6 +1799,13 @@ func (x *Copy) GetForce() bool {
 func (x *Copy) GetSpareDirectory() bool {
 	if x != nil {
 		return x.SpareDirectory
+	}
+	return false
+}
+
+func (x *Copy) GetSameOwner() bool {
+	if x != nil {
+		return x.SameOwner
 	}
 	return false
 }
@@ -2521,7 +2531,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\areplace\x18\x03 \x01(\bR\areplace\x12\x14\n" +
 	"\x05force\x18\x05 \x01(\bR\x05force\x12\x1d\n" +
 	"\n" +
-	"skip_trash\x18\x06 \x01(\bR\tskipTrashJ\x04\b\x04\x10\x05\"\xb4\x01\n" +
+	"skip_trash\x18\x06 \x01(\bR\tskipTrashJ\x04\b\x04\x10\x05\"\xd3\x01\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1b\n" +
@@ -2529,7 +2539,9 @@ const file_api_write_proto_rawDesc = "" +
 	"\areplace\x18\x04 \x01(\bR\areplace\x12\x12\n" +
 	"\x04seen\x18\x05 \x01(\x04R\x04seen\x12\x14\n" +
 	"\x05force\x18\x06 \x01(\bR\x05force\x12'\n" +
-	"\x0fspare_directory\x18\x14 \x01(\bR\x0espareDirectory\"\xac\x01\n" +
+	"\x0fspare_directory\x18\x14 \x01(\bR\x0espareDirectory\x12\x1d\n" +
+	"\n" +
+	"same_owner\x18\x16 \x01(\bR\tsameOwner\"\xac\x01\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x12\n" +

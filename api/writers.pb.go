@@ -159,8 +159,11 @@ type Save struct {
 	Exclusive bool    `protobuf:"varint,8,opt,name=exclusive" json:"exclusive,omitempty"` // with Patch.create: refuse as EXISTS if there is a file, unless this is a repeat
 	// Empty the file before the edits, as O_TRUNC does. It keeps its id, mode and attributes, and loses its dead writers.
 	// Unless it was empty it gets a new born, its other writers come to rest, and the former file goes to the trash.
-	Rewrite       bool `protobuf:"varint,9,opt,name=rewrite" json:"rewrite,omitempty"`
-	Partial       bool `protobuf:"varint,10,opt,name=partial" json:"partial,omitempty"` // The edits come from an unfinished file, so this one gets a dead writer that has no name.
+	Rewrite bool `protobuf:"varint,9,opt,name=rewrite" json:"rewrite,omitempty"`
+	Partial bool `protobuf:"varint,10,opt,name=partial" json:"partial,omitempty"` // The edits come from an unfinished file, so this one gets a dead writer that has no name.
+	// Refuse as CONFLICT, even with settle, if the file has been replaced or has changed since Patch.base.
+	// A repeat is not refused, and neither is the save of a file that is gone.
+	Careful       bool `protobuf:"varint,11,opt,name=careful" json:"careful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +264,13 @@ func (x *Save) GetRewrite() bool {
 func (x *Save) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *Save) GetCareful() bool {
+	if x != nil {
+		return x.Careful
 	}
 	return false
 }
@@ -385,7 +395,7 @@ var File_api_writers_proto protoreflect.FileDescriptor
 
 const file_api_writers_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/writers.proto\x12\acoppice\x1a\x0fapi/types.proto\"\xa9\x03\n" +
+	"\x11api/writers.proto\x12\acoppice\x1a\x0fapi/types.proto\"\xc3\x03\n" +
 	"\x04Save\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12)\n" +
@@ -397,7 +407,8 @@ const file_api_writers_proto_rawDesc = "" +
 	"\texclusive\x18\b \x01(\bR\texclusive\x12\x18\n" +
 	"\arewrite\x18\t \x01(\bR\arewrite\x12\x18\n" +
 	"\apartial\x18\n" +
-	" \x01(\bR\apartial\"/\n" +
+	" \x01(\bR\apartial\x12\x18\n" +
+	"\acareful\x18\v \x01(\bR\acareful\"/\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\v\n" +
 	"\aRESTING\x10\x01\x12\f\n" +
