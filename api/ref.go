@@ -31,3 +31,11 @@ func Beneath(base, path string) string {
 	}
 	return Join(base, path[1:])
 }
+
+// NewOrigin returns nil if it is told nothing.
+func NewOrigin(user, machine string) *Origin {
+	if user == "" && machine == "" {
+		return nil
+	}
+	return &Origin{User: user, Machine: machine}
+}

@@ -292,10 +292,13 @@ type Entry struct {
 	Resumed uint64 `protobuf:"varint,24,opt,name=resumed" json:"resumed,omitempty"`
 	// IDSize bytes that no other entry of this version has. They stay with the entry when it, or a directory above it,
 	// is moved. What is copied or restored gets new ids, but a regular file that is put or copied over one takes its id.
-	Id            []byte `protobuf:"bytes,30,opt,name=id" json:"id,omitempty"`
-	Born          uint64 `protobuf:"varint,31,opt,name=born" json:"born,omitempty"`                       // the version that made the entry, or last replaced the file as a whole
-	CtimeNs       int64  `protobuf:"fixed64,32,opt,name=ctime_ns,json=ctimeNs" json:"ctime_ns,omitempty"` // when its content, metadata or name last changed, by the committer's clock
-	Open          uint64 `protobuf:"varint,33,opt,name=open" json:"open,omitempty"`                       // how many entries beneath a directory, at any depth, have named writers
+	Id      []byte `protobuf:"bytes,30,opt,name=id" json:"id,omitempty"`
+	Born    uint64 `protobuf:"varint,31,opt,name=born" json:"born,omitempty"`                       // the version that made the entry, or last replaced the file as a whole
+	CtimeNs int64  `protobuf:"fixed64,32,opt,name=ctime_ns,json=ctimeNs" json:"ctime_ns,omitempty"` // when its content, metadata or name last changed, by the committer's clock
+	Open    uint64 `protobuf:"varint,33,opt,name=open" json:"open,omitempty"`                       // how many entries beneath a directory, at any depth, have named writers
+	// This goes up whenever bytes that the file already had are changed, cut off or replaced, and not by an append.
+	// So the id, the generation and the size name a file's bytes.
+	Generation    uint64 `protobuf:"varint,34,opt,name=generation" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +497,13 @@ func (x *Entry) GetCtimeNs() int64 {
 func (x *Entry) GetOpen() uint64 {
 	if x != nil {
 		return x.Open
+	}
+	return 0
+}
+
+func (x *Entry) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -1029,7 +1039,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\r.coppice.CodeR\x04code\x12\x0e\n" +
 	"\x02op\x18\x02 \x01(\tR\x02op\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xf3\x05\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x93\x06\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.coppice.KindR\x04kind\x12\x12\n" +
@@ -1057,7 +1067,10 @@ const file_api_types_proto_rawDesc = "" +
 	"\x02id\x18\x1e \x01(\fR\x02id\x12\x12\n" +
 	"\x04born\x18\x1f \x01(\x04R\x04born\x12\x19\n" +
 	"\bctime_ns\x18  \x01(\x10R\actimeNs\x12\x12\n" +
-	"\x04open\x18! \x01(\x04R\x04open\x1a8\n" +
+	"\x04open\x18! \x01(\x04R\x04open\x12\x1e\n" +
+	"\n" +
+	"generation\x18\" \x01(\x04R\n" +
+	"generation\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

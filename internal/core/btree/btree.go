@@ -23,8 +23,9 @@ import (
 
 // Tree maps strings to values, in key order. The zero Tree is empty.
 type Tree[V any] struct {
-	node *node[V]
-	ref  *block.Ref
+	node  *node[V]
+	ref   *block.Ref
+	count uint64 // With ref, and unless this is a root: the sum of Format.Count over the values beneath.
 }
 
 // At returns the checkpointed tree whose root is ref; nil gives the empty tree.
@@ -64,8 +65,8 @@ type node[V any] struct {
 	ownsKeys     bool             // most edits leave the keys alone, so copies share them until one does not
 	shared       atomic.Bool      // See Tree.Share.
 	owner        Owner
-	unknown      error                     // If it is set, the node has only a height, and a key if it stands for just one. See Unknown.
-	checkpointed atomic.Pointer[block.Ref] // lets a checkpoint write a node once, however many clones share it
+	unknown      error                   // If it is set, the node has only a height, and a key if it stands for just one. See Unknown.
+	checkpointed atomic.Pointer[Tree[V]] // lets a checkpoint write a node once, however many clones share it
 }
 
 func (n *node[V]) childFor(key string) int {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/codec"
 )
 
 // Checkpointer writes dirty nodes out as blocks, children before parents.
@@ -42,24 +43,29 @@ func (f *Checkpointer[V]) checkpoint(t Tree[V]) (Tree[V], error) {
 	if n.unknown != nil {
 		return t, n.unknown
 	}
-	ref := n.checkpointed.Load()
-	if ref == nil || !f.Writer.Wrote(ref) {
-		var err error
-		if ref, err = f.write(n); err != nil {
-			return t, err
-		}
-		n.checkpointed.Store(ref)
+	if done := n.checkpointed.Load(); done != nil && f.Writer.Wrote(done.ref) {
+		return *done, nil
 	}
-	return At[V](ref), nil
+	done, err := f.write(n)
+	if err != nil {
+		return t, err
+	}
+	n.checkpointed.Store(done)
+	return *done, nil
 }
 
-func (f *Checkpointer[V]) write(n *node[V]) (*block.Ref, error) {
+func (f *Checkpointer[V]) write(n *node[V]) (*Tree[V], error) {
 	n = f.shape(n)
 	b := n.appendHead(f.buffer())
+	var sum uint64
+	var counts []byte
 	var err error
 	for _, value := range n.values {
 		if b, err = f.Append(b, value); err != nil {
 			return nil, err
+		}
+		if f.Format.Count != nil {
+			sum += f.Format.Count(value)
 		}
 	}
 	for _, child := range n.children {
@@ -67,11 +73,16 @@ func (f *Checkpointer[V]) write(n *node[V]) (*block.Ref, error) {
 			return nil, err
 		}
 		b = child.ref.Append(b)
+		counts = codec.AppendUint(counts, child.count)
+		sum += child.count
 	}
 	b = n.appendFingerprints(b)
+	if sum != 0 {
+		b = append(b, counts...)
+	}
 	f.spare = append(f.spare, b)
 	f.written += len(b)
-	return f.Writer.Add(b), nil
+	return &Tree[V]{ref: f.Writer.Add(b), count: sum}, nil
 }
 
 // shape returns the node to write for n: edits leave to the checkpoint whatever needs more than their own path.

@@ -19,10 +19,13 @@ const (
 // A node is its height, its number of keys, the keys, and then the values or
 // the children's refs. Keys come together because they compress better so.
 // A buffered leaf parent has its number of loose leaves before the refs, and its fingerprints after them.
+// An inner node ends with each child's count, unless all of those are 0.
 type Format[V any] struct {
 	Fanout  int  // the keys in a full node; readers accept any number
 	Buffers bool // whether large leaf parents are given an insert buffer; readers accept either
-	decode  block.Decoder
+	// Count, if set, gives each value a number. Inner nodes store the sums, so that a search can pass the rest by.
+	Count  func(V) uint64
+	decode block.Decoder
 }
 
 // NewFormat returns a Format whose leaves are read by decodeValues, which fills
@@ -48,6 +51,11 @@ func NewFormat[V any](fanout int, decodeValues func(*codec.Reader, []V) int) *Fo
 			n.children = decodeChildren[V](in, len(n.keys))
 		default:
 			in.Fail()
+		}
+		if in.More() {
+			for i := range n.children {
+				n.children[i].count = in.Uint()
+			}
 		}
 		return n, weight + len(n.children)*int(unsafe.Sizeof(block.Ref{})), in.Close()
 	}}

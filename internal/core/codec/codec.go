@@ -55,6 +55,18 @@ func (r *Reader) Close() error {
 	return nil
 }
 
+// More reports whether any input is left.
+func (r *Reader) More() bool { return r.rest != "" }
+
+// Skip reads the next byte only if it is b, and reports whether it was.
+func (r *Reader) Skip(b byte) bool {
+	if r.rest == "" || r.rest[0] != b {
+		return false
+	}
+	r.rest = r.rest[1:]
+	return true
+}
+
 // Take reads the next n bytes.
 func (r *Reader) Take(n uint64) string {
 	if r.copies {

@@ -17,6 +17,7 @@ var Format = NewFormat(64)
 func NewFormat(fanout int) *btree.Format[*Entry] {
 	f := btree.NewFormat(fanout, decodeLeaf)
 	f.Buffers = true
+	f.Count = func(e *Entry) uint64 { return e.Totals().Open }
 	return f
 }
 
@@ -30,13 +31,36 @@ const (
 	hasResumed = 1 << 7 // only with hasExtra
 )
 
+// That byte is full, so further flags are added to the mode.
+const (
+	hasIdentity = 1 << (12 + iota)
+	hasCtime
+	hasOpen
+	hasNamed // only with hasExtra
+	hasRules // only with hasExtra
+	modeLimit
+
+	modeMask = hasIdentity - 1
+)
+
+func flag(set bool, bit uint64) uint64 {
+	if set {
+		return bit
+	}
+	return 0
+}
+
 // Append encodes e, whose Children must be checkpointed.
 func (e *Entry) Append(b []byte) []byte {
 	ref, at := e.Body, len(b)
 	if e.IsDir() {
 		ref = e.Children.Ref()
 	}
-	b = codec.AppendUint(append(b, byte(e.Form)), uint64(e.Mode))
+	mode := uint64(e.Mode) | flag(e.ident != nil, hasIdentity) | flag(e.ctime != 0, hasCtime) | flag(e.Open != 0, hasOpen)
+	if x := e.Extra; x != nil {
+		mode |= flag(x.named != "", hasNamed) | flag(x.Rules != "", hasRules)
+	}
+	b = codec.AppendUint(append(b, byte(e.Form)), mode)
 	b = codec.AppendFixed(b, uint64(e.Mtime))
 	b = codec.AppendUint(codec.AppendUint(b, e.Attached), e.Changed-e.Attached)
 	b = codec.AppendUint(b, e.Size)
@@ -60,6 +84,7 @@ func (e *Entry) Append(b []byte) []byte {
 			b = codec.AppendUint(b, x.Resumed)
 		}
 	}
+	b = e.appendFlagged(b, mode)
 	switch {
 	case e.Form == Large:
 		b = e.Extents().Append(append(b, e.Data...))
@@ -72,12 +97,55 @@ func (e *Entry) Append(b []byte) []byte {
 	return b
 }
 
+// appendFlagged encodes the fields that the flags in mode announce.
+func (e *Entry) appendFlagged(b []byte, mode uint64) []byte {
+	if mode&hasIdentity != 0 {
+		b = e.ident.append(b)
+	}
+	if mode&hasCtime != 0 {
+		b = codec.AppendUint(b, uint64(e.ctime/1e6))
+	}
+	if mode&hasOpen != 0 {
+		b = codec.AppendUint(b, e.Open)
+	}
+	if mode&hasNamed != 0 {
+		b = codec.AppendString(b, string(e.Extra.named))
+	}
+	if mode&hasRules != 0 {
+		b = codec.AppendString(b, e.Extra.Rules)
+	}
+	return b
+}
+
+func (e *Entry) decodeFlagged(in *codec.Reader, mode uint64) {
+	needsExtra := mode&(hasNamed|hasRules) != 0
+	if mode >= modeLimit || (needsExtra && e.Extra == nil) {
+		in.Fail()
+		return
+	}
+	if mode&hasIdentity != 0 {
+		e.ident = decodeIdentity(in)
+	}
+	if mode&hasCtime != 0 {
+		e.ctime = int64(in.Uint()) * 1e6
+	}
+	if mode&hasOpen != 0 {
+		e.Open = in.Uint()
+	}
+	if mode&hasNamed != 0 {
+		e.Extra.named = decodeWriterSet(in)
+	}
+	if mode&hasRules != 0 {
+		e.Extra.Rules = in.Text()
+	}
+}
+
 // Decode reads what Append wrote.
 func (e *Entry) Decode(in *codec.Reader) { e.decode(in, func() *block.Ref { return new(block.Ref) }) }
 
 func (e *Entry) decode(in *codec.Reader, newRef func() *block.Ref) {
-	head := in.Byte()
-	e.Form, e.Mode, e.Mtime = Form(head&formMask), uint16(in.Uint()), int64(in.Fixed())
+	head, mode := in.Byte(), in.Uint()
+	e.Form, e.Mode, e.Mtime = Form(head&formMask), uint16(mode&modeMask), int64(in.Fixed())
 	e.Attached = in.Uint()
 	e.Changed, e.Size = e.Attached+in.Uint(), in.Uint()
 	if e.IsDir() {
@@ -95,6 +163,7 @@ func (e *Entry) decode(in *codec.Reader, newRef func() *block.Ref) {
 			e.Extra.Resumed = in.Uint()
 		}
 	}
+	e.decodeFlagged(in, mode)
 	switch {
 	case e.Form == Large:
 		e.Data = in.Take(lineageSize)
@@ -137,6 +206,9 @@ func decodeLeaf(in *codec.Reader, values []*Entry) (weight int) {
 		if entries[i].Form == Large {
 			weight += largeWeight
 		}
+		if entries[i].ident != nil {
+			weight += int(unsafe.Sizeof(identity{}))
+		}
 	}
 	return weight + len(entries)*int(unsafe.Sizeof(Entry{})) + len(refs)*int(unsafe.Sizeof(block.Ref{}))
 }
@@ -144,19 +216,20 @@ func decodeLeaf(in *codec.Reader, values []*Entry) (weight int) {
 // A change starts with one byte: twice its type, and these flags.
 const (
 	displacesToTrash = 1
+	setsIdentity     = 1 << 4
+	touchesWriters   = 1 << 5
 	hasTotals        = 1 << 6
+
+	changeFlags = setsIdentity | touchesWriters | hasTotals
 )
 
 func (t Totals) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, t.Bytes), t.Files), t.Dirs)
 }
 
-func decodeTotals(in *codec.Reader) Totals { return Totals{in.Uint(), in.Uint(), in.Uint()} }
+func decodeTotals(in *codec.Reader) Totals { return Totals{in.Uint(), in.Uint(), in.Uint(), 0} }
 
 func (c *Change) hasTotals() bool { return c.Before != (Totals{}) || c.After != (Totals{}) }
-
-// Extended reports whether c has more than the first encoding of changes could hold.
-func (c *Change) Extended() bool { return c.hasTotals() || c.Type == ToTrash }
 
 // Append encodes c, but for Who, which a commit stores once for a run of changes.
 func (c *Change) Append(b []byte) []byte {
@@ -167,9 +240,22 @@ func (c *Change) Append(b []byte) []byte {
 	if c.hasTotals() {
 		head |= hasTotals
 	}
+	if c.ident != nil {
+		head |= setsIdentity
+	}
+	if c.writers != "" || c.Before.Open != 0 || c.After.Open != 0 {
+		head |= touchesWriters
+	}
 	b = codec.AppendString(append(b, head), c.Path)
 	if c.hasTotals() {
 		b = c.After.append(c.Before.append(b))
+	}
+	if head&setsIdentity != 0 {
+		b = c.ident.append(b)
+	}
+	if head&touchesWriters != 0 {
+		b = codec.AppendUint(codec.AppendUint(b, c.Before.Open), c.After.Open)
+		b = codec.AppendString(b, string(c.writers))
 	}
 	switch c.Type {
 	case Put, Update:
@@ -185,10 +271,16 @@ func (c *Change) Append(b []byte) []byte {
 // Decode reads what Append wrote.
 func (c *Change) Decode(in *codec.Reader) {
 	head := in.Byte()
-	c.Type, c.Trash, c.Path = ChangeType(head&^hasTotals>>1), head&displacesToTrash != 0, in.Text()
+	c.Type, c.Trash, c.Path = ChangeType(head&^changeFlags>>1), head&displacesToTrash != 0, in.Text()
 	if head&hasTotals != 0 {
 		c.Before = decodeTotals(in)
 		c.After = decodeTotals(in)
+	}
+	if head&setsIdentity != 0 {
+		c.ident = decodeIdentity(in)
+	}
+	if head&touchesWriters != 0 {
+		c.Before.Open, c.After.Open, c.writers = in.Uint(), in.Uint(), decodeWriterSet(in)
 	}
 	switch c.Type {
 	case Put, Update:

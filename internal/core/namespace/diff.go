@@ -177,7 +177,10 @@ func (r Reader) compareSome(dir diffStep, limit int) (steps []diffStep, compared
 
 // visible leaves out what only tells of a file's past.
 func (x Extra) visible() Extra {
-	x.Resumed = 0
+	if x.named.open() {
+		x.Writers++
+	}
+	x.Resumed, x.named = 0, ""
 	return x
 }
 

@@ -36,8 +36,13 @@ type Change struct {
 	Entry   *Entry
 	Edits   []extent.Edit
 	Who     string
+	Origin  *api.Origin // It is nil if the client gave none.
 
-	// These are the totals of what was at Path, and of what is there now with the parents that were made. An Update has none. Only Skip needs them.
+	ident   *identity // This is for what a Move or a Copy links, or the first of the parents that a Put makes.
+	writers writerSet // An Update or a Patch changes these named writers. Its Entry has none.
+
+	// These are the totals of what was at Path, and of what is there now with the parents that were made. Only Skip needs them.
+	// An Update has them only if they differ.
 	Before, After Totals
 }
 
@@ -54,9 +59,15 @@ type Editor struct {
 	timeMs  int64
 	dirs    [2][]*Entry     // reused by the two places that an operation may have
 	vacated map[string]bool // These paths have lost their entries in this version. See Disturbs.
+	uses    map[ID]uint64   // So many entries have had each of these natural ids in this version, and left.
+
+	// OldFormat is for replaying a commit of a format before 6. The checkpoints of those have no
+	// change times and no generations, so the replay sets none.
+	OldFormat bool
 
 	// An Editor that Spread hands out starts from top, a stand-in for the directory that skip bytes of every path lead to.
 	top    *Entry
+	above  []*Entry // These lead from the root to that directory, and end with it.
 	skip   int
 	parent *Editor
 }
@@ -71,7 +82,7 @@ func NewEditor(r Reader, root *Entry) *Editor {
 // Begin says which version, made at what time, the edits to come belong to.
 func (e *Editor) Begin(version uint64, timeMs int64) {
 	e.version, e.timeMs = version, timeMs
-	e.vacated = nil
+	e.vacated, e.uses = nil, nil
 }
 
 // Freeze returns the tree as it stands. Later edits will not change it.
@@ -108,6 +119,7 @@ func (e *Editor) TotalsAt(path string) (Totals, error) {
 
 // place is where a path leads. The root's has no dirs.
 type place struct {
+	path    string
 	dirs    []*Entry // the root and on down, all ours to change
 	name    string   // in the last of dirs
 	entry   *Entry   // nil if there is none
@@ -126,9 +138,9 @@ func (e *Editor) own(slot **Entry) *Entry {
 // approach follows path as far as it exists. Side says which of an operation's two places this is.
 func (e *Editor) approach(path string, side int) (place, error) {
 	if path == "/" {
-		return place{entry: e.root}, nil
+		return place{path: path, entry: e.root}, nil
 	}
-	p := place{dirs: e.dirs[side][:0], missing: path[1:]}
+	p := place{path: path, dirs: e.dirs[side][:0], missing: path[1:]}
 	if e.top != nil {
 		p.dirs, p.missing = append(p.dirs, e.top), path[e.skip:]
 	} else {
@@ -185,7 +197,15 @@ func (e *Editor) link(p place, entry *Entry) {
 	}
 }
 
-func (e *Editor) modify(dir *Entry) { dir.Mtime = e.timeMs * 1e6 }
+func (e *Editor) modify(dir *Entry) { dir.Mtime, dir.ctime = e.timeMs*1e6, 0 }
+
+// stamp sets the change time of an entry that is not yet shared, and whose mtime is final.
+func (e *Editor) stamp(entry *Entry) {
+	entry.ctime = e.timeMs * 1e6
+	if e.OldFormat || entry.ctime == entry.Mtime {
+		entry.ctime = 0
+	}
+}
 
 // set changes what is at p, and brings the stamps and totals above it up to date.
 func (e *Editor) set(p place, entry *Entry) {
@@ -213,6 +233,7 @@ func (e *Editor) set(p place, entry *Entry) {
 func (e *Editor) account(dirs []*Entry, delta Totals) {
 	for _, dir := range dirs {
 		dir.Size, dir.Files, dir.Dirs = dir.Size+delta.Bytes, dir.Files+delta.Files, dir.Dirs+delta.Dirs
+		dir.Open += delta.Open
 		dir.Changed = e.version
 	}
 }
@@ -221,6 +242,8 @@ func (e *Editor) account(dirs []*Entry, delta Totals) {
 func (e *Editor) attached(entry *Entry) *Entry {
 	c := *entry
 	c.Attached, c.Changed, c.Moved, c.owner = e.version, e.version, 0, 0
+	c.ident = nil
+	e.stamp(&c)
 	return &c
 }
 
@@ -252,8 +275,9 @@ func shared(a, b place) (n int) {
 	return n
 }
 
-func (e *Editor) move(from, to place) {
+func (e *Editor) move(from, to place, as *identity) {
 	moved := e.attached(from.entry)
+	moved.ident = as
 	moved.Moved = uint32(e.timeMs / 1000)
 	e.arrive(from, to)
 	// Link first: unlinking may drop a leaf, and send to.name to one that is not in memory.
@@ -268,7 +292,18 @@ func (e *Editor) arrive(from, to place) {
 	}
 }
 
-func (e *Editor) update(p place, like *Entry) { e.set(p, e.updated(p.entry, like)) }
+// update gives the entry at p the metadata of like, which becomes part of the change.
+func (e *Editor) update(p place, like *Entry) Effect {
+	entry := e.updated(p.entry, like)
+	c := Change{Type: Update, Path: p.path, Entry: like}
+	if before, after := p.entry.Totals(), entry.Totals(); before != after {
+		c.Before, c.After = before, after
+	}
+	c.logWriters(p.entry)
+	e.chargeWriters(&c, entry)
+	e.set(p, entry)
+	return Effect{Change: c}
+}
 
 // updated returns a copy of entry that has the metadata of like, and is stamped as changed.
 func (e *Editor) updated(entry, like *Entry) *Entry {
@@ -278,6 +313,7 @@ func (e *Editor) updated(entry, like *Entry) *Entry {
 	c.Extra = like.Extra
 	c.Changed = e.version
 	c.owner = 0
+	e.stamp(&c)
 	return &c
 }
 
@@ -319,12 +355,18 @@ func (e *Editor) Replay(c *Change) (displaced *Entry, err error) {
 	case to.missing != "" && c.Parents == 0, to.entry == nil && (c.Type == Update || c.Type == Remove):
 		return nil, refuse(api.Code_NOT_FOUND, c.Path)
 	case c.Type == Move:
-		e.move(from, to)
+		e.move(from, to, c.ident)
 	case c.Type == Update:
-		e.update(to, entry)
+		entry = e.updated(to.entry, c.metadataFor(to.entry))
+		e.chargeWriters(c, entry)
+		e.set(to, entry)
 		return nil, nil
 	default:
-		e.link(to, e.withParents(to.missing, entry))
+		entry = e.withParents(to.missing, entry)
+		if entry != c.Entry { // It is a clone, or the first of the parents.
+			entry.ident = c.ident
+		}
+		e.link(to, entry)
 	}
 	return to.entry, nil
 }

@@ -15,6 +15,7 @@
 package namespace
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -52,11 +53,14 @@ type Entry struct {
 	Size     uint64 // a file's length; the total beneath a directory
 	Files    uint64 // beneath a directory
 	Dirs     uint64
+	Open     uint64 // So many entries beneath a directory have named writers that are not resting.
 	Children btree.Tree[*Entry]
 	Data     string
 	Body     *block.Ref // where Data, or the root of the Extents, went once a checkpoint moved it out of the leaf
 	Extra    *Extra
 
+	ctime   int64        // It is 0 if it equals Mtime.
+	ident   *identity    // It is nil unless the entry has been moved or overwritten.
 	extents *extent.Node // the root of the Extents, unless that is in Body
 	owner   btree.Owner
 }
@@ -68,6 +72,8 @@ type Extra struct {
 	QuotaEntries uint64
 	Writers      uint64 // How many writers have marked the file and not finished it, whether they are alive or dead.
 	Resumed      uint64 // This version last took all dead writers off that count, unless it is 0.
+	Rules        string // What a directory asks of all beneath it, encoded as Attrs is.
+	named        writerSet
 }
 
 // NewRoot returns the empty tree, as of version 1.
@@ -91,7 +97,14 @@ func (e *Entry) Kind() api.Kind {
 }
 
 // StringBytes returns the length of the data and attributes that e holds itself.
-func (e *Entry) StringBytes() int { return len(e.Data) + len(e.extra().Attrs) }
+func (e *Entry) StringBytes() int { return len(e.Data) + e.Extra.stringBytes() }
+
+func (x *Extra) stringBytes() int {
+	if x == nil {
+		return 0
+	}
+	return len(x.Attrs) + len(x.Rules) + len(x.named)
+}
 
 func (e *Entry) extra() Extra {
 	if e.Extra == nil {
@@ -108,7 +121,7 @@ func (e *Entry) setExtra(x Extra) {
 }
 
 // Totals is what an entry adds to each of its ancestors. Differences wrap around.
-type Totals struct{ Bytes, Files, Dirs uint64 }
+type Totals struct{ Bytes, Files, Dirs, Open uint64 }
 
 // Totals counts e and all beneath it. A nil entry counts nothing.
 func (e *Entry) Totals() Totals {
@@ -116,21 +129,26 @@ func (e *Entry) Totals() Totals {
 	case e == nil:
 		return Totals{}
 	case e.IsDir():
-		return Totals{e.Size, e.Files, e.Dirs + 1}
+		return Totals{e.Size, e.Files, e.Dirs + 1, e.Open + e.ownOpen()}
 	}
-	return Totals{Bytes: e.Size, Files: 1}
+	return Totals{Bytes: e.Size, Files: 1, Open: e.ownOpen()}
 }
 
 func (t Totals) minus(u Totals) Totals {
-	return Totals{t.Bytes - u.Bytes, t.Files - u.Files, t.Dirs - u.Dirs}
+	return Totals{t.Bytes - u.Bytes, t.Files - u.Files, t.Dirs - u.Dirs, t.Open - u.Open}
 }
 
-// Describe returns e as clients see it.
+// Ctime returns when e's content, metadata or name last changed, in Unix nanoseconds.
+// Formats before 6 did not record that, and give the mtime.
+func (e *Entry) Ctime() int64 { return cmp.Or(e.ctime, e.Mtime) }
+
+// Describe returns e as clients see it, but for its id, which depends on where it is.
 func (e *Entry) Describe(name string) *api.Entry {
 	out := &api.Entry{
 		Name: name, Kind: e.Kind(), Size: e.Size, Files: e.Files, Directories: e.Dirs,
 		Mode: uint32(e.Mode), MtimeNs: e.Mtime, Changed: e.Changed, Attached: e.Attached,
 		MovedS: int64(e.Moved), ArrivedS: int64(e.Arrived),
+		Born: e.Born(), Generation: e.Generation(), CtimeNs: e.Ctime(), Open: e.Open,
 	}
 	switch e.Form {
 	case Symlink:
@@ -140,7 +158,7 @@ func (e *Entry) Describe(name string) *api.Entry {
 	}
 	if x := e.Extra; x != nil {
 		out.Attrs = decodeAttrs(x.Attrs)
-		out.Unfinished = x.Writers != 0
+		out.Unfinished = x.Writers != 0 || e.ownOpen() != 0
 		if x.QuotaBytes != 0 || x.QuotaEntries != 0 {
 			out.Quota = &api.Quota{Bytes: x.QuotaBytes, Entries: x.QuotaEntries}
 		}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/btree"
 )
 
@@ -22,13 +23,18 @@ var (
 type Named struct {
 	Name string
 	*Entry
+	ID ID // It is zero if it was not asked for.
 }
+
+// Describe returns the entry as clients see it, with its id if that is known.
+func (n Named) Describe(name string) *api.Entry { return n.describeWith(name, n.ID) }
 
 // Listing says what List yields.
 type Listing struct {
 	After     string // a Name to resume after, which need not exist
 	Recursive bool
 	Budget    Budget // It may be nil.
+	Seed      ID     // If this is the directory's Found.Seed, the entries come with their ids.
 }
 
 // List yields the entries of dir in name order. If recursive, each directory is followed by what is in it.
@@ -36,11 +42,11 @@ func (r Reader) List(dir *Entry, l Listing) iter.Seq2[Named, error] {
 	return func(yield func(Named, error) bool) {
 		var err error
 		if l.Recursive {
-			err = r.listDeep(dir, l.After, cmp.Or[Budget](l.Budget, unlimited{}), yield)
+			err = r.listDeep(dir, l, yield)
 		} else {
 			c := r.cursor(dir, l.After)
 			for name, e, ok := c.Next(); ok; name, e, ok = c.Next() {
-				if !yield(Named{name, e}, nil) {
+				if !yield(Named{name, e, e.idIfKnown(l.Seed, name)}, nil) {
 					return
 				}
 			}
@@ -50,6 +56,13 @@ func (r Reader) List(dir *Entry, l Listing) iter.Seq2[Named, error] {
 			yield(Named{}, err)
 		}
 	}
+}
+
+func (e *Entry) idIfKnown(parent ID, name string) ID {
+	if parent == (ID{}) {
+		return ID{}
+	}
+	return e.ID(parent, name)
 }
 
 // cursor starts just past a name, or at the beginning.
@@ -93,17 +106,20 @@ func (w *walk) next() (v visit, ok bool) {
 	return v, false
 }
 
-// resume opens the directories that lead to after, each just past the name that does so.
-func (w *walk) resume(dir *Entry, after string) {
+// resume opens the directories that lead to after, each just past the name that does so. It returns their seeds.
+func (w *walk) resume(dir *Entry, seed ID, after string) []ID {
+	seeds := []ID{seed}
 	for after != "" {
 		var name string
 		name, after, _ = strings.Cut(after, "/")
 		w.enter(dir, name)
 		if dir, _, w.err = w.reader.Get(dir.Children, name); dir == nil {
-			return
+			return seeds
 		}
+		seeds = append(seeds, dir.idIfKnown(seeds[len(seeds)-1], name))
 	}
 	w.enter(dir, "")
+	return seeds
 }
 
 // stretch is a piece of a walk. It is cut with its small directories closed, and then filled.
@@ -188,10 +204,11 @@ func (r Reader) fetchAll(level []btree.Tree[*Entry]) {
 	}
 }
 
-func (r Reader) listDeep(dir *Entry, after string, budget Budget, yield func(Named, error) bool) error {
+func (r Reader) listDeep(dir *Entry, l Listing, yield func(Named, error) bool) error {
 	w := walk{reader: r}
-	w.resume(dir, after)
-	path := breadcrumbsOf(after)
+	seeds := w.resume(dir, l.Seed, l.After)
+	path := breadcrumbsOf(l.After)
+	budget := cmp.Or[Budget](l.Budget, unlimited{})
 	var ahead []*stretch
 	var sizeAhead uint64
 	holding := func(entries uint64) int64 {
@@ -219,7 +236,9 @@ func (r Reader) listDeep(dir *Entry, after string, budget Budget, yield func(Nam
 		s := ahead[0]
 		<-s.filled
 		for _, v := range s.visits {
-			if !yield(Named{path.step(v), v.Entry}, nil) {
+			id := v.idIfKnown(seeds[v.depth], v.name)
+			seeds = append(seeds[:v.depth+1], id)
+			if !yield(Named{path.step(v), v.Entry, id}, nil) {
 				return nil
 			}
 		}

@@ -76,13 +76,20 @@ func (e *Editor) put(op *api.Put) (Effect, error) {
 	return e.insert(to, file, Change{Type: Put, Path: op.GetPath(), Entry: file, Trash: !op.GetSkipTrash()})
 }
 
-// insert links entry at to, if the quotas above allow it.
+// insert links an entry that is not yet shared at to, if the quotas above allow it.
 func (e *Editor) insert(to place, entry *Entry, c Change) (Effect, error) {
 	if err := checkQuota(to.dirs, entry.Totals().minus(to.entry.Totals()), c.Path); err != nil {
 		return Effect{}, err
 	}
 	c.Before = to.entry.Totals()
 	c.After = entry.Totals()
+	entry.ident = e.newIdentity(to, entry)
+	if entry != c.Entry {
+		c.ident = entry.ident
+	}
+	if c.Entry != nil {
+		e.stamp(c.Entry)
+	}
 	e.link(to, entry)
 	return Effect{Change: c, Displaced: to.entry}, nil
 }
@@ -149,9 +156,12 @@ func (e *Editor) rename(op *api.Move) (Effect, error) {
 	if err != nil {
 		return Effect{}, err
 	}
-	e.move(from, to)
+	c := Change{
+		Type: Move, Path: op.GetTo(), From: op.GetFrom(), Trash: !op.GetSkipTrash(),
+		Before: to.entry.Totals(), After: from.entry.Totals(), ident: e.movedIdentity(from, to),
+	}
+	e.move(from, to, c.ident)
 	e.vacate(op.GetFrom())
-	c := Change{Type: Move, Path: op.GetTo(), From: op.GetFrom(), Trash: !op.GetSkipTrash(), Before: to.entry.Totals(), After: from.entry.Totals()}
 	return Effect{Change: c, Displaced: to.entry}, nil
 }
 
@@ -224,6 +234,7 @@ func (e *Editor) remove(op *api.Remove) (Effect, error) {
 	if err != nil {
 		return Effect{}, err
 	}
+	e.retire(at)
 	e.link(at, nil)
 	e.vacate(op.GetPath())
 	c := Change{Type: Remove, Path: op.GetPath(), Trash: op.GetRecursive() || !op.GetSkipTrash(), Before: at.entry.Totals()}
@@ -247,8 +258,7 @@ func (e *Editor) setMetadata(op *api.Update) (Effect, error) {
 		x.QuotaBytes, x.QuotaEntries = quota.GetBytes(), quota.GetEntries()
 		like.setExtra(x)
 	}
-	e.update(at, like)
-	return Effect{Change: Change{Type: Update, Path: op.GetPath(), Entry: like}}, nil
+	return e.update(at, like), nil
 }
 
 // guard checks that path leads where it did at version seen. Every step counts:

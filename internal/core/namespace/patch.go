@@ -69,10 +69,20 @@ func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, e
 		result.Base = op.GetBase()
 		result.BaseContent = op.GetBaseContent()
 	}
+	e.noteOverwrite(file, former, edits)
 	e.set(at, file)
 	like.Size = uint64(len(file.Data)) // See Change.Weight.
 	change := Change{Type: Patch, Path: path, Entry: like, Edits: edits, Trash: result.GetTrashed(), Before: former.Totals(), After: file.Totals()}
+	change.logWriters(former)
+	e.chargeWriters(&change, file)
 	return Effect{Change: change, Displaced: former, Patched: result}, nil
+}
+
+// noteOverwrite starts a new generation of file, unless the edits that made it from former only went beyond the end.
+func (e *Editor) noteOverwrite(file, former *Entry, edits []extent.Edit) {
+	if !e.OldFormat && slices.ContainsFunc(edits, func(edit extent.Edit) bool { return edit.Offset < former.Size }) {
+		file.nextGeneration()
+	}
 }
 
 // PatchToTrash returns the change that puts the file which a patch makes in the trash, as an item that was at path.
@@ -187,10 +197,12 @@ func (e *Editor) replayPatch(c *Change) (*Entry, error) {
 	if checkFile(at.entry, c.Path) != nil {
 		return nil, refuse(api.Code_NOT_FOUND, c.Path)
 	}
-	file := e.updated(at.entry, c.Entry)
+	file := e.updated(at.entry, c.metadataFor(at.entry))
 	if _, err := e.reader().edit(file, c.Edits); err != nil {
 		return nil, err
 	}
+	e.noteOverwrite(file, at.entry, c.Edits)
+	e.chargeWriters(c, file)
 	e.set(at, file)
 	return at.entry, nil
 }

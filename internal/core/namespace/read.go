@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -21,12 +22,30 @@ type Found struct {
 	*Entry
 	PathAttached uint64 // the newest Attached of the entry and its ancestors
 	PathMoved    uint32 // likewise, Moved
+
+	// Only Identify sets these. The ids of a directory's entries derive from Seed, which is ID but for the root.
+	ID, Seed ID
+}
+
+// Describe returns the entry as clients see it, with its id if that is known.
+func (f Found) Describe(name string) *api.Entry { return f.describeWith(name, f.ID) }
+
+func (e *Entry) describeWith(name string, id ID) *api.Entry {
+	out := e.Describe(name)
+	if id != (ID{}) {
+		out.Id = slices.Clone(id[:])
+	}
+	return out
 }
 
 // Lookup returns the entry at path. It does not follow symlinks.
 func (r Reader) Lookup(root *Entry, path string) (Found, error) {
-	found := Found{root, root.Attached, 0}
-	for rest := path[1:]; rest != ""; {
+	return r.descend(Found{Entry: root, PathAttached: root.Attached}, path, 1)
+}
+
+// descend follows path from a directory that its first skip bytes lead to. It derives ids if that has a Seed.
+func (r Reader) descend(found Found, path string, skip int) (Found, error) {
+	for rest := path[skip:]; rest != ""; {
 		if !found.IsDir() {
 			return Found{}, notDirectory(path, rest)
 		}
@@ -39,7 +58,13 @@ func (r Reader) Lookup(root *Entry, path string) (Found, error) {
 		if !ok {
 			return Found{}, refuse(api.Code_NOT_FOUND, path)
 		}
-		found = Found{e, max(found.PathAttached, e.Attached), max(found.PathMoved, e.Moved)}
+		found.Entry = e
+		found.PathAttached = max(found.PathAttached, e.Attached)
+		found.PathMoved = max(found.PathMoved, e.Moved)
+		if found.Seed != (ID{}) {
+			found.ID = e.ID(found.Seed, name)
+			found.Seed = found.ID
+		}
 	}
 	return found, nil
 }

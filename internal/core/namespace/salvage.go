@@ -15,5 +15,6 @@ func (r Reader) Salvage(dir *Entry) (*Entry, []btree.Loss, error) {
 	salvaged.Size = totals.Bytes
 	salvaged.Files = totals.Files
 	salvaged.Dirs = totals.Dirs
+	salvaged.Open = totals.Open
 	return &salvaged, losses, nil
 }

@@ -74,5 +74,5 @@ func (t Totals) Plus(u Totals) Totals {
 	if carry != 0 || bytes > maxTotal {
 		bytes = maxTotal + 1
 	}
-	return Totals{bytes, t.Files + u.Files, t.Dirs + u.Dirs}
+	return Totals{bytes, t.Files + u.Files, t.Dirs + u.Dirs, t.Open + u.Open}
 }

@@ -89,7 +89,7 @@ func unknownEntry(t Totals, why error) *Entry {
 	if t == (Totals{}) {
 		return nil
 	}
-	return &Entry{Size: t.Bytes, Files: t.Files, Dirs: t.Dirs - 1, Children: btree.Unknown[*Entry](why)}
+	return &Entry{Size: t.Bytes, Files: t.Files, Dirs: t.Dirs - 1, Open: t.Open, Children: btree.Unknown[*Entry](why)}
 }
 
 // Unknown returns why nothing is known of an item of the trash but its totals, or nil for any other entry.

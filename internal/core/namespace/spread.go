@@ -43,6 +43,9 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 	})
 	for _, sub := range subs {
 		e.join(sub.meter)
+		for natural, uses := range sub.uses {
+			e.setUses(natural, uses)
+		}
 	}
 	for i, o := range outcomes {
 		if o.changed {
@@ -76,7 +79,10 @@ type outcome struct {
 // workOn does the jobs of b. Other branches may be in the same directory, so it works on a stand-in for that.
 func (e *Editor) workOn(b *branch, do func(job int) bool) outcome {
 	dir := b.dir()
-	e.skip, *e.top = b.skip, Entry{Size: dir.Size, Files: dir.Files, Dirs: dir.Dirs, Mtime: -1, Extra: dir.Extra, Children: *b.part}
+	e.skip, e.above = b.skip, b.dirs
+	*e.top = Entry{
+		Size: dir.Size, Files: dir.Files, Dirs: dir.Dirs, Open: dir.Open, Mtime: -1, Extra: dir.Extra, Children: *b.part,
+	}
 	for _, above := range b.dirs {
 		if above.Attached == e.version {
 			e.top.Attached = e.version

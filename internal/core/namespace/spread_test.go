@@ -3,6 +3,7 @@ package namespace_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,20 @@ import (
 type spreadJob struct {
 	op    *api.Op
 	scope namespace.Scope
+	path  string
+}
+
+// answer does the job, and returns all that its client could be told.
+func (j spreadJob) answer(e *namespace.Editor) (*api.Found, error) {
+	if _, err := e.Do(j.op); err != nil {
+		return &api.Found{Error: &api.Error{Code: api.CodeOf(err)}}, err
+	}
+	parent, err := e.IDAt(path.Dir(j.path))
+	answer := &api.Found{Path: string(parent[:]), Error: api.AsError(err)}
+	if found, err := e.Identify(j.path); err == nil {
+		answer.Entry = found.Describe("")
+	}
+	return answer, nil
 }
 
 // drawJob picks from few names, so that jobs collide, and from ones that sort awkwardly around "/".
@@ -41,7 +56,7 @@ func drawJob(rng *rand.Rand) spreadJob {
 	op := optest.Parse(fmt.Sprintf(text, path))
 	change := namespace.Change{From: op.GetMove().GetFrom(), Path: op.GetMove().GetTo() + op.GetPut().GetPath() +
 		op.GetMkdir().GetPath() + op.GetRemove().GetPath() + op.GetUpdate().GetPath() + op.GetGuard().GetPath()}
-	return spreadJob{op, change.Scope()}
+	return spreadJob{op, change.Scope(), change.Path}
 }
 
 func TestSpreadingIsDoingInOrder(t *testing.T) {
@@ -61,14 +76,15 @@ func TestSpreadingIsDoingInOrder(t *testing.T) {
 			serial.Begin(version, int64(version)*1000)
 			parallel.Begin(version, int64(version)*1000)
 
-			scopes, want, got := make([]namespace.Scope, len(jobs)), make([]api.Code, len(jobs)), make([]api.Code, len(jobs))
+			scopes := make([]namespace.Scope, len(jobs))
+			want, got := make([]*api.Found, len(jobs)), make([]*api.Found, len(jobs))
 			for i, job := range jobs {
-				_, err := serial.Do(job.op)
-				scopes[i], want[i] = job.scope, api.CodeOf(err)
+				scopes[i] = job.scope
+				want[i], _ = job.answer(serial)
 			}
 			do := func(e *namespace.Editor, i int) bool {
-				_, err := e.Do(jobs[i].op)
-				got[i] = api.CodeOf(err)
+				var err error
+				got[i], err = jobs[i].answer(e)
 				return err != block.ErrCold
 			}
 			left := parallel.Spread(scopes, growth, patchy{blocks}, do)
@@ -76,8 +92,10 @@ func TestSpreadingIsDoingInOrder(t *testing.T) {
 				do(parallel, i)
 			}
 			spread.Add(int64(len(jobs) - len(left)))
-			if !slices.Equal(got, want) {
-				t.Fatalf("seed %d, version %d: the answers differ", seed, version)
+			for i := range jobs {
+				if !proto.Equal(got[i], want[i]) {
+					t.Fatalf("seed %d, version %d: %v gave %v, want %v", seed, version, jobs[i].op, got[i], want[i])
+				}
 			}
 			root = parallel.Freeze()
 			if !slices.EqualFunc(describeAll(t, reader, root), describeAll(t, reader, serial.Freeze()), func(a, b *api.Entry) bool { return proto.Equal(a, b) }) {
@@ -98,7 +116,7 @@ func TestSpreadingIsDoingInOrder(t *testing.T) {
 
 func describeAll(t *testing.T, r namespace.Reader, root *namespace.Entry) []*api.Entry {
 	all := []*api.Entry{root.Describe("/")}
-	for e, err := range r.List(root, namespace.Listing{Recursive: true}) {
+	for e, err := range r.List(root, namespace.Listing{Recursive: true, Seed: root.ID(namespace.ID{}, "")}) {
 		if err != nil {
 			t.Fatal(err)
 		}

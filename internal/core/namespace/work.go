@@ -12,8 +12,8 @@ import (
 // the next checkpoint. So an Editor counts where it copies or makes a node, in about the bytes that the node keeps alive.
 const (
 	nodeBytes  = 1 << 10 // This is for a node, the entry that leads to it, and its block.
-	entryBytes = 192     // This is for a key and a decoded entry, without their strings.
-	childBytes = 112     // This is for a key and a decoded ref.
+	entryBytes = 224     // This is for a key and a decoded entry, without their strings.
+	childBytes = 120     // This is for a key and a decoded ref.
 	// copyWork is for the time that any copy takes, even one that replaces an earlier copy and so keeps nothing more.
 	copyWork = 512
 )
@@ -64,6 +64,13 @@ func (m *meter) keep(bytes int) {
 	m.work += bytes
 }
 
+// chargeWriters counts the copy of an entry's writers that c has made, if it changed any.
+func (m *meter) chargeWriters(c *Change, entry *Entry) {
+	if c.writers != "" {
+		m.keep(len(entry.writerSet()))
+	}
+}
+
 func (m *meter) chargeCopy(original btree.Node[*Entry], adds bool) {
 	m.work += copyWork
 	if !adds {
@@ -78,7 +85,7 @@ func (m *meter) chargeCopy(original btree.Node[*Entry], adds bool) {
 	}
 	for _, entry := range original.Values {
 		entry.Children.Share()
-		bytes += len(entry.extra().Attrs)
+		bytes += entry.Extra.stringBytes()
 		if entry.Form != Small || len(entry.Data) < minSharedBody {
 			bytes += len(entry.Data)
 		}
@@ -93,13 +100,13 @@ func (c *Change) Size() int {
 	if c.Type == 0 {
 		return 0
 	}
-	size := len(c.From)
+	size := len(c.From) + len(c.writers)
 	for _, path := range c.Paths() {
-		size += fixedFields + len(c.Who) + len(path)
+		size += fixedFields + len(c.Who) + len(c.Origin.GetUser()) + len(c.Origin.GetMachine()) + len(path)
 	}
 	addExtent := func(x extent.Extent) { size += perExtent + len(x.Data) }
 	if c.Entry != nil {
-		size += len(c.Entry.Data) + len(c.Entry.extra().Attrs)
+		size += c.Entry.StringBytes()
 		c.Entry.Extents().Walk(addExtent, func(extent.Tree) { size += perExtent })
 	}
 	for _, edit := range c.Edits {

@@ -47,6 +47,5 @@ func (e *Editor) SetWriters(path string, writers uint64, resumed bool) (Effect, 
 	}
 	like := &Entry{Mode: at.entry.Mode, Mtime: at.entry.Mtime}
 	like.setExtra(x)
-	e.update(at, like)
-	return Effect{Change: Change{Type: Update, Path: path, Entry: like}}, nil
+	return e.update(at, like), nil
 }

@@ -110,6 +110,7 @@ type Item struct {
 	Position
 	Path     string
 	Who      string
+	Origin   *api.Origin
 	Replaced bool // Something else took its place.
 	Entry    *namespace.Entry
 }
@@ -118,16 +119,33 @@ type Item struct {
 // entries, and the collector traces its nodes as it does those of a directory.
 func (item Item) key() string {
 	b := item.Position.Append(make([]byte, 0, 48+len(item.Who)+len(item.Path)))
-	replaced := byte(0)
+	flags := byte(0)
 	if item.Replaced {
-		replaced = 1
+		flags |= wasReplaced
 	}
-	return codec.Freeze(codec.AppendString(codec.AppendString(append(b, replaced), item.Who), item.Path))
+	if item.Origin != nil {
+		flags |= hasOrigin
+	}
+	b = codec.AppendString(codec.AppendString(append(b, flags), item.Who), item.Path)
+	if item.Origin != nil {
+		b = codec.AppendString(codec.AppendString(b, item.Origin.GetUser()), item.Origin.GetMachine())
+	}
+	return codec.Freeze(b)
 }
+
+// These are the flags in a key.
+const (
+	wasReplaced = 1 << iota
+	hasOrigin
+)
 
 func decodeItem(key string, entry *namespace.Entry) (Item, error) {
 	in := codec.NewReader(key)
-	item := Item{Position: DecodePosition(in), Replaced: in.Byte() != 0, Who: in.Text(), Path: in.Text(), Entry: entry}
+	at, flags := DecodePosition(in), in.Byte()
+	item := Item{Position: at, Replaced: flags&wasReplaced != 0, Who: in.Text(), Path: in.Text(), Entry: entry}
+	if flags&hasOrigin != 0 {
+		item.Origin = &api.Origin{User: in.Text(), Machine: in.Text()}
+	}
 	return item, in.Close()
 }
 

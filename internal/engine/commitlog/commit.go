@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/coppicefs/coppice/api"
@@ -25,6 +26,7 @@ type Commit struct {
 	TrashFloor *trash.Position // If it is set, the items before it expire at the end of the commit.
 	Outcomes   []Outcome
 	Single     bool // It is stored without a spare, since the link to the store was thin.
+	OldFormat  byte // It was read in this format, unless that is Format.
 	Size       int  // of the canonical form
 }
 
@@ -63,7 +65,7 @@ func trim[T any](s []T) []T {
 
 // Seal sets c.Hash, and returns the canonical form. SizeHint saves growing it.
 func (c *Commit) Seal(sizeHint int) []byte {
-	first := c.formatNumber()
+	first := cmp.Or(c.OldFormat, Format)
 	if c.Single {
 		first |= singleFlag
 	}
@@ -73,10 +75,10 @@ func (c *Commit) Seal(sizeHint int) []byte {
 	b = c.Checkpoint.append(b)
 
 	b = codec.AppendUint(b, uint64(len(c.Changes)))
-	who := ""
+	last := new(namespace.Change)
 	for i := range c.Changes {
-		b = appendWho(b, &who, c.Changes[i].Who)
-		b = c.Changes[i].Append(b)
+		b = c.Changes[i].Append(appendAuthor(b, last, &c.Changes[i]))
+		last = &c.Changes[i]
 	}
 	b = codec.AppendUint(b, uint64(len(c.Rows)))
 	for i := range c.Rows {
@@ -92,27 +94,13 @@ func (c *Commit) Seal(sizeHint int) []byte {
 		b = c.TrashFloor.Append(append(b, 1))
 	}
 	b = codec.AppendUint(b, uint64(len(c.Outcomes)))
-	who = ""
+	who := ""
 	for i := range c.Outcomes {
 		b = appendWho(b, &who, c.Outcomes[i].Who)
 		b = c.Outcomes[i].append(b)
 	}
 	c.Hash, c.Size = block.Sum(b), len(b)
 	return b
-}
-
-func (c *Commit) formatNumber() byte {
-	number := byte(format)
-	for i := range c.Changes {
-		change := &c.Changes[i]
-		if change.Entry != nil && change.Entry.Resumed() != 0 {
-			return resumedFormat
-		}
-		if change.Extended() {
-			number = extendedFormat
-		}
-	}
-	return number
 }
 
 // appendWho encodes a token's name, in one byte if it is the same as the last. It updates last.
@@ -131,22 +119,53 @@ func decodeWho(in *codec.Reader, last string) string {
 	return in.Text()
 }
 
+// The author of a change starts with one byte, which says how it differs from that of the last change.
+const (
+	otherWho = 1 << iota
+	otherOrigin
+)
+
+func appendAuthor(b []byte, last, c *namespace.Change) []byte {
+	at, who := len(b), last.Who
+	b = appendWho(b, &who, c.Who)
+	user, machine := c.Origin.GetUser(), c.Origin.GetMachine()
+	if user != last.Origin.GetUser() || machine != last.Origin.GetMachine() {
+		b[at] |= otherOrigin
+		b = codec.AppendString(codec.AppendString(b, user), machine)
+	}
+	return b
+}
+
+func decodeAuthor(in *codec.Reader, last, c *namespace.Change) {
+	head := in.Byte()
+	c.Who, c.Origin = last.Who, last.Origin
+	if head&otherWho != 0 {
+		c.Who = in.Text()
+	}
+	if head&otherOrigin != 0 {
+		c.Origin = api.NewOrigin(in.Text(), in.Text())
+	}
+}
+
 func decodeCommit(data string) (*Commit, error) {
 	in := codec.NewCopyingReader(data) // Otherwise whoever kept one name would keep the whole commit.
 	first := in.Byte()
-	if got := first &^ singleFlag; got < format || got > resumedFormat {
+	if got := first &^ singleFlag; got < format || got > Format {
 		return nil, errors.New("its format is unknown to this binary")
 	}
 	c := &Commit{
 		ID: ID{Number: in.Uint(), Epoch: decodeEpoch(in)}, Parent: decodeID(in),
 		EpochStart: in.Uint(), TimeMs: int64(in.Fixed()), Checkpoint: decodeCheckpoint(in), Single: first&singleFlag != 0, Size: len(data),
 	}
+	if got := first &^ singleFlag; got != Format {
+		c.OldFormat = got
+	}
 	c.Changes = make([]namespace.Change, in.Count(4))
-	who := ""
+	last := new(namespace.Change)
 	for i := range c.Changes {
-		who = decodeWho(in, who)
-		c.Changes[i].Who = who
+		decodeAuthor(in, last, &c.Changes[i])
 		c.Changes[i].Decode(in)
+		last = &c.Changes[i]
 	}
 	c.Rows = make([]catalog.Change, in.Count(2))
 	for i := range c.Rows {
@@ -159,7 +178,7 @@ func decodeCommit(data string) (*Commit, error) {
 		c.TrashFloor = new(trash.DecodePosition(in))
 	}
 	c.Outcomes = make([]Outcome, in.Count(api.ClientSize))
-	who = ""
+	who := ""
 	for i := range c.Outcomes {
 		who = decodeWho(in, who)
 		c.Outcomes[i].Who = who

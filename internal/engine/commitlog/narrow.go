@@ -51,7 +51,9 @@ func (in interest) narrow(commits []*Commit) (narrowed []*Commit, ok bool) {
 		return commits, false
 	}
 	for _, c := range commits {
-		part := &Commit{ID: c.ID, Parent: c.Parent, TimeMs: c.TimeMs, Checkpoint: c.Checkpoint, Size: c.Size}
+		part := &Commit{
+			ID: c.ID, Parent: c.Parent, TimeMs: c.TimeMs, Checkpoint: c.Checkpoint, OldFormat: c.OldFormat, Size: c.Size,
+		}
 		for i := range c.Changes {
 			switch change := &c.Changes[i]; {
 			case !in.concerns(change):

@@ -20,7 +20,7 @@ func TestANewerFormatIsRefused(t *testing.T) {
 	pack := bytes.Replace(PackCommit(c.Hash, canonical), []byte(block.PackHeader), []byte("coppice pack 999\n"), 1)
 	_, packErr := OpenCommit(c.ID, pack)
 
-	canonical[0] = resumedFormat + 1
+	canonical[0] = Format + 1
 	_, commitErr := OpenCommit(IDOf(c.Pack()), PackCommit(block.Sum(canonical), canonical))
 
 	for what, err := range map[string]error{"root": rootErr, "pack": packErr, "commit": commitErr} {
@@ -39,26 +39,11 @@ func TestAnOlderTreeIsNotCalledCorrupt(t *testing.T) {
 	}
 }
 
-// Binaries that read only commits of the root's format know neither a change's totals nor all its types.
-func TestACommitHasAFormatOfItsOwn(t *testing.T) {
-	canonical := sampleCommit(t).Seal(0)
-	if canonical[0] == format {
-		t.Error("an older binary would take this commit for a damaged one")
-	}
-	canonical[0] = format
-	if _, err := decodeCommit(string(canonical)); err != nil {
-		t.Error("an older commit:", err)
-	}
-}
-
-func TestACommitThatResumesAFileHasAFormatOfItsOwn(t *testing.T) {
+func TestTheCountsOfFormat5AreKept(t *testing.T) {
 	c := sampleCommit(t)
 	for _, extra := range []namespace.Extra{{Resumed: 7}, {Writers: 2, Resumed: 7}} {
 		c.Changes = []namespace.Change{{Type: namespace.Update, Path: "/f", Entry: &namespace.Entry{Extra: &extra}}}
 		canonical := c.Seal(0)
-		if canonical[0] != resumedFormat {
-			t.Error("an older binary would take this commit for a damaged one")
-		}
 		got, err := decodeCommit(string(canonical))
 		if err != nil {
 			t.Fatal(err)

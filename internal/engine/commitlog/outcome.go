@@ -12,23 +12,25 @@ type ClientID [api.ClientSize]byte
 
 // Outcome records that a commit applied, or refused, one write.
 type Outcome struct {
-	Client   ClientID
-	Sequence uint64
-	Awaited  uint64
-	Refusal  *api.Error
-	Patched  *api.Patched // It is set if the write succeeded and held a patch.
-	Who      string       // The name of the token that sent the write.
+	Client    ClientID
+	Sequence  uint64
+	Awaited   uint64
+	Refusal   *api.Error
+	Patched   *api.Patched // It is set if the write succeeded and held a patch.
+	Described Described
+	Who       string // The name of the token that sent the write.
 }
 
 func (o *Outcome) append(b []byte) []byte {
 	b = codec.AppendUint(append(b, o.Client[:]...), o.Sequence)
-	return appendResult(codec.AppendUint(b, o.Sequence-o.Awaited), o.Refusal, o.Patched)
+	return appendResult(o.Described.append(codec.AppendUint(b, o.Sequence-o.Awaited)), o.Refusal, o.Patched)
 }
 
 func (o *Outcome) decode(in *codec.Reader) {
 	copy(o.Client[:], in.Take(api.ClientSize))
 	o.Sequence = in.Uint()
 	o.Awaited = o.Sequence - in.Uint()
+	o.Described = decodeDescribed(in)
 	o.Refusal, o.Patched = decodeResult(in)
 }
 

@@ -34,7 +34,7 @@ const (
 	// maxAnswers bounds the outcomes that one client may wait for, but for those of writes that have been overtaken.
 	maxAnswers = 16 * api.MaxInFlight
 	// These are about what each takes in memory, apart from its strings.
-	clientBytes, answerBytes, refusalBytes, patchedBytes = 176, 40, 112, 80
+	clientBytes, answerBytes, refusalBytes, patchedBytes = 176, 56, 112, 80
 )
 
 // ReplyCache holds the outcomes that clients may still ask for again. Calls of Recall may run side by side, and no others.
@@ -71,15 +71,16 @@ type answer struct {
 	sequence, version uint64
 	refusal           *api.Error
 	patched           *api.Patched
+	described         Described
 	segment           *Segment // It is nil until a checkpoint has taken the answer.
 }
 
 func (a *answer) bytes() int {
 	if a.patched != nil {
-		return answerBytes + patchedBytes
+		return answerBytes + patchedBytes + len(a.described)
 	}
 	if a.refusal == nil {
-		return answerBytes
+		return answerBytes + len(a.described)
 	}
 	return answerBytes + refusalBytes + len(a.refusal.GetOp()) + len(a.refusal.GetPath()) + len(a.refusal.GetDetail())
 }
@@ -142,7 +143,8 @@ func (t *tokenReplies) recall(w *api.Write) *api.Outcome {
 	}
 	i, ok := c.find(w.GetSequence())
 	if ok {
-		return &api.Outcome{Version: c.answers[i].version, Error: c.answers[i].refusal, Patched: c.answers[i].patched}
+		a := c.answers[i]
+		return a.described.AddTo(&api.Outcome{Version: a.version, Error: a.refusal, Patched: a.patched})
 	}
 	if w.GetSequence() < c.awaited {
 		return &api.Outcome{Stale: true, Error: api.Errorf(api.Code_UNKNOWN, "", "the client said that it no longer waits for this write")}
@@ -168,7 +170,9 @@ func (r *ReplyCache) Record(commit *Commit, o Outcome) {
 	c.seenMs = commit.TimeMs
 	token.bySeen.MoveToBack(c.place)
 	r.acknowledge(c, o.Awaited)
-	r.insert(c, answer{sequence: o.Sequence, version: commit.Number, refusal: o.Refusal, patched: o.Patched})
+	r.insert(c, answer{
+		sequence: o.Sequence, version: commit.Number, refusal: o.Refusal, patched: o.Patched, described: o.Described,
+	})
 	c.markUnsaved()
 	r.makeRoom(token)
 }

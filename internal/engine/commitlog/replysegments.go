@@ -97,7 +97,7 @@ func (c *storedClient) append(b []byte) []byte {
 	for _, a := range c.answers {
 		b = codec.AppendUint(b, a.sequence)
 		b = codec.AppendUint(b, a.version)
-		b = appendResult(b, a.refusal, a.patched)
+		b = appendResult(a.described.append(b), a.refusal, a.patched)
 	}
 	return b
 }
@@ -114,6 +114,7 @@ func decodeSegment(data string) ([]storedClient, error) {
 		c.answers = make([]answer, in.Count(3))
 		for i := range c.answers {
 			a := answer{sequence: in.Uint(), version: in.Uint()}
+			a.described = decodeDescribed(in)
 			a.refusal, a.patched = decodeResult(in)
 			c.answers[i] = a
 		}

@@ -17,14 +17,11 @@ import (
 	"github.com/coppicefs/coppice/internal/core/codec"
 )
 
-// format is the number of the encodings in this package. A binary refuses any other.
+// Format is the number of the stored format that this binary writes.
+const Format = 6
+
+// format is the oldest that it reads.
 const format = 3
-
-// extendedFormat is the number of a commit with a change that format 3 could not hold.
-const extendedFormat = 4
-
-// resumedFormat is the number of a commit with a change whose entry says when it was resumed.
-const resumedFormat = 5
 
 // singleFlag is added to the format's number in a commit that has no spare.
 const singleFlag = 128

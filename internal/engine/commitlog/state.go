@@ -102,6 +102,7 @@ func (d *Draft) Catalog() catalog.Catalog {
 func (d *Draft) Begin(c *Commit) error {
 	d.commit, d.state.Number, d.state.TimeMs = c, c.Number, c.TimeMs
 	d.Tree.Begin(c.Number, c.TimeMs)
+	d.Tree.OldFormat = c.OldFormat != 0
 	if c.Checkpoint.Number <= d.state.Checkpoint.Number && c.Epoch.Number%EraEpochs == 0 {
 		d.state.Checkpoint = c.Checkpoint // A recovery may have rebuilt it, or withdrawn the later ones. The catalog has had its rows already.
 	}
@@ -157,7 +158,9 @@ func (d *Draft) addToTrash(index int, displaced *namespace.Entry) {
 		return
 	}
 	at := trash.Position{ID: trash.ID{Version: d.commit.Number, Index: uint32(index)}, TimeMs: d.commit.TimeMs}
-	d.trash.Add(&d.state.Trash, trash.Item{Position: at, Path: c.Path, Who: c.Who, Replaced: c.Type != namespace.Remove, Entry: displaced})
+	d.trash.Add(&d.state.Trash, trash.Item{
+		Position: at, Path: c.Path, Who: c.Who, Origin: c.Origin, Replaced: c.Type != namespace.Remove, Entry: displaced,
+	})
 }
 
 // Trashed returns an item of the trash as it stands. If there is none, its Entry is nil.

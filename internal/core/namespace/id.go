@@ -1,0 +1,214 @@
+package namespace
+
+// An entry's id is derived on the way down from the root, and not stored:
+//
+//	natural id = SHA-256(parent's id, attached, name)[:16]
+//	id         = natural id, or AES(key: natural id, shift) if the entry has a shift
+//
+// A clone has a new Attached, so all that is beneath it has new ids without being touched. A move gives one entry the
+// shift that keeps its id, and so keeps all the ids beneath it. Trees of older formats have ids as they are.
+// With XOR in place of the cipher, a client could combine clones and moves to arrive at an id of its choice.
+//
+// Invariants:
+//   - No two entries of a version share an id, and an id that has left the tree never comes back.
+//   - Only the committer works out a shift. It is logged, so a replay hashes nothing.
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/codec"
+)
+
+// ID names an entry wherever it is moved.
+type ID [api.IDSize]byte
+
+// RootID is the id of "/". The ids beneath do not derive from it, so they are new when the root is restored.
+var RootID = ID(api.RootRef().GetId())
+
+// identity is what an entry stores in order to stay itself. It is immutable.
+type identity struct {
+	shift      ID // It is zero if the entry has its natural id.
+	born       uint64
+	generation uint64
+}
+
+func (i *identity) append(b []byte) []byte {
+	if i.shift == (ID{}) {
+		return codec.AppendUint(b, i.generation<<1)
+	}
+	b = codec.AppendUint(b, i.generation<<1|1)
+	return codec.AppendUint(append(b, i.shift[:]...), i.born)
+}
+
+func decodeIdentity(in *codec.Reader) *identity {
+	head := in.Uint()
+	i := &identity{generation: head >> 1}
+	if head&1 != 0 {
+		copy(i.shift[:], in.Take(api.IDSize))
+		i.born = in.Uint()
+	}
+	return i
+}
+
+func (e *Entry) shifted() bool { return e.ident != nil && e.ident.shift != ID{} }
+
+// Born returns the version that made e, or last replaced it as a whole. A move leaves that alone.
+func (e *Entry) Born() uint64 {
+	if e.shifted() {
+		return e.ident.born
+	}
+	return e.Attached
+}
+
+// Generation counts the times that a file with e's id has had bytes changed, cut off or replaced.
+func (e *Entry) Generation() uint64 {
+	if e.ident == nil {
+		return 0
+	}
+	return e.ident.generation
+}
+
+// nextGeneration is for an entry that is not yet shared.
+func (e *Entry) nextGeneration() {
+	var next identity
+	if e.ident != nil {
+		next = *e.ident
+	}
+	next.generation++
+	e.ident = &next
+}
+
+func naturalID(parent ID, name string, attached uint64) ID {
+	var room [api.IDSize + 8 + api.MaxName]byte
+	sum := sha256.Sum256(append(codec.AppendFixed(append(room[:0], parent[:]...), attached), name...))
+	return ID(sum[:])
+}
+
+func (id ID) cipher() cipher.Block {
+	c, _ := aes.NewCipher(id[:]) // It fails only for a key of another size.
+	return c
+}
+
+// shiftedBy is called on a natural id.
+func (id ID) shiftedBy(shift ID) ID {
+	id.cipher().Encrypt(shift[:], shift[:])
+	return shift
+}
+
+// shiftTo is the inverse of shiftedBy.
+func (id ID) shiftTo(wanted ID) ID {
+	id.cipher().Decrypt(wanted[:], wanted[:])
+	return wanted
+}
+
+// ID returns the id of e, which has that name in a directory. Parent is that directory's Found.Seed.
+func (e *Entry) ID(parent ID, name string) ID {
+	id := naturalID(parent, name, e.Attached)
+	if e.shifted() {
+		return id.shiftedBy(e.ident.shift)
+	}
+	return id
+}
+
+// Identify is Lookup, and also fills in the ids, at the cost of a hash for each name.
+func (r Reader) Identify(root *Entry, path string) (Found, error) {
+	return r.descend(Found{Entry: root, PathAttached: root.Attached, ID: RootID, Seed: root.ID(ID{}, "")}, path, 1)
+}
+
+// Identify returns the entry at path and its ids, in the tree as it stands. The entry is good until the next edit.
+// In an Editor that Spread has handed out, path must be within the scope of the job, and only those fields are right.
+func (e *Editor) Identify(path string) (Found, error) {
+	if e.top == nil {
+		return e.reader().Identify(e.root, path)
+	}
+	return e.reader().descend(Found{Entry: e.top, Seed: seedOf(path, e.above)}, path, e.skip)
+}
+
+// IDAt returns the id of the entry at path. It also takes the paths above a job's scope, which Identify does not.
+func (e *Editor) IDAt(path string) (ID, error) {
+	if path == "/" {
+		return RootID, nil
+	}
+	if e.top != nil && len(path) < e.skip {
+		return seedOf(path, e.above[:strings.Count(path, "/")+1]), nil
+	}
+	found, err := e.Identify(path)
+	return found.ID, err
+}
+
+// seedOf returns the Seed of the last of some directories, which are those along path from the root on.
+func seedOf(path string, stretches ...[]*Entry) (id ID) {
+	for _, dirs := range stretches {
+		for _, dir := range dirs {
+			var name string
+			name, path, _ = strings.Cut(path, "/")
+			id = dir.ID(id, name)
+		}
+	}
+	return id
+}
+
+// parentSeed returns the Seed of the directory that holds p.
+func (e *Editor) parentSeed(p place) ID {
+	if e.top != nil {
+		return seedOf(p.path, e.above, p.dirs[1:])
+	}
+	return seedOf(p.path, p.dirs)
+}
+
+// retire notes that the entry at p, if any, is leaving it. If it came in this version, the next entry to come there
+// would have the same natural id.
+func (e *Editor) retire(p place) {
+	if p.entry == nil || p.entry.Attached != e.version {
+		return
+	}
+	natural := naturalID(e.parentSeed(p), p.name, e.version)
+	e.setUses(natural, e.usesOf(natural)+1)
+}
+
+func (e *Editor) setUses(natural ID, uses uint64) {
+	if e.uses == nil {
+		e.uses = map[ID]uint64{}
+	}
+	e.uses[natural] = uses
+}
+
+func (e *Editor) usesOf(natural ID) uint64 {
+	if e.parent != nil {
+		return max(e.uses[natural], e.parent.uses[natural])
+	}
+	return e.uses[natural]
+}
+
+// movedIdentity returns what keeps the entry at from itself when it is at to.
+func (e *Editor) movedIdentity(from, to place) *identity {
+	e.retire(from)
+	e.retire(to)
+	id := from.entry.ID(e.parentSeed(from), from.name)
+	shift := naturalID(e.parentSeed(to), to.name, e.version).shiftTo(id)
+	return &identity{shift, from.entry.Born(), from.entry.Generation()}
+}
+
+// newIdentity returns the identity of an entry that is made or copied at to. Nearly always it needs none.
+func (e *Editor) newIdentity(to place, entry *Entry) *identity {
+	e.retire(to)
+	rewrite := to.entry != nil && to.entry.Kind() == api.Kind_FILE && entry.Kind() == api.Kind_FILE
+	anyUsed := e.uses != nil || (e.parent != nil && e.parent.uses != nil)
+	if !rewrite && !anyUsed {
+		return nil
+	}
+	parent := e.parentSeed(to)
+	natural := naturalID(parent, to.name, e.version)
+	if rewrite {
+		return &identity{natural.shiftTo(to.entry.ID(parent, to.name)), e.version, to.entry.Generation() + 1}
+	}
+	uses := e.usesOf(natural)
+	if uses == 0 {
+		return nil
+	}
+	return &identity{shift: naturalID(natural, "", uses), born: e.version}
+}
