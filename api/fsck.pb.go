@@ -209,6 +209,7 @@ type Landmark struct {
 	Directories   uint64 `protobuf:"varint,6,opt,name=directories" json:"directories,omitempty"`
 	Changed       uint64 `protobuf:"varint,7,opt,name=changed" json:"changed,omitempty"`
 	Height        uint32 `protobuf:"varint,8,opt,name=height" json:"height,omitempty"`
+	Open          uint64 `protobuf:"varint,9,opt,name=open" json:"open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +296,13 @@ func (x *Landmark) GetChanged() uint64 {
 func (x *Landmark) GetHeight() uint32 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *Landmark) GetOpen() uint64 {
+	if x != nil {
+		return x.Open
 	}
 	return 0
 }
@@ -611,7 +619,7 @@ const file_api_fsck_proto_rawDesc = "" +
 	"\x06damage\x18\x02 \x01(\v2\x0f.coppice.DamageH\x00R\x06damage\x12#\n" +
 	"\x04leak\x18\x03 \x01(\v2\r.coppice.LeakH\x00R\x04leak\x12/\n" +
 	"\blandmark\x18\x04 \x01(\v2\x11.coppice.LandmarkH\x00R\blandmarkB\b\n" +
-	"\x06report\"\xca\x01\n" +
+	"\x06report\"\xde\x01\n" +
 	"\bLandmark\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\tR\x04pack\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
@@ -620,7 +628,8 @@ const file_api_fsck_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x01(\x04R\x05files\x12 \n" +
 	"\vdirectories\x18\x06 \x01(\x04R\vdirectories\x12\x18\n" +
 	"\achanged\x18\a \x01(\x04R\achanged\x12\x16\n" +
-	"\x06height\x18\b \x01(\rR\x06height\"\xd6\x02\n" +
+	"\x06height\x18\b \x01(\rR\x06height\x12\x12\n" +
+	"\x04open\x18\t \x01(\x04R\x04open\"\xd6\x02\n" +
 	"\vCheckTotals\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +

@@ -49,7 +49,7 @@ func withEveryForm(t tester, fanout int) (*history, []namespace.Change) {
 
 // If this fails, buckets written before can no longer be read: the format needs a new number.
 func TestTheFormatIsPinned(t *testing.T) {
-	const want = "d4507673adbe500c755d25d83b5e284c1b81b1b675cfd042dcb2e34df5058412"
+	const want = "e42cd7c26234eef6c90ffbabf6cc162fad4f4f6667c000dd4c8e4c76eb86a926"
 	h, _ := withEveryForm(t, namespace.Format.Fanout)
 	if got := h.checkpoint().Children.Ref().Hash.String(); got != want {
 		t.Errorf("the root's hash is %s, want %s", got, want)

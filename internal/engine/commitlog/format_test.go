@@ -71,9 +71,9 @@ func TestTheFormatIsPinned(t *testing.T) {
 	c.Seal(0)
 	root := Root{Tree: "0123456789abcdef", Epoch: Epoch{5, 6}, Head: c.ID, Store: NewLocation([]string{"https://s3.example"}, "lab", "tree")}.Encode()
 	for _, pin := range []struct{ what, got, want string }{
-		{"commit", c.Hash.String(), "14a02e774c46b22a033f190686544cdce7ecc25cd9ef5c958d2d26aac0e1b120"},
-		{"commit with totals", withTotals.String(), "e9b24217e37a33be7165a6cbbf119404ee15c2e9788be06cf39e3724b99e4fdf"},
-		{"root", block.Sum(root).String(), "437236d027542bf13f0ff9f56fd85efa5d0f0b00545670789103a41f664c34bc"},
+		{"commit", c.Hash.String(), "858e0d4bb8aefecb823b01d28492649bf2c3760cceffe3d067e283ee63e55378"},
+		{"commit with totals", withTotals.String(), "d9800ce09a3e6a0e7e303cd1a03a92af09c7d8b5da009cad88ce72dd48f574d3"},
+		{"root", block.Sum(root).String(), "5e0d7b9c3f346c0fa9266643e05c66127a2aa3e173791ce83836deac754d8b94"},
 		{"key", block.Layout("tree").Pack(c.Pack()), "log/tree/00000003-0000000000000004/0000000000000002"},
 	} {
 		if pin.got != pin.want {

@@ -44,6 +44,7 @@ type summary struct {
 
 func (s *summary) add(part summary) {
 	s.Bytes, s.Files, s.Dirs = s.Bytes+part.Bytes, s.Files+part.Files, s.Dirs+part.Dirs
+	s.Open += part.Open
 	s.changed, s.unknown = max(s.changed, part.changed), s.unknown || part.unknown
 }
 
@@ -55,7 +56,7 @@ func newMemory(req *api.CheckRequest) *memory {
 	for _, l := range req.GetPassed() {
 		if pack, ok := block.ParsePackID(l.GetPack()); ok && (l.GetData() || !req.GetData()) {
 			m.landmarks.Set(identity{pack: pack, offset: l.GetOffset()}, summary{
-				Totals:  namespace.Totals{Bytes: l.GetBytes(), Files: l.GetFiles(), Dirs: l.GetDirectories()},
+				Totals:  namespace.Totals{Bytes: l.GetBytes(), Files: l.GetFiles(), Dirs: l.GetDirectories(), Open: l.GetOpen()},
 				changed: l.GetChanged(), height: uint8(l.GetHeight()),
 			})
 		}
@@ -74,7 +75,7 @@ func (c *check) pass(id identity, s summary) {
 	if c.damaged.Load() == 0 && !c.backlog.owing() {
 		c.send(&api.CheckReport{Report: &api.CheckReport_Landmark{Landmark: &api.Landmark{
 			Pack: id.pack.String(), Offset: id.offset, Data: c.data,
-			Bytes: s.Bytes, Files: s.Files, Directories: s.Dirs, Changed: s.changed, Height: uint32(s.height),
+			Bytes: s.Bytes, Files: s.Files, Directories: s.Dirs, Open: s.Open, Changed: s.changed, Height: uint32(s.height),
 		}}})
 	}
 }

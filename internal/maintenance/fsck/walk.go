@@ -143,7 +143,7 @@ func (w *walk) entry(at *trail, e *namespace.Entry, limit uint64) error {
 			return err
 		}
 	}
-	switch claimed := (namespace.Totals{Bytes: e.Size, Files: e.Files, Dirs: e.Dirs}); {
+	switch claimed := (namespace.Totals{Bytes: e.Size, Files: e.Files, Dirs: e.Dirs, Open: e.Open}); {
 	case !s.unknown && s.Totals != claimed:
 		return w.complain(at, "its totals are %+v, and it holds %+v", claimed, s.Totals)
 	case s.changed > e.Changed:
@@ -217,7 +217,10 @@ func (w *walk) inner(dir *trail, ref *block.Ref, n btree.Node[*namespace.Entry],
 	if err := t.wait(); err != nil {
 		return sum, err
 	}
-	for _, part := range parts {
+	for i, part := range parts {
+		if !part.unknown && part.Open != n.Children[i].Count() {
+			return sum, ref.Corrupt("it miscounts the open files beneath a child")
+		}
 		if sum.add(part); !sum.unknown && part.height != parts[0].height {
 			return sum, ref.Corrupt("its children differ in height")
 		}
