@@ -28,12 +28,12 @@ func TestEveryKindOfOperationSaysWhichPathsItChanges(t *testing.T) {
 		"guard": nil, "lock": nil, "name_version": nil, "release_version": nil, "empty_trash": nil,
 		"take_lease": nil, "renew_lease": nil, "drop_lease": nil, "take_claim_lease": nil, "end_claim_lease": nil,
 	}
-	kinds := new(api.Op).ProtoReflect().Descriptor().Fields()
+	kinds := new(api.Op).ProtoReflect().Descriptor().Oneofs().Get(0).Fields()
 	for i := range kinds.Len() {
 		// Each text field holds its own name.
 		op := new(api.Op)
 		body := op.ProtoReflect().Mutable(kinds.Get(i)).Message()
-		for j, fields := 0, body.Descriptor().Fields(); j < fields.Len(); j++ {
+		for j, fields := 0, body.Descriptor().Oneofs().Get(0).Fields(); j < fields.Len(); j++ {
 			if field := fields.Get(j); field.Kind() == protoreflect.StringKind && !field.IsList() {
 				body.Set(field, protoreflect.ValueOfString(string(field.Name())))
 			}
