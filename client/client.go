@@ -23,6 +23,7 @@ import (
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/read"
 	"github.com/coppicefs/coppice/internal/sdk/transfer"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
 // The messages of the wire contract that callers meet.
@@ -57,6 +58,7 @@ type Client struct {
 	conn       *conn.Conn
 	store      *transfer.Store
 	reader     *read.Reader
+	files      *write.Files
 	budget     *Budget
 	recent     *recentUploads
 	identities spareIdentities
@@ -75,26 +77,35 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.Budget == nil {
 		config.Budget = NewBudget(DefaultBudget)
 	}
-	return newClient(config, session, transfer.New(session, config.HTTPClient), new(recentUploads)), nil
+	return newClient(config, session, transfer.New(session, config.HTTPClient), new(recentUploads), new(write.Recent)), nil
 }
 
-func newClient(config Config, session *conn.Conn, store *transfer.Store, recent *recentUploads) *Client {
+func newClient(config Config, session *conn.Conn, store *transfer.Store, recent *recentUploads, fresh *write.Recent) *Client {
 	c := &Client{config: config, conn: session, store: store, budget: config.Budget, recent: recent}
 	c.View = View{client: c}
 	c.reader = &read.Reader{
-		Conn: session, Store: store, Pool: config.Budget.reading, Cache: config.DiskCache, Recent: recent.readPart,
+		Conn: session, Store: store, Pool: config.Budget.reading, Cache: config.DiskCache, Recent: func(part *api.Part) ([]byte, bool) {
+			if data, ok := fresh.ReadPart(part); ok {
+				return data, true
+			}
+			return recent.readPart(part)
+		},
 	}
+	c.files = &write.Files{Conn: session, Store: store, Reader: c.reader, Budget: config.Budget.writing, Recent: fresh}
 	return c
 }
 
 // Fork returns a new client that shares the connection, but has its own id,
 // sequences and read-your-writes version. It costs no request.
-func (c *Client) Fork() *Client { return newClient(c.config, c.conn.Fork(), c.store, c.recent) }
+func (c *Client) Fork() *Client {
+	return newClient(c.config, c.conn.Fork(), c.store, c.recent, c.files.Recent)
+}
 
 // Close ends the connection, for this client and all that share it.
 func (c *Client) Close() error {
 	c.conn.Close()
 	c.recent.clear()
+	c.files.Recent.Clear()
 	c.store.Close()
 	return nil
 }
@@ -113,7 +124,8 @@ func (c *Client) Call(ctx context.Context, call func(context.Context, grpc.Clien
 type Parts struct {
 	Conn   *conn.Conn
 	Reader *read.Reader
+	Files  *write.Files
 }
 
 // Internal returns the client's Parts.
-func (c *Client) Internal() Parts { return Parts{Conn: c.conn, Reader: c.reader} }
+func (c *Client) Internal() Parts { return Parts{Conn: c.conn, Reader: c.reader, Files: c.files} }

@@ -49,6 +49,8 @@ type LockOptions struct {
 	Wait bool
 	// Seen, a version, locks the file only if the path has led to it since.
 	Seen *uint64
+	// Base, if it is set, is the entry that the path starts from, wherever that is now.
+	Base *api.Ref
 }
 
 // Range returns the bytes that the options name, and their mode.
@@ -61,7 +63,7 @@ func (o LockOptions) Range() *LockRange {
 }
 
 func (o LockOptions) request(path string) conn.LockRequest {
-	return conn.LockRequest{Path: path, Seen: o.Seen, Range: o.Range(), Wait: o.Wait}
+	return conn.LockRequest{Base: o.Base, Path: path, Seen: o.Seen, Range: o.Range(), Wait: o.Wait}
 }
 
 // Held returns the ranges that the owner has been granted and has not given up. They must not be changed.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/coppicefs/coppice/internal/sdk/read"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
 const (
@@ -31,12 +32,13 @@ type Budget struct {
 	sending *semaphore.Weighted
 	half    int64
 	reading *read.Pool
+	writing *write.Budget
 }
 
 // NewBudget returns a budget that any number of clients may share through their Config.
 func NewBudget(bytes int64) *Budget {
 	half := max(bytes/2, 1)
-	return &Budget{waiting: semaphore.NewWeighted(half), sending: semaphore.NewWeighted(half), half: half, reading: read.NewPool(bytes)}
+	return &Budget{waiting: semaphore.NewWeighted(half), sending: semaphore.NewWeighted(half), half: half, writing: write.NewBudget(bytes), reading: read.NewPool(bytes)}
 }
 
 var spareSpoolPages = sync.Pool{New: func() any { return new([spoolPageSize]byte) }}

@@ -3,10 +3,8 @@ package client
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"hash"
 	"io"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -105,17 +103,15 @@ func (c *Client) NewWriteLease(ctx context.Context, duration time.Duration) (*Wr
 // ResumeWriteLease takes up a write lease by its ID, in any process. Renewals will be
 // for duration. It costs no request, so the write lease may have expired.
 func (c *Client) ResumeWriteLease(id string, duration time.Duration) (*WriteLease, error) {
-	wl := &WriteLease{client: c, lease: conn.Lease{Conn: c.conn, ID: &api.Lease{}, Duration: duration}}
-	if _, err := fmt.Sscanf(id, "%d-%x", &wl.lease.ID.Version, &wl.lease.ID.Nonce); err != nil || wl.ID() != id {
-		return nil, api.Errorf(ErrInvalid, "", "%q is not a write lease", id)
+	lease, err := c.conn.ParseLease(id, duration)
+	if err != nil {
+		return nil, err
 	}
-	return wl, nil
+	return &WriteLease{client: c, lease: lease}, nil
 }
 
 // ID names the write lease, for ResumeWriteLease.
-func (wl *WriteLease) ID() string {
-	return fmt.Sprintf("%d-%016x", wl.lease.ID.Version, wl.lease.ID.Nonce)
-}
+func (wl *WriteLease) ID() string { return wl.lease.String() }
 
 // Renew makes the write lease last for its duration from now.
 func (wl *WriteLease) Renew(ctx context.Context) error { return wl.lease.Renew(ctx) }
@@ -128,58 +124,7 @@ func (wl *WriteLease) Drop(ctx context.Context) error { return wl.lease.Drop(ctx
 
 // Upload stores all that r holds, several chunks at a time, and returns them in order.
 func (wl *WriteLease) Upload(ctx context.Context, r io.Reader) ([]*Chunk, error) {
-	w := wl.client.NewWriter(ctx, "", 0, 0, WriterOptions{})
-	defer w.Close()
-	w.chunkSize = int64(wl.ChunkSize)
-	w.uploader.writeLease = wl
-	w.uploader.oneTry = true
-	if err := w.stream(r, wl.Hash); err != nil {
-		return nil, err
-	}
-	w.uploadDirty(false)
-	if err := w.uploader.wait(); err != nil {
-		return nil, err
-	}
-	var chunks []*Chunk
-	for _, u := range w.uploader.uploads {
-		chunks = append(chunks, u.chunk)
-	}
-	return chunks, nil
-}
-
-// stream appends all that r holds, never saves, and stops at the first upload that fails.
-// Each block is hashed while the next is read.
-func (w *Writer) stream(r io.Reader, h hash.Hash) error {
-	var hashing sync.WaitGroup
-	defer hashing.Wait()
-	var blocks [2]bytes.Buffer
-	for i := 0; ; i++ {
-		block := &blocks[i%2]
-		block.Reset()
-		block.Grow(copyBytes + bytes.MinRead)
-		// Unlike io.CopyN, this drops no error that comes with the last bytes, and takes only io.EOF itself for the end.
-		_, err := block.ReadFrom(io.LimitReader(r, copyBytes))
-		switch {
-		case err != nil:
-			return err
-		case w.uploader.failed.Load():
-			return w.uploader.wait()
-		case block.Len() > 0 && len(w.uploader.uploads) >= api.MaxChunks:
-			return api.Errorf(ErrInvalid, "", "the file is over %d chunks", api.MaxChunks)
-		case block.Len() == 0:
-			return nil
-		}
-		hashing.Wait()
-		if h != nil {
-			hashing.Go(func() { h.Write(block.Bytes()) })
-		}
-		if err := w.write(&w.appended, block.Bytes(), w.appended.end()); err != nil {
-			return err
-		}
-		if block.Len() < copyBytes {
-			return nil
-		}
-	}
+	return wl.client.files.Upload(ctx, wl.lease, r, wl.ChunkSize, wl.Hash)
 }
 
 func chunkSize(index int) int { return min(firstChunk<<min(index/chunksPerStep, 8), lastChunk) }

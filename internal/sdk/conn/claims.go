@@ -346,11 +346,3 @@ func (c *Conn) briefly(task func(context.Context)) {
 func (t *claimTable) repairLater(lease *ClaimLease, claim uint64, repair func(context.Context)) {
 	t.locked(func() { lease.repairs[claim] = repair })
 }
-
-// withGuard returns op, after a guard that path has led to one entry since the version seen, unless that is nil.
-func withGuard(path string, seen *uint64, op *api.Op) []*api.Op {
-	if seen == nil {
-		return []*api.Op{op}
-	}
-	return []*api.Op{{Op: &api.Op_Guard{Guard: &api.Guard{Path: path, Seen: *seen}}}, op}
-}

@@ -3,6 +3,7 @@ package conn
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -38,6 +39,18 @@ func (c *Conn) TakeLease(ctx context.Context, take *api.TakeLease, duration time
 	}
 	return Lease{Conn: c, ID: &api.Lease{Version: outcome.GetVersion(), Nonce: take.Nonce}, Duration: duration}, err
 }
+
+// ParseLease takes up a lease by its String. It costs no request, so the lease may have expired.
+func (c *Conn) ParseLease(text string, duration time.Duration) (Lease, error) {
+	l := Lease{Conn: c, ID: &api.Lease{}, Duration: duration}
+	if _, err := fmt.Sscanf(text, "%d-%x", &l.ID.Version, &l.ID.Nonce); err != nil || l.String() != text {
+		return l, api.Errorf(api.Code_INVALID, "", "%q is not a write lease", text)
+	}
+	return l, nil
+}
+
+// String names the lease, for any process.
+func (l Lease) String() string { return fmt.Sprintf("%d-%016x", l.ID.Version, l.ID.Nonce) }
 
 // Seconds returns the duration of a lease as the wire has it.
 func Seconds(d time.Duration) uint32 {

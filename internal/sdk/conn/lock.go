@@ -30,6 +30,7 @@ func (c *Conn) NewLock(flock bool) *Lock {
 
 // LockRequest names a range of a file, and says how to lock it.
 type LockRequest struct {
+	Base  *api.Ref // The path starts from this.
 	Path  string
 	Seen  *uint64 // If it is set, the path must have led to the file since this version.
 	Range *api.LockRange
@@ -88,7 +89,7 @@ func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err er
 		}
 	}
 	if len(l.held) > 0 {
-		o.Path = ""
+		o.Base, o.Path = nil, ""
 		o.Seen = nil
 	}
 	// The servers must never have less than the owner believes. So it first gets all that it lacks, which may fail or wait, and only then gives anything up.
@@ -96,7 +97,7 @@ func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err er
 	both := lockranges.Strongest(l.held, o.Range)
 	weakens := !lockranges.Equal(both, wanted)
 	if !weakens || !lockranges.Equal(both, l.held) {
-		granted, err := l.obtain(ctx, &api.Lock{Path: o.Path, Ranges: both, Wait: o.Wait}, o.Seen)
+		granted, err := l.obtain(ctx, &api.Lock{Path: o.Path, Ranges: both, Wait: o.Wait}, o)
 		if !granted {
 			return false, err
 		}
@@ -113,7 +114,7 @@ func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err er
 }
 
 // obtain asks for at least all that is held, and waits if op says so.
-func (l *Lock) obtain(ctx context.Context, op *api.Lock, seen *uint64) (granted bool, err error) {
+func (l *Lock) obtain(ctx context.Context, op *api.Lock, file LockRequest) (granted bool, err error) {
 	if l.needsRepair() || l.unsure && len(l.held) == 0 {
 		// The servers may still have the owner on another file, or with more than it holds. It would
 		// keep that while it waits, or give it up ahead of the writes that are on their way.
@@ -121,7 +122,7 @@ func (l *Lock) obtain(ctx context.Context, op *api.Lock, seen *uint64) (granted 
 			return false, err
 		}
 	}
-	if err := l.send(ctx, op, seen); err != nil {
+	if err := l.send(ctx, op, file); err != nil {
 		return false, err
 	}
 	if !op.GetWait() {
@@ -144,10 +145,15 @@ func (l *Lock) obtain(ctx context.Context, op *api.Lock, seen *uint64) (granted 
 }
 
 // send sends a change of the lock, and notes whether the servers are now known to agree with this client.
-func (l *Lock) send(ctx context.Context, op *api.Lock, seen *uint64) error {
+func (l *Lock) send(ctx context.Context, op *api.Lock, file LockRequest) error {
 	op.Claim = l.number
 	op.Flock = l.flock
-	_, err := l.conn.SendUnder(ctx, l.lease, withGuard(op.GetPath(), seen, &api.Op{Op: &api.Op_Lock{Lock: op}})...)
+	var ops []*api.Op
+	if file.Seen != nil {
+		ops = append(ops, &api.Op{Base: file.Base, Op: &api.Op_Guard{Guard: &api.Guard{Path: file.Path, Seen: *file.Seen}}})
+	}
+	ops = append(ops, &api.Op{Base: file.Base, Op: &api.Op_Lock{Lock: op}})
+	_, err := l.conn.SendUnder(ctx, l.lease, ops...)
 	if err == nil || errors.Is(err, api.Code_UNKNOWN) {
 		l.changes++
 		l.unsure = err != nil || op.GetWait()
@@ -210,7 +216,7 @@ func (l *Lock) set(ctx context.Context, ranges []*api.LockRange) error {
 	if err := l.conn.claims.awaitFlights(ctx, l.lease); err != nil {
 		return err
 	}
-	return l.send(ctx, &api.Lock{Ranges: ranges}, nil)
+	return l.send(ctx, &api.Lock{Ranges: ranges}, LockRequest{})
 }
 
 // afterCall runs after each call. It leaves the lease if the lock no longer needs one, or arranges a repair if it needs that.
@@ -285,7 +291,8 @@ func (l *Lock) Close(ctx context.Context) error {
 
 // Test returns another owner that is in the way of a range of the file at path, and what it holds there. Both are nil if there is none.
 func (l *Lock) Test(ctx context.Context, o LockRequest) (*api.Holder, *api.LockRange, error) {
-	test := &api.TestLock{Lock: &api.Lock{Claim: l.number, Path: o.Path, Flock: l.flock, Ranges: []*api.LockRange{o.Range}}}
+	lock := &api.Lock{Claim: l.number, Path: o.Path, Flock: l.flock, Ranges: []*api.LockRange{o.Range}}
+	test := &api.TestLock{Base: o.Base, Lock: lock}
 	l.mu.Lock()
 	if l.lease != nil {
 		test.Lease = l.lease.id

@@ -2,8 +2,10 @@ package conn
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/coppicefs/coppice/api"
 )
@@ -11,6 +13,66 @@ import (
 // Apply commits operations as one transaction. It returns the outcome, or nil if none is known.
 func (c *Conn) Apply(ctx context.Context, ops ...*api.Op) (*api.Outcome, error) {
 	return c.ApplyBy(ctx, c.Send, ops)
+}
+
+// Describe is Apply, and the outcome also has the entry that the last operation left.
+func (c *Conn) Describe(ctx context.Context, ops ...*api.Op) (*api.Outcome, error) {
+	return c.Do(ctx, Request{Ops: ops, Describe: true})
+}
+
+// Request is a transaction, and how to send it.
+type Request struct {
+	Ops      []*api.Op
+	Describe bool    // The outcome is to have the entry that the last operation left.
+	Ticket   *Ticket // If it is set, it is the write's identity.
+	// Queued, if it is set, makes the later writes of the Conn wait for this one. It is called as soon as they do.
+	Queued func()
+}
+
+// Ticket is an identity for just one write. If that ends as UNKNOWN, it can be made again with the same Ticket,
+// and is still applied at most once. After any outcome the Ticket is as new. The zero Ticket is ready for use.
+type Ticket struct {
+	client          []byte
+	since, sequence uint64
+	inDoubt         bool
+	forgotten       bool
+}
+
+// Forgotten reports whether the servers can no longer tell what became of the write. It will never be applied now.
+func (t *Ticket) Forgotten() bool { return t != nil && t.forgotten }
+
+// Do is Apply for a Request.
+func (c *Conn) Do(ctx context.Context, r Request) (*api.Outcome, error) {
+	return c.ApplyBy(ctx, func(ctx context.Context, fence *api.Fence, _ ...*api.Op) (*api.Outcome, error) {
+		w := c.NewWrite(fence, r.Ops)
+		w.Message.Describe = r.Describe
+		w.queued = r.Queued
+		if r.Ticket != nil {
+			return w.runWith(ctx, r.Ticket)
+		}
+		return w.Run(ctx)
+	}, r.Ops)
+}
+
+// runWith is Run under a ticket.
+func (w *Write) runWith(ctx context.Context, t *Ticket) (*api.Outcome, error) {
+	w.Sequences = new(Sequences)
+	if t.inDoubt {
+		w.InDoubt = true
+		w.Message.Since, w.Message.Sequence, w.Message.Awaited = t.since, t.sequence, t.sequence
+	} else {
+		t.client = make([]byte, api.ClientSize)
+		_, _ = rand.Read(t.client) // It never fails.
+	}
+	w.Message.Client = t.client
+	w.Numbered = func() error {
+		t.since, t.sequence = w.Message.Since, w.Message.Sequence
+		return nil
+	}
+	outcome, err := w.Run(ctx)
+	t.inDoubt = outcome == nil && w.InDoubt
+	t.forgotten = w.Forgotten
+	return outcome, err
 }
 
 // A Sender makes one write, under a fence unless that is nil.
@@ -41,6 +103,12 @@ func (w *Write) Run(ctx context.Context) (*api.Outcome, error) {
 	w.call.request.Request = &api.Request_Write{Write: w.Message}
 	defer c.link.spare.put(w.call)
 	defer w.forget()
+	if w.queued != nil {
+		w.leader = w.Sequences.lead()
+		defer w.Sequences.resign(w.leader)
+	} else if slices.ContainsFunc(w.Message.Ops, needsFence) {
+		w.after = w.Sequences.leading()
+	}
 
 	err := c.link.retry(ctx, w.attempt)
 	w.Ended = err
@@ -93,6 +161,10 @@ type Write struct {
 	Inquire  func(*Write, error) error
 	Question bool // It only asks what became of another write.
 
+	queued func()
+	leader *leader // It is set if later writes wait for this one.
+	after  []*leader
+
 	final     *api.Outcome
 	InDoubt   bool       // some attempt may have been applied
 	Forgotten bool       // the servers no longer know whether it was
@@ -109,6 +181,14 @@ func (w *Write) attempt(ctx context.Context, s *session) *api.Error {
 				return api.Errorf(api.Code_INTERNAL, "", "%v", err)
 			}
 		}
+	}
+	if w.leader != nil {
+		w.leader.sequence.Store(w.Message.Sequence)
+		w.queued()
+	}
+	w.Message.After = follow(ctx, w.after, w.Message.Sequence)
+	if ctx.Err() != nil && len(w.after) > 0 {
+		return api.Errorf(api.Code_UNAVAILABLE, "", "the files that were closed before have yet to be finished")
 	}
 	response, failure := s.exchange(ctx, w.call)
 	if failure != nil {
@@ -153,7 +233,8 @@ func (w *Write) forget() {
 type Sequences struct {
 	mu      sync.Mutex
 	last    uint64
-	awaited []uint64 // ascending
+	awaited []uint64  // ascending
+	leaders []*leader // It is replaced, and never changed in place.
 
 	abandoned watermark // This is the highest sequence that ended in UNKNOWN.
 	voidBelow watermark // A commit has recorded that no lower sequence is awaited, so none can be applied any more.
@@ -180,4 +261,48 @@ func (s *Sequences) close(sequence uint64) {
 	if i, ok := slices.BinarySearch(s.awaited, sequence); ok {
 		s.awaited = slices.Delete(s.awaited, i, i+1)
 	}
+}
+
+// leader is a write that later ones are to follow.
+type leader struct {
+	sequence atomic.Uint64 // It is 0 until the write has been numbered, and once it has ended.
+	done     chan struct{}
+}
+
+func (s *Sequences) lead() *leader {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := &leader{done: make(chan struct{})}
+	s.leaders = append(slices.Clip(s.leaders), l)
+	return l
+}
+
+func (s *Sequences) resign(l *leader) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leaders = slices.DeleteFunc(slices.Clone(s.leaders), func(other *leader) bool { return other == l })
+	l.sequence.Store(0)
+	close(l.done)
+}
+
+func (s *Sequences) leading() []*leader {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.leaders
+}
+
+// follow returns the After of a write. If there are more leaders than that can name, it waits for the first.
+func follow(ctx context.Context, leaders []*leader, own uint64) (after []uint64) {
+	for i, l := range leaders {
+		if len(leaders)-i > api.MaxAfter {
+			select {
+			case <-l.done:
+			case <-ctx.Done():
+			}
+		}
+		if sequence := l.sequence.Load(); sequence != 0 && sequence < own {
+			after = append(after, sequence)
+		}
+	}
+	return after
 }

@@ -7,6 +7,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"io/fs"
@@ -30,6 +31,7 @@ type Reader struct {
 // File reads one file as it was at one version, whatever happens to it later. It is safe for concurrent use.
 type File struct {
 	entry   *api.Entry
+	path    string
 	version uint64
 	inline  []byte
 	body    *body // It is nil if the bytes are inline.
@@ -53,11 +55,11 @@ func (r *Reader) Open(ctx context.Context, request *api.Read) (*File, error) {
 
 // FileOf is Open for a caller who has the first answer. That needs no more than an entry and its version.
 func (r *Reader) FileOf(request *api.Read, content *api.Content) *File {
-	f := &File{entry: content.Entry, version: content.Version, inline: content.Data}
+	f := &File{entry: content.Entry, path: cmp.Or(content.Path, request.Path), version: content.Version, inline: content.Data}
 	if int64(len(content.Data)) == f.Size() {
 		return f
 	}
-	source := &source{conn: r.Conn, path: request.Path, opened: f.entry, version: f.version}
+	source := &source{conn: r.Conn, path: f.path, opened: f.entry, version: f.version}
 	source.unpin = r.Conn.PinLater(f.version)
 	f.body = &body{reader: r, flow: r.Store.NewFlow(), source: source, size: f.Size(), pool: r.Pool, head: content.Parts}
 	f.body.ctx, f.body.cancel = context.WithCancel(r.Conn.Context())
@@ -66,6 +68,12 @@ func (r *Reader) FileOf(request *api.Read, content *api.Content) *File {
 
 // Entry describes the file.
 func (f *File) Entry() *api.Entry { return f.entry }
+
+// Path returns where the file was in the version that was opened.
+func (f *File) Path() string { return f.path }
+
+// Inline reports whether all of the file is in memory, so that it needs no server and no Close.
+func (f *File) Inline() bool { return f.body == nil }
 
 // Version returns the version that was opened.
 func (f *File) Version() uint64 { return f.version }

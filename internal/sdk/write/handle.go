@@ -1,0 +1,493 @@
+// Package write is the one way in which the bytes of a file are written.
+//
+// A [Handle] shows a file as it would be if it were saved now, and nobody else had changed it:
+//
+//	base      |========== the stored file ==========|
+//	cut                               ^ nothing of the base shows beyond the lowest truncation
+//	written       |--|      |-----|        |---|        at fixed offsets; a gap is a hole
+//	appended                                   |-----|  wherever the end is when the save commits
+//
+// A byte that is written starts in the spool (spool.go) as part of a dirty span (overlay.go). A span that reaches the
+// size of a chunk is uploaded in the background, and then leaves the spool (uploader.go). A save sends the rest, and
+// commits one Patch that names all the spans (save.go). One that fails can be kept on the local disk (keep.go).
+//
+// Each handle is a writer with a random name, and numbers its saves. The file's entry remembers the last number of
+// each writer. So nobody ever asks what became of a save: it is just sent again, by any process (resave.go).
+//
+// Invariants:
+//   - Every byte that was written and not saved is in the spool, or in a chunk
+//     under a write lease that outlasts any outage.
+//   - The bytes of an upload never change. Writing over them makes a new dirty span.
+//   - Appended bytes have no offset until they are saved. So before a write or a
+//     truncation that reaches them, the handle saves.
+//   - All saves that may be applied under one number have the same edits. So while one is in doubt,
+//     nothing is changed before it has been sent again.
+package write
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+	"github.com/coppicefs/coppice/internal/sdk/read"
+	"github.com/coppicefs/coppice/internal/sdk/transfer"
+)
+
+const (
+	// A handle saves by itself when it has maxSpans, so that a save fits in one write.
+	maxSpans = 16_000
+	// It uploads all that is dirty when that takes maxDirtyPages, however scattered it is.
+	maxDirtyPages = 256 << 20 / spoolPageSize
+	// copyBytes is how much is copied at a time, from a stream or between local files.
+	copyBytes = 256 << 10
+
+	uncut = math.MaxInt64
+)
+
+// Files opens files for writing, as one client.
+type Files struct {
+	Conn   *conn.Conn
+	Store  *transfer.Store
+	Reader *read.Reader
+	Budget *Budget
+	Recent *Recent
+}
+
+// Target is a file as it was found at a version. Of the entry, only the size is needed if the handle does not settle.
+// Version 0 means that there is no file yet, and that the first save is to make it.
+type Target struct {
+	Path    string
+	Version uint64
+	Entry   *api.Entry
+}
+
+func (t Target) ref() *api.Ref {
+	return &api.Ref{Id: t.Entry.GetId(), Path: t.Path, Version: t.Version}
+}
+
+// Options adjust a Handle.
+type Options struct {
+	Spool      string // This local directory takes what does not fit in the Budget.
+	KeepRecent bool   // Chunks that were just stored stay readable here for a while: see Recent.
+	// Settle makes the handle a mount's. Its saves follow the file through moves, and succeed even if that has been
+	// replaced or removed, as api.Save describes. Those that it makes by itself leave the file unfinished, and the first
+	// that overwrites any of the bytes that were opened sends the former file to the trash.
+	//
+	// Otherwise saves fail if the file has left its path, and those that the handle makes by itself leave it whole.
+	Settle bool
+	Saved  func(Saved) // If it is set, it is told of every save.
+}
+
+// Handle changes a file in place. It is not safe for concurrent use.
+// A context bounds only the call that it is given to: uploads go on in the background until Close.
+type Handle struct {
+	files   *Files
+	options Options
+
+	base base
+	// A save may overwrite what the file held at this version, with this fingerprint, without the trash. See api.Patch.
+	seen, seenContent uint64
+	trashOpened       bool // The bytes that were opened are to go to the trash before any is overwritten.
+
+	cut      int64 // This is the lowest size that the file was truncated to, or uncut.
+	least    int64 // Writes and truncations have made the file at least this long.
+	written  overlay
+	appended overlay // Its offsets count from the first appended byte.
+	rewrite  bool    // The changes are to take the place of the file, as api.Save.rewrite describes.
+	dirty    bool    // Something has changed since the last save.
+	detached bool    // The file has no place in the tree, so a save would not relieve the handle of its changes.
+
+	uploader  uploader
+	chunkSize int64 // If it is 0, chunks grow with their number.
+	writer    writer
+	doubt     *request  // This save may have been applied, or may yet be.
+	kept      *keptFile // It holds the changes since a save failed, until one succeeds.
+}
+
+// base is the stored file that a handle's changes lie over.
+type base struct {
+	Target
+	size  int64
+	file  *read.File // It is opened by the first read.
+	unpin func()     // It is nil if the base is empty, or its file has taken over.
+}
+
+// Open costs no request. Close the handle.
+func (f *Files) Open(t Target, o Options) *Handle {
+	h := &Handle{files: f, options: o, seen: t.Version, cut: uncut, writer: newWriter()}
+	h.setBase(t, int64(t.Entry.GetSize()))
+	h.trashOpened = o.Settle && h.base.size > 0
+	h.written.spool = &spool{dir: o.Spool, budget: f.Budget}
+	h.appended.spool = h.written.spool
+	h.uploader = uploader{files: f, flow: f.Store.NewFlow(), keepRecent: o.KeepRecent}
+	h.uploader.ctx, h.uploader.cancel = context.WithCancel(f.Conn.Context())
+	return h
+}
+
+// Size returns the length of the file with the unsaved changes.
+func (h *Handle) Size() int64 { return h.appendsStart() + h.appended.end() }
+
+func (h *Handle) appendsStart() int64 { return max(h.baseEnd(), h.least) }
+
+// baseEnd returns how much of the base shows.
+func (h *Handle) baseEnd() int64 { return min(h.base.size, h.cut) }
+
+// Base returns the file that the changes lie over.
+func (h *Handle) Base() Target { return h.base.Target }
+
+// Dirty reports whether the content has changed since the last save that is known to have been applied.
+func (h *Handle) Dirty() bool { return h.dirty }
+
+// OnlyAppended reports whether all unsaved changes are appends.
+func (h *Handle) OnlyAppended() bool { return h.cut == uncut && h.least == 0 }
+
+// Append adds all of data, or none, to the end of the file. It returns the
+// offset at which the handle shows it. If others append first, it lands later.
+func (h *Handle) Append(ctx context.Context, data []byte) (offset int64, err error) {
+	if len(data) == 0 {
+		return h.Size(), nil
+	}
+	if err := h.prepare(ctx, h.Size(), int64(len(data)), false); err != nil {
+		return 0, err
+	}
+	offset = h.Size()
+	return offset, h.write(ctx, &h.appended, data, h.appended.end())
+}
+
+// WriteAt writes all of data at an offset.
+func (h *Handle) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	if len(data) == 0 {
+		return nil
+	}
+	end := offset + int64(len(data))
+	if err := h.prepare(ctx, offset, int64(len(data)), end > h.appendsStart()); err != nil {
+		return err
+	}
+	if err := h.write(ctx, &h.written, data, offset); err != nil {
+		return err
+	}
+	h.least = max(h.least, end)
+	return nil
+}
+
+// Truncate cuts the file to size, or extends it with a hole.
+func (h *Handle) Truncate(ctx context.Context, size int64) error {
+	if err := h.prepare(ctx, size, 0, true); err != nil {
+		return err
+	}
+	h.written.truncate(size)
+	h.cut = min(h.cut, size)
+	h.least = size
+	h.dirty = true
+	return nil
+}
+
+// prepare checks a range that is about to change, and does what must come first.
+func (h *Handle) prepare(ctx context.Context, offset, length int64, reachesAppends bool) error {
+	if offset < 0 || length < 0 || offset > api.MaxFile-length {
+		return api.Errorf(api.Code_INVALID, h.base.Path, "a file cannot reach from %d for %d bytes", offset, length)
+	}
+	if ctx.Err() != nil || h.uploader.ctx.Err() != nil {
+		return conn.GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, h.base.Path, "the writer has ended"))
+	}
+	if err := h.reopen(); err != nil {
+		return err
+	}
+	if h.doubt != nil {
+		if _, err := h.send(ctx, *h.doubt); err != nil {
+			return err
+		}
+	}
+	full := len(h.written.spans)+len(h.appended.spans)+len(h.uploader.uploads) >= maxSpans
+	inTheWay := reachesAppends && h.appended.end() > 0
+	if (full || inTheWay) && !h.detached {
+		if _, err := h.send(ctx, h.ownSave()); err != nil {
+			return err
+		}
+	}
+	if reachesAppends {
+		if err := h.fixAppends(); err != nil {
+			return err
+		}
+	}
+	if h.uploader.failed.Load() {
+		return h.uploader.flush(ctx)
+	}
+	return nil
+}
+
+// fixAppends gives the appended bytes their offsets, in a file that nobody else can append to.
+func (h *Handle) fixAppends() error {
+	if h.appended.end() == 0 {
+		return nil
+	}
+	start := h.appendsStart()
+	for _, s := range h.appended.spans {
+		if s.upload != nil {
+			h.written.insert(span{start: start + s.start, end: start + s.end, upload: s.upload, at: s.at})
+			continue
+		}
+		err := h.appended.bytesOf(s).each(0, s.length(), func(data []byte, at int64) error {
+			_, err := h.written.write(data, start+s.start+at)
+			return err
+		})
+		if err != nil {
+			h.written.truncate(start)
+			return err
+		}
+	}
+	h.least = h.Size()
+	h.appended.truncate(0)
+	return nil
+}
+
+// write spools data, and starts the upload of each chunk that it fills.
+func (h *Handle) write(ctx context.Context, o *overlay, data []byte, offset int64) error {
+	dirty, err := o.write(data, offset)
+	if err != nil {
+		return err
+	}
+	h.dirty = true
+	if h.uploader.idle {
+		return nil
+	}
+	for size := h.nextChunkSize(); dirty.length() >= size; size = h.nextChunkSize() {
+		u := new(chunkUpload)
+		o.handOver(dirty.clip(dirty.start, dirty.start+size), u)
+		h.uploader.add(ctx, u)
+		dirty.start += size
+	}
+	if len(o.pages) >= maxDirtyPages {
+		h.uploadDirty(ctx, false)
+	}
+	return nil
+}
+
+func (h *Handle) nextChunkSize() int64 {
+	return cmp.Or(h.chunkSize, int64(chunkSize(len(h.uploader.uploads))))
+}
+
+// uploadDirty starts the upload of all dirty spans, as many to a chunk as fit.
+func (h *Handle) uploadDirty(ctx context.Context, retain bool) {
+	u := &chunkUpload{retain: retain}
+	for _, o := range h.overlays() {
+		for _, s := range o.dirty() {
+			for s.length() > 0 { // Only a scratch file has spans that are longer than a chunk.
+				part := s.clip(s.start, s.start+h.nextChunkSize())
+				if u.size > 0 && u.size+part.length() > h.nextChunkSize() {
+					h.uploader.add(ctx, u)
+					u = &chunkUpload{retain: retain}
+				}
+				o.handOver(part, u)
+				s.start = part.end
+			}
+		}
+	}
+	if u.size > 0 {
+		h.uploader.add(ctx, u)
+	}
+}
+
+func (h *Handle) overlays() [2]*overlay { return [2]*overlay{&h.written, &h.appended} }
+
+// CopyRange writes a range of one version of another file at offset, and saves. The two files then share chunks, so
+// no bytes move. A long range may take several saves: if one but the first fails, so does CopyRange, as UNKNOWN.
+func (h *Handle) CopyRange(ctx context.Context, offset int64, from *api.FileRange) error {
+	length := int64(from.GetLength())
+	if err := h.prepare(ctx, offset, length, true); err != nil {
+		return err
+	}
+	defer h.files.Conn.PinLater(from.GetAt().GetNumber())()
+	for done, step := int64(0), length; done < length; {
+		step = min(step, length-done)
+		part := &api.FileRange{Path: from.Path, At: from.At, Offset: from.Offset + uint64(done), Length: uint64(step)}
+		switch err := h.copyPart(ctx, offset+done, part); {
+		case err == nil:
+			done += step
+		case errors.Is(err, api.Code_INVALID) && step > maxSpans:
+			step /= 2 // The range may have more extents than fit in one write.
+		case done > 0:
+			return api.Errorf(api.Code_UNKNOWN, h.base.Path, "the first %d bytes were copied, and then: %v", done, err)
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// copyPart shares a range in one save. A detached file has no base that could take it, and so gets the bytes.
+func (h *Handle) copyPart(ctx context.Context, offset int64, from *api.FileRange) error {
+	if !h.detached {
+		save := h.ownSave()
+		save.copying = &api.Edit{Offset: uint64(offset), Content: &api.Edit_File{File: from}}
+		if _, err := h.send(ctx, save); err != nil || !h.detached {
+			return err
+		}
+	}
+	source, err := h.files.Reader.Open(ctx, &api.Read{Path: from.Path, At: from.At})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	buffer := make([]byte, copyBytes)
+	for done := int64(0); done < int64(from.Length); done += copyBytes {
+		data := buffer[:min(copyBytes, int64(from.Length)-done)]
+		if _, err := source.ReadAt(ctx, data, int64(from.Offset)+done); err != nil {
+			return err
+		}
+		if err := h.WriteAt(ctx, data, offset+done); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadAt is as in io.ReaderAt. It reads the file with the unsaved changes.
+func (h *Handle) ReadAt(ctx context.Context, data []byte, offset int64) (int, error) {
+	if offset < 0 {
+		return 0, api.Errorf(api.Code_INVALID, h.base.Path, "the offset is negative")
+	}
+	size := h.Size()
+	n := min(int64(len(data)), max(size-offset, 0))
+	fixed := min(n, max(h.appendsStart()-offset, 0))
+	if err := h.read(ctx, &h.written, data[:fixed], offset); err != nil {
+		return 0, err
+	}
+	if h.Size() < size { // The base has turned out to be shorter.
+		return h.ReadAt(ctx, data, offset)
+	}
+	if err := h.read(ctx, &h.appended, data[fixed:n], offset+fixed-h.appendsStart()); err != nil {
+		return 0, err
+	}
+	if n < int64(len(data)) {
+		return int(n), io.EOF
+	}
+	return int(n), nil
+}
+
+// read fills data from an overlay, and from the base where that has a gap. Appended bytes have none.
+func (h *Handle) read(ctx context.Context, o *overlay, data []byte, offset int64) error {
+	if len(data) == 0 {
+		return nil
+	}
+	end := offset + int64(len(data))
+	from, to := o.overlapping(offset, end)
+	at := offset
+	for _, s := range o.spans[from:to] {
+		s = s.clip(offset, end)
+		if err := h.readBase(ctx, data[at-offset:s.start-offset], at); err != nil {
+			return err
+		}
+		if err := h.readSpan(ctx, o, s, data[s.start-offset:s.end-offset]); err != nil {
+			return err
+		}
+		at = s.end
+	}
+	return h.readBase(ctx, data[at-offset:], at)
+}
+
+func (h *Handle) readSpan(ctx context.Context, o *overlay, s span, data []byte) error {
+	if s.upload != nil {
+		return h.uploader.read(ctx, s.upload, data, s.at)
+	}
+	return o.bytesOf(s).read(data, 0)
+}
+
+func (h *Handle) readBase(ctx context.Context, data []byte, offset int64) error {
+	clear(data)
+	if len(data) == 0 || offset >= h.baseEnd() {
+		return nil
+	}
+	if err := h.openBase(ctx); err != nil {
+		return err
+	}
+	_, err := h.base.file.ReadAt(ctx, data[:min(int64(len(data)), max(h.baseEnd()-offset, 0))], offset)
+	return err
+}
+
+// openBase also measures the base. Somebody else may have cut the file in the very version that saved it.
+func (h *Handle) openBase(ctx context.Context) (err error) {
+	b := &h.base
+	if b.file != nil {
+		return nil
+	}
+	request := &api.Read{Path: b.Path, At: conn.At(b.Version)}
+	if b.Entry.GetId() != nil {
+		request.Base, request.Path = b.ref(), "/"
+	}
+	b.file, err = h.files.Reader.Open(ctx, request)
+	if err != nil {
+		return err
+	}
+	b.size = min(b.size, b.file.Size())
+	if b.unpin != nil && b.file.Inline() {
+		go b.unpin()
+		b.unpin = nil
+	}
+	return nil
+}
+
+func (h *Handle) setBase(t Target, size int64) {
+	// Either may wait for a server to drop a pin.
+	if h.base.file != nil {
+		go h.base.file.Close()
+	}
+	if h.base.unpin != nil {
+		go h.base.unpin()
+	}
+	h.base = base{Target: t, size: size}
+	if size > 0 {
+		h.base.unpin = h.files.Conn.PinLater(t.Version)
+	}
+}
+
+// Rebase lays the unsaved changes over a later state of the file. It does nothing while a save is in doubt.
+func (h *Handle) Rebase(t Target) {
+	if h.doubt == nil && t.Version >= h.base.Version {
+		h.setBase(t, int64(t.Entry.GetSize()))
+	}
+}
+
+// Accept says that the caller knows what others have written up to the version
+// last given to Rebase, as under a lock. Writing over that needs no trash.
+func (h *Handle) Accept() {
+	if !h.dirty && h.seen != h.base.Version {
+		h.seen = h.base.Version
+		h.seenContent = 0
+	}
+}
+
+// Detach is for a scratch file. From now on all that is written stays in the spool, unless Save is called.
+func (h *Handle) Detach() {
+	h.detached = true
+	h.uploader.idle = true
+}
+
+// Close drops what is neither saved nor kept. It leaves the writer's name in the entry as it is.
+func (h *Handle) Close() {
+	h.uploader.cancel()
+	h.discard()
+	h.setBase(Target{}, 0)
+	h.leaveLease()
+	if lease := h.uploader.endLease(); lease != nil && !h.kept.needsLease() {
+		lease.Abandon()
+	}
+	if h.kept != nil {
+		_ = h.kept.close() // Its bytes were synced when they were kept.
+		h.kept = nil
+	}
+}
+
+// discard forgets the unsaved changes.
+func (h *Handle) discard() {
+	h.uploader.forget()
+	h.written.truncate(0)
+	h.appended.truncate(0)
+	h.cut = uncut
+	h.least = 0
+	h.rewrite = false
+}

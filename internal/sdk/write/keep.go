@@ -1,0 +1,390 @@
+package write
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/durable"
+	"github.com/coppicefs/coppice/internal/base/filelock"
+)
+
+// Keep leaves two local files: the bytes, and a record that describes the handle's next save.
+//
+// A later Keep must take their place in one step, or a crash would leave two different saves with one number.
+// So it writes its bytes under another name, replaces the record with one that says so, and then
+// renames the bytes. Whoever finds such a record, and those bytes, finishes the renaming.
+
+const (
+	// RecordSuffix is added to the name of a file that Keep made, for its record.
+	RecordSuffix = ".resave"
+	// noteSuffix ends the name of a record that NoteFinish made. It has no bytes beside it.
+	noteSuffix = ".finish"
+	// recordFormat is that of the records that are written. Those of format 0 have no writer, number or id.
+	recordFormat = 1
+)
+
+// record describes a save. It is stored as JSON.
+type record struct {
+	Format int `json:"format"`
+	// The file was at Path in the version Seen. That is 0 if there was no file yet.
+	Path rawName `json:"path"`
+	Seen uint64  `json:"seen,omitempty"`
+	ID   []byte  `json:"id,omitempty"`
+	Born uint64  `json:"born,omitempty"`
+	// Over, if it is set, has the bytes that the changes lie over. Otherwise they are the whole file.
+	Over        *place `json:"over,omitempty"`
+	Size        int64  `json:"size,omitempty"` // This is the size of that. Format 0 lacks it.
+	Base        uint64 `json:"base_version,omitempty"`
+	BaseContent uint64 `json:"base_content,omitempty"`
+
+	Writer  uint64 `json:"writer"`
+	Last    uint64 `json:"last"` // The save has the next number after this.
+	Edited  uint64 `json:"edited,omitempty"`
+	Open    bool   `json:"open,omitempty"` // More was to be written, so the file stays unfinished.
+	Rewrite bool   `json:"rewrite,omitempty"`
+	Manual  bool   `json:"manual,omitempty"`
+	Doubted bool   `json:"doubted,omitempty"`
+	// Unsure means that the appends may have been made to a file where no number would show it.
+	Unsure bool `json:"unsure,omitempty"`
+
+	// Cut is written as a string, which binaries that know only format 0 refuse. They would append twice.
+	Cut      json.Number `json:"cut,string"`
+	Least    int64       `json:"least"`
+	Spans    []keptSpan  `json:"spans"`
+	Metadata []byte      `json:"metadata"` // This is an encoded api.Metadata.
+	// Staged names the file, in the same directory, that has the bytes for as long as it exists.
+	Staged rawName `json:"staged,omitempty"`
+}
+
+// place is a path, and a version at which it led to a file.
+type place struct {
+	Path    rawName `json:"path"`
+	Version uint64  `json:"version"`
+}
+
+// keptSpan has its bytes in a chunk if it names one. If not, they are the next in the kept file.
+type keptSpan struct {
+	Append     bool       `json:"append,omitempty"`
+	Start      int64      `json:"start"`
+	End        int64      `json:"end"`
+	WriteLease string     `json:"write_lease,omitempty"`
+	Chunk      *api.Chunk `json:"chunk,omitempty"`
+	At         int64      `json:"at,omitempty"`
+}
+
+// rawName is a path of any bytes. JSON would replace those that are not UTF-8, so it is written with Go's escapes.
+type rawName string
+
+func (n rawName) MarshalText() ([]byte, error) {
+	quoted := strconv.Quote(string(n))
+	return []byte(quoted[1 : len(quoted)-1]), nil
+}
+
+func (n *rawName) UnmarshalText(text []byte) error {
+	name, err := strconv.Unquote(`"` + string(text) + `"`)
+	*n = rawName(name)
+	return err
+}
+
+// readRecord reads a record of any format that it knows.
+func readRecord(name string) (record, error) {
+	encoded, err := os.ReadFile(name)
+	if err != nil {
+		return record{}, err
+	}
+	var found struct {
+		record
+		Cut    json.Number       `json:"cut"`    // This takes a string or a number.
+		Doubts []json.RawMessage `json:"doubts"` // In format 0, these are the saves with appends that were in doubt.
+	}
+	err = json.NewDecoder(bytes.NewReader(encoded)).Decode(&found)
+	r := found.record
+	r.Cut = found.Cut
+	switch {
+	case r.Format > recordFormat:
+		return r, api.Errorf(api.Code_TOO_NEW, "", "%s has format %d: use a newer coppice", name, r.Format)
+	case err != nil:
+		return r, fmt.Errorf("%s: %w", name, err)
+	case r.Format == 0:
+		r.Writer = xxhash.Sum64(append(encoded, filepath.Base(name)...)) | 1 // So each try has the same name.
+		r.Size = api.MaxFile
+		r.Manual = true
+		r.Unsure = len(found.Doubts) > 0
+	}
+	return r, nil
+}
+
+// keptFile is a local file with unsaved bytes, and its record. The file is
+// locked while it is open, so that only one process can be saving its changes.
+type keptFile struct {
+	name   string
+	file   *os.File
+	record record
+}
+
+func (k *keptFile) isNote() bool { return strings.HasSuffix(k.name, noteSuffix) }
+
+// needsLease reports whether there is a record that names chunks.
+func (k *keptFile) needsLease() bool {
+	return k != nil && slices.ContainsFunc(k.record.Spans, func(s keptSpan) bool { return s.Chunk != nil })
+}
+
+// newKept makes and locks a file in dir, with the record of the handle's next save but for its spans.
+func (h *Handle) newKept(dir, suffix string, o SaveOptions) (*keptFile, error) {
+	const longest = 200
+	metadata, errEncoding := proto.Marshal(o.Metadata)
+	dir, errPath := filepath.Abs(dir)
+	if err := errors.Join(errEncoding, errPath, durable.MkdirAll(dir, 0o700)); err != nil {
+		return nil, err
+	}
+	prefix := path.Base(h.base.Path)
+	file, err := os.CreateTemp(dir, prefix[:min(len(prefix), longest)]+".*"+suffix)
+	if err != nil {
+		return nil, err
+	}
+	h.renew()
+	b, w := &h.base, &h.writer
+	kept := &keptFile{name: file.Name(), file: file, record: record{
+		Format: recordFormat, Path: rawName(b.Path), Seen: b.Version, ID: b.Entry.GetId(), Born: b.Entry.GetBorn(),
+		Size: b.size, Base: h.seen, BaseContent: h.seenContent,
+		Writer: w.name, Last: w.last, Edited: w.edited, Doubted: w.doubted,
+		Open: o.Stage == api.Save_WRITING, Rewrite: h.rewrite, Manual: o.Manual,
+		Unsure: h.doubt != nil && h.doubt.ticket != nil && h.appended.end() > 0,
+		Cut:    json.Number(strconv.FormatInt(h.cut, 10)), Least: h.least, Metadata: metadata,
+	}}
+	if h.baseEnd() > 0 {
+		kept.record.Over = &place{rawName(b.Path), b.Version}
+	}
+	if err := filelock.Take(file); err != nil {
+		return nil, errors.Join(err, kept.remove())
+	}
+	return kept, nil
+}
+
+// Keep is for a save that has failed. It copies the bytes that are in the spool to a new file in a local directory,
+// and returns its name. For a small file that was written whole, that is the file itself. A record beside it says
+// where those bytes belong, and names the chunks that are in the store already, which stay there for five days or more.
+//
+// A later Keep takes the place of both, and a save that succeeds removes them.
+// Once the handle is closed, [Files.Resave] can make the save.
+func (h *Handle) Keep(dir string, o SaveOptions) (name string, err error) {
+	former := h.kept
+	inPlace := former != nil && !former.isNote() && former.isCurrent()
+	if inPlace {
+		dir = filepath.Dir(former.name)
+	}
+	kept, err := h.newKept(dir, "", o)
+	if err != nil {
+		return "", err
+	}
+	if err := h.keepSpans(kept); err != nil {
+		return "", errors.Join(err, kept.remove())
+	}
+	if inPlace {
+		return former.name, former.replaceWith(kept)
+	}
+	if err := kept.record.write(kept.name); err != nil {
+		return "", errors.Join(err, kept.remove())
+	}
+	if former != nil {
+		former.spoil()
+		_ = former.remove() // It is of no use to anybody any more.
+	}
+	h.kept = kept
+	return kept.name, nil
+}
+
+// spoil is for bytes whose directory may have been moved. Nobody can resave them once they are too long for their record.
+func (k *keptFile) spoil() {
+	if _, err := k.file.WriteString("\nThese bytes were kept again elsewhere.\n"); err == nil {
+		_ = durable.Sync(k.file)
+	}
+}
+
+// NoteFinish leaves a note in a local directory, by which ResaveAll finishes the file if this process dies before
+// it has. All must have been saved. The note costs no sync, and the next save removes it.
+func (h *Handle) NoteFinish(dir string) error {
+	if h.kept != nil || h.dirty || h.detached {
+		return nil
+	}
+	kept, err := h.newKept(dir, noteSuffix, SaveOptions{Stage: api.Save_FINISHED})
+	if err != nil {
+		return err
+	}
+	h.kept = kept
+	return json.NewEncoder(kept.file).Encode(kept.record)
+}
+
+// reopen comes before anything more is written. A record must not then say that the file is whole.
+func (h *Handle) reopen() error {
+	k := h.kept
+	switch {
+	case k == nil || k.record.Open:
+		return nil
+	case k.isNote():
+		h.kept = nil
+		return k.remove()
+	}
+	k.record.Open = true
+	_ = k.record.write(k.name) // A full disk must not stop the save that would make room on it.
+	return nil
+}
+
+// dropKept follows a save that has succeeded.
+func (h *Handle) dropKept() {
+	k := h.kept
+	if k == nil {
+		return
+	}
+	if k.remove() != nil && !k.isNote() {
+		h.writer.doubted = true // Somebody may yet send it.
+	}
+	h.kept = nil
+}
+
+// keepSpans writes the bytes of a new kept file durably, and lists them in its record.
+func (h *Handle) keepSpans(k *keptFile) error {
+	for _, o := range h.overlays() {
+		for _, s := range o.spans {
+			kept := keptSpan{Append: o == &h.appended, Start: s.start, End: s.end}
+			if err := k.keepSpan(&kept, o, s); err != nil {
+				return err
+			}
+			k.record.Spans = append(k.record.Spans, kept)
+		}
+	}
+	return durable.Sync(k.file)
+}
+
+func (k *keptFile) keepSpan(kept *keptSpan, o *overlay, s span) error {
+	write := func(data []byte, _ int64) error {
+		_, err := k.file.Write(data)
+		return err
+	}
+	if s.upload == nil {
+		return o.bytesOf(s).each(0, s.length(), write)
+	}
+	if local := s.upload.local(); local != nil {
+		defer local.release()
+		return local.each(s.at, s.length(), write)
+	}
+	kept.WriteLease = s.upload.lease.String()
+	kept.Chunk = s.upload.chunk
+	kept.At = s.at
+	return nil
+}
+
+// replaceWith gives k the bytes and the record of a kept file in the same directory, whose record has not been written.
+func (k *keptFile) replaceWith(next *keptFile) error {
+	dir := filepath.Dir(k.name)
+	next.record.Staged = rawName(filepath.Base(next.name))
+	if err := durable.SyncDir(dir); err != nil {
+		return errors.Join(err, next.remove())
+	}
+	if err := next.record.put(k.name); err != nil {
+		return errors.Join(err, next.remove())
+	}
+	former := k.file
+	defer former.Close() // Its lock guards the name until the renaming.
+	k.file = next.file
+	k.record = next.record
+	if err := durable.SyncDir(dir); err != nil {
+		return err
+	}
+	return os.Rename(next.name, k.name)
+}
+
+func (k *keptFile) close() error { return filelock.Close(k.file) }
+
+// remove takes the record away durably, and only then the bytes.
+func (k *keptFile) remove() error {
+	err := os.Remove(k.name + RecordSuffix)
+	if err == nil {
+		err = durable.SyncDir(filepath.Dir(k.name))
+	}
+	if err == nil || errors.Is(err, os.ErrNotExist) {
+		err = os.Remove(k.name)
+	}
+	return errors.Join(err, k.close())
+}
+
+// write replaces the record of a kept file, durably and in one step.
+func (r *record) write(name string) error {
+	if err := r.put(name); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(name))
+}
+
+// put is write without the last sync. If it fails, the record is as it was.
+func (r *record) put(name string) error {
+	file, err := os.OpenFile(name+RecordSuffix+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	err = json.NewEncoder(file).Encode(r)
+	err = errors.Join(err, durable.Sync(file), file.Close())
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return os.Rename(file.Name(), name+RecordSuffix)
+}
+
+// errInUse is the failure to open a kept file that another has open.
+var errInUse = errors.New("the program that wrote it, or another, may still save it")
+
+// openKept locks a file that Keep or NoteFinish made, and reads its record.
+func openKept(name string) (*keptFile, error) {
+	name = strings.TrimSuffix(name, RecordSuffix)
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	kept := &keptFile{name: name, file: file}
+	if err := kept.load(); err != nil {
+		return nil, errors.Join(err, kept.close())
+	}
+	if kept.record.Staged == "" {
+		return kept, nil
+	}
+	err = os.Rename(filepath.Join(filepath.Dir(name), filepath.Base(string(kept.record.Staged))), name)
+	if errors.Is(err, os.ErrNotExist) && kept.isCurrent() {
+		return kept, nil
+	}
+	_ = kept.close() // It was only read.
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return openKept(name)
+}
+
+// isCurrent reports whether the name still leads to the file that was opened.
+func (k *keptFile) isCurrent() bool {
+	opened, errOpened := k.file.Stat()
+	named, errNamed := os.Stat(k.name)
+	return errOpened == nil && errNamed == nil && os.SameFile(opened, named)
+}
+
+func (k *keptFile) load() (err error) {
+	if err := filelock.Take(k.file); err != nil {
+		return fmt.Errorf("%s: %w: %w", k.name, errInUse, err)
+	}
+	if k.isNote() {
+		k.record, err = readRecord(k.name)
+	} else {
+		k.record, err = readRecord(k.name + RecordSuffix)
+	}
+	return err
+}

@@ -1,0 +1,238 @@
+package write
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+const (
+	// maxReported bounds each name in a report, which is only for people.
+	maxReported = 700
+	// A note that is still unreadable after noteAge was cut short by a crash.
+	noteAge = time.Minute
+)
+
+// Resave makes the save that [Handle.Keep] left in a local file, and then removes that. It never appends twice.
+//
+// If path is empty, the save goes to its own file as a mount's would: wherever that is now, and to the trash if it has
+// been removed. Otherwise a file that was written whole is put at path. Other changes are made to the file that is
+// there or, if there is none, to a copy of their own.
+func (f *Files) Resave(ctx context.Context, name, path string) (Saved, error) {
+	kept, err := openKept(name)
+	if err != nil {
+		return Saved{}, err
+	}
+	return f.resave(ctx, kept, path, false)
+}
+
+// resave closes the kept file. If it is careful, it overwrites nothing that others have written since.
+func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful bool) (Saved, error) {
+	record := &kept.record
+	h, r, err := f.restore(ctx, kept)
+	defer h.Close()
+	if err != nil {
+		return Saved{}, err
+	}
+	r.careful = careful && !h.OnlyAppended()
+	r.to, err = h.destination(record, path)
+	if err != nil {
+		return Saved{}, err
+	}
+	saved, err := h.send(ctx, r)
+	if path != "" && errors.Is(err, api.Code_NOT_FOUND) {
+		r.to = &Destination{Path: path, Whole: true, Exclusive: true}
+		saved, err = h.send(ctx, r)
+	}
+	if errors.Is(err, api.Code_EXISTS) {
+		return saved, api.Errorf(api.Code_CONFLICT, api.AsError(err).Path, "another file has the name: give a new path")
+	}
+	if err == nil && saved.more {
+		r.to = nil
+		h.options.Settle = true
+		return h.send(ctx, r)
+	}
+	return saved, err
+}
+
+// destination returns where kept changes go first. It is nil for their own file.
+func (h *Handle) destination(r *record, path string) (*Destination, error) {
+	own := string(r.Path)
+	switch {
+	case r.Unsure && (path == "" || path == own):
+		return nil, api.Errorf(api.Code_UNKNOWN, own, "an earlier save may have appended these bytes: give a new path")
+	case r.Unsure:
+		return &Destination{Path: path, Whole: true, Exclusive: true}, nil
+	case path != "":
+		return &Destination{Path: path, Whole: r.Over == nil && !h.OnlyAppended()}, nil
+	case r.ID != nil:
+		return nil, nil
+	case r.Seen != 0:
+		return &Destination{Path: own, Before: []*api.Op{ifSame(own, r.Seen)}}, nil
+	case r.Over == nil:
+		return &Destination{Path: own, Create: true, Exclusive: true}, nil
+	}
+	return nil, api.Errorf(api.Code_CONFLICT, own, "the changes were made to %s: give its path now", r.Over.Path)
+}
+
+// restore returns a handle that is as the one which kept a file was, and the request that was kept.
+// Close the handle, even after an error.
+func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, error) {
+	r := &kept.record
+	target := Target{Path: string(r.Path), Version: r.Seen, Entry: &api.Entry{Id: r.ID, Born: r.Born}}
+	if r.Over != nil {
+		target.Path, target.Version = string(r.Over.Path), r.Over.Version
+		target.Entry.Size = uint64(r.Size)
+	}
+	h := f.Open(target, Options{Settle: r.ID != nil})
+	h.kept = kept
+	h.trashOpened = true
+	h.seen, h.seenContent = r.Base, r.BaseContent
+	h.least, h.rewrite = r.Least, r.Rewrite
+	// An earlier try may still be on its way.
+	doubted := r.Doubted || !kept.isNote()
+	h.writer = writer{name: r.Writer, last: r.Last, edited: r.Edited, stage: api.Save_WRITING, doubted: doubted}
+
+	save := request{SaveOptions: SaveOptions{Stage: api.Save_FINISHED}, dead: true}
+	if r.Open {
+		save.Stage = api.Save_WRITING
+	}
+	var err error
+	h.cut, err = r.Cut.Int64()
+	if len(r.Metadata) > 0 {
+		save.Metadata = new(api.Metadata)
+		err = errors.Join(err, proto.Unmarshal(r.Metadata, save.Metadata))
+	}
+	if err != nil || min(h.cut, r.Least, r.Size) < 0 {
+		return h, save, r.damaged()
+	}
+	for _, s := range r.Spans {
+		if err := h.restoreSpan(ctx, s); err != nil {
+			return h, save, err
+		}
+	}
+	if n, _ := kept.file.Read(make([]byte, 1)); n > 0 {
+		return h, save, api.Errorf(api.Code_INVALID, target.Path, "%s has more bytes than its record says", kept.name)
+	}
+	return h, save, nil
+}
+
+func (r *record) damaged() error {
+	return api.Errorf(api.Code_INVALID, string(r.Path), "the record is damaged")
+}
+
+func (h *Handle) restoreSpan(ctx context.Context, s keptSpan) error {
+	if s.Start < 0 || s.End <= s.Start || s.End > api.MaxFile {
+		return h.kept.record.damaged()
+	}
+	o := &h.written
+	if s.Append {
+		o = &h.appended
+	}
+	if s.Chunk != nil {
+		lease, err := h.files.Conn.ParseLease(s.WriteLease, api.MaxLease)
+		o.insert(span{start: s.Start, end: s.End, upload: &chunkUpload{chunk: s.Chunk, lease: &lease}, at: s.At})
+		return err
+	}
+	buffer := make([]byte, min(copyBytes, s.End-s.Start))
+	for at := s.Start; at < s.End; at += copyBytes {
+		part := buffer[:min(copyBytes, s.End-at)]
+		if _, err := io.ReadFull(h.kept.file, part); err != nil {
+			return fmt.Errorf("the kept bytes: %w", err)
+		}
+		if err := h.write(ctx, o, part, at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ResaveAll makes the saves that are kept in a local directory, and returns how many. It leaves those
+// that are in use, those that were kept as Manual, and those that would overwrite what others have written since.
+func (f *Files) ResaveAll(ctx context.Context, dir string) (saved int, err error) {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, nil
+	}
+	for _, entry := range entries {
+		suffix := filepath.Ext(entry.Name())
+		if suffix != RecordSuffix && suffix != noteSuffix {
+			continue
+		}
+		name := filepath.Join(dir, entry.Name())
+		made, failure := f.resaveUnasked(ctx, name)
+		err = errors.Join(err, failure)
+		if made {
+			saved++
+		}
+		// A note that cannot be carried out has no bytes to lose.
+		hopeless := failure != nil && !api.CodeOf(failure).Transient() && suffix == noteSuffix
+		if info, _ := entry.Info(); hopeless && info != nil && time.Since(info.ModTime()) > noteAge {
+			err = errors.Join(err, os.Remove(name))
+		}
+	}
+	return saved, err
+}
+
+func (f *Files) resaveUnasked(ctx context.Context, name string) (made bool, err error) {
+	kept, err := openKept(name)
+	switch {
+	case errors.Is(err, errInUse) || errors.Is(err, os.ErrNotExist):
+		return false, nil
+	case err != nil:
+		return false, err
+	case kept.record.Manual:
+		return false, kept.close()
+	}
+	_, err = f.resave(ctx, kept, "", true)
+	return err == nil, err
+}
+
+// Report describes what Keep has left in a local directory.
+func Report(dir string) (*api.FailedSaves, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	machine, _ := os.Hostname() // It is only for people.
+	report := &api.FailedSaves{Machine: reported(machine), Directory: reported(dir), TimeMs: time.Now().UnixMilli()}
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		name, isRecord := strings.CutSuffix(entry.Name(), RecordSuffix)
+		if !isRecord {
+			continue
+		}
+		report.Count++
+		if len(report.Examples) < api.MaxFailedSaveExamples {
+			record, _ := readRecord(filepath.Join(dir, entry.Name())) // If it is unreadable, it is reported with no path.
+			example := &api.FailedSave{File: reported(name), Path: reported(string(record.Path))}
+			report.Examples = append(report.Examples, example)
+		}
+	}
+	return report, nil
+}
+
+func reported(name string) string {
+	return strings.ToValidUTF8(name[:min(len(name), maxReported)], "?")
+}
+
+// Drop discards for good what Keep left in a local file.
+func Drop(name string) error {
+	kept, err := openKept(name)
+	if err != nil {
+		return err
+	}
+	return kept.remove()
+}

@@ -1,0 +1,502 @@
+package write
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+)
+
+// maxSaveEdits fit in one write, even if each names a chunk. Only a detached handle comes to have more.
+const maxSaveEdits = 24_000
+
+// writer is a handle as its file's entry knows it.
+type writer struct {
+	name uint64
+	// last is the number of the last save that is known to have been applied. Saves have even numbers, which
+	// leaves room for Abandon below one that is kept.
+	last   uint64
+	edited uint64           // This is the last that had edits.
+	stage  api.Save_Stage   // It is FINISHED while the entry does not have the name.
+	lease  *conn.ClaimLease // It makes the writer live. It is nil unless a save has been sent under it.
+	// A save that was ever in doubt may still be on its way. So the entry must then never forget the number.
+	doubted bool
+}
+
+func newWriter() writer { return writer{name: rand.Uint64() | 1, stage: api.Save_FINISHED} }
+
+func (w *writer) next() uint64 { return w.last + 2 }
+
+// Writer returns the name under which the handle last saved.
+func (h *Handle) Writer() uint64 { return h.writer.name }
+
+// LastEdit returns the number of the last save that had edits, as api.Finish takes it.
+func (h *Handle) LastEdit() uint64 { return h.writer.edited }
+
+// Named reports whether the entry has the handle as a live writer, as far as is known.
+func (h *Handle) Named() bool {
+	w := &h.writer
+	return w.stage == api.Save_WRITING && w.lease != nil && !h.files.Conn.Ended(w.lease)
+}
+
+// Saves reports whether the entry has the writer's name in any stage, or may come to. It then needs a finish.
+func (h *Handle) Saves() bool { return h.writer.stage != api.Save_FINISHED || h.doubt != nil }
+
+// SaveOptions adjust a save.
+type SaveOptions struct {
+	Metadata *api.Metadata
+	Stage    api.Save_Stage // This is what the writer is afterwards. The handle can go on after any.
+	Rewrite  bool           // The changes, which follow a truncation to 0, take the place of the file: see api.Save.
+	Partial  bool           // Bytes of an unfinished file are being copied in: see api.Save.
+	Manual   bool           // Keep makes a record that ResaveAll leaves alone.
+	// Queued, if it is set, is called once all later writes of the client are sure to follow the save, or it has failed.
+	Queued func()
+}
+
+// Destination is where SaveTo puts a handle's changes. From then on the handle is of that file.
+type Destination struct {
+	Before []*api.Op // These come first, in the same transaction.
+	Path   string
+	Create bool // An empty file is made if there is none.
+	// Whole puts the file there as the handle shows it. Otherwise the changes are made to the file that is there.
+	Whole     bool
+	Exclusive bool // There must be no file yet.
+	Force     bool // Whole replaces even a file that another client is writing.
+}
+
+// Saved is what a save did.
+type Saved struct {
+	Target  // It has no entry if the file is Gone.
+	Size    int64
+	Trashed bool // The former file went to the trash.
+	Merged  bool // The file may also have changes by others, which the handle did not show before.
+	// Displaced means that the file had been removed or replaced, so what the handle shows went to the trash.
+	Displaced bool
+	Gone      bool   // It had been removed.
+	TrashID   string // This is the item that a displaced save made, if it made any.
+	more      bool   // What was kept needs another save.
+}
+
+// request is all that a save has beside the handle's changes.
+type request struct {
+	SaveOptions
+	to      *Destination // It is nil for the handle's own file.
+	dir     *api.Ref     // The path of to starts from this.
+	copying *api.Edit    // CopyRange adds this.
+	ticket  *conn.Ticket // A save that may make its file has one, since a repeat by path may not find that again.
+	earlier *request     // This one stays in doubt unless the save succeeds.
+	name    uint64       // The writer has this name in the file that the save is made to.
+	dead    bool         // The writer gets no lease.
+	careful bool         // The save is refused if others have changed the file.
+}
+
+// ownSave returns the request of a save that the handle makes by itself.
+func (h *Handle) ownSave() request {
+	if h.options.Settle {
+		return request{}
+	}
+	return request{SaveOptions: SaveOptions{Stage: api.Save_RESTING}}
+}
+
+// CreateOptions adjust Create.
+type CreateOptions struct {
+	Exclusive bool
+	Metadata  *api.Metadata
+}
+
+// Create makes or opens a file, and puts a live writer's name in its entry, in one commit.
+func (f *Files) Create(
+	ctx context.Context, dir *api.Ref, name string, create CreateOptions, o Options,
+) (*Handle, Saved, error) {
+	h := f.Open(Target{}, o)
+	to := &Destination{Path: "/" + name, Create: true, Exclusive: create.Exclusive}
+	saved, err := h.send(ctx, request{SaveOptions: SaveOptions{Metadata: create.Metadata}, to: to, dir: dir})
+	if err == nil {
+		h.trashOpened = o.Settle && saved.Size > 0
+		return h, saved, nil
+	}
+	if h.doubt != nil {
+		finish := &api.Save{Writer: h.writer.name, Number: h.writer.next() + 1, Stage: api.Save_FINISHED}
+		go f.insist(&api.Op{Base: dir, Op: &api.Op_Patch{Patch: &api.Patch{Path: to.Path, Save: finish}}})
+	}
+	h.Close()
+	return nil, Saved{}, err
+}
+
+// insist sends an operation that can be repeated, and that nobody waits for, until it is answered or the client closes.
+func (f *Files) insist(op *api.Op) {
+	ctx := f.Conn.Context()
+	for {
+		_, err := f.Conn.Apply(ctx, op)
+		if !api.CodeOf(err).Transient() || !retry.Sleep(ctx, time.Second) {
+			return
+		}
+	}
+}
+
+// Save commits the changes, if there are any, and the writer's stage. After a failure the handle still has them.
+func (h *Handle) Save(ctx context.Context, o SaveOptions) (Saved, error) {
+	return h.SaveTo(ctx, nil, o)
+}
+
+// SaveTo is Save with a Destination, unless that is nil.
+func (h *Handle) SaveTo(ctx context.Context, to *Destination, o SaveOptions) (Saved, error) {
+	if o.Queued != nil {
+		o.Queued = sync.OnceFunc(o.Queued)
+		defer o.Queued()
+	}
+	r := request{SaveOptions: o, to: to}
+	if earlier := h.doubt; earlier != nil {
+		saved, err := h.send(ctx, *earlier)
+		// The whole file can be put anywhere, whatever became of its changes.
+		hopeless := !api.CodeOf(err).Transient() || earlier.ticket.Forgotten()
+		switch {
+		case err == nil && !h.dirty && earlier.sameAs(r):
+			return saved, nil
+		case err == nil:
+		case hopeless && to != nil && to.Whole:
+			r.earlier = earlier
+		default:
+			return Saved{}, err
+		}
+	}
+	h.rewrite = h.rewrite || o.Rewrite
+	return h.send(ctx, r)
+}
+
+// sameAs reports whether a save leaves nothing for another to do.
+func (r *request) sameAs(other request) bool {
+	sameFile := other.to == nil || (r.to != nil && r.to.Path == other.to.Path && len(other.to.Before) == 0)
+	return sameFile && r.Stage == other.Stage && r.Partial == other.Partial && proto.Equal(r.Metadata, other.Metadata)
+}
+
+// send makes the next save.
+func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
+	if r.to == nil && h.base.Version == 0 {
+		r.to = &Destination{Path: h.base.Path, Create: true}
+	}
+	if r.to != nil && r.dir == nil && r.ticket == nil {
+		r.ticket = new(conn.Ticket)
+	}
+	h.renew()
+	switch {
+	case r.name != 0:
+	case r.to != nil && r.to.Whole && !r.to.Exclusive:
+		r.name = newWriter().name // The file that is replaced may remember the number, and pass it on.
+	default:
+		r.name = h.writer.name
+	}
+	if r.Stage == api.Save_WRITING && !r.dead {
+		if err := errors.Join(h.reopen(), h.joinLease(ctx)); err != nil {
+			return Saved{}, err
+		}
+	}
+	patch, outcome, err := h.commit(ctx, r)
+	if errors.Is(err, api.Code_EXPIRED) && h.uploader.replaceEndedLeases(ctx) {
+		patch, outcome, err = h.commit(ctx, r)
+	}
+	switch {
+	case err == nil:
+		h.doubt = nil
+		return h.saved(r, patch, outcome), nil
+	case errors.Is(err, api.Code_UNKNOWN):
+		r.Queued = nil
+		h.doubt = &r
+		h.writer.doubted = h.writer.doubted || patch.Save.Stage != api.Save_FINISHED
+	case outcome != nil && r.ticket != nil:
+		h.doubt = r.earlier // This refusal is that of the earlier tries too.
+	}
+	return Saved{Target: Target{Version: outcome.GetVersion()}}, err
+}
+
+// renew gives a handle that has finished a new name, which no late copy of its finish can take off the file.
+func (h *Handle) renew() {
+	if !h.Saves() && h.writer.last > 0 && h.kept == nil {
+		h.leaveLease()
+		h.writer = newWriter()
+	}
+}
+
+func (h *Handle) joinLease(ctx context.Context) (err error) {
+	if h.writer.lease != nil && !h.files.Conn.Ended(h.writer.lease) {
+		return nil
+	}
+	h.leaveLease()
+	h.writer.lease, err = h.files.Conn.JoinLease(ctx)
+	return err
+}
+
+func (h *Handle) leaveLease() {
+	if h.writer.lease != nil {
+		h.files.Conn.LeaveLease(h.writer.lease)
+		h.writer.lease = nil
+	}
+}
+
+// commit uploads what does not travel in the commit, and makes one attempt at a save.
+func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcome, error) {
+	w := &h.writer
+	save := &api.Save{Writer: r.name, Number: w.next(), Stage: r.Stage, Rewrite: h.rewrite, Partial: r.Partial}
+	patch := &api.Patch{Metadata: r.Metadata, Base: h.seen, BaseContent: h.seenContent, Trash: h.trashOpened, Save: save}
+	edits, err := h.edits(ctx)
+	if err != nil {
+		return patch, nil, err
+	}
+	patch.Edits = edits
+	if r.copying != nil {
+		patch.Edits = append(edits, r.copying)
+	}
+	// The entry must remember the number for as long as a save with edits may come again.
+	mayComeAgain := len(patch.Edits) > 0 || w.doubted
+	switch {
+	case r.Stage == api.Save_FINISHED && mayComeAgain:
+		save.Stage = api.Save_RESTING
+	case r.Stage == api.Save_WRITING && !r.dead:
+		save.Lease = w.lease.ID()
+	}
+	if len(patch.Edits) > maxSaveEdits && r.to == nil {
+		outcome, err := h.buildItem(ctx, patch)
+		return patch, outcome, err
+	}
+	ops, err := h.address(ctx, r, patch)
+	if err != nil {
+		return patch, nil, err
+	}
+	outcome, err := h.files.Conn.Do(ctx, conn.Request{Ops: ops, Describe: true, Ticket: r.ticket, Queued: r.Queued})
+	return patch, outcome, err
+}
+
+// address says in a patch which file it is for, and returns the transaction that it ends.
+func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*api.Op, error) {
+	op := &api.Op{Op: &api.Op_Patch{Patch: patch}}
+	save := patch.Save
+	if r.to == nil && !h.rewrite {
+		save.Born = h.base.Entry.GetBorn()
+	}
+	switch {
+	case r.to == nil && h.options.Settle:
+		op.Base, patch.Path = h.base.ref(), "/"
+		save.Settle = true
+		save.Careful = r.careful
+		if len(patch.Edits) > 0 || h.writer.edited > 0 {
+			save.Start = h.start()
+		}
+		return []*api.Op{op}, nil
+	case r.to == nil:
+		patch.Path = h.base.Path
+		return []*api.Op{ifSame(h.base.Path, h.base.Version), op}, nil
+	}
+	op.Base, patch.Path = r.dir, r.to.Path
+	if patch.Path != h.base.Path {
+		patch.Base = 0 // That version says nothing of another file. A fingerprint holds for any.
+	}
+	if !r.to.Whole {
+		patch.Create = r.to.Create
+		save.Exclusive = r.to.Create && r.to.Exclusive
+		return append(slices.Clip(r.to.Before), op), nil
+	}
+	ops, err := h.placeBase(ctx, r.to)
+	patch.Trash = false
+	patch.Edits = slices.Insert(patch.Edits, 0, resize(h.baseEnd()))
+	return slices.Concat(r.to.Before, ops, []*api.Op{op}), err
+}
+
+func ifSame(path string, seen uint64) *api.Op {
+	return &api.Op{Op: &api.Op_Guard{Guard: &api.Guard{Path: path, Seen: seen}}}
+}
+
+func resize(size int64) *api.Edit { return &api.Edit{Content: &api.Edit_Size{Size: uint64(size)}} }
+
+// start returns the base, or nil if none of it shows.
+func (h *Handle) start() *api.FileAt {
+	if h.baseEnd() == 0 {
+		return nil
+	}
+	return &api.FileAt{Path: h.base.Path, Version: h.base.Version}
+}
+
+// placeBase returns the operations that put the base at a destination.
+func (h *Handle) placeBase(ctx context.Context, to *Destination) ([]*api.Op, error) {
+	put := &api.Put{Path: to.Path, Content: &api.Put_Data{}, Replace: !to.Exclusive, Force: to.Force}
+	if h.baseEnd() == 0 {
+		return []*api.Op{{Op: &api.Op_Put{Put: put}}}, nil
+	}
+	if err := h.openBase(ctx); err != nil {
+		return nil, err
+	}
+	ops := []*api.Op{{Op: &api.Op_Copy{Copy: &api.Copy{
+		From: h.base.Path, At: conn.At(h.base.Version), To: to.Path,
+		Replace: !to.Exclusive, Force: to.Force, SpareDirectory: true,
+	}}}}
+	if h.base.file.Entry().GetUnfinished() { // The copy has this writer as a dead one.
+		ops = append(ops, &api.Op{Op: &api.Op_Finish{Finish: &api.Finish{Path: to.Path, Writer: h.writer.name}}})
+	}
+	return ops, nil
+}
+
+// buildItem saves a detached file that has more edits than fit in one write. Each write but the last
+// makes a draft in the trash, which the next goes on with. The outcome is like that of a displaced save.
+func (h *Handle) buildItem(ctx context.Context, whole *api.Patch) (*api.Outcome, error) {
+	unfinished := whole.Save.Stage == api.Save_WRITING || h.base.Entry.GetDeadWriters() > 0
+	step := &api.Patch{Path: h.base.Path, Metadata: whole.Metadata, ToTrash: true, Unfinished: unfinished}
+	if start := h.start(); start != nil {
+		step.Start = &api.Patch_FromFile{FromFile: start}
+	}
+	for edits := whole.Edits; ; edits = edits[maxSaveEdits:] {
+		step.Edits = edits[:min(len(edits), maxSaveEdits)]
+		step.Draft = len(edits) > maxSaveEdits
+		outcome, err := h.files.Conn.Apply(ctx, &api.Op{Op: &api.Op_Patch{Patch: step}})
+		switch {
+		case err != nil:
+			return outcome, err
+		case outcome.Patched == nil:
+			return nil, conn.Malformed()
+		case !step.Draft:
+			outcome.Patched.Result = api.Save_DISPLACED
+			return outcome, nil
+		}
+		step.Start = &api.Patch_FromDraft{FromDraft: outcome.Patched.TrashId}
+	}
+}
+
+// edits returns the unsaved changes, once the store has every chunk that they name.
+func (h *Handle) edits(ctx context.Context) (edits []*api.Edit, err error) {
+	var dirty int64
+	for _, o := range h.overlays() {
+		for _, s := range o.dirty() {
+			dirty += s.length()
+		}
+	}
+	if dirty > api.MaxInline {
+		h.uploadDirty(ctx, true)
+	}
+	if err := h.uploader.flush(ctx); err != nil {
+		return nil, err
+	}
+	if h.cut != uncut {
+		edits = append(edits, resize(h.cut))
+	}
+	for _, s := range h.written.spans {
+		edit := &api.Edit{Offset: uint64(s.start)}
+		if err := h.written.fillIn(edit, s); err != nil {
+			return nil, err
+		}
+		edits = append(edits, edit)
+	}
+	if h.least > max(h.cut, h.written.end()) {
+		edits = append(edits, resize(h.least))
+	}
+	for _, s := range h.appended.spans {
+		edit := &api.Edit{Append: true}
+		if err := h.appended.fillIn(edit, s); err != nil {
+			return nil, err
+		}
+		edits = append(edits, edit)
+	}
+	return edits, nil
+}
+
+// fillIn gives an edit the content of a span.
+func (o *overlay) fillIn(edit *api.Edit, s span) error {
+	if u := s.upload; u != nil {
+		stored := &api.ChunkRange{WriteLease: u.lease.ID, Chunk: u.chunk, Offset: uint64(s.at), Length: uint64(s.length())}
+		edit.Content = &api.Edit_Chunk{Chunk: stored}
+		return nil
+	}
+	data := make([]byte, s.length())
+	edit.Content = &api.Edit_Data{Data: data}
+	return o.bytesOf(s).read(data, 0)
+}
+
+// saved takes in the outcome of a save that has succeeded.
+func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved {
+	patched := outcome.GetPatched()
+	result := patched.GetResult()
+	s := Saved{
+		Target:  Target{Path: outcome.Path, Version: outcome.Version, Entry: outcome.Entry},
+		Size:    int64(patched.GetSize()),
+		Trashed: patched.GetTrashed(), TrashID: patched.GetTrashId(),
+	}
+	repeated := result == api.Save_REPEATED || result == api.Save_OVERTAKEN
+	h.dirty = false
+	switch result {
+	case api.Save_APPLIED, api.Save_REPEATED, api.Save_WON:
+		s.Merged = patched.GetUnseen() && (r.to == nil || !r.to.Whole)
+		h.trashOpened = h.trashOpened && !s.Trashed && !h.rewrite
+		h.seen, h.seenContent = patched.GetBase(), patched.GetBaseContent()
+		h.detached = false
+		h.discard()
+		h.setBase(s.Target, s.Size)
+	case api.Save_OVERTAKEN:
+		s.Displaced = true
+		h.appended.truncate(0)
+		h.dirty = !h.OnlyAppended()
+	case api.Save_DISPLACED:
+		s.Displaced = true
+		s.Gone = s.Entry == nil
+		s.Path = h.base.Path
+		h.detached = h.detached || len(patch.Edits) > 0
+	}
+	w := &h.writer
+	w.name, w.last, w.stage = r.name, patch.Save.Number, patch.Save.Stage
+	if len(patch.Edits) > 0 {
+		w.edited = w.last
+	}
+	// A kept save that was repeated may have been made before the file was closed, or given its last metadata.
+	s.more = h.dirty || (repeated && r.dead && r.Stage != api.Save_WRITING)
+	if !s.more {
+		h.dropKept()
+	}
+	if r.Stage == api.Save_FINISHED {
+		h.leaveLease()
+		if forget := h.forgetting(); forget != nil && !s.Displaced {
+			go h.files.insist(forget)
+		}
+	}
+	if h.options.Saved != nil {
+		h.options.Saved(s)
+	}
+	return s
+}
+
+// forgetting returns the operation that takes a resting writer's name off its file, or nil if there is none to send.
+func (h *Handle) forgetting() *api.Op {
+	w := &h.writer
+	if w.stage != api.Save_RESTING || w.doubted || h.kept != nil || h.base.Entry.GetId() == nil {
+		return nil
+	}
+	w.stage = api.Save_FINISHED
+	return h.bare(&api.Save{Writer: w.name, Number: w.next(), Stage: api.Save_FINISHED})
+}
+
+// bare returns a save of the handle's own file that has no edits.
+func (h *Handle) bare(save *api.Save) *api.Op {
+	return &api.Op{Base: h.base.ref(), Op: &api.Op_Patch{Patch: &api.Patch{Path: "/", Save: save}}}
+}
+
+// Forget takes a resting writer's name off its file, which is whole either way. Call it just before Close.
+func (h *Handle) Forget(ctx context.Context) error {
+	forget := h.forgetting()
+	if forget == nil {
+		return nil
+	}
+	_, err := h.files.Conn.Apply(ctx, forget)
+	return err
+}
+
+// Abandon makes the writer a dead one, and sends none of its changes. A later save of it still mends the file.
+func (h *Handle) Abandon(ctx context.Context) error {
+	_, err := h.files.Conn.Apply(ctx, h.bare(&api.Save{Writer: h.writer.name, Number: h.writer.last + 1}))
+	if err == nil {
+		h.leaveLease()
+	}
+	return err
+}
