@@ -28,7 +28,7 @@ var ordered = map[string][][]string{
 	"client":      {{""}, {"admin"}},
 	"core":        {{"codec"}, {"block"}, {"btree", "extent"}, {"namespace"}, {"catalog", "trash"}, {"claims"}},
 	"register":    {{"registerpb"}, {""}},
-	"storage":     {{"objstore"}, {"diskcache"}, {"blockstore"}},
+	"storage":     {{"objstore"}, {"diskcache", "stored"}, {"blockstore"}},
 	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker", "leases"}, {"commit"}},
 	"maintenance": {{"fsck"}, {"backup"}, {"recovery"}},
 	"server":      {{"handover", "metrics", "peer"}, {""}},

@@ -15,6 +15,9 @@ import (
 // ErrMalformed means that bytes were not what their reader expected.
 var ErrMalformed = errors.New("malformed encoding")
 
+// ErrTooNew means that bytes are whole, but in a format that only a later release reads.
+var ErrTooNew = errors.New("too new for this binary")
+
 // AppendUint appends a varint.
 func AppendUint(b []byte, v uint64) []byte { return binary.AppendUvarint(b, v) }
 
