@@ -320,12 +320,6 @@ It refuses a place that holds a tree, backups, or part of another backup.`,
 	return cmd
 }
 
-// rootOf reports whether a root is one that a restore of this backup makes.
-func rootOf(m *backup.Manifest, root commitlog.Root) bool {
-	theirs, err := commitlog.DecodeRoot(m.Root)
-	return err == nil && theirs.Tree == root.Tree && theirs.Head == root.Head
-}
-
 func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 	keys, err := f.keys.load()
 	if err != nil {
@@ -356,7 +350,7 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 	if err != nil {
 		return err
 	}
-	if begun != nil && !rootOf(m, *begun) {
+	if begun != nil && !m.RestoresTo(*begun) {
 		return errNotBlank
 	}
 	if f.acceptLoss {

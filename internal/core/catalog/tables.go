@@ -90,6 +90,9 @@ func (b Catalog) Held(version uint64) (bool, error) {
 
 // CheckKept refuses a version that may no longer be opened, held or copied from.
 func (b Catalog) CheckKept(version uint64) error {
+	if err := b.CheckNotSkipped(version); err != nil {
+		return err
+	}
 	horizon, err := b.Horizon()
 	if err != nil || version >= horizon {
 		return err

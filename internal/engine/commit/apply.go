@@ -81,6 +81,9 @@ func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *Request, m m
 }
 
 func checkSender(draft *commitlog.Draft, req *Request) error {
+	if err := checkSeen(draft, req.GetWrite()); err != nil {
+		return err
+	}
 	if fence := req.GetWrite().GetFence(); fence != nil {
 		if err := claims.CheckFence(draft.Catalog(), fence, req.GetWho()); err != nil {
 			return err

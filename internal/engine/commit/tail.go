@@ -31,7 +31,7 @@ const (
 
 // tailFill returns the share of its bound that the tail of s takes.
 func (o Options) tailFill(s *commitlog.State) float64 {
-	return max(float64(s.Number-s.Base)/float64(o.MaxTailCommits), float64(s.TailWeight)/float64(o.MaxTailBytes))
+	return max(float64(s.TailCommits)/float64(o.MaxTailCommits), float64(s.TailWeight)/float64(o.MaxTailBytes))
 }
 
 // LeavesRoomToDiscard reports whether a committer with the default bounds could still give up what is unknown in s.

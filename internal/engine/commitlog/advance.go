@@ -85,7 +85,7 @@ func (l Log) replay(ctx context.Context, d *Draft, src block.Source, commits []*
 // Replay applies the next commit. If it fails, the draft is spoilt.
 func (d *Draft) Replay(c *Commit) error {
 	head := d.state.Head
-	if c.Number != d.state.Number+1 || head.Hash != (block.Hash{}) && c.Parent != head {
+	if c.Parent.Number != d.state.Number || head.Hash != (block.Hash{}) && c.Parent != head {
 		return api.Errorf(api.Code_CORRUPT, "", "commit %d does not follow from version %d", c.Number, d.state.Number)
 	}
 	if err := d.Begin(c); err != nil {

@@ -184,7 +184,7 @@ func decodeCommit(data string) (*Commit, error) {
 		c.Outcomes[i].Who = who
 		c.Outcomes[i].decode(in)
 	}
-	if c.Parent.Number+1 != c.Number || c.EpochStart > c.Number || c.Checkpoint.Number > c.Number {
+	if !c.followsParent() || c.EpochStart > c.Number || c.Checkpoint.Number > c.Number {
 		in.Fail()
 	}
 	return c, in.Close()

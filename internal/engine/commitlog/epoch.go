@@ -46,7 +46,11 @@ func EpochPassed(b catalog.Catalog, epoch uint32) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	oldest, err := IDAt(b, horizon+1)
+	gaps, err := b.Gaps()
+	if err != nil {
+		return false, err
+	}
+	oldest, err := IDAt(b, gaps.Next(horizon))
 	if errors.Is(err, api.Code_EXPIRED) {
 		return false, nil // The tree has no commit yet.
 	}

@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"context"
+	"slices"
 	"sort"
 	"time"
 
@@ -43,12 +44,23 @@ func expired(version uint64) error {
 	return api.Errorf(api.Code_EXPIRED, "", "version %d is gone", version)
 }
 
-// Between returns the commits after one version of the history of s, up to another.
+// Between returns the commits of the history of s that are numbered after one number, up to another. Either may lie in a gap.
 func (l Log) Between(ctx context.Context, s *State, after, last uint64) ([]*Commit, error) {
-	if after >= s.Base || after == last {
-		return s.Since(after)[:last-after], nil
+	if after == last {
+		return nil, nil
 	}
-	id, err := IDAt(l.Catalog(ctx, s), last)
+	if after >= s.Base {
+		return slices.DeleteFunc(s.Since(after), func(c *Commit) bool { return c.Number > last }), nil
+	}
+	b := l.Catalog(ctx, s)
+	gaps, err := b.Gaps()
+	if err != nil {
+		return nil, err
+	}
+	if last = gaps.AtOrBefore(last); last <= after {
+		return nil, nil
+	}
+	id, err := IDAt(b, last)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +129,12 @@ func (l Log) NumberAt(ctx context.Context, s *State, timeMs int64) (uint64, erro
 	if err != nil {
 		return 0, err
 	}
-	timeOf := func(version uint64) int64 {
+	gaps, err := l.Catalog(ctx, s).Gaps()
+	if err != nil {
+		return 0, err
+	}
+	timeOf := func(number uint64) int64 {
+		version := gaps.AtOrBefore(number)
 		if checkpoint, checkpointErr := CheckpointAt(l.Catalog(ctx, s), version); checkpointErr == nil && checkpoint != nil && checkpoint.Number == version {
 			return checkpoint.TimeMs // the horizon's own commit is not kept
 		}
@@ -132,5 +149,5 @@ func (l Log) NumberAt(ctx context.Context, s *State, timeMs int64) (uint64, erro
 	if err == nil && later == 0 {
 		err = api.Errorf(api.Code_EXPIRED, "", "history starts later, at version %d", horizon)
 	}
-	return horizon + uint64(later) - 1, err
+	return gaps.AtOrBefore(horizon + uint64(later) - 1), err
 }

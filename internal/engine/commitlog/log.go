@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -45,20 +46,22 @@ func ancestry(ctx context.Context, fetch commitSource, after uint64, last *Commi
 	if last.Number <= after {
 		return nil, nil
 	}
-	commits := make([]*Commit, last.Number-after)
-	commits[len(commits)-1] = last
-	for i := len(commits) - 1; i > 0; i-- {
-		c := commits[i]
-		if commits[i-1] == nil {
-			first := max(after+1, min(c.EpochStart, c.Parent.Number))
-			if err := fill(ctx, fetch, commits[first-after-1:i], first, c.Parent.Epoch); err != nil {
-				return nil, err
-			}
+	commits := []*Commit{last}
+	for c := last; c.Parent.Number > after; {
+		first := max(after+1, min(c.EpochStart, c.Parent.Number))
+		run := make([]*Commit, c.Parent.Number+1-first)
+		if err := fill(ctx, fetch, run, first, c.Parent.Epoch); err != nil {
+			return nil, err
 		}
-		if commits[i-1].ID != c.Parent {
-			return nil, api.Errorf(api.Code_CORRUPT, "", "commit %d is not the parent of %d", c.Number-1, c.Number)
+		for _, parent := range slices.Backward(run) {
+			if parent.ID != c.Parent {
+				return nil, api.Errorf(api.Code_CORRUPT, "", "commit %d is not the parent of %d", parent.Number, c.Number)
+			}
+			commits = append(commits, parent)
+			c = parent
 		}
 	}
+	slices.Reverse(commits)
 	return commits, nil
 }
 

@@ -35,6 +35,7 @@ type State struct {
 	CatalogSince uint64      // that of the checkpoint Base
 	Checkpoint   *Checkpoint // the newest, which may be newer than Base: see Log.Reload
 	TailWeight   int         // This is about the memory that the commits since Base take, with the nodes that they have made dirty.
+	TailCommits  int         // This is how many those commits are.
 	tail         *link
 }
 
@@ -103,7 +104,7 @@ func (d *Draft) Begin(c *Commit) error {
 	d.commit, d.state.Number, d.state.TimeMs = c, c.Number, c.TimeMs
 	d.Tree.Begin(c.Number, c.TimeMs)
 	d.Tree.OldFormat = c.OldFormat != 0
-	if c.Checkpoint.Number <= d.state.Checkpoint.Number && c.Epoch.Number%EraEpochs == 0 {
+	if c.Checkpoint.Number <= d.state.Checkpoint.Number && c.Epoch.StartsEra() {
 		d.state.Checkpoint = c.Checkpoint // A recovery may have rebuilt it, or withdrawn the later ones. The catalog has had its rows already.
 	}
 	if c.Checkpoint.Number <= d.state.Checkpoint.Number {
@@ -206,6 +207,7 @@ func (d *Draft) End() {
 		d.state.Trash.Expire(*floor)
 	}
 	d.state.Head, d.state.tail = d.commit.ID, &link{d.commit, d.state.tail}
+	d.state.TailCommits++
 	d.state.Changes += len(d.commit.Changes)
 	d.state.TailWeight += d.commit.Weight() + d.Tree.Kept() - d.kept
 	d.kept = d.Tree.Kept()

@@ -64,22 +64,25 @@ func (f *Feed) Next(ctx context.Context) (commits []*commitlog.Commit, through u
 	if f.at < horizon {
 		return nil, 0, api.Errorf(api.Code_EXPIRED, "", "the changes after version %d are gone; history starts at %d", f.at, horizon)
 	}
+	if err := f.replica.log.Catalog(ctx, s).CheckNotSkipped(f.at); err != nil {
+		return nil, 0, err
+	}
 	if f.at >= f.searchAt && f.at+worthSkipping < s.Base {
 		f.skip(ctx, s)
 		return nil, f.at, nil
 	}
 
-	last := min(s.Number, f.at+f.stride)
 	f.inTail = f.at >= s.Base
 	if f.inTail {
-		commits, err = f.replica.log.Between(ctx, s, f.at, last)
+		commits = s.Since(f.at)
+		commits = commits[:min(uint64(len(commits)), f.stride)]
 	} else {
-		commits, err = f.readStride(ctx, s, last)
+		commits, err = f.readStride(ctx, s)
 	}
 	if err != nil {
 		return nil, 0, err
 	}
-	f.at += uint64(len(commits))
+	f.at = commits[len(commits)-1].Number
 	f.stride = min(max(2*uint64(len(commits)), minStride), maxStride)
 	return commits, f.at, nil
 }

@@ -36,12 +36,21 @@ func (unlimited) Release(int64)                        {}
 
 var errNoRoom = errors.New("the feed has no room to read further ahead")
 
-// readStride returns stored commits from the feed's position up to last. It needs only the
+// readStride returns a stride of stored commits from the feed's position. It needs only the
 // first, and ends early once it has about strideBytes, or half of its time is gone, or it has no more room.
-func (f *Feed) readStride(ctx context.Context, s *commitlog.State, last uint64) ([]*commitlog.Commit, error) {
+func (f *Feed) readStride(ctx context.Context, s *commitlog.State) ([]*commitlog.Commit, error) {
 	began := time.Now()
 	deadline, limited := ctx.Deadline()
-	b, commits := f.replica.log.Catalog(ctx, s), make([]*commitlog.Commit, last-f.at)
+	b := f.replica.log.Catalog(ctx, s)
+	gaps, err := b.Gaps()
+	if err != nil {
+		return nil, err
+	}
+	var versions []uint64
+	for v := gaps.Next(f.at); v <= s.Number && uint64(len(versions)) < f.stride; v = gaps.Next(v) {
+		versions = append(versions, v)
+	}
+	commits := make([]*commitlog.Commit, len(versions))
 	var size atomic.Int64
 	var full atomic.Bool
 	g, ctx := errgroup.WithContext(ctx)
@@ -60,7 +69,7 @@ func (f *Feed) readStride(ctx context.Context, s *commitlog.State, last uint64) 
 		}
 		g.Go(func() error {
 			defer f.Memory.Release(charged)
-			id, err := commitlog.IDAt(b, f.at+1+uint64(i))
+			id, err := commitlog.IDAt(b, versions[i])
 			if err != nil {
 				return err
 			}
@@ -84,7 +93,7 @@ func (f *Feed) readStride(ctx context.Context, s *commitlog.State, last uint64) 
 	}
 	for i := 1; i < len(commits); i++ {
 		if c := commits[i]; c.Parent != commits[i-1].ID {
-			return nil, api.Errorf(api.Code_CORRUPT, "", "commit %d is not the parent of %d", c.Number-1, c.Number)
+			return nil, api.Errorf(api.Code_CORRUPT, "", "commit %d is not the parent of %d", commits[i-1].Number, c.Number)
 		}
 	}
 	return commits, nil

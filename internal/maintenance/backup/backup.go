@@ -246,12 +246,14 @@ func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, erro
 		return commitlog.Root{}, err
 	}
 	c.onPack = c.checkSum
-	err = m.eachItemAtOnce(ctx, c.from, func(ctx context.Context, it item) error { return c.restore(ctx, m, it) })
+	closing := m.Tree.Copies(root.Head.Pack())
+	err = m.eachItemAtOnce(ctx, c.from, func(ctx context.Context, it item) error {
+		if slices.Contains(closing, it.Key) {
+			return nil
+		}
+		return c.restore(ctx, m, it)
+	})
 	if err != nil {
-		return commitlog.Root{}, err
-	}
-	record := commitlog.EpochRecord{Epoch: root.Epoch, First: root.Head.Number}
-	if err := put(ctx, c.to, m.Tree.EpochRecord(root.Epoch.Number), record.Encode()); err != nil {
 		return commitlog.Root{}, err
 	}
 	for _, key := range stopMarkers(root) {
@@ -259,8 +261,7 @@ func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, erro
 			return commitlog.Root{}, err
 		}
 	}
-	root.Epoch = commitlog.Epoch{Number: (root.Epoch.Era() + 1) * commitlog.EraEpochs, Nonce: commitlog.Nonce()}
-	return root, nil
+	return c.resume(ctx, root)
 }
 
 // stopMarkers returns the keys that stop every register up to the one that a backup was taken from.

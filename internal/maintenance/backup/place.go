@@ -100,7 +100,11 @@ func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlo
 		return err
 	}
 	for _, prefix := range []string{restoredPrefix, block.AllLogs} {
-		key, err := c.stranger(ctx, prefix, func(key string) bool { return ours[key] })
+		key, err := c.stranger(ctx, prefix, func(key string) bool {
+			id, isPack := m.Tree.ParsePack(key)
+			epoch := commitlog.IDOf(id).Epoch
+			return ours[key] || (isPack && epoch.StartsEra() && epoch.Era() == root.Epoch.Era()+1)
+		})
 		if err != nil {
 			return err
 		}

@@ -33,12 +33,20 @@ func (w *walk) commitsBetween(after, last uint64) error {
 // commitLog checks the commits after one version up to another, whose ID may be unknown. It goes from the
 // newest to the oldest, as hashes vouch for their parents, and stops where the collector has been.
 func (c *check) commitLog(after, last uint64, want commitlog.ID, walkOf func(version uint64) *walk) error {
+	gaps, err := c.catalog().Gaps()
+	if err != nil {
+		return err
+	}
 	for last > after {
-		links, t := make([]link, min(commitsAtOnce, last-after)), c.tasks()
+		var versions []uint64
+		for ; last > after && len(versions) < commitsAtOnce; last = gaps.AtOrBefore(last - 1) {
+			versions = append(versions, last)
+		}
+		links, t := make([]link, len(versions)), c.tasks()
 		collected := make([]bool, len(links))
 		for i := range links {
 			t.start(func() (err error) {
-				links[i], err = walkOf(last - uint64(i)).commit(last - uint64(i))
+				links[i], err = walkOf(versions[i]).commit(versions[i])
 				_, collected[i] = errors.AsType[released](err)
 				return unlessReleased(err)
 			})
@@ -51,11 +59,12 @@ func (c *check) commitLog(after, last uint64, want commitlog.ID, walkOf func(ver
 				return nil
 			}
 			if want.Number != 0 && l.id.Number != 0 && l.id != want {
-				if err := walkOf(last).judge("", damaged("the store holds another commit than the one that made version %d", last)); err != nil {
+				other := damaged("the store holds another commit than the one that made version %d", versions[i])
+				if err := walkOf(versions[i]).judge("", other); err != nil {
 					return unlessReleased(err)
 				}
 			}
-			want, last = l.parent, last-1
+			want = l.parent
 		}
 	}
 	return nil

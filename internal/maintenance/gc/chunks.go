@@ -119,7 +119,14 @@ func (c *collection) sweepChunks(ctx context.Context, k *kept, sched *schedule, 
 // The catalog records only the sweep of the schedule, which ends by taking in whatever a younger one has left.
 func (c *collection) sweepWindows(ctx context.Context, k *kept, sched *schedule, sweep *catalog.ChunkSweep, end uint64, marks *chunkMarks) (done bool, err error) {
 	began := c.cfg.Now()
+	gaps, err := c.catalog.Gaps()
+	if err != nil {
+		return false, err
+	}
 	for sweep.GetNext() < end {
+		if next := sweep.GetNext(); next >= marks.end && gaps.Skips(next) { // No lease of a gap has a live chunk.
+			*marks = chunkMarks{first: next, end: min(end, gaps.Next(next))}
+		}
 		if sweep.GetNext() < marks.first || sweep.GetNext() >= marks.end {
 			yield := c.Routine && c.cfg.Now().Sub(began) > c.sweepFor
 			if err := c.saveChunkSweep(ctx, sched); err != nil || yield {
@@ -168,8 +175,12 @@ func (c *collection) saveChunkSweep(ctx context.Context, sched *schedule) error 
 // markTails marks the chunks that the commits of the tails name. It returns the lease number from which that is
 // complete. A commit that cannot be read may name any chunk as old as itself, but must not stop the collection of newer ones.
 func (c *collection) markTails(ctx context.Context, k *kept, marks *chunkMarks) (complete uint64) {
+	gaps, err := c.catalog.Gaps()
+	if err != nil {
+		return marks.end
+	}
 	for _, t := range slices.Backward(k.tails) {
-		for last := t.last; last > t.checkpoint.Number && last >= marks.first; last -= min(last, tailStride) {
+		for last := t.last; last > t.checkpoint.Number && last >= marks.first; last = gaps.AtOrBefore(last - min(last, tailStride)) {
 			after := max(t.checkpoint.Number, last-min(last, tailStride))
 			if err := c.markCommits(ctx, after, last, marks); err != nil {
 				c.cfg.Logger.Warn("keeping older chunks: the commits of a held version cannot be read", "version", t.last, "error", err)

@@ -90,7 +90,7 @@ func wantOneRegister(ctx context.Context, log bucketLog, newest commitlog.Epoch)
 	nonces := map[uint32]uint64{newest.Number: newest.Nonce}
 	for e := range epochs {
 		nonce, met := nonces[e.Number]
-		recovery := e.Number%commitlog.EraEpochs == 0 // Each try at a recovery makes one.
+		recovery := e.StartsEra() // Each try at a recovery makes one.
 		if e.Number > newest.Number || met && nonce != e.Nonce && !recovery {
 			return errTwin(fmt.Sprint("epoch ", e.Number))
 		}

@@ -87,7 +87,7 @@ func (l bucketLog) listEpochs(ctx context.Context) (epochs map[commitlog.Epoch]*
 				continue
 			}
 			id := commitlog.IDOf(pack)
-			if id.Epoch.Number%commitlog.EraEpochs != 0 {
+			if !id.Epoch.StartsEra() {
 				highest = id.Epoch.Number
 			}
 			e := cmp.Or(epochs[id.Epoch], &epoch{Epoch: id.Epoch, first: id.Number})

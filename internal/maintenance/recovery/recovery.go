@@ -107,7 +107,8 @@ type Plan struct {
 	Unchecked []string
 
 	checkpoint *commitlog.Checkpoint
-	epoch      commitlog.Epoch
+	era        uint32           // The new register starts this one.
+	highest    uint64           // The bucket shows no commit with a higher number.
 	newest     []commitlog.ID   // These commits may lack a copy.
 	rows       []catalog.Change // These go with a checkpoint that has been rebuilt.
 	rebuilds   bool             // The newest checkpoint lacks its root, and the log can make up for that.
@@ -146,7 +147,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if epochs[0].Era() > era && epochs[0].Number%commitlog.EraEpochs != 0 {
+	if epochs[0].Era() > era && !epochs[0].StartsEra() {
 		return nil, api.Errorf(api.Code_CONFLICT, "", "epoch %d has appeared, whose servers have not been stopped: try again", epochs[0].Number)
 	}
 
@@ -158,7 +159,10 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	}
 	plan := &Plan{
 		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint, newest: mayLackACopy(state),
-		epoch: commitlog.Epoch{Number: (era + 1) * commitlog.EraEpochs, Nonce: commitlog.Nonce()},
+		era: era + 1,
+	}
+	for _, e := range epochs {
+		plan.highest = max(plan.highest, e.last)
 	}
 	if s.rebuilt != nil {
 		plan.rebuilds = true
@@ -267,11 +271,11 @@ func outline(ctx context.Context, log bucketLog, era uint32) ([]*epoch, []commit
 	return epochs, ends, g.Wait()
 }
 
-// Root stores one more commit, which turns collection off, and returns the root for
+// Root stores one more commit, which skips version numbers and turns collection off. It returns the root for
 // a new register once the store shows it. If no register takes it, it is an orphan like any other.
 func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, error) {
 	store = patient(store)
-	marked, err := exists(ctx, store, p.Tree.StopMarker(p.epoch.Era()))
+	marked, err := exists(ctx, store, p.Tree.StopMarker(p.era))
 	if err != nil {
 		return commitlog.Root{}, err
 	}
@@ -281,11 +285,9 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	if err := p.completeCopies(ctx, store); err != nil {
 		return commitlog.Root{}, err
 	}
-	c := &commitlog.Commit{
-		ID: commitlog.ID{Number: p.Head.Number + 1, Epoch: p.epoch}, Parent: p.Head, EpochStart: p.Head.Number + 1,
-		TimeMs: p.TimeMs, Checkpoint: p.checkpoint,
-	}
-	c.Rows = []catalog.Change{commitlog.EpochRow(c), catalog.Settings.Set(catalog.CollectionOffKey, &catalog.Setting{Value: 1})}
+	c := commitlog.Resume(p.Head, commitlog.NumberAfterGap(p.highest, time.Now()), p.era, commitlog.Nonce())
+	c.TimeMs, c.Checkpoint = p.TimeMs, p.checkpoint
+	c.Rows = append(c.Rows, catalog.Settings.Set(catalog.CollectionOffKey, &catalog.Setting{Value: 1}))
 	c.Rows = append(c.Rows, p.rows...)
 	for _, id := range p.checkpoint.Unremoved {
 		c.Untrashed = append(c.Untrashed, trash.Removal{ID: id})
@@ -295,7 +297,7 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	if err == nil {
 		_, err = getShown(ctx, store, key, math.MaxInt64)
 	}
-	return commitlog.Root{Tree: p.Tree, Epoch: p.epoch, Head: c.ID}, err
+	return commitlog.Root{Tree: p.Tree, Epoch: c.Epoch, Head: c.ID}, err
 }
 
 // completeCopies gives both keys to the commits that the new root publishes. A crash may have come between their two PUTs.
@@ -335,7 +337,8 @@ func restoreCopy(ctx context.Context, store objstore.Store, log commitlog.Log, i
 	return store.Put(ctx, key, good)
 }
 
-// madeByRecovery recognises what Root stores. Whoever else turns collection off does it by a write, which has an outcome.
+// madeByRecovery recognises what Root stores. The commit of a restore starts an era too, but says where it came from.
 func madeByRecovery(c *commitlog.Commit) bool {
-	return len(c.Outcomes) == 0 && len(c.Rows) >= 2 && c.Rows[1].Key == catalog.Settings.Key(catalog.CollectionOffKey)
+	restores := func(row catalog.Change) bool { return row.Key == catalog.Settings.Key(catalog.RestoredFromKey) }
+	return c.Epoch.StartsEra() && !slices.ContainsFunc(c.Rows, restores)
 }

@@ -164,7 +164,7 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 	switch {
 	case err != nil || h.missing:
 		return nil, err
-	case h.recovery:
+	case h.recovery && h.Number != s.confirmed:
 		// It may be from an attempt that failed, while the tree went on in a lower
 		// epoch. If it did become the root, it has no write and any successor is found first.
 		return nil, nil

@@ -1,0 +1,195 @@
+package recovery_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
+	"github.com/coppicefs/coppice/internal/maintenance/fsck"
+	"github.com/coppicefs/coppice/internal/maintenance/gc"
+	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// gapped is a tree that is recovered or restored again and again, and what its readers should find.
+type gapped struct {
+	*Cluster
+	*Node
+	t        *testing.T
+	versions map[uint64][]string // It has the paths of each version that a write made, and that was not undone.
+	held     []uint64            // These are named or pinned.
+	undone   []uint64
+	issued   uint64 // This is the highest number that any client has seen.
+}
+
+// write makes a few versions, and holds two of them.
+func (g *gapped) write() {
+	i := len(g.versions)
+	put := g.Do("put /%03d", i)
+	if put <= g.issued {
+		g.t.Errorf("version %d is issued after %d", put, g.issued)
+	}
+	named := g.Do("name n%d", i)
+	pin := &api.TakeLease{Nonce: commitlog.Nonce(), Seconds: 3600, Pin: true, Version: put}
+	g.issued = g.DoOps(&api.Op{Op: &api.Op_TakeLease{TakeLease: pin}})
+	g.versions[put], g.versions[named] = g.Paths(), g.Paths()
+	g.held = append(g.held, put, named)
+}
+
+// writeInVain makes versions that are about to be undone.
+func (g *gapped) writeInVain() {
+	for i := range 3 {
+		g.issued = g.Do("put /undone%d", i)
+		g.undone = append(g.undone, g.issued)
+	}
+}
+
+func (g *gapped) recover() {
+	g.Kill()
+	g.Cluster, g.Node, _ = rebuild(g.t, recovery.Config{Store: g.Store})
+}
+
+// recoverCopy recovers from a copy of the bucket, which shows nothing of the last writes.
+func (g *gapped) recoverCopy() {
+	store := objstore.NewMemory()
+	copyObjects(g.t, g.Store, store, "")
+	g.writeInVain()
+	g.Store = store
+	g.recover()
+}
+
+func (g *gapped) restore() {
+	vault, store := objstore.NewMemory(), objstore.NewMemory()
+	root := g.Register.Root()
+	g.writeInVain()
+	m, err := backup.NewCopier(g.Store, vault).Take(g.t.Context(), root, func(*api.Damage) {})
+	must(g.t, err)
+	g.Kill()
+	root, err = backup.NewCopier(vault, store).Restore(g.t.Context(), m)
+	must(g.t, err)
+	g.Cluster = At(g.t, store, root)
+	g.Node = g.Lead("restored", commit.Options{})
+	names := map[uint64]bool{} // A backup keeps no pins.
+	for name, err := range catalog.Names.Scan(g.Log.Catalog(g.t.Context(), g.Latest()), "") {
+		must(g.t, err)
+		names[name.Value.GetVersion()] = true
+	}
+	if len(names) != len(g.versions)/2 {
+		g.t.Errorf("%d names were restored", len(names))
+	}
+	g.held = slices.DeleteFunc(g.held, func(version uint64) bool { return !names[version] })
+}
+
+// check reads the log in every way, on a server that has nothing in memory.
+func (g *gapped) check() {
+	g.Kill()
+	g.Node = g.Lead("cold", commit.Options{})
+	t, ctx := g.t, g.t.Context()
+	horizon, err := g.Log.Catalog(ctx, g.Latest()).Horizon()
+	must(t, err)
+	var recent []uint64
+	for version, paths := range g.versions {
+		if version < horizon && !slices.Contains(g.held, version) {
+			continue
+		}
+		v, err := g.Replica.Resolve(ctx, &api.At{Which: &api.At_Number{Number: version}})
+		must(t, err)
+		if got := g.PathsOf(v); !slices.Equal(got, paths) {
+			t.Errorf("version %d holds %v, want %v", version, got, paths)
+		}
+		if version <= horizon {
+			continue
+		}
+		recent = append(recent, version)
+		dated, err := g.Replica.Resolve(ctx, &api.At{Which: &api.At_TimeMs{TimeMs: v.TimeMs}})
+		must(t, err)
+		if dated.Number < version || dated.TimeMs != v.TimeMs {
+			t.Errorf("the time of version %d leads to %d", version, dated.Number)
+		}
+	}
+	feed := g.Replica.Feed("/", horizon)
+	for at := horizon; at < g.Latest().Number; {
+		var commits []*commitlog.Commit
+		commits, at, err = feed.Next(ctx)
+		must(t, err)
+		for _, c := range commits {
+			recent = slices.DeleteFunc(recent, func(version uint64) bool { return version == c.Number || version == c.Number+1 })
+		}
+	}
+	if len(recent) > 0 {
+		t.Errorf("a watch misses the writes of versions %v", recent)
+	}
+	for _, version := range g.undone {
+		g.wantRefused(version)
+	}
+	_, err = fsck.CheckOffline(ctx, g.Store, g.Log, g.Latest(), time.Hour, func(d *api.Damage) { t.Errorf("fsck: {%v}", d) })
+	must(t, err)
+}
+
+func (g *gapped) wantRefused(version uint64) {
+	_, readErr := g.Replica.Resolve(g.t.Context(), &api.At{Which: &api.At_Number{Number: version}})
+	_, _, watchErr := g.Replica.Feed("/", version).Next(g.t.Context())
+	send := func(op *api.Op) api.Code {
+		w := WriteOf(op)
+		w.Since = g.Latest().Number
+		return g.Send(w).Code()
+	}
+	got := []api.Code{
+		api.CodeOf(readErr), api.CodeOf(watchErr),
+		send(&api.Op{Op: &api.Op_TakeLease{TakeLease: &api.TakeLease{Nonce: 1, Seconds: 60, Pin: true, Version: version}}}),
+		send(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: "/000", Seen: version}}}),
+	}
+	if !slices.Equal(got, []api.Code{api.Code_EXPIRED, api.Code_EXPIRED, api.Code_EXPIRED, api.Code_CONFLICT}) {
+		g.t.Errorf("a read, a watch, a pin and a guard of the undone version %d get %v", version, got)
+	}
+}
+
+func TestEveryReaderOfTheLogCrossesAGap(t *testing.T) {
+	ways := map[string]func(*gapped){"recover": (*gapped).recover, "copy": (*gapped).recoverCopy, "restore": (*gapped).restore}
+	between := map[string]func(*gapped){
+		"nothing":      func(*gapped) {},
+		"a tail":       func(g *gapped) { g.check(); g.write(); g.check() },
+		"a checkpoint": func(g *gapped) { g.write(); Checkpoint(); g.check() },
+	}
+	for first := range ways {
+		for second := range ways {
+			for pause := range between {
+				t.Run(fmt.Sprint(first, ",", pause, ",", second), func(t *testing.T) {
+					synctest.Test(t, func(t *testing.T) { crossGaps(t, ways[first], between[pause], ways[second]) })
+				})
+			}
+		}
+	}
+}
+
+func crossGaps(t *testing.T, steps ...func(*gapped)) {
+	g := &gapped{Cluster: New(t, objstore.NewMemory()), t: t, versions: map[uint64][]string{}}
+	g.Node = g.Lead("a", commit.Options{})
+	g.write()
+	Checkpoint()
+	g.write()
+	for _, step := range steps {
+		step(g)
+	}
+	g.write()
+	g.check()
+	Checkpoint()
+	g.check()
+
+	must(t, gc.New(collectorConfig(g.Node, time.Second)).Switch(t.Context(), true))
+	for _, history := range []time.Duration{time.Hour, time.Minute, time.Second, time.Second} {
+		if traced := collect(t, g.Node, history).GetTracedBlocks(); traced > 200 {
+			t.Errorf("a collection read %d blocks", traced)
+		}
+		Checkpoint()
+		g.check()
+	}
+}
