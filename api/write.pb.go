@@ -1718,7 +1718,8 @@ type Copy struct {
 	Force          bool   `protobuf:"varint,6,opt,name=force" json:"force,omitempty"`
 	SpareDirectory bool   `protobuf:"varint,20,opt,name=spare_directory,json=spareDirectory" json:"spare_directory,omitempty"` // replace only a file or symlink, as a Put does
 	// The top of a copy to another path has its source's owner, group and mode. But it takes the group of a setgid
-	// directory, and a file that is copied over a file keeps the old one's. With this it has the source's in any case.
+	// directory, and a file that is copied over a file keeps the old one's, less the rights of group or others if
+	// they could not read the source. With this it has the source's in any case.
 	SameOwner     bool `protobuf:"varint,22,opt,name=same_owner,json=sameOwner" json:"same_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -11,3 +11,11 @@ const (
 
 // Appends reports whether any edit of p goes at the end of the file.
 func (p *Patch) Appends() bool { return slices.ContainsFunc(p.GetEdits(), (*Edit).GetAppend) }
+
+// OnlyAppends reports whether p has edits, and all of them go at the end of the file.
+func (p *Patch) OnlyAppends() bool {
+	return len(p.GetEdits()) > 0 && !slices.ContainsFunc(p.GetEdits(), func(edit *Edit) bool {
+		_, resizes := edit.GetContent().(*Edit_Size)
+		return resizes || !edit.GetAppend()
+	})
+}

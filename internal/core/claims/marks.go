@@ -8,9 +8,6 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
-// maxNamed is how many files a refusal names.
-const maxNamed = 5
-
 // Mark adds a mark to the file at op's path, under a lease that has passed CheckFence. If the claim marks that file
 // already, nothing changes. If it marks another, it leaves that one unfinished.
 func (e Editor) Mark(lease *api.Lease, op *api.Mark) error {

@@ -29,6 +29,8 @@ func Check(op *api.Op) error {
 			require(!r.GetRecursive() || r.GetSeen() != 0 || r.GetForce(), r.GetPath(), "a recursive delete needs the version seen, or force"))
 	case *api.Op_Update:
 		return cmp.Or(api.CheckPath(op.Update.GetPath()), checkMetadata(op.Update.GetMetadata()))
+	case *api.Op_Finish:
+		return api.CheckPath(op.Finish.GetPath())
 	case *api.Op_Guard:
 		return cmp.Or(api.CheckPath(op.Guard.GetPath()), require(op.Guard.GetSeen() != 0, op.Guard.GetPath(), "a guard needs the version seen"))
 	}
@@ -51,7 +53,8 @@ func checkAt(at *api.At) error {
 }
 
 func checkMetadata(m *api.Metadata) error {
-	return cmp.Or(require(m.GetMode() <= 0o7777, "", "the mode has bits beyond 07777"), checkAttrs(m.GetAttrs()))
+	mode := max(m.GetMode(), m.GetDefaults().GetMode())
+	return cmp.Or(require(mode <= 0o7777, "", "the mode has bits beyond 07777"), checkAttrs(m.GetAttrs()))
 }
 
 func checkAttrs(attrs map[string][]byte) error {
@@ -59,6 +62,9 @@ func checkAttrs(attrs map[string][]byte) error {
 	for name, value := range attrs {
 		if name == "" {
 			return require(false, "", "an attribute needs a name")
+		}
+		if (name == api.UIDAttr || name == api.GIDAttr) && len(value) <= len("4294967295") {
+			continue // An entry may inherit these unasked, so they take none of the room.
 		}
 		size += len(name) + len(value)
 	}
@@ -105,7 +111,7 @@ func checkPatch(op *api.Patch) error {
 	if op.GetToTrash() && op.GetPath() == "/" {
 		return require(false, "/", "a file in the trash cannot have the root's path")
 	}
-	if err := checkStart(op); err != nil {
+	if err := cmp.Or(checkStart(op), checkSave(op)); err != nil {
 		return err
 	}
 	for _, edit := range op.GetEdits() {
@@ -114,6 +120,27 @@ func checkPatch(op *api.Patch) error {
 		}
 	}
 	return nil
+}
+
+func checkSave(op *api.Patch) error {
+	save, path := op.GetSave(), op.GetPath()
+	if save == nil {
+		return nil
+	}
+	if start := save.GetStart(); start != nil {
+		err := cmp.Or(api.CheckPath(start.GetPath()), require(start.GetVersion() != 0, path, "a start needs a version"))
+		if err != nil {
+			return err
+		}
+	}
+	stage := save.GetStage()
+	return cmp.Or(
+		require(save.GetWriter() != 0 && save.GetNumber() != 0, path, "a save needs a writer and a number"),
+		require(stage >= 0 && stage <= api.Save_FINISHED, path, "the save's stage is from a newer client"),
+		require(!op.GetToTrash(), path, "a patch to the trash cannot be a save"),
+		require(op.GetCreate() || !save.GetExclusive(), path, "only a save that creates can be exclusive"),
+		require(stage != api.Save_FINISHED || !op.Appends(), path, "a save that finishes cannot append"),
+	)
 }
 
 func checkStart(op *api.Patch) error {

@@ -197,6 +197,23 @@ func (e *Editor) link(p place, entry *Entry) {
 	}
 }
 
+// linkFor is link, for a Put or a Copy. New content for a file changes no name, and so leaves its directory alone.
+func (e *Editor) linkFor(c *Change, p place, entry *Entry) {
+	if c.rewrites() {
+		e.set(p, entry)
+	} else {
+		e.link(p, entry)
+	}
+}
+
+// rewrites reports whether c puts a file over a file, which only then starts beyond its first generation.
+func (c *Change) rewrites() bool {
+	if c.Type == Copy {
+		return c.ident != nil && c.ident.generation > 0
+	}
+	return c.Type == Put && c.Entry.Generation() > 0
+}
+
 func (e *Editor) modify(dir *Entry) { dir.Mtime, dir.ctime = e.timeMs*1e6, 0 }
 
 // stamp sets the change time of an entry that is not yet shared, and whose mtime is final.
@@ -247,11 +264,13 @@ func (e *Editor) attached(entry *Entry) *Entry {
 	return &c
 }
 
-// withParents returns entry inside a new directory for each name of the relative path rest.
-func (e *Editor) withParents(rest string, entry *Entry) *Entry {
-	for rest != "" {
+// withParents returns entry inside a new directory for each name that is missing at p.
+func (e *Editor) withParents(p place, entry *Entry) *Entry {
+	leaf := entry
+	for rest := p.missing; rest != ""; {
 		slash := strings.LastIndexByte(rest, '/')
 		dir := e.newEntry(Directory)
+		dir.setOwnership(e.parentsOwnership(p, leaf))
 		e.keep(nodeBytes)
 		e.link(place{dirs: []*Entry{dir}, name: rest[slash+1:]}, entry)
 		entry, rest = dir, rest[:max(slash, 0)]
@@ -294,16 +313,44 @@ func (e *Editor) arrive(from, to place) {
 
 // update gives the entry at p the metadata of like, which becomes part of the change.
 func (e *Editor) update(p place, like *Entry) Effect {
-	entry := e.updated(p.entry, like)
 	c := Change{Type: Update, Path: p.path, Entry: like}
-	if before, after := p.entry.Totals(), entry.Totals(); before != after {
+	c.logWriters(p.entry)
+	return e.newUpdate(p, c)
+}
+
+// updateWriters is update, for what a writer does. It says so in the change even if no writer differs.
+func (e *Editor) updateWriters(p place, like *Entry) Effect {
+	c := Change{Type: Update, Path: p.path, Entry: like}
+	c.logWriters(p.entry)
+	if c.writers == "" {
+		c.writers = Writer{}.record(removed)
+	}
+	return e.newUpdate(p, c)
+}
+
+func (e *Editor) newUpdate(p place, c Change) Effect {
+	if before, after := p.entry.Totals(), e.applyUpdate(p, &c).Totals(); before != after {
 		c.Before, c.After = before, after
 	}
-	c.logWriters(p.entry)
-	e.chargeWriters(&c, entry)
-	e.set(p, entry)
 	return Effect{Change: c}
 }
+
+// applyUpdate returns the entry that c leaves. A change of writers alone is none that POSIX knows, so it keeps the
+// change time: a finish comes after close has returned, and tar would take it for a write.
+func (e *Editor) applyUpdate(p place, c *Change) *Entry {
+	former := p.entry
+	entry := e.updated(former, c.metadataFor(former))
+	alike := entry.Mode == former.Mode && entry.Mtime == former.Mtime && entry.extra().Attrs == former.extra().Attrs
+	if c.writers != "" && alike {
+		entry.ctime = former.ctime
+	}
+	e.chargeWriters(c, entry)
+	e.set(p, entry)
+	return entry
+}
+
+// metadata returns an entry that has just what an Update sets of e.
+func (e *Entry) metadata() *Entry { return &Entry{Mode: e.Mode, Mtime: e.Mtime, Extra: e.Extra} }
 
 // updated returns a copy of entry that has the metadata of like, and is stamped as changed.
 func (e *Editor) updated(entry, like *Entry) *Entry {
@@ -357,16 +404,14 @@ func (e *Editor) Replay(c *Change) (displaced *Entry, err error) {
 	case c.Type == Move:
 		e.move(from, to, c.ident)
 	case c.Type == Update:
-		entry = e.updated(to.entry, c.metadataFor(to.entry))
-		e.chargeWriters(c, entry)
-		e.set(to, entry)
+		e.applyUpdate(to, c)
 		return nil, nil
 	default:
-		entry = e.withParents(to.missing, entry)
+		entry = e.withParents(to, entry)
 		if entry != c.Entry { // It is a clone, or the first of the parents.
 			entry.ident = c.ident
 		}
-		e.link(to, entry)
+		e.linkFor(c, to, entry)
 	}
 	return to.entry, nil
 }

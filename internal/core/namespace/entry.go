@@ -212,16 +212,22 @@ func (e *Entry) setMetadata(m *api.Metadata) error {
 		return nil
 	}
 	x := e.extra()
-	attrs := maps.Clone(m.GetAttrs())
-	for name, value := range decodeAttrs(x.Attrs) {
+	attrs := mergeAttrs(x.Attrs, m.GetAttrs())
+	x.Attrs = encodeAttrs(attrs)
+	e.setExtra(x)
+	return checkAttrs(attrs)
+}
+
+// mergeAttrs returns encoded attributes after some changes, in which an empty value removes one.
+func mergeAttrs(encoded string, changes map[string][]byte) map[string][]byte {
+	attrs := maps.Clone(changes)
+	for name, value := range decodeAttrs(encoded) {
 		if _, changed := attrs[name]; !changed {
 			attrs[name] = value
 		}
 	}
 	maps.DeleteFunc(attrs, func(_ string, value []byte) bool { return len(value) == 0 })
-	x.Attrs = encodeAttrs(attrs)
-	e.setExtra(x)
-	return checkAttrs(attrs)
+	return attrs
 }
 
 // dropContentAttrs is for an entry that is not yet shared, and whose bytes change.

@@ -153,9 +153,9 @@ func (tr *idTrial) editWriter(at string) {
 	w.resting = w.named && tr.rng.IntN(3) == 0
 	tr.model[at] = n
 	tr.replay(tr.committer.EditWriters(at, func(like *namespace.Entry) {
-		like.RemoveWriter(namespace.Writer{Name: name})
+		like.RemoveWriter(namespace.Writer{Opened: 2, Name: name})
 		if w.named {
-			like.SetWriter(namespace.Writer{Name: name, Resting: w.resting})
+			like.SetWriter(namespace.Writer{Opened: 2, Name: name, Resting: w.resting})
 		}
 	}))
 }

@@ -90,6 +90,16 @@ func (m *model) set(p string, sub map[string]item) {
 	m.log = append(m.log, happening{m.version, p, true})
 }
 
+// write is set for a put or a copy. A file over a file changes no name, and so leaves its directory's time.
+func (m *model) write(p string, sub map[string]item) {
+	old, exists := m.items[p]
+	parent := m.items[path.Dir(p)]
+	m.set(p, sub)
+	if exists && !old.dir && !sub[""].dir {
+		m.items[path.Dir(p)] = parent
+	}
+}
+
 func (m *model) guard(p string, seen uint64, unchanged bool) api.Code {
 	disturbed := slices.ContainsFunc(m.log, func(h happening) bool {
 		return h.version > seen && (h.attached && api.Within(p, h.path) || unchanged && api.Within(h.path, p))
@@ -152,7 +162,7 @@ func (m *model) try(op *api.Op) (code api.Code, target string) {
 func (m *model) put(op *api.Put) api.Code {
 	old, exists := m.items[op.GetPath()]
 	code := first(m.room(op.GetPath()), when(exists && !op.GetReplace(), api.Code_EXISTS), when(old.dir, api.Code_IS_DIRECTORY))
-	m.set(op.GetPath(), map[string]item{"": {data: string(op.GetData()), mtime: m.now()}})
+	m.write(op.GetPath(), map[string]item{"": {data: string(op.GetData()), mtime: m.now()}})
 	return code
 }
 
@@ -222,7 +232,7 @@ func (m *model) copy(op *api.Copy, source *model) api.Code {
 			code = first(code, when(!op.GetForce() && len(m.beneath(to)) > 0, api.Code_NOT_EMPTY))
 		}
 	}
-	m.set(to, copied)
+	m.write(to, copied)
 	return code
 }
 

@@ -15,6 +15,8 @@ type Writer struct {
 	Lease   block.WriteLease // This is its claim lease, or zero if it has none.
 	Saved   uint64           // This is the number of its last save.
 	Resting bool             // The record only remembers Saved, and does not make the entry unfinished.
+	// Overtaken says that the file has been replaced since that save. The writer is then resting.
+	Overtaken bool
 }
 
 // writerSet holds records of one size, in order of their keys. So it is used as it is stored, and compared with ==.
@@ -31,7 +33,18 @@ const (
 	writing = iota
 	resting
 	removed
+	overtaken
 )
+
+func (w Writer) state() byte {
+	switch {
+	case w.Overtaken:
+		return overtaken
+	case w.Resting:
+		return resting
+	}
+	return writing
+}
 
 func writerKey(name, opened uint64) []byte {
 	return codec.AppendFixed(codec.AppendFixed(make([]byte, 0, writerSize), name), opened)
@@ -51,14 +64,14 @@ func (s writerSet) first() Writer {
 	in := codec.NewReader(string(s))
 	return Writer{
 		Name: in.Fixed(), Opened: in.Fixed(), Lease: block.WriteLease{Number: in.Fixed(), Nonce: in.Fixed()},
-		Saved: in.Fixed(), Resting: s.state() == resting,
+		Saved: in.Fixed(), Resting: s.state() != writing, Overtaken: s.state() == overtaken,
 	}
 }
 
 func decodeWriterSet(in *codec.Reader) writerSet {
 	set := writerSet(in.Text())
 	for s, last := set, ""; s != ""; s = s.rest() {
-		if len(s) < writerSize || s.key() <= last || s.state() > removed {
+		if len(s) < writerSize || s.key() <= last || s.state() > overtaken {
 			in.Fail()
 			return ""
 		}
@@ -165,13 +178,7 @@ func (e *Entry) FindWriter(name, opened uint64) (Writer, bool) {
 }
 
 // SetWriter adds w to an entry that is not yet shared, in place of any writer with the same key.
-func (e *Entry) SetWriter(w Writer) {
-	state := byte(writing)
-	if w.Resting {
-		state = resting
-	}
-	e.setWriterSet(e.writerSet().with(w.record(state)))
-}
+func (e *Entry) SetWriter(w Writer) { e.setWriterSet(e.writerSet().with(w.record(w.state()))) }
 
 // RemoveWriter takes the writer with w's key, if there is one, off an entry that is not yet shared.
 func (e *Entry) RemoveWriter(w Writer) { e.setWriterSet(e.writerSet().with(w.record(removed))) }

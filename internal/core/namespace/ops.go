@@ -57,7 +57,14 @@ func (e *Editor) put(op *api.Put) (Effect, error) {
 	case to.entry != nil && to.entry.IsDir():
 		return Effect{}, refuse(api.Code_IS_DIRECTORY, op.GetPath())
 	}
-	file := e.newEntry(Small)
+	form := Small
+	if op.GetTarget() != "" {
+		form = Symlink
+	}
+	file := e.newEntryAt(to, form, op.GetMetadata().GetDefaults())
+	if isRewrite(to.entry, file) && to.entry.NamedCount() > 0 {
+		file.overtake(to.entry, e.openedAt(to), openedHere)
+	}
 	switch content := op.GetContent().(type) {
 	case *api.Put_Data:
 		file.Data, file.Size = codec.Freeze(content.Data), uint64(len(content.Data))
@@ -68,7 +75,7 @@ func (e *Editor) put(op *api.Put) (Effect, error) {
 	case *api.Put_Reference:
 		file.SetReference(content.Reference)
 	case *api.Put_Target:
-		file.Form, file.Mode, file.Data, file.Size = Symlink, 0o777, content.Target, uint64(len(content.Target))
+		file.Data, file.Size = content.Target, uint64(len(content.Target))
 	}
 	if err := file.setMetadata(op.GetMetadata()); err != nil {
 		return Effect{}, err
@@ -89,8 +96,9 @@ func (e *Editor) insert(to place, entry *Entry, c Change) (Effect, error) {
 	}
 	if c.Entry != nil {
 		e.stamp(c.Entry)
+		e.bindWriters(to, entry)
 	}
-	e.link(to, entry)
+	e.linkFor(&c, to, entry)
 	return Effect{Change: c, Displaced: to.entry}, nil
 }
 
@@ -125,14 +133,14 @@ func (e *Editor) mkdir(op *api.Mkdir) (Effect, error) {
 	case to.entry != nil:
 		return Effect{}, refuse(api.Code_EXISTS, op.GetPath())
 	}
-	c := Change{Type: Put, Path: op.GetPath(), Entry: e.newEntry(Directory)}
+	c := Change{Type: Put, Path: op.GetPath(), Entry: e.newEntryAt(to, Directory, op.GetMetadata().GetDefaults())}
 	if err := c.Entry.setMetadata(op.GetMetadata()); err != nil {
 		return Effect{}, err
 	}
 	if to.missing != "" {
 		c.Parents = strings.Count(to.missing, "/") + 1
 	}
-	return e.insert(to, e.withParents(to.missing, c.Entry), c)
+	return e.insert(to, e.withParents(to, c.Entry), c)
 }
 
 func (e *Editor) rename(op *api.Move) (Effect, error) {
@@ -246,7 +254,7 @@ func (e *Editor) setMetadata(op *api.Update) (Effect, error) {
 	if err != nil {
 		return Effect{}, err
 	}
-	like := &Entry{Mode: at.entry.Mode, Mtime: at.entry.Mtime, Extra: at.entry.Extra}
+	like := at.entry.metadata()
 	if err := like.setMetadata(op.GetMetadata()); err != nil {
 		return Effect{}, err
 	}

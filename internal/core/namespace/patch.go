@@ -12,62 +12,110 @@ import (
 
 // Patch is Do for a patch. Copied holds the extents of each of its ranges of other files, by the index of the edit.
 func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, error) {
-	path := op.GetPath()
-	at, err := e.walkToParent(path, 0)
+	at, err := e.walkToFile(op)
 	if err != nil {
 		return Effect{}, err
 	}
-	former := at.entry
-	if former == nil && !op.GetCreate() {
-		return Effect{}, refuse(api.Code_NOT_FOUND, path)
+	if at.entry == nil {
+		return e.putPatched(at, e.newEntryAt(at, Small, op.GetMetadata().GetDefaults()), op, copied)
 	}
-	if former == nil {
-		former = e.newEntry(Small)
+	return e.patchInPlace(at, at.entry.metadata(), op, copied)
+}
+
+// walkToFile returns the place of a patch, which has a regular file or, if the patch may create one, nothing.
+func (e *Editor) walkToFile(op *api.Patch) (place, error) {
+	at, err := e.walkToParent(op.GetPath(), 0)
+	switch {
+	case err != nil:
+		return at, err
+	case at.entry != nil:
+		return at, checkFile(at.entry, at.path)
+	case !op.GetCreate():
+		return at, refuse(api.Code_NOT_FOUND, at.path)
 	}
-	if err := checkFile(former, path); err != nil {
-		return Effect{}, err
-	}
+	return at, nil
+}
+
+// patching is a patch that has been worked out, and is not in the tree yet.
+type patching struct {
+	file  *Entry
+	edits []extent.Edit
+	lost  bool // The former file had bytes that this one lacks.
+}
+
+// patched works a patch out on the content of former. It changes like, which has the metadata to start from.
+func (e *Editor) patched(at place, former, like *Entry, op *api.Patch, copied map[int][]extent.Extent) (patching, error) {
 	edits, err := resolve(op, former.Size, copied)
 	if err != nil {
-		return Effect{}, err
+		return patching{}, err
 	}
-	like := &Entry{Mode: former.Mode, Mtime: former.Mtime, Extra: former.Extra}
 	if len(edits) > 0 {
 		e.modify(like)
 		like.dropContentAttrs()
 	}
-	if err := like.setMetadata(op.GetMetadata()); err != nil {
-		return Effect{}, err
+	metadata := op.GetMetadata()
+	if opens := op.GetSave() != nil && op.GetCreate() && at.entry != nil; opens && metadata != nil {
+		metadata = &api.Metadata{MtimeNs: metadata.MtimeNs} // The rest was meant for a new file.
+	}
+	if err := like.setMetadata(metadata); err != nil {
+		return patching{}, err
 	}
 	file := e.updated(former, like)
 	e.work += patchWeight(former.Size, edits)
 	lost, err := e.reader().edit(file, edits)
-	if err != nil {
-		return Effect{}, err
-	}
+	return patching{file, edits, lost}, err
+}
 
+func (e *Editor) resultOf(op *api.Patch, file *Entry) *api.Patched {
 	result := &api.Patched{Size: file.Size, Base: e.version}
 	if !op.GetNoFingerprint() {
 		result.BaseContent = file.fingerprint()
 	}
-	if at.entry == nil {
-		effect, err := e.insert(at, file, Change{Type: Put, Path: path, Entry: file})
-		effect.Patched = result
-		return effect, err
+	return result
+}
+
+// putPatched links what a patch makes of a new, empty file. Anything that it replaces goes to the trash.
+func (e *Editor) putPatched(at place, empty *Entry, op *api.Patch, copied map[int][]extent.Extent) (Effect, error) {
+	p, err := e.patched(at, empty, empty, op, copied)
+	if err != nil {
+		return Effect{}, err
 	}
+	effect, err := e.insert(at, p.file, Change{Type: Put, Path: at.path, Entry: p.file, Trash: at.entry != nil})
+	if err != nil {
+		return Effect{}, err
+	}
+	effect.Patched = e.resultOf(op, p.file)
+	effect.Patched.Trashed = effect.Trash
+	return effect, nil
+}
+
+// patchInPlace patches the file at a place, starting from the metadata of like, which becomes part of the change.
+func (e *Editor) patchInPlace(at place, like *Entry, op *api.Patch, copied map[int][]extent.Extent) (Effect, error) {
+	former, path := at.entry, at.path
+	p, err := e.patched(at, former, like, op, copied)
+	if err != nil {
+		return Effect{}, err
+	}
+	file, edits := p.file, p.edits
 	if err := checkQuota(at.dirs, file.Totals().minus(former.Totals()), path); err != nil {
 		return Effect{}, err
 	}
+	result := e.resultOf(op, file)
 	result.Unseen, err = e.unseen(op, former)
 	if err != nil {
 		return Effect{}, err
 	}
 	// An empty file holds nothing that the writer could have missed.
 	missed := result.GetUnseen() && former.Size > 0
-	result.Trashed = lost && (missed || op.GetTrash())
+	result.Trashed = p.lost && (missed || op.GetTrash())
 	if missed && !result.GetTrashed() {
 		result.Base = op.GetBase()
 		result.BaseContent = op.GetBaseContent()
+	}
+	if op.GetSave() != nil && len(edits) == 0 {
+		effect := e.updateWriters(at, like)
+		effect.Patched = result
+		return effect, nil
 	}
 	e.noteOverwrite(file, former, edits)
 	e.set(at, file)
@@ -88,23 +136,27 @@ func (e *Editor) noteOverwrite(file, former *Entry, edits []extent.Edit) {
 // PatchToTrash returns the change that puts the file which a patch makes in the trash, as an item that was at path.
 // The patch starts from a checkpointed file or, if that is nil, from nothing. The item takes only its content.
 func (e *Editor) PatchToTrash(op *api.Patch, path string, start *Entry, copied map[int][]extent.Extent) (Effect, error) {
-	file := e.newEntry(Small)
+	file := e.newEntryAt(place{}, Small, op.GetMetadata().GetDefaults())
 	if start != nil {
 		if err := checkFile(start, op.GetFromFile().GetPath()); err != nil {
 			return Effect{}, err
 		}
+		file.setOwnership(start.rewrittenOwnership())
 		file = e.attached(e.updated(start, file))
 	}
-	if err := file.setMetadata(op.GetMetadata()); err != nil {
-		return Effect{}, err
-	}
 	if op.GetUnfinished() || op.GetDraft() {
-		x := file.extra()
-		x.Writers = 1
-		file.setExtra(x)
+		file.setNameless(1)
 	}
 	if op.GetDraft() {
 		file.Changed = 0
+	}
+	return e.itemFrom(file, op, path, copied)
+}
+
+// itemFrom returns the change that puts what a patch makes of a file, which is not yet shared, in the trash.
+func (e *Editor) itemFrom(file *Entry, op *api.Patch, path string, copied map[int][]extent.Extent) (Effect, error) {
+	if err := file.setMetadata(op.GetMetadata()); err != nil {
+		return Effect{}, err
 	}
 	edits, err := resolve(op, file.Size, copied)
 	if err != nil {

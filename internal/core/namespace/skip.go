@@ -45,7 +45,7 @@ func (e *Editor) Skip(c *Change, why error) (displaced *Entry, err error) {
 		}
 	}
 	e.forget(to, c.After.minus(c.Before), why)
-	if c.Type != Update && c.Type != Patch && to.namesLeft() == c.Parents {
+	if c.Type != Update && c.Type != Patch && !c.rewrites() && to.namesLeft() == c.Parents {
 		e.modify(to.dirs[len(to.dirs)-1])
 	}
 	return displaced, nil

@@ -81,7 +81,8 @@ func (e *Editor) workOn(b *branch, do func(job int) bool) outcome {
 	dir := b.dir()
 	e.skip, e.above = b.skip, b.dirs
 	*e.top = Entry{
-		Size: dir.Size, Files: dir.Files, Dirs: dir.Dirs, Open: dir.Open, Mtime: -1, Extra: dir.Extra, Children: *b.part,
+		Size: dir.Size, Files: dir.Files, Dirs: dir.Dirs, Open: dir.Open, Mtime: -1,
+		Mode: dir.Mode, Extra: dir.Extra, Children: *b.part,
 	}
 	for _, above := range b.dirs {
 		if above.Attached == e.version {

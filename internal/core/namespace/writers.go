@@ -25,6 +25,23 @@ func (e *Editor) File(path string) (*Entry, error) {
 	return found.Entry, nil
 }
 
+// OpenAt returns how many entries at or beneath path have named writers who are not resting.
+// In an Editor that Spread has handed out, path must be within the scope of the job.
+func (e *Editor) OpenAt(path string) (uint64, error) {
+	from, skip := e.root, 1
+	if e.top != nil {
+		from, skip = e.top, e.skip
+	}
+	if from.Totals().Open == 0 {
+		return 0, nil
+	}
+	found, err := e.reader().descend(Found{Entry: from}, path, skip)
+	if Absent(err) {
+		return 0, nil
+	}
+	return found.Totals().Open, err
+}
+
 // Exists reports whether there is an entry at path, in the tree as it stands.
 func (e *Editor) Exists(path string) (bool, error) {
 	_, err := e.reader().Lookup(e.root, path)

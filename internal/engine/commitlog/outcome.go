@@ -39,6 +39,7 @@ const (
 	resultPatched = 1 << 7
 	resultTrashed = 1 << 0
 	resultUnseen  = 1 << 1
+	resultSettled = 1 << 2 // A save's result and an id in the trash follow.
 )
 
 // appendResult encodes what a write came to. At most one of refusal and patched is set.
@@ -57,18 +58,30 @@ func appendResult(b []byte, refusal *api.Error, patched *api.Patched) []byte {
 	if patched.GetUnseen() {
 		head |= resultUnseen
 	}
+	if patched.GetResult() != api.Save_APPLIED || patched.GetTrashId() != "" {
+		head |= resultSettled
+	}
 	b = codec.AppendUint(append(b, head), patched.GetSize())
-	return codec.AppendFixed(codec.AppendUint(b, patched.GetBase()), patched.GetBaseContent())
+	b = codec.AppendFixed(codec.AppendUint(b, patched.GetBase()), patched.GetBaseContent())
+	if head&resultSettled != 0 {
+		b = codec.AppendString(append(b, byte(patched.GetResult())), patched.GetTrashId())
+	}
+	return b
 }
 
 func decodeResult(in *codec.Reader) (*api.Error, *api.Patched) {
 	head := in.Byte()
 	switch {
 	case head&resultPatched != 0:
-		return nil, &api.Patched{
+		patched := &api.Patched{
 			Trashed: head&resultTrashed != 0, Unseen: head&resultUnseen != 0,
 			Size: in.Uint(), Base: in.Uint(), BaseContent: in.Fixed(),
 		}
+		if head&resultSettled != 0 {
+			patched.Result = api.Save_Result(in.Byte())
+			patched.TrashId = strings.Clone(in.Text())
+		}
+		return nil, patched
 	case api.Code(head) == api.Code_OK:
 		return nil, nil
 	}

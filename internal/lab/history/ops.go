@@ -40,6 +40,9 @@ func (e *edit) put(op *api.Put) api.Code {
 	if target := op.GetTarget(); target != "" {
 		file.Kind, file.Mode, file.Size = api.Kind_SYMLINK, 0o777, uint64(len(target))
 	}
+	if old != nil && old.Kind == api.Kind_FILE && file.Kind == api.Kind_FILE {
+		file.Mode = old.Mode
+	}
 	return e.place(Event{Type: api.Event_PUT, Path: op.GetPath()}, &node{Entry: file}, !op.GetSkipTrash())
 }
 
@@ -130,7 +133,23 @@ func (e *edit) copy(op *api.Copy) api.Code {
 	if code != ok {
 		return code
 	}
+	old, _ := e.root.find(op.GetTo())
+	if old != nil && old.Kind == api.Kind_FILE && n.Kind == api.Kind_FILE && op.GetFrom() != op.GetTo() {
+		n = new(*n)
+		n.Mode = keptMode(old.Mode, n.Mode)
+	}
 	return e.copyTo(op, event, n)
+}
+
+// keptMode returns the mode of a file after another has been copied over it.
+func keptMode(old, source uint32) uint32 {
+	if source&0o040 == 0 {
+		old &^= 0o070
+	}
+	if source&0o004 == 0 {
+		old &^= 0o007
+	}
+	return old
 }
 
 func (e *edit) restore(op *api.RestoreTrash) api.Code {

@@ -1,0 +1,165 @@
+package namespace
+
+// Owners, groups and modes follow one set of rules, by whatever route an entry comes: see api.Defaults.
+// The servers do not enforce them. They are what keeps the users of a shared mount apart.
+
+import (
+	"strconv"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/codec"
+)
+
+const setgid = 0o2000
+
+// ownership is who may use an entry. The ids are in decimal, and empty if they are not set.
+type ownership struct {
+	uid, gid string
+	mode     uint16
+}
+
+func (e *Entry) ownership() ownership {
+	o := ownership{mode: e.Mode}
+	if e.Extra == nil || e.Extra.Attrs == "" {
+		return o
+	}
+	in := codec.NewReader(e.Extra.Attrs)
+	for range in.Count(2) {
+		name, value := in.Text(), in.Text()
+		switch name {
+		case api.UIDAttr:
+			o.uid = value
+		case api.GIDAttr:
+			o.gid = value
+		}
+	}
+	return o
+}
+
+// setOwnership is for an entry that is not yet shared.
+func (e *Entry) setOwnership(o ownership) {
+	e.Mode = o.mode
+	if e.ownership() == o {
+		return
+	}
+	x := e.extra()
+	if x.Attrs == "" && o.uid != "" && o.gid != "" { // Every new file of a mount comes here, and needs no map.
+		b := codec.AppendUint(make([]byte, 0, 48), 2)
+		for _, text := range [...]string{api.GIDAttr, o.gid, api.UIDAttr, o.uid} {
+			b = codec.AppendString(b, text)
+		}
+		x.Attrs = codec.Freeze(b)
+	} else {
+		x.Attrs = encodeAttrs(mergeAttrs(x.Attrs, map[string][]byte{api.UIDAttr: []byte(o.uid), api.GIDAttr: []byte(o.gid)}))
+	}
+	e.setExtra(x)
+}
+
+// dir returns the ownership of the last directory on the way to p.
+func (p place) dir() ownership {
+	if len(p.dirs) == 0 {
+		return ownership{}
+	}
+	return p.dirs[len(p.dirs)-1].ownership()
+}
+
+// ofNew returns the ownership of a new entry in a directory that has this one.
+func (dir ownership) ofNew(form Form, defaults *api.Defaults) ownership {
+	o := ownership{uid: dir.uid, gid: dir.gid, mode: 0o755}
+	if dir.mode&setgid != 0 {
+		o.mode = 0o700 | dir.mode&0o075
+	}
+	if form != Directory {
+		o.mode &^= 0o111
+	}
+	if defaults != nil && defaults.Mode != nil {
+		o.mode = uint16(defaults.GetMode())
+	}
+	if defaults != nil && defaults.Uid != nil {
+		o.uid = strconv.FormatUint(uint64(defaults.GetUid()), 10)
+	}
+	if defaults != nil && defaults.Gid != nil {
+		o.gid = strconv.FormatUint(uint64(defaults.GetGid()), 10)
+	}
+	if form == Symlink {
+		o.mode = 0o777
+	}
+	return dir.passOn(o, form)
+}
+
+// passOn returns o with what a setgid directory that has this ownership passes on.
+func (dir ownership) passOn(o ownership, form Form) ownership {
+	if dir.mode&setgid == 0 {
+		return o
+	}
+	o.gid = dir.gid
+	if form == Directory {
+		o.mode |= setgid
+	}
+	return o
+}
+
+// newEntryAt returns an entry for p. A file has the ownership of a file that it replaces, less the set-id bits.
+func (e *Editor) newEntryAt(p place, form Form, defaults *api.Defaults) *Entry {
+	entry := e.newEntry(form)
+	if isRewrite(p.entry, entry) {
+		entry.setOwnership(p.entry.rewrittenOwnership())
+	} else {
+		entry.setOwnership(p.dir().ofNew(form, defaults))
+	}
+	return entry
+}
+
+// rewrittenOwnership is what new content gets in e's place. As after a write, it must not run with the owner's rights.
+func (e *Entry) rewrittenOwnership() ownership {
+	o := e.ownership()
+	o.mode &^= 0o6000
+	return o
+}
+
+// isRewrite reports whether entry, in the place of former, is the same file with new content.
+func isRewrite(former, entry *Entry) bool {
+	return former != nil && entry != nil && former.Kind() == api.Kind_FILE && entry.Kind() == api.Kind_FILE
+}
+
+// parentsOwnership returns that of the directories which are made at p on the way to leaf. They have its owner
+// and group. A replay works this out too, so it must stay as it is for as long as the format does.
+func (e *Editor) parentsOwnership(p place, leaf *Entry) ownership {
+	if e.OldFormat {
+		return ownership{mode: 0o755}
+	}
+	o := leaf.ownership()
+	o.mode = p.dir().ofNew(Directory, nil).mode
+	return p.dir().passOn(o, Directory)
+}
+
+// InheritFrom gives an entry that is not yet shared the owner, group and mode of a new one in dir.
+func (e *Entry) InheritFrom(dir *Entry) { e.setOwnership(dir.ownership().ofNew(e.Form, nil)) }
+
+// SettleCopy adjusts the top of a copy that has just displaced former, which may be nil. A file remembers the
+// writers of the one that it replaces. The copy takes its ownership from its place, unless it is a restore.
+func (e *Editor) SettleCopy(op *api.Copy, former *Entry) (Effect, error) {
+	at, err := e.walkToEntry(op.GetTo(), 0)
+	if err != nil {
+		return Effect{}, err
+	}
+	like := at.entry.metadata()
+	o := at.dir().passOn(at.entry.ownership(), at.entry.Form)
+	if isRewrite(former, at.entry) {
+		id := at.entry.ID(e.parentSeed(at), at.name)
+		like.overtake(former, former.Opened(id), at.entry.Opened(id))
+		o = former.rewrittenOwnership()
+		for _, class := range [...]uint16{0o070, 0o007} { // Those who could not read the source get no rights.
+			if at.entry.Mode&class&0o044 == 0 {
+				o.mode &^= class
+			}
+		}
+	}
+	if !op.GetSameOwner() && op.GetFrom() != op.GetTo() {
+		like.setOwnership(o)
+	}
+	if like.Mode == at.entry.Mode && like.extra() == at.entry.extra() {
+		return Effect{}, nil
+	}
+	return e.update(at, like), nil
+}

@@ -1,0 +1,311 @@
+package namespace
+
+// A save is a patch by a writer that has a name. The file's entry records the name and the number of the last save,
+// so the entry alone says whether the file is whole and whether a save is a repeat. No row of the catalog is needed,
+// and saves are applied side by side like any other patch.
+//
+//	             save                      save that rests, or "coppice finish" once it is dead
+//	no record ─────────▶ writing ◀──────▶ resting
+//	    ▲                   │                │
+//	    └─── its finish ────┴────────────────┴── the file is replaced ──▶ overtaken, until it saves or finishes
+//
+// Invariants:
+//   - A record is a writer's own only in the entry that it opened, by id and birth. In any copy it is a dead writer.
+//   - While an id stays in the tree, only a writer's own finish takes its number from it, short of api.MaxWriters.
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/extent"
+)
+
+// Liveness reports whether a claim lease is live.
+type Liveness func(block.WriteLease) (bool, error)
+
+// ErrReplaced is returned, with nothing changed, for a save that asks for a conflict to be settled.
+var ErrReplaced = errors.New("namespace: the file has been replaced")
+
+// openedHere is the Opened of a record in an entry that is about to be linked, and has no id yet.
+const openedHere = 0
+
+// Opened returns the Writer.Opened of those who write this very file, which has that id.
+func (e *Entry) Opened(id ID) uint64 { return (binary.BigEndian.Uint64(id[:])^e.Born())<<1 | 1 }
+
+// Unfinished reports whether e has a writer, alive or dead, that has neither finished nor come to rest.
+func (e *Entry) Unfinished() bool { return e.Writers() != 0 || e.ownOpen() != 0 }
+
+// Save is Patch for one that has a Save.
+func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Liveness) (Effect, error) {
+	save := op.GetSave()
+	at, err := e.walkToFile(op)
+	if err != nil {
+		return Effect{}, err
+	}
+	if at.entry == nil {
+		file := e.newEntryAt(at, Small, op.GetMetadata().GetDefaults())
+		if err := file.recordSave(save, openedHere); err != nil {
+			return Effect{}, err
+		}
+		return e.putPatched(at, file, op, copied)
+	}
+
+	former := at.entry
+	opened := e.openedAt(at)
+	last, known := former.FindWriter(save.GetWriter(), opened)
+	// A transaction that replaces the file and then saves it does both again if it is repeated.
+	remade := last.Overtaken && former.Born() == e.version
+	if known && last.Saved >= save.GetNumber() && !remade {
+		return e.repeatSave(at, op, last), nil
+	}
+	if save.GetExclusive() {
+		return Effect{}, refuse(api.Code_EXISTS, at.path)
+	}
+	if err := e.checkConflict(op, former); err != nil {
+		return Effect{}, err
+	}
+	if save.GetRewrite() && former.Size > 0 {
+		return e.rewrite(at, op, copied)
+	}
+
+	like := former.metadata()
+	if save.GetRewrite() {
+		e.modify(like)
+		if err := like.finishDead(opened, live); err != nil {
+			return Effect{}, err
+		}
+	}
+	if err := like.recordSave(save, opened); err != nil {
+		return Effect{}, err
+	}
+	return e.patchInPlace(at, like, op, copied)
+}
+
+func (e *Editor) openedAt(p place) uint64 { return p.entry.Opened(p.entry.ID(e.parentSeed(p), p.name)) }
+
+// checkConflict fails unless the edits of a save can be made to the file as it is now.
+func (e *Editor) checkConflict(op *api.Patch, file *Entry) error {
+	save := op.GetSave()
+	replaced := save.GetBorn() != 0 && save.GetBorn() != file.Born()
+	if replaced && (save.GetCareful() || !save.GetSettle()) {
+		return api.Errorf(api.Code_CONFLICT, op.GetPath(), "it was replaced in version %d", file.Born())
+	}
+	if replaced && !save.GetRewrite() && !op.OnlyAppends() {
+		return ErrReplaced
+	}
+	if !save.GetCareful() {
+		return nil
+	}
+	unseen, err := e.unseen(op, file)
+	if unseen {
+		return api.Errorf(api.Code_CONFLICT, op.GetPath(), "it has changed since this save was prepared")
+	}
+	return err
+}
+
+// repeatSave answers a save that has been applied before. It stamps the file, so that the version is exact for it.
+func (e *Editor) repeatSave(at place, op *api.Patch, last Writer) Effect {
+	effect := e.updateWriters(at, at.entry.metadata())
+	effect.Patched = &api.Patched{
+		Result: api.Save_REPEATED, Size: at.entry.Size, Unseen: true, Base: op.GetBase(), BaseContent: op.GetBaseContent(),
+	}
+	if last.Overtaken {
+		effect.Patched.Result = api.Save_OVERTAKEN
+	}
+	return effect
+}
+
+// rewrite puts what a save makes of an empty file in the place of the one at p, with that one's attributes.
+func (e *Editor) rewrite(p place, op *api.Patch, copied map[int][]extent.Extent) (Effect, error) {
+	file := e.newEntry(Small)
+	file.takeAttributes(p.entry)
+	file.overtake(p.entry, e.openedAt(p), openedHere)
+	if err := file.recordSave(op.GetSave(), openedHere); err != nil {
+		return Effect{}, err
+	}
+	return e.putPatched(p, file, op, copied)
+}
+
+// takeAttributes gives a file that is not yet shared the mode and attributes of one with other content.
+func (e *Entry) takeAttributes(from *Entry) {
+	x := e.extra()
+	x.Attrs = from.extra().Attrs
+	e.setExtra(x)
+	e.dropContentAttrs()
+	e.Mode = from.Mode
+}
+
+// overtake has a file that is not yet shared remember the writers of the one that it replaces.
+func (e *Entry) overtake(former *Entry, formerOpened, opened uint64) {
+	var records []byte
+	for w := range former.Named() {
+		if w.Opened == formerOpened {
+			w.Opened = opened
+			records = append(records, w.record(overtaken)...)
+		}
+	}
+	e.setWriterSet(e.writerSet().with(writerSet(records)))
+	if e.NamedCount() > api.MaxWriters { // The dead writers that a copy has brought need no names.
+		if e.ownOpen() != 0 {
+			e.setNameless(1)
+		}
+		e.setWriterSet(writerSet(records))
+	}
+}
+
+// bindWriters gives the records that are openedHere to the file that is about to be linked at p.
+func (e *Editor) bindWriters(p place, file *Entry) {
+	if file.writerSet() == "" {
+		return
+	}
+	p.entry = file
+	opened := e.openedAt(p)
+	var records []byte
+	file.RemoveWriters(func(w Writer) bool {
+		if w.Opened != openedHere {
+			return false
+		}
+		w.Opened = opened
+		records = append(records, w.record(w.state())...)
+		return true
+	})
+	file.setWriterSet(file.writerSet().with(writerSet(records)))
+}
+
+// recordSave notes a save in a file that is not yet shared.
+func (e *Entry) recordSave(save *api.Save, opened uint64) error {
+	if save.GetPartial() {
+		e.setNameless(max(1, e.Writers()))
+	}
+	w := Writer{
+		Name: save.GetWriter(), Opened: opened, Lease: WriteLeaseOf(save.GetLease()),
+		Saved: save.GetNumber(), Resting: save.GetStage() == api.Save_RESTING,
+	}
+	if save.GetStage() == api.Save_FINISHED {
+		e.RemoveWriter(w)
+		return nil
+	}
+	if _, known := e.FindWriter(w.Name, opened); !known && e.NamedCount() >= api.MaxWriters {
+		if err := e.forgetOldestResting(); err != nil {
+			return err
+		}
+	}
+	e.SetWriter(w)
+	return nil
+}
+
+// forgetOldestResting makes room for a writer.
+func (e *Entry) forgetOldestResting() error {
+	var oldest Writer
+	for w := range e.Named() {
+		if w.Resting && (!oldest.Resting || w.Lease.Number < oldest.Lease.Number) {
+			oldest = w
+		}
+	}
+	if !oldest.Resting {
+		return api.Errorf(api.Code_OVER_QUOTA, "",
+			"a file cannot have over %d writers; 'coppice finish' removes the dead ones", api.MaxWriters)
+	}
+	e.RemoveWriter(oldest)
+	return nil
+}
+
+// setNameless sets the count of dead writers without names, in a file that is not yet shared.
+func (e *Entry) setNameless(count uint64) {
+	x := e.extra()
+	x.Writers = count
+	e.setExtra(x)
+}
+
+// finishDead takes the dead writers off a file that is not yet shared. Those who opened it may yet send a save
+// again, so they come to rest and keep their numbers.
+func (e *Entry) finishDead(opened uint64, live Liveness) error {
+	var records []byte
+	for w := range e.Named() {
+		if w.Opened != opened {
+			continue
+		}
+		if !w.Resting {
+			alive, err := live(w.Lease)
+			if err != nil {
+				return err
+			}
+			w.Resting = !alive
+		}
+		records = append(records, w.record(w.state())...)
+	}
+	e.setWriterSet(writerSet(records))
+	e.setNameless(0)
+	return nil
+}
+
+// Finish is Do for a Finish.
+func (e *Editor) Finish(op *api.Finish, live Liveness) (Effect, error) {
+	at, err := e.walkToEntry(op.GetPath(), 0)
+	if err != nil {
+		return Effect{}, err
+	}
+	if err := checkFile(at.entry, at.path); err != nil {
+		return Effect{}, err
+	}
+	like, opened := at.entry.metadata(), e.openedAt(at)
+	if op.GetWriter() != 0 {
+		like.RemoveWriters(func(w Writer) bool {
+			return w.Name == op.GetWriter() && w.Opened != opened && w.Saved >= op.GetNumber()
+		})
+	} else if err := like.finishDead(opened, live); err != nil {
+		return Effect{}, err
+	}
+	if like.extra() == at.entry.extra() {
+		return Effect{}, nil
+	}
+	return e.updateWriters(at, like), nil
+}
+
+// withoutWriter returns the start of a save, less the record that its writer had there. The id is that of the file.
+func withoutWriter(start *Entry, id ID, save *api.Save) *Entry {
+	file := *start
+	file.owner = 0
+	file.RemoveWriter(Writer{Name: save.GetWriter(), Opened: start.Opened(id)})
+	return &file
+}
+
+// Reinstate puts the checkpointed start of a save in the place of the file that has replaced it, which goes to the
+// trash but leaves its attributes. The start's other writers stay in it, as dead ones.
+func (e *Editor) Reinstate(op *api.Patch, start *Entry) (Effect, error) {
+	at, err := e.walkToEntry(op.GetPath(), 0)
+	if err != nil {
+		return Effect{}, err
+	}
+	file := e.attached(withoutWriter(start, at.entry.ID(e.parentSeed(at), at.name), op.GetSave()))
+	file.RemoveWriters(func(w Writer) bool { return w.Resting })
+	file.takeAttributes(at.entry)
+	file.overtake(at.entry, e.openedAt(at), openedHere)
+	return e.copyTo(&api.Copy{To: at.path, Replace: true}, file, Change{Type: Put, Entry: file})
+}
+
+// SaveToTrash is PatchToTrash for a save whose file, which had that id, is no longer in the tree.
+// The item has the owner, mode and attributes of the start, and is unfinished if that had other writers.
+func (e *Editor) SaveToTrash(
+	op *api.Patch, path string, id ID, start *Entry, copied map[int][]extent.Extent,
+) (Effect, error) {
+	save := op.GetSave()
+	file := e.newEntryAt(place{}, Small, op.GetMetadata().GetDefaults())
+	switch {
+	case start != nil && save.GetRewrite():
+		file.takeAttributes(start)
+	case start != nil:
+		file = e.attached(withoutWriter(start, id, save))
+	}
+	if file.Unfinished() || save.GetPartial() || save.GetStage() == api.Save_WRITING {
+		file.setNameless(1)
+	}
+	file.setWriterSet("")
+	if len(op.GetEdits()) > 0 {
+		e.modify(file)
+		file.dropContentAttrs()
+	}
+	return e.itemFrom(file, op, path, copied)
+}
