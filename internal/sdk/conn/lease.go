@@ -16,7 +16,8 @@ const (
 	// LeaseDuration is how long a pin or write lease outlives a holder that dies or is cut off.
 	LeaseDuration = 2 * time.Minute
 	// pinAfter is how long a read may last before it pins its version, unless the history is very short.
-	pinAfter = 3 * time.Second
+	pinAfter      = 3 * time.Second
+	pinFreshAfter = 15 * time.Minute
 	// dropWait bounds the wait for a drop that only saves the lease from expiring.
 	dropWait = time.Second
 )
@@ -92,21 +93,26 @@ func (l Lease) Keep() (stop func()) {
 	return cancel
 }
 
-// pinDelay leaves a pin most of the history in which to be committed.
-func (l *link) pinDelay() time.Duration {
+// pinDelay returns a delay of up to most, which leaves a pin most of the history in which to be committed.
+func (l *link) pinDelay(most time.Duration) time.Duration {
 	const share = 4
 	ms := l.historyMs.Load()
-	if ms == 0 || ms/share >= uint64(pinAfter.Milliseconds()) {
+	if ms == 0 {
 		return pinAfter
 	}
-	return time.Duration(ms) * time.Millisecond / share
+	return time.Duration(min(ms, uint64(share*most.Milliseconds()))) * time.Millisecond / share
 }
 
 // PinLater pins a version, unless release is called within a few seconds. Should that fail, the version may expire.
-func (c *Conn) PinLater(version uint64) (release func()) {
+func (c *Conn) PinLater(version uint64) (release func()) { return c.pinAfter(pinAfter, version) }
+
+// PinFresh is PinLater for a version that was the newest just now. The history keeps that, so the pin can wait longer.
+func (c *Conn) PinFresh(version uint64) (release func()) { return c.pinAfter(pinFreshAfter, version) }
+
+func (c *Conn) pinAfter(most time.Duration, version uint64) (release func()) {
 	wanted, cancel := context.WithCancel(context.Background())
 	pinned, done := make(chan struct{}), make(chan struct{})
-	timer := time.AfterFunc(c.link.pinDelay(), func() {
+	timer := time.AfterFunc(c.link.pinDelay(most), func() {
 		defer close(done)
 		pin, err := c.pinWhile(wanted, version)
 		if err != nil {

@@ -72,9 +72,6 @@ func (f *File) Entry() *api.Entry { return f.entry }
 // Path returns where the file was in the version that was opened.
 func (f *File) Path() string { return f.path }
 
-// Inline reports whether all of the file is in memory, so that it needs no server and no Close.
-func (f *File) Inline() bool { return f.body == nil }
-
 // Version returns the version that was opened.
 func (f *File) Version() uint64 { return f.version }
 

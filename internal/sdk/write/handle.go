@@ -113,7 +113,7 @@ type base struct {
 	Target
 	size  int64
 	file  *read.File // It is opened by the first read.
-	unpin func()     // It is nil if the base is empty, or its file has taken over.
+	unpin func()     // It is nil if there is no file yet.
 }
 
 // Open costs no request. Close the handle.
@@ -141,6 +141,9 @@ func (h *Handle) Base() Target { return h.base.Target }
 
 // Dirty reports whether the content has changed since the last save that is known to have been applied.
 func (h *Handle) Dirty() bool { return h.dirty }
+
+// Unsaved reports whether a save is needed: for changes, to make the file, or because one is in doubt.
+func (h *Handle) Unsaved() bool { return h.dirty || h.base.Version == 0 || h.doubt != nil }
 
 // OnlyAppended reports whether all unsaved changes are appends.
 func (h *Handle) OnlyAppended() bool { return h.cut == uncut && h.least == 0 }
@@ -424,10 +427,6 @@ func (h *Handle) openBase(ctx context.Context) (err error) {
 		return err
 	}
 	b.size = min(b.size, b.file.Size())
-	if b.unpin != nil && b.file.Inline() {
-		go b.unpin()
-		b.unpin = nil
-	}
 	return nil
 }
 
@@ -440,8 +439,8 @@ func (h *Handle) setBase(t Target, size int64) {
 		go h.base.unpin()
 	}
 	h.base = base{Target: t, size: size}
-	if size > 0 {
-		h.base.unpin = h.files.Conn.PinLater(t.Version)
+	if t.Version != 0 {
+		h.base.unpin = h.files.Conn.PinFresh(t.Version)
 	}
 }
 

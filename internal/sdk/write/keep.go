@@ -161,7 +161,7 @@ func (h *Handle) newKept(dir, suffix string, o SaveOptions) (*keptFile, error) {
 		Size: b.size, Base: h.seen, BaseContent: h.seenContent,
 		Writer: w.name, Last: w.last, Edited: w.edited, Doubted: w.doubted,
 		Open: o.Stage == api.Save_WRITING, Rewrite: h.rewrite, Manual: o.Manual,
-		Unsure: h.doubt != nil && h.doubt.ticket != nil && h.appended.end() > 0,
+		Unsure: h.doubt != nil && h.doubt.to != nil && !h.doubt.first && h.appended.end() > 0,
 		Cut:    json.Number(strconv.FormatInt(h.cut, 10)), Least: h.least, Metadata: metadata,
 	}}
 	if h.baseEnd() > 0 {

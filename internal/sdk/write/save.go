@@ -94,6 +94,7 @@ type request struct {
 	ticket  *conn.Ticket // A save that may make its file has one, since a repeat by path may not find that again.
 	earlier *request     // This one stays in doubt unless the save succeeds.
 	name    uint64       // The writer has this name in the file that the save is made to.
+	first   bool         // It is to make the handle's own file.
 	dead    bool         // The writer gets no lease.
 	careful bool         // The save is refused if others have changed the file.
 }
@@ -161,6 +162,8 @@ func (h *Handle) SaveTo(ctx context.Context, to *Destination, o SaveOptions) (Sa
 		switch {
 		case err == nil && !h.dirty && earlier.sameAs(r):
 			return saved, nil
+		case err == nil && to != nil && !to.Whole && to.Path != saved.Path:
+			return Saved{}, api.Errorf(api.Code_CONFLICT, to.Path, "an earlier save has put the changes in %s", saved.Path)
 		case err == nil:
 		case hopeless && to != nil && to.Whole:
 			r.earlier = earlier
@@ -182,6 +185,7 @@ func (r *request) sameAs(other request) bool {
 func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 	if r.to == nil && h.base.Version == 0 {
 		r.to = &Destination{Path: h.base.Path, Create: true}
+		r.first = true
 	}
 	if r.to != nil && r.dir == nil && r.ticket == nil {
 		r.ticket = new(conn.Ticket)
@@ -200,6 +204,13 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		}
 	}
 	patch, outcome, err := h.commit(ctx, r)
+	if r.first && r.ticket.Forgotten() {
+		// If the file at the path does not remember the save, it may be another's, and the first may be elsewhere.
+		h.doubt = new(r)
+		r.earlier, r.ticket = h.doubt, new(conn.Ticket)
+		r.to = &Destination{Path: r.to.Path, Create: true, Exclusive: true}
+		patch, outcome, err = h.commit(ctx, r)
+	}
 	if errors.Is(err, api.Code_EXPIRED) && h.uploader.replaceEndedLeases(ctx) {
 		patch, outcome, err = h.commit(ctx, r)
 	}
@@ -262,8 +273,11 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	case r.Stage == api.Save_WRITING && !r.dead:
 		save.Lease = w.lease.ID()
 	}
-	if len(patch.Edits) > maxSaveEdits && r.to == nil {
+	if len(patch.Edits) > maxSaveEdits {
 		outcome, err := h.buildItem(ctx, patch)
+		if err == nil && r.to != nil {
+			outcome, err = h.restoreItem(ctx, outcome.Patched, r.to.Path)
+		}
 		return patch, outcome, err
 	}
 	ops, err := h.address(ctx, r, patch)
@@ -315,13 +329,7 @@ func ifSame(path string, seen uint64) *api.Op {
 
 func resize(size int64) *api.Edit { return &api.Edit{Content: &api.Edit_Size{Size: uint64(size)}} }
 
-// start returns the base, or nil if none of it shows.
-func (h *Handle) start() *api.FileAt {
-	if h.baseEnd() == 0 {
-		return nil
-	}
-	return &api.FileAt{Path: h.base.Path, Version: h.base.Version}
-}
+func (h *Handle) start() *api.FileAt { return &api.FileAt{Path: h.base.Path, Version: h.base.Version} }
 
 // placeBase returns the operations that put the base at a destination.
 func (h *Handle) placeBase(ctx context.Context, to *Destination) ([]*api.Op, error) {
@@ -347,8 +355,8 @@ func (h *Handle) placeBase(ctx context.Context, to *Destination) ([]*api.Op, err
 func (h *Handle) buildItem(ctx context.Context, whole *api.Patch) (*api.Outcome, error) {
 	unfinished := whole.Save.Stage == api.Save_WRITING || h.base.Entry.GetDeadWriters() > 0
 	step := &api.Patch{Path: h.base.Path, Metadata: whole.Metadata, ToTrash: true, Unfinished: unfinished}
-	if start := h.start(); start != nil {
-		step.Start = &api.Patch_FromFile{FromFile: start}
+	if h.baseEnd() > 0 {
+		step.Start = &api.Patch_FromFile{FromFile: h.start()}
 	}
 	for edits := whole.Edits; ; edits = edits[maxSaveEdits:] {
 		step.Edits = edits[:min(len(edits), maxSaveEdits)]
@@ -365,6 +373,16 @@ func (h *Handle) buildItem(ctx context.Context, whole *api.Patch) (*api.Outcome,
 		}
 		step.Start = &api.Patch_FromDraft{FromDraft: outcome.Patched.TrashId}
 	}
+}
+
+// restoreItem moves what buildItem has made to a path where there is no file. The outcome is like that of a save.
+func (h *Handle) restoreItem(ctx context.Context, item *api.Patched, path string) (*api.Outcome, error) {
+	restore := &api.RestoreTrash{Id: item.TrashId, To: path}
+	outcome, err := h.files.Conn.Describe(ctx, &api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: restore}})
+	if err == nil {
+		outcome.Patched = &api.Patched{Size: item.Size, Base: outcome.Version}
+	}
+	return outcome, err
 }
 
 // edits returns the unsaved changes, once the store has every chunk that they name.
