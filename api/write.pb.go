@@ -280,9 +280,11 @@ type Op struct {
 	//	*Op_Mark
 	//	*Op_Patch
 	//	*Op_Finish
-	Op            isOp_Op `protobuf_oneof:"op"`
-	Base          *Ref    `protobuf:"bytes,40,opt,name=base" json:"base,omitempty"`                   // what the operation's "path" or "from" starts from; unset for the root
-	ToBase        *Ref    `protobuf:"bytes,41,opt,name=to_base,json=toBase" json:"to_base,omitempty"` // what its "to" starts from
+	Op isOp_Op `protobuf_oneof:"op"`
+	// Bases are found before the write's first operation. If that, or another, moves or removes the base of a later
+	// one, the write is refused as CONFLICT. The source of a Copy from another version cannot have a base.
+	Base          *Ref `protobuf:"bytes,40,opt,name=base" json:"base,omitempty"`                   // what the operation's "path" or "from" starts from; unset for the root
+	ToBase        *Ref `protobuf:"bytes,41,opt,name=to_base,json=toBase" json:"to_base,omitempty"` // what its "to" starts from
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1964,6 +1966,7 @@ type Guard struct {
 	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	Seen          uint64                 `protobuf:"varint,2,opt,name=seen" json:"seen,omitempty"`
 	Unchanged     bool                   `protobuf:"varint,3,opt,name=unchanged" json:"unchanged,omitempty"` // and nothing at or beneath it has changed
+	Id            []byte                 `protobuf:"bytes,4,opt,name=id" json:"id,omitempty"`                // If this is set, the entry must have this id, and seen may be 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2017,6 +2020,13 @@ func (x *Guard) GetUnchanged() bool {
 		return x.Unchanged
 	}
 	return false
+}
+
+func (x *Guard) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
 }
 
 // NameVersion keeps a version readable until the name is released.
@@ -2554,11 +2564,12 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06Update\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12$\n" +
-	"\x05quota\x18\x03 \x01(\v2\x0e.coppice.QuotaR\x05quota\"M\n" +
+	"\x05quota\x18\x03 \x01(\v2\x0e.coppice.QuotaR\x05quota\"]\n" +
 	"\x05Guard\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x1c\n" +
-	"\tunchanged\x18\x03 \x01(\bR\tunchanged\";\n" +
+	"\tunchanged\x18\x03 \x01(\bR\tunchanged\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\fR\x02id\";\n" +
 	"\vNameVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\">\n" +

@@ -67,6 +67,11 @@ func (se *session) testLock(ctx context.Context, req *api.TestLock) (*api.LockSt
 	if err != nil {
 		return nil, err
 	}
+	if lock := req.GetLock(); lock != nil {
+		if lock.Path, err = se.tree.awaitFullPath(ctx, &s.Version, req.GetBase(), lock.GetPath()); err != nil {
+			return nil, err
+		}
+	}
 	blocker, blockedBy, err := claims.Test(se.tree.log.Catalog(ctx, s), req)
 	return &api.LockState{Version: s.Number, Blocker: blocker, BlockedBy: blockedBy}, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -16,21 +17,17 @@ import (
 // externalLease is how long an external subtree's write lease lasts, in seconds. It is used within moments, or never.
 const externalLease = 300
 
-// needsExternal reports whether op takes an entry from outside the live tree. A commit
-// must be replayable on the live tree alone, so the entry has to be checkpointed first.
-func needsExternal(op *api.Op) bool {
-	return op.GetRestoreTrash() != nil || op.GetCopy().GetAt().GetWhich() != nil || op.GetPatch().CopiesRanges() || op.GetPatch().GetStart() != nil
-}
-
 // prepareExternals adds the external subtrees that req needs. It fails only in ways that a retry may cure.
 // A request of a few bytes can bring megabytes of them, so each is passed to charge, which may refuse it.
-func (t *core) prepareExternals(ctx context.Context, req *commit.Request, charge func(int64) *api.Error) *api.Error {
+func (t *core) prepareExternals(
+	ctx context.Context, req *commit.Request, steps []plan.Step, charge func(int64) *api.Error,
+) *api.Error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	size := 0
 	ranges := rangeCopier{core: t, charge: charge, extents: api.MaxEdits, bytes: api.MaxWrite}
 	for i, op := range req.GetWrite().GetOps() {
-		if !needsExternal(op) {
+		if !steps[i].Traits.Has(plan.External) {
 			continue
 		}
 		if op.GetPatch().CopiesRanges() {

@@ -22,7 +22,7 @@ var pageBytes = 128 << 10
 
 // entryBytes estimates what an entry adds to a page.
 func entryBytes(name string, e *namespace.Entry) int {
-	size := 48 + len(name)
+	size := 80 + len(name)
 	if e != nil && e.Form != namespace.Small {
 		size += len(e.Data)
 	}
@@ -54,11 +54,19 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 		return err
 	}
 	ctx := stream.Context()
-	v, latest, err := t.resolveWithState(ctx, req.GetAt(), req.GetPath())
+	within := req.GetPath()
+	if req.GetBase() != nil {
+		within = "/"
+	}
+	v, latest, err := t.resolveWithState(ctx, req.GetAt(), within)
 	if err != nil {
 		return err
 	}
-	dir, err := t.streamingReader(ctx).Lookup(v.Root, req.GetPath())
+	req.Path, err = t.awaitFullPath(ctx, v, req.GetBase(), req.GetPath())
+	if err != nil {
+		return api.AsError(t.explain(ctx, req.GetAt(), v.Number, err))
+	}
+	dir, err := t.streamingReader(ctx).Identify(v.Root, req.GetPath())
 	if err != nil {
 		return t.explain(ctx, req.GetAt(), v.Number, err)
 	}
@@ -71,10 +79,11 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 	defer memory.Close()
 	defer kept.Close()
 	keep := keeper(kept, of)
+	listing := namespace.Listing{After: req.GetAfter(), Recursive: req.GetRecursive(), Budget: memory, Seed: dir.Seed}
 	// Sending a page, which encodes it, takes as long as filling one.
 	for page, err := range readahead.By(ctx, 2, func(ctx context.Context) iter.Seq2[*api.Page, error] {
 		return func(yield func(*api.Page, error) bool) {
-			if err := list(t.streamingReader(ctx), of, req, memory, keep, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
+			if err := list(t.streamingReader(ctx), of, req, listing, keep, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
 				yield(nil, err)
 			}
 		}
@@ -115,9 +124,12 @@ func keeper(memory *access.Holding, parts ...commitlog.Part) func() error {
 	})
 }
 
-func list(r namespace.Reader, of commitlog.Part, req *api.ListRequest, budget namespace.Budget, keep func() error, send func(*api.Page) bool) error {
+func list(r namespace.Reader, of commitlog.Part, req *api.ListRequest, listing namespace.Listing, keep func() error, send func(*api.Page) bool) error {
 	page, size, count := &api.Page{Version: of.Number}, 0, uint64(0)
-	for e, err := range r.List(of.Entry, namespace.Listing{After: req.GetAfter(), Recursive: req.GetRecursive(), Budget: budget}) {
+	if req.GetBase() != nil {
+		page.Path = req.GetPath()
+	}
+	for e, err := range r.List(of.Entry, listing) {
 		if err != nil {
 			return err
 		}
@@ -218,8 +230,10 @@ func describe(path string, e *namespace.Entry) *api.Entry {
 	if e == nil {
 		return nil
 	}
-	return e.Describe(cmp.Or(path[strings.LastIndexByte(path, '/')+1:], "/"))
+	return e.Describe(nameOf(path))
 }
+
+func nameOf(path string) string { return cmp.Or(path[strings.LastIndexByte(path, '/')+1:], "/") }
 
 // latestCatalog returns the catalog as of now.
 func (s *Server) latestCatalog(ctx context.Context) (catalog.Catalog, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -110,6 +111,10 @@ func (c *call) stat(req *api.Stat) {
 		return
 	}
 	c.serve(req.GetAt(), len(paths) <= quickPaths, func(v view) error {
+		paths, err := c.session.tree.fullPaths(v, req.GetBase(), plan.Read|plan.Pass, paths...)
+		if err != nil {
+			return err
+		}
 		stats := &api.Stats{Version: v.Number, Found: make([]*api.Found, len(paths)), NowS: c.session.server.clock.Now().Unix()}
 		ahead := warmer{log: c.session.tree.log, cold: v.Version, paths: paths}
 		if v.mayWait && len(paths) > 1 {
@@ -129,7 +134,10 @@ func (c *call) stat(req *api.Stat) {
 			}
 			stats.Found[i] = &api.Found{Error: refusal, PathMovedS: int64(found.PathMoved), PathAttached: found.PathAttached}
 			if refusal == nil {
-				stats.Found[i].Entry = describe(path, found.Entry)
+				stats.Found[i].Entry = found.Describe(nameOf(path))
+			}
+			if req.GetBase() != nil {
+				stats.Found[i].Path = path
 			}
 			if refusal := c.chargeAttrs(stats.Found[i].GetEntry()); refusal != nil {
 				return refusal
@@ -177,7 +185,7 @@ func find(r namespace.Reader, v *commitlog.Version, path string) (found namespac
 	if err := api.CheckPath(path); err != nil {
 		return found, api.AsError(err), nil
 	}
-	found, err = r.Lookup(v.Root, path)
+	found, err = r.Identify(v.Root, path)
 	if err != nil && namespace.Absent(err) {
 		return found, api.AsError(err), nil
 	}
@@ -186,17 +194,24 @@ func find(r namespace.Reader, v *commitlog.Version, path string) (found namespac
 
 func (c *call) read(req *api.Read) {
 	c.serve(req.GetAt(), true, func(v view) error {
-		found, refusal, err := find(v.Reader, v.Version, req.GetPath())
+		path, err := c.session.tree.fullPath(v, req.GetBase(), req.GetPath())
+		if err != nil {
+			return err
+		}
+		found, refusal, err := find(v.Reader, v.Version, path)
 		content := &api.Content{Version: v.Number, Error: refusal}
+		if req.GetBase() != nil {
+			content.Path = path
+		}
 		c.response.Response = &api.Response_Content{Content: content}
 		if err != nil || refusal != nil {
 			return err
 		}
-		content.Entry = describe(req.GetPath(), found.Entry)
+		content.Entry = found.Describe(nameOf(path))
 		if refusal := c.chargeAttrs(content.GetEntry()); refusal != nil {
 			return refusal
 		}
-		if err := addWriter(v.Source, catalogOf(v.latest), req.GetPath(), found.Entry, content.GetEntry()); err != nil {
+		if err := addWriter(v.Source, catalogOf(v.latest), path, found.Entry, content.GetEntry()); err != nil {
 			return err
 		}
 		start := min(req.GetOffset(), found.Size)
@@ -206,9 +221,9 @@ func (c *call) read(req *api.Read) {
 		}
 		switch found.Form {
 		case namespace.Directory:
-			content.Error = &api.Error{Code: api.Code_IS_DIRECTORY, Path: req.GetPath()}
+			content.Error = &api.Error{Code: api.Code_IS_DIRECTORY, Path: path}
 		case namespace.Symlink:
-			content.Error = api.Errorf(api.Code_INVALID, req.GetPath(), "it is a symlink, to %s", found.Data)
+			content.Error = api.Errorf(api.Code_INVALID, path, "it is a symlink, to %s", found.Data)
 		case namespace.Small:
 			content.Data, err = readSmall(v.Reader, found.Entry, start, end)
 		default:

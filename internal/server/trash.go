@@ -118,6 +118,6 @@ func trashRange(req *api.ListTrashRequest) (trash.Range, error) {
 func describeTrashed(item trash.Item) *api.TrashItem {
 	return &api.TrashItem{
 		Id: item.ID.String(), Path: item.Path, Version: item.ID.Version, TimeMs: item.TimeMs,
-		Who: item.Who, Replaced: item.Replaced, Entry: describe(item.Path, item.Entry),
+		Who: item.Who, Origin: item.Origin, Replaced: item.Replaced, Entry: describe(item.Path, item.Entry),
 	}
 }

@@ -175,7 +175,10 @@ func eventsOf(c *commitlog.Commit, watched string, memory replica.Budget) (event
 				return nil, 0, err
 			}
 		}
-		e := &api.Event{Version: c.Number, TimeMs: c.TimeMs, Who: change.Who, Type: change.Type, Path: path, From: change.From}
+		e := &api.Event{
+			Version: c.Number, TimeMs: c.TimeMs, Who: change.Who, Origin: change.Origin,
+			Type: change.Type, Path: path, From: change.From,
+		}
 		if change.Type == namespace.Put {
 			e.Kind = change.Entry.Kind()
 		}

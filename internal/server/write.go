@@ -2,12 +2,12 @@ package server
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -24,19 +24,32 @@ func (c *call) write(w *api.Write, size int) {
 		c.answer(refusal)
 		return
 	}
-	spared, denial := pass.Write(w)
+	p := plan.Of(w.GetOps())
+	spared, denial := pass.Write(w, p.Steps)
 	if denial != nil {
 		c.answer(&api.Outcome{Error: denial})
 		return
 	}
 	c.spared = spared
-	req := &commit.Request{Write: w, Who: pass.Name(), Rights: pass.ForCommitter(w), LeaseRefusal: pass.LeaseRefusal(w)}
-	if !slices.ContainsFunc(w.GetOps(), needsExternal) {
+	req := &commit.Request{Write: w, Who: pass.Name(), Rights: pass.ForCommitter(&p), LeaseRefusal: pass.LeaseRefusal(w)}
+	if !p.Traits.Has(plan.External) && se.tree.followBases(se.ctx, &p, false) == nil {
 		se.tree.submit(req, c.answer)
 		return
 	}
+	c.prepareAndSubmit(req, p)
+}
+
+// prepareAndSubmit is the rest of a write for which this server may have to read from the store.
+func (c *call) prepareAndSubmit(req *commit.Request, p plan.Plan) {
+	se := c.session
 	c.spawn(func() {
-		if err := se.tree.prepareExternals(se.ctx, req, c.charge); err != nil {
+		ctx, cancel := context.WithTimeout(se.ctx, readTimeout)
+		defer cancel()
+		if err := se.tree.followBases(ctx, &p, true); err != nil {
+			c.answer(&api.Outcome{Error: api.Errorf(api.Code_UNAVAILABLE, "", "a base cannot be looked up: %v", err)})
+			return
+		}
+		if err := se.tree.prepareExternals(se.ctx, req, p.Steps, c.charge); err != nil {
 			c.answer(&api.Outcome{Error: err})
 			return
 		}
@@ -67,7 +80,7 @@ func (se *session) senderOf(w *api.Write) (*access.Pass, *api.Outcome) {
 }
 
 func (c *call) answer(outcome *api.Outcome) {
-	c.response.Response = &api.Response_Outcome{Outcome: c.session.pass.Explain(c.spared, outcome)}
+	c.response.Response = &api.Response_Outcome{Outcome: c.session.pass.Outcome(c.spared, outcome)}
 	c.finish()
 }
 

@@ -133,11 +133,31 @@ func (e *Editor) IDAt(path string) (ID, error) {
 	if path == "/" {
 		return RootID, nil
 	}
+	e.work += hashWork * strings.Count(path, "/")
 	if e.top != nil && len(path) < e.skip {
 		return seedOf(path, e.above[:strings.Count(path, "/")+1]), nil
 	}
 	found, err := e.Identify(path)
 	return found.ID, err
+}
+
+// Holds reports whether path leads to the entry with this id.
+func (r Reader) Holds(root *Entry, path string, id ID) (bool, error) {
+	found, err := r.Identify(root, path)
+	return found.ID == id && err == nil, unlessAbsent(err)
+}
+
+// Holds reports whether path leads to the entry with this id, in the tree as it stands.
+func (e *Editor) Holds(path string, id ID) (bool, error) {
+	found, err := e.IDAt(path)
+	return found == id && err == nil, unlessAbsent(err)
+}
+
+func unlessAbsent(err error) error {
+	if Absent(err) {
+		return nil
+	}
+	return err
 }
 
 // seedOf returns the Seed of the last of some directories, which are those along path from the root on.

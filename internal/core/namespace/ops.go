@@ -42,7 +42,7 @@ func (e *Editor) Do(op *api.Op) (Effect, error) {
 	case *api.Op_Update:
 		return e.setMetadata(op.Update)
 	case *api.Op_Guard:
-		return Effect{}, e.guard(op.Guard.GetPath(), op.Guard.GetSeen(), op.Guard.GetUnchanged())
+		return Effect{}, e.checkGuard(op.Guard)
 	}
 	return Effect{}, api.Errorf(api.Code_INVALID, "", "not an operation on the tree")
 }
@@ -267,6 +267,22 @@ func (e *Editor) setMetadata(op *api.Update) (Effect, error) {
 		like.setExtra(x)
 	}
 	return e.update(at, like), nil
+}
+
+func (e *Editor) checkGuard(op *api.Guard) error {
+	if len(op.GetId()) != 0 {
+		id, err := e.IDAt(op.GetPath())
+		if err != nil {
+			return err
+		}
+		if id != ID(op.GetId()) {
+			return api.Errorf(api.Code_CONFLICT, op.GetPath(), "it is another entry")
+		}
+	}
+	if op.GetSeen() == 0 && len(op.GetId()) != 0 && !op.GetUnchanged() {
+		return nil
+	}
+	return e.guard(op.GetPath(), op.GetSeen(), op.GetUnchanged())
 }
 
 // guard checks that path leads where it did at version seen. Every step counts:

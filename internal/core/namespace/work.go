@@ -16,6 +16,8 @@ const (
 	childBytes = 120     // This is for a key and a decoded ref.
 	// copyWork is for the time that any copy takes, even one that replaces an earlier copy and so keeps nothing more.
 	copyWork = 512
+	// hashWork is for the time that deriving one id takes.
+	hashWork = 64
 )
 
 // ErrTooCostly is how an edit fails once the Editor's work has passed its limit.

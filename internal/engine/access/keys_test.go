@@ -15,6 +15,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -110,7 +111,8 @@ func BenchmarkCheck(b *testing.B) {
 	b.ReportAllocs()
 	for ctx := b.Context(); b.Loop(); {
 		denial := p.Request(ctx, req)
-		if _, err := p.Write(w); denial != nil || err != nil || p.ForCommitter(w) != nil || p.live(ctx) != nil {
+		planned := plan.Of(w.GetOps())
+		if _, err := p.Write(w, planned.Steps); denial != nil || err != nil || p.ForCommitter(&planned) != nil || p.live(ctx) != nil {
 			b.Fatal(denial, err)
 		}
 	}

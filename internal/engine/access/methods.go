@@ -27,6 +27,9 @@ func (r rights) call(method string, request any) *api.Error {
 	case api.Tree_Session_FullMethodName: // see Pass.Request
 		return nil
 	case api.Tree_List_FullMethodName, api.Tree_Diff_FullMethodName, api.Tree_Watch_FullMethodName:
+		if list, _ := request.(*api.ListRequest); list.GetBase() != nil {
+			return r.needSomewhere(read) // See Pass.NeedWhereFound.
+		}
 		if request, ok := request.(interface{ GetPath() string }); ok {
 			return r.need(read, cmp.Or(request.GetPath(), "/"))
 		}

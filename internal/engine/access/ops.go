@@ -4,52 +4,75 @@ import (
 	"cmp"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/plan"
 )
 
-// op returns nil if the token may do op, which must have passed commit.Check.
-func (r rights) op(op *api.Op) *api.Error {
-	switch o := op.GetOp().(type) {
-	case *api.Op_Put: // for Replace, see Pass.Write
-		return cmp.Or(r.need(write, o.Put.GetPath()), r.needReference(o.Put.GetReference()))
-	case *api.Op_Patch:
-		return r.patch(o.Patch)
-	case *api.Op_Mkdir:
-		return r.need(write, o.Mkdir.GetPath())
-	case *api.Op_Move:
-		from := o.Move.GetFrom()
-		return cmp.Or(r.need(read, from), r.needAbove(remove, from), r.need(write, o.Move.GetTo()))
-	case *api.Op_Copy:
-		return cmp.Or(r.need(read, o.Copy.GetFrom()), r.need(write, o.Copy.GetTo()))
-	case *api.Op_Remove:
-		return r.needAbove(remove, o.Remove.GetPath())
-	case *api.Op_Update:
-		if o.Update.GetQuota() != nil {
-			return r.needAbove(admin, o.Update.GetPath())
-		}
-		return r.need(write, o.Update.GetPath())
-	case *api.Op_Guard:
-		return r.guard(o.Guard)
-	case *api.Op_NameVersion: // a version is of the whole tree, and its name keeps all of that alive
-		return r.need(write, "/")
-	case *api.Op_ReleaseVersion:
-		return r.need(remove, "/")
-	case *api.Op_TakeLease:
-		if o.TakeLease.GetPin() {
-			return r.needSomewhere(read)
-		}
-		return r.needSomewhere(write)
-	case *api.Op_RenewLease, *api.Op_DropLease, *api.Op_RestoreTrash, *api.Op_EmptyTrash:
-		return nil // the committer knows whose the lease is, and asks CheckTrash
-	case *api.Op_TakeClaimLease, *api.Op_EndClaimLease, *api.Op_Lock, *api.Op_Mark:
-		return r.claim(op)
+// Authorize is Pass.Write for the committer, and for a write whose paths it has just found. A nil token may do anything.
+func Authorize(token *api.Token, p plan.Plan) (spared []string, denial *api.Error) {
+	if token == nil {
+		return nil, nil
 	}
-	return r.need(admin, "/")
+	for i := range p.Steps {
+		if denial := (rights{token}).authorize(&p.Steps[i], &spared); denial != nil {
+			return nil, whereFound(denial)
+		}
+	}
+	return spared, nil
 }
 
-// patch needs the right to read each file that it copies from. The committer checks whose its chunks and its draft are.
-func (r rights) patch(op *api.Patch) *api.Error {
-	if err := r.need(write, op.GetPath()); err != nil {
-		return err
+// whereFound takes the path out of a denial, since the caller must not learn where an entry has been moved to.
+func whereFound(denial *api.Error) *api.Error {
+	if denial != nil {
+		denial.Path = ""
+	}
+	return denial
+}
+
+// authorize checks a step, which must have passed commit.Check, and takes from its operation what the token may
+// not ask for. If that is to replace something, it adds the path to spared.
+func (r rights) authorize(s *plan.Step, spared *[]string) *api.Error {
+	if denial := r.step(s); denial != nil {
+		return denial
+	}
+	if replace, path := r.replacing(s.Op); replace != nil {
+		*replace, *spared = false, append(*spared, path)
+	}
+	if patch := s.Op.GetPatch(); patch != nil && !r.has(read, patch.GetPath()) {
+		patch.NoFingerprint = true
+		patch.BaseContent = 0
+	}
+	// To skip the trash destroys no more than to truncate the file first, so it takes the same right.
+	if op := s.Op.GetRemove(); op.GetSkipTrash() && !r.has(write, op.GetPath()) {
+		op.SkipTrash = false
+	}
+	return nil
+}
+
+// step returns nil if the token has the rights that s needs.
+func (r rights) step(s *plan.Step) (denial *api.Error) {
+	if s.OnRoot != 0 {
+		denial = r.need(s.OnRoot, "/")
+	}
+	if s.Anywhere != 0 {
+		denial = cmp.Or(denial, r.needSomewhere(s.Anywhere))
+	}
+	for place := range s.Places() {
+		if place.Here != 0 {
+			denial = cmp.Or(denial, r.need(place.Here, place.Path))
+		}
+		if place.Above != 0 {
+			denial = cmp.Or(denial, r.needAbove(place.Above, place.Path))
+		}
+	}
+	return cmp.Or(denial, r.content(s.Op))
+}
+
+// content returns nil if the token may read all that op takes a file's bytes from.
+// The committer checks whose its chunks and its draft are.
+func (r rights) content(whole *api.Op) *api.Error {
+	op := whole.GetPatch()
+	if op == nil {
+		return r.needReference(whole.GetPut().GetReference())
 	}
 	if start := op.GetFromFile(); start != nil {
 		return r.need(read, start.GetPath()) // It then copies no ranges.
@@ -63,14 +86,6 @@ func (r rights) patch(op *api.Patch) *api.Error {
 		}
 	}
 	return nil
-}
-
-// guard allows what tells no more than a write there, or a Stat, would.
-func (r rights) guard(g *api.Guard) *api.Error {
-	if !g.GetUnchanged() && (r.has(write|remove, g.GetPath()) || r.leadsTo(g.GetPath())) {
-		return nil
-	}
-	return r.need(read, g.GetPath())
 }
 
 // replacing returns op's Replace field if it is set although the token may not

@@ -1,12 +1,16 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"slices"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/plan"
 )
 
 // Pass is a caller whose token has been verified. All who present that token
@@ -66,6 +70,9 @@ func (p *Pass) Request(ctx context.Context, req *api.Request) *api.Error {
 	if err := p.live(ctx); err != nil {
 		return err
 	}
+	if cmp.Or(req.GetStat().GetBase(), req.GetRead().GetBase(), req.GetTestLock().GetBase()) != nil {
+		return nil // See NeedWhereFound.
+	}
 	switch r := req.GetRequest().(type) {
 	case *api.Request_Write:
 		return nil
@@ -86,14 +93,29 @@ func (p *Pass) Request(ctx context.Context, req *api.Request) *api.Error {
 	return p.need(admin, "/")
 }
 
+// NeedWhereFound is for a read that has a base. It asks for any of some rights at the path that the server has found.
+func (p *Pass) NeedWhereFound(want plan.Rights, path string) *api.Error {
+	if p == nil {
+		return nil
+	}
+	return whereFound(p.need(want, path))
+}
+
 // Screen reduces what a Stat found on the way to the token's paths to what
 // is needed to walk through: not the totals, times or attributes of others' data.
 func (p *Pass) Screen(paths []string, stats *api.Stats) {
 	for i, found := range stats.GetFound() {
 		if e := found.GetEntry(); p != nil && e != nil && !p.has(read, paths[i]) {
-			found.Entry = &api.Entry{Name: e.GetName(), Kind: e.GetKind(), Mode: e.GetMode(), Attached: e.GetAttached(), Changed: e.GetAttached()}
+			found.Entry = screened(e)
 			found.Body = nil
 		}
+	}
+}
+
+func screened(e *api.Entry) *api.Entry {
+	return &api.Entry{
+		Name: e.GetName(), Kind: e.GetKind(), Mode: e.GetMode(), Attached: e.GetAttached(), Changed: e.GetAttached(),
+		Id: e.GetId(), Born: e.GetBorn(),
 	}
 }
 
@@ -126,24 +148,20 @@ func (p *Pass) Of(ctx context.Context, id string) (*Pass, *api.Error) {
 // S3 and the mount ask to replace with every file that they write. So without
 // the right to delete, that is not refused here but turned into "only if
 // absent". The paths of such operations are returned, for Explain.
-func (p *Pass) Write(w *api.Write) (spared []string, err *api.Error) {
+//
+// Only the committer knows the paths of an operation that has a base, so it calls Authorize.
+func (p *Pass) Write(w *api.Write, steps []plan.Step) (spared []string, denial *api.Error) {
 	if p == nil {
 		return nil, nil
 	}
-	for _, op := range w.GetOps() {
-		if err := p.op(op); err != nil {
-			return nil, err
+	for i := range steps {
+		if s := &steps[i]; s.Traits.Has(plan.Based) {
+			denial = p.content(s.Op)
+		} else {
+			denial = p.authorize(s, &spared)
 		}
-		if replace, path := p.replacing(op); replace != nil {
-			*replace, spared = false, append(spared, path)
-		}
-		if patch := op.GetPatch(); patch != nil && !p.has(read, patch.GetPath()) {
-			patch.NoFingerprint = true
-			patch.BaseContent = 0
-		}
-		// To skip the trash destroys no more than to truncate the file first, so it takes the same right.
-		if r := op.GetRemove(); r.GetSkipTrash() && !p.has(write, r.GetPath()) {
-			r.SkipTrash = false
+		if denial != nil {
+			return nil, denial
 		}
 	}
 	p.Mask(w.Client)
@@ -157,24 +175,33 @@ func (p *Pass) Mask(client []byte) {
 	}
 }
 
-// Explain gives the true reason for the refusal of a write that spared these paths.
-func (p *Pass) Explain(spared []string, outcome *api.Outcome) *api.Outcome {
-	e := outcome.GetError()
-	if e.GetCode() != api.Code_EXISTS || !slices.Contains(spared, e.GetPath()) {
-		return outcome
+// Outcome returns the outcome of a write that spared these paths, as its sender may see it.
+func (p *Pass) Outcome(spared []string, outcome *api.Outcome) *api.Outcome {
+	if refusal := outcome.GetError(); refusal.GetCode() == api.Code_EXISTS {
+		return &api.Outcome{Version: outcome.GetVersion(), Error: Explain(p.Name(), spared, refusal)}
 	}
-	denial := api.Errorf(api.Code_DENIED, e.GetPath(), "it exists, and token %s has no right to delete it", p.Name())
-	denial.Op = e.GetOp()
-	return &api.Outcome{Version: outcome.GetVersion(), Error: denial}
+	if outcome.GetEntry() != nil && p != nil && !p.has(read, outcome.GetPath()) {
+		outcome = proto.CloneOf(outcome)
+		outcome.Entry = screened(outcome.GetEntry())
+	}
+	return outcome
 }
 
-// ForCommitter returns the token if the committer will need it for CheckTrash, MayWrite or MayUseAnyLease, and otherwise nil.
-func (p *Pass) ForCommitter(w *api.Write) *api.Token {
-	if p != nil && slices.ContainsFunc(w.GetOps(), func(op *api.Op) bool {
-		return op.GetRestoreTrash() != nil || op.GetEmptyTrash() != nil || op.GetLock() != nil || op.GetPatch().GetToTrash() ||
-			op.GetPatch().NamesChunks() && MayUseAnyLease(p.token)
-	}) {
-		return p.token
+// Explain gives the true reason for the refusal of a token's write that spared these paths.
+func Explain(who string, spared []string, e *api.Error) *api.Error {
+	if e.GetCode() != api.Code_EXISTS || !slices.Contains(spared, e.GetPath()) {
+		return e
+	}
+	denial := api.Errorf(api.Code_DENIED, e.GetPath(), "it exists, and token %s has no right to delete it", who)
+	denial.Op = e.GetOp()
+	return denial
+}
+
+// ForCommitter returns the token if the committer will need it, and otherwise nil.
+func (p *Pass) ForCommitter(w *plan.Plan) *api.Token {
+	namesChunks := func(s plan.Step) bool { return s.Op.GetPatch().NamesChunks() }
+	if w.Traits.Has(plan.LateRights) || (slices.ContainsFunc(w.Steps, namesChunks) && MayUseAnyLease(p.Token())) {
+		return p.Token()
 	}
 	return nil
 }

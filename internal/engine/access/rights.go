@@ -5,20 +5,22 @@ import (
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/plan"
 )
 
 // right is a set of the rights that a grant can give.
-type right uint8
+type right = plan.Rights
 
 const (
-	read right = 1 << iota
-	write
-	remove
-	admin
+	read   = plan.Read
+	write  = plan.Write
+	remove = plan.Delete
+	admin  = plan.Admin
 )
 
-func (r right) String() string {
-	return map[right]string{read: "read", write: "write", remove: "delete", admin: "admin"}[r]
+// nameOf returns the name of the first of some rights.
+func nameOf(r right) string {
+	return map[right]string{read: "read", write: "write", remove: "delete", admin: "admin"}[r&-r]
 }
 
 func rightsOf(g *api.Grant) (r right) {
@@ -72,12 +74,12 @@ func (r rights) leadsTo(path string) bool {
 	return path != "" && slices.ContainsFunc(r.token.GetGrants(), func(g *api.Grant) bool { return api.Within(g.GetPath(), path) })
 }
 
-// need takes a single right. Its refusal repeats the request, and says nothing of the tree.
+// need asks for any of the wanted rights. Its refusal repeats the request, and says nothing of the tree.
 func (r rights) need(want right, path string) *api.Error {
-	if r.has(want, path) {
+	if r.has(want, path) || (want&plan.Pass != 0 && r.leadsTo(path)) {
 		return nil
 	}
-	return api.Errorf(api.Code_DENIED, path, "token %s has no %s right there", r.token.GetName(), want)
+	return api.Errorf(api.Code_DENIED, path, "token %s has no %s right there", r.token.GetName(), nameOf(want))
 }
 
 // needAbove asks for a right on the directory that holds path. Otherwise the
@@ -94,7 +96,7 @@ func (r rights) needSomewhere(want right) *api.Error {
 	if slices.ContainsFunc(r.token.GetGrants(), func(g *api.Grant) bool { return rightsOf(g)&want != 0 }) {
 		return nil
 	}
-	return api.Errorf(api.Code_DENIED, "", "token %s has no %s right anywhere", r.token.GetName(), want)
+	return api.Errorf(api.Code_DENIED, "", "token %s has no %s right anywhere", r.token.GetName(), nameOf(want))
 }
 
 const referenceScheme = "s3://"
@@ -126,3 +128,6 @@ func hasDots(object string) bool {
 func referencePath(prefix string) string {
 	return "/" + strings.TrimSuffix(strings.TrimPrefix(prefix, referenceScheme), "/")
 }
+
+// MayWrite reports whether token may write at a path that only the committer knows, such as that of a locked file.
+func MayWrite(token *api.Token, path string) bool { return rights{token}.has(write, path) }

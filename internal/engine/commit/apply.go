@@ -16,28 +16,31 @@ import (
 
 // transaction is one request being applied to a draft.
 type transaction struct {
-	*Request
+	*write
 	draft  *commitlog.Draft
 	commit *commitlog.Commit
 }
 
 // apply checks a request against the draft, and applies all of it or none. It returns the result of its last patch, if any.
-func apply(draft *commitlog.Draft, c *commitlog.Commit, req *Request) (*api.Patched, error) {
+func apply(draft *commitlog.Draft, c *commitlog.Commit, req *write) (*api.Patched, error) {
 	return applyMetered(draft, c, req, newMeter(draft, req))
 }
 
-func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *Request, m meter) (patched *api.Patched, err error) {
+func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *write, m meter) (patched *api.Patched, err error) {
 	draft.CountReads = true
 	defer func() { draft.CountReads = false }()
-	if err := checkSender(draft, req); err != nil {
+	if err := checkSender(draft, req.Request); err != nil {
 		return nil, err
 	}
 	if req.GetAmendment() == nil && len(req.GetWrite().GetOps()) == 0 {
 		return nil, nil // It only renews a claim lease.
 	}
-	undoable := m.trial || !oneStep(req) || disturbsClaims(draft, req)
+	if err := req.checkBinding(draft.Tree); err != nil {
+		return nil, err
+	}
+	undoable := m.trial || !req.plan.OneStep || disturbsClaims(draft, req)
 	if !undoable {
-		_, growth := footprint(req.GetWrite().GetOps())
+		growth := req.plan.Growth
 		undoable = mayPassShare(draft, req.GetWho(), growth) || movesIntoShare(draft, req, growth)
 	}
 	if undoable {
@@ -59,6 +62,9 @@ func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *Request, m m
 		}
 		restored = restored || op.GetRestoreTrash() != nil
 		step := func() (err error) {
+			if err := req.recheckBases(draft.Tree, i); err != nil {
+				return err
+			}
 			if patch := op.GetPatch(); patch != nil {
 				patched, err = tx.patch(i, patch)
 				return err
@@ -95,41 +101,10 @@ func checkSender(draft *commitlog.Draft, req *Request) error {
 	return access.CheckRevoked(draft.Catalog(), req.GetWho())
 }
 
-// oneStep reports whether a request is guards and then one change to the tree, on a short path,
-// with none to the catalog. Most are, and those fail before they change anything, so need no undo.
-func oneStep(req *Request) bool {
-	ops := req.GetWrite().GetOps()
-	for len(ops) > 1 && ops[0].GetGuard() != nil {
-		ops = ops[1:]
-	}
-	if len(ops) != 1 || req.GetAmendment() != nil || isDeep(ops[0]) {
-		return false
-	}
-	switch o := ops[0].GetOp().(type) {
-	case *api.Op_Put:
-		return o.Put.GetUpload() == nil
-	case *api.Op_Patch:
-		return !o.Patch.CopiesRanges() && !o.Patch.GetToTrash()
-	case *api.Op_Remove:
-		return !o.Remove.GetRecursive()
-	case *api.Op_Move, *api.Op_Mkdir, *api.Op_Update, *api.Op_Guard:
-		return true
-	}
-	return false
-}
-
-// footprint returns where the operations of a oneStep request act, and the most that they add.
-func footprint(ops []*api.Op) (scope namespace.Scope, growth namespace.Totals) {
-	last := ops[len(ops)-1]
-	_, path := Describe(last)
-	scope = namespace.ScopeOf(path)
-	if move := last.GetMove(); move != nil {
-		scope = scope.With(move.GetTo())
-	}
-	for _, op := range ops[:len(ops)-1] {
-		scope = scope.With(op.GetGuard().GetPath())
-	}
-	return scope, namespace.Growth(last)
+// record adds to the commit what an operation did to the tree.
+func (tx transaction) record(effect namespace.Effect) error {
+	effect.Origin = tx.GetWrite().GetOrigin()
+	return tx.draft.Record(effect, tx.GetWho())
 }
 
 func (tx transaction) do(index int, op *api.Op) error {
@@ -179,7 +154,7 @@ func (tx transaction) linkIn(index int, op *api.Copy, source *catalog.ExternalSu
 	if err != nil {
 		return err
 	}
-	return cmp.Or(tx.adopt(g, entry, source), tx.draft.Record(effect, tx.GetWho()))
+	return cmp.Or(tx.adopt(g, entry, source), tx.record(effect))
 }
 
 // adopt tells the collector of an external subtree that the next change uses, and of its packs. Source says where in its version it was.

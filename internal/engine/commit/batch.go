@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 )
@@ -103,13 +104,13 @@ func (b *batch) fill(requests []*pending) {
 
 	scopes, growth := make([]namespace.Scope, len(jobs)), namespace.Totals{}
 	for i, j := range jobs {
-		scopes[i], growth = j.scope, growth.Plus(j.growth)
+		scopes[i], growth = j.scope, growth.Plus(j.plan.Growth)
 	}
 	near := b.nearShare(jobs, growth)
 	results := make([]result, len(jobs))
 	var left []*pending
 	for _, i := range b.draft.Tree.Spread(scopes, growth, b.baseBlocks, func(e *namespace.Editor, i int) bool {
-		if near[jobs[i].who] || near != nil && movesIntoShare(b.draft, jobs[i].Request, growth) {
+		if near[jobs[i].who] || near != nil && movesIntoShare(b.draft, &jobs[i].write, growth) {
 			return false
 		}
 		results[i] = b.attemptAndCharge(e, jobs[i].pending)
@@ -130,7 +131,7 @@ func (b *batch) fill(requests []*pending) {
 			b.wait(j.pending)
 		default:
 			_ = b.draft.Record(r.effect, j.who)
-			b.recordOutcome(j.pending, r.effect.Patched, r.err)
+			b.recordOutcome(j.pending, r.effect.Patched, r.described, r.err)
 		}
 	}
 	for _, p := range others {
@@ -183,8 +184,8 @@ func sortOut(requests []*pending) (jobs []job, others, repeats []*pending) {
 		switch seen[p.id] = struct{}{}; {
 		case len(seen) == before:
 			repeats = append(repeats, p)
-		case p.oneStep:
-			jobs = append(jobs, job{p.scope, p})
+		case p.plan.OneStep:
+			jobs = append(jobs, job{p.plan.Scope, p})
 		default:
 			others = append(others, p)
 		}
@@ -195,23 +196,27 @@ func sortOut(requests []*pending) (jobs []job, others, repeats []*pending) {
 
 // result is what attempting a job came to.
 type result struct {
-	done     bool
-	obstacle string // If it is set, the job waits for a later commit. That counts as done, so the rest of its branch goes on.
-	effect   namespace.Effect
-	err      error
+	done      bool
+	obstacle  string // If it is set, the job waits for a later commit. That counts as done, so the rest of its branch goes on.
+	effect    namespace.Effect
+	described commitlog.Described
+	err       error
 }
 
 // attempt runs beside others, so it only reads the reply cache and the catalog. It leaves all but the plain case to add.
 func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
 	known, certain := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
-	if known != nil || !certain || checkSender(b.draft, p.Request) != nil || disturbsClaims(b.draft, p.Request) {
+	if known != nil || !certain || checkSender(b.draft, p.Request) != nil || disturbsClaims(b.draft, &p.write) {
+		return r
+	}
+	if p.checkBinding(e) != nil {
 		return r
 	}
 	if obstacle := b.obstacle(e, p); obstacle != "" {
 		return result{done: true, obstacle: obstacle}
 	}
 	for _, op := range p.GetWrite().GetOps() {
-		if patch := op.GetPatch(); patch != nil && (transaction{p.Request, b.draft, b.commit}).checkChunks(patch) != nil {
+		if patch := op.GetPatch(); patch != nil && (transaction{&p.write, b.draft, b.commit}).checkChunks(patch) != nil {
 			return result{}
 		}
 		if r.effect, r.err = e.Do(op); errors.Is(r.err, block.ErrCold) {
@@ -220,7 +225,10 @@ func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
 			return result{done: true, err: blame(op, r.err)}
 		}
 	}
-	r.done = true
+	if r.effect.Type == 0 && p.GetWrite().GetDescribe() {
+		return result{} // It has left no stamp, so it needs keepInPlace.
+	}
+	r.done, r.described = true, p.describe(e)
 	return r
 }
 
@@ -250,14 +258,26 @@ func (b *batch) try(p *pending) {
 		return
 	}
 	b.source.held = p.held
+	before := costOf(b.draft)
+	if err := b.rebind(p); err != nil {
+		p.fail(err)
+		return
+	}
 	if b.mustWait(p) {
 		b.wait(p)
 		return
 	}
-	before := costOf(b.draft)
-	patched, err := apply(b.draft, b.commit, p.Request)
+	patched, err := apply(b.draft, b.commit, &p.write)
+	var described commitlog.Described
+	if err == nil {
+		described = p.describe(b.draft.Tree)
+	}
+	if described != "" {
+		b.keepInPlace(p.plan.LastPath())
+		b.draft.Logged += len(described)
+	}
 	b.spending.charge(p, costOf(b.draft).since(before))
-	b.recordOutcome(p, patched, err)
+	b.recordOutcome(p, patched, described, err)
 }
 
 // answerKnown answers a request that the reply cache keeps from being applied.
@@ -283,7 +303,7 @@ func (b *batch) answerKnown(p *pending, known *api.Outcome) {
 }
 
 // recordOutcome records what applying a request returned.
-func (b *batch) recordOutcome(p *pending, patched *api.Patched, err error) {
+func (b *batch) recordOutcome(p *pending, patched *api.Patched, described commitlog.Described, err error) {
 	if planted.On(planted.SkipRecheck) && p.outcome != nil && p.outcome.GetError() == nil && !errors.Is(err, block.ErrCold) {
 		err = nil // it passed on the tree of a swing that was lost
 	}
@@ -291,7 +311,7 @@ func (b *batch) recordOutcome(p *pending, patched *api.Patched, err error) {
 		b.sequencer.park(b.ctx, p)
 		return
 	}
-	refusal := api.AsError(err)
+	refusal := access.Explain(p.who, p.spared, api.AsError(err))
 	if refusal.GetCode().Transient() {
 		p.fail(refusal)
 		return
@@ -300,9 +320,13 @@ func (b *batch) recordOutcome(p *pending, patched *api.Patched, err error) {
 		b.notePatches(p, patched)
 		b.noteMarks(p)
 	}
-	outcome := commitlog.Outcome{Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Refusal: refusal, Patched: patched, Who: p.who}
+	outcome := commitlog.Outcome{
+		Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Who: p.who,
+		Refusal: refusal, Patched: patched, Described: described,
+	}
 	b.commit.Outcomes = append(b.commit.Outcomes, outcome)
-	p.outcome, p.tried, p.held = &api.Outcome{Version: b.commit.Number, Error: refusal, Patched: patched}, true, nil
+	p.outcome = described.AddTo(&api.Outcome{Version: b.commit.Number, Error: refusal, Patched: patched})
+	p.tried, p.held = true, nil
 	b.answers = append(b.answers, p)
 	if refusal != nil && planted.On(planted.RefuseEarly) {
 		p.answer(p.outcome)
@@ -312,13 +336,8 @@ func (b *batch) recordOutcome(p *pending, patched *api.Patched, err error) {
 func pathsOf(requests []*pending) []string {
 	paths := make([]string, 0, len(requests)*5/4)
 	for _, p := range requests {
-		for _, op := range p.GetWrite().GetOps() {
-			if _, path := Describe(op); path != "" {
-				paths = append(paths, path)
-			}
-			if to := op.GetMove().GetTo(); to != "" {
-				paths = append(paths, to)
-			}
+		for place := range p.plan.Places() {
+			paths = append(paths, place.Path)
 		}
 	}
 	return paths

@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/plan"
 )
 
 // Check refuses a write that no tree could accept. It needs no state, so it runs before the queue.
@@ -23,11 +24,13 @@ func Check(w *api.Write) *api.Error {
 		return api.Errorf(api.Code_INVALID, "", "a write cannot have over %d operations", api.MaxOps)
 	case len(w.GetAfter()) > api.MaxAfter || len(w.GetAfter()) > 0 && slices.Max(w.GetAfter()) >= w.GetSequence():
 		return api.Errorf(api.Code_INVALID, "", "a write can follow up to %d others, of lower sequences", api.MaxAfter)
+	case max(len(w.GetOrigin().GetUser()), len(w.GetOrigin().GetMachine())) > api.MaxName:
+		return api.Errorf(api.Code_INVALID, "", "a write names its user and its machine in up to %d bytes each", api.MaxName)
 	}
 	dropUnknown(w.ProtoReflect())
 	var patches, edits int
 	for _, op := range w.GetOps() {
-		if err := checkOp(op); err != nil {
+		if err := plan.CheckBound(op, checkOp); err != nil {
 			return blame(op, err)
 		}
 		if patch := op.GetPatch(); patch != nil {
@@ -100,48 +103,11 @@ func checkSeconds(seconds uint32) error {
 	return nil
 }
 
-// Describe returns an operation's name for people, and the path that it is about, if any.
-func Describe(op *api.Op) (name, path string) {
-	switch o := op.GetOp().(type) {
-	case *api.Op_Put:
-		return "put", o.Put.GetPath()
-	case *api.Op_Patch:
-		return "patch", o.Patch.GetPath()
-	case *api.Op_Mkdir:
-		return "mkdir", o.Mkdir.GetPath()
-	case *api.Op_Move:
-		return "move", o.Move.GetFrom()
-	case *api.Op_Copy:
-		return "copy", o.Copy.GetTo()
-	case *api.Op_Remove:
-		return "remove", o.Remove.GetPath()
-	case *api.Op_Update:
-		return "update", o.Update.GetPath()
-	case *api.Op_Guard:
-		return "guard", o.Guard.GetPath()
-	case *api.Op_NameVersion:
-		return "name version", ""
-	case *api.Op_ReleaseVersion:
-		return "release version", ""
-	case *api.Op_TakeLease, *api.Op_RenewLease, *api.Op_DropLease:
-		return "lease", ""
-	case *api.Op_RestoreTrash, *api.Op_EmptyTrash:
-		return "trash", ""
-	case *api.Op_TakeClaimLease, *api.Op_EndClaimLease:
-		return "claim lease", ""
-	case *api.Op_Lock:
-		return "lock", o.Lock.GetPath()
-	case *api.Op_Mark:
-		return "mark", o.Mark.GetPath()
-	}
-	return "write", ""
-}
-
 // blame returns err as the failure of op.
 func blame(op *api.Op, err error) *api.Error {
 	const maxShown = 1024 // refusals are remembered, so they must be small
 	e := api.AsError(err)
-	name, path := Describe(op)
-	path = cmp.Or(e.GetPath(), path)
+	step := plan.StepOf(op)
+	name, path := cmp.Or(step.Name, "write"), cmp.Or(e.GetPath(), step.Subject())
 	return &api.Error{Code: e.GetCode(), Op: name, Path: path[:min(len(path), maxShown)], Detail: e.GetDetail()[:min(len(e.GetDetail()), maxShown)]}
 }

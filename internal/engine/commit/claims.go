@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -21,25 +22,19 @@ type displacement struct {
 	heedsMark bool   // The operation is refused if it would displace a file that another client is writing.
 }
 
-// displacementOf has no path if op neither moves, removes nor replaces anything.
-func displacementOf(op *api.Op) displacement {
-	switch o := op.GetOp().(type) {
-	case *api.Op_Put:
-		if o.Put.GetReplace() {
-			return displacement{path: o.Put.GetPath(), heedsMark: !o.Put.GetForce()}
-		}
-	case *api.Op_Move:
-		if o.Move.GetFrom() != o.Move.GetTo() {
-			return displacement{path: o.Move.GetTo(), from: o.Move.GetFrom(), heedsMark: !o.Move.GetForce()}
-		}
-	case *api.Op_Copy:
-		if o.Copy.GetReplace() {
-			return displacement{path: o.Copy.GetTo(), heedsMark: !o.Copy.GetForce()}
-		}
-	case *api.Op_Remove:
-		return displacement{path: o.Remove.GetPath(), heedsMark: !o.Remove.GetForce()}
+// displacementOf has no path if the step neither moves, removes nor replaces anything.
+func displacementOf(s *plan.Step) displacement {
+	d := displacement{heedsMark: !s.Traits.Has(plan.Forced)}
+	switch moves := s.At.Use == plan.Vacates && s.To.Path != ""; {
+	case moves && s.At.Path == s.To.Path:
+	case moves:
+		d.path, d.from = s.To.Path, s.At.Path
+	case s.To.Use.Displaces():
+		d.path = s.To.Path
+	case s.At.Use.Displaces():
+		d.path = s.At.Path
 	}
-	return displacement{}
+	return d
 }
 
 // claimed reports whether there are claims to follow d.
@@ -56,9 +51,9 @@ func (d displacement) claimed(b catalog.Catalog) (bool, error) {
 
 // disturbsClaims reports whether a request may move or displace something that is claimed. Such a
 // request changes the catalog too, so it cannot be done beside others. It only reads the catalog.
-func disturbsClaims(draft *commitlog.Draft, req *Request) bool {
-	return slices.ContainsFunc(req.GetWrite().GetOps(), func(op *api.Op) bool {
-		claimed, err := displacementOf(op).claimed(draft.Catalog())
+func disturbsClaims(draft *commitlog.Draft, req *write) bool {
+	return slices.ContainsFunc(req.plan.Steps, func(s plan.Step) bool {
+		claimed, err := displacementOf(&s).claimed(draft.Catalog())
 		return claimed || err != nil
 	})
 }
@@ -83,7 +78,7 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 	case *api.Op_Mark:
 		return tx.mark(o.Mark)
 	}
-	d := displacementOf(op)
+	d := displacementOf(&tx.plan.Steps[index])
 	claimed, err := d.claimed(tx.draft.Catalog())
 	if err != nil {
 		return err
@@ -329,5 +324,5 @@ func (tx transaction) setWriters(path string, writers uint64, resumed bool) erro
 	if err != nil {
 		return err
 	}
-	return tx.draft.Record(effect, tx.GetWho())
+	return tx.record(effect)
 }

@@ -11,7 +11,7 @@ func TestNotingADeepMarkCostsNoMoreThanAShallowOne(t *testing.T) {
 	noted := func(depth int) *batch {
 		b := &batch{marked: map[string]bool{}}
 		mark := &api.Op{Op: &api.Op_Mark{Mark: &api.Mark{Path: strings.Repeat("/d", depth)}}}
-		b.noteMarks(&pending{Request: &Request{Write: &api.Write{Ops: []*api.Op{mark}}}})
+		b.noteMarks(&pending{write: newWrite(&Request{Write: &api.Write{Ops: []*api.Op{mark}}})})
 		return b
 	}
 	deep := noted(5000)

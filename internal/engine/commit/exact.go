@@ -1,12 +1,12 @@
 package commit
 
 import (
-	"iter"
 	"path"
 	"slices"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
@@ -29,72 +29,32 @@ import (
 //
 // The price is that one name is replaced only once in a commit. Finer stamps would lift that, but no read can address the middle of a commit.
 
-// target is a path that a write changes.
-type target struct {
-	path      string
-	displaces bool // What is there is moved, replaced or removed.
-}
-
-// targetsOf yields the targets of an operation, but for a restore to where an item was, which only the trash knows.
-func targetsOf(op *api.Op) iter.Seq[target] {
-	return func(yield func(target) bool) {
-		var t target
-		switch o := op.GetOp().(type) {
-		case *api.Op_Put:
-			t = target{o.Put.GetPath(), o.Put.GetReplace()}
-		case *api.Op_Copy:
-			t = target{o.Copy.GetTo(), o.Copy.GetReplace()}
-		case *api.Op_Move:
-			if !yield(target{o.Move.GetFrom(), true}) {
-				return
-			}
-			t = target{o.Move.GetTo(), o.Move.GetReplace()}
-		case *api.Op_Remove:
-			t = target{o.Remove.GetPath(), true}
-		case *api.Op_Patch:
-			t.path = o.Patch.GetPath()
-		case *api.Op_Finish:
-			t.path = o.Finish.GetPath()
-		case *api.Op_Mkdir:
-			t.path = o.Mkdir.GetPath()
-		case *api.Op_Update:
-			t.path = o.Update.GetPath()
-		case *api.Op_RestoreTrash:
-			t.path = o.RestoreTrash.GetTo()
-		case *api.Op_Mark:
-			if !o.Mark.GetFinish() {
-				t.path = o.Mark.GetPath()
-			}
-		}
-		if t.path != "" {
-			yield(t)
-		}
-	}
-}
-
 // obstacle returns a path at which p would disturb an earlier write of the commit, or "" if there is none.
 // It is asked before p's first operation, or a transaction would wait for itself.
 func (b *batch) obstacle(e *namespace.Editor, p *pending) string {
-	for _, op := range p.GetWrite().GetOps() {
-		for t := range targetsOf(op) {
-			if b.disturbs(e, t) {
-				return t.path
-			}
+	for place := range p.plan.Places() {
+		if place.Use != plan.Reads && b.disturbs(e, place) {
+			return place.Path
 		}
+	}
+	if p.plan.OneStep {
+		return ""
+	}
+	for _, op := range p.GetWrite().GetOps() {
 		if mark := op.GetMark(); mark.GetResume() && b.mayHaveMarked(mark.GetPath()) {
 			return mark.GetPath()
 		}
 		if restore := op.GetRestoreTrash(); restore != nil && restore.GetTo() == "" {
-			if t := b.formerPlace(restore.GetId()); t.path != "" && b.disturbs(e, t) {
-				return t.path
+			if t := b.formerPlace(restore.GetId()); t.Path != "" && b.disturbs(e, t) {
+				return t.Path
 			}
 		}
 	}
 	return ""
 }
 
-func (b *batch) disturbs(e *namespace.Editor, t target) bool {
-	return e.Disturbs(t.path, t.displaces) || t.displaces && b.mayHaveMarked(t.path)
+func (b *batch) disturbs(e *namespace.Editor, at *plan.Place) bool {
+	return e.Disturbs(at.Path, at.Use.Displaces()) || (at.Use.Displaces() && b.mayHaveMarked(at.Path))
 }
 
 // mayHaveMarked reports whether this commit may have marked a file at or beneath a path.
@@ -119,20 +79,26 @@ func topOf(path string) string {
 func (b *batch) noteMarks(p *pending) {
 	for _, op := range p.GetWrite().GetOps() {
 		if mark := op.GetMark(); mark != nil && !mark.GetFinish() {
-			for at := topOf(mark.GetPath()); !b.marked[at]; at = path.Dir(at) {
-				b.marked[at] = true
-			}
+			b.keepInPlace(mark.GetPath())
 		}
 	}
 }
 
+// keepInPlace has whatever would displace an entry wait for the next commit, even if the entry has no new stamp.
+// A client that has been told of it makes a Ref of its path and this version.
+func (b *batch) keepInPlace(entry string) {
+	for at := topOf(entry); !b.marked[at]; at = path.Dir(at) {
+		b.marked[at] = true
+	}
+}
+
 // formerPlace returns where an item of the trash was. If that cannot be read now, it could be anywhere.
-func (b *batch) formerPlace(id string) target {
+func (b *batch) formerPlace(id string) *plan.Place {
 	item, err := b.draft.Trashed(trash.IDOf(id))
 	if err != nil {
-		return target{"/", true}
+		return &plan.Place{Path: "/", Use: plan.Replaces}
 	}
-	return target{path: item.Path}
+	return &plan.Place{Path: item.Path, Use: plan.Changes}
 }
 
 // notePatches is for a write that has been applied. A writer who gets no fingerprint knows by its base alone what it has
@@ -153,14 +119,6 @@ func (b *batch) notePatches(p *pending, result *api.Patched) {
 	if last != nil && result != nil && result.GetBaseContent() == 0 {
 		b.lastPatch[last.GetPath()] = result
 	}
-}
-
-// closesCommit reports whether a write names or pins its own version, and does something else too.
-func closesCommit(w *api.Write) bool {
-	return len(w.GetOps()) > 1 && slices.ContainsFunc(w.GetOps(), func(op *api.Op) bool {
-		name, lease := op.GetNameVersion(), op.GetTakeLease()
-		return name != nil && name.GetVersion() == 0 || lease.GetPin() && lease.GetVersion() == 0
-	})
 }
 
 // mustWait reports whether p has to be left for a later commit, and notes why.

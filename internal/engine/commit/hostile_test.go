@@ -13,6 +13,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
@@ -196,7 +197,7 @@ func (s *siege) note(req *commit.Request, call *Call) {
 		return
 	}
 	for _, op := range req.GetWrite().GetOps() {
-		name, _ := commit.Describe(op)
+		name := plan.StepOf(op).Name
 		s.succeeded[name]++
 	}
 }

@@ -134,7 +134,7 @@ func (seq *sequencer) rehearseWithin(ctx context.Context, p *pending, work int) 
 	c := &commitlog.Commit{ID: commitlog.ID{Number: head.Number + 1}, TimeMs: head.TimeMs, Checkpoint: head.Checkpoint}
 	draft := commitlog.NewDraft(src, head)
 	if draft.Begin(c) == nil {
-		_, _ = applyMetered(draft, c, p.Request, newMeter(draft, p.Request).within(work)) // the loop will decide; src has what matters
+		_, _ = applyMetered(draft, c, &p.write, newMeter(draft, &p.write).within(work)) // the loop will decide; src has what matters
 	}
 	switch err := api.AsError(src.err); {
 	case err == nil || err.GetCode() == api.Code_CORRUPT:

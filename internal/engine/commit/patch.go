@@ -31,7 +31,7 @@ func (tx transaction) patch(index int, op *api.Patch) (*api.Patched, error) {
 	if err != nil {
 		return nil, err
 	}
-	return effect.Patched, tx.draft.Record(effect, tx.GetWho())
+	return effect.Patched, tx.record(effect)
 }
 
 // patchToTrash puts the file that a patch makes straight in the trash. It is never in the tree, so no quota applies.
@@ -55,7 +55,7 @@ func (tx transaction) patchToTrash(index int, op *api.Patch) (*api.Patched, erro
 		return nil, err
 	}
 	patched := &api.Patched{Size: effect.Displaced.Size, Base: uint64(len(tx.commit.Changes))}
-	return patched, tx.draft.Record(effect, tx.GetWho())
+	return patched, tx.record(effect)
 }
 
 // takeStart returns the file that a patch to the trash starts from. Of the trash's items only the
@@ -114,7 +114,7 @@ func (tx transaction) change(op *api.Op) (namespace.Effect, error) {
 	if err != nil {
 		return effect, err
 	}
-	return effect, tx.draft.Record(effect, tx.GetWho())
+	return effect, tx.record(effect)
 }
 
 // checkChunks checks that the sender holds the write lease of each chunk that a patch names, or may use another's.

@@ -8,11 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
-	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -28,7 +25,7 @@ const waitingShare = 8
 
 // pending is a request on its way through the committer.
 type pending struct {
-	*Request
+	write
 	done func(*api.Outcome)
 	// These repeat what Request says. On the loop, each step into it would be a cache miss.
 	id      writeID
@@ -37,17 +34,14 @@ type pending struct {
 	count   int // of operations, and at least 1
 
 	size       int
-	arrival    int64     // It orders the requests of a lane.
-	ticket     int64     // It orders the requests that have had to wait for a later commit, and is 0 for the others.
-	turn       int64     // It is the ticket, or a later number if its token has since gone first in a commit.
-	obstacle   string    // This is the path that it last had to wait for.
-	passed     int       // So many batches have had no room left for its token.
-	closes     bool      // Nothing may follow it in its commit.
-	follows    bool      // It names writes that it must follow.
-	earlySince time.Time // It has waited for them since then.
-	oneStep    bool
-	scope      namespace.Scope // if oneStep
-	growth     namespace.Totals
+	arrival    int64              // It orders the requests of a lane.
+	ticket     int64              // It orders the requests that have had to wait for a later commit, and is 0 for the others.
+	turn       int64              // It is the ticket, or a later number if its token has since gone first in a commit.
+	obstacle   string             // This is the path that it last had to wait for.
+	passed     int                // So many batches have had no room left for its token.
+	closes     bool               // Nothing may follow it in its commit.
+	follows    bool               // It names writes that it must follow.
+	earlySince time.Time          // It has waited for them since then.
 	outcome    *api.Outcome       // to be given once its commit is published
 	tried      bool               // some draft has had it
 	held       map[block.Hash]any // blocks fetched for it, which the cache might not keep
@@ -60,27 +54,13 @@ type writeID struct {
 }
 
 func newPending(req *Request, done func(*api.Outcome)) *pending {
-	const perOp = 128        // about what a path and an entry come to
-	const perPatch = 2 << 10 // A patch may copy a small file whole, so a batch must not hold too many.
 	w := req.GetWrite()
 	p := &pending{
-		Request: req, done: done, size: perOp, oneStep: oneStep(req), closes: closesCommit(w), count: max(1, len(w.GetOps())),
+		write: newWrite(req), done: done, count: max(1, len(w.GetOps())),
 		id: writeID{commitlog.ClientID(w.GetClient()), w.GetSequence()}, awaited: w.GetAwaited(), who: req.GetWho(),
 	}
 	p.follows = len(w.GetAfter()) > 0
-	for _, op := range w.GetOps() {
-		if put := op.GetPut(); put != nil && put.GetMetadata() == nil && put.GetData() != nil {
-			p.size += perOp + len(put.GetPath()) + len(put.GetData()) // the usual case, and cheaper
-		} else {
-			p.size += perOp + proto.Size(op)
-		}
-		if op.GetPatch() != nil {
-			p.size += perPatch
-		}
-	}
-	if p.oneStep {
-		p.scope, p.growth = footprint(w.GetOps())
-	}
+	p.size, p.closes = p.plan.Bytes(), p.plan.ClosesCommit()
 	for _, external := range req.GetExternals() {
 		p.size += 2 * len(external.GetEntry()) // it goes into the tree and the catalog
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/internal/base/uplink"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -19,6 +20,7 @@ type sequencer struct {
 	published   atomic.Uint64                   // This is the number of the last commit that this epoch has published.
 	replyCache  *commitlog.ReplyCache
 	checkpoints checkpoints
+	moves       *namespace.Moves // It is brought up to date only when a base has moved.
 	lastCommit  time.Time
 	downtime    downtime
 	loneWriter  commitlog.ClientID // It sent the only write of the last commit; zero if that had none or several.

@@ -52,7 +52,7 @@ func mayPassShare(draft *commitlog.Draft, who string, growth namespace.Totals) b
 }
 
 // movesIntoShare is mayPassShare for a oneStep request that is a move. That adds nothing to the tree, but any amount to ownPaths if it comes from outside them.
-func movesIntoShare(draft *commitlog.Draft, req *Request, growth namespace.Totals) bool {
+func movesIntoShare(draft *commitlog.Draft, req *write, growth namespace.Totals) bool {
 	ops := req.GetWrite().GetOps()
 	move := ops[len(ops)-1].GetMove()
 	if move == nil {

@@ -25,7 +25,8 @@ func TestTheWorkOfAWriteDoesNotTellTheTotalsOfTheTree(t *testing.T) {
 		if err := draft.Set(catalog.Tokens.Set(token.GetName(), token)); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := apply(draft, c, &Request{Who: token.GetName(), Write: &api.Write{Ops: optest.Ops("mkdir /liver; put /liver/f")}}); err != nil {
+		w := newWrite(&Request{Who: token.GetName(), Write: &api.Write{Ops: optest.Ops("mkdir /liver; put /liver/f")}})
+		if _, err := apply(draft, c, &w); err != nil {
 			t.Fatal(err)
 		}
 		return costOf(draft).work

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/coppicefs/coppice/api"
@@ -29,9 +28,6 @@ const (
 	maxWriteBytes  = 24 << 20
 	maxTokenBytes  = 8 << 20
 	maxCommitBytes = 36 << 20
-
-	// shortPath is the most levels that the path of a one-step write may have.
-	shortPath = 64
 )
 
 var (
@@ -60,7 +56,7 @@ type meter struct {
 	trial bool // The limit is lower than the write's own, and holds for every operation.
 }
 
-func newMeter(draft *commitlog.Draft, req *Request) meter {
+func newMeter(draft *commitlog.Draft, req *write) meter {
 	return meter{draft: draft, start: costOf(draft), limit: maxWriteWork + maxWorkPerOp*len(req.GetWrite().GetOps())}
 }
 
@@ -85,7 +81,7 @@ func (m meter) check() error {
 }
 
 // bound does one operation of a write that can be undone, and cuts it short if the write comes to cost too much.
-func (m meter) bound(req *Request, op *api.Op, do func() error) error {
+func (m meter) bound(req *write, op *api.Op, do func() error) error {
 	// A server ends many leases in one write, and would only send it again if it were refused. It does that for any that are left out.
 	if !m.trial && op.GetEndClaimLease() != nil && req.GetWho() == "" {
 		if m.spent().work > m.limit {
@@ -169,14 +165,7 @@ func (b *batch) attemptAndCharge(e *namespace.Editor, p *pending) result {
 	}
 	before := e.Work()
 	r := b.attempt(e, p)
-	r.effect.Who = p.who
-	b.spending.charge(p, cost{work: e.Work() - before, bytes: r.effect.Size()})
+	r.effect.Who, r.effect.Origin = p.who, p.GetWrite().GetOrigin()
+	b.spending.charge(p, cost{work: e.Work() - before, bytes: r.effect.Size() + len(r.described)})
 	return r
-}
-
-// isDeep reports whether op changes something at the end of a path that is not short.
-func isDeep(op *api.Op) bool {
-	deep := func(path string) bool { return len(path) > 2*shortPath && strings.Count(path, "/") > shortPath }
-	_, path := Describe(op)
-	return deep(path) || deep(op.GetMove().GetTo())
 }

@@ -55,6 +55,18 @@ func (s *State) Since(version uint64) []*Commit {
 	return commits
 }
 
+// AddMoves brings an index of the moves in the history of s up to s, and returns it. If it is nil, or the commits
+// that it lacks are no longer in memory, the result is a new one of this size that starts at s.Base.
+func (s *State) AddMoves(moves *namespace.Moves, bytes int) *namespace.Moves {
+	if moves == nil || moves.Version() < s.Base {
+		moves = namespace.NewMoves(s.Base, bytes)
+	}
+	for _, c := range s.Since(moves.Version()) {
+		moves.Add(c.Number, c.Changes)
+	}
+	return moves
+}
+
 // Draft is a State being carried forward. The committer and the followers both
 // go through it, so that they cannot disagree on what a commit means.
 type Draft struct {

@@ -42,6 +42,7 @@ type Replica struct {
 	wake         chan struct{}
 	readIndex    readIndex
 	versionCache versionCache
+	locator      *locator
 	decoders     chan struct{} // It has a slot for each commit that is being decoded for a Feed.
 	missed       commitlog.ID  // the last target that Run failed to reach
 	stuck        atomic.Pointer[error]
@@ -59,6 +60,7 @@ func New(log commitlog.Log, reg register.Register, logger *slog.Logger) *Replica
 		log:             log, loader: commitlog.Loader{Log: log}, register: reg, logger: logger,
 		wake: make(chan struct{}, 1), changed: make(chan struct{}),
 		readIndex:    readIndex{wake: make(chan struct{}, 1)},
+		locator:      newLocator(),
 		decoders:     make(chan struct{}, maxDecoders),
 		versionCache: versionCache{builders: make(chan struct{}, maxBuilders)},
 	}
@@ -128,6 +130,7 @@ func (r *Replica) AtLeast(ctx context.Context, version uint64) (*commitlog.State
 func (r *Replica) publish(s *commitlog.State) {
 	r.log.BlockStore.Guide(s.Number, s.Catalog, s.CatalogSince)
 	r.versionCache.publish(s)
+	r.locator.publish(s)
 	r.current.Store(s)
 	r.mu.Lock()
 	defer r.mu.Unlock()

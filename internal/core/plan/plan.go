@@ -1,0 +1,146 @@
+// Package plan works out, once for each write, what it touches: its paths, the rights that it needs, and its cost.
+//
+// The table in step.go is the one place that knows this of each kind of operation. The server, the checks of
+// rights and the committer all go by the result, and look into an operation only to carry it out.
+package plan
+
+import (
+	"cmp"
+	"iter"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+// shortPath is the most levels that the path of a one-step write may have.
+const shortPath = 64
+
+// Plan is what can be said of a write without looking at a tree.
+type Plan struct {
+	Steps []Step
+	// Traits has each trait that any step has.
+	Traits Traits
+
+	// OneStep says that the write is guards and then one change to the tree alone, on a short path. Most are.
+	// Those fail before they change anything, so they need no undo and can be applied side by side.
+	OneStep bool
+	Scope   namespace.Scope  // All that a one-step write reads or changes is here.
+	Growth  namespace.Totals // This is the most that it adds.
+}
+
+// Of returns the plan of a write's operations. It goes on referring to them.
+func Of(ops []*api.Op) Plan {
+	p := Plan{Steps: make([]Step, len(ops))}
+	for i, op := range ops {
+		p.Steps[i] = StepOf(op)
+		p.Traits |= p.Steps[i].Traits
+	}
+	if len(ops) == 0 {
+		return p
+	}
+	last := &p.Steps[len(ops)-1]
+	if !last.Traits.Has(Simple) || deep(last.At.Path) || deep(last.To.Path) {
+		return p
+	}
+	for _, op := range ops[:len(ops)-1] {
+		if op.GetGuard() == nil {
+			return p
+		}
+	}
+	p.OneStep, p.Scope, p.Growth = true, namespace.ScopeOf(last.At.Path), namespace.Growth(last.Op)
+	for place := range p.Places() {
+		if place != &last.At {
+			p.Scope = p.Scope.With(place.Path)
+		}
+	}
+	return p
+}
+
+func deep(path string) bool { return len(path) > 2*shortPath && strings.Count(path, "/") > shortPath }
+
+// Places yields those of all the steps, in order.
+func (p *Plan) Places() iter.Seq[*Place] {
+	return func(yield func(*Place) bool) {
+		for i := range p.Steps {
+			for place := range p.Steps[i].Places() {
+				if !yield(place) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// LastPath returns the path that an outcome describes, or "" if the write has none.
+func (p *Plan) LastPath() (path string) {
+	for place := range p.Places() {
+		path = place.Path
+	}
+	return path
+}
+
+// ClosesCommit reports whether the write names or pins its own version, and does something else too.
+func (p *Plan) ClosesCommit() bool { return len(p.Steps) > 1 && p.Traits.Has(KeepsOwnVersion) }
+
+// Bytes returns about how much of a batch's memory the write takes.
+func (p *Plan) Bytes() int {
+	const perOp = 128        // This is about what a path and an entry come to.
+	const perPatch = 2 << 10 // A patch may copy a small file whole.
+	size := perOp
+	for i := range p.Steps {
+		op := p.Steps[i].Op
+		if put := op.GetPut(); put.GetData() != nil && put.GetMetadata() == nil {
+			size += perOp + len(put.GetPath()) + len(put.GetData()) // This is the usual case, and cheaper.
+		} else {
+			size += perOp + proto.Size(op)
+		}
+		if op.GetPatch() != nil {
+			size += perPatch
+		}
+	}
+	return size
+}
+
+// Bind changes op so that each path that has a base is a full one, and the base has the path that locate gives for it.
+// The bases stay, so that their ids can be checked there. An operation must be bound only once.
+func Bind(op *api.Op, locate func(*api.Ref) string) {
+	step := StepOf(op)
+	for place := range step.Places() {
+		if base := place.Base; base != nil {
+			base.Path = locate(base)
+			*place.field = api.Beneath(base.GetPath(), place.Path)
+		}
+	}
+}
+
+// CheckBound refuses an operation whose bases are malformed, or which check refuses once it is bound to their paths.
+// It leaves op as it was.
+func CheckBound(op *api.Op, check func(*api.Op) error) error {
+	if op.GetBase() == nil && op.GetToBase() == nil {
+		return check(op)
+	}
+	step := StepOf(op)
+	if op.GetBase() != nil && op.GetCopy().GetAt().GetWhich() != nil {
+		return api.Errorf(api.Code_INVALID, "", "a copy from another version needs the full path of its source")
+	}
+	for _, place := range []*Place{&step.At, &step.To} {
+		if place.Base == nil {
+			continue
+		}
+		if place.Path == "" {
+			return api.Errorf(api.Code_INVALID, "", "the operation has a base, and no path that starts from it")
+		}
+		if err := cmp.Or(place.Base.Check(), api.CheckPath(place.Path)); err != nil {
+			return err
+		}
+	}
+	Bind(op, (*api.Ref).GetPath)
+	err := check(op)
+	for place := range step.Places() {
+		*place.field = place.Path
+	}
+	return err
+}

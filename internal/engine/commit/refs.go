@@ -1,0 +1,154 @@
+package commit
+
+// A path of a write may start from a Ref. The server that received the write has followed each Ref up to its own
+// version, so the committer has only the last few commits' moves to follow, and never reads the history.
+//
+// It binds the write: it makes a copy that has full paths, and checks the sender's rights at those. All else sees
+// only that copy, which is made again whenever a base is not where the copy has it.
+//
+// Invariant: an operation is applied only if each of its bases gives its id, in the tree as it is at that moment.
+
+import (
+	"errors"
+	"path"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/plan"
+	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+const (
+	// movesBytes holds the moves of several full commits.
+	movesBytes = 32 << 20
+	// followBytes bounds the work of following the bases of one write.
+	followBytes = 4 * api.MaxWrite
+)
+
+// write is a request that is ready to be applied: its paths are full ones, and it has its plan.
+type write struct {
+	*Request
+	plan plan.Plan
+
+	// These are set only if it has bases.
+	sent    *Request   // This has the paths as they were sent.
+	refusal *api.Error // It may not be applied at these paths.
+	spared  []string   // See access.Authorize.
+}
+
+func newWrite(req *Request) write {
+	w := write{Request: req, plan: plan.Of(req.GetWrite().GetOps())}
+	if w.plan.Traits.Has(plan.Based) {
+		return bind(req, (*api.Ref).GetPath)
+	}
+	return w
+}
+
+// bind returns a request as a write whose bases are where locate says.
+func bind(sent *Request, locate func(*api.Ref) string) write {
+	w := write{Request: proto.CloneOf(sent), sent: sent}
+	ops := w.GetWrite().GetOps()
+	for _, op := range ops {
+		plan.Bind(op, locate)
+	}
+	w.spared, w.refusal = access.Authorize(w.GetRights(), plan.Of(ops))
+	for _, op := range ops {
+		if err := checkOp(op); err != nil && w.refusal == nil {
+			w.refusal = blame(op, err)
+		}
+	}
+	w.plan = plan.Of(ops) // Authorize may have restricted the operations.
+	return w
+}
+
+// checkBases fails as STALE unless each base of these steps is where they have it.
+func checkBases(e *namespace.Editor, steps []plan.Step) error {
+	var last *api.Ref
+	for i := range steps {
+		for place := range steps[i].Places() {
+			if place.Base == nil || proto.Equal(place.Base, last) {
+				continue
+			}
+			last = place.Base
+			there, err := e.Holds(last.GetPath(), namespace.ID(last.GetId()))
+			if err != nil {
+				return err
+			}
+			if !there {
+				return blame(steps[i].Op, &api.Error{Code: api.Code_STALE, Path: last.GetPath()})
+			}
+		}
+	}
+	return nil
+}
+
+// checkBinding fails unless w may be applied as it is bound.
+func (w *write) checkBinding(e *namespace.Editor) error {
+	if w.sent == nil {
+		return nil
+	}
+	err := checkBases(e, w.plan.Steps)
+	if w.refusal != nil && (err == nil || errors.Is(err, api.Code_STALE)) {
+		return w.refusal // Ids can be guessed, so one who has no right there is not told whether the entry is gone.
+	}
+	return err
+}
+
+// recheckBases is for an operation that follows others of its write.
+func (w *write) recheckBases(e *namespace.Editor, index int) error {
+	if w.sent == nil || index == 0 {
+		return nil
+	}
+	err := checkBases(e, w.plan.Steps[index:index+1])
+	if errors.Is(err, api.Code_STALE) {
+		return api.Errorf(api.Code_CONFLICT, "", "an earlier operation of the write has moved or removed its base")
+	}
+	return err
+}
+
+// rebind binds p to where its bases are in the draft. One that is gone keeps the path with which it was sent.
+// It fails if a base is not in its place, and the moves since then are no longer in memory.
+func (b *batch) rebind(p *pending) (failure *api.Error) {
+	tree := b.draft.Tree
+	if p.sent == nil || checkBases(tree, p.plan.Steps) == nil {
+		return nil
+	}
+	seq, budget := b.sequencer, followBytes
+	seq.moves = seq.head.Load().AddMoves(seq.moves, movesBytes)
+	seq.moves.AddDraft(b.commit.Number, b.commit.Changes)
+	// If a block is missing here, applying the write meets that too. It is then bound again once the block has come.
+	mayHold := func(path string, ref *api.Ref) bool {
+		there, err := tree.Holds(path, namespace.ID(ref.GetId()))
+		return there || err != nil
+	}
+	p.write = bind(p.sent, func(ref *api.Ref) string {
+		path, known := seq.moves.Follow(ref.GetPath(), ref.GetVersion(), b.commit.Number, &budget)
+		if known && mayHold(path, ref) {
+			return path
+		}
+		if !known && !mayHold(ref.GetPath(), ref) {
+			failure = api.Errorf(api.Code_UNAVAILABLE, "", "a base of the write must be looked up again")
+		}
+		return ref.GetPath()
+	})
+	return failure
+}
+
+// describe returns what the outcome of w tells of the tree, just after w has been applied to it.
+func (w *write) describe(e *namespace.Editor) commitlog.Described {
+	if !w.GetWrite().GetDescribe() {
+		return ""
+	}
+	last := w.plan.LastPath()
+	if last == "" {
+		return ""
+	}
+	found, err := e.Identify(last) // If the write has left an entry there, it has loaded the way to it.
+	if err != nil {
+		return commitlog.Describe(last, nil)
+	}
+	return commitlog.Describe(last, found.Describe(path.Base(last)))
+}

@@ -1,0 +1,101 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/plan"
+	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+func (t *core) locate(v view, ref *api.Ref) (string, error) {
+	if v.mayWait {
+		return t.replica.Locate(v.ctx, v.Version, ref)
+	}
+	return t.replica.LocateAtOnce(v.Version, ref)
+}
+
+// fullPaths returns the paths of a read as full ones. If they have a base it finds that in v, and checks that the
+// caller has one of some rights at each. Ids can be guessed, so that comes before telling that the base is gone.
+func (t *core) fullPaths(v view, base *api.Ref, rights plan.Rights, paths ...string) ([]string, error) {
+	if base == nil {
+		return paths, nil
+	}
+	if err := base.Check(); err != nil {
+		return nil, err
+	}
+	dir, located := t.locate(v, base)
+	if located != nil {
+		dir = base.GetPath()
+	}
+	if code := api.CodeOf(located); located != nil && code != api.Code_STALE && code != api.Code_INVALID {
+		return nil, located
+	}
+	if len(dir)*len(paths) > maxStats {
+		return nil, api.Errorf(api.Code_INVALID, "", "the answer is too large: ask for fewer paths at a time")
+	}
+	full := make([]string, len(paths))
+	for i, path := range paths {
+		if err := api.CheckPath(path); err != nil {
+			return nil, err
+		}
+		full[i] = api.Beneath(dir, path)
+		if denial := access.From(v.ctx).NeedWhereFound(rights, full[i]); denial != nil {
+			return nil, denial
+		}
+	}
+	return full, located
+}
+
+// fullPath is fullPaths, for one path that is to be read.
+func (t *core) fullPath(v view, base *api.Ref, path string) (string, error) {
+	if base == nil {
+		return path, nil
+	}
+	full, err := t.fullPaths(v, base, plan.Read, path)
+	if err != nil {
+		return "", err
+	}
+	return full[0], nil
+}
+
+// awaitFullPath is fullPath, for a call that has a goroutine of its own.
+func (t *core) awaitFullPath(ctx context.Context, v *commitlog.Version, base *api.Ref, path string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return t.fullPath(view{Version: v, ctx: ctx, mayWait: true}, base, path)
+}
+
+// followBases brings the bases of a write up to this server's version, so that the committer needs no history.
+// Only the committer may refuse the write if one is gone, since it may be a repeat of one that was applied.
+func (t *core) followBases(ctx context.Context, p *plan.Plan, mayWait bool) error {
+	if !p.Traits.Has(plan.Based) {
+		return nil
+	}
+	v := view{Version: &t.replica.Current().Version, ctx: ctx, mayWait: mayWait}
+	size := 0
+	for place := range p.Places() {
+		ref := place.Base
+		if ref == nil || ref.GetVersion() >= v.Number {
+			continue
+		}
+		path, err := t.locate(v, ref)
+		if errors.Is(err, api.Code_STALE) {
+			path, err = ref.GetPath(), nil
+		}
+		if errors.Is(err, api.Code_CORRUPT) {
+			continue // The committer says so, if it needs that block too.
+		}
+		if err != nil {
+			return err
+		}
+		size += len(path)
+		if size > api.MaxWrite {
+			return api.Errorf(api.Code_UNAVAILABLE, "", "its bases have moved to paths of over %d bytes in all", api.MaxWrite)
+		}
+		ref.Path, ref.Version = path, v.Number
+	}
+	return nil
+}
