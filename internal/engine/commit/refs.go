@@ -40,11 +40,19 @@ type write struct {
 }
 
 func newWrite(req *Request) write {
-	w := write{Request: req, plan: plan.Of(req.GetWrite().GetOps())}
+	w := write{Request: req, plan: planOf(req)}
 	if w.plan.Traits.Has(plan.Based) {
 		return bind(req, (*api.Ref).GetPath)
 	}
 	return w
+}
+
+func planOf(req *Request) plan.Plan {
+	p := plan.Of(req.GetWrite().GetOps())
+	if req.GetAmendment() != nil {
+		p.OneStep = false
+	}
+	return p
 }
 
 // bind returns a request as a write whose bases are where locate says.
@@ -60,7 +68,7 @@ func bind(sent *Request, locate func(*api.Ref) string) write {
 			w.refusal = blame(op, err)
 		}
 	}
-	w.plan = plan.Of(ops) // Authorize may have restricted the operations.
+	w.plan = planOf(w.Request) // Authorize may have restricted the operations.
 	return w
 }
 
