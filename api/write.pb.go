@@ -166,8 +166,9 @@ type Outcome struct {
 	Error   *Error                 `protobuf:"bytes,2,opt,name=error" json:"error,omitempty"`
 	// This attempt was not applied, as Write.since is too old or the write is no longer awaited.
 	// If it was the only attempt, the client may send the operations again as a new write.
-	Stale   bool     `protobuf:"varint,3,opt,name=stale" json:"stale,omitempty"`
-	Patched *Patched `protobuf:"bytes,8,opt,name=patched" json:"patched,omitempty"` // if the write succeeded and held a Patch: what the last one did
+	Stale      bool     `protobuf:"varint,3,opt,name=stale" json:"stale,omitempty"`
+	Patched    *Patched `protobuf:"bytes,8,opt,name=patched" json:"patched,omitempty"`                           // if the write succeeded and held a Patch: what the last one did
+	NeedsStart bool     `protobuf:"varint,25,opt,name=needs_start,json=needsStart" json:"needs_start,omitempty"` // Only servers see this. The write must come again, with the starts of its saves.
 	// If the write succeeded and asked for them: the full path of its last operation that has one (the destination,
 	// if it has two), and what was there just after the write, if anything. Later writes of that version are not in it.
 	Entry         *Entry  `protobuf:"bytes,10,opt,name=entry" json:"entry,omitempty"`
@@ -233,6 +234,13 @@ func (x *Outcome) GetPatched() *Patched {
 		return x.Patched
 	}
 	return nil
+}
+
+func (x *Outcome) GetNeedsStart() bool {
+	if x != nil {
+		return x.NeedsStart
+	}
+	return false
 }
 
 func (x *Outcome) GetEntry() *Entry {
@@ -2416,12 +2424,14 @@ const file_api_write_proto_rawDesc = "" +
 	"\bdescribe\x18\v \x01(\bR\bdescribe\x12\x14\n" +
 	"\x05after\x18\b \x03(\x04R\x05after\x121\n" +
 	"\n" +
-	"read_lease\x18\t \x01(\v2\x12.coppice.ReadLeaseR\treadLease\"\xee\x01\n" +
+	"read_lease\x18\t \x01(\v2\x12.coppice.ReadLeaseR\treadLease\"\x8f\x02\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x12*\n" +
-	"\apatched\x18\b \x01(\v2\x10.coppice.PatchedR\apatched\x12$\n" +
+	"\apatched\x18\b \x01(\v2\x10.coppice.PatchedR\apatched\x12\x1f\n" +
+	"\vneeds_start\x18\x19 \x01(\bR\n" +
+	"needsStart\x12$\n" +
 	"\x05entry\x18\n" +
 	" \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
 	"\x04path\x18\v \x01(\tR\x04path\x12'\n" +

@@ -19,3 +19,6 @@ func (p *Patch) OnlyAppends() bool {
 		return resizes || !edit.GetAppend()
 	})
 }
+
+// At returns the version that f is of.
+func (f *FileAt) At() *At { return &At{Which: &At_Number{Number: f.GetVersion()}} }

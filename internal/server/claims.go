@@ -97,22 +97,38 @@ func catalogOf(latest *commitlog.State) *catalog.Tree {
 	return new(latest.Catalog)
 }
 
-// addWriter counts the writers of the file at path, if e is unfinished. Unless latest is nil, it also tells who is writing it and how many have died.
-func addWriter(src block.Source, latest *catalog.Tree, path string, file *namespace.Entry, e *api.Entry) error {
+// addWriter counts the writers of a file, whose Name is its path, if e is unfinished.
+// Unless latest is nil, it also tells who is writing it and how many have died.
+func addWriter(src block.Source, latest *catalog.Tree, file namespace.Named, e *api.Entry) error {
 	if !e.GetUnfinished() {
 		return nil
 	}
 	e.Writers = file.Writers()
+	for w := range file.Named() {
+		if !w.Resting {
+			e.Writers++
+		}
+	}
 	e.Resumed = file.Resumed()
 	if latest == nil {
 		return nil
 	}
 	rows := catalog.Open(src, *latest)
-	live, err := claims.LiveMarks(rows, path)
+	live, err := claims.LiveMarks(rows, file.Name)
 	if err != nil {
 		return err
 	}
-	e.DeadWriters = max(file.Writers(), live) - live
-	e.Writer, err = claims.Writer(rows, path)
-	return err
+	e.DeadWriters = max(e.GetWriters(), live) - live
+	e.Writer, err = claims.Writer(rows, file.Name)
+	if err != nil {
+		return err
+	}
+	for open, err := range claims.WritersOf(rows, file) {
+		if err != nil {
+			return err
+		}
+		e.Writer = open.Holder
+		e.DeadWriters--
+	}
+	return nil
 }

@@ -146,7 +146,8 @@ func list(r namespace.Reader, of commitlog.Part, req *api.ListRequest, listing n
 		}
 		entry := e.Describe(e.Name)
 		if entry.GetUnfinished() {
-			if err := addWriter(r.Source, of.Catalog, api.Join(req.GetPath(), e.Name), e.Entry, entry); err != nil {
+			file := namespace.Named{Name: api.Join(req.GetPath(), e.Name), Entry: e.Entry, ID: e.ID}
+			if err := addWriter(r.Source, of.Catalog, file, entry); err != nil {
 				return err
 			}
 		}

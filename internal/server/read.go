@@ -148,7 +148,7 @@ func (c *call) stat(req *api.Stat) {
 					return err
 				}
 			}
-			if err := addWriter(v.Source, catalogOf(v.latest), path, found.Entry, stats.Found[i].GetEntry()); err != nil {
+			if err := addWriter(v.Source, catalogOf(v.latest), found.At(path), stats.Found[i].GetEntry()); err != nil {
 				return err
 			}
 			if req.GetLastBody() && i == len(paths)-1 && refusal == nil && found.Form == namespace.Small && !stats.Found[i].Entry.GetUnfinished() {
@@ -211,7 +211,7 @@ func (c *call) read(req *api.Read) {
 		if refusal := c.chargeAttrs(content.GetEntry()); refusal != nil {
 			return refusal
 		}
-		if err := addWriter(v.Source, catalogOf(v.latest), path, found.Entry, content.GetEntry()); err != nil {
+		if err := addWriter(v.Source, catalogOf(v.latest), found.At(path), content.GetEntry()); err != nil {
 			return err
 		}
 		start := min(req.GetOffset(), found.Size)

@@ -33,7 +33,7 @@ func (c *call) write(w *api.Write, size int) {
 	c.spared = spared
 	req := &commit.Request{Write: w, Who: pass.Name(), Rights: pass.ForCommitter(&p), LeaseRefusal: pass.LeaseRefusal(w)}
 	if !p.Traits.Has(plan.External) && se.tree.followBases(se.ctx, &p, false) == nil {
-		se.tree.submit(req, c.answer)
+		c.submit(req)
 		return
 	}
 	c.prepareAndSubmit(req, p)
@@ -53,7 +53,7 @@ func (c *call) prepareAndSubmit(req *commit.Request, p plan.Plan) {
 			c.answer(&api.Outcome{Error: err})
 			return
 		}
-		se.tree.submit(req, c.answer)
+		c.submit(req)
 	})
 }
 

@@ -30,6 +30,9 @@ type Found struct {
 // Describe returns the entry as clients see it, with its id if that is known.
 func (f Found) Describe(name string) *api.Entry { return f.describeWith(name, f.ID) }
 
+// At returns the entry with the path at which it was found.
+func (f Found) At(path string) Named { return Named{path, f.Entry, f.ID} }
+
 func (e *Entry) describeWith(name string, id ID) *api.Entry {
 	out := e.Describe(name)
 	if id != (ID{}) {

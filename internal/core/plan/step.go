@@ -177,6 +177,9 @@ func traitsOfPatch(o *api.Patch) Traits {
 	if traits == Grows {
 		traits |= Simple
 	}
+	if o.GetSave() != nil && len(o.GetEdits()) == 0 && !o.GetCreate() {
+		traits &^= Grows // A file can be finished in a full bucket.
+	}
 	return traits
 }
 

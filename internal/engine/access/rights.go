@@ -131,3 +131,11 @@ func referencePath(prefix string) string {
 
 // MayWrite reports whether token may write at a path that only the committer knows, such as that of a locked file.
 func MayWrite(token *api.Token, path string) bool { return rights{token}.has(write, path) }
+
+// CheckRead returns nil if token, which is nil where there are no tokens, may read at a path.
+func CheckRead(token *api.Token, path string) *api.Error {
+	if token == nil {
+		return nil
+	}
+	return rights{token}.need(read, path)
+}

@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/coppicefs/coppice/api"
@@ -35,10 +34,10 @@ func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *write, m met
 	if req.GetAmendment() == nil && len(req.GetWrite().GetOps()) == 0 {
 		return nil, nil // It only renews a claim lease.
 	}
-	if err := req.checkBinding(draft.Tree); err != nil {
+	if err := req.checkBinding(draft.Tree, outlivesItsFile); err != nil {
 		return nil, err
 	}
-	undoable := m.trial || !req.plan.OneStep || disturbsClaims(draft, req)
+	undoable := m.trial || !req.plan.OneStep || len(req.GetStarts()) > 0 || disturbsClaims(draft, draft.Tree, req)
 	if !undoable {
 		growth := req.plan.Growth
 		undoable = mayPassShare(draft, req.GetWho(), growth) || movesIntoShare(draft, req, growth)
@@ -76,7 +75,7 @@ func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *write, m met
 		} else {
 			err = step()
 		}
-		if errors.Is(err, block.ErrCold) {
+		if errors.Is(err, block.ErrCold) || errors.Is(err, errNeedsStart) {
 			return nil, err
 		}
 		if err != nil {
@@ -128,6 +127,13 @@ func (tx transaction) do(index int, op *api.Op) error {
 		if o.Copy.GetAt().GetWhich() != nil {
 			return tx.linkIn(index, o.Copy, &catalog.ExternalSubtree{Path: o.Copy.GetFrom()})
 		}
+		effect, err := tx.change(op)
+		if err != nil {
+			return err
+		}
+		return tx.settleCopy(o.Copy, effect.Displaced)
+	case *api.Op_Finish:
+		return tx.finishDead(o.Finish)
 	case *api.Op_Put:
 		if upload := o.Put.GetUpload(); upload != nil {
 			if err := tx.useWriteLease(upload.GetWriteLease()); err != nil {
@@ -154,7 +160,22 @@ func (tx transaction) linkIn(index int, op *api.Copy, source *catalog.ExternalSu
 	if err != nil {
 		return err
 	}
-	return cmp.Or(tx.adopt(g, entry, source), tx.record(effect))
+	if err := tx.adopt(g, entry, source); err != nil {
+		return err
+	}
+	if err := tx.record(effect); err != nil {
+		return err
+	}
+	return tx.settleCopy(op, effect.Displaced)
+}
+
+// settleCopy follows a copy with an update of its top, if that needs one.
+func (tx transaction) settleCopy(op *api.Copy, displaced *namespace.Entry) error {
+	effect, err := tx.draft.Tree.SettleCopy(op, displaced)
+	if err != nil {
+		return err
+	}
+	return tx.record(effect)
 }
 
 // adopt tells the collector of an external subtree that the next change uses, and of its packs. Source says where in its version it was.

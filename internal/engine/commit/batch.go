@@ -206,22 +206,29 @@ type result struct {
 // attempt runs beside others, so it only reads the reply cache and the catalog. It leaves all but the plain case to add.
 func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
 	known, certain := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
-	if known != nil || !certain || checkSender(b.draft, p.Request) != nil || disturbsClaims(b.draft, &p.write) {
+	if known != nil || !certain || checkSender(b.draft, p.Request) != nil || disturbsClaims(b.draft, e, &p.write) {
 		return r
 	}
-	if p.checkBinding(e) != nil {
+	if p.checkBinding(e, nil) != nil {
 		return r
 	}
 	if obstacle := b.obstacle(e, p); obstacle != "" {
 		return result{done: true, obstacle: obstacle}
 	}
+	tx := transaction{&p.write, b.draft, b.commit}
 	for _, op := range p.GetWrite().GetOps() {
-		if patch := op.GetPatch(); patch != nil && (transaction{&p.write, b.draft, b.commit}).checkChunks(patch) != nil {
+		switch patch := op.GetPatch(); {
+		case patch == nil:
+			r.effect, r.err = e.Do(op)
+		case tx.checkChunks(patch) == nil:
+			r.effect, r.err = tx.patchIn(e, patch, nil)
+		default:
 			return result{}
 		}
-		if r.effect, r.err = e.Do(op); errors.Is(r.err, block.ErrCold) {
+		if errors.Is(r.err, block.ErrCold) || errors.Is(r.err, namespace.ErrReplaced) {
 			return result{}
-		} else if r.err != nil {
+		}
+		if r.err != nil {
 			return result{done: true, err: blame(op, r.err)}
 		}
 	}
@@ -309,6 +316,10 @@ func (b *batch) recordOutcome(p *pending, patched *api.Patched, described commit
 	}
 	if errors.Is(err, block.ErrCold) {
 		b.sequencer.park(b.ctx, p)
+		return
+	}
+	if errors.Is(err, errNeedsStart) {
+		p.askForStarts()
 		return
 	}
 	refusal := access.Explain(p.who, p.spared, api.AsError(err))

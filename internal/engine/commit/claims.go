@@ -37,10 +37,14 @@ func displacementOf(s *plan.Step) displacement {
 	return d
 }
 
-// claimed reports whether there are claims to follow d.
-func (d displacement) claimed(b catalog.Catalog) (bool, error) {
+// claimed reports whether there are claims to follow d, or writers that it may cut off.
+func (d displacement) claimed(b catalog.Catalog, e *namespace.Editor) (bool, error) {
 	if d.path == "" {
 		return false, nil
+	}
+	open, err := e.OpenAt(d.path)
+	if err != nil || open > 0 {
+		return open > 0, err
 	}
 	found, err := claims.Any(b, d.path)
 	if err != nil || found || d.from == "" {
@@ -51,9 +55,9 @@ func (d displacement) claimed(b catalog.Catalog) (bool, error) {
 
 // disturbsClaims reports whether a request may move or displace something that is claimed. Such a
 // request changes the catalog too, so it cannot be done beside others. It only reads the catalog.
-func disturbsClaims(draft *commitlog.Draft, req *write) bool {
+func disturbsClaims(draft *commitlog.Draft, e *namespace.Editor, req *write) bool {
 	return slices.ContainsFunc(req.plan.Steps, func(s plan.Step) bool {
-		claimed, err := displacementOf(&s).claimed(draft.Catalog())
+		claimed, err := displacementOf(&s).claimed(draft.Catalog(), e)
 		return claimed || err != nil
 	})
 }
@@ -79,7 +83,7 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 		return tx.mark(o.Mark)
 	}
 	d := displacementOf(&tx.plan.Steps[index])
-	claimed, err := d.claimed(tx.draft.Catalog())
+	claimed, err := d.claimed(tx.draft.Catalog(), tx.draft.Tree)
 	if err != nil {
 		return err
 	}
@@ -97,6 +101,10 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	lease := tx.GetWrite().GetFence().GetLease()
 	busy := claims.CheckNoWriters(tx.draft.Catalog(), d.path, lease)
+	if busy == nil && (d.heedsMark || skipsTrash(op)) {
+		r, root := tx.draft.Tree.View()
+		busy = claims.CheckNotOpen(tx.draft.Catalog(), r, root, d.path, lease)
+	}
 	if busy != nil && !errors.Is(busy, api.Code_BUSY) {
 		return busy
 	}
@@ -159,6 +167,10 @@ func (tx transaction) isFile(path string) (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+func skipsTrash(op *api.Op) bool {
+	return op.GetPut().GetSkipTrash() || op.GetMove().GetSkipTrash() || op.GetRemove().GetSkipTrash()
 }
 
 // intoTrash returns op, changed so that what it displaces or overwrites goes to the trash.

@@ -37,6 +37,13 @@ func (b *batch) obstacle(e *namespace.Editor, p *pending) string {
 			return place.Path
 		}
 	}
+	for _, op := range p.GetWrite().GetOps() {
+		patch := op.GetPatch()
+		at := plan.Place{Path: patch.GetPath(), Use: plan.Replaces}
+		if patch.GetSave() != nil && b.disturbs(e, &at) && mayReplace(e, patch) {
+			return at.Path
+		}
+	}
 	if p.plan.OneStep {
 		return ""
 	}

@@ -23,11 +23,19 @@ func (tx transaction) patch(index int, op *api.Patch) (*api.Patched, error) {
 	if op.GetToTrash() {
 		return tx.patchToTrash(index, op)
 	}
+	if op.GetSave() != nil {
+		return tx.save(index, op)
+	}
+	return tx.patchFile(index, op)
+}
+
+// patchFile applies and records a patch of a file that is in the tree.
+func (tx transaction) patchFile(index int, op *api.Patch) (*api.Patched, error) {
 	copied, err := tx.copyRanges(index, op)
 	if err != nil {
 		return nil, err
 	}
-	effect, err := tx.draft.Tree.Patch(op, copied)
+	effect, err := tx.patchIn(tx.draft.Tree, op, copied)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +62,7 @@ func (tx transaction) patchToTrash(index int, op *api.Patch) (*api.Patched, erro
 	if err != nil {
 		return nil, err
 	}
-	patched := &api.Patched{Size: effect.Displaced.Size, Base: uint64(len(tx.commit.Changes))}
+	patched := &api.Patched{Size: effect.Displaced.Size, Base: uint64(len(tx.commit.Changes)), TrashId: tx.nextTrashID()}
 	return patched, tx.record(effect)
 }
 
@@ -85,7 +93,7 @@ func (tx transaction) takeStart(index int, op *api.Patch) (*namespace.Entry, err
 
 // startOf returns the one source that was prepared for an operation, or nil.
 func (req *Request) startOf(index int) *ExternalSubtree {
-	all := req.externalsOf(index)
+	all := externalsOf(req.GetExternals(), index)
 	if len(all) == 0 {
 		return nil
 	}
@@ -133,12 +141,15 @@ func (tx transaction) checkChunks(op *api.Patch) error {
 	return nil
 }
 
+// beyondChanges is more changes than a commit can have.
+const beyondChanges = 1 << 30
+
 // copyRanges returns the extents of the ranges that a patch copies from files, by the index of the edit.
 // The live tree may have let go of their chunks, so a row tells the collector of them from now on.
 func (tx transaction) copyRanges(index int, op *api.Patch) (map[int][]extent.Extent, error) {
 	copied := map[int][]extent.Extent{}
 	var chunks []extent.Extent
-	for _, g := range tx.externalsOf(index) {
+	for _, g := range externalsOf(tx.GetExternals(), index) {
 		file, err := g.decode()
 		if err != nil {
 			return nil, err
@@ -157,13 +168,16 @@ func (tx transaction) copyRanges(index int, op *api.Patch) (map[int][]extent.Ext
 	if len(chunks) == 0 {
 		return copied, nil
 	}
-	key := catalog.ChangeKey(tx.commit.Number, len(tx.commit.Changes))
+	position := len(tx.commit.Changes)
+	if op.GetSave().GetStart() != nil {
+		position += beyondChanges // The start may need the change's own key.
+	}
+	key := catalog.ChangeKey(tx.commit.Number, position)
 	return copied, tx.draft.Set(catalog.Externals.SetWithEntry(key, &catalog.ExternalSubtree{}, namespace.FileOf(chunks)))
 }
 
 // externalsOf returns the sources that were prepared for one operation. They are in order of operation.
-func (req *Request) externalsOf(index int) []*ExternalSubtree {
-	all := req.GetExternals()
+func externalsOf(all []*ExternalSubtree, index int) []*ExternalSubtree {
 	first := sort.Search(len(all), func(i int) bool { return int(all[i].GetOp()) >= index })
 	end := sort.Search(len(all), func(i int) bool { return int(all[i].GetOp()) > index })
 	return all[first:end]

@@ -73,9 +73,13 @@ func bind(sent *Request, locate func(*api.Ref) string) write {
 }
 
 // checkBases fails as STALE unless each base of these steps is where they have it.
-func checkBases(e *namespace.Editor, steps []plan.Step) error {
+// A step for which excused returns true is left out; it may be nil.
+func checkBases(e *namespace.Editor, steps []plan.Step, excused func(*plan.Step) bool) error {
 	var last *api.Ref
 	for i := range steps {
+		if excused != nil && excused(&steps[i]) {
+			continue
+		}
 		for place := range steps[i].Places() {
 			if place.Base == nil || proto.Equal(place.Base, last) {
 				continue
@@ -94,11 +98,11 @@ func checkBases(e *namespace.Editor, steps []plan.Step) error {
 }
 
 // checkBinding fails unless w may be applied as it is bound.
-func (w *write) checkBinding(e *namespace.Editor) error {
+func (w *write) checkBinding(e *namespace.Editor, excused func(*plan.Step) bool) error {
 	if w.sent == nil {
 		return nil
 	}
-	err := checkBases(e, w.plan.Steps)
+	err := checkBases(e, w.plan.Steps, excused)
 	if w.refusal != nil && (err == nil || errors.Is(err, api.Code_STALE)) {
 		return w.refusal // Ids can be guessed, so one who has no right there is not told whether the entry is gone.
 	}
@@ -110,7 +114,7 @@ func (w *write) recheckBases(e *namespace.Editor, index int) error {
 	if w.sent == nil || index == 0 {
 		return nil
 	}
-	err := checkBases(e, w.plan.Steps[index:index+1])
+	err := checkBases(e, w.plan.Steps[index:index+1], outlivesItsFile)
 	if errors.Is(err, api.Code_STALE) {
 		return api.Errorf(api.Code_CONFLICT, "", "an earlier operation of the write has moved or removed its base")
 	}
@@ -121,7 +125,7 @@ func (w *write) recheckBases(e *namespace.Editor, index int) error {
 // It fails if a base is not in its place, and the moves since then are no longer in memory.
 func (b *batch) rebind(p *pending) (failure *api.Error) {
 	tree := b.draft.Tree
-	if p.sent == nil || checkBases(tree, p.plan.Steps) == nil {
+	if p.sent == nil || checkBases(tree, p.plan.Steps, nil) == nil {
 		return nil
 	}
 	seq, budget := b.sequencer, followBytes

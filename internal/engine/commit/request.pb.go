@@ -31,8 +31,9 @@ type Request struct {
 	Amendment *Amendment             `protobuf:"bytes,4,opt,name=amendment" json:"amendment,omitempty"` // applied before the write's operations, in the same transaction
 	Id        uint64                 `protobuf:"varint,5,opt,name=id" json:"id,omitempty"`              // echoed to the server that forwarded it
 	// The rights of who, if the write names an item of the trash or a lock: only the committer can know its path.
-	Rights       *api.Token `protobuf:"bytes,6,opt,name=rights" json:"rights,omitempty"`
-	LeaseRefusal *api.Error `protobuf:"bytes,20,opt,name=lease_refusal,json=leaseRefusal" json:"lease_refusal,omitempty"` // If who has too many leases, this is the answer to taking another.
+	Rights       *api.Token         `protobuf:"bytes,6,opt,name=rights" json:"rights,omitempty"`
+	LeaseRefusal *api.Error         `protobuf:"bytes,20,opt,name=lease_refusal,json=leaseRefusal" json:"lease_refusal,omitempty"` // If who has too many leases, this is the answer to taking another.
+	Starts       []*ExternalSubtree `protobuf:"bytes,21,rep,name=starts" json:"starts,omitempty"`                                 // of its saves, once the committer has asked for them
 	// A request with one of these has no write, and is for the table of read leases.
 	Poll          *api.Poll         `protobuf:"bytes,30,opt,name=poll" json:"poll,omitempty"`
 	Questions     []*ClientQuestion `protobuf:"bytes,31,rep,name=questions" json:"questions,omitempty"` // The outcome comes when all these have been answered, or have timed out.
@@ -115,6 +116,13 @@ func (x *Request) GetRights() *api.Token {
 func (x *Request) GetLeaseRefusal() *api.Error {
 	if x != nil {
 		return x.LeaseRefusal
+	}
+	return nil
+}
+
+func (x *Request) GetStarts() []*ExternalSubtree {
+	if x != nil {
+		return x.Starts
 	}
 	return nil
 }
@@ -472,7 +480,7 @@ var File_internal_engine_commit_request_proto protoreflect.FileDescriptor
 
 const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\n" +
-	"$internal/engine/commit/request.proto\x12\x0ecoppice.commit\x1a\x10api/access.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"\x87\x03\n" +
+	"$internal/engine/commit/request.proto\x12\x0ecoppice.commit\x1a\x10api/access.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"\xc0\x03\n" +
 	"\aRequest\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.coppice.WriteR\x05write\x12\x10\n" +
 	"\x03who\x18\x02 \x01(\tR\x03who\x12=\n" +
@@ -480,7 +488,8 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\tamendment\x18\x04 \x01(\v2\x19.coppice.commit.AmendmentR\tamendment\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12&\n" +
 	"\x06rights\x18\x06 \x01(\v2\x0e.coppice.TokenR\x06rights\x123\n" +
-	"\rlease_refusal\x18\x14 \x01(\v2\x0e.coppice.ErrorR\fleaseRefusal\x12!\n" +
+	"\rlease_refusal\x18\x14 \x01(\v2\x0e.coppice.ErrorR\fleaseRefusal\x127\n" +
+	"\x06starts\x18\x15 \x03(\v2\x1f.coppice.commit.ExternalSubtreeR\x06starts\x12!\n" +
 	"\x04poll\x18\x1e \x01(\v2\r.coppice.PollR\x04poll\x12<\n" +
 	"\tquestions\x18\x1f \x03(\v2\x1e.coppice.commit.ClientQuestionR\tquestions\"\x88\x02\n" +
 	"\x0fExternalSubtree\x12\x0e\n" +
@@ -543,19 +552,20 @@ var file_internal_engine_commit_request_proto_depIdxs = []int32{
 	3,  // 2: coppice.commit.Request.amendment:type_name -> coppice.commit.Amendment
 	7,  // 3: coppice.commit.Request.rights:type_name -> coppice.Token
 	8,  // 4: coppice.commit.Request.lease_refusal:type_name -> coppice.Error
-	9,  // 5: coppice.commit.Request.poll:type_name -> coppice.Poll
-	5,  // 6: coppice.commit.Request.questions:type_name -> coppice.commit.ClientQuestion
-	10, // 7: coppice.commit.ExternalSubtree.write_lease:type_name -> coppice.Lease
-	2,  // 8: coppice.commit.ExternalSubtree.packs:type_name -> coppice.commit.ExternalPack
-	8,  // 9: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
-	4,  // 10: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
-	4,  // 11: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
-	11, // 12: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	1,  // 5: coppice.commit.Request.starts:type_name -> coppice.commit.ExternalSubtree
+	9,  // 6: coppice.commit.Request.poll:type_name -> coppice.Poll
+	5,  // 7: coppice.commit.Request.questions:type_name -> coppice.commit.ClientQuestion
+	10, // 8: coppice.commit.ExternalSubtree.write_lease:type_name -> coppice.Lease
+	2,  // 9: coppice.commit.ExternalSubtree.packs:type_name -> coppice.commit.ExternalPack
+	8,  // 10: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
+	4,  // 11: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
+	4,  // 12: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
+	11, // 13: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_commit_request_proto_init() }

@@ -39,7 +39,8 @@ func (tx transaction) restoreTrash(index int, op *api.Op) error {
 	if err != nil {
 		return err
 	}
-	return tx.linkIn(index, &api.Copy{To: cmp.Or(restore.GetTo(), from)}, &catalog.ExternalSubtree{TrashId: restore.GetId()})
+	to := &api.Copy{To: cmp.Or(restore.GetTo(), from), SameOwner: true}
+	return tx.linkIn(index, to, &catalog.ExternalSubtree{TrashId: restore.GetId()})
 }
 
 // expireTrash takes an encoded trash.Position, or nothing.

@@ -1,0 +1,231 @@
+package commit
+
+// A save whose file is where its writer left it is a plain change to the tree: see namespace.Editor.Save.
+// This file settles the others, so that the writer never has to look at the tree and guess:
+//
+//	the file is   the save has   result
+//	gone          anything       The writer's own file goes to the trash.
+//	replaced      no edits       Likewise.
+//	replaced      only appends   They go on to the new content, which is the plain case.
+//	replaced      other edits    The writer's own file takes the place, and the other goes to the trash.
+//
+// The writer's own file is its start, from an older version, with the edits. To prepare a start is costly, and few
+// saves need one. So a server sends none, and prepares it only when the committer answers that it is needed.
+
+import (
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/claims"
+	"github.com/coppicefs/coppice/internal/core/extent"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/plan"
+)
+
+var errNeedsStart = errors.New("commit: the start of a save must be prepared")
+
+// askForStarts answers a request whose server must prepare the starts of its saves.
+func (p *pending) askForStarts() {
+	err := api.Errorf(api.Code_UNAVAILABLE, "", "the start of a save has not been prepared")
+	if p.tried {
+		p.fail(err) // The server could fail to send it again, and would then say that it had no effect.
+		return
+	}
+	p.answer(&api.Outcome{Error: err, NeedsStart: true})
+}
+
+// outlivesItsFile reports whether a step is applied even if its base is gone.
+func outlivesItsFile(s *plan.Step) bool {
+	return s.Op.GetPatch().GetSave().GetSettle() && s.At.Base != nil && s.At.Path == s.At.Base.GetPath()
+}
+
+// patchIn applies a patch, which may be a save, to a file of the tree. It only reads the catalog.
+func (tx transaction) patchIn(e *namespace.Editor, op *api.Patch, copied map[int][]extent.Extent) (namespace.Effect, error) {
+	if op.GetSave() == nil {
+		return e.Patch(op, copied)
+	}
+	rows := tx.draft.Catalog()
+	if err := claims.CheckSave(rows, op.GetSave(), tx.GetWho()); err != nil {
+		return namespace.Effect{}, err
+	}
+	return e.Save(op, copied, claims.Liveness(rows))
+}
+
+// save applies a patch that has a Save.
+func (tx transaction) save(index int, op *api.Patch) (*api.Patched, error) {
+	if step := &tx.plan.Steps[index]; outlivesItsFile(step) {
+		id := namespace.ID(step.At.Base.GetId())
+		there, err := tx.draft.Tree.Holds(op.GetPath(), id)
+		if err != nil {
+			return nil, err
+		}
+		if !there {
+			return tx.saveToTrash(index, op, id)
+		}
+	}
+	patched, err := tx.patchFile(index, op)
+	if errors.Is(err, namespace.ErrReplaced) {
+		return tx.saveReplaced(index, op)
+	}
+	return patched, err
+}
+
+// start is the file that the edits of a save were made to.
+type start struct {
+	file     *namespace.Entry // It is nil if the file was empty, or is lost.
+	lost     bool
+	external *ExternalSubtree
+}
+
+// takeSaveStart returns the start of a save, or errNeedsStart.
+func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
+	from := op.GetSave().GetStart()
+	if from == nil {
+		return start{}, nil
+	}
+	prepared := externalsOf(tx.GetStarts(), index)
+	if len(prepared) == 0 {
+		return start{}, errNeedsStart
+	}
+	file, err := prepared[0].decode()
+	if err == nil {
+		err = tx.secure(prepared[0], from.At())
+	}
+	// A writer who may not read its file must still be able to finish.
+	if errors.Is(err, api.Code_EXPIRED) || (errors.Is(err, api.Code_DENIED) && len(op.GetEdits()) == 0) {
+		return start{lost: true}, nil
+	}
+	if err != nil {
+		return start{}, err
+	}
+	if file.Kind() != api.Kind_FILE {
+		return start{}, api.Errorf(api.Code_INVALID, from.GetPath(), "the start of a save must be a regular file")
+	}
+	return start{file: file, external: prepared[0]}, nil
+}
+
+// recordFrom records a change that has the content of a start.
+func (tx transaction) recordFrom(s start, op *api.Patch, effect namespace.Effect) error {
+	if s.file != nil {
+		source := &catalog.ExternalSubtree{Path: op.GetSave().GetStart().GetPath()}
+		if err := tx.adopt(s.external, s.file, source); err != nil {
+			return err
+		}
+	}
+	return tx.record(effect)
+}
+
+// saveReplaced settles a save whose file has been replaced.
+func (tx transaction) saveReplaced(index int, op *api.Patch) (*api.Patched, error) {
+	if len(op.GetEdits()) > 0 {
+		s, err := tx.takeSaveStart(index, op)
+		if err != nil {
+			return nil, err
+		}
+		if !s.lost {
+			return tx.win(index, op, s)
+		}
+	}
+	id, err := tx.draft.Tree.IDAt(op.GetPath())
+	if err != nil {
+		return nil, err
+	}
+	patched, err := tx.saveToTrash(index, op, id)
+	save := op.GetSave()
+	if err != nil || save.GetStage() != api.Save_FINISHED {
+		return patched, err
+	}
+	forget := &api.Save{Writer: save.GetWriter(), Number: save.GetNumber(), Stage: api.Save_FINISHED}
+	effect, err := tx.patchIn(tx.draft.Tree, &api.Patch{Path: op.GetPath(), Save: forget}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return patched, tx.record(effect)
+}
+
+// win puts the writer's own file in the place of the one that has replaced it.
+func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, error) {
+	op = proto.CloneOf(op)
+	op.Save.Born = 0
+	op.Save.Rewrite = s.file == nil
+	op.Base, op.BaseContent, op.Trash = tx.commit.Number, 0, false // The edits meet only what the writer has seen.
+	if s.file != nil {
+		effect, err := tx.draft.Tree.Reinstate(op, s.file)
+		if err != nil {
+			return nil, err
+		}
+		if err := tx.recordFrom(s, op, effect); err != nil {
+			return nil, err
+		}
+	}
+	patched, err := tx.patchFile(index, op)
+	if err != nil {
+		return nil, err
+	}
+	patched.Result = api.Save_WON
+	patched.Trashed = patched.GetTrashed() || s.file != nil
+	return patched, nil
+}
+
+// saveToTrash puts the writer's own file, which had that id, in the trash.
+func (tx transaction) saveToTrash(index int, op *api.Patch, id namespace.ID) (*api.Patched, error) {
+	patched := &api.Patched{Result: api.Save_DISPLACED}
+	if len(op.GetEdits()) == 0 && op.GetSave().GetStage() == api.Save_WRITING {
+		return patched, nil
+	}
+	s, err := tx.takeSaveStart(index, op)
+	if err != nil {
+		return nil, err
+	}
+	if s.lost && !op.GetSave().GetRewrite() {
+		op = proto.CloneOf(op)
+		op.Save.Partial = true
+	}
+	path, err := tx.pathInTrash(op.GetPath())
+	if err != nil {
+		return nil, err
+	}
+	copied, err := tx.copyRanges(index, op)
+	if err != nil {
+		return nil, err
+	}
+	effect, err := tx.draft.Tree.SaveToTrash(op, path, id, s.file, copied)
+	if err != nil || effect.Displaced.Size == 0 {
+		return patched, err
+	}
+	if op.GetSave().GetRewrite() {
+		s.file = nil // The item has only its attributes.
+	}
+	patched.Size = effect.Displaced.Size
+	patched.TrashId = tx.nextTrashID()
+	return patched, tx.recordFrom(s, op, effect)
+}
+
+// nextTrashID returns the id of the item that the next change makes.
+func (tx transaction) nextTrashID() string {
+	return api.TrashID(tx.commit.Number, uint32(len(tx.commit.Changes)))
+}
+
+func (tx transaction) finishDead(op *api.Finish) error {
+	effect, err := tx.draft.Tree.Finish(op, claims.Liveness(tx.draft.Catalog()))
+	if err != nil {
+		return err
+	}
+	return tx.record(effect)
+}
+
+// mayReplace reports whether a patch may give its file new content in place of the old.
+func mayReplace(e *namespace.Editor, op *api.Patch) bool {
+	save := op.GetSave()
+	if save.GetRewrite() {
+		return true
+	}
+	if !save.GetSettle() || save.GetBorn() == 0 || len(op.GetEdits()) == 0 || op.OnlyAppends() {
+		return false
+	}
+	file, err := e.Identify(op.GetPath())
+	return err == nil && file.Born() != save.GetBorn()
+}
