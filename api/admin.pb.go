@@ -1372,6 +1372,8 @@ func (x *Loss) GetBefore() string {
 type CollectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DryRun        bool                   `protobuf:"varint,1,opt,name=dry_run,json=dryRun" json:"dry_run,omitempty"`
+	Audit         bool                   `protobuf:"varint,2,opt,name=audit" json:"audit,omitempty"`     // also check every reference count, and list the whole bucket
+	Recount       bool                   `protobuf:"varint,3,opt,name=recount" json:"recount,omitempty"` // throw the reference counts away, and count the tree again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1413,13 +1415,27 @@ func (x *CollectRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *CollectRequest) GetAudit() bool {
+	if x != nil {
+		return x.Audit
+	}
+	return false
+}
+
+func (x *CollectRequest) GetRecount() bool {
+	if x != nil {
+		return x.Recount
+	}
+	return false
+}
+
 // Collection is what a collection has done so far or, in a dry run, would have.
 type Collection struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Step           string                 `protobuf:"bytes,1,opt,name=step" json:"step,omitempty"` // "done" in the last
 	DryRun         bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun" json:"dry_run,omitempty"`
 	Horizon        uint64                 `protobuf:"varint,3,opt,name=horizon" json:"horizon,omitempty"`
-	From           uint64                 `protobuf:"varint,4,opt,name=from" json:"from,omitempty"` // older packs are left alone; 0 in a full collection
+	From           uint64                 `protobuf:"varint,4,opt,name=from" json:"from,omitempty"` // older versions had been counted already; 0 if the whole tree was counted
 	ExpiredLeases  uint64                 `protobuf:"varint,5,opt,name=expired_leases,json=expiredLeases" json:"expired_leases,omitempty"`
 	ExpiredTrash   uint64                 `protobuf:"varint,6,opt,name=expired_trash,json=expiredTrash" json:"expired_trash,omitempty"`
 	TracedBlocks   uint64                 `protobuf:"varint,7,opt,name=traced_blocks,json=tracedBlocks" json:"traced_blocks,omitempty"`
@@ -1947,9 +1963,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04Loss\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\tR\x05block\x12\x19\n" +
 	"\x04from\x18\x02 \x01(\tB\x05\xaa\x01\x02 \x03R\x04from\x12\x1d\n" +
-	"\x06before\x18\x03 \x01(\tB\x05\xaa\x01\x02 \x03R\x06before\")\n" +
+	"\x06before\x18\x03 \x01(\tB\x05\xaa\x01\x02 \x03R\x06before\"Y\n" +
 	"\x0eCollectRequest\x12\x17\n" +
-	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\xf4\x03\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x14\n" +
+	"\x05audit\x18\x02 \x01(\bR\x05audit\x12\x18\n" +
+	"\arecount\x18\x03 \x01(\bR\arecount\"\xf4\x03\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x17\n" +

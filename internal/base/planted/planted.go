@@ -18,6 +18,7 @@ const (
 	DropDeleteGuard   Bug = "drop-delete-guard"
 	ApplyRetryTwice   Bug = "apply-retry-twice"
 	IgnorePins        Bug = "ignore-pins"
+	CountTwoAtMost    Bug = "count-two-at-most"
 	VoteFromOldDisk   Bug = "vote-from-old-disk"
 	ReadWhenDeposed   Bug = "read-when-deposed"
 	MissingIsEmpty    Bug = "missing-is-empty"

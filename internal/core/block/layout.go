@@ -14,6 +14,7 @@ import (
 //	log/TREE/EPOCH-record    an epoch's record
 //	log/TREE/stop-ERA        the marker that a recovery leaves
 //	packs/TREE/SHARD/PACK    blocks
+//	packs/TREE/counts/PACK   blocks of the collector's reference counts, in order of age
 //	data/TREE/LEASE/HASH     a chunk of a large file
 //	KEY-spare                the second of two Copies
 //
@@ -28,6 +29,9 @@ func (l Layout) LogPrefix() string { return AllLogs + string(l) + "/" }
 
 // PackPrefix starts the key of every pack.
 func (l Layout) PackPrefix() string { return "packs/" + string(l) + "/" }
+
+// CountsPrefix starts the key of every pack of Counts.
+func (l Layout) CountsPrefix() string { return l.PackPrefix() + "counts/" }
 
 // DataPrefix starts the key of every chunk.
 func (l Layout) DataPrefix() string { return "data/" + string(l) + "/" }
@@ -55,6 +59,9 @@ func (l Layout) StopMarker(era uint32) string {
 func (l Layout) Pack(id PackID) string {
 	if id.Kind == Commit {
 		return fmt.Sprintf("%s%08x-%016x/%016x", l.LogPrefix(), id.Part, id.Nonce, id.Number)
+	}
+	if id.Kind == Counts {
+		return l.CountsPrefix() + id.String()
 	}
 	shard := byte(id.Number*31 + id.Nonce + uint64(id.Part))
 	return fmt.Sprintf("%s%02x/%s", l.PackPrefix(), shard, id)

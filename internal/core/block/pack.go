@@ -20,6 +20,7 @@ const (
 	Nodes   Kind = 'n' // directories, and the extents of large files
 	Bodies  Kind = 'b' // small files
 	Catalog Kind = 'k' // never moved by compaction, since it says where the others went
+	Counts  Kind = 't' // the collector's reference counts; the catalog has no row for such a pack
 	Commit  Kind = 'c' // one commit; the pack's Part and Nonce are its epoch's
 )
 

@@ -382,7 +382,8 @@ type Pack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Added         uint64                 `protobuf:"varint,1,opt,name=added" json:"added,omitempty"` // the first version that may use it
 	Size          uint64                 `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
-	Oldest        uint64                 `protobuf:"varint,3,opt,name=oldest" json:"oldest,omitempty"` // if compaction wrote it: no pack that is forwarded to it has a lower number
+	Oldest        uint64                 `protobuf:"varint,3,opt,name=oldest" json:"oldest,omitempty"`  // if compaction wrote it: no pack that is forwarded to it has a lower number
+	Tenants       []string               `protobuf:"bytes,4,rep,name=tenants" json:"tenants,omitempty"` // the packs that it forwarded here; before format 6 it listed none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +437,13 @@ func (x *Pack) GetOldest() uint64 {
 		return x.Oldest
 	}
 	return 0
+}
+
+func (x *Pack) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
 }
 
 // Forward says where the surviving blocks of a compacted pack are: extent i was
@@ -754,26 +762,18 @@ func (x *BackupLease) GetDowntimeMs() uint64 {
 	return 0
 }
 
-// Schedule is what one collection leaves for the next, to choose how far back to trace.
+// Schedule is what one collection leaves for the next, to tell whether that has anything to gain.
 type Schedule struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Generations  []*Generation          `protobuf:"bytes,1,rep,name=generations" json:"generations,omitempty"`                        // oldest first
-	Horizon      uint64                 `protobuf:"varint,2,opt,name=horizon" json:"horizon,omitempty"`                               // the last one that was collected up to
-	CatalogSince uint64                 `protobuf:"varint,3,opt,name=catalog_since,json=catalogSince" json:"catalog_since,omitempty"` // no catalog pack before this is left
-	Ended        uint64                 `protobuf:"varint,4,opt,name=ended" json:"ended,omitempty"`                                   // about the version of its last commit
-	Spared       []string               `protobuf:"bytes,30,rep,name=spared" json:"spared,omitempty"`                                 // some write leases that were live when their chunks were last listed
-	PackCursor   string                 `protobuf:"bytes,31,opt,name=pack_cursor,json=packCursor" json:"pack_cursor,omitempty"`       // the key after which the routine sweep of packs goes on
-	// The most that was kept at any horizon since the last full trace.
-	PeakEntries uint64 `protobuf:"varint,5,opt,name=peak_entries,json=peakEntries" json:"peak_entries,omitempty"`
-	PeakBytes   uint64 `protobuf:"varint,6,opt,name=peak_bytes,json=peakBytes" json:"peak_bytes,omitempty"`
-	// When the last full trace was, and a fingerprint of its roots.
-	FullMs          int64  `protobuf:"varint,7,opt,name=full_ms,json=fullMs" json:"full_ms,omitempty"`
-	FullFingerprint uint64 `protobuf:"fixed64,8,opt,name=full_fingerprint,json=fullFingerprint" json:"full_fingerprint,omitempty"`
-	// All that had ever been discarded from the trash by then.
-	FullDiscardedEntries uint64 `protobuf:"varint,20,opt,name=full_discarded_entries,json=fullDiscardedEntries" json:"full_discarded_entries,omitempty"`
-	FullDiscardedBytes   uint64 `protobuf:"varint,21,opt,name=full_discarded_bytes,json=fullDiscardedBytes" json:"full_discarded_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Horizon       uint64                 `protobuf:"varint,2,opt,name=horizon" json:"horizon,omitempty"`                                     // the last one that was collected up to
+	CatalogSince  uint64                 `protobuf:"varint,3,opt,name=catalog_since,json=catalogSince" json:"catalog_since,omitempty"`       // no catalog pack before this is left
+	Ended         uint64                 `protobuf:"varint,4,opt,name=ended" json:"ended,omitempty"`                                         // about the version of its last commit
+	PackCursor    string                 `protobuf:"bytes,31,opt,name=pack_cursor,json=packCursor" json:"pack_cursor,omitempty"`             // the key after which the routine sweep of packs goes on
+	Fingerprint   uint64                 `protobuf:"fixed64,9,opt,name=fingerprint" json:"fingerprint,omitempty"`                            // of what it kept
+	Unfinished    bool                   `protobuf:"varint,10,opt,name=unfinished" json:"unfinished,omitempty"`                              // it left work to the next
+	BehindSinceMs int64                  `protobuf:"varint,11,opt,name=behind_since_ms,json=behindSinceMs" json:"behind_since_ms,omitempty"` // since when every collection has left garbage for lack of time; 0 if the last did not
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Schedule) Reset() {
@@ -806,13 +806,6 @@ func (*Schedule) Descriptor() ([]byte, []int) {
 	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Schedule) GetGenerations() []*Generation {
-	if x != nil {
-		return x.Generations
-	}
-	return nil
-}
-
 func (x *Schedule) GetHorizon() uint64 {
 	if x != nil {
 		return x.Horizon
@@ -834,13 +827,6 @@ func (x *Schedule) GetEnded() uint64 {
 	return 0
 }
 
-func (x *Schedule) GetSpared() []string {
-	if x != nil {
-		return x.Spared
-	}
-	return nil
-}
-
 func (x *Schedule) GetPackCursor() string {
 	if x != nil {
 		return x.PackCursor
@@ -848,72 +834,64 @@ func (x *Schedule) GetPackCursor() string {
 	return ""
 }
 
-func (x *Schedule) GetPeakEntries() uint64 {
+func (x *Schedule) GetFingerprint() uint64 {
 	if x != nil {
-		return x.PeakEntries
+		return x.Fingerprint
 	}
 	return 0
 }
 
-func (x *Schedule) GetPeakBytes() uint64 {
+func (x *Schedule) GetUnfinished() bool {
 	if x != nil {
-		return x.PeakBytes
+		return x.Unfinished
+	}
+	return false
+}
+
+func (x *Schedule) GetBehindSinceMs() int64 {
+	if x != nil {
+		return x.BehindSinceMs
 	}
 	return 0
 }
 
-func (x *Schedule) GetFullMs() int64 {
-	if x != nil {
-		return x.FullMs
-	}
-	return 0
+// Counts describes the collector's table of reference counts: see package counts.
+type Counts struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Begun        uint64                 `protobuf:"varint,1,opt,name=begun" json:"begun,omitempty"`                                   // the number of the write lease under which the table was started
+	Root         []byte                 `protobuf:"bytes,2,opt,name=root" json:"root,omitempty"`                                      // a block.Ref, unless the table is empty
+	Since        uint64                 `protobuf:"varint,3,opt,name=since" json:"since,omitempty"`                                   // no node of the table is in a pack with a lower number
+	RenewalStart uint64                 `protobuf:"varint,4,opt,name=renewal_start,json=renewalStart" json:"renewal_start,omitempty"` // these two are a btree.Renewal
+	RenewalNext  string                 `protobuf:"bytes,5,opt,name=renewal_next,json=renewalNext" json:"renewal_next,omitempty"`
+	// The packs, and the chunks, with a lower number than these have been judged, but for those of spared write leases.
+	PacksJudged     uint64 `protobuf:"varint,6,opt,name=packs_judged,json=packsJudged" json:"packs_judged,omitempty"`
+	ChunksJudged    uint64 `protobuf:"varint,7,opt,name=chunks_judged,json=chunksJudged" json:"chunks_judged,omitempty"`
+	ChunksKnownFrom uint64 `protobuf:"varint,8,opt,name=chunks_known_from,json=chunksKnownFrom" json:"chunks_known_from,omitempty"` // a commit that cannot be read may name any chunk with a lower number
+	Deleted         uint64 `protobuf:"varint,9,opt,name=deleted" json:"deleted,omitempty"`                                          // the chunks that were listed as dead before this version have been deleted
+	AuditNext       string `protobuf:"bytes,10,opt,name=audit_next,json=auditNext" json:"audit_next,omitempty"`                     // the row at which the audit goes on; empty if it is not among the rows
+	AuditBalance    uint64 `protobuf:"fixed64,11,opt,name=audit_balance,json=auditBalance" json:"audit_balance,omitempty"`
+	AuditListing    uint64 `protobuf:"varint,12,opt,name=audit_listing,json=auditListing" json:"audit_listing,omitempty"` // the lease number from which the audit goes on listing chunks; 0 if it is not doing so
+	AuditedMs       int64  `protobuf:"varint,13,opt,name=audited_ms,json=auditedMs" json:"audited_ms,omitempty"`          // when the last audit ended, or else when the table was started
+	AuditFailure    string `protobuf:"bytes,14,opt,name=audit_failure,json=auditFailure" json:"audit_failure,omitempty"`  // why the audit cannot go on
+	Miscount        string `protobuf:"bytes,15,opt,name=miscount" json:"miscount,omitempty"`                              // how the counts were found wrong; while it is set, nothing is deleted
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
-func (x *Schedule) GetFullFingerprint() uint64 {
-	if x != nil {
-		return x.FullFingerprint
-	}
-	return 0
-}
-
-func (x *Schedule) GetFullDiscardedEntries() uint64 {
-	if x != nil {
-		return x.FullDiscardedEntries
-	}
-	return 0
-}
-
-func (x *Schedule) GetFullDiscardedBytes() uint64 {
-	if x != nil {
-		return x.FullDiscardedBytes
-	}
-	return 0
-}
-
-// Generation is the packs that one trace judged together.
-type Generation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from" json:"from,omitempty"` // the lowest pack number
-	Size          uint64                 `protobuf:"varint,2,opt,name=size" json:"size,omitempty"` // the bytes that it left
-	WrittenSince  uint64                 `protobuf:"varint,3,opt,name=written_since,json=writtenSince" json:"written_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Generation) Reset() {
-	*x = Generation{}
+func (x *Counts) Reset() {
+	*x = Counts{}
 	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Generation) String() string {
+func (x *Counts) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Generation) ProtoMessage() {}
+func (*Counts) ProtoMessage() {}
 
-func (x *Generation) ProtoReflect() protoreflect.Message {
+func (x *Counts) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -925,136 +903,114 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
-func (*Generation) Descriptor() ([]byte, []int) {
+// Deprecated: Use Counts.ProtoReflect.Descriptor instead.
+func (*Counts) Descriptor() ([]byte, []int) {
 	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *Generation) GetFrom() uint64 {
+func (x *Counts) GetBegun() uint64 {
 	if x != nil {
-		return x.From
+		return x.Begun
 	}
 	return 0
 }
 
-func (x *Generation) GetSize() uint64 {
+func (x *Counts) GetRoot() []byte {
 	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
-func (x *Generation) GetWrittenSince() uint64 {
-	if x != nil {
-		return x.WrittenSince
-	}
-	return 0
-}
-
-// TraceProgress is how far a long trace had come, for another collection to go on from.
-type TraceProgress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from" json:"from,omitempty"`    // as in its Generation
-	Blocks        [][]byte               `protobuf:"bytes,2,rep,name=blocks" json:"blocks,omitempty"` // the block.Ref of each part
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TraceProgress) Reset() {
-	*x = TraceProgress{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TraceProgress) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TraceProgress) ProtoMessage() {}
-
-func (x *TraceProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TraceProgress.ProtoReflect.Descriptor instead.
-func (*TraceProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *TraceProgress) GetFrom() uint64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *TraceProgress) GetBlocks() [][]byte {
-	if x != nil {
-		return x.Blocks
+		return x.Root
 	}
 	return nil
 }
 
-// ChunkSweep is how far a long sweep of chunks had come, in the numbers of their write leases.
-type ChunkSweep struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from" json:"from,omitempty"`
-	Next          uint64                 `protobuf:"varint,2,opt,name=next" json:"next,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChunkSweep) Reset() {
-	*x = ChunkSweep{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChunkSweep) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChunkSweep) ProtoMessage() {}
-
-func (x *ChunkSweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
+func (x *Counts) GetSince() uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChunkSweep.ProtoReflect.Descriptor instead.
-func (*ChunkSweep) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *ChunkSweep) GetFrom() uint64 {
-	if x != nil {
-		return x.From
+		return x.Since
 	}
 	return 0
 }
 
-func (x *ChunkSweep) GetNext() uint64 {
+func (x *Counts) GetRenewalStart() uint64 {
 	if x != nil {
-		return x.Next
+		return x.RenewalStart
 	}
 	return 0
+}
+
+func (x *Counts) GetRenewalNext() string {
+	if x != nil {
+		return x.RenewalNext
+	}
+	return ""
+}
+
+func (x *Counts) GetPacksJudged() uint64 {
+	if x != nil {
+		return x.PacksJudged
+	}
+	return 0
+}
+
+func (x *Counts) GetChunksJudged() uint64 {
+	if x != nil {
+		return x.ChunksJudged
+	}
+	return 0
+}
+
+func (x *Counts) GetChunksKnownFrom() uint64 {
+	if x != nil {
+		return x.ChunksKnownFrom
+	}
+	return 0
+}
+
+func (x *Counts) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
+func (x *Counts) GetAuditNext() string {
+	if x != nil {
+		return x.AuditNext
+	}
+	return ""
+}
+
+func (x *Counts) GetAuditBalance() uint64 {
+	if x != nil {
+		return x.AuditBalance
+	}
+	return 0
+}
+
+func (x *Counts) GetAuditListing() uint64 {
+	if x != nil {
+		return x.AuditListing
+	}
+	return 0
+}
+
+func (x *Counts) GetAuditedMs() int64 {
+	if x != nil {
+		return x.AuditedMs
+	}
+	return 0
+}
+
+func (x *Counts) GetAuditFailure() string {
+	if x != nil {
+		return x.AuditFailure
+	}
+	return ""
+}
+
+func (x *Counts) GetMiscount() string {
+	if x != nil {
+		return x.Miscount
+	}
+	return ""
 }
 
 // Import is a span of keys that an import has yet to commit. The row's key ends with the last of them.
@@ -1069,7 +1025,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1037,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1050,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Import) GetSource() string {
@@ -1147,11 +1103,12 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
 	"\btrash_id\x18\x03 \x01(\tR\atrashId\x12\x18\n" +
-	"\arebuilt\x18\x04 \x01(\x04R\arebuilt\"H\n" +
+	"\arebuilt\x18\x04 \x01(\x04R\arebuilt\"b\n" +
 	"\x04Pack\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"]\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x18\n" +
+	"\atenants\x18\x04 \x03(\tR\atenants\"]\n" +
 	"\aForward\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
 	"\x04from\x18\x02 \x03(\rR\x04from\x12\x16\n" +
@@ -1172,34 +1129,38 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x1f\n" +
 	"\vdowntime_ms\x18\t \x01(\x04R\n" +
-	"downtimeMs\"\xc5\x03\n" +
-	"\bSchedule\x12=\n" +
-	"\vgenerations\x18\x01 \x03(\v2\x1b.coppice.catalog.GenerationR\vgenerations\x12\x18\n" +
+	"downtimeMs\"\x88\x02\n" +
+	"\bSchedule\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12#\n" +
 	"\rcatalog_since\x18\x03 \x01(\x04R\fcatalogSince\x12\x14\n" +
-	"\x05ended\x18\x04 \x01(\x04R\x05ended\x12\x16\n" +
-	"\x06spared\x18\x1e \x03(\tR\x06spared\x12\x1f\n" +
+	"\x05ended\x18\x04 \x01(\x04R\x05ended\x12\x1f\n" +
 	"\vpack_cursor\x18\x1f \x01(\tR\n" +
-	"packCursor\x12!\n" +
-	"\fpeak_entries\x18\x05 \x01(\x04R\vpeakEntries\x12\x1d\n" +
+	"packCursor\x12 \n" +
+	"\vfingerprint\x18\t \x01(\x06R\vfingerprint\x12\x1e\n" +
 	"\n" +
-	"peak_bytes\x18\x06 \x01(\x04R\tpeakBytes\x12\x17\n" +
-	"\afull_ms\x18\a \x01(\x03R\x06fullMs\x12)\n" +
-	"\x10full_fingerprint\x18\b \x01(\x06R\x0ffullFingerprint\x124\n" +
-	"\x16full_discarded_entries\x18\x14 \x01(\x04R\x14fullDiscardedEntries\x120\n" +
-	"\x14full_discarded_bytes\x18\x15 \x01(\x04R\x12fullDiscardedBytes\"Y\n" +
+	"unfinished\x18\n" +
+	" \x01(\bR\n" +
+	"unfinished\x12&\n" +
+	"\x0fbehind_since_ms\x18\v \x01(\x03R\rbehindSinceMsJ\x04\b\x01\x10\x02J\x04\b\x05\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1f\"\xe7\x03\n" +
+	"\x06Counts\x12\x14\n" +
+	"\x05begun\x18\x01 \x01(\x04R\x05begun\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x04R\x05since\x12#\n" +
+	"\rrenewal_start\x18\x04 \x01(\x04R\frenewalStart\x12!\n" +
+	"\frenewal_next\x18\x05 \x01(\tR\vrenewalNext\x12!\n" +
+	"\fpacks_judged\x18\x06 \x01(\x04R\vpacksJudged\x12#\n" +
+	"\rchunks_judged\x18\a \x01(\x04R\fchunksJudged\x12*\n" +
+	"\x11chunks_known_from\x18\b \x01(\x04R\x0fchunksKnownFrom\x12\x18\n" +
+	"\adeleted\x18\t \x01(\x04R\adeleted\x12\x1d\n" +
 	"\n" +
-	"Generation\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\x12#\n" +
-	"\rwritten_since\x18\x03 \x01(\x04R\fwrittenSince\";\n" +
-	"\rTraceProgress\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
-	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"4\n" +
+	"audit_next\x18\n" +
+	" \x01(\tR\tauditNext\x12#\n" +
+	"\raudit_balance\x18\v \x01(\x06R\fauditBalance\x12#\n" +
+	"\raudit_listing\x18\f \x01(\x04R\fauditListing\x12\x1d\n" +
 	"\n" +
-	"ChunkSweep\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"J\n" +
+	"audited_ms\x18\r \x01(\x03R\tauditedMs\x12#\n" +
+	"\raudit_failure\x18\x0e \x01(\tR\fauditFailure\x12\x1a\n" +
+	"\bmiscount\x18\x0f \x01(\tR\bmiscount\"J\n" +
 	"\x06Import\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x12\n" +
@@ -1217,7 +1178,7 @@ func file_internal_core_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_core_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Name)(nil),            // 0: coppice.catalog.Name
 	(*NamedTree)(nil),       // 1: coppice.catalog.NamedTree
@@ -1233,19 +1194,16 @@ var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*BackupLeases)(nil),    // 11: coppice.catalog.BackupLeases
 	(*BackupLease)(nil),     // 12: coppice.catalog.BackupLease
 	(*Schedule)(nil),        // 13: coppice.catalog.Schedule
-	(*Generation)(nil),      // 14: coppice.catalog.Generation
-	(*TraceProgress)(nil),   // 15: coppice.catalog.TraceProgress
-	(*ChunkSweep)(nil),      // 16: coppice.catalog.ChunkSweep
-	(*Import)(nil),          // 17: coppice.catalog.Import
+	(*Counts)(nil),          // 14: coppice.catalog.Counts
+	(*Import)(nil),          // 15: coppice.catalog.Import
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
 	12, // 0: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
-	14, // 1: coppice.catalog.Schedule.generations:type_name -> coppice.catalog.Generation
-	2,  // [2:2] is the sub-list for method output_type
-	2,  // [2:2] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	1,  // [1:1] is the sub-list for method output_type
+	1,  // [1:1] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_catalog_catalog_proto_init() }
@@ -1259,7 +1217,7 @@ func file_internal_core_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_catalog_proto_rawDesc), len(file_internal_core_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,12 +27,14 @@ var (
 	NamedTrees = Table[*NamedTree]{"v"} // Ascending, of a version that was named
 	NewNames   = Table[*NewName]{"o"}   // Ascending, of a named version that has yet to get a row in NamedTrees
 
-	Imports          = Table[*Import]{"i"}        // the path imported to, a NUL, and the end of the span
-	Backups          = Table[*BackupLeases]{"b"}  // the empty string
-	Schedules        = Table[*Schedule]{"c"}      // the empty string
-	ChunkSweeps      = Table[*ChunkSweep]{"u"}    // the empty string
-	UnfinishedTraces = Table[*TraceProgress]{"q"} // the empty string
+	Imports         = Table[*Import]{"i"}       // the path imported to, a NUL, and the end of the span
+	Backups         = Table[*BackupLeases]{"b"} // the empty string
+	Schedules       = Table[*Schedule]{"c"}     // the empty string
+	ReferenceCounts = Table[*Counts]{"t"}       // the empty string
 )
+
+// TraceRows returns the changes that remove the rows in which collectors before format 6 saved their progress.
+func TraceRows() []Change { return []Change{{Key: "q", Delete: true}, {Key: "u", Delete: true}} }
 
 // HorizonKey is the setting for the oldest version that is kept without being held. It is always a checkpoint's.
 const HorizonKey = "horizon"
