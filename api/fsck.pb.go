@@ -320,8 +320,9 @@ type CheckTotals struct {
 	Damaged       uint64                 `protobuf:"varint,8,opt,name=damaged" json:"damaged,omitempty"`
 	LeakedObjects uint64                 `protobuf:"varint,9,opt,name=leaked_objects,json=leakedObjects" json:"leaked_objects,omitempty"`
 	LeakedBytes   uint64                 `protobuf:"varint,10,opt,name=leaked_bytes,json=leakedBytes" json:"leaked_bytes,omitempty"`
-	Spared        uint64                 `protobuf:"varint,11,opt,name=spared" json:"spared,omitempty"`         // So much of the damage has a good spare copy.
-	References    uint64                 `protobuf:"varint,12,opt,name=references" json:"references,omitempty"` // So many references to objects outside the tree were met. Those objects are not checked.
+	Spared        uint64                 `protobuf:"varint,11,opt,name=spared" json:"spared,omitempty"`                                    // So much of the damage has a good spare copy.
+	References    uint64                 `protobuf:"varint,12,opt,name=references" json:"references,omitempty"`                            // So many references to objects outside the tree were met. Those objects are not checked.
+	CountsChecked bool                   `protobuf:"varint,20,opt,name=counts_checked,json=countsChecked" json:"counts_checked,omitempty"` // The collector's reference counts were audited. A damaged tree's are not, and a tree may have none yet.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +439,13 @@ func (x *CheckTotals) GetReferences() uint64 {
 		return x.References
 	}
 	return 0
+}
+
+func (x *CheckTotals) GetCountsChecked() bool {
+	if x != nil {
+		return x.CountsChecked
+	}
+	return false
 }
 
 // Damage is something that is kept and cannot be read, or contradicts itself.
@@ -629,7 +637,7 @@ const file_api_fsck_proto_rawDesc = "" +
 	"\vdirectories\x18\x06 \x01(\x04R\vdirectories\x12\x18\n" +
 	"\achanged\x18\a \x01(\x04R\achanged\x12\x16\n" +
 	"\x06height\x18\b \x01(\rR\x06height\x12\x12\n" +
-	"\x04open\x18\t \x01(\x04R\x04open\"\xd6\x02\n" +
+	"\x04open\x18\t \x01(\x04R\x04open\"\xfd\x02\n" +
 	"\vCheckTotals\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -646,7 +654,8 @@ const file_api_fsck_proto_rawDesc = "" +
 	"\x06spared\x18\v \x01(\x04R\x06spared\x12\x1e\n" +
 	"\n" +
 	"references\x18\f \x01(\x04R\n" +
-	"references\"\xe5\x01\n" +
+	"references\x12%\n" +
+	"\x0ecounts_checked\x18\x14 \x01(\bR\rcountsChecked\"\xe5\x01\n" +
 	"\x06Damage\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +

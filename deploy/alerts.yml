@@ -117,6 +117,18 @@ groups:
         annotations:
           summary: Collections fail, so the bucket only grows.
           description: Run 'coppice gc' to see the error, and then 'coppice fsck'.
+      - alert: CoppiceMiscounted
+        expr: max(coppice_gc_miscounted) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The collector's reference counts are wrong, so it deletes nothing.
+          description: Run 'coppice fsck', and then 'coppice gc --recount'. Please report this as a bug.
+      - alert: CoppiceGarbageWaiting
+        expr: max(coppice_gc_garbage_waiting_seconds) > 86400
+        labels: {severity: warn}
+        annotations:
+          summary: For a day, every collection has left garbage to the next.
+          description: That is normal after a huge delete. If the bucket keeps growing, raise the servers' --gc-rate.
       - alert: CoppiceUpkeepLate
         expr: max by (task) (coppice_upkeep_late_seconds) > 0
         for: 5m

@@ -36,6 +36,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="CoppiceUpkeepLate", task="expiry"}', value: 1}
           - {labels: '{alertname="CoppiceUpkeepFailing", task="names"}', value: 1}
+  - name: one server that knows of wrong counts, or of a day's backlog of garbage, is enough
+    interval: 1m
+    input_series:
+      - {series: 'coppice_committing{instance="a"}', values: 1x10}
+      - {series: 'coppice_gc_miscounted{instance="a"}', values: 0x10}
+      - {series: 'coppice_gc_miscounted{instance="b"}', values: 1x10}
+      - {series: 'coppice_gc_garbage_waiting_seconds{instance="a"}', values: 86000+60x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="CoppiceMiscounted"}', value: 1}
+          - {labels: '{alertname="CoppiceGarbageWaiting"}', value: 1}
   - name: a server that is stuck lags, and one that was scraped earlier does not
     interval: 15s
     input_series:

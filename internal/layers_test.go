@@ -26,7 +26,7 @@ var ordered = map[string][][]string{
 	"base":        {{"retry"}, {"uplink"}},
 	"sdk":         {{"conn"}, {"transfer", "lease"}, {"read"}, {"write"}},
 	"client":      {{""}, {"admin"}},
-	"core":        {{"codec"}, {"block"}, {"btree", "extent"}, {"namespace"}, {"catalog", "trash", "plan"}, {"claims"}},
+	"core":        {{"codec"}, {"block"}, {"btree", "extent"}, {"namespace"}, {"catalog", "trash", "plan"}, {"counts", "claims"}},
 	"register":    {{"registerpb"}, {""}},
 	"storage":     {{"objstore"}, {"diskcache", "stored"}, {"blockstore"}},
 	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker", "leases"}, {"commit"}},

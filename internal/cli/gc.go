@@ -13,14 +13,18 @@ import (
 )
 
 func gcCommand() *cobra.Command {
-	var dryRun, pause, resume bool
+	var req api.CollectRequest
+	var pause, resume bool
 	var history, trash time.Duration
 	cmd := jobCommand(&cobra.Command{
 		Use:   "gc",
 		Short: "Collect garbage now",
-		Long: `Collect garbage now, tracing the whole tree. Servers collect by themselves, so
-this is seldom needed. It keeps whatever --history, --trash, a name or a pin keeps,
-and never touches an object that a file only refers to.
+		Long: `Collect garbage now. Servers collect by themselves, so this is seldom needed. It keeps
+whatever --history, --trash, a name or a pin keeps, and never touches an object that a
+file only refers to.
+
+A collection goes by reference counts, and reads only what has changed since the last.
+With --audit or --recount it reads every directory.
 
 The tree records how long history and trash are kept. A server's flags can lengthen
 that, and only this command's --history and --trash can shorten it.`,
@@ -37,15 +41,19 @@ that, and only this command's --history and --trash can shorten it.`,
 			}
 			return in.setRetention(admin, history, trash)
 		}
-		return in.collect(admin, dryRun)
+		return in.collect(admin, &req)
 	})
-	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print the plan, and change nothing")
+	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "print the plan, and change nothing")
+	cmd.Flags().BoolVar(&req.Audit, "audit", false, "first check every reference count, and list the whole bucket for garbage")
+	cmd.Flags().BoolVar(&req.Recount, "recount", false, "throw the reference counts away, and count the whole tree again")
 	cmd.Flags().BoolVar(&pause, "pause", false, "turn all collection off")
 	cmd.Flags().BoolVar(&resume, "resume", false, "turn collection on again, after --pause or 'coppice recover'")
 	cmd.Flags().DurationVar(&history, "history", 0, "only set how long the tree keeps every version readable")
 	cmd.Flags().DurationVar(&trash, "trash", 0, "only set how long the tree keeps what is deleted in the trash")
 	rivalFlags(cmd, "dry-run", "pause", "resume", "history")
 	rivalFlags(cmd, "dry-run", "pause", "resume", "trash")
+	rivalFlags(cmd, "audit", "recount", "pause", "resume", "history")
+	rivalFlags(cmd, "audit", "recount", "pause", "resume", "trash")
 	checkFlags(cmd, func(flags *pflag.FlagSet) error {
 		if flags.Changed("pause") && !pause || flags.Changed("resume") && !resume {
 			return errors.New("give --pause or --resume, without a value")
@@ -77,8 +85,8 @@ func (in *invocation) setRetention(admin api.AdminClient, history, trash time.Du
 	return nil
 }
 
-func (in *invocation) collect(admin api.AdminClient, dryRun bool) error {
-	stream, err := admin.Collect(in.ctx, &api.CollectRequest{DryRun: dryRun})
+func (in *invocation) collect(admin api.AdminClient, req *api.CollectRequest) error {
+	stream, err := admin.Collect(in.ctx, req)
 	if err != nil {
 		return api.AsError(err)
 	}

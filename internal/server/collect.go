@@ -56,12 +56,13 @@ func (s *Server) Collect(req *api.CollectRequest, stream api.Admin_CollectServer
 		return err
 	}
 	step, now := "", rate.NewLimiter(rate.Every(progressEvery), 1)
-	_, err = t.collector.Collect(stream.Context(), gc.Request{DryRun: req.GetDryRun(), Progress: func(c *api.Collection) {
+	request := gc.Request{DryRun: req.GetDryRun(), Audit: req.GetAudit(), Recount: req.GetRecount()}
+	request.Progress = func(c *api.Collection) {
 		if now.Allow() || c.GetStep() != step {
 			step, _ = c.GetStep(), stream.Send(c) // a broken stream ends its context, and so the collection
 		}
-	}})
-	if err != nil {
+	}
+	if _, err := t.collector.Collect(stream.Context(), request); err != nil {
 		return api.AsError(err)
 	}
 	return nil

@@ -145,8 +145,15 @@ func (s *Server) Counters() map[string]uint64 {
 		"collections": &g.Collections, "collections_full": &g.Full, "collections_failed": &g.Failed,
 		"gc_traced_blocks": &g.TracedBlocks, "gc_traced_bytes": &g.TracedBytes, "gc_copied_bytes": &g.CopiedBytes,
 		"gc_deleted_objects": &g.DeletedObjects, "gc_deleted_bytes": &g.DeletedBytes, "trash_expired": &g.ExpiredTrash,
+		"gc_audits": &g.Audits,
 	} {
 		counters[name] = counter.Load()
+	}
+	backlog := g.Backlog()
+	counters["gc_garbage_waiting_ms"] = uint64(backlog.GarbageWaiting.Milliseconds())
+	counters["gc_audit_age_ms"] = uint64(backlog.AuditAge.Milliseconds())
+	if backlog.Miscounted {
+		counters["gc_miscounted"] = 1
 	}
 	return counters
 }

@@ -863,6 +863,8 @@ type Counts struct {
 	Since        uint64                 `protobuf:"varint,3,opt,name=since" json:"since,omitempty"`                                   // no node of the table is in a pack with a lower number
 	RenewalStart uint64                 `protobuf:"varint,4,opt,name=renewal_start,json=renewalStart" json:"renewal_start,omitempty"` // these two are a btree.Renewal
 	RenewalNext  string                 `protobuf:"bytes,5,opt,name=renewal_next,json=renewalNext" json:"renewal_next,omitempty"`
+	Written      uint64                 `protobuf:"varint,16,opt,name=written" json:"written,omitempty"` // no node of the table is in a pack with a higher number
+	Before       *Counts                `protobuf:"bytes,17,opt,name=before" json:"before,omitempty"`    // while new nodes wait to be counted, the last row that had none waiting
 	// The packs, and the chunks, with a lower number than these have been judged, but for those of spared write leases.
 	PacksJudged     uint64 `protobuf:"varint,6,opt,name=packs_judged,json=packsJudged" json:"packs_judged,omitempty"`
 	ChunksJudged    uint64 `protobuf:"varint,7,opt,name=chunks_judged,json=chunksJudged" json:"chunks_judged,omitempty"`
@@ -941,6 +943,20 @@ func (x *Counts) GetRenewalNext() string {
 		return x.RenewalNext
 	}
 	return ""
+}
+
+func (x *Counts) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
+func (x *Counts) GetBefore() *Counts {
+	if x != nil {
+		return x.Before
+	}
+	return nil
 }
 
 func (x *Counts) GetPacksJudged() uint64 {
@@ -1141,13 +1157,15 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"unfinished\x18\n" +
 	" \x01(\bR\n" +
 	"unfinished\x12&\n" +
-	"\x0fbehind_since_ms\x18\v \x01(\x03R\rbehindSinceMsJ\x04\b\x01\x10\x02J\x04\b\x05\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1f\"\xe7\x03\n" +
+	"\x0fbehind_since_ms\x18\v \x01(\x03R\rbehindSinceMsJ\x04\b\x01\x10\x02J\x04\b\x05\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1f\"\xb2\x04\n" +
 	"\x06Counts\x12\x14\n" +
 	"\x05begun\x18\x01 \x01(\x04R\x05begun\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x04R\x05since\x12#\n" +
 	"\rrenewal_start\x18\x04 \x01(\x04R\frenewalStart\x12!\n" +
-	"\frenewal_next\x18\x05 \x01(\tR\vrenewalNext\x12!\n" +
+	"\frenewal_next\x18\x05 \x01(\tR\vrenewalNext\x12\x18\n" +
+	"\awritten\x18\x10 \x01(\x04R\awritten\x12/\n" +
+	"\x06before\x18\x11 \x01(\v2\x17.coppice.catalog.CountsR\x06before\x12!\n" +
 	"\fpacks_judged\x18\x06 \x01(\x04R\vpacksJudged\x12#\n" +
 	"\rchunks_judged\x18\a \x01(\x04R\fchunksJudged\x12*\n" +
 	"\x11chunks_known_from\x18\b \x01(\x04R\x0fchunksKnownFrom\x12\x18\n" +
@@ -1199,11 +1217,12 @@ var file_internal_core_catalog_catalog_proto_goTypes = []any{
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
 	12, // 0: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
-	1,  // [1:1] is the sub-list for method output_type
-	1,  // [1:1] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	14, // 1: coppice.catalog.Counts.before:type_name -> coppice.catalog.Counts
+	2,  // [2:2] is the sub-list for method output_type
+	2,  // [2:2] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_catalog_catalog_proto_init() }

@@ -10,6 +10,7 @@ var upkeepTasks = []struct{ label, words string }{
 	{"collection", "collection"},
 	{"expiry", "the expiry of the trash"},
 	{"names", "the writing out of named versions"},
+	{"audit", "the audit of the reference counts"},
 }
 
 // examineUpkeep returns a finding for each task. Every server knows if one is late, but only the one that tried knows why it failed.

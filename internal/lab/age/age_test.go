@@ -24,7 +24,7 @@ func start(t *testing.T, config Config) (*servertest.Cluster, Cluster) {
 		cfg.Commit.MaxTailCommits = 128
 		cfg.Commit.MaxReplyBytes = 64 << 10
 		cfg.Collect.Every = config.Day / 4
-		cfg.Collect.MaxMarks = 256
+		cfg.Collect.MaxUnsaved = 8
 	})
 	return c, Cluster{
 		Client: c.Config(""), Store: c.Store.Control, Prefix: c.Store.Config.Prefix,

@@ -20,10 +20,10 @@ import (
 
 // hardship is what a harsh schedule adds to the ordinary one of its seed. The zero hardship is none.
 type hardship struct {
-	harsh    bool
-	shrunk   []string
-	reserve  int64
-	maxMarks int
+	harsh      bool
+	shrunk     []string
+	reserve    int64
+	maxUnsaved int
 	// grace is added to the time for each step. With tiny limits all takes more requests, and a full bucket is tried again only now and then.
 	grace time.Duration
 	dice  dice // It draws the crew, and what the aftermath does.
@@ -34,7 +34,7 @@ type hardship struct {
 }
 
 func (h hardship) describe() string {
-	return fmt.Sprintf("reserve %d, marks %d, loses the archive %v, stays full %v, limits %v", h.reserve, h.maxMarks, h.losesArchive, h.staysFull, h.shrunk)
+	return fmt.Sprintf("reserve %d, unsaved counts %d, loses the archive %v, stays full %v, limits %v", h.reserve, h.maxUnsaved, h.losesArchive, h.staysFull, h.shrunk)
 }
 
 var harshFaults = []fault{
@@ -71,7 +71,7 @@ func RunHarsh(t *testing.T, seed uint64) Tally {
 	shrunk = append(shrunk, fmt.Sprintf("fanouts=%d,%d tail=%d replies=%d queue=%d",
 		namespace.Format.Fanout, catalog.Format.Fanout, c.MaxTailCommits, c.MaxReplyBytes, c.MaxQueue))
 	s.hardship = hardship{
-		harsh: true, shrunk: shrunk, maxMarks: pick(d, 0, 4, 8), grace: 3 * time.Minute, dice: d.fork(),
+		harsh: true, shrunk: shrunk, maxUnsaved: pick(d, 0, 2, 6), grace: 3 * time.Minute, dice: d.fork(),
 		losesArchive: d.chance(5), staysFull: d.chance(6),
 	}
 	if slices.ContainsFunc(s.blows, func(b blow) bool { return b.name == clockJump }) {
@@ -97,7 +97,7 @@ func RunHarsh(t *testing.T, seed uint64) Tally {
 }
 
 func (w *world) atLatePoint(ctx context.Context, d dice) *machine {
-	return w.catch(ctx, string(pick(d, gc.BeforeNamedTree, gc.BeforeChunks, gc.AfterProgress, gc.AfterChunkProgress)))
+	return w.catch(ctx, string(pick(d, gc.BeforeNamedTree, gc.BeforeChunks, gc.AfterProgress, gc.BeforeChunkDelete)))
 }
 
 func (w *world) fillBucket(ctx context.Context, d dice, m *machine) {

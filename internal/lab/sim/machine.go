@@ -100,7 +100,8 @@ func (p *process) config() server.Config {
 	if w.keepsFresh {
 		cfg.FreshBytes = 0
 	}
-	cfg.BucketReserve, cfg.Collect.MaxMarks = w.reserve, w.maxMarks
+	cfg.BucketReserve, cfg.Collect.MaxUnsaved = w.reserve, w.maxUnsaved
+	cfg.Collect.Miscounted = func(err error) { w.fail("counts: " + err.Error()) }
 	cfg.Commit.Rival, cfg.Commit.Now = p.index == w.rival, p.now
 	cfg.Commit.AtPoint = func(_ context.Context, point commit.Point) { w.traps.spring(p, string(point)) }
 	cfg.Collect.AtPoint = func(_ context.Context, point gc.Point) { w.traps.spring(p, string(point)) }

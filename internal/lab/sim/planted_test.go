@@ -15,7 +15,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 	for _, bug := range []planted.Bug{
 		planted.AnswerBeforeSwing, planted.RefuseEarly, planted.SkipRecheck, planted.SkipCycleCheck, planted.DropDeleteGuard,
 		planted.ApplyRetryTwice, planted.IgnorePins, planted.VoteFromOldDisk, planted.ReadWhenDeposed, planted.MissingIsEmpty,
-		planted.DropPreconditions,
+		planted.DropPreconditions, planted.CountTwoAtMost,
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			var seeds []uint64

@@ -64,7 +64,7 @@ func (w *world) atCommitPoint(ctx context.Context, d dice) *machine {
 
 func (w *world) atCollectionPoint(ctx context.Context, d dice) *machine {
 	return w.catch(ctx, string(pick(d, gc.BeforeExpiry, gc.BeforeHorizon, gc.BeforeTrace, gc.BeforeCopy, gc.BeforeForward, gc.AfterForward,
-		gc.BeforeCondemn, gc.BeforeDelete, gc.BeforeSweep, gc.BeforeFinish)))
+		gc.BeforeCondemn, gc.BeforeDelete, gc.BeforeSweep, gc.BeforeFinish, gc.BeforeRelease, gc.BeforeCounts)))
 }
 
 func (w *world) catch(ctx context.Context, point string) *machine {

@@ -59,6 +59,7 @@ func (w *world) commit(_ context.Context, a *commit.Amendment, ops ...*api.Op) (
 func (w *world) collect() {
 	Checkpoint()
 	collector := gc.New(gc.Config{
+		Options: gc.Options{Miscounted: func(err error) { w.t.Error(err) }},
 		History: time.Second, Trash: time.Second, Log: w.Log, Latest: w.Replica.Latest, Commit: w.commit,
 		OnDuty: func(context.Context) bool { return true }, Logger: slog.New(slog.DiscardHandler),
 	})

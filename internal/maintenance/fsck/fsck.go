@@ -55,6 +55,8 @@ type Config struct {
 	Catalog block.Source
 	// Commit makes one write, and returns its version.
 	Commit func(context.Context, ...*api.Op) (uint64, error)
+	// Counts audits the collector's reference counts, and reports whether it could. Wrong counts are CORRUPT. It may be nil.
+	Counts func(context.Context) (checked bool, err error)
 }
 
 // check is one run.
@@ -78,6 +80,8 @@ type check struct {
 	backlog  backlog
 
 	nodes, bodies, chunks, commits, read, damaged, spared, references, leaked, leakedBytes atomic.Uint64
+
+	countsChecked atomic.Bool
 
 	turn   chan struct{} // to report. It is held while a slow client reads, which is too long for a mutex.
 	step   string
@@ -123,7 +127,7 @@ func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*
 		run  func(context.Context) error
 	}{
 		{"catalog", c.checkCatalog}, {"live tree", c.checkLive}, {"names and pins", c.checkHolds},
-		{"trash", c.checkTrash}, {"history", c.checkHistory}, {"leaks", c.findLeaks},
+		{"trash", c.checkTrash}, {"history", c.checkHistory}, {"counts", c.checkCounts}, {"leaks", c.findLeaks},
 	} {
 		c.progress(step.name)
 		if err := c.run(ctx, step.run); err != nil {
@@ -202,6 +206,7 @@ func (c *check) progress(step string) {
 		Step: c.step, Version: c.state.Base, Nodes: c.nodes.Load(), Bodies: c.bodies.Load(), Chunks: c.chunks.Load(),
 		Commits: c.commits.Load(), ReadBytes: c.read.Load(), Damaged: c.damaged.Load(),
 		Spared: c.spared.Load(), References: c.references.Load(), LeakedObjects: c.leaked.Load(), LeakedBytes: c.leakedBytes.Load(),
+		CountsChecked: c.countsChecked.Load(),
 	}}})
 }
 

@@ -10,6 +10,20 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
+// checkCounts reports wrong reference counts as damage. Their audit needs every node, so it is left out if there is other damage.
+func (c *check) checkCounts(ctx context.Context) error {
+	if c.Counts == nil || c.damaged.Load() > c.spared.Load() {
+		return nil
+	}
+	checked, err := c.Counts(ctx)
+	c.countsChecked.Store(checked)
+	if !checked || err == nil {
+		return err
+	}
+	always := func(catalog.Catalog) (bool, error) { return true, nil }
+	return (&walk{c, ctx, "the reference counts", always}).judge("", err)
+}
+
 // findLeaks lists the bucket for packs and commits that the catalog neither keeps nor awaits.
 // The catalog knows nothing of chunks: only a collection can tell which are dead.
 // Listings lag, so some of them may have been deleted already.
@@ -44,7 +58,7 @@ func (c *check) wanted(s *commitlog.State, key string) (bool, error) {
 		return !passed, err
 	}
 	switch id, ok := c.Layout.ParsePack(key); {
-	case !ok || id.Number > s.Number:
+	case !ok || id.Number > s.Number || id.Kind == block.Counts:
 		return ok, nil
 	case id.Kind == block.Commit:
 		return replayed(b, id)

@@ -61,6 +61,7 @@ func (w *world) commit(_ context.Context, a *commit.Amendment, ops ...*api.Op) (
 // collector keeps no history or trash to speak of.
 func (w *world) collector() *gc.Collector {
 	return gc.New(gc.Config{
+		Options: gc.Options{Miscounted: func(err error) { w.t.Error(err) }},
 		History: time.Second, Trash: time.Second, Log: w.Log, Latest: w.Replica.Latest, Commit: w.commit,
 		OnDuty: func(context.Context) bool { return true }, Logger: slog.New(slog.DiscardHandler),
 	})

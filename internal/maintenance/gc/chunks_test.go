@@ -13,7 +13,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
-	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -211,44 +210,37 @@ func TestAFailedSaveIsKeptAsLongAsTrash(t *testing.T) {
 	})
 }
 
-// Each window holds a few files' chunks. The first collector dies between two, and another server goes on from there.
-func TestChunksAreJudgedInWindowsThatOutlastARestart(t *testing.T) {
+// Each batch holds two files' chunks. The first collector dies between two, and another server goes on from there.
+// It does not run in parallel, since it shrinks a limit that all tests share.
+func TestChunksAreJudgedInBatchesThatOutlastARestart(t *testing.T) {
 	const files = 20
-	inWorld(t, func(w *world) {
+	set(t, &judgeBatch, 6)
+	bubble(t, options{1, checkpointEvery}, func(w *world) {
 		for i := range files {
 			w.write(fmt.Sprint("/", i), 0, 1, 1)
 		}
 		w.age()
 		ctx, kill := context.WithCancel(w.ctx)
 		defer kill()
-		first, windows := w.newCollector(nil), 0
-		first.maxMarks = 8
+		first, batches := w.newCollector(nil), 0
+		first.saveEvery = 0
 		first.cfg.AtPoint = func(_ context.Context, p Point) {
-			if p == AfterChunkProgress {
-				windows++
+			if p == BeforeChunkDelete {
+				batches++
 			}
-			if windows == 3 {
+			if batches == 4 {
 				kill()
 			}
 		}
 		before, err := first.Collect(ctx, Request{})
-		if err == nil || before.GetDeadChunks() == 0 {
+		if err == nil || before.GetDeadChunks() != 6 {
 			t.Fatalf("the first collection freed %d chunks: %v", before.GetDeadChunks(), err)
 		}
 		time.Sleep(time.Minute)
-		w.gc.maxMarks = 8
-		windows = 0
-		w.gc.cfg.AtPoint = func(_ context.Context, p Point) {
-			if p == BeforeChunks {
-				windows++
-			}
-		}
 		after := w.collect(Request{Routine: true})
-		if freed := before.GetDeadChunks() + after.GetDeadChunks(); freed != files || windows != 4 {
-			t.Errorf("%d chunks were freed, the last of them in %d windows", freed, windows)
-		}
-		if left, _ := catalog.ChunkSweeps.Has(w.log.Catalog(w.ctx, w.latest()), ""); left {
-			t.Error("the sweep's row is left")
+		freed, reread := before.GetDeadChunks()+after.GetDeadChunks(), after.GetTracedBlocks()
+		if freed != files || reread != 0 {
+			t.Errorf("%d chunks were freed, and %d nodes were read again", freed, reread)
 		}
 		w.wantChunks(2 * files)
 		w.readsBack(w.snapshot())

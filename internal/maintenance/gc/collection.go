@@ -3,6 +3,7 @@ package gc
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -20,14 +22,24 @@ type collection struct {
 	*Collector
 	Request
 	report     *api.Collection
+	began      time.Time
 	state      *commitlog.State  // the snapshot
 	catalog    catalog.Catalog   // its catalog
 	stated     catalog.Retention // as that has it
 	writeLease *writeLease       // nil in a dry run
 	doomed     []object          // condemned, and not yet deleted
 
-	savedProgress bool        // the catalog has a progress record
-	wouldDelete   *recentKeys // in a dry run
+	wouldDelete *recentKeys // in a dry run
+
+	table     *counts.Table
+	saved     *catalog.Counts // This is the table's row as the catalog has it.
+	flushed   time.Time
+	scratch   bool   // The table was begun by this collection, and will not be stored.
+	forgotten uint64 // A scratch table no longer has the counts from this number on.
+
+	nursery    uint64 // No collection has judged the packs from this number on.
+	unfinished bool   // Some packs are to be judged again by the next collection.
+	behind     bool   // Garbage is left to the next collection, for lack of time or memory.
 }
 
 var errOff = api.Errorf(api.Code_CONFLICT, "", "collection is turned off, by an operator or for a backup: 'coppice status' says which")
@@ -43,15 +55,26 @@ func (c *collection) run(ctx context.Context) error {
 	case !on && !c.DryRun:
 		return errOff
 	}
+	row, err := c.storedCounts()
+	if err != nil {
+		return err
+	}
+	if row.GetMiscount() != "" && !c.Recount {
+		return miscounted(row.GetMiscount())
+	}
 	limit := c.horizonLimit()
 	if c.Routine {
 		if busy, err := c.anotherIsAtWork(); busy || err != nil {
 			return err
 		}
-		if due, err := c.due(ctx, limit); err != nil {
+		due, err := c.due(ctx, limit)
+		if err == nil && !due {
+			err = c.sweepIdle(ctx)
+		}
+		if errors.Is(err, counts.ErrLost) {
+			c.finding = &finding{row, err}
+		} else if err != nil || !due {
 			return err
-		} else if !due {
-			return c.sweepIdle(ctx)
 		}
 	}
 	if !c.DryRun {
@@ -79,47 +102,90 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 	if err := c.keepUp(k.horizon); err != nil {
 		return err
 	}
-	sched, err := c.schedule(k)
+	if err := k.readLeases(c.catalog.Reader.Source); err != nil {
+		return err
+	}
+	last, err := c.lastSchedule()
 	if err != nil {
 		return err
 	}
-	c.report.Horizon, c.report.From = k.horizon.Number, sched.from
+	c.report.Horizon = k.horizon.Number
+	c.nursery = last.GetHorizon() + 1
+	c.packCursor = cmp.Or(c.packCursor, last.GetPackCursor()) // This server may be new to the work.
 
-	c.step("tracing")
-	c.cfg.AtPoint(ctx, BeforeTrace)
-	p, err := c.plan(ctx, k, sched)
-	if err == nil {
-		err = c.dropProgress(ctx)
+	err = c.free(ctx, k)
+	if errors.Is(err, counts.ErrLost) || errors.Is(err, errNoRoomForCounts) {
+		err = c.freeAfresh(ctx, k, err)
 	}
-	if err != nil {
-		return err
+	if errors.Is(err, counts.ErrMiscount) {
+		return c.stopDeletion(ctx, err)
 	}
-	// The dead go first: copies wait for the store to show them, and that is where a collection is most often cut short.
-	c.step("deleting")
-	if err := c.condemn(ctx, p); err != nil {
-		return err
-	}
-	c.step("sweeping")
-	swept, err := c.sweepChunks(ctx, k, sched, p.chunks)
-	if err != nil {
-		return err
-	}
-	c.packCursor = cmp.Or(c.packCursor, sched.next.GetPackCursor()) // This server may be new to the work.
-	if err := c.sweep(ctx); err != nil {
-		return err
-	}
-	c.step("compacting")
-	compacted, err := c.compact(ctx, k, p.sparse)
 	if err != nil || c.DryRun {
 		return err
 	}
 	c.cfg.AtPoint(ctx, BeforeFinish)
-	sched.next.PackCursor = c.packCursor
-	last := changing(catalog.Schedules.Set("", sched.after(p, compacted, c.writeLease.version())))
-	if swept {
-		last.change = append(last.change, catalog.ChunkSweeps.Delete(""))
+	return c.writeLease.finish(ctx, changing(catalog.Schedules.Set("", c.nextSchedule(k, last))))
+}
+
+// free brings the counts up to date, deletes what is dead, and compacts what is sparse.
+func (c *collection) free(ctx context.Context, k *kept) error {
+	c.step("tracing")
+	c.cfg.AtPoint(ctx, BeforeTrace)
+	if err := c.openTable(ctx); err != nil {
+		return err
 	}
-	return c.writeLease.finish(ctx, last)
+	if err := c.count(ctx, k); err != nil {
+		return err
+	}
+
+	c.step("deleting")
+	c.cfg.AtPoint(ctx, BeforeCondemn)
+	if err := c.condemnHistory(ctx, k); err != nil {
+		return err
+	}
+	sparse, err := c.judgePacks(ctx, k, 0)
+	if err != nil {
+		return err
+	}
+	if err := c.deleteDoomed(ctx, BeforeDelete); err != nil {
+		return err
+	}
+
+	c.step("sweeping")
+	if err := c.sweep(ctx); err != nil {
+		return err
+	}
+
+	// This comes last: copies wait for the store to show them, and that is where a collection is most often cut short.
+	c.step("compacting")
+	if err := c.compact(ctx, sparse); err != nil {
+		return err
+	}
+	// The lists of the dead last as long as history, so that whoever follows the log can read them.
+	if err := c.table.ForgetDead(k.horizon.Number); err != nil {
+		return err
+	}
+	return c.saveTable(ctx)
+}
+
+// freeAfresh is free, after the table has been lost or has found no room.
+func (c *collection) freeAfresh(ctx context.Context, k *kept, why error) error {
+	c.cfg.Logger.Warn("counting the whole tree again", "error", why)
+	if errors.Is(why, errNoRoomForCounts) { // Even the commit that voids the table needs room.
+		if err := c.deleteTablePacks(ctx, 0, c.writeLease.Number+1); err != nil {
+			return err
+		}
+	}
+	if err := c.look(ctx); err != nil { // Packs may have been moved.
+		return err
+	}
+	c.Recount = true
+	again, err := c.keptFrom(k.horizon)
+	if err != nil {
+		return err
+	}
+	again.live = k.live
+	return c.free(ctx, again)
 }
 
 // step tells whoever is watching how far the collection has come.

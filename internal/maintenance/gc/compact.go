@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,17 +40,6 @@ type merge struct {
 	pieces  int
 }
 
-// tenants yields those of all the sources.
-func (m *merge) tenants(yield func(tenant) bool) {
-	for _, o := range m.sources {
-		for _, t := range o.tenants {
-			if !yield(t) {
-				return
-			}
-		}
-	}
-}
-
 // merges groups neighbours in age, since they tend to die together.
 func merges(sparse []*candidate) (all []*merge) {
 	filling := map[block.Kind]*merge{}
@@ -77,12 +65,11 @@ func (m *merge) edit() (e edit) {
 		row.Added = max(row.GetAdded(), o.row.GetAdded())
 		e.change = append(e.change, o.removal()...)
 		for _, t := range o.tenants {
-			f := &catalog.Forward{Target: m.id.String()}
-			for _, p := range t.pieces {
-				f.From, f.Length, f.To = append(f.From, p.start), append(f.Length, p.length()), append(f.To, at)
-				at += p.length()
-			}
+			f, end := t.forwardTo(at)
+			f.Target = m.id.String()
+			at = end
 			if len(t.pieces) > 0 {
+				row.Tenants = append(row.Tenants, t.id.String())
 				e.change = append(e.change, catalog.Forwards.Set(t.id.String(), f))
 			}
 		}
@@ -91,46 +78,33 @@ func (m *merge) edit() (e edit) {
 	return e
 }
 
-// compact reports whether it has dealt with all the sparse packs. An old tree's take many traces,
-// so a routine collection that has spent its time on them, and has gained something, leaves the rest to the next.
-// In a full bucket any collection does so, after any copy: those go one at a time, and only the next collection can free what is deleted meanwhile.
-// But the copies get at least as long as the trace for them took, or an old tree would gain only one from each collection.
-func (c *collection) compact(ctx context.Context, k *kept, sparse []*candidate) (done bool, err error) {
+// compact copies what lives in the sparse packs. A routine collection that has spent its time on that, and has gained
+// something, leaves the rest to the next. In a full bucket any collection does so: there copies go one at a time,
+// and only the next collection can free what is deleted meanwhile.
+func (c *collection) compact(ctx context.Context, sparse []*candidate) error {
 	left := merges(sparse)
 	if c.DryRun {
-		return true, c.forward(ctx, left)
+		return c.forward(ctx, left)
 	}
-	began := c.cfg.Now()
-	timeIsUp := func() bool { return c.report.GetCompactedPacks() > 0 && c.cfg.Now().Sub(began) > c.sweepFor }
+	// The copies get at least as long as it took to find them, or a tree with no counts would gain one from each collection.
+	timeIsUp := c.timer(max(c.sweepFor, c.cfg.Now().Sub(c.began)))
 	for len(left) > 0 {
-		if (c.Routine || c.cfg.Full()) && timeIsUp() {
-			return false, nil
+		if (c.Routine || c.cfg.Full()) && c.report.GetCompactedPacks() > 0 && timeIsUp() {
+			c.behind = true
+			return nil
 		}
-		tracing := c.cfg.Now()
-		d, err := c.gatherDigests(ctx, k, left)
+		c.cfg.AtPoint(ctx, BeforeCopy)
+		copied, err := c.copySome(ctx, left[:min(len(left), mergesPerRound)])
 		if err != nil {
-			return false, err
+			return err
 		}
-		copying := c.cfg.Now()
-		left = left[len(d.merges):]
-		for ready := d.merges; len(ready) > 0; {
-			c.cfg.AtPoint(ctx, BeforeCopy)
-			copied, err := c.copySome(ctx, ready[:min(len(ready), mergesPerRound)], d)
-			if err != nil {
-				return false, err
-			}
-			c.cfg.AtPoint(ctx, BeforeForward)
-			if err := c.forward(ctx, ready[:copied]); err != nil {
-				return false, err
-			}
-			ready = ready[copied:]
-			traceHasPaid := c.cfg.Now().Sub(copying) >= copying.Sub(tracing)
-			if len(ready) > 0 && c.cfg.Full() && timeIsUp() && traceHasPaid {
-				return false, nil
-			}
+		c.cfg.AtPoint(ctx, BeforeForward)
+		if err := c.forward(ctx, left[:copied]); err != nil {
+			return err
 		}
+		left = left[copied:]
 	}
-	return true, nil
+	return nil
 }
 
 // forward commits the merges of a round, and deletes their sources.
@@ -145,6 +119,9 @@ func (c *collection) forward(ctx context.Context, round []*merge) error {
 		c.report.CompactedPacks += uint64(len(m.sources))
 		c.report.CopiedBytes += m.size
 		c.doom(m.sources)
+		if err := c.acquit(m.sources); err != nil {
+			return err
+		}
 	}
 	return c.deleteDoomed(ctx, AfterForward)
 }
@@ -152,12 +129,12 @@ func (c *collection) forward(ctx context.Context, round []*merge) error {
 // copySome copies the first merges of a round, and returns how many. That is all of them unless the bucket is full:
 // the room that is left is for emptying it, so then the sources of each copy must go before the next is made.
 // It returns once the store shows every new pack: no peer has them in memory, so readers would have to wait.
-func (c *collection) copySome(ctx context.Context, round []*merge, d *digests) (copied int, err error) {
+func (c *collection) copySome(ctx context.Context, round []*merge) (copied int, err error) {
 	g, copying := errgroup.WithContext(ctx)
 	g.SetLimit(parallelMerges)
 	for _, m := range round {
 		m.id = c.writeLease.nextPack(m.id.Kind)
-		g.Go(func() error { return c.copy(copying, m, d) })
+		g.Go(func() error { return c.copy(copying, m) })
 		copied++
 		if c.cfg.Full() {
 			break
@@ -179,13 +156,13 @@ func (c *collection) copySome(ctx context.Context, round []*merge, d *digests) (
 
 // copy stores the new pack. A source whose live blocks cannot all be read sound is taken out of the merge,
 // and stays as it is: the store may well have it whole. If no source is left, there is no new pack.
-func (c *collection) copy(ctx context.Context, m *merge, d *digests) error {
+func (c *collection) copy(ctx context.Context, m *merge) error {
 	live := make([][]byte, len(m.sources))
 	g, reading := errgroup.WithContext(ctx)
 	g.SetLimit(parallelSources)
 	for i, o := range m.sources {
 		g.Go(func() (err error) {
-			live[i], err = c.readLive(reading, o, d)
+			live[i], err = c.readLive(reading, o)
 			if block.Unreadable(err) {
 				c.cfg.Logger.Warn("leaving a pack uncompacted: its live blocks cannot be read", "pack", o.id, "error", err)
 				return nil
@@ -211,13 +188,13 @@ func (c *collection) copy(ctx context.Context, m *merge, d *digests) error {
 	if err := c.pace(ctx, len(pack)); err != nil {
 		return err
 	}
-	return c.putCopy(ctx, m.id, pack)
+	return c.putPack(ctx, m.id, pack)
 }
 
 var errNoRoom = api.Errorf(api.Code_OVER_QUOTA, "", "the bucket is too full to compact its packs")
 
-// putCopy gives up on a pack that a full bucket does not take. Only a later collection can make room, and it waits for this one.
-func (c *collection) putCopy(ctx context.Context, id block.PackID, pack []byte) error {
+// putPack gives up on a pack that a full bucket does not take. Only a later collection can make room, and it waits for this one.
+func (c *collection) putPack(ctx context.Context, id block.PackID, pack []byte) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -234,10 +211,11 @@ func (c *collection) putCopy(ctx context.Context, id block.PackID, pack []byte) 
 	return nil
 }
 
-// readLive returns the live pieces of o, checked.
-func (c *collection) readLive(ctx context.Context, o *candidate, d *digests) (live []byte, err error) {
+// readLive returns the live pieces of o. A copy outlives its source, so each live block is checked by its hash.
+// Reads that agree prove nothing: a bad gateway or a bad replica damages each of them alike.
+func (c *collection) readLive(ctx context.Context, o *candidate) (live []byte, err error) {
 	if data := c.recent(o.id); data != nil {
-		if live, err := o.cut(data, d); err == nil {
+		if live, err := c.cut(o, data); err == nil {
 			return live, nil
 		}
 	}
@@ -246,41 +224,49 @@ func (c *collection) readLive(ctx context.Context, o *candidate, d *digests) (li
 		if err != nil {
 			return err
 		}
-		live, err = o.cut(data, d)
+		live, err = c.cut(o, data)
 		return err
 	})
 	return live, err
 }
 
-// cut takes the live pieces out of the bytes of o, if each live block is in one of them and matches its digest.
+// cut takes the live pieces out of the bytes of o, and checks the blocks where it has put them.
 // A piece may span dead blocks too. What a truncated pack lacks of those is made up with zeros.
-func (o *candidate) cut(data []byte, d *digests) ([]byte, error) {
+func (c *collection) cut(o *candidate, data []byte) ([]byte, error) {
 	if size := int(o.row.GetSize()); len(data) < size {
 		data = slices.Concat(data, make([]byte, size-len(data)))
 	}
 	live := make([]byte, 0, o.live)
 	for _, t := range o.tenants {
+		forward, _ := t.forwardTo(uint32(len(live)))
 		for _, p := range t.pieces {
 			if uint64(p.at)+uint64(p.length()) > uint64(len(data)) {
 				return nil, api.Errorf(api.Code_CORRUPT, "", "pack %s is too short for its blocks", o.id)
 			}
 			live = append(live, data[p.at:][:p.length()]...)
 		}
-		for _, b := range d.packs[t.id].all {
-			at, found := t.locate(b.span)
-			if !found || !b.matches(data[at:][:b.end-b.start]) {
-				return nil, api.Errorf(api.Code_CORRUPT, "", "the block at %d of pack %s does not match its hash", b.start, t.id)
+		stripes, err := c.stripesOf(t)
+		if err != nil {
+			return nil, err
+		}
+		copied := packSource{data: live, forward: forward}
+		for _, s := range stripes {
+			if _, err := copied.refs(s); err != nil {
+				return nil, err
 			}
 		}
 	}
 	return live, nil
 }
 
-// locate returns where a block of t lies in the object that holds it now, if one piece has it all.
-func (t tenant) locate(b span) (at uint32, found bool) {
-	i := sort.Search(len(t.pieces), func(i int) bool { return t.pieces[i].end >= b.end })
-	if i == len(t.pieces) || t.pieces[i].start > b.start {
-		return 0, false
+// forwardTo returns the forwarding for the pieces of t, if they are put one after another from an offset on, and their end.
+func (t tenant) forwardTo(at uint32) (f *catalog.Forward, end uint32) {
+	f = new(catalog.Forward)
+	for _, p := range t.pieces {
+		f.From = append(f.From, p.start)
+		f.Length = append(f.Length, p.length())
+		f.To = append(f.To, at)
+		at += p.length()
 	}
-	return t.pieces[i].at + b.start - t.pieces[i].start, true
+	return f, at
 }

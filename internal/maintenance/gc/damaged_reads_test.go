@@ -129,10 +129,9 @@ func TestALostPackDoesNotStopTheCompactionOfOthers(t *testing.T) {
 }
 
 // It does not run in parallel, since it shrinks limits that all tests share.
-func TestCompactionChecksMoreBlocksThanOneTraceGathers(t *testing.T) {
-	usualDigests, usualSources := maxDigests, maxMergeSources
-	t.Cleanup(func() { maxDigests, maxMergeSources = usualDigests, usualSources })
-	maxDigests, maxMergeSources = 30, 1
+func TestCompactionChecksTheBlocksOfEveryRound(t *testing.T) {
+	set(t, &maxMergeSources, 1)
+	set(t, &mergesPerRound, 1)
 	bubble(t, options{1, checkpointEvery}, func(w *world) {
 		dirs := []string{"/0", "/1", "/2", "/3"}
 		for _, dir := range dirs {

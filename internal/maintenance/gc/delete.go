@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/catalog"
@@ -16,6 +17,10 @@ import (
 const (
 	deletesPerSecond = 1500
 	deleteBatch      = 250
+	// Chunks share no prefix with commits, so they may be deleted faster, and several batches at a time.
+	// This rate is 250 million a day. It rises with Options.Rate.
+	chunkDeletesPerSecond = 3000
+	parallelChunkDeletes  = 8
 )
 
 // condemnBatch bounds what a collector that dies leaves for the sweep to find.
@@ -29,11 +34,28 @@ type object struct {
 
 // removal returns the changes that condemn o.
 func (o *candidate) removal() []catalog.Change {
-	changes := []catalog.Change{catalog.Packs.Delete(o.id.String())}
+	return append(o.evictions(), catalog.Packs.Delete(o.id.String()))
+}
+
+// evictions returns the changes that remove the forwarding of the tenants that have no live block.
+func (o *candidate) evictions() (changes []catalog.Change) {
 	for _, t := range o.tenants {
-		if o.compacted() && len(t.pieces) == 0 {
+		if t.forward != nil && len(t.pieces) == 0 {
 			changes = append(changes, catalog.Forwards.Delete(t.id.String()))
 		}
+	}
+	return changes
+}
+
+// tidying returns the changes for an object that stays. A copy from before format 6 gets its list of tenants.
+func (o *candidate) tidying() []catalog.Change {
+	changes := o.evictions()
+	if o.compacted() && len(o.row.GetTenants()) == 0 {
+		row := proto.CloneOf(o.row)
+		for _, t := range o.tenants {
+			row.Tenants = append(row.Tenants, t.id.String())
+		}
+		changes = append(changes, catalog.Packs.Set(o.id.String(), row))
 	}
 	return changes
 }
@@ -47,30 +69,41 @@ func (c *collection) doom(packs []*candidate) {
 	}
 }
 
-// condemn removes the rows of what is dead, and then its objects.
-func (c *collection) condemn(ctx context.Context, p *plan) error {
-	c.cfg.AtPoint(ctx, BeforeCondemn)
-	if err := c.amend(ctx, p.spent...); err != nil {
+// condemnHistory removes the rows, and dooms the catalog's packs, that only versions no longer kept had a use for.
+func (c *collection) condemnHistory(ctx context.Context, k *kept) error {
+	spent, err := k.spentRows(c.catalog)
+	if err != nil {
 		return err
 	}
-	for packs := range slices.Chunk(p.dead, condemnBatch) {
-		if err := c.condemnPacks(ctx, packs); err != nil {
-			return err
-		}
+	if err := c.amend(ctx, spent...); err != nil {
+		return err
 	}
-	return nil
+	outworn, err := outwornCatalog(c.catalog, k)
+	if err != nil {
+		return err
+	}
+	return c.condemn(ctx, outworn, nil)
 }
 
-func (c *collection) condemnPacks(ctx context.Context, dead []*candidate) error {
+// condemn removes the rows of the dead packs and dooms them. It tidies the rows of those that stay.
+func (c *collection) condemn(ctx context.Context, dead, staying []*candidate) error {
 	var edits []edit
 	for _, o := range dead {
 		edits = append(edits, changing(o.removal()...))
+	}
+	for _, o := range staying {
+		if changes := o.tidying(); len(changes) > 0 {
+			edits = append(edits, changing(changes...))
+		}
 	}
 	if err := c.amend(ctx, edits...); err != nil {
 		return err
 	}
 	c.report.DeadPacks += uint64(len(dead))
 	c.doom(dead)
+	if len(c.doomed) < condemnBatch {
+		return nil
+	}
 	return c.deleteDoomed(ctx, BeforeDelete)
 }
 

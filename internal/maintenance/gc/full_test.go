@@ -60,9 +60,8 @@ func TestALongCollectionDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 			w.do(older)
 		}
 		chunk := w.deleteLargeFile()
-		w.gc.maxMarks = 4 // The chunk is not in the first window, and the next one begins with a commit.
 		w.gc.cfg.AtPoint = func(ctx context.Context, p Point) {
-			if p == BeforeChunks {
+			if p == BeforeTrace || p == BeforeChunks || p == BeforeRelease {
 				retry.Sleep(ctx, time.Hour) // This stands for a long trace.
 			}
 		}

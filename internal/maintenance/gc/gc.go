@@ -6,15 +6,17 @@
 //     step leans on a clock or a grace period.
 //   - Once the horizon is committed, the committer refuses every way of reaching
 //     behind it, except through a row that is already in the catalog. So one
-//     snapshot of the catalog gives all the roots, for a trace of any length.
+//     snapshot of the catalog gives all the roots, for a collection of any length.
 //   - Every commit of a collection expects its write lease, and beginning a collection
 //     revokes the one before. Only collections move or condemn packs, so a live
 //     write lease also proves that the sources of a copy are still in place.
-//   - A trace that cannot read a block condemns nothing.
+//   - Nothing is condemned until every node that those roots reach has been read and counted, by this collection or an
+//     earlier one. A collection reads only the nodes that have been born or have died since the last (count.go).
+//   - Counts that are found wrong stop all deletion (audit.go). Counts that are lost are made again (table.go).
 //
 // A collection goes in this order, and may be abandoned anywhere:
 //
-//	lease ─▶ expire ─▶ horizon ─▶ trace ─▶ plan ─▶ condemn, delete ─▶ chunks ─▶ sweep ─▶ copy, commit, delete
+//	lease ─▶ expire ─▶ horizon ─▶ count, commit, delete chunks ─▶ condemn, delete packs ─▶ sweep ─▶ copy, commit, delete
 //
 // To condemn an object is to remove its row. If the collector dies before the
 // delete, the object is an orphan like any other, and a later sweep finds it.
@@ -45,34 +47,45 @@ type Point string
 
 // The points of a collection, in order.
 const (
-	BeforeExpiry       Point = "before-expiry" // it has its write lease, and has seen which leases are overdue
-	BeforeHorizon      Point = "before-horizon"
-	BeforeTrace        Point = "before-trace"   // it has its snapshot of the catalog
-	AfterProgress      Point = "after-progress" // only in a long trace
-	BeforeCondemn      Point = "before-condemn"
-	BeforeDelete       Point = "before-delete"
-	BeforeChunks       Point = "before-chunks"        // a trace has marked the chunks of a window, and they are not listed yet
-	AfterChunkProgress Point = "after-chunk-progress" // only in a long sweep of chunks
-	BeforeSweep        Point = "before-sweep"
-	BeforeCopy         Point = "before-copy"
-	BeforeForward      Point = "before-forward" // copies are stored and readable, and no row names them
-	AfterForward       Point = "after-forward"  // and their sources are not deleted yet
-	BeforeFinish       Point = "before-finish"
+	BeforeExpiry      Point = "before-expiry" // it has its write lease, and has seen which leases are overdue
+	BeforeHorizon     Point = "before-horizon"
+	BeforeTrace       Point = "before-trace"   // it has its snapshot of the catalog
+	AfterProgress     Point = "after-progress" // only in a long collection
+	BeforeChunks      Point = "before-chunks"  // all that the roots reach is counted, and the young chunks are not listed yet
+	BeforeRelease     Point = "before-release"
+	BeforeCounts      Point = "before-counts" // the table is stored, and no row names it
+	BeforeChunkDelete Point = "before-chunk-delete"
+	BeforeCondemn     Point = "before-condemn"
+	BeforeDelete      Point = "before-delete"
+	BeforeSweep       Point = "before-sweep"
+	BeforeCopy        Point = "before-copy"
+	BeforeForward     Point = "before-forward" // copies are stored and readable, and no row names them
+	AfterForward      Point = "after-forward"  // and their sources are not deleted yet
+	BeforeFinish      Point = "before-finish"
 )
 
 // BeforeNamedTree is no part of a collection. The trees of some named versions are stored and readable, and no row names them.
 const BeforeNamedTree Point = "before-named-tree"
 
-// DefaultRate is the bytes a second that a collection may move. Tracing that many takes about a core.
+// DefaultRate is the bytes a second that a collection may move. Counting that many takes about a core.
 const DefaultRate = 128 << 20
+
+// maxUnsaved is the default of Options.MaxUnsaved. That many nodes hold about 300,000 chunks, in 50 MB.
+const maxUnsaved = 4096
+
+// saveEvery is how often a long collection stores its counts.
+var saveEvery = time.Minute
 
 // Options tune a Collector. No answer depends on them, and zero means the default.
 type Options struct {
-	Every    time.Duration // between routine collections; negative for none
-	Rate     int           // bytes a second, read and written; more if the writers call for it
-	MaxMarks int           // chunks that one trace marks
-	Now      func() time.Time
-	AtPoint  func(context.Context, Point) // called at each Point, if set
+	Every      time.Duration // between routine collections; negative for none
+	Rate       int           // bytes a second, read and written; more if the writers call for it
+	MaxUnsaved int           // nodes of the table of counts that may wait in memory to be stored
+	Now        func() time.Time
+	AtPoint    func(context.Context, Point) // called at each Point, if set
+	// Miscounted is told of wrong counts. If it is set, each collection also traces the whole tree and compares every count
+	// before it deletes. That takes time and memory for each object, so only tests turn it on: see journal/counts.md.
+	Miscounted func(error)
 }
 
 // Config describes a Collector.
@@ -125,6 +138,7 @@ type Counters struct {
 	Full, Failed                           atomic.Uint64
 	TracedBlocks, TracedBytes, CopiedBytes atomic.Uint64
 	DeletedObjects, DeletedBytes           atomic.Uint64
+	Audits, CrossChecks                    atomic.Uint64
 	ExpiredTrash                           atomic.Uint64
 }
 
@@ -134,24 +148,22 @@ type Collector struct {
 	cfg            Config
 	bytes, deletes *rate.Limiter
 	chunkDeletes   *rate.Limiter
-	maxMarks       int
+	maxUnsaved     int
 	renewEvery     time.Duration
 	saveEvery      time.Duration
-	sweepFor       time.Duration // After so long, a routine collection leaves further windows of chunks, or further traces for compaction, to the next.
+	sweepFor       time.Duration // After so long, a routine collection leaves further dying nodes, or further copies, to the next.
 
 	upkeep upkeep
 
 	clockMu sync.Mutex
 	clock   commitlog.Clock
 
-	turn          chan struct{}         // held for the length of a collection; it guards what follows
-	nonce         uint64                // of its last write lease
-	horizon       *commitlog.Checkpoint // that of its last collection
-	packCursor    string                // The routine sweep of packs goes on after this key.
-	chunkCursor   string                // The search for late chunks goes on after this key.
-	newestChunkMs int64                 // By this time, listings showed all the chunks that the search has met.
-	metDamage     bool                  // A trace could not read a block, and none has ended since.
-	deleted       recentKeys
+	turn        chan struct{}         // held for the length of a collection; it guards what follows
+	nonce       uint64                // of its last write lease
+	horizon     *commitlog.Checkpoint // that of its last collection
+	packCursor  string                // The routine sweep of packs goes on after this key.
+	chunkCursor string                // The search for late chunks goes on after this key.
+	deleted     recentKeys
 }
 
 // New returns a Collector that does nothing until it is Run, or asked to Collect.
@@ -162,7 +174,7 @@ func New(cfg Config) *Collector {
 		bytes:        rate.NewLimiter(rate.Limit(cfg.Rate), 2*block.PackSize),
 		deletes:      rate.NewLimiter(deletesPerSecond, deleteBatch),
 		chunkDeletes: rate.NewLimiter(chunkDeletesPerSecond*max(1, rate.Limit(cfg.Rate)/DefaultRate), deleteBatch),
-		maxMarks:     cmp.Or(cfg.MaxMarks, maxMarks),
+		maxUnsaved:   cmp.Or(cfg.MaxUnsaved, maxUnsaved),
 		renewEvery:   cfg.writeLeaseLifetime() / 3,
 		saveEvery:    saveEvery,
 		sweepFor:     max(cfg.Every, cfg.usualEvery()),
@@ -170,11 +182,15 @@ func New(cfg Config) *Collector {
 	}
 }
 
-// Request says what kind of collection to make. The zero Request is a full one.
+// Request says what kind of collection to make. The zero Request frees all that is dead, however long that takes.
 type Request struct {
-	Routine  bool // trace only the generations that are due, and commit nothing if none is
+	Routine  bool // leave long work to the next collection, and commit nothing if there is nothing to gain
 	DryRun   bool // change nothing, and report what would be done
+	Audit    bool // check every count, and list every object
+	Recount  bool // throw the counts away, and count the whole tree
 	Progress func(*api.Collection)
+
+	finding *finding // This is what was found wrong with the counts before the collection began, if anything was.
 }
 
 // Collect makes one collection, once any other on this server has ended.
@@ -185,7 +201,7 @@ func (g *Collector) Collect(ctx context.Context, req Request) (*api.Collection, 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	c := &collection{Collector: g, Request: req, report: &api.Collection{DryRun: req.DryRun}}
+	c := &collection{Collector: g, Request: req, report: &api.Collection{DryRun: req.DryRun}, began: g.cfg.Now()}
 	began := time.Now()
 	err := c.run(ctx)
 	if !req.DryRun {

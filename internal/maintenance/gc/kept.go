@@ -2,11 +2,16 @@ package gc
 
 import (
 	"cmp"
+	"context"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/coppicefs/coppice/internal/base/planted"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/counts"
+	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -18,6 +23,8 @@ type kept struct {
 	tails   []tail               // in order
 	named   []*commitlog.Version // those held before the horizon that have trees of their own, in order
 	trash   trash.Stored         // that of the newest checkpoint
+
+	live map[block.WriteLease]bool // These write leases were live at the horizon.
 }
 
 // tail is a checkpoint before the horizon, and its commits up to the last held version that is built on it.
@@ -100,10 +107,65 @@ func (k *kept) needsCheckpoint(number uint64) bool {
 	return number >= k.horizon.Number || t != nil && t.checkpoint.Number == number
 }
 
-// roots visits the entries from which every live block in a pack added by the horizon
-// can be reached. Later versions and later
-// trash need no visit: they were made from these, and from blocks added since.
-func (k *kept) roots(b catalog.Catalog, items trash.Reader, visit func(*namespace.Entry)) error {
+// liveFrom returns, in order, the write leases from a number on that were live at the horizon.
+func (k *kept) liveFrom(number uint64) []block.WriteLease {
+	leases := slices.SortedFunc(maps.Keys(k.live), func(a, b block.WriteLease) int {
+		return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.Nonce, b.Nonce))
+	})
+	return slices.DeleteFunc(leases, func(lease block.WriteLease) bool { return lease.Number < number })
+}
+
+// roots returns the objects from which every live object of a settled write lease can be reached.
+// For chunks that holds from the lease number knownFrom on: a commit that cannot be read may name
+// any chunk as old as itself, but must not stop the collection of newer ones.
+func (c *collection) roots(ctx context.Context, k *kept) (roots counts.References, knownFrom uint64, err error) {
+	if err := k.entries(c.catalog, c.trashReader(ctx), roots.AddEntry); err != nil {
+		return nil, 0, err
+	}
+	gaps, err := c.catalog.Gaps()
+	if err != nil {
+		return nil, 0, err
+	}
+	const stride = 64 // So many commits are in memory at a time.
+	for _, t := range slices.Backward(k.tails) {
+		for last := t.last; last > t.checkpoint.Number; {
+			after := max(t.checkpoint.Number, gaps.AtOrBefore(last-min(last, stride)))
+			if err := c.addChunksOfCommits(ctx, &roots, after, last); err != nil {
+				c.cfg.Logger.Warn("keeping older chunks: the commits of a held version cannot be read", "version", t.last, "error", err)
+				return roots, last + 1, ctx.Err()
+			}
+			last = after
+		}
+	}
+	return roots, 0, nil
+}
+
+func (c *collection) addChunksOfCommits(ctx context.Context, roots *counts.References, after, last uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, showTimeout)
+	defer cancel()
+	commits, err := c.cfg.Log.Between(ctx, c.state, after, last)
+	if err != nil {
+		return err
+	}
+	for _, commit := range commits {
+		for _, change := range commit.Changes {
+			if change.Entry != nil {
+				// Extents that are in blocks came from another version, and are among the roots as an external subtree.
+				change.Entry.Extents().Walk(roots.AddExtent, func(extent.Tree) {})
+			}
+			for _, edit := range change.Edits {
+				for _, x := range edit.Extents {
+					roots.AddExtent(x)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// entries visits the entries that are roots. Later versions and later trash need
+// no visit: they were made from these, and from objects added since.
+func (k *kept) entries(b catalog.Catalog, items trash.Reader, visit func(*namespace.Entry)) error {
 	visit(k.horizon.Root)
 	for _, t := range k.tails {
 		visit(t.checkpoint.Root)

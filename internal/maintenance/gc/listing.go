@@ -19,6 +19,8 @@ const (
 	stripeKeys = 4000
 	// maxStripeKeys bounds the keys of a stripe that are in memory. The rest are listed when its turn comes.
 	maxStripeKeys = 3 * stripeKeys
+	// maxWidth keeps the arithmetic of widths from overflowing.
+	maxWidth = 1 << 48
 )
 
 // A stripe is the keys between two others.
@@ -35,6 +37,24 @@ type stripe struct {
 type chunkLister struct {
 	store  objstore.Store
 	layout block.Layout
+}
+
+func (c *collection) lister() chunkLister {
+	return chunkLister{c.cfg.Log.BlockStore.Bulk, c.cfg.Log.BlockStore.Layout}
+}
+
+// listLeases begins to list the chunks of some write leases side by side, and returns a listing for each.
+func (l chunkLister) listLeases(ctx context.Context, leases []block.WriteLease) []iter.Seq2[objstore.Object, error] {
+	var listings []iter.Seq2[objstore.Object, error]
+	var filling sync.WaitGroup
+	for _, lease := range leases {
+		prefix := l.layout.DataPrefix() + lease.String()
+		s := &stripe{after: prefix, before: prefix + "0", listed: make(chan struct{})} // That character follows the slash.
+		filling.Go(func() { l.fill(ctx, s) })
+		listings = append(listings, l.drain(ctx, s))
+	}
+	filling.Wait()
+	return listings
 }
 
 // list yields, in order, the objects among the chunks whose leases are numbered from first up to end.
@@ -61,7 +81,7 @@ func (l chunkLister) list(ctx context.Context, first, end uint64) iter.Seq2[objs
 // nextWidth returns a width that should give stripeKeys keys, if the density stays as it was in the last stripe.
 // After an empty stretch it widens by steps, since one stripe that is too wide would be listed serially.
 func nextWidth(width uint64, keys int) uint64 {
-	return max(1, min(width, maxWindow)*stripeKeys/uint64(max(keys, stripeKeys/4)))
+	return max(1, min(width, maxWidth)*stripeKeys/uint64(max(keys, stripeKeys/4)))
 }
 
 func (l chunkLister) listStripes(ctx context.Context, next, end, width uint64, yield func(objstore.Object, error) bool) {
@@ -125,7 +145,7 @@ func (l chunkLister) drain(ctx context.Context, s *stripe) iter.Seq2[objstore.Ob
 	}
 }
 
-// between does not trust the store to start where it is told to: a chunk outside the window has no mark, and would be taken for dead.
+// between does not trust the store to start where it is told to: a scratch table has counts for only some of the chunks.
 func (l chunkLister) between(ctx context.Context, after, before string) iter.Seq2[objstore.Object, error] {
 	return func(yield func(objstore.Object, error) bool) {
 		for o, err := range l.store.List(ctx, l.layout.DataPrefix(), after) {

@@ -10,12 +10,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
-// The tree has many times the chunks that one trace can mark, as the lab's has after some months, and one trace of it takes
-// about two minutes. While all of it is being collected, what dies young must still go.
+// The tree has no counts, and one trace of it takes about two minutes. What dies while it is being counted must still go soon.
 func TestYoungGarbageDoesNotWaitForTheOldestGeneration(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const days, chunksADay = 120, 8
@@ -36,7 +34,7 @@ func TestYoungGarbageDoesNotWaitForTheOldestGeneration(t *testing.T) {
 		const oneTrace = 2 * time.Minute
 		speed := int(float64(whole.GetTracedBytes()) / oneTrace.Seconds())
 		w.gc.cfg.Rate, w.gc.bytes = speed, rate.NewLimiter(rate.Limit(speed), speed)
-		w.gc.maxMarks = chunksADay * 3 / 2
+		w.gc.maxUnsaved = 2
 		tracing := make(chan struct{}, 1)
 		w.gc.cfg.AtPoint = func(_ context.Context, p Point) {
 			if p == BeforeTrace && len(tracing) == 0 {
@@ -59,30 +57,37 @@ func TestYoungGarbageDoesNotWaitForTheOldestGeneration(t *testing.T) {
 	})
 }
 
-// Each window takes longer than the time between collections, so that each collection takes one step with the old chunks.
-func TestCollectionsThatTakeTurnsWithAnOldSweepEndIt(t *testing.T) {
+// Each round of dying nodes takes longer than the time between collections, so each collection takes one step with them.
+// It does not run in parallel, since it shrinks a limit that all tests share.
+func TestCollectionsThatTakeTurnsWithAHugeDeleteEndIt(t *testing.T) {
 	const files = 40
-	inWorld(t, func(w *world) {
+	set(t, &roundNodes, 8)
+	bubble(t, options{1, checkpointEvery}, func(w *world) {
 		var dead []string
 		for i := range files {
-			dead = append(dead, w.write(fmt.Sprint("/", i), 0, 1, 1)[1])
+			w.do(mkdir(fmt.Sprint("/run/", i)))
+			dead = append(dead, w.write(fmt.Sprint("/run/", i, "/f"), 0)...)
 		}
-		w.fill(1000, "/bulk")
 		w.age()
-		w.gc.maxMarks = 8
+		w.collect(Request{Routine: true})
+		w.destroy("/run")
+		w.age()
+		releasing := false
+		w.gc.saveEvery = 0
 		w.gc.cfg.AtPoint = func(_ context.Context, p Point) {
-			if p == BeforeChunks {
-				time.Sleep(history)
+			releasing = p == BeforeRelease || releasing && p != BeforeCondemn
+			if releasing && p == AfterProgress {
+				time.Sleep(2 * time.Minute)
 			}
 		}
-		unfinished := func() bool {
-			left, err := catalog.ChunkSweeps.Has(w.log.Catalog(w.ctx, w.latest()), "")
-			w.must(err)
-			return left
+		waiting := func() bool {
+			time.Sleep(time.Second)
+			w.must(w.gc.watch(w.ctx))
+			return w.gc.Backlog().GarbageWaiting > 0
 		}
 		w.collect(Request{Routine: true})
 		turns := 0
-		for ; unfinished() && turns < files; turns++ {
+		for ; waiting() && turns < files; turns++ {
 			keys := w.write("/young", 0, 0)
 			w.lease(&api.TakeLease{Pin: true, Version: w.latest().Number, Seconds: 1})
 			w.age()
@@ -91,12 +96,12 @@ func TestCollectionsThatTakeTurnsWithAnOldSweepEndIt(t *testing.T) {
 				t.Fatalf("turn %d has left a young dead chunk, or an overdue lease: %v", turns, report)
 			}
 		}
-		if turns < 3 || unfinished() {
-			t.Fatalf("after %d turns, the sweep is unfinished: %v", turns, unfinished())
+		if turns < 3 || waiting() {
+			t.Fatalf("after %d turns, garbage is waiting: %v", turns, waiting())
 		}
 		for _, key := range dead {
 			if w.stored(key) {
-				t.Errorf("%s is dead, and the sweep has passed it over", key)
+				t.Errorf("%s is dead, and has been passed over", key)
 			}
 		}
 		w.readsBack(w.snapshot())
@@ -134,7 +139,7 @@ func TestAnOldQuietTreeComesToRest(t *testing.T) {
 			w.write(fmt.Sprint("/", i), 0, 1, 1)
 		}
 		w.age()
-		w.gc.maxMarks = 8
+		w.gc.maxUnsaved = 0
 		w.gc.sweepFor = time.Millisecond
 		w.running()
 		time.Sleep(30 * time.Minute)
@@ -147,12 +152,11 @@ func TestAnOldQuietTreeComesToRest(t *testing.T) {
 	})
 }
 
-// The sparse packs have many times the blocks whose hashes one trace can gather, and each step takes longer than the time between collections.
+// The sparse packs need many rounds of copies, and each takes longer than the time between collections.
 // It does not run in parallel, since it shrinks limits that all tests share.
 func TestALongCompactionTakesTurnsWithOtherWorkAndEnds(t *testing.T) {
-	usualDigests, usualSources := maxDigests, maxMergeSources
-	t.Cleanup(func() { maxDigests, maxMergeSources = usualDigests, usualSources })
-	maxDigests, maxMergeSources = 30, 1
+	set(t, &maxMergeSources, 1)
+	set(t, &mergesPerRound, 1)
 	bubble(t, options{1, checkpointEvery}, func(w *world) {
 		var sparse []string
 		for i := range 6 {

@@ -20,8 +20,8 @@ import (
 )
 
 var points = []Point{
-	BeforeExpiry, BeforeHorizon, BeforeTrace, AfterProgress, BeforeCondemn, BeforeDelete,
-	BeforeChunks, BeforeSweep, BeforeCopy, BeforeForward, AfterForward, BeforeFinish,
+	BeforeExpiry, BeforeHorizon, BeforeTrace, AfterProgress, BeforeChunks, BeforeRelease, BeforeCounts, BeforeChunkDelete,
+	BeforeCondemn, BeforeDelete, BeforeSweep, BeforeCopy, BeforeForward, AfterForward, BeforeFinish,
 }
 
 // litter leaves every kind of work for a collection: dead packs, sparse ones, a dead upload and an abandoned one.

@@ -48,7 +48,7 @@ func (c *churn) collectAmidSteps() {
 	defer kill()
 	quiet := c.gc.cfg.AtPoint
 	defer func() { c.gc.cfg.AtPoint = quiet }()
-	c.gc.maxMarks = 4 << c.rand.IntN(6)
+	c.gc.maxUnsaved = c.rand.IntN(6)
 	c.gc.saveEvery = time.Duration(c.rand.IntN(4)) * 50 * time.Millisecond
 	c.gc.cfg.AtPoint = func(context.Context, Point) {
 		if c.steps(c.rand.IntN(3)); c.rand.IntN(30) == 0 {

@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -99,15 +100,21 @@ func (s *recentSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 
 // fetchPack reads what is left of a pack, wherever that is.
 func (c *collection) fetchPack(ctx context.Context, id block.PackID) (block.Source, error) {
+	stored := func() (block.Source, error) {
+		src, err := c.fetchStored(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		return src, nil
+	}
 	data := c.recent(id)
 	if data == nil {
-		return c.fetchStored(ctx, id)
+		return stored()
 	}
-	stored := sync.OnceValues(func() (block.Source, error) { return c.fetchStored(ctx, id) })
-	return &recentSource{packSource{data: data}, stored}, c.pace(ctx, len(data)) // the rate bounds decoding too
+	return &recentSource{packSource{data: data}, sync.OnceValues(stored)}, c.pace(ctx, len(data)) // the rate bounds decoding too
 }
 
-func (c *collection) fetchStored(ctx context.Context, id block.PackID) (block.Source, error) {
+func (c *collection) fetchStored(ctx context.Context, id block.PackID) (*packSource, error) {
 	row, err := catalog.Forwards.Get(c.catalog, id.String())
 	if err != nil {
 		return nil, err
@@ -139,15 +146,62 @@ func target(row catalog.Item[*catalog.Forward]) (block.PackID, error) {
 	return id, nil
 }
 
+// place returns where a block is in the object. If it was not forwarded, its hash will say so.
+func (s *packSource) place(offset uint32) uint32 {
+	f := s.forward
+	if len(f.GetFrom()) == 0 {
+		return offset
+	}
+	i, exact := slices.BinarySearch(f.GetFrom(), offset)
+	if !exact {
+		i = max(0, i-1)
+	}
+	return offset + f.GetTo()[i] - f.GetFrom()[i]
+}
+
+// refs hashes the blocks of a stripe, and returns refs to them if they are those that were counted.
+func (s *packSource) refs(stripe *counts.Stripe) ([]block.Ref, error) {
+	refs := make([]block.Ref, len(stripe.Members))
+	sum, sound := stripe.Sum, true
+	for i, m := range stripe.Members {
+		at := uint64(s.place(m.Offset) - s.start)
+		hash, err := block.HashOf(s.data[min(at, uint64(len(s.data))):min(at+uint64(m.Length), uint64(len(s.data)))])
+		refs[i] = block.Ref{Hash: hash, Pack: stripe.Pack, Offset: m.Offset, Length: m.Length}
+		sum -= counts.Digest(hash)
+		sound = sound && err == nil
+	}
+	if sum != 0 || !sound {
+		return nil, api.Errorf(api.Code_CORRUPT, "", "a block of pack %s at or soon after %d does not match its hash", stripe.Pack, refs[0].Offset)
+	}
+	return refs, nil
+}
+
+// nodes decodes the blocks of some stripes.
+func (s *packSource) nodes(stripes []*counts.Stripe) ([]counts.Node, error) {
+	var nodes []counts.Node
+	for _, stripe := range stripes {
+		refs, err := s.refs(stripe)
+		if err != nil {
+			return nil, err
+		}
+		for _, ref := range refs {
+			data, err := block.Bytes(s, &ref)
+			if err != nil {
+				return nil, err
+			}
+			node, err := counts.ParseNode(ref, data)
+			if err != nil {
+				return nil, err
+			}
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes, nil
+}
+
 func (s *packSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 	moved := *ref
-	if f := s.forward; f != nil {
-		i, exact := slices.BinarySearch(f.GetFrom(), ref.Offset)
-		if !exact {
-			i = max(0, i-1)
-		}
-		moved.Offset += f.GetTo()[i] - f.GetFrom()[i] // if it was not forwarded, its hash will say so
-	}
+	moved.Offset = s.place(ref.Offset)
 	data, err := moved.Open(s.data, s.start)
 	if err != nil {
 		return nil, err

@@ -4,17 +4,14 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
-// maxSpans bounds what is remembered of one pack, in a trace and in its forwarding.
+// maxSpans bounds the pieces in the forwarding of one pack.
 var maxSpans = 1024
 
 // span is the bytes of a pack from start up to end.
 type span struct{ start, end uint32 }
-
-func spanOf(ref *block.Ref) span { return span{ref.Offset, ref.Offset + ref.Length} }
 
 // spans are merged when they are in order and do not touch.
 type spans []span

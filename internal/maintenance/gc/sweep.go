@@ -2,14 +2,20 @@ package gc
 
 import (
 	"context"
+	"math"
+	"slices"
 
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 // routineSweep is how many packs a routine collection lists. The next goes on from there.
 var routineSweep = 2000
+
+// askedSweep is how many packs, and how many chunks, are listed by a collection that a person asked for.
+const askedSweep = 20_000
 
 // verdict is what the catalog says of a listed object.
 type verdict int
@@ -51,16 +57,78 @@ func (c *collection) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	budget := -1
-	if c.Routine {
-		budget = routineSweep
+	row, err := c.storedCounts()
+	if err != nil {
+		return err
 	}
 	c.gone().age(c.cfg.Now())
 	layout := c.cfg.Log.BlockStore.Layout
-	if err := c.sweepUnder(ctx, layout.LogPrefix(), -1, func(key string) (verdict, error) { return c.judgeCommit(k, key) }); err != nil {
+	judgeCommit := func(key string) (verdict, error) { return c.judgeCommit(k, key) }
+	if _, err := c.sweepUnder(ctx, layout.LogPrefix(), "", math.MaxInt, judgeCommit); err != nil {
 		return err
 	}
-	return c.sweepUnder(ctx, layout.PackPrefix(), budget, c.judgePack)
+	if err := c.deleteTablePacks(ctx, 0, lastWhole(row).GetSince()); err != nil {
+		return err
+	}
+	switch {
+	case c.Audit:
+		_, err = c.sweepUnder(ctx, layout.PackPrefix(), "", math.MaxInt, c.judgePack)
+		return err
+	case c.Routine:
+		cursor, err := c.sweepUnder(ctx, layout.PackPrefix(), c.packCursor, routineSweep, c.judgePack)
+		if err != nil {
+			return err
+		}
+		c.packCursor = cursor
+		if c.table != nil { // The tree is busy, so the audit will come.
+			return nil
+		}
+		c.chunkCursor, err = c.sweepChunks(ctx, row, c.chunkCursor, quietListing)
+		return err
+	}
+	if _, err := c.sweepUnder(ctx, layout.PackPrefix(), "", askedSweep, c.judgePack); err != nil {
+		return err
+	}
+	_, err = c.sweepChunks(ctx, row, "", askedSweep)
+	return err
+}
+
+// sweepChunks looks at some chunks for any that were missed when they were judged: a listing lags, and a slow PUT can
+// land after its key was deleted. It goes by a stored table alone, and returns the key after which to go on.
+func (c *collection) sweepChunks(ctx context.Context, row *catalog.Counts, after string, budget int) (cursor string, err error) {
+	if row.GetChunksJudged() == 0 || row.GetMiscount() != "" {
+		return "", nil
+	}
+	table, err := counts.Open(c.tableSource(ctx), row)
+	if err != nil {
+		return "", err
+	}
+	spared, err := table.Spared()
+	if err != nil {
+		return "", err
+	}
+	var judged counts.References
+	layout := c.cfg.Log.BlockStore.Layout
+	for o, err := range c.cfg.Log.BlockStore.Bulk.List(ctx, layout.DataPrefix(), after) {
+		if err != nil {
+			return "", err
+		}
+		lease, hash, ok := layout.ParseChunk(o.Key)
+		known := ok && row.GetChunksKnownFrom() <= lease.Number && lease.Number < row.GetChunksJudged()
+		if known && !slices.Contains(spared, lease) && !(c.Routine && c.gone().has(o.Key)) {
+			judged = append(judged, counts.Chunk(lease, hash, uint64(o.Size)))
+		}
+		budget--
+		if budget == 0 {
+			cursor = o.Key
+			break
+		}
+	}
+	dead, err := table.Uncounted(judged)
+	if err != nil {
+		return "", err
+	}
+	return cursor, c.deleteChunks(ctx, dead)
 }
 
 // sweepIdle is a sweep with no collection around it. It commits nothing, so that an idle tree stays idle.
@@ -72,46 +140,37 @@ func (c *collection) sweepIdle(ctx context.Context) error {
 	return err
 }
 
-// sweepUnder judges up to budget keys from where the last sweep stopped, or all keys if budget is negative.
-func (c *collection) sweepUnder(ctx context.Context, prefix string, budget int, judge func(string) (verdict, error)) error {
-	var after string
-	if budget > 0 {
-		after = c.packCursor
-		c.setCursor("")
-	}
+// sweepUnder judges up to budget keys. It returns the key after which to go on, or nothing if it came to the end.
+func (c *collection) sweepUnder(
+	ctx context.Context, prefix, after string, budget int, judge func(string) (verdict, error),
+) (cursor string, err error) {
 	var dead []object
 	for o, err := range c.cfg.Log.BlockStore.Bulk.List(ctx, prefix, after) {
-		var v verdict
-		if err == nil {
-			v, err = judge(o.Key)
-		}
 		if err != nil {
-			return err
+			return "", err
+		}
+		v, err := judge(o.Key)
+		if err != nil {
+			return "", err
 		}
 		if v == drop && !(c.Routine && c.gone().has(o.Key)) {
 			dead = append(dead, object{o.Key, uint64(o.Size)})
 		}
 		if len(dead) == deleteBatch {
 			if err := c.delete(ctx, dead); err != nil {
-				return err
+				return "", err
 			}
 			dead = nil
 		}
-		if budget--; budget == 0 {
-			c.setCursor(o.Key)
+		budget--
+		if budget == 0 {
+			cursor = o.Key
 		}
 		if budget == 0 || v == keepRest {
 			break
 		}
 	}
-	return c.delete(ctx, dead)
-}
-
-// setCursor notes where the next collection takes up the sweep of packs.
-func (c *collection) setCursor(key string) {
-	if !c.DryRun {
-		c.packCursor = key
-	}
+	return cursor, c.delete(ctx, dead)
 }
 
 // judgeCommit relies on the order of the log's keys, by epoch and then by number,
@@ -145,7 +204,7 @@ func (c *collection) judgeCommit(k *kept, key string) (verdict, error) {
 // judgePack keeps a pack that a commit may yet name: a checkpoint later than the newest, or one under a live write lease.
 func (c *collection) judgePack(key string) (verdict, error) {
 	id, ok := c.cfg.Log.BlockStore.Layout.ParsePack(key)
-	if !ok || id.Number > c.state.Checkpoint.Number {
+	if !ok || id.Kind == block.Counts || id.Number > c.state.Checkpoint.Number {
 		return keep, nil
 	}
 	if row, err := catalog.Packs.Get(c.catalog, id.String()); err != nil || row.Value != nil {

@@ -1,12 +1,14 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 )
@@ -99,28 +101,22 @@ func (c *collection) trashReader(ctx context.Context) trash.Reader {
 	return trash.NewReader(c.cfg.Log.BlockStore.Scan(ctx, catalogTimeout))
 }
 
-// markFormerTrash keeps the nodes of the horizon's trash that have been replaced since, though not the items that have left them.
-// They and the commits since are all that can rebuild a later trash, if its pack is lost. Nothing else needs them, so one that cannot be read is let go.
-//
-// It must follow the trace, to which a marked node means that all beneath it is marked.
-func (c *collection) markFormerTrash(ctx context.Context, k *kept, t *tracer) error {
-	var former []*block.Ref
-	unmarked := func(ref *block.Ref) bool { return ref.Pack.Number >= t.from && !t.live[ref.Pack].covers(ref.Offset) }
-	c.trashReader(ctx).OwnNodes(k.horizon.Trash, k.trash.Floor.ID, unmarked, func(ref *block.Ref) { former = append(former, ref) })
-	for _, ref := range former {
-		t.live[ref.Pack] = append(t.live[ref.Pack], spanOf(ref))
-		if t.meet != nil {
-			t.meet(ref)
+// formerTrash returns the nodes of the horizon's trash that have been replaced since, from a number on.
+// They are kept, though not the items that have left them, and so they are not counted. They and the commits since are all
+// that can rebuild a later trash, if its pack is lost. Nothing else needs them, so one that cannot be read is let go.
+func (c *collection) formerTrash(ctx context.Context, k *kept, from uint64) (map[block.PackID][]*block.Ref, error) {
+	var failure error
+	uncounted := func(ref *block.Ref) bool {
+		if ref.Pack.Number < from {
+			return false
 		}
+		absent, err := c.table.Uncounted(counts.References{*ref})
+		failure = cmp.Or(failure, err)
+		return len(absent) > 0
 	}
-	return ctx.Err()
-}
-
-// trashAtHorizon measures the items from before the horizon that have not expired. It counts those that were restored or discarded too.
-func (k *kept) trashAtHorizon() trash.Tally {
-	end, floor := k.horizon.Trash.End, k.trash.Floor
-	if !floor.ID.Before(end.ID) {
-		return trash.Tally{}
-	}
-	return end.Earlier.Minus(floor.Earlier)
+	former := map[block.PackID][]*block.Ref{}
+	c.trashReader(ctx).OwnNodes(k.horizon.Trash, k.trash.Floor.ID, uncounted, func(ref *block.Ref) {
+		former[ref.Pack] = append(former[ref.Pack], ref)
+	})
+	return former, cmp.Or(failure, ctx.Err())
 }

@@ -7,23 +7,15 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
-// leftSweep returns the sweep of chunks that a collection has left to the next, or nil.
-func (w *world) leftSweep() *catalog.ChunkSweep {
-	row, err := catalog.ChunkSweeps.Get(w.log.Catalog(w.ctx, w.latest()), "")
-	w.must(err)
-	return row.Value
-}
-
-// takeSmallTurns makes each routine collection judge one small window of the old chunks.
+// takeSmallTurns makes each routine collection read one round of the dying nodes, and store its table at every step.
 func (w *world) takeSmallTurns() {
-	w.gc.maxMarks = 8
+	w.gc.maxUnsaved = 0
 	w.gc.sweepFor = 0
 }
 
-// Most of a tree that is never quiet is removed, when a sweep has just passed it.
+// Most of a tree that is never quiet is removed, when it has just been counted.
 func TestALargeRemovalBehindASweepIsCollected(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.fill(3000, "/bulk")
@@ -32,7 +24,6 @@ func TestALargeRemovalBehindASweepIsCollected(t *testing.T) {
 		for i := range 12 {
 			old = append(old, w.write(fmt.Sprint("/old/", i), 0, 1, 2, 3, 4, 1<<20)...) // The hole makes it large.
 		}
-		passed := w.latest().Number
 		for i := range 40 {
 			w.write(fmt.Sprint("/", i), 0)
 		}
@@ -43,9 +34,7 @@ func TestALargeRemovalBehindASweepIsCollected(t *testing.T) {
 			w.age()
 			w.collect(Request{Routine: true})
 		}
-		for turn(); w.leftSweep().GetNext() < passed; {
-			turn()
-		}
+		turn()
 		for i := range 12 {
 			w.do(unlink(fmt.Sprint("/old/", i)))
 		}
@@ -71,25 +60,13 @@ func TestAnUploadThatAKilledCollectionPassedOverIsCollected(t *testing.T) {
 				abandoned, _ = w.chunkAt(lease, 0)
 			}
 		}
-		time.Sleep(2 * listingLag) // No chunk is so late as to call for a collection by itself.
+		time.Sleep(2 * time.Minute)
 		w.takeSmallTurns()
-		for passed := false; !passed; {
-			ctx, kill := context.WithCancel(w.ctx)
-			w.gc.cfg.AtPoint = func(_ context.Context, p Point) {
-				if p == AfterChunkProgress && w.leftSweep().GetNext() > lease.GetVersion() {
-					passed = true
-					kill()
-				}
-			}
-			_, err := w.gc.Collect(ctx, Request{Routine: true})
-			if !passed {
-				w.must(err)
-			}
-			kill()
-		}
-		w.gc.cfg.AtPoint = func(context.Context, Point) {}
-		for w.leftSweep() != nil {
-			w.collect(Request{Routine: true})
+		s := w.stopAt(BeforeCondemn)
+		s.kill()
+		<-s.result
+		if judged := w.counts().GetChunksJudged(); judged <= lease.GetVersion() {
+			t.Fatalf("the chunks were judged only up to %d", judged)
 		}
 		w.do(dropLease(lease))
 		w.running()
@@ -130,12 +107,12 @@ func TestRoutineCollectionsThatTakeTurnsLeaveExactlyTheLiveChunks(t *testing.T) 
 	}
 }
 
-// takeTurn makes a collection on a new server, with few marks and little time. The history goes on at every point.
+// takeTurn makes a collection on a new server, with little memory and little time. The history goes on at every point.
 func (c *churn) takeTurn(mayBeOvertaken bool) {
 	ctx, kill := context.WithCancel(c.ctx)
 	defer kill()
 	g, overtaken := c.newCollector(nil), false
-	g.maxMarks = 4 << c.rand.IntN(3)
+	g.maxUnsaved = c.rand.IntN(3)
 	g.sweepFor = time.Duration(c.rand.IntN(2)) * 3 * time.Second
 	g.saveEvery = time.Duration(c.rand.IntN(3)) * 50 * time.Millisecond
 	g.renewEvery = 1000 * time.Hour // It must not learn at once that it has been overtaken.

@@ -1,6 +1,8 @@
 package gc
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -90,6 +92,9 @@ type upkeep struct {
 	mu    sync.Mutex
 	tasks [tasks]taskState
 	ended uint64 // This is Schedule.Ended as last seen. It changes when a collection finishes, on any server.
+
+	counts          *catalog.Counts // This is the row as last seen.
+	behind, audited time.Time       // These are Schedule.BehindSinceMs and Counts.AuditedMs on this server's clock, or zero.
 }
 
 type taskState struct {
@@ -134,13 +139,28 @@ func (g *Collector) watch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	stored, err := c.storedCounts()
+	if err != nil {
+		return err
+	}
 	owed := horizon.Number > max(1, last.GetHorizon()) || (&kept{horizon: next}).changedSince(last)
 	now, nowMs := time.Now(), c.nowMs()
 
 	u := &g.upkeep
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	timeOf := func(ms int64) time.Time {
+		if ms == 0 {
+			return time.Time{}
+		}
+		return now.Add(time.Duration(min(0, ms-nowMs)) * time.Millisecond)
+	}
+	u.behind, u.audited = timeOf(last.GetBehindSinceMs()), timeOf(stored.GetAuditedMs())
 	collection := &u.tasks[collecting]
+	if stored.GetPacksJudged() == 0 && !bytes.Equal(stored.GetRoot(), u.counts.GetRoot()) {
+		collection.deadline = time.Time{} // The first count of an old tree may take days. It is late only if it stands still.
+	}
+	u.counts = stored
 	if last.GetEnded() != u.ended {
 		u.ended = last.GetEnded()
 		*collection = taskState{}
@@ -178,5 +198,30 @@ func (g *Collector) Describe() []*api.Upkeep {
 		}
 		all = append(all, status)
 	}
+	if failure := cmp.Or(u.counts.GetMiscount(), u.counts.GetAuditFailure()); failure != "" {
+		all = append(all, &api.Upkeep{Task: "audit", Failure: failure})
+	}
 	return all
+}
+
+// Backlog is what the catalog said of the collectors' long work, when a server last looked.
+type Backlog struct {
+	GarbageWaiting time.Duration // For so long, every collection has left garbage to the next.
+	AuditAge       time.Duration // The counts were last audited, or begun, so long ago.
+	Miscounted     bool          // The counts are wrong, so nothing is deleted.
+}
+
+// Backlog answers from memory.
+func (g *Collector) Backlog() Backlog {
+	u := &g.upkeep
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	b := Backlog{Miscounted: u.counts.GetMiscount() != ""}
+	if !u.behind.IsZero() {
+		b.GarbageWaiting = time.Since(u.behind)
+	}
+	if !u.audited.IsZero() {
+		b.AuditAge = time.Since(u.audited)
+	}
+	return b
 }

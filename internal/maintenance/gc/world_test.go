@@ -12,6 +12,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
@@ -94,7 +95,10 @@ func (w *world) Ask(_ context.Context, want blockstore.Want, _ bool) []byte {
 // newCollector returns the collector of another server, which must read packs from the store.
 func (w *world) newCollector(g *gate) *Collector {
 	return New(Config{
-		Options: Options{AtPoint: func(ctx context.Context, p Point) { g.atPoint(ctx, string(p)) }},
+		Options: Options{
+			AtPoint:    func(ctx context.Context, p Point) { g.atPoint(ctx, string(p)) },
+			Miscounted: func(err error) { w.t.Error(err) },
+		},
 		History: history, Trash: trashLifetime, Log: w.newLog(w), Logger: slog.New(slog.DiscardHandler), Latest: w.replica.Latest,
 		Commit: func(ctx context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
 			return w.submit(ctx, &commit.Request{Who: "the collector", Amendment: a}, ops...)
@@ -231,4 +235,18 @@ func (p catalogOnly) Ask(ctx context.Context, want blockstore.Want, everyone boo
 		return nil
 	}
 	return p.world.Ask(ctx, want, everyone)
+}
+
+// set changes a limit until the test ends. Such a test must not run in parallel.
+func set[T any](t *testing.T, limit *T, value T) {
+	usual := *limit
+	t.Cleanup(func() { *limit = usual })
+	*limit = value
+}
+
+// counts returns the newest row of the reference counts.
+func (w *world) counts() *catalog.Counts {
+	row, err := catalog.ReferenceCounts.Get(w.log.Catalog(w.ctx, w.latest()), "")
+	w.must(err)
+	return row.Value
 }

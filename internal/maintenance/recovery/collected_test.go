@@ -18,6 +18,7 @@ import (
 
 func collectorConfig(n *Node, history time.Duration) gc.Config {
 	return gc.Config{
+		Options: gc.Options{Miscounted: func(err error) { panic(err) }},
 		History: history, Trash: time.Second, Log: n.Log, Latest: n.Replica.Latest, Logger: slog.New(slog.DiscardHandler),
 		Commit: func(_ context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
 			write := WriteOf(ops...)

@@ -242,7 +242,7 @@ func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Chec
 
 // forgetLater returns the changes that remove from the catalog all that was derived from the checkpoints after the base.
 func (r *rebuilt) forgetLater(b catalog.Catalog) ([]catalog.Change, error) {
-	rows := []catalog.Change{catalog.UnfinishedTraces.Delete("")} // Its marks may be of another trash.
+	var rows []catalog.Change
 	for row, err := range catalog.Checkpoints.Scan(b, "") {
 		if err != nil {
 			return nil, err

@@ -28,6 +28,7 @@ var totals = map[string]string{
 	"collections_failed":   "Collections that were given up.",
 	"trash_expired":        "Items of the trash that this server has expired.",
 	"gc_traced_blocks":     "Blocks that collections have traced.",
+	"gc_audits":            "Audits of the reference counts that have ended, and found them right.",
 	"gc_traced_bytes":      "Bytes that collections have traced.",
 	"gc_copied_bytes":      "Bytes that collections have copied out of sparse packs.",
 	"gc_deleted_objects":   "Objects that collections have deleted.",
@@ -67,6 +68,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out.latency("write", s.GetWriteLatency())
 	out.latency("read", s.GetReadLatency())
 	out.store(s.GetStore())
+	out.gauge("gc_garbage_waiting_seconds", "For how long every collection has left garbage to the next.",
+		float64(s.GetCounters()["gc_garbage_waiting_ms"])/1e3)
+	out.gauge("gc_audit_age_seconds", "How long ago the reference counts were last audited, or begun.",
+		float64(s.GetCounters()["gc_audit_age_ms"])/1e3)
+	out.flag("gc_miscounted", "1 if the reference counts are wrong, so that nothing is deleted.", s.GetCounters()["gc_miscounted"] > 0)
 	out.upkeep(s.GetUpkeep())
 }
 

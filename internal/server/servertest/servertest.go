@@ -81,6 +81,7 @@ func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *C
 			TokenLimits: access.Limits{Linger: time.Hour},
 			Owns:        func(bucket, _ string) bool { return bucket == c.Store.Config.Bucket },
 		}}
+		cfg.Collect.Miscounted = func(err error) { t.Error(err) }
 		On(t, c.Store.Config)(i, &cfg)
 		for _, option := range options {
 			option(i, &cfg)
