@@ -254,9 +254,11 @@ func (w *world) stored(key string) bool {
 // that the bucket's packs are exactly those that the catalog names, and its chunks those that kept versions need.
 func (w *world) leaksNothing() {
 	w.t.Helper()
-	time.Sleep(time.Hour) // a refused external subtree leaves its write lease live, and its packs are no leak until that ends
+	time.Sleep(time.Hour)  // a refused external subtree leaves its write lease live, and its packs are no leak until that ends
+	var countsSince uint64 // A collection frees the packs of counts that the one before has replaced.
 	for range 2 {
 		time.Sleep(2 * time.Minute)
+		countsSince = w.counts().GetSince()
 		w.collect(Request{})
 	}
 	time.Sleep(2 * time.Minute)
@@ -275,7 +277,8 @@ func (w *world) leaksNothing() {
 		}
 	}
 	for o, err := range w.store.List(w.ctx, layout.PackPrefix(), "") {
-		if w.must(err); !named[o.Key] {
+		w.must(err)
+		if id, _ := layout.ParsePack(o.Key); !named[o.Key] && (id.Kind != block.Counts || id.Number < countsSince) {
 			w.t.Errorf("%s is left behind", o.Key)
 		}
 		delete(named, o.Key)

@@ -124,7 +124,11 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 		return err
 	}
 	c.cfg.AtPoint(ctx, BeforeFinish)
-	return c.writeLease.finish(ctx, changing(catalog.Schedules.Set("", c.nextSchedule(k, last))))
+	done := changing(catalog.Schedules.Set("", c.nextSchedule(k, last)))
+	if c.stores() {
+		done.change = append(done.change, catalog.ReferenceCounts.Set("", c.table.Row))
+	}
+	return c.writeLease.finish(ctx, done)
 }
 
 // free brings the counts up to date, deletes what is dead, and compacts what is sparse.
@@ -158,14 +162,14 @@ func (c *collection) free(ctx context.Context, k *kept) error {
 
 	// This comes last: copies wait for the store to show them, and that is where a collection is most often cut short.
 	c.step("compacting")
-	if err := c.compact(ctx, sparse); err != nil {
+	if err := c.compact(ctx, sparse); err != nil || !c.stores() {
 		return err
 	}
 	// The lists of the dead last as long as history, so that whoever follows the log can read them.
 	if err := c.table.ForgetDead(k.horizon.Number); err != nil {
 		return err
 	}
-	return c.saveTable(ctx)
+	return c.storeTable(ctx)
 }
 
 // freeAfresh is free, after the table has been lost or has found no room.

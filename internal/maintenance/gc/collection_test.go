@@ -153,11 +153,14 @@ func TestAnotherServerResumesATrace(t *testing.T) {
 		w.age()
 		whole := w.collect(Request{DryRun: true}).GetTracedBlocks()
 		s := w.stopAt(AfterProgress)
+		s.goOnTo(AfterProgress) // It has read the root.
+		s.goOnTo(AfterProgress)
+		s.goOnTo(AfterProgress)
 		s.kill()
 		<-s.result
 		w.fill(1, "/newer")
 		time.Sleep(w.gc.cfg.writeLeaseLifetime() + time.Second)
-		if c := w.collect(Request{Routine: true}); c.GetFrom() != 0 || c.GetTracedBlocks() > whole-40 {
+		if c := w.collect(Request{Routine: true}); c.GetStep() != "done" || c.GetTracedBlocks() > whole-40 {
 			t.Errorf("it traced %d blocks of %d, from %d", c.GetTracedBlocks(), whole, c.GetFrom())
 		}
 		w.readsBack(w.snapshot())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -87,7 +88,7 @@ func TestASavedTraceDoesNotKeepADamagedDirectoryThatIsGone(t *testing.T) {
 	})
 }
 
-// Each collection traces from the start until the block is gone, and only one that succeeds frees progress records.
+// Each collection counts from the start until the block is gone, and must delete what it has stored on the way.
 func TestTracesThatFailAtADamagedDirectoryDoNotFillTheBucket(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.fill(20, "/a")
@@ -110,14 +111,15 @@ func TestTracesThatFailAtADamagedDirectoryDoNotFillTheBucket(t *testing.T) {
 			records = 0
 			_, err = w.gc.Collect(w.ctx, Request{})
 			w.refused(err, api.Code_CORRUPT)
-			if (records > 0) != (try == 0) {
-				t.Errorf("try %d saved %d records", try, records)
+			// A listing may not show the packs of this try yet.
+			if left := w.fake.Usage(w.log.BlockStore.Layout.CountsPrefix()).Objects; records == 0 || left > int64(records) {
+				t.Errorf("try %d saved %d records, and %d packs of counts are left", try, records, left)
 			}
+			time.Sleep(storeLag)
 		}
 
 		w.destroy("/a")
 		w.age()
-		w.collect(Request{})
 		records = 0
 		w.collect(Request{})
 		if records == 0 {
@@ -151,7 +153,7 @@ func TestACopyThatHasLostOnlyDeadDirectoriesStopsNoCollection(t *testing.T) {
 		w.must(err)
 		w.must(w.store.Put(w.ctx, key, pack[:offset+ref.Length-1]))
 		w.age()
-		_, err = w.gc.Collect(w.ctx, Request{})
+		_, err = w.gc.Collect(w.ctx, Request{Audit: true})
 		w.refused(err, api.Code_CORRUPT)
 
 		w.destroy("/1")

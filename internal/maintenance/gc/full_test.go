@@ -3,13 +3,10 @@ package gc
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
-	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
@@ -146,18 +143,13 @@ func TestALongTraceDoesNotStarveCompactionInAFullBucket(t *testing.T) {
 		w.destroy("/dead")
 		w.age()
 
-		var tracing atomic.Bool
-		latest := w.gc.cfg.Latest
-		w.gc.cfg.Latest = func(ctx context.Context) (*commitlog.State, error) {
-			if tracing.Swap(false) {
-				retry.Sleep(ctx, time.Hour) // This stands for the trace that gathers digests.
+		w.gc.cfg.AtPoint = func(ctx context.Context, p Point) {
+			if p == BeforeTrace {
+				retry.Sleep(ctx, time.Hour) // This stands for the count of a whole tree.
 			}
-			return latest(ctx)
 		}
 		w.gc.cfg.Full = func() bool { return true }
-		report := w.collect(Request{Progress: func(c *api.Collection) {
-			tracing.Store(c.GetStep() == "compacting" && c.GetCompactedPacks() == 0)
-		}})
+		report := w.collect(Request{})
 		if report.GetCompactedPacks() < packs {
 			t.Errorf("after an hour's trace it compacted %d packs of %d", report.GetCompactedPacks(), packs)
 		}

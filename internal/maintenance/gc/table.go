@@ -83,11 +83,23 @@ func (c *collection) beginTable(ctx context.Context) (*catalog.Counts, error) {
 // stores reports whether this collection stores its table.
 func (c *collection) stores() bool { return !c.DryRun && !c.scratch }
 
-// saveTable stores what has changed in the table, and commits its row.
+// saveTable stores the table, and commits its row.
 func (c *collection) saveTable(ctx context.Context) error {
 	if !c.stores() {
 		return nil
 	}
+	if err := c.storeTable(ctx); err != nil {
+		return err
+	}
+	if err := c.amend(ctx, changing(catalog.ReferenceCounts.Set("", c.table.Row))); err != nil {
+		return err
+	}
+	c.saved = proto.CloneOf(c.table.Row)
+	return nil
+}
+
+// storeTable stores what has changed in the table. Its row may be committed afterwards.
+func (c *collection) storeTable(ctx context.Context) error {
 	if c.table.Unsaved() > 0 {
 		c.table.Row.Written = c.writeLease.Number
 	}
@@ -116,10 +128,6 @@ func (c *collection) saveTable(ctx context.Context) error {
 		c.table.Row.Before = lastWhole(c.saved)
 	}
 	c.cfg.AtPoint(ctx, BeforeCounts)
-	if err := c.amend(ctx, changing(catalog.ReferenceCounts.Set("", c.table.Row))); err != nil {
-		return err
-	}
-	c.saved = proto.CloneOf(c.table.Row)
 	return nil
 }
 

@@ -214,6 +214,14 @@ func (w *world) stopAt(p Point) *sleeper {
 	return s
 }
 
+// goOnTo lets the collection run until it next reaches a point.
+func (s *sleeper) goOnTo(p Point) {
+	open := s.open
+	s.closeAt(string(p))
+	close(open)
+	<-s.reached
+}
+
 // wake lets the collection run to its end.
 func (s *sleeper) wake() error {
 	close(s.open)

@@ -38,6 +38,7 @@ type rebuilt struct {
 	trash  trash.Stored     // The state's trash is built on this.
 	copies []commitlog.Copy // These have been made again.
 	packs  []catalog.Change // The head's catalog may lack these rows.
+	ranges []catalog.Change // These rows are set again.
 }
 
 // readRoot fails if a tree's top block cannot be read.
@@ -98,6 +99,10 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 		return nil, err
 	}
 	r.copies = recopier.made
+	r.ranges, err = copiedRanges(all)
+	if err != nil {
+		return nil, err
+	}
 	if r.state != nil {
 		return r, nil
 	}
@@ -109,6 +114,23 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 		return nil, err
 	}
 	return r, nil
+}
+
+// copiedRanges returns the rows that some commits made for copied ranges of files.
+// A later checkpoint may have moved the extents of such a row into the pack that is lost.
+func copiedRanges(commits []*commitlog.Commit) (rows []catalog.Change, err error) {
+	for _, c := range commits {
+		for _, change := range c.Rows {
+			row, err := catalog.Externals.SetBy(change)
+			if err != nil {
+				return nil, err
+			}
+			if row.Value != nil && row.Value.GetVersion() == 0 && row.Entry.Form == namespace.Large {
+				rows = append(rows, change)
+			}
+		}
+	}
+	return rows, nil
 }
 
 // packsOfRecoveries returns the rows that b has for the packs of each checkpoint that a recovery among commits has named.
@@ -227,7 +249,7 @@ func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Chec
 	if err != nil {
 		return nil, nil, err
 	}
-	rows = slices.Concat(rows, r.packs, copies)
+	rows = slices.Concat(rows, r.packs, r.ranges, copies)
 	if r.state == nil {
 		return r.base, rows, nil
 	}
