@@ -283,15 +283,12 @@ func (w *world) hour(number, oldest int) {
 	if oldest >= 0 {
 		w.destroy(run(oldest))
 	}
-	if number%240 == 0 {
-		w.do(name(fmt.Sprint("v", number), 0))
-	}
 	time.Sleep(checkpointEvery + time.Second)
 }
 
 // It does not run in parallel, since it measures what the process allocates.
 func TestACollectionCostsTheSameInATreeAHundredTimesAsOld(t *testing.T) {
-	const collections = 8
+	const collections = 24
 	measure := func(age int) (sum cost) {
 		bubble(t, options{1, checkpointEvery}, func(w *world) {
 			w.gc.cfg.Miscounted = nil

@@ -456,6 +456,7 @@ func TestSweeperWakesToFindItsCatalogGone(t *testing.T) {
 		sleeper := &collection{Collector: w.newCollector(nil)}
 		sleeper.cfg.Log.BlockStore.Peers = nil
 		w.must(sleeper.look(w.ctx))
+		time.Sleep(2 * time.Hour) // The reply cache keeps the packs of the catalog until its outcomes are forgotten.
 		for i := range 10 {
 			w.do(release(fmt.Sprint("v", 10*i)))
 			w.age()
@@ -493,6 +494,7 @@ func TestAReaderOfACollectedCatalogIsToldAtOnce(t *testing.T) {
 		}
 		w.age()
 		old := w.latest()
+		time.Sleep(2 * time.Hour) // The reply cache keeps the packs of the catalog until its outcomes are forgotten.
 		for i := range 10 {
 			w.do(release(fmt.Sprint("v", 10*i)))
 			w.age()
