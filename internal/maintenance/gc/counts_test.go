@@ -321,7 +321,8 @@ func TestACollectionCostsTheSameInATreeAHundredTimesAsOld(t *testing.T) {
 		})
 		return sum
 	}
-	set(t, &routineSweep, 50) // The young tree has fewer packs than are usually listed.
+	set(t, &routineSweep, 50)       // The young tree has fewer packs than are usually listed.
+	set(t, &auditHistories, 10_000) // The audit does follow the size.
 	young, old := measure(sized(10, 200)), measure(sized(1000, 20_000))
 	if young.blocks == 0 || old.blocks > 2*young.blocks || old.requests > 2*young.requests || old.time > 2*young.time {
 		t.Error("the cost follows the tree's age")
