@@ -274,9 +274,10 @@ type cost struct {
 	time                               time.Duration
 }
 
-// hour writes a run in one checkpoint, clones it, and deletes the oldest run if that is asked for.
+// hour writes a run in one checkpoint, clones part of it, and deletes the oldest run if that is asked for.
 func (w *world) hour(number, oldest int) {
 	run := func(n int) string { return fmt.Sprintf("/runs/%03d/%05d", n/100, n) }
+	w.fill(200, "/busy") // As in the lab, most of each checkpoint is replaced by the next.
 	w.fill(40, run(number)+"/a", run(number)+"/b")
 	w.write(run(number)+"/large", 0, 1, 2, 3, 4, 5, 6, 7)
 	w.do(&api.Op{Op: &api.Op_Copy{Copy: &api.Copy{From: run(number) + "/a", To: run(number) + "/c"}}})
