@@ -264,6 +264,9 @@ func (c *Change) Append(b []byte) []byte {
 		b = appendEdits(c.Entry.Append(b), c.Edits)
 	case Move, Copy:
 		b = codec.AppendString(b, c.From)
+		if c.writers != "" {
+			b = c.Entry.Append(b)
+		}
 	}
 	return b
 }
@@ -292,6 +295,10 @@ func (c *Change) Decode(in *codec.Reader) {
 		c.Edits = decodeEdits(in)
 	case Move, Copy:
 		c.From = in.Text()
+		if c.writers != "" {
+			c.Entry = new(Entry)
+			c.Entry.Decode(in)
+		}
 	}
 	if !c.replayable() {
 		in.Fail()

@@ -19,7 +19,7 @@ const (
 	Patch  = api.Event_PATCH  // likewise, and apply Edits to it
 	Remove = api.Event_REMOVE
 	Move   = api.Event_MOVE
-	Copy   = api.Event_COPY
+	Copy   = api.Event_COPY // link a clone of From at Path; if there is an Entry, as an Update would leave it
 
 	// ToTrash applies Edits to Entry, and puts that straight in the trash, as an item that was at Path. The tree stays as it is, so it is no event.
 	ToTrash ChangeType = 64
@@ -318,13 +318,10 @@ func (e *Editor) update(p place, like *Entry) Effect {
 	return e.newUpdate(p, c)
 }
 
-// updateWriters is update, for what a writer does. It says so in the change even if no writer differs.
+// updateWriters is update, for what a writer does.
 func (e *Editor) updateWriters(p place, like *Entry) Effect {
 	c := Change{Type: Update, Path: p.path, Entry: like}
-	c.logWriters(p.entry)
-	if c.writers == "" {
-		c.writers = Writer{}.record(removed)
-	}
+	c.alwaysLogWriters(p.entry)
 	return e.newUpdate(p, c)
 }
 
@@ -389,6 +386,9 @@ func (e *Editor) Replay(c *Change) (displaced *Entry, err error) {
 		return e.replayPatch(c)
 	case Copy:
 		entry, err = e.source(c.From)
+		if err == nil && c.Entry != nil {
+			entry = e.updated(entry, c.metadataFor(entry))
+		}
 	case Move:
 		from, err = e.walkToEntry(c.From, 1)
 	}

@@ -201,6 +201,15 @@ func (c *Change) logWriters(former *Entry) {
 	c.Entry.setWriterSet("")
 }
 
+// alwaysLogWriters is logWriters, but if no writer differs it logs the removal of one that no entry has.
+// That marks an Update as a writer's, and a Copy as one that has an Entry.
+func (c *Change) alwaysLogWriters(former *Entry) {
+	c.logWriters(former)
+	if c.writers == "" {
+		c.writers = Writer{}.record(removed)
+	}
+}
+
 // metadataFor is the inverse of logWriters. It returns an entry with the metadata that c gives to former.
 func (c *Change) metadataFor(former *Entry) *Entry {
 	set := former.writerSet().with(c.writers)

@@ -62,9 +62,7 @@ func (e *Editor) put(op *api.Put) (Effect, error) {
 		form = Symlink
 	}
 	file := e.newEntryAt(to, form, op.GetMetadata().GetDefaults())
-	if isRewrite(to.entry, file) && to.entry.NamedCount() > 0 {
-		file.overtake(to.entry, e.openedAt(to), openedHere)
-	}
+	e.overtake(to, file)
 	switch content := op.GetContent().(type) {
 	case *api.Put_Data:
 		file.Data, file.Size = codec.Freeze(content.Data), uint64(len(content.Data))
@@ -96,8 +94,8 @@ func (e *Editor) insert(to place, entry *Entry, c Change) (Effect, error) {
 	}
 	if c.Entry != nil {
 		e.stamp(c.Entry)
-		e.bindWriters(to, entry)
 	}
+	e.bindWriters(to, entry)
 	e.linkFor(&c, to, entry)
 	return Effect{Change: c, Displaced: to.entry}, nil
 }
@@ -223,7 +221,17 @@ func (e *Editor) copyTo(op *api.Copy, entry *Entry, c Change) (Effect, error) {
 	if err != nil {
 		return Effect{}, err
 	}
-	return e.insert(to, entry, c)
+	source := entry.metadata()
+	if !op.GetSameOwner() && op.GetFrom() != op.GetTo() {
+		entry.setOwnership(copiedOwnership(to, entry))
+	}
+	e.overtake(to, entry)
+	effect, err := e.insert(to, entry, c)
+	if err == nil && c.Type == Copy && (entry.Mode != source.Mode || entry.extra() != source.extra()) {
+		effect.Entry = entry.metadata()
+		effect.alwaysLogWriters(source)
+	}
+	return effect, err
 }
 
 func (e *Editor) remove(op *api.Remove) (Effect, error) {

@@ -136,30 +136,16 @@ func (e *Editor) parentsOwnership(p place, leaf *Entry) ownership {
 // InheritFrom gives an entry that is not yet shared the owner, group and mode of a new one in dir.
 func (e *Entry) InheritFrom(dir *Entry) { e.setOwnership(dir.ownership().ofNew(e.Form, nil)) }
 
-// SettleCopy adjusts the top of a copy that has just displaced former, which may be nil. A file remembers the
-// writers of the one that it replaces. The copy takes its ownership from its place, unless it is a restore.
-func (e *Editor) SettleCopy(op *api.Copy, former *Entry) (Effect, error) {
-	at, err := e.walkToEntry(op.GetTo(), 0)
-	if err != nil {
-		return Effect{}, err
+// copiedOwnership returns that of the top of a copy, when it comes to p from another path.
+func copiedOwnership(p place, top *Entry) ownership {
+	if !isRewrite(p.entry, top) {
+		return p.dir().passOn(top.ownership(), top.Form)
 	}
-	like := at.entry.metadata()
-	o := at.dir().passOn(at.entry.ownership(), at.entry.Form)
-	if isRewrite(former, at.entry) {
-		id := at.entry.ID(e.parentSeed(at), at.name)
-		like.overtake(former, former.Opened(id), at.entry.Opened(id))
-		o = former.rewrittenOwnership()
-		for _, class := range [...]uint16{0o070, 0o007} { // Those who could not read the source get no rights.
-			if at.entry.Mode&class&0o044 == 0 {
-				o.mode &^= class
-			}
+	o := p.entry.rewrittenOwnership()
+	for _, class := range [...]uint16{0o070, 0o007} { // Those who could not read the source get no rights.
+		if top.Mode&class&0o044 == 0 {
+			o.mode &^= class
 		}
 	}
-	if !op.GetSameOwner() && op.GetFrom() != op.GetTo() {
-		like.setOwnership(o)
-	}
-	if like.Mode == at.entry.Mode && like.extra() == at.entry.extra() {
-		return Effect{}, nil
-	}
-	return e.update(at, like), nil
+	return o
 }

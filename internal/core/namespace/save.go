@@ -121,7 +121,7 @@ func (e *Editor) repeatSave(at place, op *api.Patch, last Writer) Effect {
 func (e *Editor) rewrite(p place, op *api.Patch, copied map[int][]extent.Extent) (Effect, error) {
 	file := e.newEntry(Small)
 	file.takeAttributes(p.entry)
-	file.overtake(p.entry, e.openedAt(p), openedHere)
+	e.overtake(p, file)
 	if err := file.recordSave(op.GetSave(), openedHere); err != nil {
 		return Effect{}, err
 	}
@@ -137,21 +137,23 @@ func (e *Entry) takeAttributes(from *Entry) {
 	e.Mode = from.Mode
 }
 
-// overtake has a file that is not yet shared remember the writers of the one that it replaces.
-func (e *Entry) overtake(former *Entry, formerOpened, opened uint64) {
+// overtake has a file that is about to be linked at p remember the writers of a file that is there.
+func (e *Editor) overtake(p place, file *Entry) {
+	if !isRewrite(p.entry, file) || p.entry.NamedCount() == 0 {
+		return
+	}
+	opened := e.openedAt(p)
 	var records []byte
-	for w := range former.Named() {
-		if w.Opened == formerOpened {
-			w.Opened = opened
+	for w := range p.entry.Named() {
+		if w.Opened == opened {
+			w.Opened = openedHere
 			records = append(records, w.record(overtaken)...)
 		}
 	}
-	e.setWriterSet(e.writerSet().with(writerSet(records)))
-	if e.NamedCount() > api.MaxWriters { // The dead writers that a copy has brought need no names.
-		if e.ownOpen() != 0 {
-			e.setNameless(1)
-		}
-		e.setWriterSet(writerSet(records))
+	file.setWriterSet(file.writerSet().with(writerSet(records)))
+	if file.NamedCount() > api.MaxWriters { // The dead writers that a copy has brought need no names.
+		file.setNameless(max(file.Writers(), file.ownOpen()))
+		file.setWriterSet(writerSet(records))
 	}
 }
 
@@ -282,8 +284,7 @@ func (e *Editor) Reinstate(op *api.Patch, start *Entry) (Effect, error) {
 	file := e.attached(withoutWriter(start, at.entry.ID(e.parentSeed(at), at.name), op.GetSave()))
 	file.RemoveWriters(func(w Writer) bool { return w.Resting })
 	file.takeAttributes(at.entry)
-	file.overtake(at.entry, e.openedAt(at), openedHere)
-	return e.copyTo(&api.Copy{To: at.path, Replace: true}, file, Change{Type: Put, Entry: file})
+	return e.copyTo(&api.Copy{To: at.path, Replace: true, SameOwner: true}, file, Change{Type: Put, Entry: file})
 }
 
 // SaveToTrash is PatchToTrash for a save whose file, which had that id, is no longer in the tree.

@@ -127,11 +127,6 @@ func (tx transaction) do(index int, op *api.Op) error {
 		if o.Copy.GetAt().GetWhich() != nil {
 			return tx.linkIn(index, o.Copy, &catalog.ExternalSubtree{Path: o.Copy.GetFrom()})
 		}
-		effect, err := tx.change(op)
-		if err != nil {
-			return err
-		}
-		return tx.settleCopy(o.Copy, effect.Displaced)
 	case *api.Op_Finish:
 		return tx.finishDead(o.Finish)
 	case *api.Op_Put:
@@ -161,18 +156,6 @@ func (tx transaction) linkIn(index int, op *api.Copy, source *catalog.ExternalSu
 		return err
 	}
 	if err := tx.adopt(g, entry, source); err != nil {
-		return err
-	}
-	if err := tx.record(effect); err != nil {
-		return err
-	}
-	return tx.settleCopy(op, effect.Displaced)
-}
-
-// settleCopy follows a copy with an update of its top, if that needs one.
-func (tx transaction) settleCopy(op *api.Copy, displaced *namespace.Entry) error {
-	effect, err := tx.draft.Tree.SettleCopy(op, displaced)
-	if err != nil {
 		return err
 	}
 	return tx.record(effect)
