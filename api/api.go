@@ -167,5 +167,5 @@ func RefusedOps() []*Op {
 	return []*Op{{Op: &Op_Guard{Guard: &Guard{Path: "/", Seen: math.MaxInt64}}}}
 }
 
-// MaxPlaces bounds each list in a Poll or a ReadLease.
+// MaxPlaces bounds each list in a Poll.
 const MaxPlaces = 256

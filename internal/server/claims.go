@@ -4,12 +4,15 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/leases"
 )
 
 // lockWait is how long an AwaitLock is held. The next one starts with a read index, and so finds out if this server is cut off.
@@ -67,6 +70,20 @@ func (se *session) testLock(ctx context.Context, req *api.TestLock) (*api.LockSt
 	if err != nil {
 		return nil, err
 	}
+	first := proto.CloneOf(req)
+	state, err := se.testLockIn(ctx, s, first)
+	if err != nil || state.GetBlocker() == nil {
+		return state, err
+	}
+	s, err = se.tree.askHolders(ctx, s, func(search *leases.Search) { search.Blockers(req.GetLease(), first.GetLock()) })
+	if err != nil {
+		return nil, err
+	}
+	return se.testLockIn(ctx, s, req)
+}
+
+// testLockIn leaves the file's full path in req.
+func (se *session) testLockIn(ctx context.Context, s *commitlog.State, req *api.TestLock) (_ *api.LockState, err error) {
 	if lock := req.GetLock(); lock != nil {
 		if lock.Path, err = se.tree.awaitFullPath(ctx, &s.Version, req.GetBase(), lock.GetPath()); err != nil {
 			return nil, err

@@ -19,8 +19,8 @@ const (
 	pathsPerLease = 16
 )
 
-// leases implements api.LeasesServer. The gate has checked the caller's rights.
-type leases struct {
+// leaseService implements api.LeasesServer. The gate has checked the caller's rights.
+type leaseService struct {
 	api.UnimplementedLeasesServer
 	server *Server
 }
@@ -29,7 +29,7 @@ func matches(f *api.LeaseFilter, id, who string) bool {
 	return (f.GetId() == "" || f.GetId() == id) && (f.GetToken() == "" || f.GetToken() == who)
 }
 
-func (s leases) ListLeases(f *api.LeaseFilter, stream api.Leases_ListLeasesServer) error {
+func (s leaseService) ListLeases(f *api.LeaseFilter, stream api.Leases_ListLeasesServer) error {
 	b, err := s.server.latestCatalog(stream.Context())
 	if err != nil {
 		return err
@@ -77,7 +77,7 @@ func (s leases) ListLeases(f *api.LeaseFilter, stream api.Leases_ListLeasesServe
 	return nil
 }
 
-func (s leases) DropLeases(ctx context.Context, f *api.LeaseFilter) (*api.DroppedLeases, error) {
+func (s leaseService) DropLeases(ctx context.Context, f *api.LeaseFilter) (*api.DroppedLeases, error) {
 	if f.GetId() == "" && f.GetToken() == "" {
 		return nil, api.Errorf(api.Code_INVALID, "", "say which lease to drop, or whose")
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/leases"
 )
 
 // pageBytes is about the size of one message of a long answer.
@@ -61,6 +62,13 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 	v, latest, err := t.resolveWithState(ctx, req.GetAt(), within)
 	if err != nil {
 		return err
+	}
+	if latest != nil && !req.GetAsIs() && latest.Root.Totals().Open > 0 {
+		latest, err = t.askHolders(ctx, latest, func(search *leases.Search) { t.findListed(ctx, v, req, search) })
+		if err != nil {
+			return err
+		}
+		v = &latest.Version
 	}
 	req.Path, err = t.awaitFullPath(ctx, v, req.GetBase(), req.GetPath())
 	if err != nil {

@@ -9,10 +9,12 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/leases"
 )
 
 const (
@@ -60,7 +62,7 @@ func (c *call) serve(at *api.At, quick bool, look lookup) {
 		}
 		switch {
 		case err == nil:
-			c.finish()
+			c.finishRead(look)
 		case errors.Is(err, block.ErrCold):
 			c.spawn(func() { c.serveSlowly(at, s, look) })
 		default:
@@ -73,6 +75,7 @@ func (c *call) serveSlowly(at *api.At, latest *commitlog.State, look lookup) {
 	t := c.session.tree
 	ctx, cancel := context.WithTimeout(c.session.ctx, readTimeout)
 	defer cancel()
+	c.search = nil
 	var err error
 	var v *commitlog.Version
 	if latest == nil {
@@ -87,7 +90,7 @@ func (c *call) serveSlowly(at *api.At, latest *commitlog.State, look lookup) {
 		c.fail(err)
 		return
 	}
-	c.finish()
+	c.finishRead(look)
 }
 
 // explain is Replica.Explain, except that the newest version cannot expire: there is always another.
@@ -111,6 +114,11 @@ func (c *call) stat(req *api.Stat) {
 		return
 	}
 	c.serve(req.GetAt(), len(paths) <= quickPaths, func(v view) error {
+		if v.latest != nil {
+			if err := leases.Check(catalog.Open(v.Source, v.latest.Catalog), req.GetReadLease()); err != nil {
+				return err
+			}
+		}
 		paths, err := c.session.tree.fullPaths(v, req.GetBase(), plan.Read|plan.Pass, paths...)
 		if err != nil {
 			return err
@@ -135,6 +143,12 @@ func (c *call) stat(req *api.Stat) {
 			stats.Found[i] = &api.Found{Error: refusal, PathMovedS: int64(found.PathMoved), PathAttached: found.PathAttached}
 			if refusal == nil {
 				stats.Found[i].Entry = found.Describe(nameOf(path))
+			}
+			// Directories before the last path are most often just the way to it.
+			if refusal == nil && !req.GetAsIs() && (i == len(paths)-1 || !found.IsDir()) {
+				if err := c.noteWriters(v, path, found.Entry); err != nil {
+					return err
+				}
 			}
 			if req.GetBase() != nil {
 				stats.Found[i].Path = path
@@ -206,6 +220,11 @@ func (c *call) read(req *api.Read) {
 		c.response.Response = &api.Response_Content{Content: content}
 		if err != nil || refusal != nil {
 			return err
+		}
+		if !req.GetAsIs() && !found.IsDir() {
+			if err := c.noteWriters(v, path, found.Entry); err != nil {
+				return err
+			}
 		}
 		content.Entry = found.Describe(nameOf(path))
 		if refusal := c.chargeAttrs(content.GetEntry()); refusal != nil {

@@ -152,7 +152,7 @@ func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterCopiesServer(g, s.handover)
 	api.RegisterFsckServer(g, fsckService{server: s, turn: make(chan struct{}, 1)})
 	api.RegisterAccessServer(g, tokens{server: s})
-	api.RegisterLeasesServer(g, leases{server: s})
+	api.RegisterLeasesServer(g, leaseService{server: s})
 	api.RegisterImporterServer(g, importer{server: s})
 	api.RegisterMembersServer(g, members{server: s})
 	peer.RegisterPeerServer(g, peer.Service{ServerList: s.serverList, Parts: s.peerParts, ReadClock: s.readClock, InspectStore: s.inspectStore})

@@ -14,6 +14,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/sendqueue"
 	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/leases"
 	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/server/metrics"
 )
@@ -36,7 +37,7 @@ type session struct {
 	memory     *access.Holding
 	out        *sendqueue.Queue[*call]
 	slots      *semaphore.Weighted
-	open       atomic.Int32 // requests received and not yet answered
+	open       atomic.Int32 // requests received and not yet answered, but for polls: no frame waits for those
 	sayHello   atomic.Bool  // the next frame carries a hello
 	serverList *[]string    // as of the last hello
 	historyMs  uint64       // likewise
@@ -50,6 +51,10 @@ type call struct {
 	spared   []string // see access.Pass.Write
 	began    metrics.Start
 	response api.Response
+
+	isPoll bool
+	asked  bool           // The holders of the files that it reads have been asked about them.
+	search *leases.Search // This has those whom its lookup has met so far.
 }
 
 func (c *call) finish() {
@@ -158,6 +163,9 @@ func (se *session) send(stream api.Tree_SessionServer, frame *api.Responses, cal
 	for _, c := range calls {
 		frame.Responses, slots = append(frame.Responses, &c.response), slots+c.slots
 		charged += c.charged
+		if c.isPoll {
+			se.open.Add(1)
+		}
 	}
 	pace := se.server.pacer.pace()
 	frame.PaceMs = uint32(pace.Milliseconds())
@@ -237,6 +245,10 @@ func (c *call) dispatch(req *api.Request, size int) {
 		c.stat(r.Stat)
 	case *api.Request_Read:
 		c.read(r.Read)
+	case *api.Request_Poll:
+		c.isPoll = true
+		c.session.open.Add(-1)
+		c.poll(r.Poll)
 	case *api.Request_AwaitLock:
 		c.answerLock(func(ctx context.Context) (*api.LockState, error) { return c.session.awaitLock(ctx, r.AwaitLock) })
 	case *api.Request_TestLock:

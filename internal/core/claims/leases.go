@@ -38,7 +38,7 @@ func liveLease(b catalog.Catalog, id *api.Lease, who string) (*catalog.ClaimLeas
 func errForeignLease() error { return api.Errorf(api.Code_DENIED, "", "the claim lease is another's") }
 
 // TakeLease grants a lease in the commit of this version.
-func (e Editor) TakeLease(op *api.TakeClaimLease, version uint64, who string) error {
+func (e Editor) TakeLease(op *api.TakeClaimLease, version uint64, who string, client []byte) error {
 	key := LeaseKey(&api.Lease{Version: version, Nonce: op.GetNonce()})
 	taken, err := catalog.ClaimLeases.Has(e.Catalog(), key)
 	if err != nil {
@@ -47,7 +47,11 @@ func (e Editor) TakeLease(op *api.TakeClaimLease, version uint64, who string) er
 	if taken {
 		return api.Errorf(api.Code_EXISTS, "", "the nonce is taken")
 	}
-	return e.Set(catalog.ClaimLeases.Set(key, &catalog.ClaimLease{Who: who, Machine: op.GetMachine(), Seconds: op.GetSeconds()}))
+	lease := &catalog.ClaimLease{Who: who, Machine: op.GetMachine(), Seconds: op.GetSeconds()}
+	if op.GetPolls() {
+		lease.Client = client
+	}
+	return e.Set(catalog.ClaimLeases.Set(key, lease))
 }
 
 // EndLease fences a lease's holder, and removes some of its claims. If more are left, so is

@@ -86,6 +86,34 @@ func findBlocker(b catalog.Catalog, node string, kind catalog.Claim_Kind, own st
 	return claim{}, nil
 }
 
+// Blockers returns the path of the file that op is about, as Target does, and the keys of the leases of all who are in its way.
+func Blockers(b catalog.Catalog, lease *api.Lease, op *api.Lock) (path string, leases []string, err error) {
+	own, err := catalog.Claims.Get(b, claimKey(LeaseKey(lease), op.GetClaim()))
+	if err != nil {
+		return "", nil, err
+	}
+	path, node := op.GetPath(), own.Value.GetNode()
+	if own.Value != nil {
+		path, err = pathOf(b, node)
+	} else if path != "" {
+		node, err = Locks.Find(b, path)
+	}
+	if err != nil || node == "" {
+		return "", nil, err
+	}
+	for _, role := range rolesAgainst(op.GetRanges()) {
+		for c, err := range inRole(b, node, kindOf(op), role) {
+			if err != nil {
+				return "", nil, err
+			}
+			if c.Key != own.Key && api.Blocking(c.Value.GetHeld(), op.GetRanges()) != nil {
+				leases = append(leases, leaseOf(c.Key))
+			}
+		}
+	}
+	return path, leases, nil
+}
+
 // rolesAgainst returns the roles of the holders who could be in the way of wanted.
 func rolesAgainst(wanted []*api.LockRange) []string {
 	if api.AnyExclusive(wanted) {

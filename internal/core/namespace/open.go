@@ -13,6 +13,15 @@ import (
 // their full paths for names. Top is what Identify found at path. It loads only the blocks that lead to them.
 // A clone can multiply such entries, so the caller must bound how many it takes; top.Open says how many there are.
 func (r Reader) OpenBeneath(top Found, path string) iter.Seq2[Named, error] {
+	return r.open(top, path, true)
+}
+
+// OpenIn is OpenBeneath, without the entries in top's subdirectories.
+func (r Reader) OpenIn(top Found, path string) iter.Seq2[Named, error] {
+	return r.open(top, path, false)
+}
+
+func (r Reader) open(top Found, path string, recursive bool) iter.Seq2[Named, error] {
 	type step struct {
 		dir  *pathLink
 		seed ID
@@ -21,7 +30,7 @@ func (r Reader) OpenBeneath(top Found, path string) iter.Seq2[Named, error] {
 	return func(yield func(Named, error) bool) {
 		var pending []step
 		visit := func(at *pathLink, e *Entry, id, seed ID) bool {
-			if e.Open != 0 && !e.Children.Empty() {
+			if e.Open != 0 && !e.Children.Empty() && (recursive || at.parent == nil) {
 				pending = append(pending, step{at, seed, e.Children})
 			}
 			return e.ownOpen() == 0 || yield(Named{at.String(), e, id}, nil)

@@ -78,6 +78,8 @@ func (p *Pass) Request(ctx context.Context, req *api.Request) *api.Error {
 		return nil
 	case *api.Request_Read:
 		return p.need(read, r.Read.GetPath())
+	case *api.Request_Poll:
+		return nil // The server takes out the places that the token may not look up.
 	case *api.Request_AwaitLock:
 		return nil // The lease must be the token's own.
 	case *api.Request_TestLock:

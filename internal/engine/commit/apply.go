@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/leases"
 )
 
 // transaction is one request being applied to a draft.
@@ -87,6 +88,9 @@ func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *write, m met
 
 func checkSender(draft *commitlog.Draft, req *Request) error {
 	if err := checkSeen(draft, req.GetWrite()); err != nil {
+		return err
+	}
+	if err := leases.Check(draft.Catalog(), req.GetWrite().GetReadLease()); err != nil {
 		return err
 	}
 	if fence := req.GetWrite().GetFence(); fence != nil {

@@ -209,7 +209,7 @@ func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
 	if known != nil || !certain || checkSender(b.draft, p.Request) != nil || disturbsClaims(b.draft, e, &p.write) {
 		return r
 	}
-	if p.checkBinding(e, nil) != nil {
+	if p.checkBinding(e, nil) != nil || len(b.leasedPaths(e, p)) > 0 {
 		return r
 	}
 	if obstacle := b.obstacle(e, p); obstacle != "" {
@@ -270,6 +270,9 @@ func (b *batch) try(p *pending) {
 		p.fail(err)
 		return
 	}
+	if b.setAsideForMounts(p) {
+		return
+	}
 	if b.mustWait(p) {
 		b.wait(p)
 		return
@@ -320,6 +323,10 @@ func (b *batch) recordOutcome(p *pending, patched *api.Patched, described commit
 	}
 	if errors.Is(err, errNeedsStart) {
 		p.askForStarts()
+		return
+	}
+	if errors.Is(err, api.Code_BUSY) && !p.asked && b.sequencer.leases.Holders() > 0 {
+		b.sequencer.parkToAsk(b.ctx, p)
 		return
 	}
 	refusal := access.Explain(p.who, p.spared, api.AsError(err))

@@ -20,6 +20,8 @@ func Check(w *api.Write) *api.Error {
 	switch {
 	case len(w.GetClient()) != api.ClientSize || w.GetSequence() == 0 || w.GetAwaited() > w.GetSequence():
 		return api.Errorf(api.Code_INVALID, "", "a write needs a client of 16 bytes, and a sequence from 1 that is still awaited")
+	case len(w.GetReadLease().GetReturned()) > maxReturned:
+		return api.Errorf(api.Code_INVALID, "", "a write cannot return over %d places", maxReturned)
 	case len(w.GetOps()) > api.MaxOps:
 		return api.Errorf(api.Code_INVALID, "", "a write cannot have over %d operations", api.MaxOps)
 	case len(w.GetAfter()) > api.MaxAfter || len(w.GetAfter()) > 0 && slices.Max(w.GetAfter()) >= w.GetSequence():

@@ -74,7 +74,7 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 		if refusal := tx.GetLeaseRefusal(); refusal != nil {
 			return refusal
 		}
-		return tx.claims().TakeLease(o.TakeClaimLease, tx.commit.Number, tx.GetWho())
+		return tx.claims().TakeLease(o.TakeClaimLease, tx.commit.Number, tx.GetWho(), tx.GetWrite().GetClient())
 	case *api.Op_EndClaimLease:
 		return tx.claims().EndLease(o.EndClaimLease.GetLease(), tx.GetWho())
 	case *api.Op_Lock:

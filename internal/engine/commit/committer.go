@@ -28,6 +28,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/leases"
 	"github.com/coppicefs/coppice/internal/engine/replica"
 	"github.com/coppicefs/coppice/internal/register"
 )
@@ -58,6 +59,8 @@ type Options struct {
 	// StoreTimeout is how long the store may take no commit before the committer gives way to another.
 	// While it answers other requests, the bytes in flight are given time on top of that.
 	StoreTimeout time.Duration
+	// AskTimeout is how long a mount that keeps renewing its lease may take to say whether a file is still open.
+	AskTimeout time.Duration
 	// Rival makes this server commit what it is sent even when it does not lead the register.
 	Rival   bool
 	Now     func() time.Time
@@ -74,6 +77,7 @@ func (o Options) withDefaults() Options {
 	o.MaxTailCommits = cmp.Or(o.MaxTailCommits, 16384)
 	o.MaxTailBytes = cmp.Or(o.MaxTailBytes, 1280<<20)
 	o.StoreTimeout = cmp.Or(o.StoreTimeout, 5*time.Second)
+	o.AskTimeout = cmp.Or(o.AskTimeout, 10*time.Second)
 	if o.Now == nil {
 		o.Now = time.Now
 	}
@@ -103,6 +107,7 @@ type Config struct {
 type Counters struct {
 	Epochs, Swings, Commits, Checkpoints, Writes, Rechecked, Parked, Shed atomic.Uint64
 
+	Recalls            atomic.Uint64 // So many times has a write waited for mounts to give places up.
 	CheckpointFailures atomic.Uint64
 	CheckpointMicros   atomic.Uint64 // This is the time that the finished checkpoints took.
 	ReplyBytes         atomic.Uint64 // This is no total, but the size of the reply cache after the last commit.
@@ -121,6 +126,8 @@ type Committer struct {
 	writes  writeHealth
 	full    atomic.Bool
 	silence silence
+
+	leaseTable atomic.Pointer[leases.Table] // It is nil between epochs.
 }
 
 // New returns a Committer that refuses everything until it is Run.
@@ -134,6 +141,11 @@ func (c *Committer) Accepting() bool { return c.queue.open.Load() }
 
 // Submit queues a request that has passed Check. Done is called exactly once, and must not wait.
 func (c *Committer) Submit(req *Request, done func(*api.Outcome)) {
+	if req.GetWrite() == nil {
+		c.submitToLeases(req, done)
+		return
+	}
+	c.takeReturns(req.GetWrite().GetReadLease())
 	c.silence.hear(req)
 	p := newPending(req, done)
 	if code := c.queue.push(p); code != api.Code_OK {

@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/leases"
 )
 
 var (
@@ -45,6 +46,9 @@ type pending struct {
 	outcome    *api.Outcome       // to be given once its commit is published
 	tried      bool               // some draft has had it
 	held       map[block.Hash]any // blocks fetched for it, which the cache might not keep
+
+	asked  bool          // The holders of the files that concern it have been asked about them.
+	rowsOf *leases.Table // If it is set, the request changes that table's rows, and no later epoch may apply it.
 }
 
 // writeID is the same in every attempt at one write.

@@ -9,6 +9,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/leases"
 )
 
 // sequencer runs one epoch of one committer. All but head, published and flights belong to the batch loop.
@@ -20,6 +21,7 @@ type sequencer struct {
 	published   atomic.Uint64                   // This is the number of the last commit that this epoch has published.
 	replyCache  *commitlog.ReplyCache
 	checkpoints checkpoints
+	leases      *leases.Table
 	moves       *namespace.Moves // It is brought up to date only when a base has moved.
 	lastCommit  time.Time
 	downtime    downtime
@@ -60,6 +62,7 @@ func (seq *sequencer) run(ctx context.Context, end context.CancelCauseFunc) {
 	seq.cfg.Replica.Offer(seq.head.Load())
 	defer seq.cfg.Replica.Offer(nil)
 
+	seq.startLeases(ctx)
 	var unpublished []*pending
 	seq.tasks.Go(func() { unpublished = seq.publish(ctx) })
 	seq.tasks.Go(func() { seq.expireClaimLeases(ctx) })
@@ -141,13 +144,16 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	if err != nil {
 		return err
 	}
+	seq.leases.BeginBatch()
 	if b.fillWithWaiting(seq.admit(head, seq.queue.takeWaiting())) {
 		b.fillInOrder(seq.admit(head, seq.queue.take(seq.cfg.MaxBatch)))
 	}
 	b.close()
 	if len(b.answers) == 0 && checkpoint == nil && !b.housekeeping {
+		seq.leases.EndBatch(head.Number)
 		return nil
 	}
+	seq.leases.EndBatch(c.Number)
 	canonical := b.seal(seq.lastSize + seq.lastSize/4)
 	f := &flight{id: c.ID, single: c.Single, answers: b.answers, stored: make(chan struct{}), sealed: time.Now()}
 	seq.tasks.Go(func() { seq.store(ctx, f, canonical, b.baseBlocks.Blocks()) })

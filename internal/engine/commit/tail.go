@@ -59,7 +59,7 @@ func (seq *sequencer) admit(head *commitlog.State, requests []*pending) []*pendi
 	}
 	var admitted []*pending
 	for _, p := range requests {
-		if fill < 1 && discards(p) || fill < backupsUntil && holdsForBackup(p) {
+		if fill < 1 && (discards(p) || endsReadLeases(p)) || fill < backupsUntil && holdsForBackup(p) {
 			admitted = append(admitted, p)
 			continue
 		}

@@ -7,26 +7,24 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/planted"
 )
 
-const (
-	// askTimeout bounds the wait for holders that renew their leases and do not answer. A silent one lapses sooner.
-	askTimeout = 10 * time.Second
-	// maxFiles is the most files that a question lists. Beyond that it is about all.
-	maxFiles = 64
-)
+// maxFiles is the most files that a question lists. Beyond that it is about all.
+const maxFiles = 64
 
 // Questions has, for each client, what it is to be asked.
 type Questions map[string]*api.Question
 
-// Add asks a client about the file with this id.
-func (qs Questions) Add(client, file []byte) {
-	q := qs[string(client)]
-	if q == nil {
-		q = &api.Question{}
-		qs[string(client)] = q
+// add does nothing if there is no client.
+func (qs Questions) add(client []byte, q *api.Question) {
+	if len(client) == 0 || planted.On(planted.SkipAsking) {
+		return
 	}
-	widen(q, &api.Question{Files: [][]byte{file}})
+	if qs[string(client)] == nil {
+		qs[string(client)] = &api.Question{}
+	}
+	widen(qs[string(client)], q)
 }
 
 // widen makes q cover another question too.
@@ -39,7 +37,7 @@ func widen(q, other *api.Question) {
 }
 
 // Ask puts the questions to those of their clients that have a lease, all at once. It returns when each has answered or
-// lapsed, or after askTimeout. Whatever is still open or locked then counts as such. It fails if the epoch has ended.
+// lapsed, or after AskTimeout. Whatever is still open or locked then counts as such. It fails if the epoch has ended.
 func (t *Table) Ask(ctx context.Context, questions Questions) *api.Error {
 	var orders []*order
 	t.mu.Lock()
@@ -50,7 +48,7 @@ func (t *Table) Ask(ctx context.Context, questions Questions) *api.Error {
 	}
 	t.mu.Unlock()
 
-	wait, cancel := context.WithTimeout(ctx, askTimeout)
+	wait, cancel := context.WithTimeout(ctx, t.cfg.AskTimeout)
 	defer cancel()
 	await(wait, orders)
 
@@ -72,7 +70,7 @@ func (t *Table) ask(h *holder, q *api.Question) *order {
 		return h.orders[i]
 	}
 	for id, o := range h.questions {
-		if time.Since(o.made) > askTimeout+Term { // All who joined it have given up.
+		if time.Since(o.made) > t.cfg.AskTimeout+Term { // All who joined it have given up.
 			h.dropQuestion(id)
 		}
 	}

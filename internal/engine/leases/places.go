@@ -99,10 +99,10 @@ func (t *Table) revoke(h *holder, path string, serial uint64) {
 }
 
 // Return takes back the places that a client has given up before a write of its own.
-func (t *Table) Return(client []byte, carried *api.ReadLease) {
+func (t *Table) Return(carried *api.ReadLease) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if h := t.byClient[string(client)]; h != nil && h.sent(carried.GetSeen()) {
+	if h := t.holders[carried.GetLease()]; h != nil && h.sent(carried.GetSeen()) {
 		for _, path := range carried.GetReturned() {
 			t.revoke(h, path, carried.GetSeen())
 		}

@@ -57,7 +57,7 @@ func (t *Table) takeRows() (added, removed []*holder, rows []catalog.Change) {
 		case h.state == listing:
 			added = append(added, h)
 			rows = append(rows, catalog.ReadLeases.Set(key, &catalog.ReadLease{Client: []byte(h.client)}))
-		case t.holders[h]:
+		case t.holders[h.lease] != nil:
 			removed = append(removed, h)
 			rows = append(rows, catalog.ReadLeases.Delete(key))
 		}

@@ -49,6 +49,8 @@ type Config struct {
 	Confirm func(context.Context) error
 	// Commit changes rows in this epoch or never, and returns nil once that has been published.
 	Commit func(context.Context, []catalog.Change) error
+	// AskTimeout bounds the wait for holders that renew their leases and do not answer. A silent one lapses.
+	AskTimeout time.Duration
 }
 
 // Table holds the read leases of one epoch.
@@ -62,7 +64,7 @@ type Table struct {
 
 	mu       sync.RWMutex
 	closed   bool
-	holders  map[*holder]bool
+	holders  map[uint64]*holder // These are by the ids of their leases.
 	byClient map[string]*holder // It lacks those that have lapsed.
 	byToken  map[string]int     // It counts the leases that were taken in this epoch.
 	grants   *btree.BTreeG[grant]
@@ -114,7 +116,7 @@ type order struct {
 func New(cfg Config, version uint64) *Table {
 	return &Table{
 		cfg: cfg, start: time.Now(), applied: version,
-		holders: map[*holder]bool{}, byClient: map[string]*holder{}, byToken: map[string]int{},
+		holders: map[uint64]*holder{}, byClient: map[string]*holder{}, byToken: map[string]int{},
 		grants: btree.NewG(32, grant.less), unknown: map[*order]bool{}, recalls: map[string]*Recall{},
 		due: newWorklist[*poll](), unlisted: newWorklist[*holder](),
 	}
@@ -144,7 +146,7 @@ func (t *Table) Run(ctx context.Context) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.closed = true
-	for h := range t.holders {
+	for _, h := range t.holders {
 		h.expiry.Stop()
 		t.release(h)
 		h.dropQuestions()
@@ -167,7 +169,7 @@ func (t *Table) add(lease uint64, client string) *holder {
 	}
 	h.serial = h.first
 	h.expiry = time.AfterFunc(Term+margin, func() { t.expire(h) })
-	t.holders[h] = true
+	t.holders[lease] = h
 	t.byClient[client] = h
 	t.count.Add(1)
 	t.give(h, &order{recall: "/"})
@@ -211,7 +213,7 @@ func (t *Table) lapse(h *holder) {
 
 // remove forgets a lapsed holder that has no row, and so frees all who wait for it.
 func (t *Table) remove(h *holder) {
-	if !t.holders[h] {
+	if t.holders[h.lease] == nil {
 		return
 	}
 	t.revoke(h, "/", h.serial)
@@ -219,7 +221,7 @@ func (t *Table) remove(h *holder) {
 		t.acknowledge(h, o)
 	}
 	h.orders = nil
-	delete(t.holders, h)
+	delete(t.holders, h.lease)
 	t.count.Add(-1)
 	if h.who == nil {
 		return

@@ -279,7 +279,7 @@ func (l *ClaimLease) ID() *api.Lease { return l.id }
 
 func (c *Conn) takeClaimLease(ctx context.Context) (*ClaimLease, error) {
 	machine, _ := os.Hostname() // It is only for people.
-	take := &api.TakeClaimLease{Nonce: rand.Uint64(), Seconds: Seconds(ClaimLeaseDuration), Machine: machine}
+	take := &api.TakeClaimLease{Nonce: rand.Uint64(), Seconds: Seconds(ClaimLeaseDuration), Machine: machine, Polls: c.polls.Load()}
 	outcome, err := c.Send(ctx, nil, &api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: take}})
 
 	t := &c.claims

@@ -50,6 +50,7 @@ type Conn struct {
 	sequences Sequences
 	seen      watermark
 	claims    claimTable
+	polls     atomic.Bool // See WillPoll.
 }
 
 // Dial connects to one of the servers, and keeps trying until the context ends.

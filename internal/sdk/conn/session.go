@@ -40,6 +40,7 @@ type session struct {
 	queue   []*call           // not yet handed to the stream
 	sent    map[uint64]flight // by id
 	slots   int               // that sent takes of api.MaxInFlight
+	polls   int               // among sent; they are answered late, so no frame waits for what follows them
 	streams int               // other calls under way on conn
 	failure *api.Error        // why the session ended
 	pace    time.Duration     // between frames, as the server asks
@@ -51,6 +52,7 @@ type session struct {
 type flight struct {
 	call  *call // nil once its caller has left
 	slots int
+	poll  bool
 }
 
 // dial opens a session, and waits for its hello.
@@ -162,7 +164,11 @@ func (s *session) fill(frame []byte) (_ []byte, rest time.Duration, due bool) {
 		if s.slots+slots > api.MaxInFlight {
 			break // the server would stop reading, pings too, and seem dead
 		}
-		c.sent, s.sent[c.request.Id], s.slots = true, flight{c, slots}, s.slots+slots
+		poll := c.request.GetPoll() != nil
+		if poll {
+			s.polls++
+		}
+		c.sent, s.sent[c.request.Id], s.slots = true, flight{c, slots, poll}, s.slots+slots
 		frame = protowire.AppendTag(frame, requestsField, protowire.BytesType)
 		frame = protowire.AppendBytes(frame, c.encoded)
 	}
@@ -172,7 +178,7 @@ func (s *session) fill(frame []byte) (_ []byte, rest time.Duration, due bool) {
 	} else if s.queue = s.queue[n:]; n > 0 {
 		signal(s.wake)
 	}
-	return frame, api.Rest(s.pace, n, len(s.sent)-n), n > 0
+	return frame, api.Rest(s.pace, n, max(0, len(s.sent)-n-s.polls)), n > 0
 }
 
 func (s *session) receive() {
@@ -205,6 +211,9 @@ func (s *session) deliver(frame *api.Responses) {
 		f := s.sent[response.Id]
 		if f.call != nil {
 			f.call.finish(response, nil)
+		}
+		if f.poll {
+			s.polls--
 		}
 		s.slots -= f.slots
 		delete(s.sent, response.Id)

@@ -17,6 +17,7 @@ type streaks struct {
 	writes      streak
 	latestReads streak // These need a quorum.
 	otherReads  streak
+	polls       streak
 	calls       streak // These go beside the session.
 }
 
@@ -28,6 +29,8 @@ func (s *session) streakOf(request *api.Request) *streak {
 	switch {
 	case request.GetAwaitLock() != nil:
 		return nil
+	case request.GetPoll() != nil:
+		return &s.streaks.polls
 	case request.GetWrite() != nil:
 		return &s.streaks.writes
 	case request.GetStat().GetAt() == nil && request.GetRead().GetAt() == nil:

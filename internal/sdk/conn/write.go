@@ -99,6 +99,7 @@ func (c *Conn) NewWrite(fence *api.Fence, ops []*api.Op) Write {
 // Run sends the write until it has an outcome, or no further attempt could tell more.
 func (w *Write) Run(ctx context.Context) (*api.Outcome, error) {
 	c := w.conn
+	w.Message.ReadLease = ReadLeaseOf(ctx)
 	w.call = c.link.spare.get()
 	w.call.request.Request = &api.Request_Write{Write: w.Message}
 	defer c.link.spare.put(w.call)

@@ -66,7 +66,7 @@ func (s Service) Forward(stream Peer_ForwardServer) error {
 					out.Put(&api.Response{Id: req.GetId(), Response: &api.Response_Outcome{Outcome: outcome}})
 				}
 				// The sender has checked it, but it may run another release, and the committer trusts what it is given.
-				if err := commit.Check(req.GetWrite()); err != nil {
+				if err := check(req); err != nil {
 					answer(&api.Outcome{Error: err})
 				} else {
 					committer.Submit(req, answer)
@@ -75,6 +75,13 @@ func (s Service) Forward(stream Peer_ForwardServer) error {
 		}
 	}()
 	return out.Drain(ctx, func(frame []*api.Response) error { return stream.Send(&api.Responses{Responses: frame}) })
+}
+
+func check(req *commit.Request) *api.Error {
+	if req.GetWrite() == nil {
+		return nil // It is for the table of read leases, which takes any.
+	}
+	return commit.Check(req.GetWrite())
 }
 
 // Feed implements PeerServer.

@@ -1,0 +1,244 @@
+package commit
+
+// This file joins the committer to the table of read leases, which package leases explains. A write is set aside
+//   - while a mount holds a place that it would change, and
+//   - once, while mounts are asked whether they have closed a file, if it would otherwise be refused as BUSY or would
+//     keep that file as unfinished.
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/planted"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/plan"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/leases"
+)
+
+const (
+	// inheritTimeout bounds how long all writes wait for the list of read leases. Without it, some wait for a whole term.
+	inheritTimeout = time.Second
+	// maxReturned bounds the paths that one write gives back, since each costs a look at all the mount's places.
+	maxReturned = 8
+)
+
+// ReadLeases returns how many mounts have a lease from this server.
+func (c *Committer) ReadLeases() int {
+	if table := c.leaseTable.Load(); table != nil {
+		return table.Holders()
+	}
+	return 0
+}
+
+// submitToLeases takes a request that has a poll or questions, and no write.
+func (c *Committer) submitToLeases(req *Request, done func(*api.Outcome)) {
+	switch table := c.leaseTable.Load(); {
+	case table == nil:
+		done(&api.Outcome{Error: api.Errorf(api.Code_UNAVAILABLE, "", "this server is not the committer")})
+	case req.GetPoll() != nil:
+		table.Poll(req.GetWho(), req.GetPoll(), func(notice *api.Notice, err *api.Error) {
+			done(&api.Outcome{Notice: notice, Error: err})
+		})
+	default:
+		questions := leases.Questions{}
+		for _, q := range req.GetQuestions() {
+			questions[string(q.GetClient())] = q.GetQuestion()
+		}
+		go func() { done(&api.Outcome{Error: table.Ask(context.Background(), questions)}) }()
+	}
+}
+
+// takeReturns takes back the places that come with a mount's own write.
+func (c *Committer) takeReturns(carried *api.ReadLease) {
+	if table := c.leaseTable.Load(); table != nil && len(carried.GetReturned()) > 0 {
+		table.Return(carried)
+	}
+}
+
+// startLeases gives an epoch its table.
+func (seq *sequencer) startLeases(ctx context.Context) {
+	head := seq.head.Load()
+	cfg := leases.Config{Confirm: seq.confirm, Commit: seq.commitLeaseRows, AskTimeout: seq.cfg.AskTimeout}
+	seq.leases = leases.New(cfg, head.Number)
+	bounded, cancel := context.WithTimeout(ctx, inheritTimeout)
+	defer cancel()
+	seq.leases.Inherit(seq.cfg.Log.Catalog(bounded, head))
+	seq.leaseTable.Store(seq.leases)
+	seq.tasks.Go(func() {
+		seq.leases.Run(ctx)
+		seq.leaseTable.Store(nil)
+	})
+}
+
+// confirm fails if another committer has taken over.
+func (seq *sequencer) confirm(ctx context.Context) error {
+	value, err := seq.cfg.Register.Read(ctx)
+	if err != nil {
+		return err
+	}
+	root, err := commitlog.DecodeRoot(value)
+	if err != nil {
+		return err
+	}
+	if root.Epoch != seq.epoch {
+		return errOutrun
+	}
+	return nil
+}
+
+func (seq *sequencer) commitLeaseRows(ctx context.Context, rows []catalog.Change) error {
+	w := &api.Write{Client: []byte(rand.Text()[:api.ClientSize]), Sequence: 1, Awaited: 1, Since: seq.head.Load().Number}
+	answer := make(chan *api.Error, 1)
+	p := newPending(&Request{Write: w, Amendment: &Amendment{Change: RowsOf(rows...)}}, func(o *api.Outcome) {
+		answer <- o.GetError()
+	})
+	p.rowsOf = seq.leases
+	seq.queue.giveBack(p) // A full queue must not shed it, since writes are waiting for it.
+	select {
+	case err := <-answer:
+		if err != nil {
+			return err
+		}
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// endsReadLeases reports whether p only removes the rows of read leases, for which a discard may be waiting.
+func endsReadLeases(p *pending) bool {
+	return p.rowsOf != nil && !slices.ContainsFunc(p.GetAmendment().GetChange(), func(r *Row) bool { return !r.GetAbsent() })
+}
+
+// changesLookups reports whether a step could change what a lookup of a directory finds, at or beneath one of its places.
+func changesLookups(step *plan.Step, place *plan.Place) bool {
+	metadata := step.Op.GetUpdate().GetMetadata()
+	if metadata == nil {
+		return place.Use.Displaces()
+	}
+	_, owner := metadata.GetAttrs()[api.UIDAttr]
+	_, group := metadata.GetAttrs()[api.GIDAttr]
+	return metadata.Mode != nil || owner || group
+}
+
+// leasedPaths returns the paths that must be recalled before p is applied. It can run beside others.
+func (b *batch) leasedPaths(e *namespace.Editor, p *pending) (paths []string) {
+	table := b.sequencer.leases
+	if table.Holders() == 0 || p.refusal != nil || planted.On(planted.SkipRecall) {
+		return nil
+	}
+	for i := range p.plan.Steps {
+		step := &p.plan.Steps[i]
+		for place := range step.Places() {
+			mayBeDirectory := func() bool {
+				found, err := e.Identify(place.Path)
+				return err == nil && found.IsDir() || err != nil && !namespace.Absent(err)
+			}
+			if changesLookups(step, place) && table.Held(place.Path, mayBeDirectory) {
+				paths = append(paths, place.Path)
+			}
+		}
+	}
+	return paths
+}
+
+// setAsideForMounts reports whether p cannot be applied now, and has been taken care of.
+func (b *batch) setAsideForMounts(p *pending) bool {
+	seq := b.sequencer
+	if p.rowsOf != nil && p.rowsOf != seq.leases {
+		p.fail(api.Errorf(api.Code_UNAVAILABLE, "", "the table of read leases has ended with its epoch"))
+		return true
+	}
+	if !p.asked && seq.leases.Holders() > 0 && slices.ContainsFunc(p.plan.Steps, b.keepsOpenFiles) {
+		seq.parkToAsk(b.ctx, p)
+		return true
+	}
+	paths := b.leasedPaths(b.draft.Tree, p)
+	if len(paths) > 0 {
+		seq.parkToRecall(b.ctx, p, paths)
+	}
+	return len(paths) > 0
+}
+
+func (seq *sequencer) parkToRecall(ctx context.Context, p *pending, paths []string) {
+	seq.Recalls.Add(1)
+	seq.parkUntil(ctx, p, func() *api.Error {
+		recalls := make([]*leases.Recall, len(paths))
+		for i, path := range paths {
+			recalls[i] = seq.leases.Recall(path)
+		}
+		done := p.done
+		p.done = func(outcome *api.Outcome) {
+			for _, r := range recalls {
+				r.Close()
+			}
+			if done != nil {
+				done(outcome)
+			}
+		}
+		for _, r := range recalls {
+			r.Wait(ctx)
+		}
+		return nil
+	})
+}
+
+// keptBy returns the path of what a step preserves as it is, or "" if there is none.
+func keptBy(step plan.Step) string {
+	switch {
+	case step.Traits.Has(plan.KeepsOwnVersion):
+		return "/"
+	case step.Op.GetCopy() != nil && !step.Traits.Has(plan.External):
+		return step.At.Path
+	}
+	return ""
+}
+
+// keepsOpenFiles reports whether a step may preserve a file that has a named writer.
+func (b *batch) keepsOpenFiles(step plan.Step) bool {
+	path := keptBy(step)
+	if path == "" {
+		return false
+	}
+	found, err := b.draft.Tree.Identify(path)
+	return err == nil && found.Totals().Open > 0 || err != nil && !namespace.Absent(err)
+}
+
+// parkToAsk sets p aside while the mounts whose files or locks concern it are asked about those.
+func (seq *sequencer) parkToAsk(ctx context.Context, p *pending) {
+	seq.parkUntil(ctx, p, func() *api.Error {
+		questions, err := seq.questionsFor(ctx, p)
+		if err != nil {
+			return api.Errorf(api.Code_UNAVAILABLE, "", "%v", err)
+		}
+		failure := seq.leases.Ask(ctx, questions)
+		p.asked = failure == nil
+		return failure
+	})
+}
+
+func (seq *sequencer) questionsFor(ctx context.Context, p *pending) (leases.Questions, error) {
+	ctx, cancel := context.WithTimeout(ctx, parkTimeout)
+	defer cancel()
+	own := p.GetWrite().GetFence().GetLease()
+	search := leases.NewSearch(seq.cfg.Log.BlockStore.Source(ctx), seq.head.Load())
+	for _, step := range p.plan.Steps {
+		if path := keptBy(step); path != "" {
+			search.Writers(path, own)
+		}
+		for place := range step.Places() {
+			if place.Use.Displaces() {
+				search.Writers(place.Path, own)
+			}
+		}
+		if lock := step.Op.GetLock(); lock != nil {
+			search.Blockers(own, lock)
+		}
+	}
+	return search.Questions, search.Err
+}

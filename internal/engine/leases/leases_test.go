@@ -1,0 +1,259 @@
+package leases_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/leases"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/sdk/lease"
+)
+
+const (
+	promptly = 200 * time.Millisecond
+	longest  = 5 * time.Second // No silent mount delays a writer by more.
+)
+
+var op = optest.Parse
+
+var stories = map[string]func(*world){
+	"a warm stat at depth 12 costs one request": func(w *world) {
+		dir := strings.Repeat("/d", 11)
+		w.committer().Do("mkdir %s -p; put %[1]s/file", dir)
+		m := w.holder(dir)
+		w.committer().Do("put %s/other; touch %[1]s mtime=1; rm /f; mv /x /y", dir)
+		committest.Pass(time.Minute)
+		before := m.stats.Load()
+		answer, err := m.walk(dir + "/file")
+		if cost := m.stats.Load() - before; err != nil || answer.Found.GetEntry() == nil || cost != 1 {
+			w.Errorf("it gave %v and %v, in %d requests", answer, err, cost)
+		}
+		if polls := m.polls.Load(); polls > 80 {
+			w.Errorf("an idle minute took %d polls", polls)
+		}
+	},
+	"without leases every lookup asks a server": func(w *world) {
+		m := w.mount(lease.Options{NoLeases: true})
+		for range 10 {
+			_, _ = m.walk("/a/b")
+			committest.Pass(time.Second)
+		}
+		if got := m.stats.Load(); got != 20 {
+			w.Errorf("20 lookups made %d requests", got)
+		}
+	},
+	"a dead mount delays only the writes that break its places, and once": func(w *world) {
+		w.holder("/a/b/c").cut.Store(true)
+		w.expectWait(0, promptly, op("mv /x /y"), op("mkdir /a/b/d"), op("mv /a/b/d /a/b/cc"))
+		w.expectWait(3*time.Second, longest, op("mv /a/b /b"))
+		w.expectWait(0, promptly, op("mv /a /z"))
+	},
+	"a mount that has closed delays nobody": func(w *world) {
+		w.holder("/a/b").Close()
+		w.expectWait(0, promptly, op("mv /a /z"))
+		w.failOver()
+		w.expectWait(0, promptly, op("mv /z /a"))
+	},
+	"a mount that polls and never obeys delays a writer as a dead one does": func(w *world) {
+		m := w.holder("/a")
+		m.cut.Store(true)
+		go func() {
+			for range 100 {
+				w.committer().SendRequest(&commit.Request{Poll: &api.Poll{Client: m.client}}).Outcome()
+				time.Sleep(100 * time.Millisecond)
+			}
+		}()
+		w.expectWait(3*time.Second, longest, chmod("/a", 0o700))
+	},
+	"a mount's own write needs no recall": func(w *world) {
+		m := w.holder("/a/b/c")
+		dir, _ := m.walk("/a/b")
+		err := m.change("mv /a/b /b", dir.Ref())
+		after, _ := m.walk("/a/b")
+		if recalls := w.committer().Committer.Recalls.Load(); err != nil || recalls != 0 || after.Found.GetError() == nil {
+			w.Errorf("it gave %v after %d recalls, and left %v", err, recalls, after)
+		}
+	},
+	"mounts that keep asking for a place do not starve a move": func(w *world) {
+		for i := range 20 {
+			m := w.holder("/a/b")
+			m.delay.Store(int64(i+1) * int64(time.Millisecond))
+			go func() {
+				for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(5 * time.Millisecond) {
+					_, _ = m.walk("/a/b")
+				}
+			}()
+		}
+		w.expectWait(0, promptly, op("mv /a /z"))
+	},
+	"a place does not cover what an unpublished move has made stale": func(w *world) {
+		m := w.holder("/x")
+		stop := w.committer().StopAt(commit.BeforeSwing)
+		move := w.committer().Send(committest.Write("mv /a /z"))
+		stop.Await()
+		for range 5 {
+			_, _ = m.walk("/a")
+			committest.Pass(50 * time.Millisecond)
+		}
+		stop.Release()
+		move.Outcome()
+		if answer, _ := m.walk("/a"); answer.Found.GetError() == nil {
+			w.Errorf("after the move the mount found %v", answer)
+		}
+	},
+	"a new committer waits only until the listed mounts have checked in": func(w *world) {
+		m := w.holder("/a")
+		w.failOver()
+		w.expectWait(0, promptly, op("mv /a /z"))
+		if answer, _ := m.walk("/a"); answer.Found.GetError() == nil {
+			w.Errorf("after the move the mount found %v", answer)
+		}
+	},
+	"a new committer holds only changes of directories for a silent mount": func(w *world) {
+		w.holder("/a").cut.Store(true)
+		w.failOver()
+		w.expectWait(0, promptly, op("mv /f /g"), op("put /h -replace"), op("mkdir /a/new"))
+		w.expectWait(3*time.Second, longest, op("mv /a /z"))
+		w.failOver()
+		w.expectWait(0, promptly, op("mv /z /a"))
+	},
+	"a replaced committer renews nothing": func(w *world) {
+		m := w.holder("/a")
+		m.server.Store(w.nodes[0])
+		committest.Checkpoint() // It will have nothing to swing.
+		w.cluster.Register.Deafen(nodeNames[0])
+		w.cluster.Register.Lead(nodeNames[:]...)
+		w.leader.Store(1)
+		w.expectWait(3*time.Second, longest, op("mv /a /z"))
+		if answer, _ := m.walk("/a"); answer.Leased {
+			w.Errorf("after the move the mount found %v", answer)
+		}
+	},
+	"a mount whose clock has stood still changes nothing by a stale lookup": func(w *world) {
+		m := w.holder("/a")
+		m.stopped.Store(new(time.Now()))
+		m.cut.Store(true)
+		w.expectWait(3*time.Second, longest, op("mv /a /z"))
+		if err := m.change("put /z/file"); !errors.Is(err, api.Code_LAPSED) {
+			w.Errorf("its write gave %v", err)
+		}
+		if answer, _ := m.walk("/a"); answer.Found.GetError() == nil {
+			w.Errorf("after the refusal the mount found %v", answer)
+		}
+	},
+	"a write whose lease lapses on its way is made all the same": func(w *world) {
+		m := w.holder("/a")
+		m.cut.Store(true)
+		m.delay.Store(int64(2 * leases.Term))
+		if err := m.change("put /a/file"); err != nil {
+			w.Error(err)
+		}
+	},
+	"a mount with too many places starts afresh": func(w *world) {
+		dir := strings.Repeat("/"+strings.Repeat("d", 240), 4)
+		const count = 3000
+		var ops []*api.Op
+		for i := range count {
+			ops = append(ops, op(fmt.Sprintf("mkdir %s/%d -p", dir, i)))
+		}
+		w.committer().DoOps(ops...)
+		m := w.holder("/a")
+		for i := range count {
+			_, _ = m.walk(fmt.Sprintf("%s/%d", dir, i))
+		}
+		if answer, _ := m.walk("/a"); answer.Leased {
+			w.Error("it still holds its first place")
+		}
+		m.warm("/a")
+	},
+}
+
+func TestPlaces(t *testing.T) {
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) { simulate(t, fakestore.Calm(), story) })
+	}
+}
+
+// lockOf returns a write that locks /f under a claim lease or, with no ranges, unlocks it.
+func lockOf(id *api.Lease, ranges ...*api.LockRange) *api.Write {
+	write := committest.WriteOf(&api.Op{Op: &api.Op_Lock{Lock: &api.Lock{Claim: 1, Path: "/f", Flock: true, Ranges: ranges}}})
+	write.Fence = &api.Fence{Lease: id}
+	return write
+}
+
+func (m *mount) claimLease() *api.Lease {
+	take := &api.TakeClaimLease{Nonce: 1, Seconds: 60, Polls: true}
+	write := committest.WriteOf(&api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: take}})
+	write.Client = m.client
+	return &api.Lease{Version: m.world.send(write).GetVersion(), Nonce: 1}
+}
+
+func TestHoldersAreAskedOnceAndSideBySide(t *testing.T) {
+	const holders = 5
+	for name, c := range map[string]struct {
+		think       time.Duration
+		closed, cut bool
+		want        api.Code
+		within      time.Duration
+	}{
+		"closed":     {think: time.Second, closed: true, want: api.Code_OK, within: time.Second + promptly},
+		"slow":       {think: 7 * time.Second, closed: true, want: api.Code_OK, within: 7*time.Second + promptly},
+		"still open": {want: api.Code_BUSY, within: promptly},
+		"silent":     {cut: true, want: api.Code_BUSY, within: longest},
+		"stuck":      {think: 30 * time.Second, want: api.Code_BUSY, within: 10*time.Second + promptly},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, fakestore.Calm(), func(w *world) {
+				var asked atomic.Int64
+				for range holders {
+					var id atomic.Pointer[api.Lease]
+					m := w.mount(lease.Options{Asked: func(context.Context, *api.Question) {
+						asked.Add(1)
+						time.Sleep(c.think)
+						if c.closed {
+							w.send(lockOf(id.Load()))
+						}
+					}})
+					m.warm("/a")
+					id.Store(m.claimLease())
+					w.send(lockOf(id.Load(), &api.LockRange{Last: api.LastByte}))
+					m.cut.Store(c.cut)
+				}
+				wanted := lockOf(w.holder("/a").claimLease(), &api.LockRange{Last: api.LastByte, Exclusive: true})
+				start := time.Now()
+				got := w.send(wanted).GetError().GetCode()
+				if took := time.Since(start); got != c.want || took > c.within || !c.cut && asked.Load() != holders {
+					w.Errorf("the lock gave %v after %v and %d questions", got, took, asked.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestAMoveUnderThousandsOfHolders(t *testing.T) {
+	simulate(t, fakestore.Hostile(), func(w *world) {
+		for range 4000 {
+			w.mount(lease.Options{})
+		}
+		measure := func(what string, most time.Duration, fault func()) {
+			w.eachMount(func(m *mount) { m.warm("/a") })
+			fault()
+			start := time.Now()
+			w.expectWait(0, most, op("mv /a /z"))
+			w.Logf("%s: %v", what, time.Since(start))
+			w.expectWait(0, longest, op("mv /z /a"))
+		}
+		measure("all alive", 2*time.Second, func() {})
+		measure("after a failover", 3*time.Second, w.failOver)
+		measure("one dead", longest+time.Second, func() { w.mounts[0].cut.Store(true) })
+	})
+}

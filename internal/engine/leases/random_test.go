@@ -1,0 +1,138 @@
+package leases_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+	"github.com/coppicefs/coppice/internal/sdk/lease"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed of the random test")
+	seeds     = flag.Uint64("seeds", 10, "how many seeds to run")
+)
+
+// sighting is an answer that a mount gave from memory while a version was the newest.
+type sighting struct {
+	version  uint64
+	path, id string
+	mode     uint32
+}
+
+type dice struct{ *rand.Rand }
+
+func (d dice) upTo(most time.Duration) time.Duration { return time.Duration(d.Int64N(int64(most))) }
+
+// path favours some names.
+func (d dice) path() (path string) {
+	for range 1 + d.IntN(3) {
+		path += "/" + string("aaabbx"[d.IntN(6)])
+	}
+	return path
+}
+
+func (d dice) op() *api.Op {
+	switch d.IntN(8) {
+	case 0, 1:
+		return op(fmt.Sprintf("mv %s %s -replace", d.path(), d.path()))
+	case 2:
+		return op(fmt.Sprintf("cp %s %s -replace -force", d.path(), d.path()))
+	case 3:
+		return op(fmt.Sprintf("rm %s -r -force", d.path()))
+	case 4:
+		return chmod(d.path(), d.Uint32N(0o1000))
+	}
+	return op(fmt.Sprintf("mkdir %s -p", d.path()))
+}
+
+// Mounts look paths up while directories change, lines are cut or slow, and committers take over.
+func TestNoAnswerFromMemoryIsStale(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			simulate(t, fakestore.Hostile(), func(w *world) { w.check(w.play(seed)) })
+		})
+	}
+}
+
+func (w *world) play(seed uint64) (sightings *sync.Map) {
+	sightings = new(sync.Map)
+	var actors sync.WaitGroup
+	var stream uint64
+	repeat := func(pause time.Duration, act func(dice)) {
+		stream++
+		d := dice{rand.New(rand.NewPCG(seed, stream))}
+		actors.Go(func() {
+			for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(d.upTo(pause)) {
+				act(d)
+			}
+		})
+	}
+	for range 4 {
+		m := w.mount(lease.Options{})
+		repeat(40*time.Millisecond, func(d dice) { m.observe(d.path(), sightings) })
+		repeat(3*time.Second, func(d dice) {
+			from := d.path()
+			_ = m.change(fmt.Sprintf("mv %s %s", from, d.path()), &api.Ref{Path: from})
+		})
+		repeat(20*time.Second, func(d dice) {
+			m.cut.Store(d.IntN(2) == 0)
+			m.delay.Store(int64(d.upTo(3 * time.Second >> d.IntN(8))))
+			time.Sleep(d.upTo(7 * time.Second))
+			m.cut.Store(false)
+			m.delay.Store(int64(d.upTo(20 * time.Millisecond)))
+		})
+	}
+	for range 2 {
+		repeat(time.Second, func(d dice) { w.send(committest.WriteOf([]*api.Op{d.op(), d.op()}[d.IntN(2):]...)) })
+	}
+	repeat(20*time.Second, func(dice) { w.failOver() })
+	actors.Wait()
+	return sightings
+}
+
+func (m *mount) observe(path string, sightings *sync.Map) {
+	newest := func() uint64 { return m.world.cluster.Register.Root().Head.Number }
+	dir := m.world.root
+	for name := range strings.SplitSeq(path[1:], "/") {
+		version := newest()
+		answer, err := m.Lookup(m.world.Context(), dir, name)
+		if err != nil || answer.Found.GetError() != nil {
+			return
+		}
+		dir = answer.Ref()
+		if answer.Leased && version == newest() {
+			sightings.Store(sighting{version, dir.GetPath(), string(dir.GetId()), answer.Found.GetEntry().GetMode()}, nil)
+		}
+	}
+}
+
+func (w *world) check(sightings *sync.Map) {
+	node, count := w.committer(), 0
+	node.Latest()
+	for key := range sightings.Range {
+		s := key.(sighting)
+		count++
+		v, err := node.Replica.ResolveFor(w.Context(), conn.At(s.version), "/")
+		if err != nil {
+			w.Fatal(err)
+		}
+		found, err := node.Reader().Identify(v.Root, s.path)
+		if err != nil || string(found.ID[:]) != s.id || found.Describe("").GetMode() != s.mode {
+			w.Fatalf("at version %d a mount found %x with mode %o at %s; the tree has %x (%v)",
+				s.version, s.id, s.mode, s.path, found.ID, err)
+		}
+	}
+	if count == 0 {
+		w.Error("no answer came from memory")
+	}
+	w.Logf("%d different answers from memory", count)
+}

@@ -1,0 +1,109 @@
+package leases
+
+import (
+	"iter"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/claims"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// maxSearched bounds the files that a Search looks at. Beyond that it is cheaper to ask every mount that has any claim.
+const maxSearched = 4096
+
+// Search finds the mounts that are to be asked, in one state. Only mounts are: other clients finish before they return.
+type Search struct {
+	Questions Questions
+	Err       error // This is the first failure.
+
+	reader namespace.Reader
+	root   *namespace.Entry
+	rows   catalog.Catalog
+	files  uint64
+}
+
+// NewSearch returns a Search that has found nothing yet.
+func NewSearch(source block.Source, s *commitlog.State) *Search {
+	return &Search{
+		Questions: Questions{}, reader: namespace.NewReader(source), root: s.Root, rows: catalog.Open(source, s.Catalog),
+	}
+}
+
+// failed notes an error, and reports whether there was one. A path that leads nowhere has nobody to ask,
+// and damage is left for a request to meet if it needs that block.
+func (s *Search) failed(err error) bool {
+	if err != nil && s.Err == nil && !namespace.Absent(err) && api.CodeOf(err) != api.Code_CORRUPT {
+		s.Err = err
+	}
+	return err != nil
+}
+
+// Writers finds the live writers at or beneath a path, but for those under the asker's own claim lease.
+func (s *Search) Writers(path string, own *api.Lease) {
+	top, err := s.reader.Identify(s.root, path)
+	if !s.failed(err) {
+		s.writersOf(s.reader.OpenBeneath(top, path), own)
+	}
+}
+
+// WritersIn finds the live writers of the files that are directly in a directory.
+func (s *Search) WritersIn(dir string) {
+	top, err := s.reader.Identify(s.root, dir)
+	if !s.failed(err) {
+		s.writersOf(s.reader.OpenIn(top, dir), nil)
+	}
+}
+
+func (s *Search) writersOf(files iter.Seq2[namespace.Named, error], own *api.Lease) {
+	for file, err := range files {
+		s.files++
+		if s.files == maxSearched {
+			s.everybody()
+		}
+		if s.failed(err) || s.files >= maxSearched {
+			return
+		}
+		for open, err := range claims.WritersOf(s.rows, file) {
+			if !s.failed(err) && claims.LeaseKey(open.Lease) != claims.LeaseKey(own) {
+				s.ask(claims.LeaseKey(open.Lease), &api.Question{Files: [][]byte{open.ID[:]}})
+			}
+		}
+	}
+}
+
+// Blockers finds all who hold something in the way of a lock that is wanted under a claim lease.
+func (s *Search) Blockers(lease *api.Lease, lock *api.Lock) {
+	path, blockers, err := claims.Blockers(s.rows, lease, lock)
+	if s.failed(err) || len(blockers) == 0 {
+		return
+	}
+	q := &api.Question{All: true} // This is for a file that has been removed.
+	if path != "" {
+		file, err := s.reader.Identify(s.root, path)
+		if s.failed(err) {
+			return
+		}
+		q = &api.Question{Files: [][]byte{file.ID[:]}}
+	}
+	for _, key := range blockers {
+		s.ask(key, q)
+	}
+}
+
+func (s *Search) ask(claimLease string, q *api.Question) {
+	row, err := catalog.ClaimLeases.Get(s.rows, claimLease)
+	if !s.failed(err) {
+		s.Questions.add(row.Value.GetClient(), q)
+	}
+}
+
+func (s *Search) everybody() {
+	for row, err := range catalog.ClaimLeases.Scan(s.rows, "") {
+		if !s.failed(err) {
+			s.Questions.add(row.Value.GetClient(), &api.Question{All: true})
+		}
+	}
+}

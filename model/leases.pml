@@ -1,0 +1,177 @@
+// A mount's read lease on one directory, against moves of that directory and a change of committer.
+// It follows internal/engine/leases and internal/sdk/lease.
+//
+// The mount can stop between any two of its steps, and can give a poll up at any time, which is also how an answer
+// is lost. The old committer goes on after it has been replaced. Time is modelled by its order alone: a committer's
+// timer fires only after every term has run out that was counted from a poll sent before the timer was set.
+// With FROZEN that is not so, since the mount's clock may stand still, and only its writes are checked.
+//
+// check: pass -DSOUND
+// check: pass -DFROZEN
+// check: fail -DGRANT_PUBLISHED    a grant covers the published version, though a move has been applied
+// check: fail -DCOVER_OLD          a grant covers an answer that was read before its version
+// check: fail -DNO_CONFIRM         a replaced committer renews a lease
+// check: fail -DNO_INHERIT         a new committer does not wait for the mounts that are listed
+// check: fail -DEARLY_LEASE        a lease is given out before its row is published
+// check: fail -DRECALL_ONCE        a recall is not repeated until it has been seen
+// check: fail -DTERM_FROM_ANSWER   the mount counts its term from when it reads the answer
+// check: fail -DRETURN_ALL         a write returns a place that was granted after the write was made
+// check: fail -DNO_BAR             a place is granted while a move waits for it
+// check: fail -DFROZEN -DUNFENCED  a move goes ahead before the lapsed lease's row is removed
+
+#ifndef EARLY_LEASE
+#define EARLY_LEASE 0
+#endif
+#ifndef NO_CONFIRM
+#define NO_CONFIRM 0
+#endif
+#ifndef NO_BAR
+#define NO_BAR 0
+#endif
+#ifndef FROZEN
+#define FROZEN 0
+#endif
+
+#define MOVES 1
+#define POLLS 3
+
+// A version is a number of moves. The row holds the newest lease, or 0.
+byte epoch, published, publishedRow, leases;
+
+typedef Committer {
+	byte applied, row;    // the newest state, published or not
+	byte lease, serial;   // its holder, if lease is not 0
+	byte granted;         // the serial of the notice that granted the place, or 0
+	byte recallSerial;    // that of the first notice with the recall
+	byte timer;           // the last poll that was sent before the timer was set
+	bool recall, unknown, lapsed, waiting, cleared
+}
+Committer c[2];
+#define C c[e]
+
+byte polls, expired;      // Terms that count from the polls up to expired have run out.
+byte until, lease, seen;  // The mount's term counts from the poll until.
+bool place, known;
+byte since, answer;
+
+bool polling, answered, nRecall, nPlace; // the poll under way, and its notice
+byte nLease, nSerial, nVersion, nTerm;
+
+bool writing, misled;     // the mount's own write, on its way
+byte wLease, wSeen;
+
+#define VALID (until > expired)
+#define COVERED (place && known && VALID && answer >= since)
+#define SENT(s) (s > 10 * e && s <= C.serial)
+
+inline give() {
+	if
+	:: !C.recall -> C.recall = true; C.recallSerial = 0
+	:: else -> C.recallSerial = 0 // The later of two recalls covers the earlier.
+	fi
+}
+
+inline forget() {
+	C.lease = 0; C.granted = 0; C.recall = false; C.recallSerial = 0; C.unknown = false; C.lapsed = false; C.timer = 0
+}
+
+proctype committer(byte e) {
+	C.serial = 10 * e;
+	if
+	:: e == 0
+	:: d_step { e == 1 -> // the takeover
+		epoch = 1; C.applied = published; C.row = publishedRow;
+#ifndef NO_INHERIT
+		C.lease = C.row; C.unknown = C.row != 0; C.recall = C.unknown; C.timer = polls
+#endif
+	}
+	fi;
+end:	do
+	:: d_step { epoch == e && (published != C.applied || publishedRow != C.row) -> published = C.applied; publishedRow = C.row }
+
+	:: d_step { polling && C.lease == 0 && leases < 2 -> leases++; C.lease = leases; C.row = leases; C.timer = polls; give() }
+
+	:: atomic { polling && !answered && C.lease != 0 && !C.lapsed &&
+		(EARLY_LEASE || publishedRow == C.lease) && (NO_CONFIRM || epoch == e) ->
+		if
+		:: C.recall && C.recallSerial != 0 && SENT(seen) && C.recallSerial <= seen ->
+			C.granted = (C.granted < C.recallSerial -> 0 : C.granted);
+			C.recall = false; C.recallSerial = 0; C.unknown = false
+		:: else
+		fi;
+		C.timer = polls; C.serial++;
+		answered = true; nLease = C.lease; nSerial = C.serial; nTerm = polls; nRecall = C.recall;
+#ifdef RECALL_ONCE
+		nRecall = C.recall && C.recallSerial == 0;
+#endif
+		C.recallSerial = (C.recall && C.recallSerial == 0 -> C.serial : C.recallSerial);
+		if
+		:: (NO_BAR || !C.waiting) ->
+			nPlace = true; C.granted = C.serial; nVersion = C.applied;
+#ifdef GRANT_PUBLISHED
+			nVersion = published
+#endif
+		:: true
+		fi
+	}
+
+	:: d_step { C.lease != 0 && !C.lapsed && (FROZEN || expired >= C.timer) ->
+		C.lapsed = true;
+#ifdef UNFENCED
+		C.granted = 0
+#endif
+	}
+	:: d_step { C.lapsed -> C.row = 0; forget() }
+
+	// A move arrives, waits for its recall, and is applied. It must not have to wait a second time.
+	:: d_step { C.applied < MOVES && !C.waiting && (C.granted || C.unknown) ->
+		C.waiting = true;
+		if :: C.granted -> give() :: else fi
+	}
+	:: d_step { C.waiting && !C.recall && !C.cleared -> C.cleared = true }
+	:: C.cleared && (C.granted || C.unknown) -> assert(false)
+	:: d_step { C.applied < MOVES && !C.granted && !C.unknown -> C.applied++; C.waiting = false; C.cleared = false }
+
+	// The mount's own write arrives. It may return the place.
+	:: d_step { writing && epoch == e ->
+#ifdef RETURN_ALL
+		C.granted = (SENT(wSeen) -> 0 : C.granted);
+#endif
+		C.granted = (SENT(wSeen) && C.granted <= wSeen -> 0 : C.granted);
+		assert(!(misled && wLease == C.row));
+		writing = false; misled = false; wLease = 0; wSeen = 0
+	}
+	od
+}
+
+inline endPoll() {
+	polling = false; answered = false; nRecall = false; nPlace = false; nLease = 0; nSerial = 0; nVersion = 0; nTerm = 0
+}
+
+active proctype mount() {
+	atomic { run committer(0); run committer(1) }
+end:	do
+	:: d_step { !polling && polls < POLLS -> polls++; polling = true }
+	:: d_step { polling -> endPoll() }
+	:: d_step { answered ->
+		if :: nRecall -> place = false; since = 0; known = false; answer = 0 :: else fi;
+		if :: nPlace -> place = true; since = nVersion :: else fi;
+#ifdef COVER_OLD
+		since = 0;
+#endif
+		seen = nSerial; lease = nLease; until = nTerm;
+#ifdef TERM_FROM_ANSWER
+		until = polls + 1;
+#endif
+		endPoll()
+	}
+	:: d_step { expired < polls -> expired++ }
+	:: d_step { known = true; answer = published }
+#if !FROZEN
+	:: COVERED && answer != published -> assert(false)
+	:: d_step { !writing && place -> place = false; since = 0; known = false; answer = 0; writing = true; wSeen = seen }
+#else
+	:: d_step { !writing && COVERED && answer != published -> writing = true; misled = true; wLease = lease }
+#endif
+	od
+}
