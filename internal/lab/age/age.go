@@ -34,18 +34,22 @@ const (
 
 // Config describes a run.
 type Config struct {
-	Scale float64 // This is the share of the lab's 30 million files that a day has.
-	Days  int
-	Day   time.Duration // A day lasts at least this long. It must be the servers' history too.
-	Trash time.Duration // This must be the servers' setting.
-	Seed  uint64
-	Each  func(Day) // It is called for each day, in order.
+	Scale    float64 // This is the share of the lab's 30 million files that a day has.
+	Days     int
+	KeepDays int           // Runs, and the versions that end days, are deleted at this age.
+	Day      time.Duration // A day lasts at least this long. It must be the servers' history too.
+	Trash    time.Duration // This must be the servers' setting.
+	Seed     uint64
+	Each     func(Day) // It is called for each day, in order.
 }
 
 // Check returns an error if the run makes no sense.
 func (c Config) Check() error {
 	if !(c.Scale > 0 && c.Scale <= 100) || c.Days < 1 || c.Day < time.Second || c.Trash < c.Day {
 		return api.Errorf(api.Code_INVALID, "", "a run needs a scale above 0 and up to 100, a day or more of at least 1s, and trash kept for a day or more")
+	}
+	if c.KeepDays < 2 || c.KeepDays > 1e6 {
+		return api.Errorf(api.Code_INVALID, "", "runs must be kept for 2 days or more, and up to a million")
 	}
 	return nil
 }
@@ -77,7 +81,7 @@ type run struct {
 	chunks chunkAccount
 }
 
-// Run ages the tree, restarts the servers, makes a full collection, and audits the tree.
+// Run ages the tree, restarts the servers, has the collector audit its counts, and audits the tree.
 func Run(ctx context.Context, config Config, cluster Cluster) (*Report, error) {
 	r := newRun(config, cluster)
 	defer r.close()
@@ -85,7 +89,7 @@ func Run(ctx context.Context, config Config, cluster Cluster) (*Report, error) {
 }
 
 func newRun(config Config, cluster Cluster) *run {
-	return &run{Config: config, calendar: newCalendar(config.Scale, config.Seed), cluster: cluster}
+	return &run{Config: config, calendar: newCalendar(config), cluster: cluster}
 }
 
 func (r *run) close() {
@@ -199,7 +203,6 @@ func (r *run) liveHour(ctx context.Context, hour int, due time.Time) error {
 func (r *run) clientFor(batch int) *client.Client { return r.clients[batch%len(r.clients)] }
 
 // upload takes a write lease for each large file, as the SDK does, and gives the store the keys of the chunks.
-// The uploads that are abandoned are numbered after the batch's files.
 func (r *run) upload(ctx context.Context, batch int) error {
 	var files []int
 	tx := r.clientFor(batch).Begin()
@@ -218,12 +221,13 @@ func (r *run) upload(ctx context.Context, batch int) error {
 		return err
 	}
 	r.leases[batch] = version
-	if err := r.cluster.Store.AddHollow(ctx, r.chunkKeys(batch, files)); err != nil {
+	keys := r.chunkKeys(batch, files)
+	if err := r.cluster.Store.AddHollow(ctx, keys); err != nil {
 		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.chunks.uploaded += int64(len(files))
+	r.chunks.uploaded += int64(len(keys))
 	r.chunks.freeAfter(abandonedLeaseSeconds*time.Second+r.Day, r.abandoned(batch))
 	return nil
 }
@@ -231,7 +235,9 @@ func (r *run) upload(ctx context.Context, batch int) error {
 func (r *run) chunkKeys(batch int, files []int) (keys []string) {
 	for _, file := range files {
 		lease := block.WriteLease{Number: r.leases[batch], Nonce: r.nonce(batch, file)}
-		keys = append(keys, r.cluster.Prefix+r.layout.Chunk(lease, r.digest(batch, file)))
+		for chunk := range r.chunksOf(file) {
+			keys = append(keys, r.cluster.Prefix+r.layout.Chunk(lease, r.chunkHash(batch, file, chunk)))
+		}
 	}
 	return keys
 }
@@ -246,12 +252,13 @@ func (r *run) writeBatch(ctx context.Context, batch int) error {
 	for file := range r.files {
 		to := dir + "/" + r.name(batch, file)
 		if isLarge(file) {
-			hash := r.digest(batch, file)
+			upload := &api.Upload{WriteLease: &api.Lease{Version: r.leases[batch], Nonce: r.nonce(batch, file)}}
 			index := r.digest(batch, -1-file)
-			tx.Add(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: to, Content: &api.Put_Upload{Upload: &api.Upload{
-				WriteLease: &api.Lease{Version: r.leases[batch], Nonce: r.nonce(batch, file)},
-				Chunks:     []*api.Chunk{{Sha256: hash[:], Size: chunkSize, IndexSha256: index[:]}},
-			}}}}})
+			for chunk := range r.chunksOf(file) {
+				hash := r.chunkHash(batch, file, chunk)
+				upload.Chunks = append(upload.Chunks, &api.Chunk{Sha256: hash[:], Size: chunkSize, IndexSha256: index[:]})
+			}
+			tx.Add(&api.Op{Op: &api.Op_Put{Put: &api.Put{Path: to, Content: &api.Put_Upload{Upload: upload}}}})
 		} else if !isSolo(file) {
 			tx.Put(to, r.body(batch, file), client.PutOptions{})
 		}
@@ -294,24 +301,47 @@ func (r *run) analyse(ctx context.Context, hour int) error {
 			tx.RemoveAll(r.runPath(run, hour), client.Guarded{Force: true})
 		}
 	}
+	for _, run := range r.runs(hour - 24*r.KeepDays) {
+		if !isDoomed(run) {
+			tx.RemoveAll(r.runPath(run, hour), client.Guarded{Force: true})
+		}
+	}
+	if hour > moveAfter { // A run is cloned, and the clone is changed at its deepest. It lasts a day.
+		batch := r.lastingBatch(hour - moveAfter - 1)
+		from, to := r.runPath(r.runOf(batch), hour), fmt.Sprint(clones, "/", hour)
+		tx.Mkdir(clones, client.MkdirOptions{Parents: true})
+		tx.Copy(from, to, client.CopyOptions{})
+		tx.Put(to+strings.TrimPrefix(r.dir(batch, hour), from)+"/notes", nil, client.PutOptions{})
+	}
+	if old := hour - 24; old > moveAfter {
+		tx.RemoveAll(fmt.Sprint(clones, "/", old), client.Guarded{Force: true})
+	}
 	tx.NameVersion(versionName(hour), 0)
+	if old := hour - 24*r.KeepDays; old >= 0 && old%24 == 23 {
+		tx.ReleaseVersion(versionName(old))
+	}
 	if old := hour - 24; old >= 0 && old%24 != 23 {
 		tx.ReleaseVersion(versionName(old))
 	}
 	return r.gauges.commit(ctx, tx)
 }
 
-// noteDeleted accounts for the chunks that an hour has put in the trash, and that no daily version keeps.
+// noteDeleted accounts for the chunks that an hour has put in the trash. A daily version may keep them for longer than that does.
 func (r *run) noteDeleted(hour int) {
-	count := 0
-	for batch := max(0, hour-deleteAfter) * r.perHour; batch < hour*r.perHour; batch++ {
-		for file := range r.files {
-			if isLarge(file) && r.deletedIn(batch, file) == hour && !r.isKept(batch, file) {
-				count++
+	waits := map[time.Duration]int{}
+	for _, written := range []int{hour - 1, hour - deleteAfter, hour - 24*r.KeepDays} {
+		for batch := max(0, written) * r.perHour; batch < (written+1)*r.perHour; batch++ {
+			for file := range r.files {
+				if r.deletedIn(batch, file) == hour && !r.isKept(batch, file) {
+					held := time.Duration(r.releasedIn(batch, file)-hour) * r.Day / 24
+					waits[max(r.Trash, held)] += r.chunksOf(file)
+				}
 			}
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.chunks.freeAfter(r.Trash, count)
+	for wait, chunks := range waits {
+		r.chunks.freeAfter(wait, chunks)
+	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // start runs a cluster whose bounds are so low that a small run passes each many times over.
-// If checkpoints stopped, or the reply cache or a trace held all that it met, the run would not end.
+// If checkpoints stopped, or the reply cache or the counts held all that it met, the run would not end.
 func start(t *testing.T, config Config) (*servertest.Cluster, Cluster) {
 	c := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
 		cfg.History = config.Day
@@ -39,7 +39,10 @@ func start(t *testing.T, config Config) (*servertest.Cluster, Cluster) {
 
 func TestDaysPassAndGarbageGoes(t *testing.T) {
 	var days []Day
-	config := Config{Scale: 720.0 / filesPerDay, Days: 3, Day: time.Second, Trash: time.Second, Seed: 1, Each: func(d Day) { days = append(days, d) }}
+	config := Config{
+		Scale: 720.0 / filesPerDay, Days: 5, KeepDays: 2, Day: time.Second, Trash: time.Second, Seed: 1,
+		Each: func(d Day) { days = append(days, d) },
+	}
 	c, cluster := start(t, config)
 	r := newRun(config, cluster)
 	defer r.close()
@@ -47,11 +50,11 @@ func TestDaysPassAndGarbageGoes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(days) != 3 || days[2].Files <= days[0].Files || report.FilesWritten != 3*720 {
+	if len(days) != 5 || days[2].Files <= days[0].Files || report.FilesWritten != 5*720 {
 		t.Fatalf("the days were %+v, and the report %+v", days, report)
 	}
 
-	for hour := 2 * 24; hour < 3*24-1; hour++ {
+	for hour := 4 * 24; hour < 5*24-1; hour++ {
 		if _, err := r.clients[0].ReleaseVersion(t.Context(), versionName(hour)); err != nil {
 			t.Fatal(err)
 		}
@@ -74,7 +77,7 @@ func TestDaysPassAndGarbageGoes(t *testing.T) {
 	}
 
 	// The audit must be able to fail.
-	const batch, file = 1, 2
+	const batch, file = 3 * 24, 2
 	chunk := strings.TrimPrefix(r.chunkKeys(batch, []int{file})[0], cluster.Prefix)
 	if err := fakestoretest.Open(t, c.Store.Config).Delete(t.Context(), chunk); err != nil {
 		t.Fatal(err)

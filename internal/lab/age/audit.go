@@ -34,7 +34,7 @@ type Report struct {
 }
 
 func (r *Report) String() string {
-	return fmt.Sprintf("seed %d: %d files were written, and the audit passed\nall servers killed: a write after %.1f s\nfull collection: %.1f s; it freed %.0f MiB and %d chunks",
+	return fmt.Sprintf("seed %d: %d files were written, and the audit passed\nall servers killed: a write after %.1f s\na collection with an audit of the counts: %.1f s; it freed %.0f MiB and %d chunks",
 		r.Seed, r.FilesWritten, r.RestartS, r.FullS, r.FullFreedMiB, r.FullChunks)
 }
 
@@ -64,8 +64,8 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 func (r *run) keptChunks() (count int64) {
 	for batch := range r.leases {
 		for file := range r.files {
-			if isLarge(file) && r.isKept(batch, file) {
-				count++
+			if r.isKept(batch, file) {
+				count += int64(r.chunksOf(file))
 			}
 		}
 	}
@@ -84,7 +84,7 @@ func (r *run) restart(ctx context.Context) error {
 
 func (r *run) collect(ctx context.Context) (last *api.Collection, err error) {
 	err = r.clients[0].Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		stream, err := api.NewAdminClient(conn).Collect(ctx, &api.CollectRequest{})
+		stream, err := api.NewAdminClient(conn).Collect(ctx, &api.CollectRequest{Audit: true})
 		if err != nil {
 			return err
 		}
@@ -111,11 +111,18 @@ func (r *run) audit(ctx context.Context) error {
 			g.Go(func() error { return r.auditBatch(ctx, view, hour, batch) })
 		}
 	}
-	var lasting totals // These are the files of earlier days that are never deleted.
+	var lasting []totals // These are the files of each earlier day that stay until their runs are old.
 	for day := range r.Days {
 		hour := day*24 + 23
-		want := r.addDay(lasting, day, hour)
-		lasting = r.addDay(lasting, day, never-1)
+		want := r.totalsOf(day, hour)
+		for _, t := range lasting[max(0, day+1-r.KeepDays):] {
+			want.files += t.files
+			want.bytes += t.bytes
+		}
+		lasting = append(lasting, r.totalsOf(day, hour+24))
+		if day < r.Days-r.KeepDays { // Its version has been released.
+			continue
+		}
 		named := c.AtName(versionName(hour))
 		g.Go(func() error { return auditTotals(ctx, named, hour, want) })
 		sample(named, hour, day*24*r.perHour)
@@ -129,8 +136,8 @@ func (r *run) audit(ctx context.Context) error {
 
 type totals struct{ files, bytes uint64 }
 
-// addDay adds to t those of a day's files that are still there after an hour.
-func (r *run) addDay(t totals, day, hour int) totals {
+// totalsOf counts those of a day's files that are still there after an hour.
+func (r *run) totalsOf(day, hour int) (t totals) {
 	for batch := day * 24 * r.perHour; batch < (day+1)*24*r.perHour; batch++ {
 		for file := range r.files {
 			if r.deletedIn(batch, file) > hour {

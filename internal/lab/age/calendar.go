@@ -21,27 +21,46 @@ const (
 	never                    = math.MaxInt
 
 	root      = "/age"
+	clones    = "/clones"
 	chunkSize = 4 << 20
+	// A file that is written slowly has so many chunks, since each timed save cuts one.
+	slowChunks = 16
 )
 
 // calendar says what is written and deleted when. All of it follows from the seed, so an audit needs no record of the files.
 // Time is in hours from 0, and a batch is one task's directory.
 type calendar struct {
-	seed    uint64
-	files   int // in a batch
-	perHour int // batches
+	seed     uint64
+	files    int // in a batch
+	perHour  int // batches
+	days     int // The run lasts so many days.
+	keepDays int // A run, and the version that ends a day, is kept for so many days.
 }
 
-func newCalendar(scale float64, seed uint64) calendar {
-	hourly := scale * filesPerDay / 24
+func newCalendar(config Config) calendar {
+	hourly := config.Scale * filesPerDay / 24
 	batches := math.Ceil(hourly / maxBatch)
-	return calendar{seed: seed, perHour: int(batches), files: max(1, int(math.Round(hourly/batches/period))) * period}
+	return calendar{
+		seed: config.Seed, days: config.Days, keepDays: config.KeepDays,
+		perHour: int(batches), files: max(1, int(math.Round(hourly/batches/period))) * period,
+	}
 }
 
 func isLarge(file int) bool   { return file%2 == 0 }
 func isSolo(file int) bool    { return file%period == 1 } // A client lives only to write it.
 func isScratch(file int) bool { return file%3 == 0 }      // It is deleted in the next hour.
 func isDoomed(run int) bool   { return run%doomedOneIn == 0 }
+
+// chunksOf returns how many chunks a file has. The uploads that are abandoned are numbered after a batch's files.
+func (c calendar) chunksOf(file int) int {
+	switch {
+	case file < c.files && file%period == 2:
+		return slowChunks
+	case file >= c.files || isLarge(file):
+		return 1
+	}
+	return 0
+}
 
 func (c calendar) hourOf(batch int) int { return batch / c.perHour }
 func (c calendar) runOf(batch int) int {
@@ -64,12 +83,27 @@ func (c calendar) deletedIn(batch, file int) int {
 	if isDoomed(c.runOf(batch)) {
 		return c.hourOf(batch) + deleteAfter
 	}
-	return never
+	return c.hourOf(batch) + 24*c.keepDays
 }
 
-// isKept reports whether a file stays for good: in the tree, or in the version that ends its day.
-func (c calendar) isKept(batch, file int) bool {
-	return c.deletedIn(batch, file)/24 != c.hourOf(batch)/24
+// releasedIn returns the hour from which a file is neither in the tree nor in a kept version that ends a day.
+func (c calendar) releasedIn(batch, file int) int {
+	deleted := c.deletedIn(batch, file)
+	if deleted/24 == c.hourOf(batch)/24 {
+		return deleted
+	}
+	return (deleted/24+c.keepDays)*24 - 1
+}
+
+// isKept reports whether that has yet to happen when the run ends.
+func (c calendar) isKept(batch, file int) bool { return c.releasedIn(batch, file) >= 24*c.days }
+
+// lastingBatch returns the first batch of an hour, or of the next, that stays for as long as any does.
+func (c calendar) lastingBatch(hour int) int {
+	if isDoomed(hour * runsPerHour) {
+		hour++
+	}
+	return hour * c.perHour
 }
 
 // abandoned returns how many uploads are given up beside a batch, which is 1% over time.
@@ -90,13 +124,17 @@ func (c calendar) dir(batch, hour int) string {
 
 func versionName(hour int) string { return "hour" + strconv.Itoa(hour) }
 
-// digest is the source of all that is random about a file. It is also the hash of a large file's chunk.
+// digest is the source of all that is random about a file.
 func (c calendar) digest(batch, file int) [sha256.Size]byte {
 	var in [24]byte
 	binary.BigEndian.PutUint64(in[0:], c.seed)
 	binary.BigEndian.PutUint64(in[8:], uint64(batch))
 	binary.BigEndian.PutUint64(in[16:], uint64(file))
 	return sha256.Sum256(in[:])
+}
+
+func (c calendar) chunkHash(batch, file, chunk int) [sha256.Size]byte {
+	return c.digest(batch, file+chunk*2*maxBatch)
 }
 
 func (c calendar) name(batch, file int) string {
@@ -112,7 +150,7 @@ func (c calendar) nonce(batch, file int) uint64 {
 
 func (c calendar) size(batch, file int) uint64 {
 	if isLarge(file) {
-		return chunkSize
+		return chunkSize * uint64(c.chunksOf(file))
 	}
 	return uint64(1 + (batch+file*7)%199)
 }

@@ -27,6 +27,7 @@ type Day struct {
 	Files   uint64  `json:"files"` // in the tree
 	// Nine writes in ten are single files, and the rest are batches. Latency runs from when a write was sent.
 	WriteP99Ms     float64 `json:"write_p99_ms"`
+	Checkpoints    uint64  `json:"checkpoints"`
 	CheckpointMs   float64 `json:"checkpoint_ms"` // the mean
 	CheckpointMax  float64 `json:"checkpoint_max_ms"`
 	ServerRSSMiB   float64 `json:"server_rss_mib"` // the most of any server
@@ -37,19 +38,24 @@ type Day struct {
 	Collections    uint64  `json:"collections"`
 	CollectionS    float64 `json:"collection_s"` // the mean
 	CollectionMaxS float64 `json:"collection_max_s"`
-	Failures       uint64  `json:"failures"` // of collections, checkpoints, and PUTs of their packs
-	StartS         float64 `json:"start_s"`  // A server with nothing cached took this long to start and read a file.
+	CountedNodes   uint64  `json:"counted_nodes"` // Collections read so many, apart from the audit.
+	CountsMiB      float64 `json:"counts_mib"`    // This is the packs of the reference counts.
+	Failures       uint64  `json:"failures"`      // of collections, checkpoints, and PUTs of their packs
+	StartS         float64 `json:"start_s"`       // A server with nothing cached took this long to start and read a file.
 }
 
 func (d Day) String() string {
-	row := fmt.Sprintf("%3d %7.0f %11d %7.0f %7.0f %7.0f %8.0f %8.0f %11d %8.0f %9d %4d %6.1f %6.1f %6d %7.1f",
-		d.Day, d.Seconds, d.Files, d.WriteP99Ms, d.CheckpointMs, d.CheckpointMax, d.ServerRSSMiB, d.CatalogMiB,
-		d.Objects, d.BucketMiB, d.Garbage, d.Collections, d.CollectionS, d.CollectionMaxS, d.Failures, d.StartS)
+	row := fmt.Sprintf("%3d %7.0f %11d %7.0f %5d %6.0f %6.0f %7.0f %8.0f %7.1f %11d %8.0f %9d %4d %6.1f %6.1f %8d %6d %7.1f",
+		d.Day, d.Seconds, d.Files, d.WriteP99Ms, d.Checkpoints, d.CheckpointMs, d.CheckpointMax,
+		d.ServerRSSMiB, d.CatalogMiB, d.CountsMiB, d.Objects, d.BucketMiB, d.Garbage,
+		d.Collections, d.CollectionS, d.CollectionMaxS, d.CountedNodes, d.Failures, d.StartS)
 	if d.Day > 1 {
 		return row
 	}
-	return "                          write  checkpoint, ms   memory  catalog       in the bucket   garbage    collections, s\n" +
-		"day seconds       files  p99 ms    mean     max      MiB      MiB     objects      MiB    chunks    n   mean    max failed start s\n" + row
+	return "                          write     checkpoints, ms  memory  catalog  counts        in the bucket" +
+		"   garbage     collections, s\n" +
+		"day seconds       files  p99 ms     n   mean    max     MiB      MiB     MiB     objects      MiB" +
+		"    chunks    n   mean    max    nodes failed start s\n" + row
 }
 
 func round(x float64) float64 { return math.Round(100*x) / 100 }
@@ -99,7 +105,7 @@ type gauges struct {
 	mu                       sync.Mutex
 	writes                   *hdr.Histogram
 	checkpoints, collections timing
-	rss, failures            uint64
+	rss, failures, counted   uint64
 }
 
 func (g *gauges) reset() {
@@ -108,6 +114,7 @@ func (g *gauges) reset() {
 	g.collections = timing{}
 	g.rss = 0
 	g.failures = 0
+	g.counted = 0
 }
 
 // commit makes a write, and notes how long it took.
@@ -144,6 +151,7 @@ func (g *gauges) add(before, now map[string]uint64) {
 	g.checkpoints.add(rise("checkpoints"), rise("checkpoint_us"))
 	g.collections.add(rise("collections_finished"), rise("collection_us"))
 	g.failures += rise("collections_failed") + rise("checkpoints_failed")
+	g.counted += rise("gc_traced_blocks")
 	g.rss = max(g.rss, now["rss_bytes"])
 }
 
@@ -156,7 +164,7 @@ func (g *gauges) take() Day {
 		WriteP99Ms:   round(float64(g.writes.ValueAtQuantile(99)) / 1e3),
 		CheckpointMs: round(g.checkpoints.mean() / 1e3), CheckpointMax: round(float64(g.checkpoints.longest) / 1e3),
 		Collections: g.collections.count, CollectionS: round(g.collections.mean() / 1e6), CollectionMaxS: round(float64(g.collections.longest) / 1e6),
-		ServerRSSMiB: mib(int64(g.rss)), Failures: g.failures,
+		ServerRSSMiB: mib(int64(g.rss)), Failures: g.failures, Checkpoints: g.checkpoints.count, CountedNodes: g.counted,
 	}
 }
 
@@ -181,9 +189,9 @@ func (r *run) measure(ctx context.Context, d Day) error {
 		return err
 	}
 	defer c.Close()
-	// This file is from the first day, is never deleted, and has made its only move.
+	// This file is from the start of the day, outlasts the next, and has made its only move.
 	const file = 1
-	old := r.perHour
+	old := r.lastingBatch((d.Day - 1) * 24)
 	if _, _, err := c.ReadFile(ctx, r.dir(old, never-1)+"/"+r.name(old, file)); err != nil {
 		return err
 	}
@@ -210,15 +218,16 @@ func (r *run) measureBucket(ctx context.Context, d *Day) error {
 	if err != nil {
 		return err
 	}
-	var packBytes, catalogBytes int64
+	var packBytes int64
+	byKind := map[block.Kind]int64{}
 	for _, o := range packs {
+		id, _ := r.layout.ParsePack(o.Key[len(prefix):])
 		packBytes += o.Size
-		if id, _ := r.layout.ParsePack(o.Key[len(prefix):]); id.Kind == block.Catalog {
-			catalogBytes += o.Size
-		}
+		byKind[id.Kind] += o.Size
 	}
 	d.Objects = chunks.Objects + log.Objects + int64(len(packs))
 	d.BucketMiB = mib(log.Bytes + packBytes)
-	d.CatalogMiB = mib(catalogBytes)
+	d.CatalogMiB = mib(byKind[block.Catalog])
+	d.CountsMiB = mib(byKind[block.Counts])
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/lab/age"
 	"github.com/coppicefs/coppice/internal/lab/cluster"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
@@ -19,19 +20,22 @@ import (
 const ageHelp = `Let a tree grow old, and report by day what grows with it.
 
 At --scale 1 a day is 30 million files, written in batches at depth 12. Half are over
-64 KiB: the store gets the keys of their chunks, but no bytes. A million of the others
-come from clients that live for one write, and 1% of uploads are abandoned. A third of
-the files are deleted one by one, an hour later. Every run is moved, and one in ten is
-deleted. A version is named each hour, and the last of each day is kept.
+64 KiB: the store gets the keys of their chunks, but no bytes. One in 15 of those has 16
+chunks, as a slow writer leaves. A million of the others come from clients that live for
+one write, and 1% of uploads are abandoned. A third of the files are deleted one by one,
+an hour later. Every run is moved, one an hour is cloned, and one in ten is soon deleted.
+A version is named each hour. The last of each day, and the other runs, go after --keep-days.
 
 It starts a cluster of its own under $TMPDIR, with tokens on. History lasts a day, and
-collections come every hour of that day. --gc-rate is raised as the load exceeds ten labs'.
+collections come every hour of that day. Checkpoints are asked for as often, for each file,
+as at the lab's own pace. --gc-rate is raised as the load exceeds ten labs'.
 A day that the cluster cannot write within --day takes longer, and says so.
 
 At the end every server is killed and started again, the tree and the kept versions are
-audited, and a full collection is timed. The exit code is 1 if a write or the audit failed.
+audited, and an audit of the reference counts is timed. The exit code is 1 if a write or
+either audit failed.
 
-The store takes about 1 GiB of memory for each 3 million files.`
+The store takes about 1 GiB of memory for each 2 million files that it holds.`
 
 type ageFlags struct {
 	age.Config
@@ -56,6 +60,7 @@ func ageCommand() *cobra.Command {
 	set.IntVar(&f.Days, "days", 10, "days to run for")
 	set.DurationVar(&f.Day, "day", time.Minute, "how long a day lasts, and so history")
 	set.IntVar(&f.trashDays, "trash-days", 7, "days for which the trash is kept")
+	set.IntVar(&f.KeepDays, "keep-days", 4, "days after which a run is deleted, and a daily version released")
 	set.Uint64Var(&f.Seed, "seed", 0, "seed of the workload and of the store's faults (default: a new one)")
 	set.IntVar(&f.cluster.Servers, "servers", 3, "servers in its cluster")
 	set.StringArrayVar(&f.cluster.ServerFlags, "server-flag", nil, "one more argument for every server")
@@ -78,6 +83,7 @@ func (f *ageFlags) run(cmd *cobra.Command) (err error) {
 	f.cluster.History = f.Day
 	f.cluster.Trash = f.Trash
 	f.cluster.ServerFlags = append([]string{
+		fmt.Sprint("--checkpoint-every=", time.Duration(float64(commit.QuietCheckpointEvery)/labs)),
 		fmt.Sprint("--gc-every=", f.Day/24),
 		fmt.Sprint("--gc-rate=", int(math.Ceil(labs/10))*(gc.DefaultRate>>20)),
 	}, f.cluster.ServerFlags...)
