@@ -75,7 +75,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.Var(&f.bucketReserve, "bucket-reserve", "keep this much room in the bucket, so that it can be emptied if it ever fills; 0 for none")
 	flags.BoolVar(&f.reserve, "reserve", false, "for the highest rates: take twice --cache plus 5.5 GiB now (default: grow to twice --cache plus 1.5 GiB, or to 3.5 GiB if that is more)")
 	flags.DurationVar(&f.node.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
-	flags.DurationVar(&f.node.Commit.CheckpointEvery, "checkpoint-every", 0, "the time between checkpoints (default 4s)")
+	flags.DurationVar(&f.node.Commit.CheckpointEvery, "checkpoint-every", 0, "the time between checkpoints (default 4s, or up to 20s under a long, light load)")
 	flags.IntVar(&f.node.Commit.MaxBatch, "max-batch", 0, "the most operations in a commit (default 16384)")
 	limits, defaults := &f.node.TokenLimits, access.DefaultLimits
 	flags.Int64Var(&f.tokenMiB, "token-memory", defaults.Memory>>20, "`MiB` that one token's requests and unread answers may take")

@@ -22,14 +22,17 @@ type checkpoints struct {
 	busy     bool
 	writing  time.Time // This is when the first commit of the checkpoint being written was made, or zero.
 	damage   string    // This is the Damage that was logged last.
+	ration   ration
 
 	// These describe the commits that no checkpoint has begun on. One that changes nothing does not count.
-	first time.Time   // This is when the first was made, or zero if there is none.
-	due   *time.Timer // It fires when the first has waited long enough.
+	first   time.Time   // This is when the first was made, or zero if there is none.
+	due     *time.Timer // It fires when the first has waited long enough.
+	changes int
 }
 
 // count notes a commit that was made at a time.
 func (cp *checkpoints) count(c *commitlog.Commit, made time.Time) {
+	cp.changes += len(c.Changes)
 	if cp.first.IsZero() && !c.Idle() {
 		cp.first = made
 	}
@@ -51,6 +54,9 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 	cp, head := &seq.checkpoints, seq.head.Load()
 	seq.health.setOldest(cmp.Or(cp.writing, cp.first))
 	left := seq.cfg.CheckpointEvery - time.Since(cp.first)
+	if seq.cfg.rationsCheckpoints() {
+		left = max(left, cp.ration.wait(cp.changes))
+	}
 	filling := seq.cfg.tailFill(head) >= checkpointAt // Commits that change nothing fill the tail too.
 	switch {
 	case cp.busy:
@@ -69,7 +75,9 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 		}
 		return cp.due.C
 	default:
-		*cp = checkpoints{stored: cp.stored, reloaded: cp.reloaded, busy: true, writing: cp.first}
+		*cp = checkpoints{
+			stored: cp.stored, reloaded: cp.reloaded, busy: true, writing: cp.first, ration: cp.ration.after(cp.changes),
+		}
 		replies := seq.replyCache.Snapshot(head.TimeMs)
 		seq.background(ctx, func() error { return seq.checkpoint(ctx, head, replies) })
 	}

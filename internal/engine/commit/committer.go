@@ -47,7 +47,7 @@ const (
 // Options tune a Committer. No answer depends on them, and zero means the default.
 type Options struct {
 	Cadence         time.Duration // between commits, unless one client is writing alone
-	CheckpointEvery time.Duration // the longest that a change waits for a checkpoint
+	CheckpointEvery time.Duration // the longest that a change waits for a checkpoint; for the default see quiet.go
 	MaxBatch        int           // operations in a commit
 	MaxQueue        int           // bytes of requests waiting for a commit
 	// Memory is how long a silent client's outcomes are remembered.
@@ -69,7 +69,7 @@ type Options struct {
 
 func (o Options) withDefaults() Options {
 	o.Cadence = cmp.Or(o.Cadence, 15*time.Millisecond)
-	o.CheckpointEvery = cmp.Or(o.CheckpointEvery, 4*time.Second)
+	o.CheckpointEvery = cmp.Or(o.CheckpointEvery, defaultCheckpointEvery)
 	o.MaxBatch = cmp.Or(o.MaxBatch, 16384)
 	o.MaxQueue = cmp.Or(o.MaxQueue, 64<<20)
 	o.Memory = cmp.Or(o.Memory, 10*time.Minute)

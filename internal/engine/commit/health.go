@@ -48,7 +48,7 @@ func (c *Committer) DescribeCheckpoints(s *commitlog.State) *api.CheckpointStatu
 	c.health.mu.Lock()
 	defer c.health.mu.Unlock()
 	if !c.health.oldest.IsZero() {
-		overdue := max(time.Since(c.health.oldest)-c.cfg.CheckpointEvery, 0)
+		overdue := max(time.Since(c.health.oldest)-c.cfg.longestCheckpointWait(), 0)
 		status.OverdueMs = uint64(overdue.Milliseconds())
 	}
 	if c.health.failure != nil {

@@ -16,6 +16,16 @@ const (
 	quietBurst = 100
 )
 
+// rationsCheckpoints is false if an operator has chosen another time between them.
+func (o Options) rationsCheckpoints() bool { return o.CheckpointEvery == defaultCheckpointEvery }
+
+func (o Options) longestCheckpointWait() time.Duration {
+	if o.rationsCheckpoints() {
+		return QuietCheckpointEvery
+	}
+	return o.CheckpointEvery
+}
+
 // ration is the small checkpoints that an epoch may still write. The zero ration is full.
 type ration struct {
 	fullAt time.Time

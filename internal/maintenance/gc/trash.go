@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointWait is how long a collection waits for a checkpoint that lets go of trash. What that misses is left to the next.
-const checkpointWait = 15 * time.Second
+const checkpointWait = commit.QuietCheckpointEvery + 10*time.Second
 
 // trashOverdue returns how long ago the oldest item of the trash should have expired. If none should have, it is negative.
 func (c *collection) trashOverdue(nowMs int64) time.Duration {
