@@ -150,7 +150,7 @@ func (x *Token) GetSuspended() bool {
 	return false
 }
 
-// TokenOwner is the user and group of the entries that a token makes. They take the place of those in Metadata.defaults.
+// TokenOwner is the user and group of the entries that a token makes. They fill in what Metadata.defaults lacks.
 type TokenOwner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uid           uint32                 `protobuf:"varint,1,opt,name=uid" json:"uid,omitempty"`

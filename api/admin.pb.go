@@ -136,6 +136,7 @@ type ServerStatus struct {
 	StoppedByRecovery bool              `protobuf:"varint,37,opt,name=stopped_by_recovery,json=stoppedByRecovery" json:"stopped_by_recovery,omitempty"` // It has seen the marker that `coppice recover` leaves, and serves no more.
 	FailedSaves       []*FailedSaves    `protobuf:"bytes,45,rep,name=failed_saves,json=failedSaves" json:"failed_saves,omitempty"`                      // Only an administrator of "/" is told these.
 	Tokens            []*TokenUsage     `protobuf:"bytes,50,rep,name=tokens" json:"tokens,omitempty"`                                                   // The admin of "/" is told of 256 at most, and any other token of itself.
+	ExpiringTokens    uint32            `protobuf:"varint,90,opt,name=expiring_tokens,json=expiringTokens" json:"expiring_tokens,omitempty"`            // So many that are in use on this server are near their end.
 	Stuck             string            `protobuf:"bytes,63,opt,name=stuck" json:"stuck,omitempty"`                                                     // This is why it cannot read the newest commits, if it has tried more than once.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -353,6 +354,13 @@ func (x *ServerStatus) GetTokens() []*TokenUsage {
 	return nil
 }
 
+func (x *ServerStatus) GetExpiringTokens() uint32 {
+	if x != nil {
+		return x.ExpiringTokens
+	}
+	return 0
+}
+
 func (x *ServerStatus) GetStuck() string {
 	if x != nil {
 		return x.Stuck
@@ -374,8 +382,7 @@ type TokenUsage struct {
 	Connections   int64 `protobuf:"varint,7,opt,name=connections" json:"connections,omitempty"`
 	Watchers      int64 `protobuf:"varint,8,opt,name=watchers" json:"watchers,omitempty"`
 	Calls         int64 `protobuf:"varint,9,opt,name=calls" json:"calls,omitempty"`
-	ExpiresInMs   int64 `protobuf:"varint,10,opt,name=expires_in_ms,json=expiresInMs" json:"expires_in_ms,omitempty"` // It is 0 if the token never expires, or has ended.
-	Expiring      bool  `protobuf:"varint,11,opt,name=expiring" json:"expiring,omitempty"`                            // It is in use, and near its end.
+	ExpiresInMs   int64 `protobuf:"varint,10,opt,name=expires_in_ms,json=expiresInMs" json:"expires_in_ms,omitempty"` // It is 0 unless the token is in use and near its end.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,13 +485,6 @@ func (x *TokenUsage) GetExpiresInMs() int64 {
 		return x.ExpiresInMs
 	}
 	return 0
-}
-
-func (x *TokenUsage) GetExpiring() bool {
-	if x != nil {
-		return x.Expiring
-	}
-	return false
 }
 
 // WriteStatus says whether this server's commits get through.
@@ -1844,7 +1844,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\xfb\b\n" +
+	"\rStatusRequest\"\xa4\t\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -1874,11 +1874,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06damage\x18\x17 \x03(\v2\x15.coppice.DamagedBlockR\x06damage\x12.\n" +
 	"\x13stopped_by_recovery\x18% \x01(\bR\x11stoppedByRecovery\x127\n" +
 	"\ffailed_saves\x18- \x03(\v2\x14.coppice.FailedSavesR\vfailedSaves\x12+\n" +
-	"\x06tokens\x182 \x03(\v2\x13.coppice.TokenUsageR\x06tokens\x12\x14\n" +
+	"\x06tokens\x182 \x03(\v2\x13.coppice.TokenUsageR\x06tokens\x12'\n" +
+	"\x0fexpiring_tokens\x18Z \x01(\rR\x0eexpiringTokens\x12\x14\n" +
 	"\x05stuck\x18? \x01(\tR\x05stuck\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc0\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x02\n" +
 	"\n" +
 	"TokenUsage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -1891,8 +1892,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bwatchers\x18\b \x01(\x03R\bwatchers\x12\x14\n" +
 	"\x05calls\x18\t \x01(\x03R\x05calls\x12\"\n" +
 	"\rexpires_in_ms\x18\n" +
-	" \x01(\x03R\vexpiresInMs\x12\x1a\n" +
-	"\bexpiring\x18\v \x01(\bR\bexpiring\"F\n" +
+	" \x01(\x03R\vexpiresInMs\"F\n" +
 	"\vWriteStatus\x12\x1d\n" +
 	"\n" +
 	"waiting_ms\x18\x01 \x01(\x04R\twaitingMs\x12\x18\n" +

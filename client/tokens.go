@@ -28,12 +28,17 @@ type TokenOptions struct {
 	// References are the objects that its files may refer to: "s3://BUCKET/PREFIX", or "s3://" for any.
 	References []string
 	Lifetime   time.Duration // 0 for no end
+	// Owner, if it is set, owns the entries that the token makes, unless they name an owner or inherit one.
+	Owner *api.TokenOwner
 }
 
 // CreateToken makes a token under a name that none has had. Like the other calls
 // on tokens, but for Whoami, it needs the admin right on "/".
 func (c *Client) CreateToken(ctx context.Context, name string, o TokenOptions) (*Credential, error) {
-	req := &api.CreateTokenRequest{Id: api.NewTokenID(name), Grants: o.Grants, References: o.References, LifetimeMs: o.Lifetime.Milliseconds()}
+	req := &api.CreateTokenRequest{
+		Id: api.NewTokenID(name), Grants: o.Grants, References: o.References, LifetimeMs: o.Lifetime.Milliseconds(),
+		Owner: o.Owner,
+	}
 	if o.Lifetime != 0 && req.LifetimeMs == 0 {
 		return nil, api.Errorf(ErrInvalid, "", "a token lasts a millisecond at least")
 	}
@@ -43,6 +48,12 @@ func (c *Client) CreateToken(ctx context.Context, name string, o TokenOptions) (
 // RevokeToken ends a token for good, on connections that are open too.
 func (c *Client) RevokeToken(ctx context.Context, name string) (*Token, error) {
 	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.RevokeToken, &api.RevokeTokenRequest{Name: name}))
+}
+
+// ConfirmToken lets a token that came back with a backup be used again.
+func (c *Client) ConfirmToken(ctx context.Context, name string) (*Token, error) {
+	req := &api.ConfirmTokenRequest{Name: name}
+	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.ConfirmToken, req))
 }
 
 // RevealToken returns the credential with a public id, for a gateway that verifies

@@ -22,6 +22,9 @@ type TrashOptions struct {
 	Since       time.Time // If it is set, only what was removed at or after it is listed.
 	After       string    // The listing starts after the item with this id, which need not exist any more.
 	NewestFirst bool
+	// Holders adds each directory above Path that took it to the trash. Of one that the token may not read,
+	// only Id and HiddenPath are set.
+	Holders bool
 }
 
 // Trash yields all that has been removed and can still be restored, the oldest first.
@@ -36,7 +39,7 @@ func (c *Client) ListTrash(ctx context.Context, o TrashOptions) iter.Seq2[*Trash
 }
 
 func (o TrashOptions) request() *api.ListTrashRequest {
-	request := &api.ListTrashRequest{Path: o.Path, After: o.After, NewestFirst: o.NewestFirst}
+	request := &api.ListTrashRequest{Path: o.Path, After: o.After, NewestFirst: o.NewestFirst, Holders: o.Holders}
 	if !o.Since.IsZero() {
 		request.SinceMs = o.Since.UnixMilli()
 	}
@@ -46,7 +49,7 @@ func (o TrashOptions) request() *api.ListTrashRequest {
 func (c *Client) listTrash(ctx context.Context, request *api.ListTrashRequest) iter.Seq2[*TrashItem, error] {
 	return func(yield func(*TrashItem, error) bool) {
 		for item, err := range c.scanTrash(ctx, request) {
-			if err == nil && item.Path == "" {
+			if err == nil && item.Path == "" && (item.HiddenPath == "" || !request.Holders) {
 				continue
 			}
 			if !yield(item, err) {

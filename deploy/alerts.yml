@@ -150,3 +150,10 @@ groups:
         annotations:
           summary: Collection has been off for a day.
           description: Once 'coppice fsck' is clean, run 'coppice gc --resume'.
+      - alert: CoppiceTokenExpiring
+        expr: max(coppice_expiring_tokens) > 0
+        for: 1h
+        labels: {severity: warn}
+        annotations:
+          summary: A token that is in use will soon expire, and its clients will then be refused.
+          description: Run 'coppice status' to see which. Give its clients a new token, and revoke the old one.

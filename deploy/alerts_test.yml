@@ -62,3 +62,12 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 8m
         exp_samples: [{labels: '{alertname="CoppiceServerLagging", instance="c"}', value: 1}]
+  - name: a token that is near its end is reported
+    interval: 1m
+    input_series:
+      - {series: 'coppice_committing{instance="a"}', values: 1x70}
+      - {series: 'coppice_expiring_tokens{instance="a"}', values: 1x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples: [{labels: '{alertname="CoppiceTokenExpiring"}', value: 1}]

@@ -298,6 +298,7 @@ func backupRestoreCommand(places *backupFlags) *cobra.Command {
 that have none. They need that --store, and the keys of the old cluster. If the
 command is cut short, run it again, unless 'coppice status' shows the tree.
 Collection is off until 'coppice gc --resume'.
+Every token is suspended until 'coppice token confirm' names it.
 The new cluster needs a new place for its own backups.
 
 It refuses a place that holds a tree, backups, or part of another backup.`,
@@ -313,8 +314,8 @@ It refuses a place that holds a tree, backups, or part of another backup.`,
 	}
 	f.keys.add(cmd.Flags())
 	f.addSettle(cmd.Flags())
-	cmd.Flags().StringVar(&f.id, "id", "", "which backup (default: the newest that is listed)")
-	cmd.Flags().BoolVar(&f.acceptLoss, "accept-loss", false, "go on without the objects that are missing or damaged in the backup")
+	cmd.Flags().StringVar(&f.id, "id", "", "which backup (default: the newest, if it is complete)")
+	cmd.Flags().BoolVar(&f.acceptLoss, "accept-loss", false, "take an incomplete backup, and go on without its missing or damaged objects")
 	cmd.Flags().StringSliceVar(&f.members, "peers", nil, "the `ADDRESS`es of the new register's members, running and blank")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 2*time.Minute, "how long to wait for the members")
 	return cmd
@@ -350,6 +351,9 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 	if err != nil {
 		return err
 	}
+	if m.Damaged > 0 && f.id == "" && !f.acceptLoss {
+		return refuseIncomplete(ctx, stores.backups, m)
+	}
 	if begun != nil && !m.RestoresTo(*begun) {
 		return errNotBlank
 	}
@@ -376,6 +380,24 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 		return midway(err)
 	}
 	p.printCopy(m, copier)
+	if keys != nil {
+		p.printSuspension()
+	}
 	p.print(object{"collecting": false}, "collection is off: check with 'coppice fsck --data', and then run 'coppice gc --resume'")
 	return nil
+}
+
+// refuseIncomplete refuses a backup of a damaged tree, and names the newest sound one.
+func refuseIncomplete(ctx context.Context, backups objstore.Store, m *backup.Manifest) error {
+	advice := "no backup there is complete"
+	all, _ := backup.List(ctx, backups) // After an error too, it has those that could be read.
+	for _, other := range all {
+		if other.Damaged == 0 {
+			advice = fmt.Sprintf("--id %s is the newest complete one", other.ID)
+		}
+	}
+	return hintedError{
+		api.Errorf(api.Code_CORRUPT, "", "the newest backup is %s%s", m.ID, flawsOf(m)),
+		"nothing was changed; " + advice + ", and --accept-loss takes this one",
+	}
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"strconv"
 	"strings"
 
@@ -59,7 +58,7 @@ func (in *invocation) checkSlash() error {
 }
 
 func cpCommand() *cobra.Command {
-	return withAt(clientCommand(&cobra.Command{
+	return withUnfinished(withAt(clientCommand(&cobra.Command{
 		Use:     "cp SRC DST",
 		Short:   "Clone a file or a directory to a new full path; no data is copied",
 		Example: "  coppice cp /runs/42 /scratch/42\n  coppice cp --at before-cleanup /runs/41 /scratch/41",
@@ -68,10 +67,16 @@ func cpCommand() *cobra.Command {
 		if err := in.checkSlash(); err != nil {
 			return err
 		}
+		if err := in.wantWhole(in.view, in.args[0]); err != nil {
+			return err
+		}
 		version, err := in.client.Copy(in.ctx, in.args[0], in.args[1], client.CopyOptions{From: in.view})
+		if err == nil {
+			in.warnOfUnfinished(version, in.args[1]) // A file may have been opened since the look.
+		}
 		err = hint(err, client.ErrExists, "DST is the full new path, not a directory to copy into")
 		return in.wrote(object{"from": in.args[0], "path": in.args[1]}, version, err)
-	}, treePath))
+	}, treePath)))
 }
 
 func lnCommand() *cobra.Command {
@@ -101,7 +106,8 @@ Without --force, it names any files that are being written, and refuses.
 
 Without --seen, -r looks first and removes only what it saw. If the directory, or
 something in it, was moved there during the last minute, it names that, and then
-asks on a terminal and refuses elsewhere.`,
+asks on a terminal and refuses elsewhere. It refuses a PATH that ends in a slash,
+which is what /runs/$id comes to if id is not set.`,
 		Example: "  coppice rm /runs/42/tmp.sam\n  coppice rm -r --seen \"$(coppice stat --json /runs/42 | jq .version)\" /runs/42",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -115,8 +121,13 @@ asks on a terminal and refuses elsewhere.`,
 		if err != nil {
 			return err
 		}
+		if err := refuseOpenEnd(cmd.Flags().Arg(0)); err != nil && *recursive && !*force {
+			return err
+		}
 		if *recursive {
-			version, err = in.removeAll(path, client.Guarded{Seen: version, Force: *force, LookFirst: version == 0 && !*force})
+			version, err = in.guarded(client.Guarded{Seen: version, Force: *force}, func(g client.Guarded) (uint64, error) {
+				return in.client.RemoveAll(in.ctx, path, g)
+			})
 		} else {
 			o := client.RemoveOptions{Force: *force}
 			if version != 0 {
@@ -127,18 +138,6 @@ asks on a terminal and refuses elsewhere.`,
 		err = hint(err, client.ErrBusy, forceHint)
 		return in.wrote(object{"path": path}, version, hint(err, client.ErrNotEmpty, "-r sends it to the trash with all that is in it"))
 	}, treePath)
-}
-
-func (in *invocation) removeAll(path string, g client.Guarded) (uint64, error) {
-	version, err := in.client.RemoveAll(in.ctx, path, g)
-	arrival, ok := errors.AsType[*client.ArrivalError](err)
-	if !ok {
-		return version, hint(err, client.ErrConflict, "nothing was removed; look at it again")
-	}
-	if in.interactive() && in.confirm("%s. Remove %s all the same?", printable(arrival.What()), printable(path)) {
-		return in.removeAll(path, client.Guarded{Seen: arrival.Seen})
-	}
-	return 0, hint(err, client.ErrConflict, "nothing was removed; if that is to go too, add --seen %d", arrival.Seen)
 }
 
 // number returns the number of a version as a flag gives it, or 0 if it gives none.

@@ -156,7 +156,7 @@ func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks 
 	if err != nil {
 		return err
 	}
-	return in.printCheck(totals)
+	return in.printCheck(totals, req.GetData())
 }
 
 func (p *printer) printDamage(d *api.Damage) {
@@ -174,15 +174,20 @@ func (p *printer) printFinding(r *api.CheckReport) {
 	}
 }
 
-func (p *printer) printCheck(t *api.CheckTotals) error {
+func (p *printer) printCheck(t *api.CheckTotals, data bool) error {
+	unread := ""
+	if !data && t.GetChunks() > 0 {
+		unread = ", but the chunks were only looked for: --data reads them"
+	}
 	skipped := ""
 	if t.GetReferences() > 0 {
 		skipped = fmt.Sprintf("\nskipped  %d references: the objects of imported files were not checked", t.GetReferences())
 	}
 	p.print(fieldsOf(t.ProtoReflect()), `checked  version %d and all that is held: %d nodes, %d bodies, %d chunks, %d commits%s
 leaked   %d objects, %s
-damaged  %d`,
-		t.GetVersion(), t.GetNodes(), t.GetBodies(), t.GetChunks(), t.GetCommits(), skipped, t.GetLeakedObjects(), humanize.IBytes(t.GetLeakedBytes()), t.GetDamaged())
+damaged  %d%s`,
+		t.GetVersion(), t.GetNodes(), t.GetBodies(), t.GetChunks(), t.GetCommits(), skipped,
+		t.GetLeakedObjects(), humanize.IBytes(t.GetLeakedBytes()), t.GetDamaged(), unread)
 	if t.GetDamaged() > 0 && t.GetDamaged() == t.GetSpared() {
 		return hintedError{api.Errorf(api.Code_CORRUPT, "", "the log or the catalog is damaged, and has good spare copies"),
 			"nothing is lost: --repair-from mends it, with or without a backup in that place, and in time the tree stops needing it"}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -27,7 +28,8 @@ A collection goes by reference counts, and reads only what has changed since the
 With --audit or --recount it reads every directory.
 
 The tree records how long history and trash are kept. A server's flags can lengthen
-that, and only this command's --history and --trash can shorten it.`,
+that, and only this command's --history and --trash can shorten it. That
+discards what is older for good, so it takes --shorten. 1m is a minute, and 30d a month.`,
 		Example: "  coppice gc --dry-run\n  coppice gc",
 		Args:    cobra.NoArgs,
 	}, func(in *invocation, conn *grpc.ClientConn) error {
@@ -50,6 +52,7 @@ that, and only this command's --history and --trash can shorten it.`,
 	cmd.Flags().BoolVar(&resume, "resume", false, "turn collection on again, after --pause or 'coppice recover'")
 	cmd.Flags().DurationVar(&history, "history", 0, "only set how long the tree keeps every version readable")
 	cmd.Flags().DurationVar(&trash, "trash", 0, "only set how long the tree keeps what is deleted in the trash")
+	cmd.Flags().Bool("shorten", false, "let --history or --trash be shorter than it is, which discards what is older")
 	rivalFlags(cmd, "dry-run", "pause", "resume", "history")
 	rivalFlags(cmd, "dry-run", "pause", "resume", "trash")
 	rivalFlags(cmd, "audit", "recount", "pause", "resume", "history")
@@ -76,6 +79,17 @@ func (in *invocation) switchCollection(admin api.AdminClient, on bool) error {
 func (in *invocation) setRetention(admin api.AdminClient, history, trash time.Duration) error {
 	ctx, cancel := in.forOneAnswer()
 	defer cancel()
+	old, err := admin.SetRetention(ctx, new(api.Retention)) // This changes nothing.
+	if err != nil {
+		return api.AsError(err)
+	}
+	loss := errors.Join(
+		shortening("versions", cmp.Or(time.Duration(old.GetHistoryMs())*time.Millisecond, api.DefaultHistory), history),
+		shortening("items of the trash", cmp.Or(time.Duration(old.GetTrashMs())*time.Millisecond, api.DefaultTrash), trash),
+	)
+	if err := in.unless("shorten", "goes ahead", loss); err != nil {
+		return err
+	}
 	kept, err := admin.SetRetention(ctx, &api.Retention{HistoryMs: uint64(history.Milliseconds()), TrashMs: uint64(trash.Milliseconds())})
 	if err != nil {
 		return midway(api.AsError(err))
@@ -83,6 +97,15 @@ func (in *invocation) setRetention(admin api.AdminClient, history, trash time.Du
 	in.print(fieldsOf(kept.ProtoReflect()), "history  %v\ntrash    %v",
 		time.Duration(kept.GetHistoryMs())*time.Millisecond, time.Duration(kept.GetTrashMs())*time.Millisecond)
 	return nil
+}
+
+// shortening says what a new retention would cost, if anything. A wanted time of 0 leaves it as it is.
+func shortening(what string, kept, wanted time.Duration) error {
+	if wanted == 0 || wanted >= kept {
+		return nil
+	}
+	return api.Errorf(api.Code_CONFLICT, "", "%s are kept for %v; with %v, those from before %s would be gone for good",
+		what, kept, wanted, clock(time.Now().Add(-wanted)))
 }
 
 func (in *invocation) collect(admin api.AdminClient, req *api.CollectRequest) error {

@@ -125,6 +125,9 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 		"damaged": plan.Damaged, "unchecked": append([]string{}, plan.Unchecked...), "dry_run": f.DryRun,
 	}, "tree %s goes on from version %d, of %s\n%d later commits lie beyond a gap, and are left out\n%d things are missing or damaged; %s\n%s",
 		plan.Tree, plan.Head.Number, clock(time.UnixMilli(plan.TimeMs)), plan.Stranded, plan.Damaged, checked, next)
+	if plan.LostWrites && keys != nil && !f.DryRun {
+		p.printSuspension()
+	}
 	return nil
 }
 

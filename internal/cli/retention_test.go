@@ -71,7 +71,7 @@ func TestAMembersFlagsLengthenRetentionAndNeverShortenIt(t *testing.T) {
 	restartWith(year)
 	c.Await(0, func(s *api.ServerStatus) bool { return s.GetRetention().GetTrashMs() == uint64(year.Milliseconds()) })
 
-	run(0, "history  8760h0m0s\ntrash    1ms", "gc", "--trash", "1ms")
+	run(0, "history  8760h0m0s\ntrash    1ms", "gc", "--trash", "1ms", "--shorten")
 	run(0, "", "gc")
 	c.Await(0, func(s *api.ServerStatus) bool { return s.GetCounters()["trash_expired"] == 1 })
 }

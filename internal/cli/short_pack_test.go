@@ -70,7 +70,7 @@ func TestATreeThatFsckPassesCanBeCollectedAndBackedUp(t *testing.T) {
 	run(10, "damage   /19 in the live tree", "fsck")
 
 	apply(removes)
-	_, _ = coppice("trash", "empty")
+	_, _ = coppice("trash", "empty", "--all")
 	for range 3 { // This lets history pass.
 		time.Sleep(500 * time.Millisecond)
 		_, _ = coppice("gc")

@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -20,7 +24,8 @@ func tokenCommand() *cobra.Command {
 		Use:     "token",
 		Short:   "Say who may read, write and delete where",
 		Example: "  coppice token create liver --allow read,write:/projects/liver\n  coppice token revoke liver",
-	}, tokenCreateCommand(), tokenListCommand(), tokenRevokeCommand(), tokenShowCommand(), tokenUsageCommand())
+	}, tokenCreateCommand(), tokenListCommand(), tokenRevokeCommand(), tokenConfirmCommand(),
+		tokenShowCommand(), tokenUsageCommand())
 }
 
 // tokenAdminCommand is a clientCommand that takes the servers' keys in place
@@ -50,17 +55,25 @@ two parts are an AWS_ACCESS_KEY_ID and an AWS_SECRET_ACCESS_KEY for coppice-s3.
 
 Rights hold on a path and on all that is beneath it:
 
-  read    stat, list, read, diff, watch and copy from, at any version
-  write   create, overwrite, append to and truncate files, and change modes and attributes
+  read    stat, list, read, diff, watch and copy from, at any version, also from before the token
+  write   create, overwrite, append to and truncate files, and change modes and attributes;
+          without delete, a file that so loses bytes goes to the trash
   delete  remove, replace, and with read, move away
   admin   all those, quotas and emptying the trash; on /, tokens and the cluster`,
-		Example: "  coppice token create liver --allow read:/reference --allow read,write,delete:/projects/liver --expires 720h",
+		Example: "  coppice token create liver --allow read:/reference --allow read,write,delete:/projects/liver --expires 30d",
 		Args:    cobra.ExactArgs(1),
 	}
 	var o client.TokenOptions
 	cmd.Flags().Var((*grantsValue)(&o.Grants), "allow", "rights on a path, such as read,write:/projects/liver; repeat it for more paths")
 	cmd.Flags().StringArrayVar(&o.References, "reference", nil, "let its files refer to the objects under `s3://BUCKET/PREFIX`; s3:// for any")
 	cmd.Flags().DurationVar(&o.Lifetime, "expires", defaultLifetime, "how long it lasts; 0 for ever")
+	owner := cmd.Flags().String("owner", "", "the numeric `UID:GID` of what it makes without naming an owner, as through S3")
+	checkFlags(cmd, func(*pflag.FlagSet) (err error) {
+		if *owner != "" {
+			o.Owner, err = parseOwner(*owner)
+		}
+		return err
+	})
 	needFlag(cmd, "it says what the token may do, as in --allow read,write:/projects/liver", "allow")
 	return tokenAdminCommand(cmd, func(in *invocation) error {
 		credential, err := in.client.CreateToken(in.ctx, in.args[0], o)
@@ -70,8 +83,58 @@ Rights hold on a path and on all that is beneath it:
 		result := describeToken(credential.GetToken())
 		result["secret"], result["token"] = credential.GetSecret(), credential.Bearer()
 		in.print(result, "%s", credential.Bearer())
+		if in.json == nil {
+			in.warn("%s", explainToken(credential.GetToken()))
+		}
 		return nil
 	})
+}
+
+// explainToken says what a new token allows, since its text does not.
+func explainToken(t *api.Token) string {
+	text := fmt.Sprintf("token %s allows %s, and %s", t.GetName(), strings.Join(formatGrants(t.GetGrants()), " "), tokenEnd(t))
+	if slices.ContainsFunc(t.GetGrants(), func(g *api.Grant) bool { return g.GetRead() || g.GetAdmin() }) {
+		text += "; it also reads what old versions and the trash keep of those paths"
+	}
+	return text
+}
+
+func parseOwner(text string) (*api.TokenOwner, error) {
+	user, group, _ := strings.Cut(text, ":")
+	uid, badUser := strconv.ParseUint(user, 10, 32)
+	gid, badGroup := strconv.ParseUint(group, 10, 32)
+	if badUser != nil || badGroup != nil || max(uid, gid) == math.MaxUint32 {
+		return nil, errors.New("--owner takes the numbers of a user and a group, as in 1234:100")
+	}
+	return &api.TokenOwner{Uid: uint32(uid), Gid: uint32(gid)}, nil
+}
+
+func tokenConfirmCommand() *cobra.Command {
+	return tokenAdminCommand(&cobra.Command{
+		Use:   "confirm NAME...",
+		Short: "Let tokens that came back with a backup be used again",
+		Long: `A backup cannot know which tokens were revoked after it was taken. So a restore
+suspends them all, the admin's too, and so does a recovery that loses writes.
+Confirm those that you know to be good, and revoke the rest.
+Until an admin's is confirmed, this takes the servers' --keys.`,
+		Example: "  coppice token confirm --keys keys admin\n  coppice token confirm liver kidney",
+		Args:    cobra.MinimumNArgs(1),
+	}, func(in *invocation) error {
+		for _, name := range in.args {
+			token, err := in.client.ConfirmToken(in.ctx, name)
+			if err != nil {
+				return err
+			}
+			in.print(describeToken(token), "token %s is confirmed", name)
+		}
+		return nil
+	})
+}
+
+// printSuspension follows a command that has taken the tree back to an earlier state.
+func (p *printer) printSuspension() {
+	p.print(object{"tokens_suspended": true}, "every token is suspended, since any may have been revoked after that "+
+		"version: see 'coppice token list --keys DIR', and name the good ones to 'coppice token confirm --keys DIR'")
 }
 
 func tokenListCommand() *cobra.Command {
@@ -149,6 +212,9 @@ func (p *printer) printTokens(tokens ...*api.Token) {
 	defer p.table("NAME\tID\tEND\tALLOWS")()
 	for _, t := range tokens {
 		allows := strings.Join(append(formatGrants(t.GetGrants()), t.GetReferences()...), " ")
+		if owner := t.GetOwner(); owner != nil {
+			allows += fmt.Sprintf(" as %d:%d", owner.GetUid(), owner.GetGid())
+		}
 		p.print(describeToken(t), "%s\t%s\t%s\t%s", t.GetName(), t.GetId(), tokenEnd(t), p.name(allows))
 	}
 }
@@ -157,6 +223,8 @@ func tokenEnd(t *api.Token) string {
 	switch expires := time.UnixMilli(t.GetExpiresMs()); {
 	case t.GetRevokedMs() != 0:
 		return "revoked " + clock(time.UnixMilli(t.GetRevokedMs()))
+	case t.GetSuspended():
+		return "suspended"
 	case t.GetExpiresMs() == 0:
 		return "never expires"
 	case expires.After(time.Now()):
@@ -168,8 +236,11 @@ func tokenEnd(t *api.Token) string {
 
 func describeToken(t *api.Token) object {
 	o := object{
-		"name": t.GetName(), "id": t.GetId(), "creator": t.GetCreator(),
+		"name": t.GetName(), "id": t.GetId(), "creator": t.GetCreator(), "suspended": t.GetSuspended(),
 		"allow": formatGrants(t.GetGrants()), "references": append([]string{}, t.GetReferences()...),
+	}
+	if owner := t.GetOwner(); owner != nil {
+		o["uid"], o["gid"] = owner.GetUid(), owner.GetGid()
 	}
 	for name, ms := range map[string]int64{"created": t.GetCreatedMs(), "expires": t.GetExpiresMs(), "revoked": t.GetRevokedMs()} {
 		if ms != 0 {
@@ -209,8 +280,8 @@ func (v *grantsValue) Set(text string) error {
 	if !ok {
 		return errors.New("it needs a path, as in read,write:/projects/liver")
 	}
-	if len(path) > 2 {
-		path = strings.TrimSuffix(path, "/")
+	if err := refuseOpenEnd(path); err != nil {
+		return err
 	}
 	g := &api.Grant{Path: path}
 	for name := range strings.SplitSeq(names, ",") {

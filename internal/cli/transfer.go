@@ -18,21 +18,31 @@ const catPiece = 1 << 20
 
 func putCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "put [-r] [--replace [--force]] LOCAL|- PATH",
+		Use:   "put [-r] [--replace [--force]] LOCAL|- PATH [-- COMMAND...]",
 		Short: "Copy a local file, standard input, or a directory into the tree",
 		Long: `Copy a local file, standard input, or a directory into the tree. PATH is the full new path.
 
 Each file appears whole or not at all: one that changes while it is read fails the command.
 With -r, the files appear one after another; to publish them all at once, put them somewhere else and then 'mv' the directory.
 
-Standard input or a pipe is taken for whole when it ends, unless an interrupt follows within 0.1 s. A pipe does not tell
-whether its producer failed, so if that matters, put the output elsewhere, check the pipeline's status, and then 'mv' it.`,
-		Example: "  coppice put reads.bam /runs/42/reads.bam\n  samtools sort in.bam | coppice put - /runs/42/sorted.bam\n  coppice put -r results /runs/42/results",
+What exists keeps its owner, group and mode. With -r, new entries keep their groups, and for root their owners.
+
+Standard input or a pipe is taken for whole when it ends, unless an interrupt follows within 0.1 s. A pipe does
+not tell whether its producer failed. So give the producer as COMMAND: its output is saved only if it exits with 0.`,
+		Example: `  coppice put reads.bam /runs/42/reads.bam
+  coppice put - /runs/42/sorted.bam -- samtools sort in.bam
+  coppice put -r results /runs/42/results`,
 	}
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "copy a directory with all that is in it")
 	replace := cmd.Flags().Bool("replace", false, "replace files that exist; they go to the trash")
 	force := cmd.Flags().Bool("force", false, "replace a file even if it is being written; it goes to the trash")
-	cmd.Args = cobra.MatchAll(cobra.ExactArgs(2), func(_ *cobra.Command, args []string) error {
+	empty := cmd.Flags().Bool("empty", false, "let a stream that has no bytes replace a file that has some")
+	cmd.Args = cobra.MatchAll(cobra.MinimumNArgs(2), func(_ *cobra.Command, args []string) error {
+		if hasCommand := cmd.ArgsLenAtDash() == 2; !hasCommand && len(args) > 2 {
+			return cobra.ExactArgs(2)(cmd, args)
+		} else if hasCommand && (len(args) == 2 || args[0] != "-") {
+			return errors.New("to save a command's output, write: coppice put - PATH -- COMMAND")
+		}
 		if *recursive && args[0] == "-" {
 			return errors.New("-r needs a directory, not standard input")
 		}
@@ -46,8 +56,10 @@ whether its producer failed, so if that matters, put the output elsewhere, check
 	return clientCommand(cmd, func(in *invocation) error {
 		local, path := in.args[0], in.args[1]
 		err := in.withProgress(path, func(progress *mirror.Progress) error {
-			putter := mirror.Putter{Client: in.client, Replace: *replace, Force: *force, Progress: progress}
+			putter := mirror.Putter{Client: in.client, Replace: *replace, Force: *force, Empty: *empty, Progress: progress}
 			switch {
+			case len(in.args) > 2:
+				return putter.Output(in.ctx, in.args[2:], path)
 			case local == "-":
 				return putter.Stream(in.ctx, cmd.InOrStdin(), path)
 			case *recursive:
@@ -55,21 +67,25 @@ whether its producer failed, so if that matters, put the output elsewhere, check
 			}
 			return putter.File(in.ctx, local, path)
 		})
+		if errors.Is(err, mirror.ErrEmptyStream) {
+			return in.unless("empty", "empties the file", err)
+		}
 		err = hint(err, client.ErrNotFound, "'coppice mkdir -p' makes the missing parents")
 		err = hint(err, client.ErrBusy, forceHint)
 		err = hint(err, client.ErrExists, "PATH is the full new path; --replace replaces a file")
 		return hint(err, client.ErrIsDirectory, "PATH is the full new path; -r copies a directory")
-	}, localPath, treePath)
+	}, localPath, treePath, otherWord)
 }
 
 func getCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "get [-r] PATH LOCAL",
+		Use:     "get [-r [--merge]] PATH LOCAL",
 		Short:   "Copy a file or a directory out of the tree, all from one version",
 		Example: "  coppice get /runs/42/reads.bam .\n  coppice get -r --at submitted /runs/42 run42",
 		Args:    cobra.ExactArgs(2),
 	}
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "copy a directory, so that LOCAL holds what it holds")
+	merge := cmd.Flags().Bool("merge", false, "copy into a directory that is not empty: replace its files, and leave its others")
 	unfinished := unfinishedFlag(cmd)
 	checkFlags(cmd, func(flags *pflag.FlagSet) error {
 		if *recursive && flags.Arg(1) == "-" {
@@ -83,12 +99,13 @@ func getCommand() *cobra.Command {
 			return cat(in, *unfinished)
 		}
 		err := in.withProgress(path, func(progress *mirror.Progress) error {
-			getter := mirror.Getter{View: in.view, Progress: progress, Unfinished: *unfinished}
+			getter := mirror.Getter{View: in.view, Progress: progress, Unfinished: *unfinished, Merge: *merge}
 			if *recursive {
-				return hint(getter.Tree(in.ctx, path, local), client.ErrUnavailable, "LOCAL may have some of the files; run the command again")
+				return hint(getter.Tree(in.ctx, path, local), client.ErrUnavailable, "LOCAL may have some of the files; run the command again, with --merge")
 			}
 			return getter.File(in.ctx, path, local)
 		})
+		err = hint(err, client.ErrExists, "nothing was changed; --merge replaces the files there, and leaves any others")
 		return hint(err, client.ErrIsDirectory, "-r copies a directory")
 	}, treePath, localPath))
 }

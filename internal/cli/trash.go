@@ -40,8 +40,10 @@ func sinceFlag(cmd *cobra.Command, usage string) func() time.Time {
 
 func trashListCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "list [PATH]",
-		Short:   "List what can still be restored, or what of that was at or beneath a path",
+		Use:   "list [PATH]",
+		Short: "List what can still be restored, or what of that was at or beneath a path",
+		Long: `List what can still be restored, or what of that was at or beneath a path.
+If the path went to the trash with a directory above it, that directory is listed.`,
 		Example: "  coppice trash list\n  coppice trash list --newest-first --limit 20 /runs/42",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -52,9 +54,14 @@ func trashListCommand() *cobra.Command {
 	return clientCommand(cmd, func(in *invocation) error {
 		defer in.table("ID\tREMOVED\tBY\tSIZE\tPATH")()
 		var listed uint64
-		for item, err := range in.client.ListTrash(in.ctx, client.TrashOptions{Path: in.arg(0, ""), Since: since(), After: *after, NewestFirst: *newestFirst}) {
+		o := client.TrashOptions{Path: in.arg(0, ""), Holders: true, Since: since(), After: *after, NewestFirst: *newestFirst}
+		for item, err := range in.client.ListTrash(in.ctx, o) {
 			if err != nil {
 				return err
+			}
+			if item.HiddenPath != "" {
+				in.warn("%s has gone to the trash as item %s, which this token may not read", item.HiddenPath, item.Id)
+				continue
 			}
 			when, entry := time.UnixMilli(item.TimeMs), item.Entry
 			in.print(object{
@@ -74,45 +81,74 @@ func trashRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore ID|PATH [NEW-PATH]",
 		Short: "Bring back an item, or what was last removed at or beneath a path",
-		Long: `Bring back an item, or what was last removed at or beneath a path. Missing parents are made, and nothing is replaced.
+		Long: `Bring back an item, or what was last removed at or beneath a path. Nothing is replaced.
+Missing parents are made again, with the owners and modes that they had.
 
-An 'rm -rf' on a mount, or a delete by prefix through S3, leaves an item for each file. They all come back:
-the newest beneath PATH, and those that the same token removed before it with no pause of a minute or more.
-Of several items from one path, the newest comes back, and a directory that was removed whole comes back as it was then.
-Each item beneath PATH that so stays in the trash is named, with its ID. With --since, the exit code is then 4.
+An 'rm -rf' on a mount, or a delete by prefix through S3, leaves an item for each file. With --from, those
+come back that were at or beneath PATH in that version. A number will do even if its version has expired.
+Without it, the last removal is undone: the newest item, and those that the same token removed before it
+with no pause of a minute or more. If older items stay, the command says how many, and how to get them.
+
+Of several items from one path, the newest comes back, and a directory that was removed whole comes back
+as it was then. Each item that so stays in the trash is named. With --since, the exit code is then 4.
 If PATH went to the trash with a directory above it, nothing comes back, and that directory's item is named.`,
-		Example: "  coppice trash restore /runs/42\n  coppice trash restore /runs/42 /scratch/42\n  coppice trash restore --since 2h /runs",
-		Args:    cobra.RangeArgs(1, 2),
+		Example: `  coppice trash restore /runs/42
+  coppice trash restore /runs/42 /scratch/42
+  coppice trash restore --from @2027-01-04T09:00:00Z /runs`,
+		Args: cobra.RangeArgs(1, 2),
 	}
 	since := sinceFlag(cmd, "bring back all that anybody has removed from PATH within this `DURATION`")
+	from := versionFlag(cmd, "from", "bring back what was at or beneath PATH in this `VERSION`, and has been removed since")
+	rivalFlags(cmd, "since", "from")
 	return clientCommand(cmd, func(in *invocation) error {
-		const elsewhere = "give a NEW-PATH to restore it somewhere else"
 		what, to := in.args[0], cmd.Flags().Arg(1) // A last slash says that the item is a directory.
-		if !strings.HasPrefix(what, "/") {
-			version, err := in.client.RestoreWithParents(in.ctx, what, to)
-			return in.wrote(object{"id": what, "restored": 1}, version, hint(err, client.ErrExists, elsewhere))
+		if strings.HasPrefix(what, "/") {
+			version, err := in.number(*from)
+			if err != nil {
+				return err
+			}
+			path := cmp.Or(strings.TrimSuffix(what, "/"), "/")
+			return in.restorePath(path, client.RestoreOptions{To: to, Since: since(), From: version})
 		}
-		from := cmp.Or(strings.TrimSuffix(what, "/"), "/")
-		done, err := in.client.RestorePath(in.ctx, from, client.RestoreOptions{To: to, Since: since()})
-		for _, item := range done.Left {
-			in.warn("item %s, from %s, stays in the trash", item.Id, item.Path)
+		if len(given(cmd.Flags(), []string{"since", "from"})) > 0 {
+			return usagef("--since and --from go with a PATH, not an ID")
 		}
-		if err != nil && done.Items > 0 && !errors.Is(err, client.ErrExists) {
-			return fmt.Errorf("after %d items came back (--since finds the rest): %w", done.Items, midway(err))
-		}
-		return in.wrote(object{"id": done.ID, "restored": done.Items}, done.Version, hint(err, client.ErrExists, elsewhere))
+		version, err := in.client.RestoreWithParents(in.ctx, what, to)
+		return in.wrote(object{"id": what, "restored": 1}, version, hint(err, client.ErrExists, restoreElsewhere))
 	}, otherWord, treePath)
 }
 
+const restoreElsewhere = "give a NEW-PATH to restore it somewhere else"
+
+func (in *invocation) restorePath(path string, o client.RestoreOptions) error {
+	done, err := in.client.RestorePath(in.ctx, path, o)
+	for _, item := range done.Left {
+		in.warn("item %s, from %s, stays in the trash", item.Id, item.Path)
+	}
+	if err != nil && done.Items > 0 && !errors.Is(err, client.ErrExists) {
+		return fmt.Errorf("after %d items came back (--since finds the rest): %w", done.Items, midway(err))
+	}
+	if done.Older.Items > 0 {
+		in.warn("%v: --from %d or --since brings them back", done.Older, done.Older.Version)
+	}
+	result := object{"id": done.ID, "restored": done.Items, "from": done.From, "older": done.Older.Items}
+	return in.wrote(result, done.Version, hint(err, client.ErrExists, restoreElsewhere))
+}
+
 func trashEmptyCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
-		Use:     "empty [ID|PATH]",
+	cmd := &cobra.Command{
+		Use:     "empty ID|PATH|--all",
 		Short:   "Discard one item, or all of them, for good",
-		Example: "  coppice trash empty /runs/42\n  coppice trash empty",
+		Example: "  coppice trash empty /runs/42\n  coppice trash empty --all",
 		Args:    cobra.MaximumNArgs(1),
-	}, func(in *invocation) error {
-		if len(in.args) == 0 {
-			return emptyAll(in)
+	}
+	all := cmd.Flags().Bool("all", false, "discard everybody's items")
+	return clientCommand(cmd, func(in *invocation) error {
+		switch {
+		case *all && len(in.args) > 0:
+			return usagef("--all takes no ID or PATH")
+		case in.arg(0, "") == "":
+			return in.emptyAll()
 		}
 		id, err := in.trashID(in.args[0])
 		if err != nil {
@@ -123,9 +159,9 @@ func trashEmptyCommand() *cobra.Command {
 	})
 }
 
-func emptyAll(in *invocation) error {
-	if in.interactive() && !in.confirm("Discard all that is in the trash, for good?") {
-		return errors.New("nothing was discarded")
+func (in *invocation) emptyAll() error {
+	if err := in.unless("all", "discards everybody's items, for good", usagef("no ID or PATH was given")); err != nil {
+		return err
 	}
 	n, err := in.client.EmptyAllTrash(in.ctx)
 	if err != nil && n > 0 {
@@ -138,6 +174,9 @@ func (in *invocation) trashID(idOrPath string) (string, error) {
 	if !strings.HasPrefix(idOrPath, "/") {
 		return idOrPath, nil
 	}
-	item, err := in.client.FindTrash(in.ctx, strings.TrimSuffix(idOrPath, "/"))
+	if err := refuseOpenEnd(idOrPath); err != nil {
+		return "", err
+	}
+	item, err := in.client.FindTrash(in.ctx, idOrPath)
 	return item.GetId(), err
 }

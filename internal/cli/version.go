@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,6 +37,7 @@ func versionCreateCommand() *cobra.Command {
 			named = version
 		}
 		in.print(object{"name": in.args[0], "version": named}, "%s is version %d", in.name(in.args[0]), named)
+		in.warnOfUnfinished(named, "/")
 		return nil
 	}, otherWord)
 }
@@ -103,29 +103,35 @@ A directory that is on one side only is one line.`,
 
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore --from VERSION PATH",
+		Use:   "restore --from VERSION [--seen VERSION | --force] PATH",
 		Short: "Put a path back as it was in a version",
 		Long: `Put a path back as it was in a version. What is there now goes to the trash.
 
-It looks first, and replaces only what it saw. It names anything that was moved
-there during the last minute, and on a terminal asks before it goes on.`,
+Without --seen, it looks first and replaces only what it saw. If something was moved
+there during the last minute, it names that, and then asks on a terminal and refuses elsewhere.`,
 		Example: "  coppice restore --from before-cleanup /runs/42",
 		Args:    cobra.ExactArgs(1),
 	}
 	from := versionFlag(cmd, "from", "the `VERSION` to take it from")
+	seen := versionFlag(cmd, "seen", "only if nothing at or beneath the path has changed since this `VERSION`")
+	force := cmd.Flags().Bool("force", false, "skip the guard, and replace files that are being written; it all goes to the trash")
+	rivalFlags(cmd, "seen", "force")
 	needFlag(cmd, "it says which version to go back to; 'coppice trash restore' undoes a delete", "from")
-	return clientCommand(cmd, func(in *invocation) error {
+	return clientCommand(withUnfinished(cmd), func(in *invocation) error {
 		view, path := in.client.ParseView(*from), in.args[0]
-		version, err := in.client.Restore(in.ctx, view, path, client.Guarded{LookFirst: true})
-		if arrival, ok := errors.AsType[*client.ArrivalError](err); ok {
-			warning := printable(arrival.What()) + ", and goes to the trash."
-			if !in.interactive() {
-				in.warn("%s", warning)
-			} else if !in.confirm("%s Restore all the same?", warning) {
-				return err
-			}
-			version, err = in.client.Restore(in.ctx, view, path, client.Guarded{Seen: arrival.Seen})
+		if err := refuseOpenEnd(cmd.Flags().Arg(0)); err != nil && !*force {
+			return err
 		}
+		if err := in.wantWhole(view, path); err != nil {
+			return hint(err, client.ErrNotFound, "PATH must exist in that version")
+		}
+		looked, err := in.number(*seen)
+		if err != nil {
+			return err
+		}
+		version, err := in.guarded(client.Guarded{Seen: looked, Force: *force}, func(g client.Guarded) (uint64, error) {
+			return in.client.Restore(in.ctx, view, path, g)
+		})
 		err = hint(err, client.ErrNotFound, "PATH must exist in that version, and its parent must exist now")
 		return in.wrote(object{"path": path}, version, err)
 	}, treePath)

@@ -149,6 +149,7 @@ func (n *Node) Serve(ctx context.Context, l net.Listener) error {
 	g.Go(func() error { return n.grpc.Serve(l) })
 	if n.gate != nil {
 		g.Go(func() error {
+			n.tokenGate.Store(n.gate)
 			n.gate.Run(ctx, n.cfg.Logger)
 			return nil
 		})

@@ -75,8 +75,8 @@ type Config struct {
 
 // Defaults for Config.
 const (
-	DefaultHistory  = 24 * time.Hour
-	DefaultTrash    = 7 * 24 * time.Hour
+	DefaultHistory  = api.DefaultHistory
+	DefaultTrash    = api.DefaultTrash
 	DefaultCache    = 1 << 30
 	DefaultHandover = 1 << 30
 )
@@ -107,8 +107,9 @@ type Server struct {
 	unanswered atomic.Pointer[time.Time] // The checks of the store have failed since then. It is nil if the last did not.
 	full       atomic.Bool               // The bucket is full.
 	voters     atomic.Uint64
-	laxStore   atomic.Bool   // It takes headers that were not signed.
-	signable   chan struct{} // It is closed once the store has been asked about that.
+	laxStore   atomic.Bool                 // It takes headers that were not signed.
+	tokenGate  atomic.Pointer[access.Gate] // It is nil without keys.
+	signable   chan struct{}               // It is closed once the store has been asked about that.
 	latency    struct{ write, read metrics.Latency }
 
 	failedSaves     failedSaves
@@ -258,6 +259,7 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 		MissingAfter: cfg.MissingAfter,
 	})
 	t.replica = replica.New(t.log, t.marker.GuardReads(cfg.Register), cfg.Logger)
+	t.replica.Now = s.clock.Now
 	t.replica.IndexRequestGap = s.serverList.Gap
 	t.committer = commit.New(commit.Config{
 		Options: cfg.Commit, Log: t.log, Register: cfg.Register, Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,

@@ -33,6 +33,7 @@ func (s *Server) Describe() *api.ServerStatus {
 		WriteLatency: s.latency.write.Describe(), ReadLatency: s.latency.read.Describe(),
 		StoppedByRecovery: s.stopped(),
 	}
+	status.ExpiringTokens = s.tokenGate.Load().Expiring()
 	status.ClockAheadMs = s.clock.aheadMs()
 	status.Store.TakesUnsignedHeaders = s.laxStore.Load()
 	fitness := s.fitness.Load()

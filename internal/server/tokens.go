@@ -78,7 +78,7 @@ func (s tokens) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*
 	name := wanted.GetName()
 	token, err := s.find(ctx, name)
 	if token == nil && err == nil {
-		if err = s.add(ctx, catalog.Tokens.Set(name, wanted)); err == nil {
+		if err = s.create(ctx, wanted); err == nil {
 			s.server.cfg.Logger.Info("created a token", "name", name, "by", wanted.GetCreator())
 			token, err = s.find(ctx, name)
 			err = afterCommit(err)
@@ -93,6 +93,45 @@ func (s tokens) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*
 	return s.server.cfg.Keys.Credential(token), nil
 }
 
+// create commits a new token, which no earlier restore suspends.
+func (s tokens) create(ctx context.Context, token *api.Token) error {
+	confirmation, err := access.Confirmation(s.Catalog(ctx, s.Current()), token.GetName())
+	if err != nil {
+		return err
+	}
+	return s.add(ctx, append([]catalog.Change{catalog.Tokens.Set(token.GetName(), token)}, confirmation...)...)
+}
+
+// existing is find for a token that must be there.
+func (s tokens) existing(ctx context.Context, name string) (*api.Token, error) {
+	token, err := s.find(ctx, name)
+	if err == nil && token == nil {
+		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no token is named %.64q", name)
+	}
+	return token, err
+}
+
+func (s tokens) ConfirmToken(ctx context.Context, req *api.ConfirmTokenRequest) (*api.Token, error) {
+	name, by := req.GetName(), access.From(ctx).Name()
+	token, err := s.existing(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if token.GetRevokedMs() != 0 {
+		return nil, api.Errorf(api.Code_CONFLICT, "", "token %s has been revoked for good", name)
+	}
+	confirmation, err := access.Confirmation(s.Catalog(ctx, s.Current()), name)
+	if err != nil || len(confirmation) == 0 {
+		return token, err
+	}
+	amendment := &commit.Amendment{Change: commit.RowsOf(confirmation...)}
+	if _, err := s.server.tree.Load().commit(ctx, by, amendment); err != nil {
+		return nil, err
+	}
+	s.server.cfg.Logger.Info("confirmed a token", "name", name, "by", by)
+	return token, nil
+}
+
 // afterCommit keeps a failure that follows a commit from saying that nothing happened.
 func afterCommit(err error) error {
 	if err == nil {
@@ -103,12 +142,9 @@ func afterCommit(err error) error {
 
 func (s tokens) RevokeToken(ctx context.Context, req *api.RevokeTokenRequest) (*api.Token, error) {
 	name, by := req.GetName(), access.From(ctx).Name()
-	token, err := s.find(ctx, name)
-	switch {
-	case err != nil:
+	token, err := s.existing(ctx, name)
+	if err != nil {
 		return nil, err
-	case token == nil:
-		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no token is named %.64q", name)
 	}
 	if token.GetRevokedMs() == 0 {
 		token.RevokedMs = s.server.clock.forTokens().UnixMilli()
@@ -147,12 +183,20 @@ func (s tokens) ListTokens(req *api.ListTokensRequest, stream api.Access_ListTok
 	if err != nil {
 		return err
 	}
+	send := func(token *api.Token) error {
+		confirmation, err := access.Confirmation(b, token.GetName())
+		if err != nil {
+			return err
+		}
+		token.Suspended = len(confirmation) > 0 && token.GetRevokedMs() == 0
+		return stream.Send(token)
+	}
 	// The first token comes first, since it may have no row.
 	after := req.GetAfter()
 	if after == "" {
 		first, err := s.server.cfg.Keys.Find(b, access.FirstName)
 		if err == nil {
-			err = stream.Send(first)
+			err = send(first)
 		}
 		if err != nil {
 			return err
@@ -162,7 +206,7 @@ func (s tokens) ListTokens(req *api.ListTokensRequest, stream api.Access_ListTok
 	}
 	for row, err := range catalog.Tokens.Scan(b, after+"\x00") {
 		if err == nil && row.Key != access.FirstName {
-			err = stream.Send(row.Value)
+			err = send(row.Value)
 		}
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -63,6 +64,11 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 				return err
 			}
 		}
+		if req.GetHolders() && item.Path != dir && api.Within(dir, item.Path) && item.TimeMs >= req.GetSinceMs() {
+			if err := t.sendIfHolder(ctx, item, dir, send); err != nil {
+				return err
+			}
+		}
 		seen++
 		if seen%trashPulse == 0 {
 			if err := send(&api.TrashItem{Id: item.ID.String()}); err != nil {
@@ -71,6 +77,33 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 		}
 	}
 	return nil
+}
+
+// sendIfHolder sends an item from above a path if it took that path with it. A token that may not read the path must
+// not learn whether it existed, so there every item counts, and the gate leaves what the token may know of it.
+func (t *core) sendIfHolder(ctx context.Context, item trash.Item, path string, send func(*api.TrashItem) error) error {
+	if err := item.Entry.Unknown(); err != nil {
+		return err
+	}
+	holder := describeTrashed(item)
+	if !access.From(ctx).MayRead(path) {
+		return send(holder)
+	}
+	if !item.Entry.IsDir() {
+		return nil
+	}
+	found, err := t.reader(ctx).Lookup(item.Entry, path[len(strings.TrimSuffix(item.Path, "/")):])
+	switch api.CodeOf(err) {
+	case api.Code_OK:
+		holder.Held = describe(path, found.Entry)
+		return send(holder)
+	case api.Code_NOT_FOUND, api.Code_NOT_DIRECTORY:
+		return nil
+	case api.Code_EXPIRED:
+		return api.Errorf(api.Code_UNAVAILABLE, "", "the trash has changed while it was being read")
+	default:
+		return err
+	}
 }
 
 // trashSender returns a function that sends an item. Before that may have to wait for the caller, it charges for the tail,

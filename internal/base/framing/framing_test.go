@@ -114,3 +114,28 @@ func FuzzServer(f *testing.F) {
 		far.Close()
 	})
 }
+
+// A server with TLS cannot make sense of a client that has forgotten its CA, and hangs up.
+func TestNoCredentialIsSentInPlainTextUntilTheServerHasAnswered(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	heard := make(chan []byte)
+	go func() {
+		defer close(heard)
+		conn, err := l.Accept()
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		conn.(*net.TCPConn).CloseWrite()
+		sent, _ := io.ReadAll(conn)
+		heard <- sent
+	}()
+	_, err = Open(t.Context(), l.Addr().String(), insecure.NewCredentials(), "a secret", testLimit)
+	if sent := <-heard; err == nil || string(sent) != preface {
+		t.Errorf("the client sent %q, and ended with %v", sent, err)
+	}
+}

@@ -25,18 +25,31 @@ func Open(ctx context.Context, address string, creds credentials.TransportCreden
 		return nil, broken(err)
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn, _, err := creds.ClientHandshake(ctx, address, raw)
+	conn, info, err := creds.ClientHandshake(ctx, address, raw)
 	if err != nil {
 		return nil, broken(err)
 	}
+	// Without TLS the credential waits until the server has answered in plain text. A client that has merely
+	// forgotten its CA must not put its secret on the wire.
 	hello := binary.BigEndian.AppendUint32(append([]byte(preface), credential), uint32(len(authorization)))
-	if _, err := conn.Write(append(hello, authorization...)); err != nil {
+	hello = append(hello, authorization...)
+	var heldBack []byte
+	if info.AuthType() != "tls" && authorization != "" {
+		hello, heldBack = hello[:len(preface)], hello[len(preface):]
+	}
+	if _, err := conn.Write(hello); err != nil {
 		return nil, broken(err)
 	}
 	s := newStream(ctx, conn, limit)
 	if !s.expect(preface) {
 		_ = raw.Close()
 		return nil, ErrPlainOnly
+	}
+	if heldBack == nil {
+		return s, nil
+	}
+	if _, err := conn.Write(heldBack); err != nil {
+		return nil, broken(err)
 	}
 	return s, nil
 }
@@ -100,6 +113,9 @@ func (b Server) serve(s *Stream) {
 	if !s.expect(preface[1:]) {
 		return
 	}
+	if _, err := io.WriteString(s.conn, preface); err != nil {
+		return
+	}
 	kind, authorization, err := s.receive(maxCredential)
 	if err != nil || kind != credential || s.conn.SetDeadline(time.Time{}) != nil {
 		return
@@ -108,9 +124,6 @@ func (b Server) serve(s *Stream) {
 	defer cancel()
 	s.ctx = peer.NewContext(ctx, &peer.Peer{Addr: s.conn.RemoteAddr(), LocalAddr: s.conn.LocalAddr()})
 	s.check = b.Check
-	if _, err := io.WriteString(s.conn, preface); err != nil {
-		return
-	}
 	result := status.Convert(b.Handle(s)).Proto()
 	if s.conn.SetWriteDeadline(time.Now().Add(time.Second)) == nil {
 		_ = s.send(ending, result) // the client may be gone

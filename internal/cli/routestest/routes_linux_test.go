@@ -65,7 +65,7 @@ var routes = []route{
 	{"rm -r", "remove", false, command("rm -r @/d")},
 	{"rm -r --force", "remove", true, command("rm -r --force @/d")},
 	{"put --replace", "put", false, command("put --replace LOCAL/f @/d/f")},
-	{"put --replace of standard input", "put", false, command("put --replace - @/d/f")},
+	{"put --replace of standard input", "put", false, command("put --replace --empty - @/d/f")},
 	{"put -r --replace", "put", false, command("put -r --replace LOCAL @/d")},
 	{"put --replace --force", "put", true, command("put --replace --force LOCAL/f @/d/f")},
 	{"mv --replace", "move", false, command("mv --replace @/other @/d/f")},

@@ -22,6 +22,7 @@ var (
 	Epochs      = Table[*Epoch]{"e"}           // Descending, of the epoch's first version
 	Tokens      = Table[*api.Token]{"k"}       // the token's name
 	Revoked     = Table[*Hold]{"r"}            // the token's name: an index, which spares each write the decoding of its token
+	Confirmed   = Table[*Setting]{"K"}         // the token's name; see TokensSuspendedKey
 	Settings    = Table[*Setting]{"s"}         // the constants below
 
 	NamedTrees = Table[*NamedTree]{"v"} // Ascending, of a version that was named
@@ -53,6 +54,10 @@ const RestoredFromKey = "restored-from"
 
 // SparesFromKey is the setting for the number from which every commit, and every pack of the catalog, has a spare, unless the commit says otherwise. A tree may be older than spares are.
 const SparesFromKey = "spares-from"
+
+// TokensSuspendedKey is the setting for the last version that took the tree back in time, and so may have lost a
+// revocation. While it is there, a token is accepted only if its row in Confirmed has the same value.
+const TokensSuspendedKey = "tokens-suspended"
 
 // BucketFullKey is the setting that, while it is there, has servers refuse whatever adds to the bucket.
 const BucketFullKey = "bucket-full"

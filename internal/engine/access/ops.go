@@ -41,6 +41,10 @@ func (r rights) authorize(s *plan.Step, spared *[]string) *api.Error {
 		patch.NoFingerprint = true
 		patch.BaseContent = 0
 	}
+	// To cut bytes off, or to overwrite them, is to delete them. Without that right they go to the trash.
+	if patch := s.Op.GetPatch(); patch != nil && !patch.GetToTrash() && !r.has(remove, patch.GetPath()) {
+		patch.Trash = true
+	}
 	// To skip the trash destroys no more than to truncate the file first, so it takes the same right.
 	if op := s.Op.GetRemove(); op.GetSkipTrash() && !r.has(write, op.GetPath()) {
 		op.SkipTrash = false

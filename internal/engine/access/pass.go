@@ -11,6 +11,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/plan"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 // Pass is a caller whose token has been verified. All who present that token
@@ -42,7 +43,7 @@ func (p *Pass) Token() *api.Token {
 // Name is what the caller's changes are recorded under.
 func (p *Pass) Name() string { return p.Token().GetName() }
 
-// live returns nil unless the token has expired, or is revoked in the newest
+// live returns nil unless the token has expired, or is revoked or suspended in the newest
 // version here. It reads the catalog once for each version, not for each request.
 func (p *Pass) live(ctx context.Context) *api.Error {
 	if p.gate == nil {
@@ -58,9 +59,28 @@ func (p *Pass) live(ctx context.Context) *api.Error {
 	if err := CheckRevoked(p.gate.tree.Catalog(ctx, state), p.Name()); err != nil {
 		return unreadable(err)
 	}
+	if err := p.checkSuspended(ctx, state); err != nil {
+		return unreadable(err)
+	}
 	p.checked.Store(state.Number)
 	return nil
 }
+
+// checkSuspended asks a quorum before it refuses, since another server may just have confirmed the token.
+func (p *Pass) checkSuspended(ctx context.Context, state *commitlog.State) error {
+	tree := p.gate.tree
+	if checkSuspended(tree.Catalog(ctx, state), p.Name()) == nil {
+		return nil
+	}
+	state, err := tree.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	return checkSuspended(tree.Catalog(ctx, state), p.Name())
+}
+
+// MayRead reports whether the token may read at and beneath a path.
+func (p *Pass) MayRead(path string) bool { return p == nil || p.has(read, path) }
 
 // Request says whether one request of a session may begin. A write must then pass Write too.
 func (p *Pass) Request(ctx context.Context, req *api.Request) *api.Error {
@@ -165,9 +185,34 @@ func (p *Pass) Write(w *api.Write, steps []plan.Step) (spared []string, denial *
 		if denial != nil {
 			return nil, denial
 		}
+		giveOwner(steps[i].Op, p.token.GetOwner())
 	}
 	p.Mask(w.Client)
 	return spared, nil
+}
+
+// giveOwner makes a token's owner, if it has one, the default owner of whatever an operation makes.
+func giveOwner(op *api.Op, owner *api.TokenOwner) {
+	if owner == nil {
+		return
+	}
+	owned := func(m *api.Metadata) *api.Metadata {
+		m = cmp.Or(m, new(api.Metadata))
+		m.Defaults = cmp.Or(m.Defaults, new(api.Defaults))
+		m.Defaults.Uid = cmp.Or(m.Defaults.Uid, new(owner.GetUid()))
+		m.Defaults.Gid = cmp.Or(m.Defaults.Gid, new(owner.GetGid()))
+		return m
+	}
+	switch o := op.GetOp().(type) {
+	case *api.Op_Put:
+		o.Put.Metadata = owned(o.Put.GetMetadata())
+	case *api.Op_Mkdir:
+		o.Mkdir.Metadata = owned(o.Mkdir.GetMetadata())
+	case *api.Op_Patch:
+		if o.Patch.GetCreate() {
+			o.Patch.Metadata = owned(o.Patch.GetMetadata())
+		}
+	}
 }
 
 // Mask changes a client id of this token's into the one that the log has.

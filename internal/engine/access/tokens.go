@@ -38,7 +38,7 @@ func NewToken(req *api.CreateTokenRequest, creator string, now time.Time) (*api.
 	const maxLifetime = 100 * 365 * 24 * time.Hour
 	t := &api.Token{
 		Id: req.GetId(), Name: api.TokenName(req.GetId()), Grants: req.GetGrants(), References: req.GetReferences(),
-		Creator: creator, CreatedMs: now.UnixMilli(),
+		Creator: creator, CreatedMs: now.UnixMilli(), Owner: req.GetOwner(),
 	}
 	switch lifetime := req.GetLifetimeMs(); {
 	case t.Name == "":
@@ -87,12 +87,15 @@ func CheckRevoked(b catalog.Catalog, name string) error {
 	return err
 }
 
-// CheckLive refuses a token that has expired or is revoked.
+// CheckLive refuses a token that has expired, or is revoked or suspended.
 func CheckLive(b catalog.Catalog, t *api.Token, now func() time.Time) error {
 	if err := checkExpiry(t, now); err != nil {
 		return err
 	}
-	return CheckRevoked(b, t.GetName())
+	if err := CheckRevoked(b, t.GetName()); err != nil {
+		return err
+	}
+	return checkSuspended(b, t.GetName())
 }
 
 func checkExpiry(t *api.Token, now func() time.Time) *api.Error {
@@ -100,4 +103,16 @@ func checkExpiry(t *api.Token, now func() time.Time) *api.Error {
 		return api.Errorf(api.Code_DENIED, "", "token %s expired at %s", t.GetName(), time.UnixMilli(end).UTC().Format(time.RFC3339))
 	}
 	return nil
+}
+
+// timeLeft returns how long a token will last, which is 0 if it has no end or has met it. It is near its end
+// in its last two weeks, or in the last sixth of its life if that is shorter.
+func timeLeft(t *api.Token, now time.Time) (left time.Duration, nearEnd bool) {
+	const notice = 14 * 24 * time.Hour
+	if t.GetExpiresMs() <= now.UnixMilli() {
+		return 0, false
+	}
+	left = time.UnixMilli(t.GetExpiresMs()).Sub(now)
+	life := time.Duration(t.GetExpiresMs()-t.GetCreatedMs()) * time.Millisecond
+	return left, left <= min(notice, life/6)
 }

@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -24,6 +25,8 @@ const (
 	countLeasesEvery = 30
 	// lookupTimeout bounds a round's wait for the catalog.
 	lookupTimeout = 30 * time.Second
+	// inUseFor is how long after its last request a token counts as being in use. It covers a weekly job.
+	inUseFor = 8 * 24 * 60 * 60
 	// maxReported bounds the tokens in a server's status.
 	maxReported = 256
 	// strangers is the name under which callers without a valid token are counted. No token can have it.
@@ -167,7 +170,7 @@ func countLeases(b catalog.Catalog) (map[string]int64, error) {
 }
 
 // Usage describes the tokens that this server has seen, to the admin of "/". Any other caller is told of its own.
-// Those at a limit come first, and then the busiest.
+// Those at a limit come first, then those that are expiring, and then the busiest.
 func (p *Pass) Usage() []*api.TokenUsage {
 	if p == nil || p.gate == nil {
 		return nil
@@ -176,16 +179,58 @@ func (p *Pass) Usage() []*api.TokenUsage {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !p.has(admin, "/") {
-		return []*api.TokenUsage{p.account.describe(p.Name(), g.round)}
+		return []*api.TokenUsage{p.describe()}
 	}
 	all := []*api.TokenUsage{g.strangers.describe(strangers, g.round)}
 	for _, other := range g.passes {
-		all = append(all, other.account.describe(other.Name(), g.round))
+		all = append(all, other.describe())
 	}
 	slices.SortFunc(all, func(a, b *api.TokenUsage) int {
-		return cmp.Or(cmp.Compare(b.GetAtLimit(), a.GetAtLimit()), cmp.Compare(b.GetRequests()+b.GetDenied(), a.GetRequests()+a.GetDenied()))
+		return cmp.Or(
+			cmp.Compare(b.GetAtLimit(), a.GetAtLimit()),
+			cmp.Compare(b.GetExpiresInMs(), a.GetExpiresInMs()),
+			cmp.Compare(b.GetRequests()+b.GetDenied(), a.GetRequests()+a.GetDenied()),
+		)
 	})
 	return all[:min(len(all), maxReported)]
+}
+
+// Expiring counts the tokens that are in use on this server and near their end. A nil Gate has none.
+func (g *Gate) Expiring() (count uint32) {
+	if g == nil {
+		return 0
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, p := range g.passes {
+		if p.expiresIn() > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// expiresIn returns 0 unless the token is in use and near its end. It needs Gate.mu.
+func (p *Pass) expiresIn() time.Duration {
+	left, nearEnd := timeLeft(p.token, p.gate.now())
+	used := p.account.history.requests
+	inUse := p.account.connections.held.Load() > 0 || used.count > 0 && p.gate.round < used.quietUntil+inUseFor
+	if !nearEnd || !inUse {
+		return 0
+	}
+	hurried, cancel := context.WithCancel(context.Background())
+	cancel() // A status never waits for the catalog.
+	if errors.Is(CheckRevoked(p.gate.tree.Catalog(hurried, p.gate.tree.Current()), p.Name()), api.Code_DENIED) {
+		return 0
+	}
+	return left
+}
+
+// describe needs Gate.mu.
+func (p *Pass) describe() *api.TokenUsage {
+	usage := p.account.describe(p.Name(), p.gate.round)
+	usage.ExpiresInMs = p.expiresIn().Milliseconds()
+	return usage
 }
 
 // describe needs Gate.mu.

@@ -33,6 +33,8 @@ const (
 type Replica struct {
 	// IndexRequestGap spaces read index requests under load. It may be replaced before Run.
 	IndexRequestGap func() time.Duration
+	// Now tells the time by which commits are dated. It may be replaced before Run.
+	Now func() time.Time
 
 	log          commitlog.Log
 	loader       commitlog.Loader // Only Run uses it.
@@ -57,6 +59,7 @@ type Replica struct {
 func New(log commitlog.Log, reg register.Register, logger *slog.Logger) *Replica {
 	return &Replica{
 		IndexRequestGap: func() time.Duration { return indexRequestGap },
+		Now:             time.Now,
 		log:             log, loader: commitlog.Loader{Log: log}, register: reg, logger: logger,
 		wake: make(chan struct{}, 1), changed: make(chan struct{}),
 		readIndex:    readIndex{wake: make(chan struct{}, 1)},

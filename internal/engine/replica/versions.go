@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
@@ -112,7 +113,7 @@ func (r *Replica) ResolveFor(ctx context.Context, at *api.At, dir string) (*comm
 	case *api.At_Number:
 		number = which.Number
 	case *api.At_TimeMs:
-		number, err = r.log.NumberAt(ctx, s, which.TimeMs)
+		number, err = r.numberAt(ctx, s, time.UnixMilli(which.TimeMs))
 	case *api.At_Name:
 		var name catalog.Item[*catalog.Name]
 		if name, err = catalog.Names.Get(r.log.Catalog(ctx, s), which.Name); err == nil && name.Value == nil {
@@ -124,6 +125,17 @@ func (r *Replica) ResolveFor(ctx context.Context, at *api.At, dir string) (*comm
 		return nil, err
 	}
 	return r.open(ctx, s, number, dir)
+}
+
+// numberAt refuses a time that has not come yet, which would pass for the present.
+func (r *Replica) numberAt(ctx context.Context, s *commitlog.State, at time.Time) (uint64, error) {
+	const slack = 5 * time.Second // A client that asks for its own present may be a little ahead.
+	now := time.UnixMilli(max(r.Now().UnixMilli(), s.TimeMs))
+	if at.After(now.Add(slack)) {
+		return 0, api.Errorf(api.Code_INVALID, "", "%s has not come yet: it is now %s",
+			at.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+	}
+	return r.log.NumberAt(ctx, s, at.UnixMilli())
 }
 
 // stateFor returns a state new enough to resolve at. A version that is here already needs no quorum.

@@ -45,7 +45,8 @@ func (c Cluster) examine() []Finding {
 	}
 	all = append(all, c.examineUpkeep()...)
 	all = append(all, c.examineTokens()...)
-	all = append(all, c.examineUnsignedHeaders())
+	all = append(all, c.examineExpiry()...)
+	all = append(all, c.examineUnsignedHeaders(), c.examineShortRetention())
 	all = append(all, c.examineFailedSaves()...)
 	var grave, other []Finding
 	for _, f := range append(all, c.examineCollection()) {
@@ -191,6 +192,29 @@ func examineRetention(s Server) Finding {
 		}
 	}
 	return cmp.Or(differs("--trash", asked.GetTrashMs(), kept.GetTrashMs()), differs("--history", asked.GetHistoryMs(), kept.GetHistoryMs()))
+}
+
+// examineShortRetention names a retention that was shortened, as for a full bucket, and that no server's flag asks for.
+func (c Cluster) examineShortRetention() Finding {
+	short := func(flag string, ms func(*api.Retention) uint64, usual time.Duration) Finding {
+		if c.any(func(s Server) bool { return ms(s.Status.GetAskedRetention()) != 0 }) {
+			return fine
+		}
+		for _, s := range c.Servers {
+			if kept := time.Duration(ms(s.Status.GetRetention())) * time.Millisecond; kept > 0 && kept < usual {
+				return Finding{
+					Problem: fmt.Sprintf("the tree's %s is only %v, where %v is usual", flag, kept, usual),
+					Advice: fmt.Sprintf("Set it back with 'coppice gc %s %v'. If it is meant to stay, start the "+
+						"servers with %[1]s %[3]v.", flag, usual, kept),
+				}
+			}
+		}
+		return fine
+	}
+	return cmp.Or(
+		short("--trash", (*api.Retention).GetTrashMs, api.DefaultTrash),
+		short("--history", (*api.Retention).GetHistoryMs, api.DefaultHistory),
+	)
 }
 
 func (c Cluster) examineCollection() Finding {

@@ -29,6 +29,8 @@ type Getter struct {
 	Progress *Progress
 	// Unfinished copies what there is of unfinished files. Without it, such a file fails the copy.
 	Unfinished bool
+	// Merge lets Tree copy into a directory that is not empty, which may then hold files of several versions.
+	Merge bool
 }
 
 func (g Getter) open(ctx context.Context, path string) (*client.File, error) {
@@ -147,6 +149,9 @@ func (g Getter) tree(ctx context.Context, from, local string) error {
 	if !top.IsDir() {
 		return g.File(ctx, from, local)
 	}
+	if !g.Merge && hasEntries(local) {
+		return api.Errorf(api.Code_EXISTS, local, "it is not empty, so the copy would be mixed with what is there")
+	}
 	if err := g.checkFinished(ctx, from); err != nil {
 		return err
 	}
@@ -161,6 +166,17 @@ func (g Getter) tree(ctx context.Context, from, local string) error {
 	}
 	defer root.Close()
 	return g.walk(ctx, from, root)
+}
+
+// hasEntries reports whether a local path is a directory with something in it. Other faults are left to the copy.
+func hasEntries(local string) bool {
+	dir, err := os.Open(local + string(filepath.Separator))
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(1)
+	return len(names) > 0
 }
 
 // checkFinished fails if the copy would meet an unfinished file. It comes before anything is

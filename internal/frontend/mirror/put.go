@@ -10,14 +10,14 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 const (
@@ -25,9 +25,6 @@ const (
 	batchOps        = 512
 	batchBytes      = api.MaxWrite / 4
 	parallelBatches = 16
-	defaultDirMode  = 0o755
-	// interruptLag is how much later than the end of a stream a signal may be seen, though it came first.
-	interruptLag = 100 * time.Millisecond
 )
 
 // Putter copies into the tree.
@@ -35,35 +32,8 @@ type Putter struct {
 	Client   *client.Client
 	Replace  bool // files that exist already
 	Force    bool // even those that another client is writing
+	Empty    bool // A stream that has no bytes may replace a file that has some.
 	Progress *Progress
-}
-
-// Stream makes a file of all that r holds. It ends with the context even if
-// r blocks, as a terminal or a pipe may; that last read is then left behind.
-func (p Putter) Stream(ctx context.Context, r io.Reader, to string) error {
-	if err := p.foresee(ctx, to); err != nil {
-		return err
-	}
-	stream := interruptible(ctx, r)
-	defer stream.Close()
-	return p.stream(ctx, stream, to, client.PutOptions{Replace: p.Replace, Force: p.Force})
-}
-
-// interruptible returns a copy of r that fails when ctx ends, even if that is just after the end of r.
-// Ctrl-C reaches both ends of a pipeline, and the producer's death looks like the end of its output.
-func interruptible(ctx context.Context, r io.Reader) io.ReadCloser {
-	out, in := io.Pipe()
-	stop := context.AfterFunc(ctx, func() { in.CloseWithError(ctx.Err()) })
-	go func() {
-		defer stop()
-		_, err := io.Copy(in, r)
-		if err == nil {
-			retry.Sleep(ctx, interruptLag)
-			err = ctx.Err()
-		}
-		in.CloseWithError(err)
-	}()
-	return out
 }
 
 // foresee fails now if the commit at the end of a long upload would, as things stand.
@@ -131,7 +101,7 @@ func (p Putter) File(ctx context.Context, local, to string) error {
 		return err
 	}
 	defer f.Close()
-	return p.stream(ctx, f, to, p.options(info))
+	return p.stream(ctx, f, to, p.options(currentUser().fresh(info)))
 }
 
 // source reads a local file, and fails at its end if it has changed since it was opened. What has been read may then be a part, or a mix.
@@ -169,12 +139,8 @@ func (s source) Read(p []byte) (int, error) {
 	return n, io.EOF
 }
 
-func (p Putter) options(info fs.FileInfo) client.PutOptions {
-	o := client.PutOptions{Replace: p.Replace, Force: p.Force}
-	if info.Mode().IsRegular() {
-		o.Mode, o.ModTime = new(uint32(info.Mode().Perm())), info.ModTime()
-	}
-	return o
+func (p Putter) options(m client.Metadata) client.PutOptions {
+	return client.PutOptions{Replace: p.Replace, Force: p.Force, Metadata: m}
 }
 
 // Tree copies a local directory, so that to holds what it holds. That takes
@@ -190,7 +156,10 @@ func (p Putter) Tree(ctx context.Context, local, to string) error {
 	}
 	group, stopped := errgroup.WithContext(ctx)
 	group.SetLimit(parallelBatches)
-	w := &putWalk{Putter: p, ctx: ctx, stopped: stopped, group: group, large: make(chan struct{}, parallelLarge), tx: p.Client.Begin()}
+	w := &putWalk{
+		Putter: p, ctx: ctx, stopped: stopped, group: group, large: make(chan struct{}, parallelLarge),
+		user: currentUser(), tx: p.Client.Begin(),
+	}
 	err = filepath.WalkDir(local, func(name string, entry fs.DirEntry, err error) error {
 		relative, relErr := filepath.Rel(local, name)
 		if err := errors.Join(err, relErr, stopped.Err()); err != nil {
@@ -209,7 +178,8 @@ func (p Putter) Tree(ctx context.Context, local, to string) error {
 }
 
 // putWalk gathers the entries of a walk into transactions. These run in any
-// order, so each makes the directories that it needs.
+// order, so each makes the directories that it needs, with their own modes.
+// A private directory is thus never open, not even for a moment.
 type putWalk struct {
 	Putter
 	ctx context.Context
@@ -219,9 +189,19 @@ type putWalk struct {
 	large   chan struct{}
 	doubt   atomic.Pointer[api.Error] // If it is set, a write has ended in doubt, which says more than any refusal.
 
+	user user
+	dirs []directory // The walk is in these, the top one first.
+
 	tx          *client.Tx
-	dir         string // the last that tx makes
+	made        int // So many of dirs are made by tx.
 	files, size int
+}
+
+// directory is one that a walk has to make, unless it exists.
+type directory struct {
+	path string
+	client.MkdirOptions
+	ensure func() error // It commits this directory and those above it, once.
 }
 
 func (w *putWalk) visit(local, to string, entry fs.DirEntry) error {
@@ -229,12 +209,13 @@ func (w *putWalk) visit(local, to string, entry fs.DirEntry) error {
 	if err != nil {
 		return err
 	}
+	for len(w.dirs) > 0 && !api.Within(to, w.dirs[len(w.dirs)-1].path) {
+		w.dirs = w.dirs[:len(w.dirs)-1]
+	}
+	w.made = min(w.made, len(w.dirs))
 	switch mode := info.Mode(); {
 	case mode.IsDir():
-		w.mkdir(to)
-		if mode.Perm() != defaultDirMode {
-			w.tx.Update(to, client.Metadata{Mode: new(uint32(mode.Perm()))})
-		}
+		w.enter(to, info)
 	case mode.IsRegular() && info.Size() > api.MaxInline:
 		w.addLarge(local, to, info)
 	case mode.IsRegular():
@@ -250,20 +231,48 @@ func (w *putWalk) visit(local, to string, entry fs.DirEntry) error {
 	return err
 }
 
-func (w *putWalk) mkdir(dir string) {
-	if dir != w.dir && dir != "/" {
-		w.tx.Mkdir(dir, client.MkdirOptions{Parents: true})
-		w.dir = dir
+func (w *putWalk) enter(to string, info fs.FileInfo) {
+	dir := directory{path: to, MkdirOptions: client.MkdirOptions{Parents: true, Metadata: w.user.preserved(info)}}
+	chain := append(slices.Clip(w.dirs), dir)
+	chain[len(chain)-1].ensure = sync.OnceValue(func() error {
+		tx := w.Client.Begin()
+		if addMkdirs(tx, chain) == 0 {
+			return nil
+		}
+		_, err := tx.Commit(w.ctx)
+		return err
+	})
+	w.dirs = chain
+	w.makeDirs()
+}
+
+// makeDirs has the current transaction make the directories that the walk is in.
+func (w *putWalk) makeDirs() {
+	w.size += addMkdirs(w.tx, w.dirs[w.made:])
+	w.made = len(w.dirs)
+}
+
+// addMkdirs returns about how many bytes it has added to tx.
+func addMkdirs(tx *client.Tx, dirs []directory) (size int) {
+	for _, dir := range dirs {
+		if dir.path != "/" {
+			tx.Mkdir(dir.path, dir.MkdirOptions)
+			size += len(dir.path)
+		}
 	}
+	return size
 }
 
 func (w *putWalk) addLarge(local, to string, info fs.FileInfo) {
-	o := w.options(info)
-	o.Parents = true
+	o := w.options(w.user.preserved(info))
+	ensureParent := w.dirs[len(w.dirs)-1].ensure
 	w.Progress.Total.Add(info.Size())
 	w.large <- struct{}{}
 	w.start(func() error {
 		defer func() { <-w.large }()
+		if err := ensureParent(); err != nil {
+			return err
+		}
 		f, err := openSource(local)
 		if err != nil {
 			return err
@@ -296,8 +305,8 @@ func (w *putWalk) addSmall(local, to string, info fs.FileInfo) error {
 	if err != nil {
 		return err
 	}
-	w.mkdir(path.Dir(to))
-	w.tx.Put(to, data, w.options(info))
+	w.makeDirs()
+	w.tx.Put(to, data, w.options(w.user.preserved(info)))
 	w.files, w.size = w.files+1, w.size+len(data)
 	w.Progress.Total.Add(int64(len(data)))
 	w.Progress.Bytes.Add(int64(len(data)))
@@ -309,15 +318,15 @@ func (w *putWalk) addSymlink(local, to string, info fs.FileInfo) error {
 	if err != nil {
 		return err
 	}
-	w.mkdir(path.Dir(to))
-	w.tx.Symlink(target, to, w.options(info))
+	w.makeDirs()
+	w.tx.Symlink(target, to, w.options(w.user.preserved(info)))
 	w.files, w.size = w.files+1, w.size+len(target)
 	return nil
 }
 
 func (w *putWalk) flush() {
 	tx, files := w.tx, w.files
-	w.tx, w.dir, w.files, w.size = w.Client.Begin(), "", 0, 0
+	w.tx, w.made, w.files, w.size = w.Client.Begin(), 0, 0, 0
 	if tx.Len() == 0 {
 		return
 	}

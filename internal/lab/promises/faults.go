@@ -573,6 +573,7 @@ func restoreAndRead(r *run, vault *store, place []string, audits []func(context.
 	next.token = r.token
 	each(next.peers, (*server).start)
 	next.mustCLI(slices.Concat([]string{"backup", "restore", "--peers", next.addresses()}, place, next.keys, next.peers[0].storeFlags())...)
+	next.mustCLI(slices.Concat([]string{"token", "confirm", "admin"}, next.keys)...)
 	if out, code := next.cli("fsck", "--data"); code != 0 {
 		r.violation("P68 a restored backup is damaged", "exit %d: %s", code, brief(out))
 	}

@@ -240,7 +240,7 @@ func discard(r *run) {
 		if usage := must(l.c.Usage(r.ctx, dir)); usage.Files != uint64(listed) {
 			r.violation("P21 totals are wrong after a discard", "%s lists %d files: %v", dir, listed, usage)
 		}
-		r.mustCLI("trash", "empty")
+		r.mustCLI("trash", "empty", "--all")
 	}
 }
 

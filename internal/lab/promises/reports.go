@@ -124,10 +124,14 @@ func (l *ledger) restoreExcept(name string, place []string, lost map[string]erro
 	check(exec.Command("cp", "-a", l.dir+"/keys", next.dir).Run())
 	next.token = l.token
 	each(next.peers, func(s *server) { s.prefix = name; s.start() })
+	if len(lost) > 0 {
+		place = append(slices.Clip(place), "--accept-loss")
+	}
 	if out, code := next.cli(slices.Concat([]string{"backup", "restore", "--settle", "1s", "--peers", next.addresses()}, place, next.keys, next.peers[0].storeFlags())...); code != 0 {
 		l.violation("P68 a backup does not restore", "%s: exit %d: %s", name, code, brief(out))
 		return
 	}
+	next.mustCLI(slices.Concat([]string{"token", "confirm", "admin"}, next.keys)...)
 	c := next.dial()
 	defer c.Close()
 	parallel(slices.Collect(maps.Keys(l.files)), 32, func(path string) {

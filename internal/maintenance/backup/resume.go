@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/stored"
@@ -30,6 +31,7 @@ func (c *Copier) resume(ctx context.Context, backedUp commitlog.Root) (commitlog
 			first.Rows = append(first.Rows, row)
 		}
 	}
+	first.Rows = append(first.Rows, access.SuspendAll(number))
 	canonical := first.Seal(0)
 	err = blockstore.PutCopies(ctx, patient(c.to), backedUp.Tree, first.Pack(), commitlog.PackCommit(first.Hash, canonical))
 	return commitlog.Root{Tree: backedUp.Tree, Epoch: first.Epoch, Head: first.ID}, err

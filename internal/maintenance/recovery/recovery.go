@@ -29,6 +29,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/trash"
+	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
@@ -103,6 +104,8 @@ type Plan struct {
 	Stranded int
 	// Damaged counts the calls of Config.Damage, but for what has a good spare copy.
 	Damaged int
+	// LostWrites is set if acknowledged versions follow Head. One may have revoked a token, so all are suspended.
+	LostWrites bool
 	// Unchecked names the parts of the tree whose check ran out of time.
 	Unchecked []string
 
@@ -185,6 +188,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 			Holder: fmt.Sprintf("versions %d to %d", state.Number+1, s.confirmed),
 			Detail: cmp.Or(s.obstacle, log.key(state.Head.Epoch, state.Number+1)+" is missing"),
 		})
+		plan.LostWrites = true
 	}
 	if state.Damage != nil {
 		report(&api.Damage{Holder: fmt.Sprintf("the changes since version %d", state.Base), Detail: api.AsError(state.Damage).GetDetail()})
@@ -288,6 +292,9 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	c := commitlog.Resume(p.Head, commitlog.NumberAfterGap(p.highest, time.Now()), p.era, commitlog.Nonce())
 	c.TimeMs, c.Checkpoint = p.TimeMs, p.checkpoint
 	c.Rows = append(c.Rows, catalog.Settings.Set(catalog.CollectionOffKey, &catalog.Setting{Value: 1}))
+	if p.LostWrites {
+		c.Rows = append(c.Rows, access.SuspendAll(c.Number))
+	}
 	c.Rows = append(c.Rows, p.rows...)
 	for _, id := range p.checkpoint.Unremoved {
 		c.Untrashed = append(c.Untrashed, trash.Removal{ID: id})

@@ -18,7 +18,7 @@ func TestACopyThatHasItsNameIsWholeAfterAPowerCut(t *testing.T) {
 	if _, err := tree.Put(ctx, "/run/reads", []byte("ACGT"), client.PutOptions{Parents: true}); err != nil {
 		t.Fatal(err)
 	}
-	getter := mirror.Getter{View: tree.View, Progress: new(mirror.Progress)}
+	getter := mirror.Getter{Merge: true, View: tree.View, Progress: new(mirror.Progress)}
 	if err := getter.File(ctx, "/run/reads", filepath.Join(disk.Dir, "one")); err != nil {
 		t.Fatal(err)
 	}

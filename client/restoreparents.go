@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+const (
+	ownerOnly = 0o700
+	allBits   = 0o7777
+	enterable = 0o055 // These bits let the group and all others list and enter a directory.
+)
+
+// makeParents adds to tx the missing directories above an item's target. A file may have been private only because its
+// directory was, so each directory that the item was in is made with the owner, group and mode that it had.
+func (r *restorer) makeParents(ctx context.Context, tx *Tx, item *TrashItem) error {
+	var dirs []string
+	for dir := path.Dir(r.target(item)); len(dir) > 1; dir = path.Dir(dir) {
+		dirs = append(dirs, dir)
+	}
+	slices.Reverse(dirs)
+	found, err := r.client.WithAllowances().StatAll(ctx, dirs)
+	if errors.Is(err, ErrDenied) { // The token may write at the new place, and not look.
+		found = make([]Info, len(dirs))
+		for i, dir := range dirs {
+			found[i].Allowance = &Allowance{Write: api.Within(dir, r.to)}
+		}
+	} else if err != nil {
+		return err
+	}
+	limit := uint32(allBits)
+	for i, dir := range dirs {
+		if found[i].Entry != nil {
+			continue
+		}
+		was, err := r.formerEntry(ctx, dir, item)
+		if err != nil {
+			return err
+		}
+		if !found[i].Allowance.GetWrite() && i < len(dirs)-1 {
+			// The token can only have this one made on the way, with the usual mode. So those beneath must keep others out.
+			if was != nil && was.Mode&enterable != enterable {
+				limit = ownerOnly
+			}
+			continue
+		}
+		o := MkdirOptions{Parents: true}
+		if was != nil {
+			o.Metadata = Metadata{Mode: new(was.Mode & limit), Attrs: was.Attrs}
+		}
+		tx.Mkdir(dir, o)
+	}
+	return nil
+}
+
+// formerEntry returns what a missing directory above an item's target stands for. It is nil if the item was in no such
+// directory. Many items share their parents, so each is looked for once.
+func (r *restorer) formerEntry(ctx context.Context, dir string, item *TrashItem) (*Entry, error) {
+	switch {
+	case api.Within(dir, r.to):
+		dir = path.Join(r.from, strings.TrimPrefix(dir, r.to))
+	case !api.Within(item.Path, dir):
+		return nil, nil
+	}
+	find, _ := r.former.LoadOrStore(dir, sync.OnceValues(func() (*Entry, error) { return r.findFormer(ctx, dir, item) }))
+	return find.(func() (*Entry, error))()
+}
+
+// findFormer looks in the trash, and then in the history. If neither has the directory, it is taken to have been
+// private to the item's owner.
+func (r *restorer) findFormer(ctx context.Context, dir string, item *TrashItem) (*Entry, error) {
+	if !api.Within(dir, r.from) { // If one within had an item, that would have come back by now.
+		for later, err := range r.client.ListTrash(ctx, TrashOptions{Path: dir, Holders: true, After: item.Id}) {
+			switch {
+			case err != nil:
+				return nil, err
+			case later.Held.GetKind() == api.Kind_DIRECTORY:
+				return later.Held, nil
+			case later.Path == dir && later.Entry.GetKind() == api.Kind_DIRECTORY:
+				return later.Entry, nil
+			}
+		}
+	}
+	then, err := r.client.At(item.Version-1).Stat(ctx, dir)
+	switch {
+	case then.IsDir():
+		return then.Entry, nil
+	case err != nil && !Absent(err) && !errors.Is(err, ErrExpired):
+		return nil, err
+	}
+	private := &Entry{Mode: ownerOnly, Attrs: map[string][]byte{}}
+	for _, name := range []string{api.UIDAttr, api.GIDAttr} {
+		if id := item.Entry.GetAttrs()[name]; id != nil {
+			private.Attrs[name] = id
+		}
+	}
+	return private, nil
+}

@@ -1,0 +1,319 @@
+package client
+
+// A restore by path has two steps, and only the first may guess.
+//
+//  1. Choose a version. The caller gives it, or a time, or else it is the one before the last removal.
+//  2. Go through the items removed after it, the newest first. Each claims its place, and one whose place a newer item
+//     has claimed stays in the trash. So an older file never passes for the last that was at its path.
+//
+// If the caller gave the version, step 2 sees only the items that were in their places in it.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+const (
+	// maxRemovalPause is the longest pause within what counts as one removal. It outlasts a failover.
+	maxRemovalPause = time.Minute
+	// maxOlder bounds the count of OlderItems.
+	maxOlder = 100_000
+)
+
+// restorePlan says which items come back.
+type restorePlan struct {
+	path   string
+	after  uint64 // The removals after this version are undone.
+	oldest string // This is the id of the oldest item that was considered.
+
+	chosen map[string]*TrashItem // These come back. They are keyed by path.
+	saved  map[string]*TrashItem // So do these, afterwards. Their writers saved them to the trash.
+
+	superseded []*TrashItem    // Newer items have claimed the places of these.
+	madeAgain  map[string]bool // These are the ids of those that are directories, from which newer files were removed.
+
+	parents map[string]bool // These are the directories above the chosen items.
+	// filled has each path at or beneath which a newer item has a file. It is true if nothing older may go beneath it.
+	filled map[string]bool
+}
+
+func (c *Client) planRestore(ctx context.Context, from string, o RestoreOptions) (*restorePlan, error) {
+	p := &restorePlan{
+		path: from, chosen: map[string]*TrashItem{}, saved: map[string]*TrashItem{},
+		madeAgain: map[string]bool{}, parents: map[string]bool{}, filled: map[string]bool{},
+	}
+	var items []*TrashItem
+	var last *TrashItem // If it is set, only the removal that ended with this item is undone.
+	var err error
+	switch {
+	case o.From != 0 && !o.Since.IsZero():
+		err = api.Errorf(ErrInvalid, from, "a restore cannot have both From and Since")
+	case o.From != 0:
+		items, err = c.itemsOfVersion(ctx, from, o.From)
+	case !o.Since.IsZero():
+		items, err = c.itemsAfter(ctx, TrashOptions{Path: from, Since: o.Since})
+	default:
+		items, last, err = c.lastRemoval(ctx, from)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := p.choose(items, last); err != nil {
+		return nil, err
+	}
+	oldest := items[len(items)-1]
+	p.after, p.oldest = cmp.Or(o.From, max(oldest.Version, 1)-1), oldest.Id
+	return p, nil
+}
+
+// itemsAfter returns the items of a listing, with the holders of its path, the newest first.
+func (c *Client) itemsAfter(ctx context.Context, o TrashOptions) (items []*TrashItem, _ error) {
+	o.Holders = true
+	for item, err := range c.ListTrash(ctx, o) {
+		if err != nil {
+			return nil, err
+		}
+		if !isDraft(item) {
+			items = append(items, item)
+		}
+	}
+	slices.Reverse(items)
+	return items, nil
+}
+
+// itemsOfVersion returns the items that were at or beneath a path in a version, the newest first. An item was not, if
+// it, or a directory that it was in, came to its place later.
+func (c *Client) itemsOfVersion(ctx context.Context, from string, version uint64) ([]*TrashItem, error) {
+	items, err := c.itemsAfter(ctx, TrashOptions{Path: from, After: api.TrashID(version, ^uint32(0))})
+	if err != nil {
+		return nil, err
+	}
+	arrivals := map[string][]uint64{} // For each directory above an item, it has the versions that put one there.
+	for _, item := range items {
+		for dir := range ancestors(item.Path) {
+			arrivals[dir] = nil
+		}
+	}
+	dirs := slices.Collect(maps.Keys(arrivals))
+	live, err := c.StatAll(ctx, dirs)
+	if err != nil {
+		return nil, err
+	}
+	for i, dir := range dirs {
+		arrivals[dir] = []uint64{live[i].GetAttached()}
+	}
+	for _, item := range items {
+		if arrivals[item.Path] != nil {
+			arrivals[item.Path] = append(arrivals[item.Path], item.Entry.GetAttached())
+		}
+	}
+	there := map[string]*TrashItem{} // Of several from one path, the first to go is the one that was there.
+	for _, item := range items {
+		cameLater := max(item.Entry.GetAttached(), item.Held.GetAttached()) > version
+		for dir := range ancestors(item.Path) {
+			cameLater = cameLater || slices.ContainsFunc(arrivals[dir], func(v uint64) bool { return v > version && v < item.Version })
+		}
+		if !cameLater {
+			there[item.Path] = item
+		}
+	}
+	return slices.DeleteFunc(items, func(item *TrashItem) bool {
+		finishes := savedToTrash(item) && there[item.Path].GetEntry().GetUnfinished()
+		if there[item.Path] == item {
+			item.Replaced = false // However it went, it is wanted back.
+		}
+		return there[item.Path] != item && !finishes
+	}), nil
+}
+
+// lastRemoval proposes how far to go back. It returns the last item to be removed at or beneath a path, and all items
+// since its token last made a pause, the newest first.
+func (c *Client) lastRemoval(ctx context.Context, from string) (items []*TrashItem, last *TrashItem, _ error) {
+	window := TrashOptions{Path: from, Holders: true, NewestFirst: true}
+	for item, err := range c.ListTrash(ctx, window) {
+		if err != nil {
+			return nil, nil, err
+		}
+		if isDraft(item) {
+			continue
+		}
+		items = append(items, item)
+		if !item.Replaced || holds(item, from) || item.Path == from && standsAlone(item) {
+			last = item
+			break
+		}
+	}
+	if last == nil || holds(last, from) || last.Path == from && last.Entry.GetKind() != api.Kind_DIRECTORY {
+		return items, last, nil
+	}
+	// Each listing looks back one pause from the oldest item so far, so none reads the rest of the trash.
+	for count := 0; count < len(items); {
+		count = len(items)
+		oldest := items[count-1]
+		window.After, window.Since = oldest.Id, time.UnixMilli(oldest.TimeMs).Add(-maxRemovalPause)
+		var others []*TrashItem
+		for item, err := range c.ListTrash(ctx, window) {
+			switch {
+			case err != nil:
+				return nil, nil, err
+			case isDraft(item):
+			case item.Who == last.Who && !holds(item, from) && !item.Replaced || savedToTrash(item):
+				items, others = append(append(items, others...), item), nil
+			default:
+				others = append(others, item)
+			}
+		}
+	}
+	return items, last, nil
+}
+
+// choose sorts items, the newest first, into the plan. If last is set, only its token's come back.
+func (p *restorePlan) choose(items []*TrashItem, last *TrashItem) error {
+	var replaced *TrashItem
+	for _, item := range items {
+		first := len(p.chosen) == 0
+		whole := first && item.Path == p.path && standsAlone(item)
+		switch {
+		case holds(item, p.path) && (first || last == nil):
+			return api.Errorf(ErrNotFound, p.path, "%s has gone to the trash with all that was in it, as item %s: "+
+				"restore that first", cmp.Or(item.Path, item.HiddenPath), item.Id)
+		case holds(item, p.path):
+			p.filled[cmp.Or(item.Path, item.HiddenPath)] = true
+		case !api.Within(item.Path, p.path): // It is a directory above, and took no file of the path with it.
+		case !whole && savedToTrash(item) && p.saved[item.Path] == nil && !p.claimed(item):
+			p.saved[item.Path] = item
+		case !whole && savedToTrash(item) && p.saved[item.Path] == nil && p.chosen[item.Path] == nil:
+			p.superseded = append(p.superseded, item)
+		case !whole && item.Replaced:
+			replaced = cmp.Or(replaced, item)
+		case last != nil && item.Who != last.Who:
+			p.claim(item, true)
+		case !p.claimed(item):
+			p.chosen[item.Path] = item
+			for dir := range ancestors(item.Path) {
+				p.parents[dir] = true
+			}
+			p.claim(item, whole && last != nil)
+		case !emptyDirectory(item):
+			p.superseded = append(p.superseded, item)
+			p.madeAgain[item.Id] = p.parents[item.Path] && p.chosen[item.Path] == nil
+			p.claim(item, true)
+		}
+	}
+	switch {
+	case len(p.chosen)+len(p.saved) > 0:
+		return nil
+	case replaced == nil:
+		return notInTrash(p.path)
+	}
+	return api.Errorf(ErrNotFound, p.path, "nothing was removed from there, but the trash has what was replaced, "+
+		"such as item %s, from %s: restore that by its id", replaced.Id, replaced.Path)
+}
+
+// claim takes an item's place. If it is sealed, nothing older may come back beneath it either, since that would pass
+// for what the directory held when it went.
+func (p *restorePlan) claim(item *TrashItem, sealed bool) {
+	if !hasFiles(item) {
+		return
+	}
+	p.filled[item.Path] = sealed
+	for dir := range ancestors(item.Path) {
+		if _, known := p.filled[dir]; known {
+			break
+		}
+		p.filled[dir] = false
+	}
+}
+
+// claimed reports whether newer items have taken an item's place: its path was used again, or it was removed from an
+// earlier directory of the same name.
+func (p *restorePlan) claimed(item *TrashItem) bool {
+	if _, filled := p.filled[item.Path]; filled && hasFiles(item) || p.chosen[item.Path] != nil {
+		return true
+	}
+	for dir := range ancestors(item.Path) {
+		parent := p.chosen[dir].GetEntry()
+		if p.filled[dir] || parent != nil && (parent.Kind != api.Kind_DIRECTORY || parent.Attached > item.Version) {
+			return true
+		}
+	}
+	return false
+}
+
+// OlderItems counts the items that were removed from a directory before those that a restore brought back.
+type OlderItems struct {
+	Items   int    // The count stops at 100,000.
+	Version uint64 // Those that were counted were all removed after this version.
+}
+
+func (o OlderItems) String() string {
+	return fmt.Sprintf("%d items that were removed from there earlier stay in the trash", o.Items)
+}
+
+// olderItems counts what a plan leaves out. An interrupted delete that is run again later looks like two removals,
+// and half of a directory must not pass for the whole.
+func (c *Client) olderItems(ctx context.Context, p *restorePlan) (older OlderItems, _ error) {
+	top := p.chosen[p.path].GetEntry()
+	if top == nil {
+		live, _ := c.Stat(ctx, p.path) // Without it, the search only goes further back.
+		top = live.Entry
+	}
+	if p.saved[p.path] != nil || top != nil && top.Kind != api.Kind_DIRECTORY {
+		return older, nil
+	}
+	// What went before the directory came to its place was in another.
+	since := TrashOptions{Path: p.path, After: api.TrashID(max(top.GetAttached(), 1)-1, ^uint32(0))}
+	for item, err := range c.scanTrash(ctx, since.request()) {
+		if err != nil || item.Id >= p.oldest || older.Items == maxOlder {
+			return older, err
+		}
+		if item.Path != "" && !item.Replaced && hasFiles(item) {
+			older = OlderItems{Items: older.Items + 1, Version: cmp.Or(older.Version, item.Version-1)}
+		}
+	}
+	return older, nil
+}
+
+// ancestors yields the directories above a path, the nearest first.
+func ancestors(p string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for len(p) > 1 {
+			p = path.Dir(p)
+			if !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// holds reports whether an item is a directory that took a file at or beneath a path with it, and cannot come back
+// as part of that path: it is above it, or the token may not read it.
+func holds(item *TrashItem, below string) bool {
+	if item.HiddenPath != "" {
+		return true
+	}
+	return !api.Within(item.Path, below) && (item.Held.GetKind() != api.Kind_DIRECTORY || item.Held.GetFiles() > 0)
+}
+
+// standsAlone reports whether an item that was the last to go from a path is all that went. It is not if it is
+// a directory with no file in it: the files may have been removed one by one, just before.
+func standsAlone(item *TrashItem) bool {
+	return hasFiles(item) || item.Replaced && !emptyDirectory(item)
+}
+
+func hasFiles(item *TrashItem) bool {
+	return item.Entry.GetKind() != api.Kind_DIRECTORY || item.Entry.GetFiles() > 0
+}
+
+func emptyDirectory(item *TrashItem) bool {
+	e := item.GetEntry()
+	return e.GetKind() == api.Kind_DIRECTORY && e.GetFiles()+e.GetDirectories() == 0
+}

@@ -1,0 +1,68 @@
+package mirror
+
+import (
+	"io/fs"
+	"os"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// user is whom a copy is made for. Its methods give the metadata of new entries. Nearly all of that is in defaults,
+// so what exists stays as private as it is, and a setgid directory passes its group on.
+type user struct {
+	uid, gid uint32
+	groups   []int
+}
+
+func currentUser() user {
+	groups, _ := os.Getgroups() // Without them, only the user's own group is kept.
+	return user{uid: uint32(os.Geteuid()), gid: uint32(os.Getegid()), groups: groups}
+}
+
+// own makes an entry the user's. Root's entries name no owner, so that each mount shows them as its own user's.
+func (u user) own() client.Metadata {
+	if u.uid == 0 {
+		return client.Metadata{Defaults: new(api.Defaults)}
+	}
+	return client.Metadata{Defaults: &api.Defaults{Uid: &u.uid, Gid: &u.gid}}
+}
+
+// fresh is own, with the mode and time of a local entry.
+func (u user) fresh(info fs.FileInfo) client.Metadata {
+	m, mode := u.own(), uint32(info.Mode().Perm())
+	switch {
+	case info.Mode().IsRegular():
+		m.Defaults.Mode, m.ModTime = &mode, info.ModTime()
+	case info.IsDir():
+		if info.Mode()&fs.ModeSetgid != 0 {
+			mode |= syscall.S_ISGID
+		}
+		if info.Mode()&fs.ModeSticky != 0 {
+			mode |= syscall.S_ISVTX
+		}
+		m.Defaults.Mode = &mode
+	}
+	return m
+}
+
+// preserved is fresh, but keeps an owner or a group that is not the user's own, as far as chown(2) would allow.
+func (u user) preserved(info fs.FileInfo) client.Metadata {
+	m := u.fresh(info)
+	local, ok := info.Sys().(*syscall.Stat_t)
+	if !ok {
+		return m
+	}
+	m.Attrs = map[string][]byte{}
+	othersFile := u.uid == 0 && local.Uid != 0
+	if othersFile {
+		m.Attrs[api.UIDAttr] = strconv.AppendUint(nil, uint64(local.Uid), 10)
+	}
+	if othersFile || local.Gid != u.gid && (u.uid == 0 || slices.Contains(u.groups, int(local.Gid))) {
+		m.Attrs[api.GIDAttr] = strconv.AppendUint(nil, uint64(local.Gid), 10)
+	}
+	return m
+}
