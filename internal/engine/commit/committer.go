@@ -141,7 +141,7 @@ func (c *Committer) Accepting() bool { return c.queue.open.Load() }
 
 // Submit queues a request that has passed Check. Done is called exactly once, and must not wait.
 func (c *Committer) Submit(req *Request, done func(*api.Outcome)) {
-	if req.GetWrite() == nil {
+	if req.ForLeases() {
 		c.submitToLeases(req, done)
 		return
 	}

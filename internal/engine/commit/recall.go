@@ -35,7 +35,9 @@ func (c *Committer) ReadLeases() int {
 	return 0
 }
 
-// submitToLeases takes a request that has a poll or questions, and no write.
+// ForLeases reports whether a request is for the table of read leases, and so has no write.
+func (r *Request) ForLeases() bool { return r.GetPoll() != nil || len(r.GetQuestions()) > 0 }
+
 func (c *Committer) submitToLeases(req *Request, done func(*api.Outcome)) {
 	switch table := c.leaseTable.Load(); {
 	case table == nil:

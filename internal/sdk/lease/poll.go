@@ -65,7 +65,8 @@ func (c *Cache) run(ctx context.Context) {
 		c.dropRefused(poll)
 		c.mu.Unlock()
 		gaveUp := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
-		if notice.GetLease() == 0 && !gaveUp {
+		lapsed := err == nil && poll.GetSeen() != 0 // Until it has another lease, this mount is asked no questions.
+		if notice.GetLease() == 0 && !gaveUp && !lapsed {
 			retry.Sleep(ctx, refusedPause)
 		}
 	}

@@ -78,7 +78,7 @@ func (s Service) Forward(stream Peer_ForwardServer) error {
 }
 
 func check(req *commit.Request) *api.Error {
-	if req.GetWrite() == nil {
+	if req.ForLeases() {
 		return nil // It is for the table of read leases, which takes any.
 	}
 	return commit.Check(req.GetWrite())

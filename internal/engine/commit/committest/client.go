@@ -38,7 +38,7 @@ func (n *Node) SendRequest(req *commit.Request) *Call {
 		c.outcome = outcome
 		close(c.done) // which panics if it is answered twice
 	}
-	if err := commit.Check(req.GetWrite()); err != nil && req.GetPoll() == nil {
+	if err := commit.Check(req.GetWrite()); err != nil && !req.ForLeases() {
 		done(&api.Outcome{Error: err})
 	} else {
 		n.Committer.Submit(req, done)
