@@ -117,7 +117,7 @@ func (w *world) setScene(ctx context.Context, c *client.Client) error {
 			return err
 		}
 	}
-	w.crew = pick(w.dice, newScribes, newAppenders, newLockers)()
+	w.crew = pick(w.dice, newScribes, newAppenders, newLockers, newJobs)()
 	return insist(ctx, func() error { return w.crew.prepare(ctx, c) })
 }
 

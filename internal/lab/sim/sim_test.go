@@ -82,7 +82,10 @@ func TestHarshSchedules(t *testing.T) {
 	c := &campaign{harsh: true, limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, "-harsh", output) }}
 	c.run(t, cmp.Or(*schedules, defaultSchedules*2/3))
 	t.Log(c.summary())
-	for _, what := range []string{"saves", "appends acknowledged", "appends refused", "appends unknown", "turns", "puts to a full bucket", "reads of a lost pack"} {
+	for _, what := range []string{
+		"saves", "saves of jobs", "saves to the trash", "appends acknowledged", "appends refused", "appends unknown",
+		"turns", "puts to a full bucket", "reads of a lost pack",
+	} {
 		if c.passed >= 200 && c.reached[what] == 0 {
 			t.Errorf("none of %d schedules had any %s", c.passed, what)
 		}
