@@ -159,6 +159,8 @@ type Save struct {
 	Exclusive bool    `protobuf:"varint,8,opt,name=exclusive" json:"exclusive,omitempty"` // with Patch.create: refuse as EXISTS if there is a file, unless this is a repeat
 	// Empty the file before the edits, as O_TRUNC does. It keeps its id, mode and attributes, and loses its dead writers.
 	// Unless it was empty it gets a new born, its other writers come to rest, and the former file goes to the trash.
+	// If it was empty, its writers go on sharing it, until the first edits of one, with settle, meet another's bytes at
+	// the start of the file. That save then wins, as if the other had replaced the file.
 	Rewrite bool `protobuf:"varint,9,opt,name=rewrite" json:"rewrite,omitempty"`
 	Partial bool `protobuf:"varint,10,opt,name=partial" json:"partial,omitempty"` // The edits come from an unfinished file, so this one gets a dead writer that has no name.
 	// Refuse as CONFLICT, even with settle, if the file has been replaced or has changed since Patch.base.

@@ -47,7 +47,44 @@ func (c *call) prepareStarts(ctx context.Context, req *commit.Request) *api.Erro
 		}
 		external := source.GetExternals()[0]
 		external.Op = uint32(i)
+		if err := api.AsError(c.addLastSeen(ctx, op, external)); err.GetCode().Transient() {
+			return api.Errorf(api.Code_UNAVAILABLE, "", "%s", err.GetDetail())
+		}
 		req.Starts = append(req.Starts, external)
 	}
+	return nil
+}
+
+// addLastSeen tells what others did to the file of a save before it was removed. The writer may know of neither
+// a move nor a chmod, and its item in the trash must undo neither. Without this, the item is like the start.
+func (c *call) addLastSeen(ctx context.Context, op *api.Op, external *commit.ExternalSubtree) error {
+	if op.GetBase() == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	t, start := c.session.tree, op.GetPatch().GetSave().GetStart()
+	latest, err := t.replica.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	ref := &api.Ref{Id: op.GetBase().GetId(), Path: start.GetPath(), Version: start.GetVersion()}
+	last, err := t.replica.LastSeen(ctx, &latest.Version, ref)
+	if err != nil {
+		return err
+	}
+	if denial := access.CheckRead(c.session.pass.Token(), last.GetPath()); denial != nil {
+		return denial
+	}
+	v, err := t.replica.ResolveFor(ctx, last.At(), last.GetPath())
+	if err != nil {
+		return err
+	}
+	file, err := t.reader(ctx).Lookup(v.Root, last.GetPath())
+	if err != nil {
+		return t.replica.Explain(ctx, v.Number, err)
+	}
+	external.LastPath = last.GetPath()
+	external.LastMetadata = file.Metadata()
 	return nil
 }

@@ -18,6 +18,12 @@ func (c *Change) Follow(path string) string {
 	return path
 }
 
+// Ends reports whether c takes the entry that is at path, and its id, out of the tree.
+func (c *Change) Ends(path string) bool {
+	links := c.Type == Put || c.Type == Copy || c.Type == Move || c.Type == Remove
+	return links && api.Within(path, c.Path) && !c.rewrites()
+}
+
 // Moves is an index of all the moves of a stretch of versions, by which an entry is followed from where it was.
 // It knows nothing of removals, so the path that it gives is only a hint: the id there decides.
 type Moves struct {

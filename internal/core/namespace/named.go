@@ -17,6 +17,9 @@ type Writer struct {
 	Resting bool             // The record only remembers Saved, and does not make the entry unfinished.
 	// Overtaken says that the file has been replaced since that save. The writer is then resting.
 	Overtaken bool
+	// Rival says that the file was truncated while several had it open and it was empty, and that this writer has saved
+	// no edits since.
+	Rival bool
 }
 
 // writerSet holds records of one size, in order of their keys. So it is used as it is stored, and compared with ==.
@@ -34,6 +37,7 @@ const (
 	resting
 	removed
 	overtaken
+	rival
 )
 
 func (w Writer) state() byte {
@@ -42,6 +46,8 @@ func (w Writer) state() byte {
 		return overtaken
 	case w.Resting:
 		return resting
+	case w.Rival:
+		return rival
 	}
 	return writing
 }
@@ -58,20 +64,21 @@ func (w Writer) record(state byte) writerSet {
 // These methods are about the first record of a set that is not empty.
 func (s writerSet) key() string     { return string(s[:writerKeySize]) }
 func (s writerSet) state() byte     { return s[writerSize-1] }
+func (s writerSet) writes() bool    { return s.state() == writing || s.state() == rival }
 func (s writerSet) rest() writerSet { return s[writerSize:] }
 
 func (s writerSet) first() Writer {
 	in := codec.NewReader(string(s))
 	return Writer{
 		Name: in.Fixed(), Opened: in.Fixed(), Lease: block.WriteLease{Number: in.Fixed(), Nonce: in.Fixed()},
-		Saved: in.Fixed(), Resting: s.state() != writing, Overtaken: s.state() == overtaken,
+		Saved: in.Fixed(), Resting: !s.writes(), Overtaken: s.state() == overtaken, Rival: s.state() == rival,
 	}
 }
 
 func decodeWriterSet(in *codec.Reader) writerSet {
 	set := writerSet(in.Text())
 	for s, last := set, ""; s != ""; s = s.rest() {
-		if len(s) < writerSize || s.key() <= last || s.state() > overtaken {
+		if len(s) < writerSize || s.key() <= last || s.state() > rival {
 			in.Fail()
 			return ""
 		}
@@ -92,7 +99,7 @@ func (s writerSet) cut(key string) (before, at, after writerSet) {
 // open reports whether any of the writers is not resting.
 func (s writerSet) open() bool {
 	for ; s != ""; s = s.rest() {
-		if s.state() == writing {
+		if s.writes() {
 			return true
 		}
 	}

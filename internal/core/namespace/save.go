@@ -16,6 +16,7 @@ package namespace
 import (
 	"encoding/binary"
 	"errors"
+	"strings"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -41,6 +42,9 @@ func (e *Entry) Unfinished() bool { return e.Writers() != 0 || e.ownOpen() != 0 
 func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Liveness) (Effect, error) {
 	save := op.GetSave()
 	at, err := e.walkToFile(op)
+	if err != nil && save.GetExclusive() && at.entry != nil && at.missing == "" {
+		return Effect{}, refuse(api.Code_EXISTS, at.path)
+	}
 	if err != nil {
 		return Effect{}, err
 	}
@@ -70,6 +74,18 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 		return e.rewrite(at, op, copied)
 	}
 
+	collides, err := e.collides(op, former, last)
+	if err != nil {
+		return Effect{}, err
+	}
+	if collides {
+		effect, err := e.rewrite(at, op, copied)
+		if err == nil {
+			effect.Patched.Result = api.Save_WON
+		}
+		return effect, err
+	}
+
 	like := former.metadata()
 	if save.GetRewrite() {
 		e.modify(like)
@@ -80,7 +96,66 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 	if err := like.recordSave(save, opened); err != nil {
 		return Effect{}, err
 	}
+	if save.GetRewrite() {
+		like.makeRivals(opened)
+	}
+	if w, stays := like.FindWriter(save.GetWriter(), opened); stays {
+		w.Rival = (w.Rival || last.Rival) && !w.Resting && len(op.GetEdits()) == 0
+		like.SetWriter(w)
+	}
 	return e.patchInPlace(at, like, op, copied)
+}
+
+// makeRivals is for an empty file that is truncated, and is not yet shared. If several have it open, they may be
+// the ranks of one job, which write different parts, or two jobs that each mean to write all of it. The first edits
+// of each tell: those of the second kind collide.
+func (e *Entry) makeRivals(opened uint64) {
+	var records []byte
+	for w := range e.Named() {
+		if w.Opened == opened && !w.Resting {
+			records = append(records, w.record(rival)...)
+		}
+	}
+	if len(records) > writerSize {
+		e.setWriterSet(e.writerSet().with(writerSet(records)))
+	}
+}
+
+// collides reports whether the first edits of a rival write the start of a file, which another has written unseen.
+// They then take the file's place, as if the other had replaced it.
+func (e *Editor) collides(op *api.Patch, file *Entry, w Writer) (bool, error) {
+	if !w.Rival || !op.GetSave().GetSettle() || op.GetBaseContent() != (&Entry{Form: Small}).fingerprint() {
+		return false, nil
+	}
+	var end uint64
+	for _, edit := range op.GetEdits() {
+		if edit.GetOffset() == 0 && !edit.GetAppend() {
+			end = max(end, min(lengthOf(edit), file.Size))
+		}
+	}
+	if end == 0 {
+		return false, nil
+	}
+	content, err := e.reader().Content(file)
+	if err != nil {
+		return false, err
+	}
+	for x, err := range e.reader().ExtentReader().Range(content, 0, end) {
+		if err != nil {
+			return false, err
+		}
+		// A small file has zeros in place of a hole.
+		if x.Kind != extent.Hole && (x.Kind != extent.Inline || strings.Trim(x.Data, "\x00") != "") {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// MayWin reports whether a save with edits may take the place of this file, which has that id.
+func (e *Entry) MayWin(save *api.Save, id ID) bool {
+	w, _ := e.FindWriter(save.GetWriter(), e.Opened(id))
+	return w.Rival || (save.GetBorn() != 0 && save.GetBorn() != e.Born())
 }
 
 func (e *Editor) openedAt(p place) uint64 { return p.entry.Opened(p.entry.ID(e.parentSeed(p), p.name)) }
@@ -287,18 +362,35 @@ func (e *Editor) Reinstate(op *api.Patch, start *Entry) (Effect, error) {
 	return e.copyTo(&api.Copy{To: at.path, Replace: true, SameOwner: true}, file, Change{Type: Put, Entry: file})
 }
 
-// SaveToTrash is PatchToTrash for a save whose file, which had that id, is no longer in the tree.
-// The item has the owner, mode and attributes of the start, and is unfinished if that had other writers.
-func (e *Editor) SaveToTrash(
-	op *api.Patch, path string, id ID, start *Entry, copied map[int][]extent.Extent,
-) (Effect, error) {
+// Metadata returns the mode and the attributes of e.
+func (e *Entry) Metadata() *api.Metadata {
+	return &api.Metadata{Mode: new(uint32(e.Mode)), Attrs: decodeAttrs(e.extra().Attrs)}
+}
+
+// Displaced is a writer's own file, which is no longer in the tree.
+type Displaced struct {
+	ID    ID
+	Path  string        // Its item is to have this path.
+	Start *Entry        // It is checkpointed, or nil.
+	Last  *api.Metadata // Unless this is nil, it takes the place of the start's mode and attributes.
+}
+
+// SaveToTrash is PatchToTrash for a save. The item is unfinished if the start had other writers.
+func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]extent.Extent) (Effect, error) {
 	save := op.GetSave()
 	file := e.newEntryAt(place{}, Small, op.GetMetadata().GetDefaults())
 	switch {
-	case start != nil && save.GetRewrite():
-		file.takeAttributes(start)
-	case start != nil:
-		file = e.attached(withoutWriter(start, id, save))
+	case own.Start != nil && save.GetRewrite():
+		file.takeAttributes(own.Start)
+	case own.Start != nil:
+		file = e.attached(withoutWriter(own.Start, own.ID, save))
+	}
+	if own.Last != nil {
+		last := new(Entry)
+		if err := last.setMetadata(own.Last); err != nil {
+			return Effect{}, err
+		}
+		file.takeAttributes(last)
 	}
 	if file.Unfinished() || save.GetPartial() || save.GetStage() == api.Save_WRITING {
 		file.setNameless(1)
@@ -308,5 +400,5 @@ func (e *Editor) SaveToTrash(
 		e.modify(file)
 		file.dropContentAttrs()
 	}
-	return e.itemFrom(file, op, path, copied)
+	return e.itemFrom(file, op, own.Path, copied)
 }

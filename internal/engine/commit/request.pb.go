@@ -158,7 +158,10 @@ type ExternalSubtree struct {
 	Refusal *api.Error `protobuf:"bytes,7,opt,name=refusal" json:"refusal,omitempty"`
 	// For a Patch, the index of the edit that copies a range of a file. The entry is then
 	// a file of just that range, which refers to chunks but to no block.
-	Edit          uint32 `protobuf:"varint,8,opt,name=edit" json:"edit,omitempty"`
+	Edit uint32 `protobuf:"varint,8,opt,name=edit" json:"edit,omitempty"`
+	// For the start of a save whose file is gone: where that was last, and its mode and attributes then, if they are known.
+	LastPath      string        `protobuf:"bytes,9,opt,name=last_path,json=lastPath" json:"last_path,omitempty"`
+	LastMetadata  *api.Metadata `protobuf:"bytes,10,opt,name=last_metadata,json=lastMetadata" json:"last_metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +250,20 @@ func (x *ExternalSubtree) GetEdit() uint32 {
 		return x.Edit
 	}
 	return 0
+}
+
+func (x *ExternalSubtree) GetLastPath() string {
+	if x != nil {
+		return x.LastPath
+	}
+	return ""
+}
+
+func (x *ExternalSubtree) GetLastMetadata() *api.Metadata {
+	if x != nil {
+		return x.LastMetadata
+	}
+	return nil
 }
 
 type ExternalPack struct {
@@ -491,7 +508,7 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\rlease_refusal\x18\x14 \x01(\v2\x0e.coppice.ErrorR\fleaseRefusal\x127\n" +
 	"\x06starts\x18\x15 \x03(\v2\x1f.coppice.commit.ExternalSubtreeR\x06starts\x12!\n" +
 	"\x04poll\x18\x1e \x01(\v2\r.coppice.PollR\x04poll\x12<\n" +
-	"\tquestions\x18\x1f \x03(\v2\x1e.coppice.commit.ClientQuestionR\tquestions\"\x88\x02\n" +
+	"\tquestions\x18\x1f \x03(\v2\x1e.coppice.commit.ClientQuestionR\tquestions\"\xdd\x02\n" +
 	"\x0fExternalSubtree\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x18\n" +
@@ -501,7 +518,10 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"writeLease\x122\n" +
 	"\x05packs\x18\x06 \x03(\v2\x1c.coppice.commit.ExternalPackR\x05packs\x12(\n" +
 	"\arefusal\x18\a \x01(\v2\x0e.coppice.ErrorR\arefusal\x12\x12\n" +
-	"\x04edit\x18\b \x01(\rR\x04edit\"2\n" +
+	"\x04edit\x18\b \x01(\rR\x04edit\x12\x1b\n" +
+	"\tlast_path\x18\t \x01(\tR\blastPath\x126\n" +
+	"\rlast_metadata\x18\n" +
+	" \x01(\v2\x11.coppice.MetadataR\flastMetadata\"2\n" +
 	"\fExternalPack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"\x86\x01\n" +
@@ -544,7 +564,8 @@ var file_internal_engine_commit_request_proto_goTypes = []any{
 	(*api.Error)(nil),       // 8: coppice.Error
 	(*api.Poll)(nil),        // 9: coppice.Poll
 	(*api.Lease)(nil),       // 10: coppice.Lease
-	(*api.Question)(nil),    // 11: coppice.Question
+	(*api.Metadata)(nil),    // 11: coppice.Metadata
+	(*api.Question)(nil),    // 12: coppice.Question
 }
 var file_internal_engine_commit_request_proto_depIdxs = []int32{
 	6,  // 0: coppice.commit.Request.write:type_name -> coppice.Write
@@ -558,14 +579,15 @@ var file_internal_engine_commit_request_proto_depIdxs = []int32{
 	10, // 8: coppice.commit.ExternalSubtree.write_lease:type_name -> coppice.Lease
 	2,  // 9: coppice.commit.ExternalSubtree.packs:type_name -> coppice.commit.ExternalPack
 	8,  // 10: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
-	4,  // 11: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
-	4,  // 12: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
-	11, // 13: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 11: coppice.commit.ExternalSubtree.last_metadata:type_name -> coppice.Metadata
+	4,  // 12: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
+	4,  // 13: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
+	12, // 14: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_commit_request_proto_init() }

@@ -23,6 +23,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/plan"
+	"github.com/coppicefs/coppice/internal/engine/access"
 )
 
 var errNeedsStart = errors.New("commit: the start of a save must be prepared")
@@ -63,7 +64,7 @@ func (tx transaction) save(index int, op *api.Patch) (*api.Patched, error) {
 			return nil, err
 		}
 		if !there {
-			return tx.saveToTrash(index, op, id)
+			return tx.saveToTrash(index, op, namespace.Found{ID: id})
 		}
 	}
 	patched, err := tx.patchFile(index, op)
@@ -129,11 +130,11 @@ func (tx transaction) saveReplaced(index int, op *api.Patch) (*api.Patched, erro
 			return tx.win(index, op, s)
 		}
 	}
-	id, err := tx.draft.Tree.IDAt(op.GetPath())
+	other, err := tx.draft.Tree.Identify(op.GetPath())
 	if err != nil {
 		return nil, err
 	}
-	patched, err := tx.saveToTrash(index, op, id)
+	patched, err := tx.saveToTrash(index, op, other)
 	save := op.GetSave()
 	if err != nil || save.GetStage() != api.Save_FINISHED {
 		return patched, err
@@ -170,8 +171,8 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 	return patched, nil
 }
 
-// saveToTrash puts the writer's own file, which had that id, in the trash.
-func (tx transaction) saveToTrash(index int, op *api.Patch, id namespace.ID) (*api.Patched, error) {
+// saveToTrash puts the writer's own file in the trash. Other has its id, and the file that has replaced it, if any.
+func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Found) (*api.Patched, error) {
 	patched := &api.Patched{Result: api.Save_DISPLACED}
 	if len(op.GetEdits()) == 0 && op.GetSave().GetStage() == api.Save_WRITING {
 		return patched, nil
@@ -184,7 +185,11 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, id namespace.ID) (*a
 		op = proto.CloneOf(op)
 		op.Save.Partial = true
 	}
-	path, err := tx.pathInTrash(op.GetPath())
+	path := s.external.GetLastPath()
+	if rights := tx.GetRights(); path == "" || (rights != nil && !access.MayWrite(rights, path)) {
+		path = op.GetPath()
+	}
+	path, err = tx.pathInTrash(path)
 	if err != nil {
 		return nil, err
 	}
@@ -192,7 +197,11 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, id namespace.ID) (*a
 	if err != nil {
 		return nil, err
 	}
-	effect, err := tx.draft.Tree.SaveToTrash(op, path, id, s.file, copied)
+	own := namespace.Displaced{ID: other.ID, Path: path, Start: s.file, Last: s.external.GetLastMetadata()}
+	if other.Entry != nil {
+		own.Last = other.Metadata()
+	}
+	effect, err := tx.draft.Tree.SaveToTrash(op, own, copied)
 	if err != nil || effect.Displaced.Size == 0 {
 		return patched, err
 	}
@@ -223,9 +232,9 @@ func mayReplace(e *namespace.Editor, op *api.Patch) bool {
 	if save.GetRewrite() {
 		return true
 	}
-	if !save.GetSettle() || save.GetBorn() == 0 || len(op.GetEdits()) == 0 || op.OnlyAppends() {
+	if !save.GetSettle() || len(op.GetEdits()) == 0 || op.OnlyAppends() {
 		return false
 	}
 	file, err := e.Identify(op.GetPath())
-	return err == nil && file.Born() != save.GetBorn()
+	return err == nil && file.MayWin(save, file.ID)
 }

@@ -134,7 +134,14 @@ func (j *job) save(ctx context.Context, k *worker, h *write.Handle, stage api.Sa
 		j.known = saved.Version
 	}
 	if saved.Displaced && j.moved && !j.contested { // A move is followed only as far back as the history goes.
-		_, err := persist(ctx, func() (client.Info, error) { return k.client.At(j.known+1).Stat(ctx, jobsDir) })
+		_, err := persist(ctx, func() (*api.Events, error) {
+			for page, err := range k.client.WatchPages(ctx, "/", j.known) {
+				if err != nil || page.GetThrough() > j.known {
+					return page, err
+				}
+			}
+			return nil, ctx.Err()
+		})
 		j.contested = api.CodeOf(err) == api.Code_EXPIRED
 	}
 	if saved.Displaced && !j.contested {

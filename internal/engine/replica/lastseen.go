@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"context"
+	"math"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// LastSeen returns the last version that had the entry of a Ref which is gone by v, and its path there.
+// It fails as EXPIRED if the history does not reach back to the Ref, and as NOT_FOUND if the history does not tell.
+func (r *Replica) LastSeen(ctx context.Context, v *commitlog.Version, ref *api.Ref) (*api.FileAt, error) {
+	select {
+	case r.locator.searches <- struct{}{}:
+		defer func() { <-r.locator.searches }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	reader := namespace.NewReader(r.log.BlockStore.Source(ctx))
+	at := position{namespace.ID(ref.GetId()), ref.GetPath(), ref.GetVersion()}
+	for at.version < v.Number {
+		left, err := r.bisect(ctx, reader, &at, v)
+		if err != nil {
+			return nil, err
+		}
+		gone, err := r.followUntilGone(ctx, &at, left.Number)
+		if err != nil {
+			return nil, err
+		}
+		if gone {
+			return &api.FileAt{Path: at.path, Version: at.version}, nil
+		}
+	}
+	return nil, &api.Error{Code: api.Code_NOT_FOUND, Path: ref.GetPath()}
+}
+
+// followUntilGone takes at through the commits up to a version at least, but stops before one that ends its entry.
+func (r *Replica) followUntilGone(ctx context.Context, at *position, version uint64) (gone bool, err error) {
+	feed := r.Feed("/", at.version)
+	feed.searchAt = math.MaxUint64
+	for at.version < version {
+		commits, _, err := feed.Next(ctx)
+		if err != nil {
+			return false, err
+		}
+		for _, c := range commits {
+			path := at.path
+			for i := range c.Changes {
+				if c.Changes[i].Ends(path) {
+					return true, nil
+				}
+				path = c.Changes[i].Follow(path)
+			}
+			at.path, at.version = path, c.Number
+		}
+	}
+	return false, nil
+}
