@@ -17,6 +17,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/uplink"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -118,6 +119,7 @@ type Server struct {
 
 // core is the parts of a server that must know which tree it serves.
 type core struct {
+	id        block.Layout
 	log       commitlog.Log
 	replica   *replica.Replica
 	committer *commit.Committer
@@ -246,7 +248,7 @@ func (s *Server) stopped() bool {
 }
 
 func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk objstore.Store) *core {
-	cfg, id, t := s.cfg, root.Tree, new(core)
+	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree}
 	t.marker = stopmarker.NewWatcher(cfg.Store, id.StopMarker(root.Epoch.Era()))
 	cfg.Commit.Now = s.clock.Now
 	t.peers = peer.New(peer.Config{

@@ -157,6 +157,7 @@ func (se *session) send(stream api.Tree_SessionServer, frame *api.Responses, cal
 	if se.sayHello.Swap(false) || serverList != se.serverList || historyMs != se.historyMs {
 		se.serverList, se.historyMs = serverList, historyMs
 		frame.Hello = se.server.hello()
+		frame.Hello.Tree = string(se.tree.id)
 		frame.Hello.HistoryMs = historyMs
 	}
 	var slots, charged int64

@@ -18,7 +18,8 @@ const (
 	firstHelloWait = time.Second
 	lastHelloWait  = 16 * time.Second
 	MaxServers     = 1024
-	// The pause after all servers have denied the token grows to this, or the workers of a revoked one would flood them with handshakes.
+	// The pause after all servers have denied the token grows to this, or the workers of a revoked one would flood
+	// them with handshakes.
 	maxDeniedBackoff = time.Minute
 	// moveDelay delays a move to a new server: a short-lived client need not make it, and the others not all at once.
 	moveDelay = 3 * time.Second
@@ -26,7 +27,8 @@ const (
 	sparedWithin = time.Second
 	// leftMemory is how long a client must stay with one server to forget which it has left.
 	leftMemory = time.Minute
-	// Only maxUnlikely of the servers that are not running go before those that were left. Many may have gone for good, and each takes a second.
+	// Only maxUnlikely of the servers that are not running go before those that were left.
+	// Many may have gone for good, and each takes a second.
 	maxUnlikely = 2
 )
 
@@ -47,11 +49,13 @@ type link struct {
 	current   atomic.Pointer[session]
 	newest    watermark // of any server, for Write.since
 	ids       atomic.Uint64
-	historyMs atomic.Uint64 // by the last hello
+	historyMs atomic.Uint64          // by the last hello
+	tree      atomic.Pointer[string] // likewise
 	timeout   timeout
 	prober    prober
 	spare     spareCalls
-	// pinner sends the pins of reads. As a caller's own writes they would keep awaited one that it has given up, which could then follow its next.
+	// pinner sends the pins of reads. As a caller's own writes they would keep awaited one that it has given up, which
+	// could then follow its next.
 	pinner *Conn
 
 	mu          sync.Mutex
@@ -68,6 +72,7 @@ type link struct {
 func newLink(config Options) *link {
 	l := &link{config: config, done: make(chan struct{}), changed: make(chan struct{})}
 	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.tree.Store(new(""))
 	l.pinner = newConn(l)
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {
@@ -284,7 +289,8 @@ func (l *link) learn(s *session, hello *api.Hello) {
 		}
 	}
 	if !l.config.InOrder {
-		move := len(running) > 0 && running[0] != s.address && !slices.Contains(before, running[0]) && untried(running[0])
+		move := len(running) > 0 && running[0] != s.address && !slices.Contains(before, running[0]) &&
+			untried(running[0])
 		if move {
 			l.destination = running[0]
 			time.AfterFunc(moveDelay+rand.N(moveDelay), s.shun)

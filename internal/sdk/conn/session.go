@@ -198,6 +198,7 @@ func (s *session) deliver(frame *api.Responses) {
 	s.link.newest.raise(frame.Version)
 	if frame.Hello != nil {
 		s.link.historyMs.Store(frame.Hello.HistoryMs)
+		s.link.tree.Store(new(frame.Hello.Tree))
 		s.link.learn(s, frame.Hello)
 	}
 	if frame.GetHello().GetDraining() {

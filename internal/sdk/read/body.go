@@ -8,7 +8,8 @@ package read
 //
 // Invariants:
 //   - The buffers of a body are sorted, and do not overlap.
-//   - Each is counted in one of the pool's three shares: a stream holds it, it is being fetched for a read, or it is kept.
+//   - Each is counted in one of the pool's three shares: a stream holds it, it is being fetched for a read, or it is
+//     kept.
 //   - The pool's mutex guards the buffers and streams of all its bodies. Nobody waits while holding it.
 //   - A buffer that fails is forgotten, so only those who were waiting for it see the error.
 
@@ -58,7 +59,8 @@ type body struct {
 	// narrowed, unless 0, is the end of a range that is wanted whole.
 	narrowed int64
 
-	etags sync.Map // For each referenced object that has none of its own, this has the ETag that its first range came with.
+	// For each referenced object that has none of its own, this has the ETag that its first range came with.
+	etags sync.Map
 
 	buffers []*buffer
 	streams []*stream // The one that was read last comes last.

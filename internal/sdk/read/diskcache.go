@@ -55,7 +55,9 @@ func OpenDiskCache(path string, size int64) (*DiskCache, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &DiskCache{ring: diskring.New(file, size, bytesPerSlot), path: path, backlog: semaphore.NewWeighted(maxBacklog)}, nil
+	return &DiskCache{
+		ring: diskring.New(file, size, bytesPerSlot), path: path, backlog: semaphore.NewWeighted(maxBacklog),
+	}, nil
 }
 
 // Close finishes the writes that are under way. From then on every piece is a miss.

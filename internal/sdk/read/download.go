@@ -26,14 +26,16 @@ var zeros [256 << 10]byte
 // segment is as much of one part of a file as lies in a buffer.
 type segment struct {
 	offset, end int64
-	part        *api.Part // It is dropped once it has been fetched. It is nil from the start for the rest of a fragmented buffer.
+	// It is dropped once it has been fetched. It is nil from the start for the rest of a fragmented buffer.
+	part *api.Part
 
 	done chan struct{} // It is closed once the next two fields are set.
 	data []byte        // It is nil for a hole.
 	err  error
 }
 
-// locateSome returns the segments that make up a range of the file. If they are too many, the last is for all the rest, and has no part.
+// locateSome returns the segments that make up a range of the file.
+// If they are too many, the last is for all the rest, and has no part.
 func (b *body) locateSome(offset, end int64) ([]*segment, error) {
 	var parts []*api.Part
 	if offset == 0 && end == min(jumpBytes, b.size) {
@@ -53,7 +55,9 @@ func (b *body) locateSome(offset, end int64) ([]*segment, error) {
 			}
 			continue
 		}
-		g := &segment{offset: offset, end: min(end, int64(part.Offset+part.Size)), part: part, done: make(chan struct{})}
+		g := &segment{
+			offset: offset, end: min(end, int64(part.Offset+part.Size)), part: part, done: make(chan struct{}),
+		}
 		segments = append(segments, g)
 		offset = g.end
 	}
@@ -168,12 +172,14 @@ func keyOf(part *api.Part) fetchKey {
 		return fetchKey{}
 	}
 	return fetchKey{
-		object: transfer.ObjectOf(part.Get), sha256: string(part.Sha256), index: string(part.Index.GetSha256()), etag: part.Etag,
+		object: transfer.ObjectOf(part.Get), sha256: string(part.Sha256),
+		index: string(part.Index.GetSha256()), etag: part.Etag,
 		offset: part.ObjectOffset, size: part.Before + part.Size + part.After,
 	}
 }
 
-// bytesOf returns the bytes of a segment, from the nearest place that has them. Download returns the range that its part names.
+// bytesOf returns the bytes of a segment, from the nearest place that has them.
+// Download returns the range that its part names.
 func (b *body) bytesOf(g *segment, download func() ([]byte, error)) ([]byte, error) {
 	part := g.part
 	data := part.Data
@@ -269,7 +275,9 @@ func (b *body) indexOf(ctx context.Context, part *api.Part) ([]byte, error) {
 }
 
 // signer returns a function that asks a server for a part again, and picks one of its requests.
-func (b *body) signer(part *api.Part, pick func(*api.Part) *api.SignedRequest) func(context.Context) (*api.SignedRequest, error) {
+func (b *body) signer(
+	part *api.Part, pick func(*api.Part) *api.SignedRequest,
+) func(context.Context) (*api.SignedRequest, error) {
 	return func(ctx context.Context) (*api.SignedRequest, error) {
 		parts, err := b.locate(ctx, int64(part.Offset), int64(part.Size))
 		if err != nil {

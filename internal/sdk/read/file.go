@@ -55,13 +55,17 @@ func (r *Reader) Open(ctx context.Context, request *api.Read) (*File, error) {
 
 // FileOf is Open for a caller who has the first answer. That needs no more than an entry and its version.
 func (r *Reader) FileOf(request *api.Read, content *api.Content) *File {
-	f := &File{entry: content.Entry, path: cmp.Or(content.Path, request.Path), version: content.Version, inline: content.Data}
+	f := &File{
+		entry: content.Entry, path: cmp.Or(content.Path, request.Path), version: content.Version, inline: content.Data,
+	}
 	if int64(len(content.Data)) == f.Size() {
 		return f
 	}
 	source := &source{conn: r.Conn, path: f.path, opened: f.entry, version: f.version}
 	source.unpin = r.Conn.PinLater(f.version)
-	f.body = &body{reader: r, flow: r.Store.NewFlow(), source: source, size: f.Size(), pool: r.Pool, head: content.Parts}
+	f.body = &body{
+		reader: r, flow: r.Store.NewFlow(), source: source, size: f.Size(), pool: r.Pool, head: content.Parts,
+	}
 	f.body.ctx, f.body.cancel = context.WithCancel(r.Conn.Context())
 	return f
 }

@@ -17,7 +17,8 @@ const idleAfter = 10 * time.Second
 
 // Pool is the memory for reads of large files. It has three shares, so that none can starve another:
 //   - 3/4 is for the windows of streams, which get equal parts of it. A stream that finds no room goes without.
-//   - 1/8 is for other fetches under way. A read that finds no room waits, but not for one whose object is missing: see room.
+//   - 1/8 is for other fetches under way. A read that finds no room waits, but not for one whose object is missing:
+//     see room.
 //   - 1/8 keeps what was read last, and the indexes of chunks.
 type Pool struct {
 	maxAhead, maxDemanded, maxKept int64
@@ -34,7 +35,9 @@ type Pool struct {
 
 // NewPool returns a pool of so many bytes.
 func NewPool(bytes int64) *Pool {
-	p := &Pool{maxAhead: bytes / 4 * 3, maxDemanded: max(bytes/8, 1), maxKept: bytes / 32 * 3, streams: map[*stream]struct{}{}}
+	p := &Pool{
+		maxAhead: bytes / 4 * 3, maxDemanded: max(bytes/8, 1), maxKept: bytes / 32 * 3, streams: map[*stream]struct{}{},
+	}
 	p.demanded = semaphore.NewWeighted(p.maxDemanded)
 	p.indexes.limit = bytes / 32
 	return p

@@ -34,7 +34,8 @@ func (s *source) read(ctx context.Context, offset, length int64) (*api.Content, 
 		request := &api.Read{Path: s.path, At: conn.At(version), Offset: uint64(offset), Length: uint64(length)}
 		content, expired := s.conn.Read(ctx, request)
 		if expired == nil && !s.isOpened(content.Entry) {
-			return nil, api.Errorf(api.Code_EXPIRED, s.path, "the version that was opened has gone, and its number has been used again")
+			return nil, api.Errorf(api.Code_EXPIRED, s.path,
+				"the version that was opened has gone, and its number has been used again")
 		}
 		if !errors.Is(expired, api.Code_EXPIRED) || tries == MaxExpiries {
 			return content, expired
@@ -56,7 +57,8 @@ func (s *source) read(ctx context.Context, offset, length int64) (*api.Content, 
 
 // isOpened is false only in a tree that has gone back, such as one that was restored from a backup.
 func (s *source) isOpened(e *api.Entry) bool {
-	return e.Changed == s.opened.Changed && e.Attached == s.opened.Attached && e.Size == s.opened.Size && e.MtimeNs == s.opened.MtimeNs
+	return e.Changed == s.opened.Changed && e.Attached == s.opened.Attached && e.Size == s.opened.Size &&
+		e.MtimeNs == s.opened.MtimeNs
 }
 
 func (s *source) moveTo(version uint64) {

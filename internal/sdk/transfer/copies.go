@@ -70,7 +70,8 @@ func (c *copies) holder(address string) api.CopiesClient {
 
 // bulkOptions suit a connection that carries megabytes now and then. It closes when it is idle.
 var bulkOptions = []grpc.DialOption{
-	grpc.WithReadBufferSize(api.CopyFrameSize), grpc.WithWriteBufferSize(api.CopyFrameSize), grpc.WithIdleTimeout(time.Minute),
+	grpc.WithReadBufferSize(api.CopyFrameSize), grpc.WithWriteBufferSize(api.CopyFrameSize),
+	grpc.WithIdleTimeout(time.Minute),
 }
 
 func (c *copies) close() {

@@ -46,7 +46,8 @@ func (p *paces) observe(size int64, took time.Duration) {
 	mean.Store(usual + (int64(took)-usual)/16)
 }
 
-// headway is how far the furthest attempt of a transfer has got. Attempts that fail at the same place again and again make none.
+// headway is how far the furthest attempt of a transfer has got.
+// Attempts that fail at the same place again and again make none.
 type headway struct {
 	mu    sync.Mutex
 	bytes int64

@@ -130,10 +130,12 @@ func (t Request) receive(response *http.Response) ([]byte, *api.Error) {
 }
 
 // etagIsMD5 reports whether the answer holds all of a referenced object, whose ETag S3 defines to be its MD5.
-// It does not if the object was uploaded in parts, is encrypted with a key other than S3's own, or is in a directory bucket.
+// It does not if the object was uploaded in parts, is encrypted with a key other than S3's own, or is in a directory
+// bucket.
 func (t Request) etagIsMD5(response *http.Response) bool {
 	header := response.Header
-	whole := response.StatusCode == http.StatusOK || header.Get("Content-Range") == fmt.Sprintf("bytes 0-%d/%d", t.Size-1, t.Size)
+	whole := response.StatusCode == http.StatusOK ||
+		header.Get("Content-Range") == fmt.Sprintf("bytes 0-%d/%d", t.Size-1, t.Size)
 	plain := cmp.Or(header.Get("X-Amz-Server-Side-Encryption"), "AES256") == "AES256" &&
 		header.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm") == "" &&
 		!strings.HasPrefix(header.Get("X-Amz-Storage-Class"), "EXPRESS")
@@ -190,7 +192,8 @@ func (t Request) judge(response *http.Response) *api.Error {
 	case status == http.StatusForbidden, status == http.StatusUnauthorized:
 		return t.failure(api.Code_DENIED, "the store says %s", response.Status)
 	case status == http.StatusPreconditionFailed && t.onlyIfAbsent():
-		return nil // An earlier attempt has stored it. Only this content can be under the key, and the write lease keeps it there.
+		// An earlier attempt has stored it. Only this content can be under the key, and the write lease keeps it there.
+		return nil
 	case status == http.StatusConflict && t.onlyIfAbsent():
 		return t.failure(api.Code_UNAVAILABLE, "another attempt is storing it")
 	case status == http.StatusPreconditionFailed, status == http.StatusRequestedRangeNotSatisfiable:
@@ -216,7 +219,8 @@ func (t Request) onlyIfAbsent() bool {
 	return t.isPut() && t.Signed.GetHeader()["If-None-Match"] == "*"
 }
 
-// judgeStored tells the store's acknowledgement of a PUT, which has no body, from a gateway's page or its promise to pass the PUT on.
+// judgeStored tells the store's acknowledgement of a PUT, which has no body, from a gateway's page or its promise to
+// pass the PUT on.
 func (t Request) judgeStored(response *http.Response) *api.Error {
 	page, err := io.ReadAll(io.LimitReader(response.Body, 1<<10))
 	switch status := response.StatusCode; {

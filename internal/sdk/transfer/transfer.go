@@ -128,7 +128,9 @@ func (f *Flow) run(ctx context.Context, t Request) ([]byte, error) {
 }
 
 // signAndTry makes one hedged attempt, under a fresh signature. If it gets none, it leaves t without one.
-func (s *Store) signAndTry(ctx context.Context, t *Request, job *job, signedAt *time.Time) (_ []byte, failure *api.Error) {
+func (s *Store) signAndTry(
+	ctx context.Context, t *Request, job *job, signedAt *time.Time,
+) (_ []byte, failure *api.Error) {
 	if job.stalled {
 		turn, queued := s.turns.await(ctx, *t)
 		defer func() { turn.end(failure == nil) }()

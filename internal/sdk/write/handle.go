@@ -74,8 +74,8 @@ type Options struct {
 	Spool      string // This local directory takes what does not fit in the Budget.
 	KeepRecent bool   // Chunks that were just stored stay readable here for a while: see Recent.
 	// Settle makes the handle a mount's. Its saves follow the file through moves, and succeed even if that has been
-	// replaced or removed, as api.Save describes. Those that it makes by itself leave the file unfinished, and the first
-	// that overwrites any of the bytes that were opened sends the former file to the trash.
+	// replaced or removed, as api.Save describes. Those that it makes by itself leave the file unfinished, and the
+	// first that overwrites any of the bytes that were opened sends the former file to the trash.
 	//
 	// Otherwise saves fail if the file has left its path, and those that the handle makes by itself leave it whole.
 	Settle bool
@@ -88,7 +88,8 @@ type Handle struct {
 	files   *Files
 	options Options
 
-	base base
+	base  base
+	found *api.Ref // If it is set, the file was there. It may be newer than the base.
 	// A save may overwrite what the file held at this version, with this fingerprint, without the trash. See api.Patch.
 	seen, seenContent uint64
 	trashOpened       bool // The bytes that were opened are to go to the trash before any is overwritten.
@@ -99,7 +100,11 @@ type Handle struct {
 	appended overlay // Its offsets count from the first appended byte.
 	rewrite  bool    // The changes are to take the place of the file, as api.Save.rewrite describes.
 	dirty    bool    // Something has changed since the last save.
-	detached bool    // The file has no place in the tree, so a save would not relieve the handle of its changes.
+	// overtaken means that the changes were saved, by a save in doubt, to a file that has been replaced since.
+	// No version of that is known, so the handle keeps them, and the save's number, until it is written again.
+	overtaken bool
+	partial   bool // The base lacks appends that were saved and overtaken.
+	detached  bool // The file has no place in the tree, so a save would not relieve the handle of its changes.
 
 	uploader  uploader
 	chunkSize int64 // If it is 0, chunks grow with their number.
@@ -154,7 +159,7 @@ func (h *Handle) Append(ctx context.Context, data []byte) (offset int64, err err
 	if len(data) == 0 {
 		return h.Size(), nil
 	}
-	if err := h.prepare(ctx, h.Size(), int64(len(data)), false); err != nil {
+	if err := h.prepare(ctx, h.Size(), int64(len(data)), appending); err != nil {
 		return 0, err
 	}
 	offset = h.Size()
@@ -167,7 +172,11 @@ func (h *Handle) WriteAt(ctx context.Context, data []byte, offset int64) error {
 		return nil
 	}
 	end := offset + int64(len(data))
-	if err := h.prepare(ctx, offset, int64(len(data)), end > h.appendsStart()); err != nil {
+	kind := overwriting
+	if end > h.appendsStart() {
+		kind = reshaping
+	}
+	if err := h.prepare(ctx, offset, int64(len(data)), kind); err != nil {
 		return err
 	}
 	if err := h.write(ctx, &h.written, data, offset); err != nil {
@@ -179,7 +188,7 @@ func (h *Handle) WriteAt(ctx context.Context, data []byte, offset int64) error {
 
 // Truncate cuts the file to size, or extends it with a hole.
 func (h *Handle) Truncate(ctx context.Context, size int64) error {
-	if err := h.prepare(ctx, size, 0, true); err != nil {
+	if err := h.prepare(ctx, size, 0, reshaping); err != nil {
 		return err
 	}
 	h.written.truncate(size)
@@ -189,8 +198,17 @@ func (h *Handle) Truncate(ctx context.Context, size int64) error {
 	return nil
 }
 
+// change is a kind of change to a file.
+type change int
+
+const (
+	appending   change = iota
+	overwriting        // It stays clear of the unsaved appends.
+	reshaping          // It needs them to have offsets.
+)
+
 // prepare checks a range that is about to change, and does what must come first.
-func (h *Handle) prepare(ctx context.Context, offset, length int64, reachesAppends bool) error {
+func (h *Handle) prepare(ctx context.Context, offset, length int64, c change) error {
 	if offset < 0 || length < 0 || offset > api.MaxFile-length {
 		return api.Errorf(api.Code_INVALID, h.base.Path, "a file cannot reach from %d for %d bytes", offset, length)
 	}
@@ -205,14 +223,19 @@ func (h *Handle) prepare(ctx context.Context, offset, length int64, reachesAppen
 			return err
 		}
 	}
+	if h.overtaken {
+		if err := h.moveOn(c); err != nil {
+			return err
+		}
+	}
 	full := len(h.written.spans)+len(h.appended.spans)+len(h.uploader.uploads) >= maxSpans
-	inTheWay := reachesAppends && h.appended.end() > 0
+	inTheWay := c == reshaping && h.appended.end() > 0
 	if (full || inTheWay) && !h.detached {
 		if _, err := h.send(ctx, h.ownSave()); err != nil {
 			return err
 		}
 	}
-	if reachesAppends {
+	if c == reshaping {
 		if err := h.fixAppends(); err != nil {
 			return err
 		}
@@ -220,6 +243,20 @@ func (h *Handle) prepare(ctx context.Context, offset, length int64, reachesAppen
 	if h.uploader.failed.Load() {
 		return h.uploader.flush(ctx)
 	}
+	return nil
+}
+
+// moveOn starts the save after one that was overtaken. More appends go on to the file that has the name by now.
+// Any other change is to bring the handle's own file back, with all that was appended to it.
+func (h *Handle) moveOn(c change) error {
+	if c == appending && h.OnlyAppended() {
+		h.partial = h.partial || h.appended.end() > 0
+		h.appended.truncate(0)
+	} else if err := h.fixAppends(); err != nil {
+		return err
+	}
+	h.overtaken = false
+	h.writer.last = h.writer.next()
 	return nil
 }
 
@@ -301,7 +338,7 @@ func (h *Handle) overlays() [2]*overlay { return [2]*overlay{&h.written, &h.appe
 // no bytes move. A long range may take several saves: if one but the first fails, so does CopyRange, as UNKNOWN.
 func (h *Handle) CopyRange(ctx context.Context, offset int64, from *api.FileRange) error {
 	length := int64(from.GetLength())
-	if err := h.prepare(ctx, offset, length, true); err != nil {
+	if err := h.prepare(ctx, offset, length, reshaping); err != nil {
 		return err
 	}
 	defer h.files.Conn.PinLater(from.GetAt().GetNumber())()
@@ -451,6 +488,17 @@ func (h *Handle) Rebase(t Target) {
 	}
 }
 
+// FoundAt says where the file was seen lately. Servers follow its moves only as far back as the history goes.
+func (h *Handle) FoundAt(ref *api.Ref) { h.found = ref }
+
+// ref returns the newest place of the file that is known.
+func (h *Handle) ref() *api.Ref {
+	if h.found.GetVersion() > h.base.Version {
+		return h.found
+	}
+	return h.base.ref()
+}
+
 // Accept says that the caller knows what others have written up to the version
 // last given to Rebase, as under a lock. Writing over that needs no trash.
 func (h *Handle) Accept() {
@@ -489,4 +537,5 @@ func (h *Handle) discard() {
 	h.cut = uncut
 	h.least = 0
 	h.rewrite = false
+	h.partial = false
 }

@@ -37,7 +37,8 @@ const (
 
 // record describes a save. It is stored as JSON.
 type record struct {
-	Format int `json:"format"`
+	Format int    `json:"format"`
+	Tree   string `json:"tree"` // Mounts of several trees may share a directory.
 	// The file was at Path in the version Seen. That is 0 if there was no file yet.
 	Path rawName `json:"path"`
 	Seen uint64  `json:"seen,omitempty"`
@@ -149,15 +150,16 @@ func (h *Handle) newKept(dir, suffix string, o SaveOptions) (*keptFile, error) {
 	if err := errors.Join(errEncoding, errPath, durable.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err
 	}
-	prefix := path.Base(h.base.Path)
+	prefix := path.Base(h.ref().Path)
 	file, err := os.CreateTemp(dir, prefix[:min(len(prefix), longest)]+".*"+suffix)
 	if err != nil {
 		return nil, err
 	}
 	h.renew()
-	b, w := &h.base, &h.writer
+	b, w, ref := &h.base, &h.writer, h.ref()
 	kept := &keptFile{name: file.Name(), file: file, record: record{
-		Format: recordFormat, Path: rawName(b.Path), Seen: b.Version, ID: b.Entry.GetId(), Born: b.Entry.GetBorn(),
+		Format: recordFormat, Tree: h.files.Conn.Tree(),
+		Path: rawName(ref.Path), Seen: ref.Version, ID: ref.Id, Born: b.Entry.GetBorn(),
 		Size: b.size, Base: h.seen, BaseContent: h.seenContent,
 		Writer: w.name, Last: w.last, Edited: w.edited, Doubted: w.doubted,
 		Open: o.Stage == api.Save_WRITING, Rewrite: h.rewrite, Manual: o.Manual,
@@ -206,11 +208,22 @@ func (h *Handle) Keep(dir string, o SaveOptions) (name string, err error) {
 	return kept.name, nil
 }
 
-// spoil is for bytes whose directory may have been moved. Nobody can resave them once they are too long for their record.
+// spoilt ends bytes that a later Keep has replaced while their directory was out of reach.
+const spoilt = "\nThese bytes were kept again elsewhere, by the writer %d.\n"
+
 func (k *keptFile) spoil() {
-	if _, err := k.file.WriteString("\nThese bytes were kept again elsewhere.\n"); err == nil {
+	if _, err := fmt.Fprintf(k.file, spoilt, k.record.Writer); err == nil {
 		_ = durable.Sync(k.file)
 	}
+}
+
+func (k *keptFile) isSpoilt() bool {
+	want := fmt.Appendf(nil, spoilt, k.record.Writer)
+	got := make([]byte, len(want))
+	if info, err := k.file.Stat(); err == nil {
+		_, _ = k.file.ReadAt(got, info.Size()-int64(len(got))) // If that fails, got stays zeros.
+	}
+	return bytes.Equal(got, want)
 }
 
 // NoteFinish leaves a note in a local directory, by which ResaveAll finishes the file if this process dies before
@@ -347,6 +360,15 @@ var errInUse = errors.New("the program that wrote it, or another, may still save
 
 // openKept locks a file that Keep or NoteFinish made, and reads its record.
 func openKept(name string) (*keptFile, error) {
+	kept, err := openCurrent(name)
+	if err == nil && kept.isSpoilt() {
+		return nil, errors.Join(fmt.Errorf("%s was kept again elsewhere: %w", name, os.ErrNotExist), kept.remove())
+	}
+	return kept, err
+}
+
+// openCurrent also finishes the renaming of staged bytes.
+func openCurrent(name string) (*keptFile, error) {
 	name = strings.TrimSuffix(name, RecordSuffix)
 	file, err := os.Open(name)
 	if err != nil {
@@ -367,7 +389,7 @@ func openKept(name string) (*keptFile, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	return openKept(name)
+	return openCurrent(name)
 }
 
 // isCurrent reports whether the name still leads to the file that was opened.

@@ -67,7 +67,8 @@ func (o *overlay) erase(start, end int64) int {
 // insert lays s over the other spans, and returns it as it is after joining its dirty neighbours.
 func (o *overlay) insert(s span) span {
 	from, to := o.overlapping(s.start, s.end)
-	if to != from+1 || o.spans[from].start != s.start || o.spans[from].end != s.end { // Otherwise no other span need move.
+	// Otherwise no other span need move.
+	if to != from+1 || o.spans[from].start != s.start || o.spans[from].end != s.end {
 		from = o.erase(s.start, s.end)
 		to = from
 	}
@@ -85,7 +86,8 @@ func (o *overlay) insert(s span) span {
 	return s
 }
 
-// write returns the dirty span that data has become part of. If it fails, it may have changed bytes that were dirty already.
+// write returns the dirty span that data has become part of.
+// If it fails, it may have changed bytes that were dirty already.
 func (o *overlay) write(data []byte, offset int64) (span, error) {
 	end := offset + int64(len(data))
 	for at := offset; at < end; {
@@ -130,7 +132,9 @@ func (o *overlay) ownPage(index int64) (page *spoolPage, err error) {
 func (o *overlay) bytesOf(s span) (bytes spooled) {
 	for at := s.start; at < s.end; {
 		n := min(spoolPageSize-at%spoolPageSize, s.end-at)
-		bytes = append(bytes, spoolRange{page: o.pages[at/spoolPageSize], offset: at % spoolPageSize, length: n, at: at - s.start})
+		bytes = append(bytes, spoolRange{
+			page: o.pages[at/spoolPageSize], offset: at % spoolPageSize, length: n, at: at - s.start,
+		})
 		at += n
 	}
 	return bytes

@@ -64,7 +64,8 @@ func (r *Recent) Clear() {
 	}
 }
 
-// find returns the bytes of the chunk with this hash, of all of it or of its index, which the caller must release, or nil.
+// find returns the bytes of the chunk with this hash, of all of it or of its index, which the caller must release, or
+// nil.
 func (r *Recent) find(sha256 []byte) spooled {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +24,9 @@ const (
 	noteAge = time.Minute
 )
 
+// needPerson are the refusals after which ResaveAll leaves a save alone.
+var needPerson = []api.Code{api.Code_CONFLICT, api.Code_EXPIRED, api.Code_OVER_QUOTA, api.Code_INVALID}
+
 // Resave makes the save that [Handle.Keep] left in a local file, and then removes that. It never appends twice.
 //
 // If path is empty, the save goes to its own file as a mount's would: wherever that is now, and to the trash if it has
@@ -31,6 +36,10 @@ func (f *Files) Resave(ctx context.Context, name, path string) (Saved, error) {
 	kept, err := openKept(name)
 	if err != nil {
 		return Saved{}, err
+	}
+	if tree := kept.record.Tree; tree != "" && tree != f.Conn.Tree() {
+		refusal := api.Errorf(api.Code_INVALID, "", "%s is of the tree %s, which these servers do not have", name, tree)
+		return Saved{}, errors.Join(refusal, kept.close())
 	}
 	return f.resave(ctx, kept, path, false)
 }
@@ -52,6 +61,10 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 	if path != "" && errors.Is(err, api.Code_NOT_FOUND) {
 		r.to = &Destination{Path: path, Whole: true, Exclusive: true}
 		saved, err = h.send(ctx, r)
+	}
+	if code := api.CodeOf(err); careful && !kept.isNote() && slices.Contains(needPerson, code) {
+		record.Manual = true // Otherwise its bytes would be uploaded again at every try.
+		return saved, errors.Join(err, record.write(kept.name))
 	}
 	if errors.Is(err, api.Code_EXISTS) {
 		return saved, api.Errorf(api.Code_CONFLICT, api.AsError(err).Path, "another file has the name: give a new path")
@@ -120,7 +133,7 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 			return h, save, err
 		}
 	}
-	if n, _ := kept.file.Read(make([]byte, 1)); n > 0 {
+	if n, _ := kept.file.Read(make([]byte, 1)); n > 0 && !kept.isNote() {
 		return h, save, api.Errorf(api.Code_INVALID, target.Path, "%s has more bytes than its record says", kept.name)
 	}
 	return h, save, nil
@@ -156,31 +169,40 @@ func (h *Handle) restoreSpan(ctx context.Context, s keptSpan) error {
 	return nil
 }
 
-// ResaveAll makes the saves that are kept in a local directory, and returns how many. It leaves those
+// ResaveAll makes the saves that are kept in a local directory, the oldest first, and returns how many. It leaves those
 // that are in use, those that were kept as Manual, and those that would overwrite what others have written since.
 func (f *Files) ResaveAll(ctx context.Context, dir string) (saved int, err error) {
-	entries, err := os.ReadDir(dir)
-	if errors.Is(err, os.ErrNotExist) {
-		return 0, nil
-	}
-	for _, entry := range entries {
-		suffix := filepath.Ext(entry.Name())
-		if suffix != RecordSuffix && suffix != noteSuffix {
-			continue
-		}
-		name := filepath.Join(dir, entry.Name())
+	records, err := recordsIn(dir, RecordSuffix, noteSuffix)
+	for _, record := range records {
+		name := filepath.Join(dir, record.Name())
 		made, failure := f.resaveUnasked(ctx, name)
 		err = errors.Join(err, failure)
-		if made {
+		switch {
+		case made:
 			saved++
-		}
-		// A note that cannot be carried out has no bytes to lose.
-		hopeless := failure != nil && !api.CodeOf(failure).Transient() && suffix == noteSuffix
-		if info, _ := entry.Info(); hopeless && info != nil && time.Since(info.ModTime()) > noteAge {
-			err = errors.Join(err, os.Remove(name))
+		case api.CodeOf(failure).Transient():
+			return saved, err
+		case failure != nil && filepath.Ext(name) == noteSuffix && time.Since(record.ModTime()) > noteAge:
+			err = errors.Join(err, os.Remove(name)) // It has no bytes to lose.
 		}
 	}
 	return saved, err
+}
+
+// recordsIn returns the files of a directory that have one of some suffixes, the oldest first.
+func recordsIn(dir string, suffixes ...string) (records []fs.FileInfo, err error) {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		// One that has gone meanwhile has been saved.
+		if info, err := entry.Info(); err == nil && slices.Contains(suffixes, filepath.Ext(entry.Name())) {
+			records = append(records, info)
+		}
+	}
+	slices.SortFunc(records, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+	return records, err
 }
 
 func (f *Files) resaveUnasked(ctx context.Context, name string) (made bool, err error) {
@@ -190,7 +212,7 @@ func (f *Files) resaveUnasked(ctx context.Context, name string) (made bool, err 
 		return false, nil
 	case err != nil:
 		return false, err
-	case kept.record.Manual:
+	case kept.record.Manual || kept.record.Tree != f.Conn.Tree():
 		return false, kept.close()
 	}
 	_, err = f.resave(ctx, kept, "", true)
@@ -205,18 +227,16 @@ func Report(dir string) (*api.FailedSaves, error) {
 	}
 	machine, _ := os.Hostname() // It is only for people.
 	report := &api.FailedSaves{Machine: reported(machine), Directory: reported(dir), TimeMs: time.Now().UnixMilli()}
-	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	records, err := recordsIn(dir, RecordSuffix)
+	if err != nil {
 		return nil, err
 	}
-	for _, entry := range entries {
-		name, isRecord := strings.CutSuffix(entry.Name(), RecordSuffix)
-		if !isRecord {
-			continue
-		}
+	for _, info := range records {
 		report.Count++
 		if len(report.Examples) < api.MaxFailedSaveExamples {
-			record, _ := readRecord(filepath.Join(dir, entry.Name())) // If it is unreadable, it is reported with no path.
+			// If it is unreadable, it is reported with no path.
+			record, _ := readRecord(filepath.Join(dir, info.Name()))
+			name := strings.TrimSuffix(info.Name(), RecordSuffix)
 			example := &api.FailedSave{File: reported(name), Path: reported(string(record.Path))}
 			report.Examples = append(report.Examples, example)
 		}

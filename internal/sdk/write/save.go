@@ -1,6 +1,7 @@
 package write
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -57,7 +58,8 @@ type SaveOptions struct {
 	Rewrite  bool           // The changes, which follow a truncation to 0, take the place of the file: see api.Save.
 	Partial  bool           // Bytes of an unfinished file are being copied in: see api.Save.
 	Manual   bool           // Keep makes a record that ResaveAll leaves alone.
-	// Queued, if it is set, is called once all later writes of the client are sure to follow the save, or it has failed.
+	// Queued, if it is set, is called once all later writes of the client are sure to follow the save, or it has
+	// failed.
 	Queued func()
 }
 
@@ -160,10 +162,11 @@ func (h *Handle) SaveTo(ctx context.Context, to *Destination, o SaveOptions) (Sa
 		// The whole file can be put anywhere, whatever became of its changes.
 		hopeless := !api.CodeOf(err).Transient() || earlier.ticket.Forgotten()
 		switch {
-		case err == nil && !h.dirty && earlier.sameAs(r):
+		case err == nil && earlier.sameAs(r):
 			return saved, nil
 		case err == nil && to != nil && !to.Whole && to.Path != saved.Path:
-			return Saved{}, api.Errorf(api.Code_CONFLICT, to.Path, "an earlier save has put the changes in %s", saved.Path)
+			const text = "an earlier save has put the changes in %s"
+			return Saved{}, api.Errorf(api.Code_CONFLICT, to.Path, text, saved.Path)
 		case err == nil:
 		case hopeless && to != nil && to.Whole:
 			r.earlier = earlier
@@ -255,8 +258,11 @@ func (h *Handle) leaveLease() {
 // commit uploads what does not travel in the commit, and makes one attempt at a save.
 func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcome, error) {
 	w := &h.writer
-	save := &api.Save{Writer: r.name, Number: w.next(), Stage: r.Stage, Rewrite: h.rewrite, Partial: r.Partial}
-	patch := &api.Patch{Metadata: r.Metadata, Base: h.seen, BaseContent: h.seenContent, Trash: h.trashOpened, Save: save}
+	save := &api.Save{Writer: r.name, Number: w.next(), Stage: r.Stage, Rewrite: h.rewrite}
+	patch := &api.Patch{
+		Metadata: r.Metadata, Base: h.seen, BaseContent: h.seenContent, Trash: h.trashOpened, Save: save,
+	}
+	save.Partial = r.Partial || (h.partial && !h.OnlyAppended())
 	edits, err := h.edits(ctx)
 	if err != nil {
 		return patch, nil, err
@@ -285,6 +291,12 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 		return patch, nil, err
 	}
 	outcome, err := h.files.Conn.Do(ctx, conn.Request{Ops: ops, Describe: true, Ticket: r.ticket, Queued: r.Queued})
+	if outcome.GetPatched().GetResult() != api.Save_OVERTAKEN || r.Stage != api.Save_FINISHED {
+		return patch, outcome, err
+	}
+	// The file that was replaced is in the trash, but unfinished.
+	item, err := h.buildItem(ctx, patch)
+	outcome.Patched.TrashId = item.GetPatched().GetTrashId()
 	return patch, outcome, err
 }
 
@@ -297,10 +309,10 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 	}
 	switch {
 	case r.to == nil && h.options.Settle:
-		op.Base, patch.Path = h.base.ref(), "/"
+		op.Base, patch.Path = h.ref(), "/"
 		save.Settle = true
 		save.Careful = r.careful
-		if len(patch.Edits) > 0 || h.writer.edited > 0 {
+		if len(patch.Edits) > 0 || (h.writer.edited > 0 && !h.partial) {
 			save.Start = h.start()
 		}
 		return []*api.Op{op}, nil
@@ -350,11 +362,11 @@ func (h *Handle) placeBase(ctx context.Context, to *Destination) ([]*api.Op, err
 	return ops, nil
 }
 
-// buildItem saves a detached file that has more edits than fit in one write. Each write but the last
-// makes a draft in the trash, which the next goes on with. The outcome is like that of a displaced save.
+// buildItem puts the file in the trash, as the handle shows it. If its edits take several writes, each but the last
+// makes a draft there, which the next goes on with. The outcome is like that of a displaced save.
 func (h *Handle) buildItem(ctx context.Context, whole *api.Patch) (*api.Outcome, error) {
-	unfinished := whole.Save.Stage == api.Save_WRITING || h.base.Entry.GetDeadWriters() > 0
-	step := &api.Patch{Path: h.base.Path, Metadata: whole.Metadata, ToTrash: true, Unfinished: unfinished}
+	unfinished := whole.Save.Stage == api.Save_WRITING || h.base.Entry.GetDeadWriters() > 0 || h.partial
+	step := &api.Patch{Path: h.ref().Path, Metadata: whole.Metadata, ToTrash: true, Unfinished: unfinished}
 	if h.baseEnd() > 0 {
 		step.Start = &api.Patch_FromFile{FromFile: h.start()}
 	}
@@ -425,7 +437,9 @@ func (h *Handle) edits(ctx context.Context) (edits []*api.Edit, err error) {
 // fillIn gives an edit the content of a span.
 func (o *overlay) fillIn(edit *api.Edit, s span) error {
 	if u := s.upload; u != nil {
-		stored := &api.ChunkRange{WriteLease: u.lease.ID, Chunk: u.chunk, Offset: uint64(s.at), Length: uint64(s.length())}
+		stored := &api.ChunkRange{
+			WriteLease: u.lease.ID, Chunk: u.chunk, Offset: uint64(s.at), Length: uint64(s.length()),
+		}
 		edit.Content = &api.Edit_Chunk{Chunk: stored}
 		return nil
 	}
@@ -443,33 +457,36 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		Size:    int64(patched.GetSize()),
 		Trashed: patched.GetTrashed(), TrashID: patched.GetTrashId(),
 	}
-	repeated := result == api.Save_REPEATED || result == api.Save_OVERTAKEN
 	h.dirty = false
+	h.overtaken = result == api.Save_OVERTAKEN
 	switch result {
 	case api.Save_APPLIED, api.Save_REPEATED, api.Save_WON:
 		s.Merged = patched.GetUnseen() && (r.to == nil || !r.to.Whole)
 		h.trashOpened = h.trashOpened && !s.Trashed && !h.rewrite
 		h.seen, h.seenContent = patched.GetBase(), patched.GetBaseContent()
-		h.detached = false
+		h.detached, h.uploader.idle = false, false
 		h.discard()
 		h.setBase(s.Target, s.Size)
 	case api.Save_OVERTAKEN:
 		s.Displaced = true
-		h.appended.truncate(0)
-		h.dirty = !h.OnlyAppended()
 	case api.Save_DISPLACED:
 		s.Displaced = true
-		s.Gone = s.Entry == nil
-		s.Path = h.base.Path
+		s.Gone = !bytes.Equal(s.Entry.GetId(), h.base.Entry.GetId()) // Another may have its path.
+		if s.Gone {
+			s.Path, s.Entry = h.ref().Path, nil
+		}
 		h.detached = h.detached || len(patch.Edits) > 0
 	}
 	w := &h.writer
-	w.name, w.last, w.stage = r.name, patch.Save.Number, patch.Save.Stage
+	w.name, w.stage = r.name, patch.Save.Stage
+	if !h.overtaken {
+		w.last = patch.Save.Number
+	}
 	if len(patch.Edits) > 0 {
-		w.edited = w.last
+		w.edited = patch.Save.Number
 	}
 	// A kept save that was repeated may have been made before the file was closed, or given its last metadata.
-	s.more = h.dirty || (repeated && r.dead && r.Stage != api.Save_WRITING)
+	s.more = result == api.Save_REPEATED && r.dead && r.Stage != api.Save_WRITING
 	if !s.more {
 		h.dropKept()
 	}
@@ -497,7 +514,7 @@ func (h *Handle) forgetting() *api.Op {
 
 // bare returns a save of the handle's own file that has no edits.
 func (h *Handle) bare(save *api.Save) *api.Op {
-	return &api.Op{Base: h.base.ref(), Op: &api.Op_Patch{Patch: &api.Patch{Path: "/", Save: save}}}
+	return &api.Op{Base: h.ref(), Op: &api.Op_Patch{Patch: &api.Patch{Path: "/", Save: save}}}
 }
 
 // Forget takes a resting writer's name off its file, which is whole either way. Call it just before Close.

@@ -45,7 +45,8 @@ func (h *Handle) stream(ctx context.Context, r io.Reader, sum hash.Hash) error {
 		block := &blocks[i%2]
 		block.Reset()
 		block.Grow(copyBytes + bytes.MinRead)
-		// Unlike io.CopyN, this drops no error that comes with the last bytes, and takes only io.EOF itself for the end.
+		// Unlike io.CopyN, this drops no error that comes with the last bytes, and takes only io.EOF itself for the
+		// end.
 		_, err := block.ReadFrom(io.LimitReader(r, copyBytes))
 		if err == nil && h.uploader.failed.Load() {
 			err = h.uploader.flush(ctx)
