@@ -52,9 +52,24 @@ func (c *tailCluster) crashAfter(paths ...string) (versions []uint64) {
 	for _, dir := range paths {
 		versions = append(versions, c.mkdirs(dir))
 	}
+	for _, version := range versions {
+		c.awaitBothCopies(version)
+	}
 	c.Kill(0)
 	c.held.Store(false)
 	return versions
+}
+
+func (c *tailCluster) awaitBothCopies(version uint64) {
+	c.Await(0, func(*api.ServerStatus) bool {
+		copies := 0
+		for object := range c.s3.List(c.t.Context(), block.AllLogs, "") {
+			if strings.HasPrefix(path.Base(object.Key), fmt.Sprintf("%016x", version)) {
+				copies++
+			}
+		}
+		return copies == 2
+	})
 }
 
 // mkdirs returns the version that it has made.
@@ -105,7 +120,7 @@ func (c *tailCluster) loseTailPack(beforehand func()) (show func()) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	if err := c.s3.Delete(c.t.Context(), key); err != nil {
+	if err := committest.EveryCopy(c.s3).Delete(c.t.Context(), key); err != nil {
 		c.t.Fatal(err)
 	}
 	c.Restart(0)
@@ -153,10 +168,10 @@ func TestDiscardDoesNotGiveUpWritesToABlockThatHasBeenPutBack(t *testing.T) {
 	key := c.keyOf("*-n00000000")
 	c.awaitCheckpoint(c.mkdirs("/sound"))
 	version := c.crashAfter("/d/new")[0]
-	committest.FlipBit(t, c.s3, key, len(block.PackHeader)+4) // The pack starts with the block of /d.
+	committest.FlipBit(t, committest.EveryCopy(c.s3), key, len(block.PackHeader)+4) // The pack starts with the block of /d.
 	c.Restart(0)
 	c.Await(0, (*api.ServerStatus).GetReady)
-	committest.FlipBit(t, c.s3, key, len(block.PackHeader)+4)
+	committest.FlipBit(t, committest.EveryCopy(c.s3), key, len(block.PackHeader)+4)
 	c.run(0, "nothing was changed", "discard", "/d")
 	c.awaitCheckpoint(version)
 	c.run(0, "new\nold\n", "ls", "/d")
@@ -182,7 +197,7 @@ func TestFsckDoesNotWaitForACheckpointWhileChangesAreSkipped(t *testing.T) {
 	key := c.keyOf("*-n00000000")
 	c.awaitCheckpoint(c.mkdirs("/sound"))
 	c.crashAfter("/d/new")
-	committest.FlipBit(t, c.s3, key, len(block.PackHeader)+4) // The pack starts with the block of /d.
+	committest.FlipBit(t, committest.EveryCopy(c.s3), key, len(block.PackHeader)+4) // The pack starts with the block of /d.
 	c.Restart(0)
 	c.Await(0, (*api.ServerStatus).GetReady)
 	c.run(10, "damage   /d in the live tree", "fsck", "--visibility-timeout", "24h")
@@ -226,7 +241,7 @@ func TestRecoverWithoutTheRootAndADirectoryGivesUpOnlyWhatIsDiscarded(t *testing
 		}
 	}
 	c.crashAfter("/later")
-	if err := c.s3.Delete(t.Context(), dir, root); err != nil {
+	if err := committest.EveryCopy(c.s3).Delete(t.Context(), dir, root); err != nil {
 		t.Fatal(err)
 	}
 	c.Wipe(0)
@@ -243,18 +258,22 @@ func TestRecoverWithoutTheRootAndADirectoryGivesUpOnlyWhatIsDiscarded(t *testing
 	c.run(0, "new\nnewer\n", "ls", "/sound")
 }
 
+// No start needs this commit, so only a check meets it.
 func TestALostCopyOfACommitIsRepairedWithoutABackup(t *testing.T) {
 	t.Parallel()
 	c := startTailCluster(t)
-	c.awaitCheckpoint(c.mkdirs("/old"))
-	key := c.keyOf("%016x", c.crashAfter("/lost", "/later")[0])
-	if err := c.s3.Delete(t.Context(), key); err != nil {
-		t.Fatal(err)
+	version := c.mkdirs("/old")
+	c.awaitCheckpoint(version)
+	key := c.keyOf("%016x", version)
+	lose := func() {
+		if err := c.s3.Delete(t.Context(), key); err != nil {
+			t.Fatal(err)
+		}
 	}
-	c.Restart(0)
-	c.Await(0, (*api.ServerStatus).GetReady)
-	c.run(0, "later\nlost\nold\n", "ls", "/")
+	lose()
 	c.run(10, key+" is missing; another copy is good", "fsck", "--visibility-timeout", "100ms")
+	c.awaitBothCopies(version) // The server repairs what its check has found.
+	lose()
 	bucket := "s3://" + c.Store.Config.Bucket + "/"
 	c.run(0, "repaired "+key, c.withStore("fsck", "--repair-from", bucket+"empty", "--store", bucket+c.Store.Config.Prefix, "--visibility-timeout", "100ms")...)
 }

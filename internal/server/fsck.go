@@ -10,6 +10,9 @@ import (
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 )
 
+// maxSpared bounds the findings of one check that lead to a repair. The next check finds the rest.
+const maxSpared = 1 << 16
+
 // fsckService runs one check at a time, since each may take the better part of a gigabyte.
 type fsckService struct {
 	api.UnimplementedFsckServer
@@ -30,7 +33,18 @@ func (f fsckService) Check(req *api.CheckRequest, stream api.Fsck_CheckServer) e
 		return api.Errorf(api.Code_OVERLOADED, "", "this server is making a check already")
 	}
 	ctx := stream.Context()
+	var spared []*api.Damage // These are repaired afterwards, so that the check reports all that it would have found.
+	defer func() {
+		for _, d := range spared {
+			if pack, ok := t.log.BlockStore.Layout.ParsePack(d.GetObject()); ok {
+				t.log.BlockStore.Suspect(pack, fsck.BlockOf(d))
+			}
+		}
+	}()
 	report := func(r *api.CheckReport) {
+		if d := r.GetDamage(); d.GetSpared() && len(spared) < maxSpared {
+			spared = append(spared, &api.Damage{Object: d.GetObject(), Block: d.GetBlock()})
+		}
 		if ref := fsck.BlockOf(r.GetDamage()); ref != nil {
 			t.log.BlockStore.NoteDamage(ref, r.GetDamage().GetSpared())
 		}

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/replica"
 	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
+	"github.com/coppicefs/coppice/internal/maintenance/mend"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server/handover"
 	"github.com/coppicefs/coppice/internal/server/metrics"
@@ -124,6 +126,7 @@ type core struct {
 	replica   *replica.Replica
 	committer *commit.Committer
 	collector *gc.Collector
+	mender    *mend.Mender
 	peers     *peer.Peers
 	marker    *stopmarker.Watcher
 
@@ -224,6 +227,7 @@ func (s *Server) writeUntilStopped(ctx context.Context, t *core, once objstore.S
 	defer cancel()
 	wg.Go(func() { s.commitWhileFit(ctx, t.committer) })
 	wg.Go(func() { t.collector.Run(ctx) })
+	wg.Go(func() { t.mender.Run(ctx) })
 	wg.Go(func() { s.lengthenRetention(ctx, t) })
 	wg.Go(func() { s.keepSpace(ctx, t, once) })
 	if t.marker.Run(ctx) {
@@ -268,6 +272,7 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 		Store: cfg.Location, AllowPublish: t.marker.AllowPublish, Founding: s.cfg.foundingRetention().Rows(),
 	})
 	t.collector = s.newCollector(t)
+	t.mender = s.newMender(t)
 	return t
 }
 
@@ -319,5 +324,10 @@ func (s *Server) Drain(ctx context.Context) {
 	}
 	for s.sessions.Load() > 0 && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
+	}
+	if t := s.tree.Load(); t != nil {
+		ctx, cancel := context.WithTimeout(ctx, commitlog.SecondCopyDue)
+		defer cancel()
+		_ = t.committer.AwaitCopies(ctx, math.MaxUint64) // The next committer stores any that are left.
 	}
 }

@@ -42,7 +42,12 @@ func (s *Server) watchHiding(ctx context.Context, t *core) {
 			return
 		}
 		look, cancel := context.WithTimeout(ctx, lookTimeout)
-		_, err = s.meter.Head(look, t.log.BlockStore.Layout.Pack(state.Head.Pack()))
+		for _, key := range t.log.BlockStore.Layout.Copies(state.Head.Pack()) { // Only one is sure to be stored by now.
+			_, err = s.meter.Head(look, key)
+			if !errors.Is(err, objstore.ErrMissing) {
+				break
+			}
+		}
 		cancel()
 		switch {
 		case errors.Is(err, objstore.ErrMissing):

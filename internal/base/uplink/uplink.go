@@ -61,7 +61,6 @@ type Link struct {
 	mu      sync.Mutex
 	lanes   [2]lane
 	aged    time.Time     // The lanes' sums are as of this time.
-	failed  time.Time     // This is when the store last failed a PUT.
 	changed chan struct{} // It is closed when a PUT ends, and nil while nobody waits.
 }
 
@@ -230,20 +229,6 @@ func (l *Link) Congested(p Priority) bool {
 	l.lock()
 	defer l.mu.Unlock()
 	return l.congested(p)
-}
-
-// NoteFailure says that the store has throttled or failed an attempt.
-func (l *Link) NoteFailure() {
-	l.lock()
-	defer l.mu.Unlock()
-	l.failed = time.Now()
-}
-
-// OnlyCongested is Congested, unless a failure since the given time could explain a wait as well.
-func (l *Link) OnlyCongested(p Priority, since time.Time) bool {
-	l.lock()
-	defer l.mu.Unlock()
-	return l.congested(p) && l.failed.Before(since)
 }
 
 func (l *Link) congested(p Priority) bool {

@@ -70,11 +70,11 @@ func (l Layout) Pack(id PackID) string {
 const spareSuffix = "-spare"
 
 // Copies returns the keys under which a pack is stored, all with the same bytes. The first is the one that Pack gives.
-// No server can start without the tail and the catalog, so their packs each have a second object, the spare, which sorts just after the first.
-// A commit may say that its spare was not stored.
+// All but the bodies of files have a second object, the spare, which sorts just after the first.
+// An object of an old tree may still lack it: see catalog.Catalog.MayBeSingle.
 func (l Layout) Copies(id PackID) []string {
 	key := l.Pack(id)
-	if id.Kind == Commit || id.Kind == Catalog {
+	if id.Kind == Commit || id.Kind == Catalog || id.Kind == Nodes {
 		return []string{key, key + spareSuffix}
 	}
 	return []string{key}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -119,7 +120,8 @@ func (w *Writer) Wrote(ref *Ref) bool {
 func (w *Writer) Flush() {
 	if len(w.pack) > 0 {
 		spare := bytes.Repeat(w.pack[len(PackHeader):], w.id.Kind.copies()-1)
-		w.emit(w.id, slices.Concat(w.pack, spare))
+		pack := make([]byte, 0, len(w.pack)+len(spare)+crc32.Size)
+		w.emit(w.id, Seal(w.id.Kind, append(append(pack, w.pack...), spare...)))
 		w.pack = w.pack[:0]
 		w.id.Part++
 	}

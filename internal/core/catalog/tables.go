@@ -52,9 +52,6 @@ const (
 // RestoredFromKey is the setting, in a tree that was restored, for the nonce of its backup's own commit.
 const RestoredFromKey = "restored-from"
 
-// SparesFromKey is the setting for the number from which every commit, and every pack of the catalog, has a spare, unless the commit says otherwise. A tree may be older than spares are.
-const SparesFromKey = "spares-from"
-
 // TokensSuspendedKey is the setting for the last version that took the tree back in time, and so may have lost a
 // revocation. While it is there, a token is accepted only if its row in Confirmed has the same value.
 const TokensSuspendedKey = "tokens-suspended"

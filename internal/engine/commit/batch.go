@@ -74,9 +74,9 @@ func (b *batch) openEpoch() error {
 	if err := b.draft.Set(commitlog.EpochRow(b.commit)); err != nil {
 		return err
 	}
-	// Only a check needs this setting, so if its block cannot be read it is left to the next epoch.
-	if has, err := catalog.Settings.Has(b.draft.Catalog(), catalog.SparesFromKey); err == nil && !has {
-		return b.draft.Set(catalog.Settings.Set(catalog.SparesFromKey, &catalog.Setting{Value: b.commit.Number}))
+	// Only checks and repairs need this setting, so if its block cannot be read it is left to the next epoch.
+	if has, err := catalog.Settings.Has(b.draft.Catalog(), catalog.CopiesFromKey); err == nil && !has {
+		return b.draft.Set(catalog.Settings.Set(catalog.CopiesFromKey, &catalog.Setting{Value: b.commit.Number}))
 	}
 	return nil
 }
@@ -161,10 +161,6 @@ func (b *batch) seal(sizeHint int) []byte {
 	beside.Go(b.remember)
 	b.sequencer.Writes.Add(uint64(len(b.commit.Outcomes)))
 	canonical := b.commit.Seal(sizeHint)
-	if len(canonical) >= largeCommit && b.sequencer.linkIsThin() {
-		b.commit.Single = true
-		canonical = b.commit.Seal(len(canonical))
-	}
 	b.draft.End()
 	return canonical
 }

@@ -61,7 +61,7 @@ type slowPacks struct {
 }
 
 func (s slowPacks) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
-	if key == s.slow {
+	if strings.HasPrefix(key, s.slow) {
 		select {
 		case <-s.open:
 		case <-ctx.Done():

@@ -136,6 +136,9 @@ func (seq *sequencer) checkpoint(ctx context.Context, s *commitlog.State, replie
 	if _, err := seq.cfg.Replica.AtLeast(ctx, s.Number); err != nil {
 		return err
 	}
+	if err := seq.AwaitCopies(ctx, s.Number); err != nil {
+		return err
+	}
 	seq.CheckpointMicros.Add(uint64(time.Since(began).Microseconds()))
 	seq.Checkpoints.Add(1)
 	seq.cfg.AtPoint(ctx, BeforeAnnounce)

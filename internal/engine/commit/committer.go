@@ -122,6 +122,7 @@ type Committer struct {
 	// gaveWay is for the batch loop too. It says that this server has resigned because of a damaged block: all may lack it.
 	gaveWay bool
 
+	owed    owedCopies
 	health  checkpointHealth
 	writes  writeHealth
 	full    atomic.Bool
@@ -163,6 +164,7 @@ var (
 
 // Run commits, one epoch after another, until ctx ends.
 func (c *Committer) Run(ctx context.Context) {
+	defer c.owed.begin(ctx)()
 	defer c.queue.close()
 	for ctx.Err() == nil {
 		view, changed := c.cfg.Register.Watch()

@@ -32,7 +32,7 @@ func TestABurstUsesAThinLinkOnWhichSmallPutsAreSlowToo(t *testing.T) {
 			})
 		}
 		wg.Wait()
-		if share := files * size / time.Since(began).Seconds() / rate; share < 0.7 {
+		if share := files * size / time.Since(began).Seconds() / rate; 2*share < 0.7 { // Each body crosses the link in both copies of its commit.
 			t.Errorf("the burst was saved at %.0f%% of the link's rate", 100*share)
 		}
 	})

@@ -36,11 +36,12 @@ func putOf(path string, data []byte) *api.Op {
 
 func TestAThinLinkOnlySlowsWrites(t *testing.T) {
 	const size = 48 << 10
-	// A body crosses the link again in a checkpoint. Those yield to a burst, but over a long run they take half.
+	// A body crosses the link in both copies of its commit, and again in a checkpoint. Those yield to a burst, which
+	// can therefore get a half of the link. A long run can get a third. The test demands most of each.
 	for _, test := range []struct {
 		mbits, files, writers int
 		share                 float64
-	}{{100, 2000, 1000, 0.7}, {10, 400, 32, 0.33}, {2, 200, 200, 0.33}} {
+	}{{100, 2000, 1000, 0.7 / 2}, {10, 400, 32, 0.66 / 3}, {2, 200, 200, 0.66 / 3}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			onLink(t, int64(test.mbits), func(t *testing.T, a *Node, _ *fakestore.InProcess) {
 				began := time.Now()

@@ -27,7 +27,7 @@ func TestAMissingNodeOfTheTrashStopsNoCheckpoint(t *testing.T) {
 		Checkpoint()
 
 		a.DoOps(&api.Op{Op: &api.Op_EmptyTrash{EmptyTrash: &api.EmptyTrash{Id: trash.ID{Version: removed}.String()}}})
-		if err := c.Store.Delete(t.Context(), c.Register.Root().Tree.Pack(node.Pack)); err != nil {
+		if err := EveryCopy(c.Store).Delete(t.Context(), c.Register.Root().Tree.Pack(node.Pack)); err != nil {
 			t.Fatal(err)
 		}
 		a.Kill()
@@ -55,7 +55,7 @@ func TestAnItemStaysRemovedWhenItsNodeComesBack(t *testing.T) {
 	for name, harm := range map[string]func(*testing.T, *Cluster, *block.Ref){
 		"damaged": func(_ *testing.T, c *Cluster, node *block.Ref) { c.Flip(node) },
 		"missing": func(t *testing.T, c *Cluster, node *block.Ref) {
-			if err := c.Store.Delete(t.Context(), c.Register.Root().Tree.Pack(node.Pack)); err != nil {
+			if err := EveryCopy(c.Store).Delete(t.Context(), c.Register.Root().Tree.Pack(node.Pack)); err != nil {
 				t.Fatal(err)
 			}
 		},

@@ -2,7 +2,6 @@ package commit_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -156,40 +155,6 @@ func TestADamagedCommitDoesNotStopAStart(t *testing.T) {
 			})
 		})
 	}
-}
-
-// withoutSpares does not answer the PUT of a spare until it is open.
-type withoutSpares struct {
-	objstore.Store
-	open chan struct{}
-}
-
-func (s withoutSpares) Put(ctx context.Context, key string, data []byte) error {
-	if strings.HasSuffix(key, "-spare") {
-		select {
-		case <-s.open:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return s.Store.Put(ctx, key, data)
-}
-
-func TestACommitIsPublishedOnlyWithItsSpare(t *testing.T) {
-	simulate(t, func(t *testing.T, c *Cluster) {
-		store := withoutSpares{c.Store, make(chan struct{})}
-		c.Store = store
-		a := c.Lead("a", commit.Options{StoreTimeout: time.Hour})
-		a.Latest()
-		Pass(time.Second)
-		call := a.Send(Write("put /f"))
-		Pass(time.Minute)
-		if head := c.Register.Root().Head; head.Number != 1 {
-			t.Errorf("version %d was published", head.Number)
-		}
-		close(store.open)
-		wantCode(t, call, api.Code_OK)
-	})
 }
 
 func TestAMissingPackOfTheCatalogDoesNotStopAStart(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/base/retry"
-	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
@@ -27,7 +26,6 @@ const MaxUnpublished = 2*maxFlights + 1
 // flight is a sealed commit on its way to being published.
 type flight struct {
 	id      commitlog.ID
-	single  bool // See commitlog.Commit.
 	answers []*pending
 	stored  chan struct{}
 	sealed  time.Time
@@ -44,39 +42,23 @@ func (f *flight) isStored() bool {
 
 func (seq *sequencer) store(ctx context.Context, f *flight, canonical []byte, baseBlocks [][]byte) {
 	seq.cfg.AtPoint(ctx, BeforeStore)
-	ctx, cancel := seq.cfg.Log.BlockStore.Link.WhileMoving(ctx, uplink.Urgent, seq.cfg.StoreTimeout)
-	defer cancel()
 	fresh := blockstore.Fresh{ID: f.id.Pack(), Pack: commitlog.PackCommit(f.id.Hash, canonical), BaseBlocks: baseBlocks}
 	seq.cfg.Log.BlockStore.Send(fresh)
 	var record errgroup.Group
 	if f.id.Number == seq.root.Head.Number+1 {
 		record.Go(func() error { return seq.storeEpochRecord(ctx) })
 	}
-	if len(canonical) >= largeCommit {
-		seq.tasks.Go(func() { seq.linkScore.add(seq.gaugeLink(ctx, len(canonical))) })
-	}
-	put := seq.cfg.Log.BlockStore.Put
-	if f.single {
-		put = seq.cfg.Log.BlockStore.PutSingle
-	}
-	err := put(ctx, fresh.ID, fresh.Pack)
-	err = errors.Join(err, record.Wait())
-	if err != nil {
-		if errors.Is(err, context.Canceled) {
-			err = context.Cause(ctx)
-		}
+	err := seq.raceCopies(ctx, f.id, fresh.Pack)
+	if err = errors.Join(err, record.Wait()); err != nil {
 		seq.end(fmt.Errorf("%w: %w", errNoStore, err))
 		return
-	}
-	if len(canonical) >= largeCommit {
-		seq.linkScore.noteStored(time.Since(f.sealed))
 	}
 	close(f.stored)
 }
 
 func (seq *sequencer) storeEpochRecord(ctx context.Context) error {
 	blocks, record := seq.cfg.Log.BlockStore, commitlog.EpochRecord{Epoch: seq.epoch, First: seq.root.Head.Number + 1}
-	return blocks.Store.Put(ctx, blocks.Layout.EpochRecord(seq.epoch.Number), record.Encode())
+	return seq.putWhileMoving(ctx, blocks.Layout.EpochRecord(seq.epoch.Number), record.Encode())
 }
 
 // publish swings the root along the flights, in order, each time as far as they
@@ -139,6 +121,7 @@ func (seq *sequencer) publishUpTo(ctx context.Context, root *commitlog.Root, fli
 	}
 	*root = next
 	seq.Swings.Add(1)
+	seq.owed.known = next.Head.Number
 	seq.published.Store(next.Head.Number)
 	seq.cfg.Replica.Learn(next.Head)
 	seq.cfg.AtPoint(ctx, BeforeAnswer)

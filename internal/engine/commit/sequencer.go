@@ -35,7 +35,6 @@ type sequencer struct {
 	parking    chan struct{} // a slot for each request whose blocks are being fetched
 	rehearsals rehearsalSlots
 	lastSize   int
-	linkScore  linkScore
 	tasks      sync.WaitGroup
 	end        context.CancelCauseFunc
 }
@@ -50,6 +49,7 @@ func newSequencer(c *Committer, root commitlog.Root, head *commitlog.State, repl
 	seq.head.Store(head)
 	seq.clock.See(head.TimeMs)
 	seq.inheritTail(head)
+	seq.inheritCopies(head)
 	if gap := c.cfg.Now().Sub(time.UnixMilli(head.TimeMs)); gap >= minDowntime && head.Number > 1 {
 		seq.downtime.add(gap)
 	}
@@ -88,7 +88,7 @@ func (seq *sequencer) loop(ctx context.Context) error {
 			requests = nil
 		}
 		var paused <-chan time.Time
-		if pause := seq.tailPause(); pause > 0 {
+		if pause := max(seq.tailPause(), seq.copiesPause()); pause > 0 {
 			requests = nil
 			paused = time.After(pause)
 		}
@@ -155,7 +155,7 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	}
 	seq.leases.EndBatch(c.Number)
 	canonical := b.seal(seq.lastSize + seq.lastSize/4)
-	f := &flight{id: c.ID, single: c.Single, answers: b.answers, stored: make(chan struct{}), sealed: time.Now()}
+	f := &flight{id: c.ID, answers: b.answers, stored: make(chan struct{}), sealed: time.Now()}
 	seq.tasks.Go(func() { seq.store(ctx, f, canonical, b.baseBlocks.Blocks()) })
 	seq.lastSize = c.Size
 	seq.loneWriter = commitlog.ClientID{}

@@ -25,7 +25,6 @@ type Commit struct {
 	Untrashed  []trash.Removal
 	TrashFloor *trash.Position // If it is set, the items before it expire at the end of the commit.
 	Outcomes   []Outcome
-	Single     bool // It is stored without a spare, since the link to the store was thin.
 	OldFormat  byte // It was read in this format, unless that is Format.
 	Size       int  // of the canonical form
 }
@@ -66,9 +65,6 @@ func trim[T any](s []T) []T {
 // Seal sets c.Hash, and returns the canonical form. SizeHint saves growing it.
 func (c *Commit) Seal(sizeHint int) []byte {
 	first := cmp.Or(c.OldFormat, Format)
-	if c.Single {
-		first |= singleFlag
-	}
 	b := codec.AppendUint(append(make([]byte, 0, sizeHint), first), c.Number)
 	b = c.Parent.append(c.Epoch.append(b))
 	b = codec.AppendFixed(codec.AppendUint(b, c.EpochStart), uint64(c.TimeMs))
@@ -155,7 +151,7 @@ func decodeCommit(data string) (*Commit, error) {
 	}
 	c := &Commit{
 		ID: ID{Number: in.Uint(), Epoch: decodeEpoch(in)}, Parent: decodeID(in),
-		EpochStart: in.Uint(), TimeMs: int64(in.Fixed()), Checkpoint: decodeCheckpoint(in), Single: first&singleFlag != 0, Size: len(data),
+		EpochStart: in.Uint(), TimeMs: int64(in.Fixed()), Checkpoint: decodeCheckpoint(in), Size: len(data),
 	}
 	if got := first &^ singleFlag; got != Format {
 		c.OldFormat = got

@@ -23,7 +23,7 @@ const Format = 6
 // format is the oldest that it reads.
 const format = 3
 
-// singleFlag is added to the format's number in a commit that has no spare.
+// singleFlag was added to the number of formats 3 to 5 in a commit that was stored only once. It is ignored.
 const singleFlag = 128
 
 // Epoch is one committer's tenure. The nonce keeps its keys apart from those of

@@ -18,6 +18,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -120,6 +121,9 @@ func damage(r *run) {
 		spoiled[at] ^= 1 << r.rng.IntN(8)
 		each(r.peers, (*server).kill)
 		r.store.put(key, spoiled)
+		if round >= len(keys) { // A directory is lost only with both its copies.
+			r.store.putEveryCopy(key, spoiled)
+		}
 		each(r.peers, (*server).start)
 		failed := r.readByEveryRoute(fmt.Sprint(round), files)
 		out, code := r.cli("fsck", "--data")
@@ -128,7 +132,7 @@ func damage(r *run) {
 		if code != 10 && (code != 0 || failed > 0 || strings.HasPrefix(key, "tree/data/")) {
 			r.violation("P69 fsck does not find damage", "exit %d: %s", code, brief(out))
 		}
-		r.store.put(key, sound)
+		r.store.putEveryCopy(key, sound)
 	}
 	if failed := r.readByEveryRoute("last", files); failed > 0 {
 		r.violation("P6 sound data is corrupt", "%d reads fail after all has been put back", failed)

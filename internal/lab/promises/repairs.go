@@ -20,6 +20,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -172,7 +173,7 @@ func discard(r *run) {
 		}
 		l.checkpointed(must(l.c.SetQuota(r.ctx, dir, client.Quota{Entries: 100_000})))
 		pack[len(pack)/4+r.rng.IntN(len(pack)/3)] ^= 1
-		r.store.put(key, pack)
+		r.store.putEveryCopy(key, pack)
 		anywhere := func(rng *rand.Rand) string { return fmt.Sprintf("%s/%05d-%x", dir, rng.IntN(3000), rng.Uint32()) }
 		if round%2 == 0 { // The tail changes the damaged block, which the servers still have in memory.
 			tx := l.c.Begin()

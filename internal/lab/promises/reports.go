@@ -87,6 +87,7 @@ func damagedBackup(r *run) {
 	}
 	r.mustCLI("gc", "--pause")
 	vault, packs := r.newStore(r.dir+"/vault", "calm"), r.store.keys("tree/packs/")
+	packs = slices.DeleteFunc(packs, func(key string) bool { return strings.HasSuffix(key, "-spare") })
 	size := func(key string) int { return len(must(r.store.get(key))) }
 	slices.SortFunc(packs, func(a, b string) int { return cmp.Compare(size(b), size(a)) })
 	for round, key := range []string{oneOf(r.rng, r.store.keys("tree/data/")...), packs[0], packs[1]} {
@@ -95,7 +96,7 @@ func damagedBackup(r *run) {
 		sound := must(r.store.get(key))
 		spoiled := slices.Clone(sound)
 		spoiled[len(sound)/4+r.rng.IntN(len(sound)/3)] ^= 1
-		r.store.put(key, spoiled)
+		r.store.putEveryCopy(key, spoiled)
 		r.coldStart()
 		lost := l.unreadable()
 		out, code := r.cli(take...)
@@ -109,7 +110,7 @@ func damagedBackup(r *run) {
 			r.violation("P68 damage is backed up", "%s", key)
 		}
 		l.restoreExcept(fmt.Sprint("incomplete", round), place, lost)
-		r.store.put(key, sound)
+		r.store.putEveryCopy(key, sound)
 		if out, code := r.cli(take...); code != 0 {
 			r.violation("P68 a backup of a mended tree fails", "exit %d: %s", code, brief(out))
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -24,7 +25,14 @@ func (s *store) twins(prefix string) []string {
 	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !slices.Contains(keys, key+"-spare") })
 }
 
-// spares harms one copy of every commit and of every pack of the catalog, and kills all servers while writes go on.
+// putEveryCopy replaces an object, and its other copy if it has one.
+func (s *store) putEveryCopy(key string, data []byte) {
+	for _, key := range s.keys(strings.TrimSuffix(key, "-spare")) {
+		s.put(key, data)
+	}
+}
+
+// spares harms one copy of every commit and of every pack but those of bodies, and kills all servers while writes go on.
 // They must start with nothing lost, and fsck must find the damage and mend it from the other copies.
 func spares(r *run) {
 	r.found()

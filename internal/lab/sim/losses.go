@@ -141,6 +141,9 @@ func (w *world) loseArchive(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	w.logger.Info("lost", "packs", keys)
+	for _, key := range slices.Clone(keys) {
+		keys = append(keys, key+spareSuffix)
+	}
 	w.putArchiveBack = w.losses.lose(keys...)
 	return nil
 }
@@ -165,7 +168,7 @@ func (w *world) awaitCheckpoint(ctx context.Context, c *client.Client, dir strin
 }
 
 // liveWithoutArchive demands that lost packs fail only what needs them: neither a start nor a checkpoint.
-// Nor does the loss of the first copy of every commit, and of every pack of the catalog.
+// Nor does the loss of the first copy of every commit, and of every pack that has a spare.
 func (w *world) liveWithoutArchive(ctx context.Context) error {
 	for _, m := range w.machines {
 		m.crash()

@@ -278,9 +278,7 @@ func TestDamageIsReportedByABackupAndIsRepaired(t *testing.T) {
 			if len(found) == 0 {
 				t.Fatalf("the damaged %s was not found", of)
 			}
-			_, err = backup.NewCopier(vault, w.Store).Repair(t.Context(), found[0].GetObject(), found[0])
-			w.must(err)
-			Pass(time.Minute)
+			w.repairAll(vault)
 			w.wantSound(w.Paths())
 		})
 	}

@@ -15,19 +15,18 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
-	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
 const (
 	parallelCopies = 256
 	// bytesInFlight bounds the objects that are being copied. A pack is in memory twice.
 	bytesInFlight = 128 << 20
-	showPause     = 250 * time.Millisecond
 )
 
 // DefaultSettle is how long a store may go on showing an object that has been deleted, or leave a new one out of its listings.
-const DefaultSettle = fsck.DefaultTimeout
+const DefaultSettle = stored.DefaultDelay
 
 // Copier copies a tree's objects from one store to another.
 type Copier struct {
@@ -192,25 +191,16 @@ func patient(store objstore.Store) objstore.Store { return objstore.Limit(store,
 
 // read gets an object that is known to have been stored, until good accepts it.
 func read(ctx context.Context, store objstore.Store, key string, good func([]byte) bool) ([]byte, error) {
-	start := time.Now()
-	for reads := 0; reads < 2*retry.MaxDamaged; {
-		data, err := patient(store).Get(ctx, key, objstore.Range{})
-		switch {
-		case errors.Is(err, objstore.ErrMissing) && time.Since(start) > fsck.DefaultTimeout:
-			return nil, api.Errorf(api.Code_CORRUPT, "", "%s is missing", key)
-		case errors.Is(err, objstore.ErrMissing):
-			if !retry.Sleep(ctx, showPause) {
-				return nil, ctx.Err()
-			}
-		case err != nil:
-			return nil, fmt.Errorf("reading %s: %w", key, err)
-		case good(data):
-			return data, nil
-		default:
-			reads++
+	data, err := stored.Reader{Store: patient(store)}.Read(ctx, stored.Object{Keys: []string{key}, Check: func(data []byte) error {
+		if !good(data) {
+			return api.Errorf(api.Code_CORRUPT, "", "%s is damaged", key)
 		}
+		return nil
+	}})
+	if stored.VerdictOf(err) == stored.Unknown {
+		return nil, fmt.Errorf("reading %s: %w", key, err)
 	}
-	return nil, api.Errorf(api.Code_CORRUPT, "", "%s is damaged", key)
+	return data, err
 }
 
 func head(ctx context.Context, store objstore.Store, key string) (size uint64, shown bool, err error) {

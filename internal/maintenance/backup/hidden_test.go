@@ -20,7 +20,7 @@ func (w *world) repairHidden(vault objstore.Store, key string) error {
 	ctx := w.t.Context()
 	before, err := w.Store.Get(ctx, key, objstore.Range{})
 	w.must(err)
-	w.must(w.Store.Delete(ctx, key))
+	w.must(EveryCopy(w.Store).Delete(ctx, key))
 	Pass(time.Minute)
 	findings := slices.DeleteFunc(w.damage(), func(d *api.Damage) bool { return d.GetObject() != key })
 	w.must(w.Store.Put(ctx, key, before))
@@ -33,6 +33,7 @@ func (w *world) repairHidden(vault objstore.Store, key string) error {
 	if !bytes.Equal(after, before) {
 		w.t.Errorf("the repair has changed the hidden pack, and now a check finds %v", w.damage())
 	}
+	w.must(EveryCopy(w.Store).Put(ctx, key, before))
 	return outcome
 }
 

@@ -33,6 +33,9 @@ func (c *Copier) Repair(ctx context.Context, key string, findings ...*api.Damage
 		return false, err
 	}
 	id, isPack := tree.ParsePack(key)
+	if isPack && id.Kind == block.Nodes && len(findings) > 0 && id.Kind.Intact(other) {
+		return c.putMended(ctx, key, other)
+	}
 	if isPack && id.Kind != block.Commit {
 		return c.repairPack(ctx, tree, key, other, findings)
 	}
@@ -159,6 +162,14 @@ func (c *Copier) repairPack(ctx context.Context, tree block.Layout, key string, 
 	if len(verified) == 0 {
 		return false, nil
 	}
+	id, _ := tree.ParsePack(key)
+	known := id.Kind.Overhead()
+	for _, length := range verified {
+		known += length
+	}
+	if id.Kind == block.Nodes && known == len(mended) { // No block is as short as the checksum, so only that is left.
+		return c.putMended(ctx, key, block.Seal(id.Kind, mended[:known-id.Kind.Overhead()+len(block.PackHeader)]))
+	}
 	if pack == nil && !c.AcceptLoss {
 		if err := c.wantExact(ctx, key, mended, verified); err != nil {
 			return false, err
@@ -257,9 +268,11 @@ func (c *Copier) findBlock(ctx context.Context, tree block.Layout, ref *block.Re
 	if ref.Pack.Kind == block.Catalog {
 		return c.findCatalogBlock(ctx, tree, ref, offsets)
 	}
-	stored, err := c.blockAt(ctx, tree.Pack(ref.Pack), ref.Offset, ref)
-	if err != nil || stored != nil {
-		return stored, err
+	for _, key := range tree.Copies(ref.Pack) {
+		stored, err := c.blockAt(ctx, key, ref.Offset, ref)
+		if err != nil || stored != nil {
+			return stored, err
+		}
 	}
 	if err := c.listBackups(ctx, tree); err != nil {
 		return nil, err
@@ -272,10 +285,12 @@ func (c *Copier) findBlock(ctx context.Context, tree block.Layout, ref *block.Re
 		if err != nil { // Its catalog cannot say, so the block may be where it was first written.
 			pack, offset = ref.Pack, ref.Offset
 		}
-		for _, aside := range []bool{false, true} {
-			stored, err := c.blockAt(ctx, b.keyOf(item{Key: tree.Pack(pack), Aside: aside}), offset, ref)
-			if err != nil || stored != nil {
-				return stored, err
+		for _, key := range tree.Copies(pack) {
+			for _, aside := range []bool{false, true} {
+				stored, err := c.blockAt(ctx, b.keyOf(item{Key: key, Aside: aside}), offset, ref)
+				if err != nil || stored != nil {
+					return stored, err
+				}
 			}
 		}
 	}

@@ -17,7 +17,7 @@ import (
 // The servers have started without a block that the tail changes, so all that is written since is in the tail alone.
 func TestABlockThatTheTailChangesDoesNotStopABackup(t *testing.T) {
 	for name, spoil := range map[string]func(*world, string, *block.Ref){
-		"missing": func(w *world, key string, _ *block.Ref) { w.must(w.Store.Delete(w.t.Context(), key)) },
+		"missing": func(w *world, key string, _ *block.Ref) { w.must(EveryCopy(w.Store).Delete(w.t.Context(), key)) },
 		"damaged": func(w *world, _ string, ref *block.Ref) { w.Flip(ref) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,8 +52,8 @@ func TestABlockThatTheTailChangesDoesNotStopABackup(t *testing.T) {
 					t.Error("the restored tree does not say that it lacks the block")
 				}
 
-				w.must(w.Store.Put(t.Context(), key, pack))
-				w.must(restored.Store.Put(t.Context(), key, pack))
+				w.must(EveryCopy(w.Store).Put(t.Context(), key, pack))
+				w.must(EveryCopy(restored.Store).Put(t.Context(), key, pack))
 				Pass(2 * time.Minute)
 				restored.wantSound(w.Paths())
 			})

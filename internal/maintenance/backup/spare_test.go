@@ -14,9 +14,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
-	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
-	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -36,8 +34,9 @@ func (w *world) wantOnlySpared(key string) {
 
 func TestOneBadCopyIsReportedBackedUpAndRepaired(t *testing.T) {
 	packs := map[string]func(*world) block.PackID{
-		"commit":  func(w *world) block.PackID { return w.Register.Root().Head.Pack() },
-		"catalog": func(w *world) block.PackID { return w.Latest().Checkpoint.Catalog.Pack },
+		"commit":    func(w *world) block.PackID { return w.Register.Root().Head.Pack() },
+		"catalog":   func(w *world) block.PackID { return w.Latest().Checkpoint.Catalog.Pack },
+		"directory": func(w *world) block.PackID { return w.Latest().Checkpoint.Root.Children.Ref().Pack },
 	}
 	harms := map[string]func(*world, string){
 		"missing": func(w *world, key string) { w.must(w.Store.Delete(w.t.Context(), key)) },
@@ -103,7 +102,7 @@ func TestATreeFromBeforeSparesIsSound(t *testing.T) {
 		store, vault := hostile(), hostile()
 		old := start(t, spareless{store}, commitlog.NewRoot())
 		old.fill("/a")
-		_, err := old.commit(t.Context(), &commit.Amendment{Change: commit.RowsOf(catalog.Settings.Delete(catalog.SparesFromKey))})
+		_, err := old.commit(t.Context(), &commit.Amendment{Change: commit.RowsOf(catalog.Settings.Delete(catalog.CopiesFromKey))})
 		old.must(err)
 		Checkpoint()
 		paths := old.Paths()
@@ -121,45 +120,6 @@ func TestATreeFromBeforeSparesIsSound(t *testing.T) {
 		w.must(store.Delete(t.Context(), spare))
 		Pass(time.Minute)
 		w.wantOnlySpared(spare)
-	})
-}
-
-func TestACommitThatAThinLinkLeftWithoutASpareIsSound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		faults := fakestore.Hostile()
-		faults.LinkBytesPerSecond = 10e6 / 8
-		store, vault := fakestore.NewInProcess(faults, 1), hostile()
-		c := New(t, objstore.Retry(store))
-		c.Hedge = true
-		w := &world{c, c.Lead("a", commit.Options{CheckpointEvery: time.Hour}), t}
-		w.Burst("/", 64, 8)
-		singles := w.Singles()
-		if len(singles) == 0 {
-			t.Fatal("every commit has a spare")
-		}
-		store.SetFaults(fakestore.Hostile())
-		Pass(time.Minute)
-		paths := w.Paths()
-		w.wantSound(paths)
-		m, _, err := w.take(vault)
-		w.must(err)
-		w.restore(vault, m.ID).wantSound(paths)
-
-		key := w.Register.Root().Tree.Pack(singles[0])
-		w.must(w.Store.Delete(t.Context(), key))
-		Pass(time.Minute)
-		if found := w.damage(); len(found) != 1 || found[0].GetObject() != key || found[0].GetSpared() {
-			t.Errorf("a check reports %v, and the only copy of %s is lost", found, key)
-		}
-		w.repairAll(vault)
-		w.wantSound(paths)
-
-		w.Kill()
-		plan, err := recovery.Survey(t.Context(), recovery.Config{Store: w.Store, Damage: func(d *api.Damage) { t.Error(d) }})
-		w.must(err)
-		root, err := plan.Root(t.Context(), w.Store)
-		w.must(err)
-		start(t, w.Store, root).wantSound(paths)
 	})
 }
 

@@ -78,12 +78,13 @@ func (w *walk) commit(version uint64) (link, error) {
 	}
 	var c *commitlog.Commit
 	var sound []Object
+	storedBy := w.start
+	if version > w.state.Checkpoint.Number {
+		storedBy = storedBy.Add(commitlog.SecondCopyDue)
+	}
 	if err == nil {
 		err = w.eachCopy(id.Pack(), func(key string) error {
-			if c != nil && c.Single {
-				return nil // The first copy says that there is no other.
-			}
-			return w.insist(w.ctx, key, w.start, func(ctx context.Context) error {
+			return w.insist(w.ctx, key, storedBy, func(ctx context.Context) error {
 				pack, err := w.get(ctx, key, objstore.Range{})
 				if err != nil {
 					return w.unlessLetGo(err)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
-	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -14,17 +13,25 @@ type sparedError struct{ error }
 
 func (e sparedError) Unwrap() error { return e.error }
 
-// copies returns the keys that a pack should have. One from before the tree had spares has only its first.
-func (c *check) copies(id block.PackID) []string {
-	keys := c.Layout.Copies(id)
+// copies returns the keys that a pack should have. An old one has only its first, until the store shows a second.
+func (w *walk) copies(id block.PackID) []string {
+	keys := w.Layout.Copies(id)
 	if len(keys) == 1 {
 		return keys
 	}
-	from, err := catalog.Settings.Get(c.catalog(), catalog.SparesFromKey)
-	if err == nil && (from.Value == nil || id.Number < from.Value.GetValue()) {
+	// If the catalog cannot say, to look for a spare in vain does less harm than to overlook one.
+	if old, err := w.catalog().PredatesCopies(id); err != nil || !old || !w.hadSingles() {
+		return keys
+	}
+	doubled, known := w.doubled.GetIfPresent(id)
+	if !known {
+		_, err := w.Store.Head(w.ctx, keys[1])
+		doubled, _ = w.doubled.SetIfAbsent(id, err == nil)
+	}
+	if !doubled {
 		return keys[:1]
 	}
-	return keys // If the catalog cannot say, to look for a spare in vain does less harm than to overlook one.
+	return keys
 }
 
 // eachCopy calls inspect with each key of a pack. If some copy passes, it reports the damage
@@ -83,13 +90,23 @@ func (c *check) reportSilent() {
 // noneGood returns the damage to the first copy. If that is of a block of the catalog, and the spare is missing, it reports the spare too.
 // A repair would otherwise not know that the first is unfit to replace the spare, which may only be hidden.
 func (w *walk) noneGood(id block.PackID, failures []error) error {
-	_, firstMissing := errors.AsType[missingError](failures[0])
 	for _, failure := range failures[1:] {
-		if _, missing := errors.AsType[missingError](failure); missing && !firstMissing && id.Kind == block.Catalog {
+		if isLost(failure) && !isLost(failures[0]) && id.Kind == block.Catalog {
 			if err := w.judge("", failure); err != nil {
 				return err
 			}
 		}
 	}
 	return failures[0]
+}
+
+// hadSingles reports whether old packs could lack their second copies when the check first asked.
+// Those that have been stored since may still be hidden.
+func (c *check) hadSingles() bool {
+	if c.singles.Load() {
+		return true
+	}
+	single, _ := c.catalog().MayBeSingle(block.PackID{})
+	c.singles.CompareAndSwap(false, single)
+	return single
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -89,9 +88,9 @@ func (w *walk) chunk(chunk *extent.Chunk) error {
 		return err
 	}
 	if w.data {
-		err = retry.WhileDamaged(func() error { return w.chunkData(key, chunk) })
+		err = w.insist(w.ctx, key, w.start, func(context.Context) error { return w.chunkData(key, chunk) })
 		if err != nil {
-			return objectError{key, err}
+			return err
 		}
 	}
 	return w.visit(w.ctx, Object{Key: key, Size: chunk.ObjectSize()})

@@ -26,13 +26,16 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
 const (
 	// DefaultTimeout is how long the store may hide an object before it counts as missing.
-	DefaultTimeout = 30 * time.Second
+	DefaultTimeout = stored.DefaultDelay
 	// CatalogHolder is the holder in the findings of the walk that reads each block of the catalog.
 	CatalogHolder = "the catalog"
+	// packsHolder is the holder in findings that concern a copy of a pack, and no path.
+	packsHolder = "the packs"
 	// parallel is how many goroutines a check adds to its own.
 	parallel      = 256
 	progressEvery = 250 * time.Millisecond
@@ -70,11 +73,13 @@ type check struct {
 	pace     *rate.Limiter
 	pages    pages
 	missed   *otter.Cache[block.PackID, time.Time] // when each compacted pack was first missed
+	doubled  *otter.Cache[block.PackID, bool]      // This says whether each old pack has been given its second copy.
+	singles  atomic.Bool                           // See hadSingles.
 	memory   *memory
 	visit    Visitor
 	unasked  func(block.WriteLease) bool
 	served   func(block.PackID) // It is told where each sound block was read from.
-	unserved func(key string)   // It is told of each copy of a pack of the catalog that has some block in neither half.
+	unserved func(key string)   // It is told of each copy of a pack that lacks some block.
 	lister   objstore.Store     // This is Store with more patience, since a page of a listing can be slow.
 	silent   sync.Map           // It has the error for each key of a pack with two copies that the store has not answered for.
 	backlog  backlog
@@ -97,6 +102,7 @@ func newCheck(cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) 
 		pace:     rate.NewLimiter(rate.Limit(cfg.Rate), block.PackSize),
 		pages:    pages{held: map[page]*reading{}},
 		missed:   otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
+		doubled:  otter.Must(&otter.Options[block.PackID, bool]{MaximumSize: 1 << 16}),
 		visit:    func(context.Context, Object) error { return nil },
 		unasked:  func(block.WriteLease) bool { return false },
 		served:   func(block.PackID) {},

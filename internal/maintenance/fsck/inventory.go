@@ -62,7 +62,7 @@ func Inventory(
 		var lost error // This is about a copy that was needed, and is missing.
 		var unanswered error
 		enough := false // Some copy has every block that is needed, in one half or the other.
-		keys := c.copies(id)
+		keys := w.copies(id)
 		for _, key := range keys {
 			_, flawed := blamed.Load(key)
 			var found uint64

@@ -61,7 +61,7 @@ func (c *check) wanted(s *commitlog.State, key string) (bool, error) {
 	case !ok || id.Number > s.Number || id.Kind == block.Counts:
 		return ok, nil
 	case id.Kind == block.Commit:
-		return replayed(b, id)
+		return Replayed(b, id)
 	case id.Number > s.Checkpoint.Number:
 		return true, nil // a checkpoint on its way
 	default:
@@ -76,8 +76,8 @@ func hasEither(b catalog.Catalog, key, other string) (bool, error) {
 	return hasRow(other)(b)
 }
 
-// replayed reports whether opening some kept version takes this commit.
-func replayed(b catalog.Catalog, commit block.PackID) (bool, error) {
+// Replayed reports whether opening some kept version takes this commit.
+func Replayed(b catalog.Catalog, commit block.PackID) (bool, error) {
 	horizon, err := b.Horizon()
 	if err != nil {
 		return false, err

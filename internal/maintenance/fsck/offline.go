@@ -76,7 +76,7 @@ func (c *check) checkPacks(ctx context.Context) error {
 // eachPack calls inspect with the id and the size of each pack that the catalog keeps.
 func (c *check) eachPack(ctx context.Context, inspect func(w *walk, id block.PackID, size uint64) error) error {
 	return each(c, catalog.Packs, "", func(row catalog.Item[*catalog.Pack]) error {
-		w := &walk{c, ctx, "the packs", hasRow(catalog.Packs.Key(row.Key))}
+		w := &walk{c, ctx, packsHolder, hasRow(catalog.Packs.Key(row.Key))}
 		id, ok := block.ParsePackID(row.Key)
 		if !ok {
 			return w.judge("", damaged("%q does not name a pack", row.Key))

@@ -12,26 +12,16 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
 func damaged(format string, args ...any) error {
 	return api.Errorf(api.Code_CORRUPT, "", format, args...)
 }
 
-// objectError is a failure to read the object with this key.
-type objectError struct {
-	key string
-	error
-}
+func isLost(err error) bool { return stored.VerdictOf(err) == stored.Lost }
 
-func (e objectError) Unwrap() error { return e.error }
-
-// missingError is within an objectError if the store has had its chance to show the object.
-type missingError struct{ error }
-
-func (e missingError) Unwrap() error { return e.error }
-
-// blockError is an objectError that was met in reading a block from its place.
+// blockError is a lost or damaged object that was met in reading a block from its place.
 type blockError struct {
 	ref *block.Ref
 	at  place
@@ -40,26 +30,10 @@ type blockError struct {
 
 func (e blockError) Unwrap() error { return e.error }
 
-// insist repeats a read of an object that was stored before a time, until it
-// succeeds or the store has had its chance. If not, the error is CORRUPT.
-func (c *check) insist(ctx context.Context, key string, stored time.Time, read func(context.Context) error) error {
-	for damage := retry.Damage(0); ; {
-		asked := time.Now()
-		err := read(ctx)
-		switch {
-		case errors.Is(err, objstore.ErrRange):
-			return objectError{key, damaged("%s is too short", key)}
-		case damage.Doubt(err):
-		case errors.Is(err, api.Code_CORRUPT):
-			return objectError{key, err}
-		case !errors.Is(err, objstore.ErrMissing):
-			return err
-		case asked.Sub(stored) > c.timeout:
-			return objectError{key, missingError{damaged("%s is missing", key)}}
-		case !pause(ctx):
-			return ctx.Err()
-		}
-	}
+// insist repeats a read of one copy that was stored before a time, until package stored has its verdict.
+func (c *check) insist(ctx context.Context, key string, storedBy time.Time, read func(context.Context) error) error {
+	reader := stored.Reader{Delay: c.timeout, Since: storedBy}
+	return reader.Judge(ctx, []string{key}, func(ctx context.Context, _ string) error { return read(ctx) })
 }
 
 func (c *check) get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
@@ -108,9 +82,28 @@ func (c *check) block(ctx context.Context, ref *block.Ref) (data string, err err
 	}
 	for was := (place{}); at != was && err == nil; {
 		was = at
-		data, err = c.blockIn(ctx, c.Layout.Pack(at.pack), ref, &at)
+		data, at, err = c.blockAt(ctx, ref, was)
 	}
 	return data, err
+}
+
+// blockAt reads a block from each copy of a pack, and returns where it is now, which is elsewhere if it has moved.
+// If it can return the block, it reports any damage itself.
+func (c *check) blockAt(ctx context.Context, ref *block.Ref, was place) (data string, now place, err error) {
+	now = was
+	w := &walk{c, ctx, packsHolder, hasRow(catalog.Packs.Key(was.pack.String()))}
+	err = w.eachCopy(was.pack, func(key string) error {
+		if now != was {
+			return nil
+		}
+		found, err := c.blockIn(ctx, key, ref, &now)
+		if err != nil {
+			c.unserved(key)
+		}
+		data = cmp.Or(data, found)
+		return err
+	})
+	return data, now, unlessReleased(err)
 }
 
 // blockIn reads a block from one object. If the block has moved, it only updates at.
@@ -119,15 +112,15 @@ func (c *check) blockIn(ctx context.Context, key string, ref *block.Ref, at *pla
 		return data, nil
 	}
 	err = c.insist(ctx, key, c.storedBy(*at), func(ctx context.Context) error {
-		stored, err := c.get(ctx, key, objstore.Range{Offset: int64(at.offset), Length: int64(ref.Length)})
+		bytes, err := c.get(ctx, key, objstore.Range{Offset: int64(at.offset), Length: int64(ref.Length)})
 		if err == nil {
-			data, err = ref.Open(stored, ref.Offset)
+			data, err = ref.Open(bytes, ref.Offset)
 		} else if errors.Is(err, objstore.ErrMissing) {
 			err = c.relocate(ctx, ref, at)
 		}
 		return err
 	})
-	if _, failed := errors.AsType[objectError](err); failed {
+	if stored.Blamed(err) != "" {
 		return "", blockError{ref, *at, err}
 	}
 	return data, err
@@ -157,7 +150,7 @@ func (c *check) catalogBlock(ctx context.Context, ref *block.Ref, at place) (dat
 func (w *walk) checkSecondHalf(key string, ref *block.Ref, at place) error {
 	at.offset += uint32((at.size - uint64(len(block.PackHeader))) / 2)
 	_, err := w.blockIn(w.ctx, key, ref, &at)
-	if _, missing := errors.AsType[missingError](err); missing || !errors.Is(err, api.Code_CORRUPT) {
+	if isLost(err) || !errors.Is(err, api.Code_CORRUPT) {
 		return err // An object that has gone since has no good half.
 	}
 	return w.judge("", sparedError{err})

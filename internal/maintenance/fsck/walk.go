@@ -13,6 +13,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
 // trail is a path, kept as a list since it may be very long. Nil is the root.
@@ -88,10 +89,7 @@ func (w *walk) judge(path string, err error) error {
 // describe turns an error that is CORRUPT into a finding.
 func describe(holder, path string, err error) *api.Damage {
 	damage := &api.Damage{Holder: holder, Path: path[:min(len(path), api.MaxPath)], Detail: api.AsError(err).GetDetail()}
-	if failed, ok := errors.AsType[objectError](err); ok {
-		damage.Object = failed.key
-		_, damage.Missing = errors.AsType[missingError](err)
-	}
+	damage.Object, damage.Missing = stored.Blamed(err), isLost(err)
 	if failed, ok := errors.AsType[blockError](err); ok {
 		damage.Block = failed.ref.Append(nil)
 		damage.Offset = failed.at.offset

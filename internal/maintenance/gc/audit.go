@@ -114,16 +114,11 @@ func (c *collection) auditStep(ctx context.Context, table *counts.Table) error {
 	})
 }
 
-// readStripes returns the nodes in some stripes of one pack.
 func (c *collection) readStripes(ctx context.Context, stripes []*counts.Stripe) (nodes []counts.Node, err error) {
-	id := stripes[0].Pack
-	if data := c.recent(id); data != nil {
-		if nodes, err := (&packSource{data: data}).nodes(stripes); err == nil {
-			return nodes, c.pace(ctx, len(data))
-		}
-	}
+	tries := 0
 	err = retry.WhileDamaged(func() error {
-		src, err := c.fetchStored(ctx, id)
+		src, err := c.fetchPack(ctx, stripes[0].Pack, tries)
+		tries++
 		if err != nil {
 			return err
 		}

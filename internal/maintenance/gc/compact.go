@@ -12,7 +12,8 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
-	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
+	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
 var (
@@ -46,7 +47,7 @@ func merges(sparse []*candidate) (all []*merge) {
 	for _, o := range sparse {
 		m := filling[o.id.Kind]
 		if m == nil || m.size+o.live > block.PackSize || m.pieces > maxMergePieces || len(m.sources) == maxMergeSources {
-			m = &merge{id: block.PackID{Kind: o.id.Kind}, size: uint64(len(block.PackHeader))}
+			m = &merge{id: block.PackID{Kind: o.id.Kind}, size: uint64(o.id.Kind.Overhead())}
 			filling[o.id.Kind], all = m, append(all, m)
 		}
 		m.sources, m.size = append(m.sources, o), m.size+o.live
@@ -181,6 +182,7 @@ func (c *collection) copy(ctx context.Context, m *merge) error {
 			sound = append(sound, o)
 		}
 	}
+	pack = block.Seal(m.id.Kind, pack)
 	m.sources, m.size = sound, uint64(len(pack))
 	if len(sound) == 0 {
 		return nil
@@ -205,7 +207,7 @@ func (c *collection) putPack(ctx context.Context, id block.PackID, pack []byte) 
 		}
 	}()
 	blockStore := c.cfg.Log.BlockStore
-	if err := blockStore.Bulk.Put(ctx, blockStore.Layout.Pack(id), pack); err != nil {
+	if err := blockstore.PutCopies(ctx, blockStore.Bulk, blockStore.Layout, id, pack); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil
@@ -219,14 +221,10 @@ func (c *collection) readLive(ctx context.Context, o *candidate) (live []byte, e
 			return live, nil
 		}
 	}
-	err = retry.WhileDamaged(func() error {
-		data, err := c.get(ctx, o.id, objstore.Range{})
-		if err != nil {
-			return err
-		}
+	_, err = c.read(ctx, stored.Object{Keys: c.cfg.Log.BlockStore.Layout.Copies(o.id), Check: func(data []byte) (err error) {
 		live, err = c.cut(o, data)
 		return err
-	})
+	}})
 	return live, err
 }
 

@@ -22,7 +22,7 @@ func TestCollectionSparesAllUntilADamagedDirectoryIsGone(t *testing.T) {
 		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, "/a")
 		w.must(err)
 		ref := found.Children.Ref()
-		committest.FlipBit(t, w.store, w.log.BlockStore.Layout.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
+		committest.FlipBit(t, committest.EveryCopy(w.store), w.log.BlockStore.Layout.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
 		w.age()
 		c, err := w.gc.Collect(w.ctx, Request{})
 		if !errors.Is(err, api.Code_CORRUPT) || !strings.Contains(err.Error(), ref.String()) || c.GetDeletedObjects() > 0 {
@@ -52,7 +52,7 @@ func TestCollectionSparesAllUntilADamagedListOfExtentsIsGone(t *testing.T) {
 		w.must(err)
 		var ref *block.Ref
 		found.Extents().Walk(func(extent.Extent) {}, func(stored extent.Tree) { ref = stored.Ref })
-		committest.FlipBit(t, w.store, w.log.BlockStore.Layout.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
+		committest.FlipBit(t, committest.EveryCopy(w.store), w.log.BlockStore.Layout.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
 		id := catalog.ChangeKey(w.do(remove("/large")), 0)
 		w.age()
 		if c, err := w.gc.Collect(w.ctx, Request{}); !errors.Is(err, api.Code_CORRUPT) || c.GetDeletedObjects() > 0 {
@@ -73,7 +73,7 @@ func TestASavedTraceDoesNotKeepADamagedDirectoryThatIsGone(t *testing.T) {
 		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, "/a")
 		w.must(err)
 		ref := found.Children.Ref()
-		committest.FlipBit(t, w.store, w.log.BlockStore.Layout.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
+		committest.FlipBit(t, committest.EveryCopy(w.store), w.log.BlockStore.Layout.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
 		w.age()
 		w.gc.saveEvery = 0
 		_, err = w.gc.Collect(w.ctx, Request{})
@@ -98,7 +98,7 @@ func TestTracesThatFailAtADamagedDirectoryDoNotFillTheBucket(t *testing.T) {
 		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, "/a")
 		w.must(err)
 		ref := found.Children.Ref()
-		committest.FlipBit(t, w.store, w.log.BlockStore.Layout.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
+		committest.FlipBit(t, committest.EveryCopy(w.store), w.log.BlockStore.Layout.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
 		w.age()
 		w.gc.saveEvery = 0
 		records := 0
@@ -151,7 +151,7 @@ func TestACopyThatHasLostOnlyDeadDirectoriesStopsNoCollection(t *testing.T) {
 		key := w.log.BlockStore.Layout.Pack(home)
 		pack, err := w.store.Get(w.ctx, key, objstore.Range{})
 		w.must(err)
-		w.must(w.store.Put(w.ctx, key, pack[:offset+ref.Length-1]))
+		w.must(committest.EveryCopy(w.store).Put(w.ctx, key, pack[:offset+ref.Length-1]))
 		w.age()
 		_, err = w.gc.Collect(w.ctx, Request{Audit: true})
 		w.refused(err, api.Code_CORRUPT)

@@ -17,13 +17,13 @@ const readAhead = 16
 // nodeReader reads nodes pack by pack: a request costs as much as megabytes do, and the server's cache is left alone.
 // It keeps the last packs, since a node's children are mostly in its own.
 type nodeReader struct {
-	fetch func(context.Context, block.PackID) (block.Source, error)
+	fetch func(ctx context.Context, id block.PackID, try int) (*packSource, error)
 	packs []*heldPack // The one that was used last comes last.
 }
 
 type heldPack struct {
 	id     block.PackID
-	source block.Source
+	source *packSource
 }
 
 func (c *collection) newNodeReader() *nodeReader { return &nodeReader{fetch: c.fetchPack} }
@@ -62,9 +62,11 @@ func (r *nodeReader) hold(id block.PackID) *heldPack {
 func (r *nodeReader) parse(ctx context.Context, pack *heldPack, nodes []counts.Node) error {
 	for i, n := range nodes {
 		var data string
+		tries := 0
 		err := retry.WhileDamaged(func() (err error) {
 			if pack.source == nil {
-				pack.source, err = r.fetch(ctx, pack.id)
+				pack.source, err = r.fetch(ctx, pack.id, tries)
+				tries++
 				if err != nil {
 					return err
 				}

@@ -42,7 +42,7 @@ func (o *candidate) compacted() bool { return o.row.GetOldest() != 0 }
 func (o *candidate) oldest() uint64 { return cmp.Or(o.row.GetOldest(), o.id.Number) }
 
 func (o *candidate) sparserThan(share float64) bool {
-	return float64(o.live) <= share*float64(o.row.GetSize()-uint64(len(block.PackHeader)))
+	return float64(o.live) <= share*float64(o.row.GetSize()-uint64(o.id.Kind.Overhead()))
 }
 
 // memory is about what o takes.

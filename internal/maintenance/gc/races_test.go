@@ -438,7 +438,7 @@ func TestTraceThatCannotReadCondemnsNothing(t *testing.T) {
 		w.litter()
 		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, "/a")
 		w.must(err)
-		w.must(w.store.Delete(w.ctx, w.log.BlockStore.Layout.Pack(found.Children.Ref().Pack)))
+		w.must(committest.EveryCopy(w.store).Delete(w.ctx, w.log.BlockStore.Layout.Pack(found.Children.Ref().Pack)))
 		w.age()
 		if c, err := w.gc.Collect(w.ctx, Request{}); err == nil || c.GetDeletedObjects() > 0 {
 			t.Errorf("%d objects were deleted, and the error is %v", c.GetDeletedObjects(), err)

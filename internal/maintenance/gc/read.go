@@ -2,19 +2,17 @@ package gc
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
 const (
@@ -24,26 +22,26 @@ const (
 	showPause      = 250 * time.Millisecond
 )
 
-// untilShown repeats a request for as long as the store says that a pack is missing.
-func (c *collection) untilShown(ctx context.Context, id block.PackID, request func(key string) error) error {
-	key := c.cfg.Log.BlockStore.Layout.Pack(id)
-	for range showTimeout / showPause {
-		if err := request(key); !errors.Is(err, objstore.ErrMissing) {
-			return err
-		}
-		if !retry.Sleep(ctx, showPause) {
-			return ctx.Err()
-		}
-	}
-	return fmt.Errorf("%w: %w", api.Errorf(api.Code_UNAVAILABLE, "", "the store does not show %s", key), block.ErrMissing)
+func (c *collection) storedReader() stored.Reader {
+	return stored.Reader{Store: c.cfg.Log.BlockStore.Bulk, Delay: showTimeout}
 }
 
-// awaitPack returns once the store shows a pack that has just been stored.
-func (c *collection) awaitPack(ctx context.Context, id block.PackID) error {
-	return c.untilShown(ctx, id, func(key string) error {
-		_, err := c.cfg.Log.BlockStore.Bulk.Head(ctx, key)
+// unlessLost keeps a lost object from being taken for a damaged one, which callers would read again.
+func unlessLost(err error) error {
+	if stored.VerdictOf(err) != stored.Lost {
 		return err
-	})
+	}
+	return fmt.Errorf("%w: %w", api.Errorf(api.Code_UNAVAILABLE, "", "the store does not show %s", stored.Blamed(err)), block.ErrMissing)
+}
+
+// awaitPack returns once the store shows each copy of a pack that has just been stored.
+func (c *collection) awaitPack(ctx context.Context, id block.PackID) error {
+	for _, key := range c.cfg.Log.BlockStore.Layout.Copies(id) {
+		if _, err := c.storedReader().Size(ctx, key); err != nil {
+			return unlessLost(err)
+		}
+	}
+	return nil
 }
 
 // pace waits until the rate allows so many bytes.
@@ -57,13 +55,14 @@ func (c *collection) pace(ctx context.Context, bytes int) error {
 }
 
 // get reads from the store, past the block store's cache. Nothing has checked the bytes.
-func (c *collection) get(ctx context.Context, id block.PackID, r objstore.Range) (data []byte, err error) {
-	err = c.untilShown(ctx, id, func(key string) error {
-		data, err = c.cfg.Log.BlockStore.Bulk.Get(ctx, key, r)
-		return err
-	})
+func (c *collection) get(ctx context.Context, id block.PackID, r objstore.Range) ([]byte, error) {
+	return c.read(ctx, stored.Object{Keys: c.cfg.Log.BlockStore.Layout.Copies(id), Range: r})
+}
+
+func (c *collection) read(ctx context.Context, o stored.Object) ([]byte, error) {
+	data, err := c.storedReader().Read(ctx, o)
 	if err != nil {
-		return nil, err
+		return nil, unlessLost(err)
 	}
 	return data, c.pace(ctx, len(data))
 }
@@ -80,41 +79,12 @@ type packSource struct {
 	forward *catalog.Forward // nil if the object is the pack itself
 }
 
-// recentSource yields the blocks of a pack from memory, where a peer may have left a damaged copy, and those that fail from the store.
-type recentSource struct {
-	packSource
-	stored func() (block.Source, error)
-}
-
-func (s *recentSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
-	value, err := s.packSource.Load(ref, decode)
-	if !errors.Is(err, api.Code_CORRUPT) {
-		return value, err
+// fetchPack reads what is left of a pack, wherever that is. Each further try, after damage, is of another copy.
+// Memory comes only first, since a peer may have left a damaged copy there.
+func (c *collection) fetchPack(ctx context.Context, id block.PackID, try int) (*packSource, error) {
+	if data := c.recent(id); data != nil && try == 0 {
+		return &packSource{data: data}, c.pace(ctx, len(data)) // The rate bounds decoding too.
 	}
-	stored, err := s.stored()
-	if err != nil {
-		return nil, err
-	}
-	return stored.Load(ref, decode)
-}
-
-// fetchPack reads what is left of a pack, wherever that is.
-func (c *collection) fetchPack(ctx context.Context, id block.PackID) (block.Source, error) {
-	stored := func() (block.Source, error) {
-		src, err := c.fetchStored(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		return src, nil
-	}
-	data := c.recent(id)
-	if data == nil {
-		return stored()
-	}
-	return &recentSource{packSource{data: data}, sync.OnceValues(stored)}, c.pace(ctx, len(data)) // the rate bounds decoding too
-}
-
-func (c *collection) fetchStored(ctx context.Context, id block.PackID) (*packSource, error) {
 	row, err := catalog.Forwards.Get(c.catalog, id.String())
 	if err != nil {
 		return nil, err
@@ -128,10 +98,15 @@ func (c *collection) fetchStored(ctx context.Context, id block.PackID) (*packSou
 		src.start = f.GetTo()[0]
 		part = objstore.Range{Offset: int64(src.start), Length: int64(f.GetTo()[last] + f.GetLength()[last] - src.start)}
 	}
-	src.data, err = c.get(ctx, id, part)
-	if errors.Is(err, objstore.ErrRange) { // The object is truncated, but what it lacks may be dead by now.
+	keys := c.cfg.Log.BlockStore.Layout.Copies(id)
+	if try%2 == 1 {
+		slices.Reverse(keys)
+		c.cfg.Log.BlockStore.Suspect(id, nil)
+	}
+	src.data, err = c.read(ctx, stored.Object{Keys: keys, Range: part})
+	if stored.VerdictOf(err) == stored.Damaged { // The object is truncated, but what it lacks may be dead by now.
 		src.start = 0
-		src.data, err = c.get(ctx, id, objstore.Range{})
+		src.data, err = c.read(ctx, stored.Object{Keys: keys})
 	}
 	return src, err
 }

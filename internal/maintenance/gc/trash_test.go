@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -185,7 +186,7 @@ func TestACollectionThatKeepsFailingIsReported(t *testing.T) {
 		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, "/a")
 		w.must(err)
 		key := w.log.BlockStore.Layout.Pack(found.Children.Ref().Pack)
-		w.must(w.store.Delete(w.ctx, key))
+		w.must(committest.EveryCopy(w.store).Delete(w.ctx, key))
 		w.age()
 		w.running()
 		time.Sleep(15 * time.Minute)

@@ -61,7 +61,7 @@ func TestALostRootDoesNotCostTheOldFilesThatWereMovedSince(t *testing.T) {
 		n.Kill()
 		pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
 		must(t, err)
-		must(t, c.Store.Delete(t.Context(), key))
+		must(t, EveryCopy(c.Store).Delete(t.Context(), key))
 
 		_, _, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 		must(t, c.Store.Put(t.Context(), key, pack))

@@ -147,7 +147,8 @@ func (l bucketLog) readRecords(ctx context.Context, from, to uint32) ([]commitlo
 				records[i], err = commitlog.DecodeEpochRecord(data)
 				return err
 			})
-			if err != nil && !errors.Is(err, objstore.ErrMissing) {
+			// A record has one copy. Without it an epoch is found by the listing, once that has caught up.
+			if err != nil && !errors.Is(err, objstore.ErrMissing) && !errors.Is(err, api.Code_CORRUPT) {
 				return fmt.Errorf("%s: %w", key, err)
 			}
 			return nil

@@ -194,7 +194,7 @@ func TestALostPackThatNoStartNeedsIsNamed(t *testing.T) {
 		Checkpoint()
 		key := c.Register.Root().Tree.Pack(n.Latest().Checkpoint.Root.Children.Ref().Pack)
 		n.Kill()
-		must(t, c.Store.Delete(t.Context(), key))
+		must(t, EveryCopy(c.Store).Delete(t.Context(), key))
 		wantLoss(t, c.Store, key)
 	})
 }

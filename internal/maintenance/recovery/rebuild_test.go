@@ -18,7 +18,6 @@ import (
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
@@ -76,7 +75,7 @@ func TestARebuiltTreeOutlivesCollections(t *testing.T) {
 				n.Kill()
 				pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
 				must(t, err)
-				must(t, c.Store.Delete(t.Context(), key))
+				must(t, EveryCopy(c.Store).Delete(t.Context(), key))
 
 				c, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 				if code := n.Send(last).Code(); code != api.Code_OK {
@@ -174,7 +173,7 @@ func loseRootAndDirectory(t *testing.T, c *Cluster, inTail bool) (last uint64, p
 	n.Kill()
 	pack, err := c.Store.Get(t.Context(), dirKey, objstore.Range{})
 	must(t, err)
-	must(t, c.Store.Delete(t.Context(), dirKey, key))
+	must(t, EveryCopy(c.Store).Delete(t.Context(), dirKey, key))
 	return last, func() { must(t, c.Store.Put(t.Context(), dirKey, pack)) }
 }
 
@@ -202,9 +201,8 @@ func TestALostRootAndALostDirectoryCostNoVersion(t *testing.T) {
 	})
 }
 
-// The servers could not go on from the last checkpoint that has its root, and no later one can be made without the directory.
+// Without second copies the servers could not go on from the last checkpoint that has its root, nor make a later one.
 func TestALostRootAndALostDirectoryCostNoVersionWhateverTheTail(t *testing.T) {
-	known.Bug(t)
 	for name, between := range map[string]func(*testing.T, *Node){
 		"it would be nearly full": func(_ *testing.T, n *Node) {
 			for i := range uint64(15_000) {
@@ -231,11 +229,11 @@ func TestALostRootAndALostDirectoryCostNoVersionWhateverTheTail(t *testing.T) {
 				Checkpoint()
 				between(t, n)
 				last := n.Latest().Number
-				c.Lose(rootPack(n))
+				c.LoseFirstCopy(rootPack(n))
 				n.Kill()
-				c.Lose(dirPack)
+				c.LoseFirstCopy(dirPack)
 
-				_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+				_, n, plan := rebuild(t, recovery.Config{Store: c.Store})
 				if plan.Head.Number < last {
 					t.Fatalf("the tree goes on from version %d, and %d was acknowledged", plan.Head.Number, last)
 				}
@@ -433,7 +431,7 @@ func TestARebuildDoesNotCallLostWhatItBringsBack(t *testing.T) {
 			if missing {
 				c.Lose(root.Pack)
 			} else {
-				FlipBit(t, c.Store, c.Register.Root().Tree.Pack(root.Pack), int(root.Offset+root.Length-1))
+				FlipBit(t, EveryCopy(c.Store), c.Register.Root().Tree.Pack(root.Pack), int(root.Offset+root.Length-1))
 			}
 
 			if _, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, DryRun: true}); !errors.Is(err, recovery.ErrLoss) {

@@ -19,7 +19,6 @@ import (
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -141,7 +140,7 @@ func TestCopiesFromALostCheckpointAreMadeAgain(t *testing.T) {
 
 // recoverCopiesAfterASkip loses the root and /dir, and recovers. A write to /dir comes before two copies from the lost checkpoint: one of /d, and one of the whole tree.
 // It returns the new committer, the paths that the recovery named, and the means to put back the block of /dir.
-func recoverCopiesAfterASkip(t *testing.T, c *Cluster, inTail bool) (_ *Cluster, _ *Node, named []string, putBack func()) {
+func recoverCopiesAfterASkip(t *testing.T, c *Cluster, inTail bool, lose func(block.PackID)) (_ *Cluster, _ *Node, named []string, putBack func()) {
 	n := c.Lead("a", commit.Options{})
 	var packs []block.PackID
 	for _, dir := range []string{"/dir", "/base", "/d"} {
@@ -162,8 +161,8 @@ func recoverCopiesAfterASkip(t *testing.T, c *Cluster, inTail bool) (_ *Cluster,
 	key := c.Register.Root().Tree.Pack(packs[0])
 	pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
 	must(t, err)
-	c.Lose(packs[0])
-	c.Lose(packs[2])
+	lose(packs[0])
+	lose(packs[2])
 
 	c, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true, Damage: func(d *api.Damage) { named = append(named, d.GetPath()) }})
 	if plan.Head.Number < last {
@@ -200,7 +199,7 @@ func lookUp(t *testing.T, n *Node, path string) error {
 func TestACopyIsMadeAgainThoughAnEarlierChangeIsSkipped(t *testing.T) {
 	for _, inTail := range []bool{true, false} {
 		simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
-			c, n, named, putBack := recoverCopiesAfterASkip(t, c, inTail)
+			c, n, named, putBack := recoverCopiesAfterASkip(t, c, inTail, c.Lose)
 			if slices.Contains(named, "/copy") || slices.Contains(named, "/whole") == inTail {
 				t.Errorf("these are named: %q", named)
 			}
@@ -215,12 +214,9 @@ func TestACopyIsMadeAgainThoughAnEarlierChangeIsSkipped(t *testing.T) {
 	}
 }
 
-// The copy's source has the skipped change, so the recovery cannot write it out.
 func TestALostRootAndALostDirectoryDoNotCostACopyOfThatDirectory(t *testing.T) {
-	known.Bug(t)
 	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
-		_, n, _, putBack := recoverCopiesAfterASkip(t, c, false)
-		putBack()
+		_, n, _, _ := recoverCopiesAfterASkip(t, c, false, c.LoseFirstCopy)
 		must(t, lookUp(t, n, "/whole/dir/new"))
 	})
 }

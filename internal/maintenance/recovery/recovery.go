@@ -18,7 +18,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -35,6 +34,7 @@ import (
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
 // Defaults for Config.
@@ -161,8 +161,8 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 		return nil, err
 	}
 	plan := &Plan{
-		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint, newest: mayLackACopy(state),
-		era: era + 1,
+		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint,
+		newest: commitlog.IDsOf(state.Since(state.Checkpoint.Number)), era: era + 1,
 	}
 	for _, e := range epochs {
 		plan.highest = max(plan.highest, e.last)
@@ -299,49 +299,19 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	for _, id := range p.checkpoint.Unremoved {
 		c.Untrashed = append(c.Untrashed, trash.Removal{ID: id})
 	}
-	canonical, key := c.Seal(0), p.Tree.Pack(c.Pack())
+	canonical := c.Seal(0)
 	err = blockstore.PutCopies(ctx, store, p.Tree, c.Pack(), commitlog.PackCommit(c.Hash, canonical))
 	if err == nil {
-		_, err = getShown(ctx, store, key, math.MaxInt64)
+		_, err = stored.Reader{Store: store, Delay: objstore.Patience}.Read(ctx, stored.Object{Keys: p.Tree.Copies(c.Pack())})
 	}
 	return commitlog.Root{Tree: p.Tree, Epoch: c.Epoch, Head: c.ID}, err
 }
 
-// completeCopies gives both keys to the commits that the new root publishes. A crash may have come between their two PUTs.
+// completeCopies gives both keys to the commits of the tail. A crash may have come between their two PUTs.
 func (p *Plan) completeCopies(ctx context.Context, store objstore.Store) error {
-	const atOnce = 8 // A commit can be large.
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(atOnce)
-	log := bucketLog{store, p.Tree}.loader(ctx)
-	for _, id := range p.newest {
-		g.Go(func() error {
-			for _, key := range p.Tree.Copies(id.Pack()) {
-				if err := restoreCopy(ctx, store, log, id, key); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return g.Wait()
-}
-
-// restoreCopy stores a commit under one of its keys, unless that is known to exist.
-func restoreCopy(ctx context.Context, store objstore.Store, log commitlog.Log, id commitlog.ID, key string) error {
-	found, err := exists(ctx, store, key)
-	if found || err != nil && !errors.Is(err, objstore.ErrUnanswered) {
-		return err
-	}
-	var good []byte
-	err = log.BlockStore.Pack(ctx, id.Pack(), func(pack []byte) error {
-		good = pack
-		_, err := commitlog.OpenCommit(id, pack)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return store.Put(ctx, key, good)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return bucketLog{store, p.Tree}.loader(ctx).CompleteCopies(ctx, p.newest)
 }
 
 // madeByRecovery recognises what Root stores. The commit of a restore starts an era too, but says where it came from.

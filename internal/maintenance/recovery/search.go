@@ -13,13 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
 const (
@@ -305,63 +305,40 @@ func (s *search) read(ctx context.Context, id commitlog.ID) (*header, error) {
 }
 
 // readCopy reads a commit from one key. A listing would have that key just after before.
+// The log has stood still for the store's delay, so it waits only for a key that is listed.
 func (s *search) readCopy(ctx context.Context, id commitlog.ID, key, before string) (*header, error) {
-	store := objstore.Limit(s.log.store, s.timeout)
-	for range retry.MaxDamaged {
-		pack, err := store.Get(ctx, key, objstore.Range{})
-		if errors.Is(err, objstore.ErrMissing) {
-			var listed string
-			listed, err = s.log.listedAfter(ctx, before)
-			if err != nil || listed != key {
-				return &header{missing: true}, err
-			}
-			pack, err = getShown(ctx, store, key, s.timeout)
-			if err != nil {
-				return &header{hidden: err}, nil // It may be a collected one that nobody needs.
-			}
+	var c *commitlog.Commit
+	object := stored.Object{Keys: []string{key}, Check: func(pack []byte) (err error) {
+		c, err = commitlog.OpenCommit(id, pack)
+		return err
+	}}
+	reader := stored.Reader{Store: objstore.Limit(s.log.store, s.timeout), Delay: s.timeout, Since: time.Now().Add(-s.timeout)}
+	_, err := reader.Read(ctx, object)
+	if stored.VerdictOf(err) == stored.Lost {
+		listed, listErr := s.log.listedAfter(ctx, before)
+		if listErr != nil || listed != key {
+			return &header{missing: true}, listErr
 		}
-		if errors.Is(err, objstore.ErrUnanswered) {
-			return &header{hidden: err}, nil // The other copy may do.
-		}
-		if err != nil {
-			return nil, err
-		}
-		c, err := commitlog.OpenCommit(id, pack)
-		if err == nil {
-			return &header{
-				ID: c.ID, parent: c.Parent, epochStart: c.EpochStart, checkpoint: c.Checkpoint.Number,
-				recovery: madeByRecovery(c), condemns: condemns(c),
-			}, nil
-		}
+		reader.Since = time.Now()
+		_, err = reader.Read(ctx, object)
 	}
-	return &header{damaged: true}, nil
-}
-
-// mayLackACopy returns the commits of a state's tail that may never have been published, and so never stored under both keys.
-func mayLackACopy(state *commitlog.State) (ids []commitlog.ID) {
-	tail := state.Since(state.Checkpoint.Number)
-	for _, c := range tail[max(0, len(tail)-commit.MaxUnpublished):] {
-		if !c.Single {
-			ids = append(ids, c.ID)
-		}
+	switch verdict := stored.VerdictOf(err); {
+	case verdict == stored.Lost: // It may be a collected one that nobody needs.
+		return &header{hidden: fmt.Errorf("the store does not show %s: %w", key, context.DeadlineExceeded)}, nil
+	case verdict == stored.Damaged:
+		return &header{damaged: true}, nil
+	case errors.Is(err, objstore.ErrUnanswered):
+		return &header{hidden: err}, nil // The other copy may do.
+	case err != nil:
+		return nil, err
 	}
-	return ids
+	return &header{
+		ID: c.ID, parent: c.Parent, epochStart: c.EpochStart, checkpoint: c.Checkpoint.Number,
+		recovery: madeByRecovery(c), condemns: condemns(c),
+	}, nil
 }
 
 // condemns reports whether a commit ends the life of a pack.
 func condemns(c *commitlog.Commit) bool {
 	return slices.ContainsFunc(c.Rows, func(row catalog.Change) bool { return row.Delete && strings.HasPrefix(row.Key, catalog.Packs.Key("")) })
-}
-
-// getShown reads an object that is known to have been stored. It waits this long for the store to show it.
-func getShown(ctx context.Context, store objstore.Store, key string, wait time.Duration) ([]byte, error) {
-	for start := time.Now(); ; {
-		data, err := store.Get(ctx, key, objstore.Range{})
-		if !errors.Is(err, objstore.ErrMissing) {
-			return data, err
-		}
-		if time.Since(start) > wait || !retry.Sleep(ctx, showPause) {
-			return nil, fmt.Errorf("the store does not show %s: %w", key, cmp.Or(ctx.Err(), context.DeadlineExceeded))
-		}
-	}
 }

@@ -34,7 +34,7 @@ func TestWritesThatWereMadeWithoutABlockComeBack(t *testing.T) {
 				key := c.Register.Root().Tree.Pack(dir.Children.Ref().Pack)
 				pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
 				must(t, err)
-				spoil(t, c.Store, key, dir.Children.Ref())
+				spoil(t, EveryCopy(c.Store), key, dir.Children.Ref())
 
 				n = c.Lead("b", commit.Options{})
 				Pass(2 * time.Minute)
@@ -69,7 +69,7 @@ func TestATreeWhoseRootIsLostGoesOnFromTheCheckpointBefore(t *testing.T) {
 		pack := s.Root.Children.Ref().Pack
 		n.Do("put /last")
 		n.Kill()
-		must(t, c.Store.Delete(t.Context(), c.Register.Root().Tree.Pack(pack)))
+		must(t, EveryCopy(c.Store).Delete(t.Context(), c.Register.Root().Tree.Pack(pack)))
 
 		wantLoss(t, c.Store, pack.String())
 		_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
@@ -92,7 +92,7 @@ func TestTheTailIsNotGivenUpForATreeThatLacksTheSameRoot(t *testing.T) {
 		}
 		s, err := n.Log.Start(t.Context(), n.Latest().Checkpoint)
 		must(t, err)
-		must(t, c.Store.Delete(t.Context(), c.Register.Root().Tree.Pack(s.Root.Children.Ref().Pack)))
+		must(t, EveryCopy(c.Store).Delete(t.Context(), c.Register.Root().Tree.Pack(s.Root.Children.Ref().Pack)))
 		last := n.Do("put /last")
 		n.Kill()
 		plan, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, AcceptLoss: true, DryRun: true})
@@ -125,7 +125,7 @@ func TestNothingIsGivenUpIfNoVersionHasItsRoot(t *testing.T) {
 		key := tree.Pack(s.Root.Children.Ref().Pack)
 		pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
 		must(t, err)
-		must(t, c.Store.Delete(t.Context(), key))
+		must(t, EveryCopy(c.Store).Delete(t.Context(), key))
 		for id := old.Head; id.Number > 1; id.Number-- {
 			c.Lose(id.Pack())
 		}
@@ -150,7 +150,7 @@ func TestALostRootCostsNoVersionThatTheLogHas(t *testing.T) {
 		Checkpoint()
 		pack := n.Latest().Checkpoint.Root.Children.Ref().Pack
 		n.Kill()
-		must(t, c.Store.Delete(t.Context(), c.Register.Root().Tree.Pack(pack)))
+		must(t, EveryCopy(c.Store).Delete(t.Context(), c.Register.Root().Tree.Pack(pack)))
 
 		_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 		if plan.Head.Number < last {

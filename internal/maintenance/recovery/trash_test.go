@@ -129,17 +129,17 @@ func TestARebuiltTrashUsesNoCondemnedNode(t *testing.T) {
 			_, err = c.Store.Head(t.Context(), oldKey)
 			must(t, err)
 			if deleted { // Otherwise the collection was killed before its deletes.
-				must(t, c.Store.Delete(t.Context(), oldKey))
+				must(t, EveryCopy(c.Store).Delete(t.Context(), oldKey))
 			}
 			pack, err := c.Store.Get(t.Context(), key, objstore.Range{})
 			must(t, err)
-			must(t, c.Store.Delete(t.Context(), key))
+			must(t, EveryCopy(c.Store).Delete(t.Context(), key))
 
 			c, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 			wantPaths(t, n, "/early", "/late")
 			n.Kill()
 			must(t, c.Store.Put(t.Context(), key, pack))
-			must(t, c.Store.Delete(t.Context(), oldKey))
+			must(t, EveryCopy(c.Store).Delete(t.Context(), oldKey))
 			if got := trashPaths(t, c.Lead("again", commit.Options{})); !slices.Equal(got, want) {
 				t.Errorf("the trash holds %v, want %v", got, want)
 			}
@@ -157,7 +157,7 @@ func TestALostRootDoesNotCostATrashWhoseOldNodesWereCollected(t *testing.T) {
 			if _, err := c.Store.Head(t.Context(), c.Register.Root().Tree.Pack(old)); gone > 0 && !errors.Is(err, objstore.ErrMissing) {
 				t.Fatalf("the pack of the trash's old nodes was not compacted: %v", err)
 			}
-			must(t, c.Store.Delete(t.Context(), key))
+			must(t, EveryCopy(c.Store).Delete(t.Context(), key))
 			_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 			if got := trashPaths(t, n); !slices.Equal(got, want) {
 				t.Errorf("the trash holds %v, want %v", got, want)

@@ -23,6 +23,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/storage/diskcache"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
 // Want is a whole pack or, if Ref is set, one block in its canonical form.
@@ -74,6 +75,8 @@ type Store struct {
 	windows   windows
 	borrowing singleflight.Group
 	damage    damageLog
+	suspects  suspects
+	awaited   lately[block.PackID, time.Time] // This is since when a pack has had one copy damaged, and the other missing.
 	missed    lately[block.PackID, time.Time] // This is since when the store has failed to show each pack. Zero means that it does again.
 
 	mu      sync.Mutex
@@ -123,7 +126,7 @@ func New(ctx context.Context, cfg Config) *Store {
 	if cfg.Link == nil {
 		cfg.Link = new(uplink.Link)
 	}
-	cfg.MissingAfter = cmp.Or(cfg.MissingAfter, 30*time.Second)
+	cfg.MissingAfter = cmp.Or(cfg.MissingAfter, stored.DefaultDelay)
 	return &Store{
 		Config:   cfg,
 		recent:   newRecent(cfg.RecentBytes, cfg.FreshBytes),
@@ -139,6 +142,8 @@ func New(ctx context.Context, cfg Config) *Store {
 		scanned:    lately[cacheKey, struct{}]{bytes: int(cfg.CacheBytes / 4)},
 		windows:    windows{lately[page, window]{bytes: windowBytes}},
 		missed:     lately[block.PackID, time.Time]{bytes: maxMissed},
+		awaited:    lately[block.PackID, time.Time]{bytes: maxMissed},
+		suspects:   suspects{waiting: map[block.PackID]*Suspect{}, arrival: make(chan struct{}, 1)},
 		flights:    map[flightKey]*flight{},
 	}
 }

@@ -89,24 +89,79 @@ func (d *Store) Rescue(ctx context.Context, ref *block.Ref) (data string, ok boo
 	return string(offered), block.Sum(offered) == ref.Hash
 }
 
-// fetchDamaged is for a block that the store has only given damaged. It notes that, and returns the spare copy if there is a good one.
+// fetchDamaged is for a block that the store has only given damaged. It notes that, and returns another copy if there is a good one.
 func (d *Store) fetchDamaged(ctx context.Context, ref *block.Ref, damage error) (data string, err error) {
-	if ref.Pack.Kind != block.Catalog {
+	if len(d.Layout.Copies(ref.Pack)) == 1 {
 		d.damage.note(ref, false)
 		return "", damage
 	}
-	// Only the pack's length says where its second half is, so all of it is read.
-	err = d.search(ctx, Want{ref.Pack, ref}, false, func([]byte) bool { return false }, func() error {
-		return d.anyCopy(ctx, ref.Pack, objstore.Range{}, nil, func(pack []byte) (err error) {
-			data, err = ref.Open(pack, 0)
-			if err != nil {
-				data, err = ref.OpenSpare(pack)
-			}
+	pack := ref.Pack
+	err = d.search(ctx, Want{ref.Pack, ref}, false, func([]byte) bool { return false }, func() (err error) {
+		if ref.Pack.Kind == block.Catalog {
+			data, err = d.readEitherHalf(ctx, ref)
 			return err
-		})
+		}
+		p, err := d.locate(ctx, ref)
+		if err != nil {
+			return err
+		}
+		pack = p.pack
+		data, err = d.readEitherCopy(ctx, p, damage)
+		return err
 	})
 	if err == nil || errors.Is(err, api.Code_CORRUPT) {
 		d.damage.note(ref, err == nil)
 	}
+	if err == nil {
+		d.Suspect(pack, ref)
+	}
 	return data, err
+}
+
+// readEitherHalf reads a block of the catalog. Only the pack's length says where its second half is, so all of it is read.
+func (d *Store) readEitherHalf(ctx context.Context, ref *block.Ref) (data string, err error) {
+	err = d.anyCopy(ctx, ref.Pack, objstore.Range{}, nil, func(pack []byte) (err error) {
+		data, err = ref.Open(pack, 0)
+		if err != nil {
+			data, err = ref.OpenSpare(pack)
+		}
+		return err
+	})
+	return data, err
+}
+
+// readEitherCopy returns a node from a copy that has it whole. If none does, nor may yet, it returns damage.
+func (d *Store) readEitherCopy(ctx context.Context, p placed, damage error) (string, error) {
+	for _, key := range slices.Backward(d.Layout.Copies(p.pack)) {
+		bytes, err := d.getCopy(ctx, p.pack, key, objstore.Range{Offset: int64(p.offset), Length: int64(p.ref.Length)})
+		switch {
+		case err == nil:
+			if data, err := p.ref.Open(bytes, p.ref.Offset); err == nil {
+				return data, nil
+			}
+		case errors.Is(err, objstore.ErrRange), errors.Is(err, block.ErrMissing):
+		case !errors.Is(err, objstore.ErrMissing) || d.mayYetShow(ctx, p.pack):
+			damage = err
+		}
+	}
+	return "", damage
+}
+
+// mayYetShow reports whether it is worth waiting for the missing copy of a pack whose other one is damaged.
+func (d *Store) mayYetShow(ctx context.Context, pack block.PackID) bool {
+	if single, _ := d.catalog(ctx).MayBeSingle(pack); single {
+		return false
+	}
+	first, known := d.awaited.get(pack)
+	if !known {
+		d.awaited.put(pack, time.Now(), 1)
+	}
+	return !known || time.Since(first) < d.MissingAfter
+}
+
+// ForgetDamage drops blocks that have been repaired.
+func (d *Store) ForgetDamage(refs []block.Ref) {
+	for _, ref := range refs {
+		d.damage.forget(&ref)
+	}
 }

@@ -290,6 +290,9 @@ func (d *Store) anyCopy(ctx context.Context, pack block.PackID, r objstore.Range
 		return nil
 	}
 	spareErr := d.openEither(ctx, pack, keys[1], keys[0], r, sound, open)
+	if spareErr == nil {
+		d.Suspect(pack, nil)
+	}
 	if spareErr == nil || errors.Is(spareErr, objstore.ErrUnanswered) {
 		return spareErr
 	}
@@ -351,17 +354,7 @@ func (d *Store) Put(ctx context.Context, id block.PackID, pack []byte) error {
 	if planted.On(planted.StoreNothing) {
 		return nil
 	}
-	store := d.Bulk
-	if id.Kind == block.Commit {
-		store = d.Store
-	}
-	return PutCopies(ctx, store, d.Layout, id, pack)
-}
-
-// PutSingle is Put for a commit that says that it has no spare.
-func (d *Store) PutSingle(ctx context.Context, id block.PackID, pack []byte) error {
-	d.Keep(id, pack)
-	return d.Store.Put(ctx, d.Layout.Pack(id), pack)
+	return PutCopies(ctx, d.Bulk, d.Layout, id, pack)
 }
 
 // PutCopies stores a pack under each of its keys, side by side. It counts as stored only when all are.

@@ -142,9 +142,6 @@ func (h *Hedged) race(ctx context.Context, r *race, attempt func(context.Context
 		finish := func(o outcome) {
 			if r.link != nil {
 				counted.End(o.err == nil)
-				if o.err != nil && attemptCtx.Err() == nil {
-					r.link.NoteFailure()
-				}
 			}
 			r.outcomes <- o
 		}

@@ -120,6 +120,8 @@ func judgeCopy(ctx context.Context, key string, due time.Time, try Try) error {
 	asked := time.Now()
 	err := retry.WhileDamaged(func() error { return try(ctx, key) })
 	switch {
+	case Blamed(err) != "": // The try has asked for a verdict of its own.
+		return err
 	case errors.Is(err, objstore.ErrRange):
 		return fault{key, Damaged, api.Errorf(api.Code_CORRUPT, "", "%s is too short", key)}
 	case errors.Is(err, api.Code_CORRUPT):

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -140,15 +139,4 @@ func (n *Node) Burst(prefix string, writers, filesEach int) {
 		})
 	}
 	all.Wait()
-}
-
-// Singles returns the commits of the tail that have no spare.
-func (n *Node) Singles() (ids []block.PackID) {
-	s := n.Latest()
-	for _, c := range s.Since(s.Checkpoint.Number) {
-		if c.Single {
-			ids = append(ids, c.Pack())
-		}
-	}
-	return ids
 }

@@ -156,6 +156,9 @@ func (s *Stop) Await() { <-s.reached }
 func (s *Stop) Release() { close(s.released) }
 
 func (n *Node) atPoint(ctx context.Context, point commit.Point) {
+	if point == commit.BeforeSwing {
+		time.Sleep(time.Nanosecond) // A store that takes no time then has both copies, however goroutines are scheduled.
+	}
 	n.mu.Lock()
 	s := n.stops[point]
 	delete(n.stops, point)
