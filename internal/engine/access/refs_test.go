@@ -1,0 +1,87 @@
+package access_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+)
+
+func (l lab) refOf(path string) *api.Ref {
+	l.Helper()
+	stats, err := l.admin.Internal().Conn.Stat(l.Context(), &api.Stat{Paths: []string{path}})
+	l.ok(err)
+	return &api.Ref{Id: stats.GetFound()[0].GetEntry().GetId(), Path: path, Version: stats.GetVersion()}
+}
+
+func (l lab) writeFrom(h holder, base *api.Ref, text string) (*api.Outcome, error) {
+	op := optest.Parse(text)
+	op.Base = base
+	return h.Internal().Conn.Describe(l.Context(), op)
+}
+
+// askEveryWay names the file "f" of a directory in each kind of request, and wants one answer: its path, or a code.
+func (l lab) askEveryWay(h holder, dir *api.Ref, id []byte, path string, code api.Code) {
+	l.Helper()
+	ctx, conn := l.Context(), h.Internal().Conn
+	check := func(what, got string, entry *api.Entry, err error) {
+		l.Helper()
+		switch {
+		case api.CodeOf(err) != code, err != nil && strings.Contains(err.Error(), "secret"):
+			l.Errorf("%s gave %v, want %v", what, err, code)
+		case err == nil && (got != path || !bytes.Equal(entry.GetId(), id)):
+			l.Errorf("%s found {%v} at %s, want %s", what, entry, got, path)
+		}
+	}
+	stats, err := conn.Stat(ctx, &api.Stat{Base: dir, Paths: []string{"/f"}})
+	found := append(stats.GetFound(), nil)[0]
+	check("stat", found.GetPath(), found.GetEntry(), err)
+	content, err := conn.Read(ctx, &api.Read{Base: dir, Path: "/f"})
+	check("read", content.GetPath(), content.GetEntry(), err)
+	for page, err := range conn.Pages(ctx, &api.ListRequest{Base: dir, Path: "/"}) {
+		check("list", page.GetPath()+"/f", append(page.GetEntries(), nil)[0], err)
+	}
+	test := &api.TestLock{Base: dir, Lock: &api.Lock{Path: "/f", Ranges: []*api.LockRange{{}}}}
+	_, err = conn.AskLock(ctx, &api.Request{Request: &api.Request_TestLock{TestLock: test}})
+	check("test lock", path, &api.Entry{Id: id}, err)
+	outcome, err := l.writeFrom(h, dir, "patch /f x -append")
+	check("write", outcome.GetPath(), outcome.GetEntry(), err)
+}
+
+func TestARefNeedsRightsWhereItsEntryIsNow(t *testing.T) {
+	l := newLab(t)
+	l.prepare("mkdir -p /a/d; put /a/d/f x; mkdir /secret")
+	owner, stranger := l.holder("rwd:/a"), l.holder("rwd:/b")
+	dir, id := l.refOf("/a/d"), l.refOf("/a/d/f").GetId()
+	for _, step := range []struct {
+		ops, path string
+		code      api.Code
+	}{
+		{"put /a/other", "/a/d/f", api.Code_OK},
+		{"mv /a/d /a/e; cp /a/e /a/d", "/a/e/f", api.Code_OK},
+		{"mv /a/e /secret/e", "", api.Code_DENIED},
+		{"mv /secret/e /a/back", "/a/back/f", api.Code_OK},
+		{"mv /a/back /secret/e; rm /secret -r -force", "", api.Code_STALE},
+	} {
+		l.prepare("%s", step.ops)
+		l.askEveryWay(owner, dir, id, step.path, step.code)
+		l.askEveryWay(stranger, dir, id, "", api.Code_DENIED)
+	}
+}
+
+func TestAWriteByRefIsRestrictedLikeAnyOther(t *testing.T) {
+	l := newLab(t)
+	l.prepare("mkdir /inbox; put /inbox/f theirs")
+	h, dir := l.holder("w:/inbox"), l.refOf("/inbox")
+	for _, op := range []string{"put /f mine -replace", "rm /f", "quota / bytes=1"} {
+		_, err := l.writeFrom(h, dir, op)
+		l.denied(op, err)
+	}
+	outcome, err := l.writeFrom(h, dir, "patch /f x -append")
+	l.ok(err)
+	if outcome.GetEntry().GetId() == nil || outcome.GetEntry().GetMtimeNs() != 0 || outcome.GetPatched().GetBaseContent() != 0 {
+		l.Errorf("a token that may not read was told {%v}", outcome)
+	}
+}
