@@ -67,7 +67,96 @@ func (x HoldCollectionRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldCollectionRequest_Step.Descriptor instead.
 func (HoldCollectionRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{22, 0}
+}
+
+type UpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeRequest) Reset() {
+	*x = UpgradeRequest{}
+	mi := &file_api_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeRequest) ProtoMessage() {}
+
+func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
+func (*UpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{0}
+}
+
+// Upgraded has the format that the root named, and the one that it names now.
+type Upgraded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint32                 `protobuf:"varint,1,opt,name=from" json:"from,omitempty"`
+	To            uint32                 `protobuf:"varint,2,opt,name=to" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upgraded) Reset() {
+	*x = Upgraded{}
+	mi := &file_api_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upgraded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upgraded) ProtoMessage() {}
+
+func (x *Upgraded) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upgraded.ProtoReflect.Descriptor instead.
+func (*Upgraded) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Upgraded) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Upgraded) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
 }
 
 type StatusRequest struct {
@@ -78,7 +167,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[0]
+	mi := &file_api_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -90,7 +179,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[0]
+	mi := &file_api_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -103,7 +192,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{0}
+	return file_api_admin_proto_rawDescGZIP(), []int{2}
 }
 
 type ServerStatus struct {
@@ -137,6 +226,9 @@ type ServerStatus struct {
 	FailedSaves       []*FailedSaves    `protobuf:"bytes,45,rep,name=failed_saves,json=failedSaves" json:"failed_saves,omitempty"`                      // Only an administrator of "/" is told these.
 	Tokens            []*TokenUsage     `protobuf:"bytes,50,rep,name=tokens" json:"tokens,omitempty"`                                                   // The admin of "/" is told of 256 at most, and any other token of itself.
 	ExpiringTokens    uint32            `protobuf:"varint,90,opt,name=expiring_tokens,json=expiringTokens" json:"expiring_tokens,omitempty"`            // So many that are in use on this server are near their end.
+	Build             string            `protobuf:"bytes,120,opt,name=build" json:"build,omitempty"`                                                    // This is the version of its binary.
+	WritesFormat      uint32            `protobuf:"varint,121,opt,name=writes_format,json=writesFormat" json:"writes_format,omitempty"`                 // This is the stored format of that binary. Releases before format 6 leave it 0.
+	TreeFormat        uint32            `protobuf:"varint,122,opt,name=tree_format,json=treeFormat" json:"tree_format,omitempty"`                       // The root names this one. Formats 3, 4 and 5 all have 3 there.
 	Stuck             string            `protobuf:"bytes,63,opt,name=stuck" json:"stuck,omitempty"`                                                     // This is why it cannot read the newest commits, if it has tried more than once.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -144,7 +236,7 @@ type ServerStatus struct {
 
 func (x *ServerStatus) Reset() {
 	*x = ServerStatus{}
-	mi := &file_api_admin_proto_msgTypes[1]
+	mi := &file_api_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -156,7 +248,7 @@ func (x *ServerStatus) String() string {
 func (*ServerStatus) ProtoMessage() {}
 
 func (x *ServerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[1]
+	mi := &file_api_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -169,7 +261,7 @@ func (x *ServerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStatus.ProtoReflect.Descriptor instead.
 func (*ServerStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{1}
+	return file_api_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ServerStatus) GetAddress() string {
@@ -361,6 +453,27 @@ func (x *ServerStatus) GetExpiringTokens() uint32 {
 	return 0
 }
 
+func (x *ServerStatus) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *ServerStatus) GetWritesFormat() uint32 {
+	if x != nil {
+		return x.WritesFormat
+	}
+	return 0
+}
+
+func (x *ServerStatus) GetTreeFormat() uint32 {
+	if x != nil {
+		return x.TreeFormat
+	}
+	return 0
+}
+
 func (x *ServerStatus) GetStuck() string {
 	if x != nil {
 		return x.Stuck
@@ -389,7 +502,7 @@ type TokenUsage struct {
 
 func (x *TokenUsage) Reset() {
 	*x = TokenUsage{}
-	mi := &file_api_admin_proto_msgTypes[2]
+	mi := &file_api_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +514,7 @@ func (x *TokenUsage) String() string {
 func (*TokenUsage) ProtoMessage() {}
 
 func (x *TokenUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[2]
+	mi := &file_api_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +527,7 @@ func (x *TokenUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenUsage.ProtoReflect.Descriptor instead.
 func (*TokenUsage) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TokenUsage) GetName() string {
@@ -498,7 +611,7 @@ type WriteStatus struct {
 
 func (x *WriteStatus) Reset() {
 	*x = WriteStatus{}
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +623,7 @@ func (x *WriteStatus) String() string {
 func (*WriteStatus) ProtoMessage() {}
 
 func (x *WriteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +636,7 @@ func (x *WriteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStatus.ProtoReflect.Descriptor instead.
 func (*WriteStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WriteStatus) GetWaitingMs() uint64 {
@@ -556,7 +669,7 @@ type FailedSaves struct {
 
 func (x *FailedSaves) Reset() {
 	*x = FailedSaves{}
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +681,7 @@ func (x *FailedSaves) String() string {
 func (*FailedSaves) ProtoMessage() {}
 
 func (x *FailedSaves) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +694,7 @@ func (x *FailedSaves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedSaves.ProtoReflect.Descriptor instead.
 func (*FailedSaves) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FailedSaves) GetMachine() string {
@@ -636,7 +749,7 @@ type FailedSave struct {
 
 func (x *FailedSave) Reset() {
 	*x = FailedSave{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +761,7 @@ func (x *FailedSave) String() string {
 func (*FailedSave) ProtoMessage() {}
 
 func (x *FailedSave) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +774,7 @@ func (x *FailedSave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedSave.ProtoReflect.Descriptor instead.
 func (*FailedSave) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FailedSave) GetFile() string {
@@ -686,7 +799,7 @@ type ReportFailedSavesResponse struct {
 
 func (x *ReportFailedSavesResponse) Reset() {
 	*x = ReportFailedSavesResponse{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +811,7 @@ func (x *ReportFailedSavesResponse) String() string {
 func (*ReportFailedSavesResponse) ProtoMessage() {}
 
 func (x *ReportFailedSavesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +824,7 @@ func (x *ReportFailedSavesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportFailedSavesResponse.ProtoReflect.Descriptor instead.
 func (*ReportFailedSavesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 // CheckpointStatus says whether checkpoints keep up.
@@ -728,7 +841,7 @@ type CheckpointStatus struct {
 
 func (x *CheckpointStatus) Reset() {
 	*x = CheckpointStatus{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +853,7 @@ func (x *CheckpointStatus) String() string {
 func (*CheckpointStatus) ProtoMessage() {}
 
 func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +866,7 @@ func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointStatus.ProtoReflect.Descriptor instead.
 func (*CheckpointStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckpointStatus) GetTailFill() float64 {
@@ -788,7 +901,7 @@ type DamagedBlock struct {
 
 func (x *DamagedBlock) Reset() {
 	*x = DamagedBlock{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +913,7 @@ func (x *DamagedBlock) String() string {
 func (*DamagedBlock) ProtoMessage() {}
 
 func (x *DamagedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +926,7 @@ func (x *DamagedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamagedBlock.ProtoReflect.Descriptor instead.
 func (*DamagedBlock) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DamagedBlock) GetBlock() string {
@@ -841,7 +954,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +966,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +979,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Latency) GetCounts() []uint64 {
@@ -906,7 +1019,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1031,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1044,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreStatus) GetByVerb() map[string]*Traffic {
@@ -1037,7 +1150,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1162,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1175,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Traffic) GetRequests() uint64 {
@@ -1105,7 +1218,7 @@ type Upkeep struct {
 
 func (x *Upkeep) Reset() {
 	*x = Upkeep{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1230,7 @@ func (x *Upkeep) String() string {
 func (*Upkeep) ProtoMessage() {}
 
 func (x *Upkeep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1243,7 @@ func (x *Upkeep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upkeep.ProtoReflect.Descriptor instead.
 func (*Upkeep) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Upkeep) GetTask() string {
@@ -1165,7 +1278,7 @@ type DiscardRequest struct {
 
 func (x *DiscardRequest) Reset() {
 	*x = DiscardRequest{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1290,7 @@ func (x *DiscardRequest) String() string {
 func (*DiscardRequest) ProtoMessage() {}
 
 func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1303,7 @@ func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardRequest.ProtoReflect.Descriptor instead.
 func (*DiscardRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiscardRequest) GetPath() string {
@@ -1231,7 +1344,7 @@ type Discarded struct {
 
 func (x *Discarded) Reset() {
 	*x = Discarded{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1356,7 @@ func (x *Discarded) String() string {
 func (*Discarded) ProtoMessage() {}
 
 func (x *Discarded) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1369,7 @@ func (x *Discarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discarded.ProtoReflect.Descriptor instead.
 func (*Discarded) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Discarded) GetVersion() uint64 {
@@ -1320,7 +1433,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1445,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1458,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Loss) GetBlock() string {
@@ -1380,7 +1493,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1505,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1518,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CollectRequest) GetDryRun() bool {
@@ -1453,7 +1566,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1578,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1591,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Collection) GetStep() string {
@@ -1595,7 +1708,7 @@ type SwitchCollectionRequest struct {
 
 func (x *SwitchCollectionRequest) Reset() {
 	*x = SwitchCollectionRequest{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1720,7 @@ func (x *SwitchCollectionRequest) String() string {
 func (*SwitchCollectionRequest) ProtoMessage() {}
 
 func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1733,7 @@ func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionRequest.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SwitchCollectionRequest) GetOn() bool {
@@ -1640,7 +1753,7 @@ type SwitchCollectionResponse struct {
 
 func (x *SwitchCollectionResponse) Reset() {
 	*x = SwitchCollectionResponse{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1765,7 @@ func (x *SwitchCollectionResponse) String() string {
 func (*SwitchCollectionResponse) ProtoMessage() {}
 
 func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1778,7 @@ func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionResponse.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SwitchCollectionResponse) GetWasOn() bool {
@@ -1692,7 +1805,7 @@ type HoldCollectionRequest struct {
 
 func (x *HoldCollectionRequest) Reset() {
 	*x = HoldCollectionRequest{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1817,7 @@ func (x *HoldCollectionRequest) String() string {
 func (*HoldCollectionRequest) ProtoMessage() {}
 
 func (x *HoldCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1830,7 @@ func (x *HoldCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldCollectionRequest.ProtoReflect.Descriptor instead.
 func (*HoldCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HoldCollectionRequest) GetNonce() uint64 {
@@ -1744,7 +1857,7 @@ type HoldCollectionResponse struct {
 
 func (x *HoldCollectionResponse) Reset() {
 	*x = HoldCollectionResponse{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1869,7 @@ func (x *HoldCollectionResponse) String() string {
 func (*HoldCollectionResponse) ProtoMessage() {}
 
 func (x *HoldCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1882,7 @@ func (x *HoldCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldCollectionResponse.ProtoReflect.Descriptor instead.
 func (*HoldCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HoldCollectionResponse) GetRoot() []byte {
@@ -1797,7 +1910,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1922,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1935,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Retention) GetHistoryMs() uint64 {
@@ -1843,8 +1956,13 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\acoppice\"\x0f\n" +
-	"\rStatusRequest\"\xa4\t\n" +
+	"\x0fapi/admin.proto\x12\acoppice\"\x10\n" +
+	"\x0eUpgradeRequest\".\n" +
+	"\bUpgraded\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"\x0f\n" +
+	"\rStatusRequest\"\x80\n" +
+	"\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -1876,6 +1994,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\ffailed_saves\x18- \x03(\v2\x14.coppice.FailedSavesR\vfailedSaves\x12+\n" +
 	"\x06tokens\x182 \x03(\v2\x13.coppice.TokenUsageR\x06tokens\x12'\n" +
 	"\x0fexpiring_tokens\x18Z \x01(\rR\x0eexpiringTokens\x12\x14\n" +
+	"\x05build\x18x \x01(\tR\x05build\x12#\n" +
+	"\rwrites_format\x18y \x01(\rR\fwritesFormat\x12\x1f\n" +
+	"\vtree_format\x18z \x01(\rR\n" +
+	"treeFormat\x12\x14\n" +
 	"\x05stuck\x18? \x01(\tR\x05stuck\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2008,7 +2130,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tRetention\x12\x1d\n" +
 	"\n" +
 	"history_ms\x18\x01 \x01(\x04R\thistoryMs\x12\x19\n" +
-	"\btrash_ms\x18\x02 \x01(\x04R\atrashMs2\xe6\x03\n" +
+	"\btrash_ms\x18\x02 \x01(\x04R\atrashMs2\x9d\x04\n" +
 	"\x05Admin\x127\n" +
 	"\x06Status\x12\x16.coppice.StatusRequest\x1a\x15.coppice.ServerStatus\x129\n" +
 	"\aCollect\x12\x17.coppice.CollectRequest\x1a\x13.coppice.Collection0\x01\x12W\n" +
@@ -2016,7 +2138,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0eHoldCollection\x12\x1e.coppice.HoldCollectionRequest\x1a\x1f.coppice.HoldCollectionResponse\x126\n" +
 	"\fSetRetention\x12\x12.coppice.Retention\x1a\x12.coppice.Retention\x126\n" +
 	"\aDiscard\x12\x17.coppice.DiscardRequest\x1a\x12.coppice.Discarded\x12M\n" +
-	"\x11ReportFailedSaves\x12\x14.coppice.FailedSaves\x1a\".coppice.ReportFailedSavesResponseB'Z github.com/coppicefs/coppice/api\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"\x11ReportFailedSaves\x12\x14.coppice.FailedSaves\x1a\".coppice.ReportFailedSavesResponse\x125\n" +
+	"\aUpgrade\x12\x17.coppice.UpgradeRequest\x1a\x11.coppice.UpgradedB'Z github.com/coppicefs/coppice/api\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -2031,69 +2154,73 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_admin_proto_goTypes = []any{
 	(HoldCollectionRequest_Step)(0),   // 0: coppice.HoldCollectionRequest.Step
-	(*StatusRequest)(nil),             // 1: coppice.StatusRequest
-	(*ServerStatus)(nil),              // 2: coppice.ServerStatus
-	(*TokenUsage)(nil),                // 3: coppice.TokenUsage
-	(*WriteStatus)(nil),               // 4: coppice.WriteStatus
-	(*FailedSaves)(nil),               // 5: coppice.FailedSaves
-	(*FailedSave)(nil),                // 6: coppice.FailedSave
-	(*ReportFailedSavesResponse)(nil), // 7: coppice.ReportFailedSavesResponse
-	(*CheckpointStatus)(nil),          // 8: coppice.CheckpointStatus
-	(*DamagedBlock)(nil),              // 9: coppice.DamagedBlock
-	(*Latency)(nil),                   // 10: coppice.Latency
-	(*StoreStatus)(nil),               // 11: coppice.StoreStatus
-	(*Traffic)(nil),                   // 12: coppice.Traffic
-	(*Upkeep)(nil),                    // 13: coppice.Upkeep
-	(*DiscardRequest)(nil),            // 14: coppice.DiscardRequest
-	(*Discarded)(nil),                 // 15: coppice.Discarded
-	(*Loss)(nil),                      // 16: coppice.Loss
-	(*CollectRequest)(nil),            // 17: coppice.CollectRequest
-	(*Collection)(nil),                // 18: coppice.Collection
-	(*SwitchCollectionRequest)(nil),   // 19: coppice.SwitchCollectionRequest
-	(*SwitchCollectionResponse)(nil),  // 20: coppice.SwitchCollectionResponse
-	(*HoldCollectionRequest)(nil),     // 21: coppice.HoldCollectionRequest
-	(*HoldCollectionResponse)(nil),    // 22: coppice.HoldCollectionResponse
-	(*Retention)(nil),                 // 23: coppice.Retention
-	nil,                               // 24: coppice.ServerStatus.CountersEntry
-	nil,                               // 25: coppice.StoreStatus.ByVerbEntry
+	(*UpgradeRequest)(nil),            // 1: coppice.UpgradeRequest
+	(*Upgraded)(nil),                  // 2: coppice.Upgraded
+	(*StatusRequest)(nil),             // 3: coppice.StatusRequest
+	(*ServerStatus)(nil),              // 4: coppice.ServerStatus
+	(*TokenUsage)(nil),                // 5: coppice.TokenUsage
+	(*WriteStatus)(nil),               // 6: coppice.WriteStatus
+	(*FailedSaves)(nil),               // 7: coppice.FailedSaves
+	(*FailedSave)(nil),                // 8: coppice.FailedSave
+	(*ReportFailedSavesResponse)(nil), // 9: coppice.ReportFailedSavesResponse
+	(*CheckpointStatus)(nil),          // 10: coppice.CheckpointStatus
+	(*DamagedBlock)(nil),              // 11: coppice.DamagedBlock
+	(*Latency)(nil),                   // 12: coppice.Latency
+	(*StoreStatus)(nil),               // 13: coppice.StoreStatus
+	(*Traffic)(nil),                   // 14: coppice.Traffic
+	(*Upkeep)(nil),                    // 15: coppice.Upkeep
+	(*DiscardRequest)(nil),            // 16: coppice.DiscardRequest
+	(*Discarded)(nil),                 // 17: coppice.Discarded
+	(*Loss)(nil),                      // 18: coppice.Loss
+	(*CollectRequest)(nil),            // 19: coppice.CollectRequest
+	(*Collection)(nil),                // 20: coppice.Collection
+	(*SwitchCollectionRequest)(nil),   // 21: coppice.SwitchCollectionRequest
+	(*SwitchCollectionResponse)(nil),  // 22: coppice.SwitchCollectionResponse
+	(*HoldCollectionRequest)(nil),     // 23: coppice.HoldCollectionRequest
+	(*HoldCollectionResponse)(nil),    // 24: coppice.HoldCollectionResponse
+	(*Retention)(nil),                 // 25: coppice.Retention
+	nil,                               // 26: coppice.ServerStatus.CountersEntry
+	nil,                               // 27: coppice.StoreStatus.ByVerbEntry
 }
 var file_api_admin_proto_depIdxs = []int32{
-	24, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
-	10, // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
-	10, // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
-	11, // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
-	23, // 4: coppice.ServerStatus.retention:type_name -> coppice.Retention
-	23, // 5: coppice.ServerStatus.asked_retention:type_name -> coppice.Retention
-	8,  // 6: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
-	4,  // 7: coppice.ServerStatus.writes:type_name -> coppice.WriteStatus
-	13, // 8: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
-	9,  // 9: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
-	5,  // 10: coppice.ServerStatus.failed_saves:type_name -> coppice.FailedSaves
-	3,  // 11: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
-	6,  // 12: coppice.FailedSaves.examples:type_name -> coppice.FailedSave
-	25, // 13: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
-	16, // 14: coppice.Discarded.losses:type_name -> coppice.Loss
+	26, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
+	12, // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
+	12, // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
+	13, // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
+	25, // 4: coppice.ServerStatus.retention:type_name -> coppice.Retention
+	25, // 5: coppice.ServerStatus.asked_retention:type_name -> coppice.Retention
+	10, // 6: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
+	6,  // 7: coppice.ServerStatus.writes:type_name -> coppice.WriteStatus
+	15, // 8: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
+	11, // 9: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
+	7,  // 10: coppice.ServerStatus.failed_saves:type_name -> coppice.FailedSaves
+	5,  // 11: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
+	8,  // 12: coppice.FailedSaves.examples:type_name -> coppice.FailedSave
+	27, // 13: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
+	18, // 14: coppice.Discarded.losses:type_name -> coppice.Loss
 	0,  // 15: coppice.HoldCollectionRequest.step:type_name -> coppice.HoldCollectionRequest.Step
-	12, // 16: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
-	1,  // 17: coppice.Admin.Status:input_type -> coppice.StatusRequest
-	17, // 18: coppice.Admin.Collect:input_type -> coppice.CollectRequest
-	19, // 19: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
-	21, // 20: coppice.Admin.HoldCollection:input_type -> coppice.HoldCollectionRequest
-	23, // 21: coppice.Admin.SetRetention:input_type -> coppice.Retention
-	14, // 22: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
-	5,  // 23: coppice.Admin.ReportFailedSaves:input_type -> coppice.FailedSaves
-	2,  // 24: coppice.Admin.Status:output_type -> coppice.ServerStatus
-	18, // 25: coppice.Admin.Collect:output_type -> coppice.Collection
-	20, // 26: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
-	22, // 27: coppice.Admin.HoldCollection:output_type -> coppice.HoldCollectionResponse
-	23, // 28: coppice.Admin.SetRetention:output_type -> coppice.Retention
-	15, // 29: coppice.Admin.Discard:output_type -> coppice.Discarded
-	7,  // 30: coppice.Admin.ReportFailedSaves:output_type -> coppice.ReportFailedSavesResponse
-	24, // [24:31] is the sub-list for method output_type
-	17, // [17:24] is the sub-list for method input_type
+	14, // 16: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
+	3,  // 17: coppice.Admin.Status:input_type -> coppice.StatusRequest
+	19, // 18: coppice.Admin.Collect:input_type -> coppice.CollectRequest
+	21, // 19: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
+	23, // 20: coppice.Admin.HoldCollection:input_type -> coppice.HoldCollectionRequest
+	25, // 21: coppice.Admin.SetRetention:input_type -> coppice.Retention
+	16, // 22: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
+	7,  // 23: coppice.Admin.ReportFailedSaves:input_type -> coppice.FailedSaves
+	1,  // 24: coppice.Admin.Upgrade:input_type -> coppice.UpgradeRequest
+	4,  // 25: coppice.Admin.Status:output_type -> coppice.ServerStatus
+	20, // 26: coppice.Admin.Collect:output_type -> coppice.Collection
+	22, // 27: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
+	24, // 28: coppice.Admin.HoldCollection:output_type -> coppice.HoldCollectionResponse
+	25, // 29: coppice.Admin.SetRetention:output_type -> coppice.Retention
+	17, // 30: coppice.Admin.Discard:output_type -> coppice.Discarded
+	9,  // 31: coppice.Admin.ReportFailedSaves:output_type -> coppice.ReportFailedSavesResponse
+	2,  // 32: coppice.Admin.Upgrade:output_type -> coppice.Upgraded
+	25, // [25:33] is the sub-list for method output_type
+	17, // [17:25] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -2110,7 +2237,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

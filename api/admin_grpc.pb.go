@@ -26,6 +26,7 @@ const (
 	Admin_SetRetention_FullMethodName      = "/coppice.Admin/SetRetention"
 	Admin_Discard_FullMethodName           = "/coppice.Admin/Discard"
 	Admin_ReportFailedSaves_FullMethodName = "/coppice.Admin/ReportFailedSaves"
+	Admin_Upgrade_FullMethodName           = "/coppice.Admin/Upgrade"
 )
 
 // AdminClient is the client API for Admin service.
@@ -48,6 +49,8 @@ type AdminClient interface {
 	Discard(ctx context.Context, in *DiscardRequest, opts ...grpc.CallOption) (*Discarded, error)
 	// ReportFailedSaves tells one server what a machine holds. Any token that may write can call it.
 	ReportFailedSaves(ctx context.Context, in *FailedSaves, opts ...grpc.CallOption) (*ReportFailedSavesResponse, error)
+	// Upgrade raises the tree to the format that the server writes. Until then it can only be read.
+	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*Upgraded, error)
 }
 
 type adminClient struct {
@@ -137,6 +140,16 @@ func (c *adminClient) ReportFailedSaves(ctx context.Context, in *FailedSaves, op
 	return out, nil
 }
 
+func (c *adminClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*Upgraded, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Upgraded)
+	err := c.cc.Invoke(ctx, Admin_Upgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -157,6 +170,8 @@ type AdminServer interface {
 	Discard(context.Context, *DiscardRequest) (*Discarded, error)
 	// ReportFailedSaves tells one server what a machine holds. Any token that may write can call it.
 	ReportFailedSaves(context.Context, *FailedSaves) (*ReportFailedSavesResponse, error)
+	// Upgrade raises the tree to the format that the server writes. Until then it can only be read.
+	Upgrade(context.Context, *UpgradeRequest) (*Upgraded, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -187,6 +202,9 @@ func (UnimplementedAdminServer) Discard(context.Context, *DiscardRequest) (*Disc
 }
 func (UnimplementedAdminServer) ReportFailedSaves(context.Context, *FailedSaves) (*ReportFailedSavesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportFailedSaves not implemented")
+}
+func (UnimplementedAdminServer) Upgrade(context.Context, *UpgradeRequest) (*Upgraded, error) {
+	return nil, status.Error(codes.Unimplemented, "method Upgrade not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -328,6 +346,24 @@ func _Admin_ReportFailedSaves_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Upgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Upgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Upgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Upgrade(ctx, req.(*UpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -358,6 +394,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportFailedSaves",
 			Handler:    _Admin_ReportFailedSaves_Handler,
+		},
+		{
+			MethodName: "Upgrade",
+			Handler:    _Admin_Upgrade_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

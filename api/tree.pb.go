@@ -575,14 +575,16 @@ func (*Response_LockState) isResponse_Response() {}
 
 // Stat looks up paths, all at one version.
 type Stat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Paths         []string               `protobuf:"bytes,1,rep,name=paths" json:"paths,omitempty"`
-	At            *At                    `protobuf:"bytes,2,opt,name=at" json:"at,omitempty"`
-	Allowances    bool                   `protobuf:"varint,6,opt,name=allowances" json:"allowances,omitempty"`              // tell each path's Allowance too
-	LastBody      bool                   `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is a finished file that is stored inline
-	Base          *Ref                   `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`                          // what all the paths start from; unset for the root
-	ReadLease     *ReadLease             `protobuf:"bytes,14,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
-	AsIs          bool                   `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"` // Do not first ask the mounts that are writing a file whether they have closed it.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Paths      []string               `protobuf:"bytes,1,rep,name=paths" json:"paths,omitempty"`
+	At         *At                    `protobuf:"bytes,2,opt,name=at" json:"at,omitempty"`
+	Allowances bool                   `protobuf:"varint,40,opt,name=allowances" json:"allowances,omitempty"` // tell each path's Allowance too
+	// Mounts from before format 6 asked for allowances with this field, in every lookup. It has them refused.
+	OldMount      bool       `protobuf:"varint,6,opt,name=old_mount,json=oldMount" json:"old_mount,omitempty"`
+	LastBody      bool       `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is a finished file that is stored inline
+	Base          *Ref       `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`                          // what all the paths start from; unset for the root
+	ReadLease     *ReadLease `protobuf:"bytes,14,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
+	AsIs          bool       `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"` // Do not first ask the mounts that are writing a file whether they have closed it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +636,13 @@ func (x *Stat) GetAt() *At {
 func (x *Stat) GetAllowances() bool {
 	if x != nil {
 		return x.Allowances
+	}
+	return false
+}
+
+func (x *Stat) GetOldMount() bool {
+	if x != nil {
+		return x.OldMount
 	}
 	return false
 }
@@ -2401,13 +2410,14 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"lock_state\x18\b \x01(\v2\x12.coppice.LockStateH\x00R\tlockStateB\n" +
 	"\n" +
-	"\bresponse\"\xe0\x01\n" +
+	"\bresponse\"\xfd\x01\n" +
 	"\x04Stat\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1e\n" +
 	"\n" +
-	"allowances\x18\x06 \x01(\bR\n" +
+	"allowances\x18( \x01(\bR\n" +
 	"allowances\x12\x1b\n" +
+	"\told_mount\x18\x06 \x01(\bR\boldMount\x12\x1b\n" +
 	"\tlast_body\x18\f \x01(\bR\blastBody\x12 \n" +
 	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\x121\n" +
 	"\n" +

@@ -4,16 +4,19 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime/debug"
+	"runtime"
 	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/release"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 // commands lists the product's commands, under their headings in the help.
@@ -23,7 +26,8 @@ func commands() []*cobra.Command {
 			mvCommand(), cpCommand(), lnCommand(), rmCommand(), finishCommand(), importCommand(), mountCommand(), resaveCommand()),
 		under(history, versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand()),
 		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), leaseCommand(), keysCommand(), quotaCommand(),
-			gcCommand(), fsckCommand(), discardCommand(), backupCommand(), recoverCommand(), relocateCommand()),
+			gcCommand(), fsckCommand(), discardCommand(), backupCommand(), recoverCommand(), relocateCommand(),
+			upgradeCommand()),
 	)
 	for _, cmd := range all {
 		refuseVoidFlags(cmd)
@@ -90,7 +94,7 @@ unknown, 9 denied, 10 corrupt, 11 version expired, 12 over quota.`,
   until [ -e /tmp/tree/env ]; do sleep 1; done; . /tmp/tree/env
   coppice mkdir -p /runs/42
   coppice put reads.bam /runs/42/reads.bam`,
-		Version:       build(),
+		Version:       fmt.Sprintf("%s, stored format %d, %s", release.Build(), commitlog.Format, runtime.Version()),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -103,12 +107,4 @@ unknown, 9 denied, 10 corrupt, 11 version expired, 12 over quota.`,
 	acceptDays(root)
 	addCompletion(root)
 	return root
-}
-
-// build returns the version of the module, which Go takes from the tag or the commit.
-func build() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

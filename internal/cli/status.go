@@ -69,11 +69,11 @@ func verdict(c health.Cluster, wait time.Duration) error {
 }
 
 func (p *printer) printServers(c health.Cluster) {
-	defer p.table("SERVER\tSTATE\tREGISTER\tVERSION\tLAG\tSTORE PUT\tSTORE GET\tSTORE ERRORS")()
+	defer p.table("SERVER\tSTATE\tREGISTER\tVERSION\tLAG\tSTORE PUT\tSTORE GET\tSTORE ERRORS\tBUILD")()
 	for _, r := range c.Servers {
 		if r.Err != nil {
 			p.print(object{"address": r.Address, "state": r.State(), "register": r.Role(), "error": r.Err.Error()},
-				"%s\t%s\t%s\t-\t-\t-\t-\t-\t%v", r.Address, r.State(), r.Role(), r.Err)
+				"%s\t%s\t%s\t-\t-\t-\t-\t-\t-\t%v", r.Address, r.State(), r.Role(), r.Err)
 			continue
 		}
 		s := r.Status
@@ -81,8 +81,9 @@ func (p *printer) printServers(c health.Cluster) {
 		p.print(object{
 			"address": r.Address, "state": r.State(), "register": r.Role(), "ready": s.Ready, "committing": s.Committing, "committer": s.Committer,
 			"version": s.Version, "lag": r.Lag, "epoch": s.Epoch, "checkpointed": s.Checkpointed, "horizon": s.Horizon, "counters": s.Counters, "store": s.Store,
-		}, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%d of %d", r.Address, r.State(), r.Role(), s.Version, r.Lag,
-			milliseconds(s.Store.GetPutUs()), milliseconds(s.Store.GetGetUs()), failed, requests)
+			"build": s.Build, "writes_format": s.WritesFormat,
+		}, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%d of %d\t%s", r.Address, r.State(), r.Role(), s.Version, r.Lag,
+			milliseconds(s.Store.GetPutUs()), milliseconds(s.Store.GetGetUs()), failed, requests, cmp.Or(printable(s.Build), "-"))
 	}
 }
 
@@ -102,6 +103,9 @@ func (p *printer) printSummary(c health.Cluster) {
 	if c.Members > 0 {
 		text = fmt.Sprintf("%s: %d of %d members vote. Committer: %s.", quorum, c.Voters, c.Members, cmp.Or(c.Committer, "none"))
 	}
+	if c.Format() != 0 {
+		text += fmt.Sprintf(" Format: %d.", c.Format())
+	}
 	if len(c.Findings) == 0 {
 		text += " All is well."
 	}
@@ -110,5 +114,6 @@ func (p *printer) printSummary(c health.Cluster) {
 	}
 	p.print(object{
 		"quorum": c.Quorum, "members": c.Members, "voters": c.Voters, "whole": c.Whole(), "findings": append([]health.Finding{}, c.Findings...),
+		"format": c.Format(),
 	}, "\n%s", strings.TrimSpace(text))
 }

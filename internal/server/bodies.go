@@ -154,6 +154,9 @@ func (l *partList) addReference(ctx context.Context, x extent.Extent, offset, fr
 // SignUpload implements api.TreeServer. It signs only under a write lease that has been
 // committed, so the collector can tell every chunk that it lists from an orphan.
 func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*api.SignUploadResponse, error) {
+	if err := s.checkUpgraded(ctx); err != nil {
+		return nil, err
+	}
 	t, err := s.ready()
 	if err = cmp.Or(err, namespace.CheckChunks(req.GetChunks())); err != nil {
 		return nil, err

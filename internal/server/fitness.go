@@ -82,7 +82,7 @@ func (s *Server) checkStore(ctx context.Context, t *core, store objstore.Store) 
 		// A failed PUT may mean that only the right to write is gone.
 		before := putErrors
 		putErrors = s.meter.Stats().ByVerb[objstore.VerbPut].Errors
-		write := s.fitness.Load().err != nil || putErrors != before
+		write := (s.fitness.Load().err != nil || putErrors != before) && s.mayWrite()
 
 		began := time.Now()
 		attempt, cancel := context.WithTimeout(ctx, timeout)
@@ -150,7 +150,7 @@ func (s *Server) checkOnce(ctx context.Context, t *core, store objstore.Store, w
 func (s *Server) checkSignatures(ctx context.Context) {
 	asked := sync.OnceFunc(func() { close(s.signable) })
 	defer asked()
-	for s.cfg.TryUnsignedHeader != nil && ctx.Err() == nil {
+	for s.cfg.TryUnsignedHeader != nil && ctx.Err() == nil && s.awaitUpgrade(ctx) {
 		if f := s.fitness.Load(); f.err != nil { // A store that denies this server would seem strict.
 			select {
 			case <-f.lifetime.Done():

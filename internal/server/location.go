@@ -78,6 +78,11 @@ func (s *Server) leaveIfMisplaced(ctx context.Context, root commitlog.Root) erro
 	if err == nil {
 		return nil
 	}
+	return s.leave(ctx, err)
+}
+
+// leave sends clients away, and returns err after the farewell.
+func (s *Server) leave(ctx context.Context, err error) error {
 	s.drain()
 	attempt, cancel := context.WithTimeout(ctx, farewell)
 	defer cancel()
@@ -86,12 +91,15 @@ func (s *Server) leaveIfMisplaced(ctx context.Context, root commitlog.Root) erro
 	return err
 }
 
-// awaitRelocation returns an error once the root names another store, or nil when ctx ends.
+// awaitRelocation returns an error once the root names another store or a later format, or nil when ctx ends.
 // Nothing waits for it: the committer and maySign look at the root themselves.
 func (s *Server) awaitRelocation(ctx context.Context) error {
 	for retry.Sleep(ctx, checkUnfitEvery/4) {
 		view, _ := s.cfg.Register.Watch()
 		root, err := commitlog.DecodeRoot(view.Value)
+		if errors.Is(err, api.Code_TOO_NEW) {
+			return s.leave(ctx, err)
+		}
 		if err == nil && root.Store != s.cfg.Location {
 			return s.leaveIfMisplaced(ctx, root)
 		}

@@ -108,6 +108,10 @@ func (t *core) explain(ctx context.Context, at *api.At, version uint64, err erro
 }
 
 func (c *call) stat(req *api.Stat) {
+	if req.GetOldMount() {
+		c.fail(errOldMount)
+		return
+	}
 	paths := req.GetPaths()
 	if len(paths) > api.MaxOps {
 		c.fail(api.Errorf(api.Code_INVALID, "", "a stat cannot have over %d paths", api.MaxOps))

@@ -109,6 +109,7 @@ type Server struct {
 	fitness    atomic.Pointer[fitness]
 	unanswered atomic.Pointer[time.Time] // The checks of the store have failed since then. It is nil if the last did not.
 	full       atomic.Bool               // The bucket is full.
+	upgraded   atomic.Bool               // The root is known to name this binary's format.
 	voters     atomic.Uint64
 	laxStore   atomic.Bool                 // It takes headers that were not signed.
 	tokenGate  atomic.Pointer[access.Gate] // It is nil without keys.
@@ -129,6 +130,8 @@ type core struct {
 	mender    *mend.Mender
 	peers     *peer.Peers
 	marker    *stopmarker.Watcher
+
+	checkUpgraded func(context.Context) error
 
 	lockWaiters rowWaiters
 	touched     touchedPaths
@@ -197,9 +200,12 @@ func (s *Server) Run(ctx context.Context) error {
 	urgent, bulk := objstore.HedgeBoth(s.meter, &s.link)
 	defer urgent.Close()
 	defer bulk.Close()
-	t := s.assemble(ctx, root, objstore.Retry(urgent), objstore.Retry(bulk))
+	t := s.assemble(ctx, root, upgradedOnly{objstore.Retry(urgent), s}, upgradedOnly{objstore.Retry(bulk), s})
 	s.tree.Store(t)
 	s.cfg.Logger.Info("serving", "tree", root.Tree, "address", s.cfg.Address)
+	if root.OldFormat != 0 {
+		s.cfg.Logger.Warn("an older release wrote this tree, so it can only be read until 'coppice upgrade'")
+	}
 
 	var wg sync.WaitGroup
 	wg.Go(func() { t.replica.Run(ctx) })
@@ -225,11 +231,16 @@ func (s *Server) writeUntilStopped(ctx context.Context, t *core, once objstore.S
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	wg.Go(func() { s.commitWhileFit(ctx, t.committer) })
-	wg.Go(func() { t.collector.Run(ctx) })
-	wg.Go(func() { t.mender.Run(ctx) })
-	wg.Go(func() { s.lengthenRetention(ctx, t) })
-	wg.Go(func() { s.keepSpace(ctx, t, once) })
+	wg.Go(func() {
+		if !s.awaitUpgrade(ctx) {
+			return
+		}
+		wg.Go(func() { s.commitWhileFit(ctx, t.committer) })
+		wg.Go(func() { t.collector.Run(ctx) })
+		wg.Go(func() { t.mender.Run(ctx) })
+		wg.Go(func() { s.lengthenRetention(ctx, t) })
+		wg.Go(func() { s.keepSpace(ctx, t, once) })
+	})
 	if t.marker.Run(ctx) {
 		s.cfg.Logger.Error("refusing all requests from now on", "error", stopmarker.ErrStopped)
 		s.drain()
@@ -254,6 +265,7 @@ func (s *Server) stopped() bool {
 func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk objstore.Store) *core {
 	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree}
 	t.marker = stopmarker.NewWatcher(cfg.Store, id.StopMarker(root.Epoch.Era()))
+	t.checkUpgraded = s.checkUpgraded
 	cfg.Commit.Now = s.clock.Now
 	t.peers = peer.New(peer.Config{
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,

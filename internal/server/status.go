@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/release"
 	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 // Status implements api.AdminServer.
@@ -32,6 +34,7 @@ func (s *Server) Describe() *api.ServerStatus {
 		Counters: s.Counters(), Store: s.describeStore(),
 		WriteLatency: s.latency.write.Describe(), ReadLatency: s.latency.read.Describe(),
 		StoppedByRecovery: s.stopped(),
+		Build:             release.Build(), WritesFormat: commitlog.Format, TreeFormat: uint32(s.treeFormat()),
 	}
 	status.ExpiringTokens = s.tokenGate.Load().Expiring()
 	status.ClockAheadMs = s.clock.aheadMs()

@@ -32,7 +32,7 @@ func (c *call) write(w *api.Write, size int) {
 	}
 	c.spared = spared
 	req := &commit.Request{Write: w, Who: pass.Name(), Rights: pass.ForCommitter(&p), LeaseRefusal: pass.LeaseRefusal(w)}
-	if !p.Traits.Has(plan.External) && se.tree.followBases(se.ctx, &p, false) == nil {
+	if se.server.mayWrite() && !p.Traits.Has(plan.External) && se.tree.followBases(se.ctx, &p, false) == nil {
 		c.submit(req)
 		return
 	}
@@ -45,6 +45,10 @@ func (c *call) prepareAndSubmit(req *commit.Request, p plan.Plan) {
 	c.spawn(func() {
 		ctx, cancel := context.WithTimeout(se.ctx, readTimeout)
 		defer cancel()
+		if err := se.server.checkUpgraded(ctx); err != nil {
+			c.answer(&api.Outcome{Error: api.AsError(err)})
+			return
+		}
 		if err := se.tree.followBases(ctx, &p, true); err != nil {
 			c.answer(&api.Outcome{Error: api.Errorf(api.Code_UNAVAILABLE, "", "a base cannot be looked up: %v", err)})
 			return
@@ -113,6 +117,9 @@ func (t *core) commit(ctx context.Context, who string, amendment *commit.Amendme
 
 // insist is commit, with all that req adds to the write.
 func (t *core) insist(ctx context.Context, req *commit.Request, ops ...*api.Op) (uint64, error) {
+	if err := t.checkUpgraded(ctx); err != nil {
+		return 0, err
+	}
 	w := &api.Write{
 		Client:   codec.AppendFixed(codec.AppendFixed(nil, commitlog.Nonce()), commitlog.Nonce()),
 		Sequence: 1, Awaited: 1, Since: t.replica.Current().Number, Ops: ops,

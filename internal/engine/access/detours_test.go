@@ -75,6 +75,7 @@ func TestRefusalsTellNothing(t *testing.T) {
 	above, err := h.Stat(ctx, "/p")
 	l.ok(err)
 	bare := &api.Entry{Name: "p", Kind: api.Kind_DIRECTORY, Mode: 0o755, Attached: above.Attached, Changed: above.Attached}
+	bare.Id, bare.Born = l.refOf("/p").GetId(), above.Attached
 	if !proto.Equal(above.Entry, bare) {
 		l.Errorf("the directory above shows %v", above.Entry)
 	}

@@ -146,15 +146,19 @@ func decodeAuthor(in *codec.Reader, last, c *namespace.Change) {
 func decodeCommit(data string) (*Commit, error) {
 	in := codec.NewCopyingReader(data) // Otherwise whoever kept one name would keep the whole commit.
 	first := in.Byte()
-	if got := first &^ singleFlag; got < format || got > Format {
+	format := first &^ singleFlag
+	switch {
+	case format < oldestFormat:
 		return nil, errors.New("its format is unknown to this binary")
+	case format > Format:
+		return nil, TooNew("a commit", int(format))
 	}
 	c := &Commit{
 		ID: ID{Number: in.Uint(), Epoch: decodeEpoch(in)}, Parent: decodeID(in),
 		EpochStart: in.Uint(), TimeMs: int64(in.Fixed()), Checkpoint: decodeCheckpoint(in), Size: len(data),
 	}
-	if got := first &^ singleFlag; got != Format {
-		c.OldFormat = got
+	if format != Format {
+		c.OldFormat = format
 	}
 	c.Changes = make([]namespace.Change, in.Count(4))
 	last := new(namespace.Change)
@@ -196,6 +200,9 @@ func PackCommit(hash block.Hash, canonical []byte) []byte {
 // OpenCommit checks and decodes the object of the commit id, whose hash may be unknown.
 func OpenCommit(id ID, pack []byte) (*Commit, error) {
 	c, err := openCommit(pack)
+	if errors.Is(err, codec.ErrTooNew) { // Its hash has been checked.
+		return nil, err
+	}
 	if err == nil && !id.matches(c.ID) {
 		err = errors.New("it is another commit")
 	}

@@ -24,7 +24,9 @@ type EpochRecord struct {
 }
 
 // Encode returns the object for r.
-func (r EpochRecord) Encode() []byte {
+func (r EpochRecord) Encode() []byte { return r.encode(Format) }
+
+func (r EpochRecord) encode(format byte) []byte {
 	b := codec.AppendUint(r.Epoch.append([]byte{format}), r.First)
 	return codec.AppendFixed(b, uint64(crc32.ChecksumIEEE(b)))
 }
@@ -32,9 +34,14 @@ func (r EpochRecord) Encode() []byte {
 // DecodeEpochRecord is the inverse of Encode.
 func DecodeEpochRecord(data []byte) (EpochRecord, error) {
 	in := codec.NewReader(string(data))
-	in.Byte()
+	format := in.Byte()
 	r := EpochRecord{Epoch: decodeEpoch(in), First: in.Uint()}
-	if string(r.Encode()) != string(data) {
+	sumAt := max(len(data)-8, 0) // Every format ends with the checksum.
+	sum := codec.NewReader(string(data[sumAt:])).Fixed()
+	if format > Format && sum == uint64(crc32.ChecksumIEEE(data[:sumAt])) && sumAt > 0 {
+		return EpochRecord{}, TooNew("an epoch's record", int(format))
+	}
+	if format < oldestFormat || string(r.encode(format)) != string(data) {
 		return EpochRecord{}, api.Errorf(api.Code_CORRUPT, "", "an epoch's record is damaged, or of another format")
 	}
 	return r, nil

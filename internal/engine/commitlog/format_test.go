@@ -73,7 +73,7 @@ func TestTheFormatIsPinned(t *testing.T) {
 	for _, pin := range []struct{ what, got, want string }{
 		{"commit", c.Hash.String(), "858e0d4bb8aefecb823b01d28492649bf2c3760cceffe3d067e283ee63e55378"},
 		{"commit with totals", withTotals.String(), "d9800ce09a3e6a0e7e303cd1a03a92af09c7d8b5da009cad88ce72dd48f574d3"},
-		{"root", block.Sum(root).String(), "5e0d7b9c3f346c0fa9266643e05c66127a2aa3e173791ce83836deac754d8b94"},
+		{"root", block.Sum(root).String(), "6878ad143fc9d94f10cef0656d8a9234684bf0bd83755dd192ee99129f12214c"},
 		{"key", block.Layout("tree").Pack(c.Pack()), "log/tree/00000003-0000000000000004/0000000000000002"},
 	} {
 		if pin.got != pin.want {
@@ -139,7 +139,7 @@ func FuzzCheckpoint(f *testing.F) {
 func FuzzRoot(f *testing.F) {
 	long := strings.Repeat("x", 1000)
 	longest := NewLocation([]string{long, long}, long, long)
-	largest := Root{NewRoot().Tree, Epoch{^uint32(0), 1}, ID{^uint64(0), Epoch{^uint32(0), 1}, block.Sum(nil)}, longest}.Encode()
+	largest := Root{NewRoot().Tree, Epoch{^uint32(0), 1}, ID{^uint64(0), Epoch{^uint32(0), 1}, block.Sum(nil)}, longest, 0}.Encode()
 	if len(largest) > register.MaxValue {
 		f.Errorf("a root can take %d bytes", len(largest))
 	}

@@ -2,10 +2,13 @@ package commitlog
 
 import (
 	"bytes"
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
@@ -23,8 +26,14 @@ func TestANewerFormatIsRefused(t *testing.T) {
 	canonical[0] = Format + 1
 	_, commitErr := OpenCommit(IDOf(c.Pack()), PackCommit(block.Sum(canonical), canonical))
 
-	for what, err := range map[string]error{"root": rootErr, "pack": packErr, "commit": commitErr} {
-		if err == nil || !strings.Contains(err.Error(), "this binary") {
+	_, recordErr := DecodeEpochRecord(EpochRecord{}.encode(Format + 1))
+
+	// No hash covers a pack's header, so another header cannot be told from damage.
+	if packErr == nil || !strings.Contains(packErr.Error(), "this binary") {
+		t.Errorf("a newer pack: %v", packErr)
+	}
+	for what, err := range map[string]error{"root": rootErr, "commit": commitErr, "epoch record": recordErr} {
+		if api.CodeOf(err) != api.Code_TOO_NEW || !errors.Is(err, codec.ErrTooNew) || block.Unreadable(err) {
 			t.Errorf("a newer %s: %v", what, err)
 		}
 	}
@@ -32,7 +41,7 @@ func TestANewerFormatIsRefused(t *testing.T) {
 
 func TestAnOlderTreeIsNotCalledCorrupt(t *testing.T) {
 	root := Root{Tree: "tree", Head: ID{Number: 1}}.Encode()
-	root[0]--
+	root[0] = oldestFormat - 1
 	_, err := DecodeRoot(root)
 	if err == nil || !strings.Contains(err.Error(), "older") || strings.Contains(err.Error(), "corrupt") {
 		t.Errorf("an older root: %v", err)

@@ -8,6 +8,7 @@
 package commitlog
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
@@ -20,8 +21,19 @@ import (
 // Format is the number of the stored format that this binary writes.
 const Format = 6
 
-// format is the oldest that it reads.
-const format = 3
+// oldestFormat is the oldest that it reads. The root went on naming it while commits had formats 4 and 5.
+const oldestFormat = 3
+
+// TooNew returns the error for something that is whole, and in a later format than this binary's.
+func TooNew(what string, format int) error {
+	return tooNew{api.Errorf(api.Code_TOO_NEW, "",
+		"%s is in format %d, and this binary reads up to %d: install a later release", what, format, Format)}
+}
+
+// tooNew is both an api.Error and codec.ErrTooNew.
+type tooNew struct{ error }
+
+func (e tooNew) Unwrap() []error { return []error{e.error, codec.ErrTooNew} }
 
 // singleFlag was added to the number of formats 3 to 5 in a commit that was stored only once. It is ignored.
 const singleFlag = 128
@@ -80,6 +92,8 @@ type Root struct {
 	Epoch Epoch // of the committer that last swung it
 	Head  ID
 	Store Location // where the tree's objects are
+	// OldFormat is the tree's format, unless that is Format. While it is set, nothing may be written to the tree.
+	OldFormat byte
 }
 
 // NewRoot returns the root of a new, empty tree, which needs no object in the store.
@@ -89,7 +103,7 @@ func NewRoot() Root {
 
 // Encode returns the register's value for r.
 func (r Root) Encode() []byte {
-	b := codec.AppendString([]byte{format}, string(r.Tree))
+	b := codec.AppendString([]byte{cmp.Or(r.OldFormat, Format)}, string(r.Tree))
 	b = r.Epoch.append(b)
 	b = r.Head.append(b)
 	return r.Store.append(b)
@@ -98,16 +112,20 @@ func (r Root) Encode() []byte {
 // DecodeRoot is the inverse of Encode.
 func DecodeRoot(value []byte) (Root, error) {
 	in := codec.NewReader(string(value))
-	switch got := in.Byte(); {
-	case got == 0:
+	format := in.Byte()
+	switch {
+	case format == 0:
 		return Root{}, api.Errorf(api.Code_CORRUPT, "", "the root has no format number")
-	case got < format:
-		return Root{}, api.Errorf(api.Code_INVALID, "", "the tree is in format %d, which is older than the format %d that this binary reads: "+
-			"run the release that made it, and copy its files into a new tree", got, format)
-	case got > format:
-		return Root{}, api.Errorf(api.Code_INVALID, "", "the tree is in format %d, which is newer than the format %d that this binary reads: upgrade this binary", got, format)
+	case format < oldestFormat:
+		return Root{}, api.Errorf(api.Code_INVALID, "", "the tree is in format %d, which is older than any that this "+
+			"binary reads: run the release that made it, and copy its files into a new tree", format)
+	case format > Format:
+		return Root{}, TooNew("the tree", int(format))
 	}
-	r := Root{block.Layout(in.Text()), decodeEpoch(in), decodeID(in), decodeLocation(in)}
+	r := Root{Tree: block.Layout(in.Text()), Epoch: decodeEpoch(in), Head: decodeID(in), Store: decodeLocation(in)}
+	if format != Format {
+		r.OldFormat = format
+	}
 	if err := in.Close(); err != nil {
 		return Root{}, api.Errorf(api.Code_CORRUPT, "", "the root: %v", err)
 	}

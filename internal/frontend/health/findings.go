@@ -39,7 +39,7 @@ func (c Cluster) examine() []Finding {
 				`If there is no such cluster, see "A lost register" in docs/operate/troubleshooting.md.`,
 		}}
 	}
-	all := []Finding{c.examineSpace(), c.examineRegister()}
+	all := []Finding{c.examineFormat(), c.examineSpace(), c.examineRegister()}
 	for _, s := range c.Servers {
 		all = append(all, c.examineServer(s), cmp.Or(c.examineStore(s), examineWrites(s)), examineClock(s), examineRetention(s), examineCheckpoints(s), examineDamage(s))
 	}

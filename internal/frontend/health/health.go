@@ -153,7 +153,8 @@ func (c Cluster) Serving() bool {
 
 // Whole reports whether every server serves and every member votes, so that any one may be stopped.
 func (c Cluster) Whole() bool {
-	return c.Quorum && c.Voters == c.Members && c.waiting == "" && c.Committer != "" && !slices.ContainsFunc(c.Servers, func(s Server) bool {
+	led := c.Committer != "" || c.awaitsUpgrade()
+	return c.Quorum && c.Voters == c.Members && c.waiting == "" && led && !slices.ContainsFunc(c.Servers, func(s Server) bool {
 		return !s.Status.GetReady() || s.Status.GetDraining() || s.Status.GetCommitter() == "" || s.Status.GetStuck() != "" ||
 			s.Lag > maxLag || s.Status.GetStore().GetTrouble() != "" || s.storeFailing() >= failingFor
 	})

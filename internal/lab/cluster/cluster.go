@@ -16,6 +16,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -130,7 +131,26 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := c.upgrade(ctx); err != nil {
+		return err
+	}
 	return c.publish()
+}
+
+// upgrade raises a tree that an older release has left in the directory to the servers' format.
+func (c *Cluster) upgrade(ctx context.Context) error {
+	return await(ctx, c.servers[0], func() error {
+		status, err := c.Status(ctx, c.servers[0])
+		if err != nil || status.GetTreeFormat() >= status.GetWritesFormat() {
+			return err
+		}
+		cmd := exec.CommandContext(ctx, c.config.Binary, "upgrade")
+		cmd.Env = append(environment(), c.Env()...)
+		if output, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("coppice upgrade: %w: %s", err, output)
+		}
+		return nil
+	})
 }
 
 func (c *Cluster) startServers() error {

@@ -57,9 +57,10 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 	}
 	source := withObject{c.from, root.Tree.Copies(state.Head.Pack()), closing.object}
 	m := &Manifest{
-		ID:   fmt.Sprintf("%s-%08x", time.UnixMilli(state.TimeMs).UTC().Format("20060102T150405.000Z"), uint32(state.Head.Epoch.Nonce)),
-		Root: commitlog.Root{Tree: root.Tree, Epoch: state.Head.Epoch, Head: state.Head}.Encode(),
-		Tree: root.Tree, Version: root.Head.Number, TimeMs: state.TimeMs, Uploads: closing.uploads, RestoredFrom: closing.restoredFrom,
+		Format: commitlog.Format,
+		ID:     fmt.Sprintf("%s-%08x", time.UnixMilli(state.TimeMs).UTC().Format("20060102T150405.000Z"), uint32(state.Head.Epoch.Nonce)),
+		Root:   commitlog.Root{Tree: root.Tree, Epoch: state.Head.Epoch, Head: state.Head}.Encode(),
+		Tree:   root.Tree, Version: root.Head.Number, TimeMs: state.TimeMs, Uploads: closing.uploads, RestoredFrom: closing.restoredFrom,
 	}
 	if err := c.wantOwnBackups(ctx, m); err != nil {
 		return nil, err

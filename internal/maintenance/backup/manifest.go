@@ -14,6 +14,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -28,6 +29,8 @@ const (
 
 // Manifest describes one finished backup.
 type Manifest struct {
+	// Format is the stored format of the binary that took the backup. Those before 6 left it out.
+	Format  int          `json:"format"`
 	ID      string       `json:"id"` // IDs sort by the time of the version.
 	Tree    block.Layout `json:"tree"`
 	Version uint64       `json:"version"`
@@ -42,6 +45,21 @@ type Manifest struct {
 	Uploads []uint64 `json:"uploads,omitempty"`
 	// RestoredFrom is the tree's catalog.RestoredFromKey. A restored tree keeps its ID, so only this tells it from the original.
 	RestoredFrom uint64 `json:"restored_from,omitempty"`
+}
+
+// UnmarshalJSON looks at the format first, since the other fields of a later one may mean anything.
+func (m *Manifest) UnmarshalJSON(data []byte) error {
+	var head struct {
+		Format int `json:"format"`
+	}
+	if err := json.Unmarshal(data, &head); err != nil {
+		return err
+	}
+	if head.Format > commitlog.Format {
+		return commitlog.TooNew("a backup", head.Format)
+	}
+	type fields Manifest
+	return json.Unmarshal(data, (*fields)(m))
 }
 
 // sameTree reports whether two backups are of one tree, and not of two that a restore has parted.

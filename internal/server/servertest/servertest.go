@@ -67,6 +67,19 @@ func Start(t testing.TB, n int, options ...Option) *Cluster {
 // StartOn is Start on a store with these faults.
 func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *Cluster {
 	t.Helper()
+	c := StartBlank(t, faults, n, options...)
+	if err := server.Init(t.Context(), server.Dialer(c.Keys.DialOptions()...), c.Addresses); err != nil {
+		t.Fatal(err)
+	}
+	for i := range n {
+		c.Await(i, (*api.ServerStatus).GetReady)
+	}
+	return c
+}
+
+// StartBlank is StartOn, but makes no tree.
+func StartBlank(t testing.TB, faults fakestore.Faults, n int, options ...Option) *Cluster {
+	t.Helper()
 	c := &Cluster{Store: fakestoretest.Start(t, faults), t: t}
 	t.Cleanup(c.ports.Release)
 	var listeners []net.Listener
@@ -92,12 +105,6 @@ func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *C
 	}
 	if c.Keys = c.nodes[0].cfg.Keys; c.Keys != nil {
 		c.Admin = c.Keys.First().Bearer()
-	}
-	if err := server.Init(t.Context(), server.Dialer(c.Keys.DialOptions()...), c.Addresses); err != nil {
-		t.Fatal(err)
-	}
-	for i := range n {
-		c.Await(i, (*api.ServerStatus).GetReady)
 	}
 	return c
 }
