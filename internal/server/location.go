@@ -22,7 +22,7 @@ import (
 // The place is set when the register is made, and changed only by Relocate.
 
 const (
-	// farewell is how long a misplaced member keeps its part of the register running. The
+	// farewell is how long a member that must exit keeps its part of the register running. The
 	// others, and whoever relocated the tree, may need its vote to learn what it has learned.
 	farewell       = 2 * time.Second
 	askAgainIn     = 50 * time.Millisecond
@@ -46,8 +46,11 @@ func (s *Server) awaitRoot(ctx context.Context) (commitlog.Root, error) {
 			continue
 		}
 		root, err := commitlog.DecodeRoot(view.Value)
-		if err != nil || root.Store == s.cfg.Location {
-			return root, err
+		if err != nil {
+			return root, s.leave(ctx, err)
+		}
+		if root.Store == s.cfg.Location {
+			return root, nil
 		}
 		if err := s.confirmMisplaced(ctx); err != nil {
 			return commitlog.Root{}, err

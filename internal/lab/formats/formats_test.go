@@ -143,6 +143,7 @@ func unpack(t *testing.T, format int, prefix string) tree {
 	tr.cluster = servertest.StartBlank(t, fakestore.Calm(), 1, servertest.With(keys), servertest.On(t, tr.store),
 		func(_ int, cfg *server.NodeConfig) {
 			cfg.Collect.Every, cfg.Commit.CheckpointEvery, cfg.BucketReserve = -1, 100*time.Millisecond, 1<<20
+			cfg.Trash = 876000 * time.Hour // The oldest trees do not state their own retention.
 		})
 	return tr
 }
@@ -276,10 +277,11 @@ func (tr tree) wantNothingWritten() {
 // use changes one of each thing that the old release stored.
 func (tr tree) use() {
 	tr.Helper()
-	tr.exits(0, "trash", "restore", "/first/run/trashed")
-	if got := tr.exits(0, "cat", "/first/run/trashed"); len(got) != 80_000 || !strings.HasPrefix(got, "/firsttrashed 0\n") {
+	tr.exits(0, "trash", "restore", "/first/gone")
+	if got := tr.exits(0, "cat", "/first/gone/trashed"); len(got) != 80_000 || !strings.HasPrefix(got, "/firsttrashed 0\n") {
 		tr.Errorf("the restored file holds %.40q", got)
 	}
+	tr.exits(0, "mkdir", "/first/run/the-last-that-fits")
 	tr.exits(12, "mkdir", "/first/run/beyond-the-quota")
 	tr.exits(0, "finish", "/first/unfinished")
 	if got := tr.exits(0, "cat", "/first/unfinished"); got != "the first half\n" {

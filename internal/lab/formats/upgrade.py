@@ -160,9 +160,10 @@ def main():
     cluster.stop()
     cluster.restart_store()
     cluster.launch(old)
-    wait_for("the old servers exit", lambda: all(process.poll() for process in cluster.running))
-    for server in cluster.servers:
-        assert "which is newer" in open(server["log"]).read()
+    # Each exits when it learns the root. The last may be left without a quorum to learn it from.
+    wait_for("the old servers exit", lambda: sum(bool(process.poll()) for process in cluster.running) >= 2)
+    cluster.stop()
+    assert sum("which is newer" in open(server["log"]).read() for server in cluster.servers) >= 2
     assert not cluster.requests_to_store(), cluster.requests_to_store()
 
     cluster.start(new)
