@@ -77,7 +77,10 @@ func TestABackupOfFormat5IsRestored(t *testing.T) {
 	tr := unpack(t, 5, "restored")
 	tr.exits(0, append([]string{"backup", "restore", "s3://coppice/vault", "--settle=1ms"}, tr.blankFlags()...)...)
 	tr.cluster.Await(0, (*api.ServerStatus).GetReady)
-	tr.wantAnswers("answers-of-backup", "token")
+	for _, name := range []string{"admin", "live"} {
+		tr.exits(0, "token", "confirm", "--plaintext", "--keys", filepath.Join(tr.dir, "keys"), name)
+	}
+	tr.wantAnswers("answers-of-backup")
 	tr.exits(0, "fsck", "--data")
 	tr.use()
 }
@@ -202,15 +205,12 @@ func (tr tree) run(a answer) string {
 	return string(out)
 }
 
-// wantAnswers repeats the recorded commands. JSON may have gained fields. Naming "token" leaves out those on tokens.
-func (tr tree) wantAnswers(file string, except ...string) {
+// wantAnswers repeats the recorded commands. JSON may have gained fields.
+func (tr tree) wantAnswers(file string) {
 	tr.Helper()
 	var answers []answer
 	tr.ok(json.Unmarshal(tr.read(file), &answers))
 	for _, want := range answers {
-		if len(except) > 0 && (want.Token != "" || slices.Contains(except, want.Args[0])) {
-			continue
-		}
 		out := tr.run(want)
 		if want.SHA256 == "" {
 			tr.wantLines(want, slices.Collect(strings.Lines(out)))

@@ -56,6 +56,8 @@ type Config struct {
 	Rate    int // bytes a second that it may read
 	// Catalog yields the blocks of the newest catalog and trash, which say what to check. It may be a cache.
 	Catalog block.Source
+	// ReadOnly says that the tree awaits an upgrade, so no checkpoint is going to come.
+	ReadOnly bool
 	// Commit makes one write, and returns its version.
 	Commit func(context.Context, ...*api.Op) (uint64, error)
 	// Counts audits the collector's reference counts, and reports whether it could. Wrong counts are CORRUPT. It may be nil.
@@ -155,7 +157,7 @@ func (c *check) awaitCheckpoint(ctx context.Context) (err error) {
 	}
 	limited, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	for changed := c.state.Root.Changed; c.state.Base < changed && c.state.Damage == nil && pause(limited); {
+	for changed := c.state.Root.Changed; c.state.Base < changed && c.state.Damage == nil && !c.ReadOnly && pause(limited); {
 		c.state = c.Replica.Current()
 	}
 	c.start = time.Now()
